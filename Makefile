@@ -1,27 +1,41 @@
-# make build, make test and make run. CMake does the work.
+# make build, make quick, make test and make run. CMake does the work.
 BUILD ?= build
 JOBS ?= $(shell nproc)
 CMAKE_FLAGS ?=
+TARGETS ?= all
+SANITIZED = BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DGRIDCAST_SANITIZE=address,undefined
 
-.PHONY: build test run deb sanitize races lint clean packages
+.PHONY: build quick test run deb sanitize build-for-sanitize races build-for-races lint clean packages
 
 build: packages
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
-	cmake --build $(BUILD) -j $(JOBS)
+	cmake --build $(BUILD) -j $(JOBS) --target $(TARGETS)
+
+# The unit and simulated tests, which start no job.
+quick:
+	$(MAKE) build TARGETS=quick_tests
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure -L quick -E RealProcesses
 
 test: build
 	@tools/install-packages test
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
 
 sanitize:
-	$(MAKE) test BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DGRIDCAST_SANITIZE=address,undefined
+	$(MAKE) test $(SANITIZED)
 
-races: packages
+build-for-sanitize:
+	$(MAKE) build $(SANITIZED)
+
+races: build-for-races
 	tools/check-races $(BUILD)-threads $(JOBS)
+
+build-for-races:
+	$(MAKE) build BUILD=$(BUILD)-threads CMAKE_FLAGS=-DGRIDCAST_SANITIZE=thread \
+	  TARGETS="runtime_tests careless-job careless-rank exit_hook_program ending_c ending_cpp"
 
 lint: build
 	@tools/install-packages lint
-	tools/lint $(BUILD)
+	JOBS=$(JOBS) tools/lint $(BUILD)
 
 # The main job on 1,024 processes, at a scale that suits this machine. With the naive tree a timestep
 # takes two minutes, so the one that it is compared with is simulated.

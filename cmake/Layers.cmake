@@ -37,14 +37,21 @@ function(gridcast_layer name)
   gridcast_check_includes(gridcast_${name} ${name} ${layer_USES})
 endfunction()
 
-# gridcast_tests(NAME [USES targets...]) makes one GoogleTest program of the folder's *_test.cpp.
+# gridcast_tests(NAME [QUICK] [USES targets...]) makes one GoogleTest program of the folder's
+# *_test.cpp. `make quick` runs those that are QUICK.
 function(gridcast_tests name)
-  cmake_parse_arguments(PARSE_ARGV 1 tests "" "" USES)
+  cmake_parse_arguments(PARSE_ARGV 1 tests QUICK "" USES)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   target_link_libraries(${name}_tests PRIVATE ${tests_USES} GTest::gmock GTest::gtest_main)
   gridcast_precompiled(test ${name}_tests)
+  target_compile_options(${name}_tests PRIVATE $<$<CONFIG:Release>:-O1>)  # It compiles sooner.
+  set(label whole)
+  if(tests_QUICK)
+    set(label quick)
+    add_dependencies(quick_tests ${name}_tests)
+  endif()
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       NO_PRETTY_VALUES DISCOVERY_TIMEOUT 300 PROPERTIES TIMEOUT 900)
+                       NO_PRETTY_VALUES DISCOVERY_TIMEOUT 300 PROPERTIES TIMEOUT 900 LABELS ${label})
 endfunction()

@@ -1,5 +1,6 @@
 gridcast_layer(cli USES os observe config bootstrap sim launch workload bench report check
                PRECOMPILED command)
+target_compile_options(gridcast_cli PRIVATE $<$<CONFIG:Release>:-O1>)  # It only reads options.
 
 add_executable(gridcast_command main.cpp)
 set_target_properties(gridcast_command PROPERTIES OUTPUT_NAME gridcast)

@@ -1,1 +1,1 @@
-gridcast_tests(base USES gridcast_base)
+gridcast_tests(base QUICK USES gridcast_base)

@@ -19,7 +19,7 @@ foreach(language ${languages})
                    --build ${PROJECT_BINARY_DIR} --program habits --language ${language}
                    --count 12 --jobs 4)
   set_tests_properties(careless.every_success_is_right_in_${language} PROPERTIES
-                       PROCESSORS 8 TIMEOUT 900)
+                       COST 90 PROCESSORS 8 TIMEOUT 900)
 endforeach()
 
 foreach(language c fortran openmpi mpich)

@@ -1,1 +1,1 @@
-gridcast_tests(fabric USES gridcast_fabric)
+gridcast_tests(fabric QUICK USES gridcast_fabric)

@@ -22,6 +22,6 @@ target_link_libraries(process-faults PRIVATE fault_schedules real_trial)
 gridcast_precompiled(standard random_client fault_schedules random-client real_trial)
 gridcast_precompiled(command fault-schedules process-faults)
 
-gridcast_tests(faults USES fault_schedules real_trial)
+gridcast_tests(faults QUICK USES fault_schedules real_trial)
 add_test(NAME faults.EveryPlantedBugStillFitsTheCode
          COMMAND ${PROJECT_SOURCE_DIR}/tools/plant-bugs --check)

@@ -1,1 +1,1 @@
-gridcast_tests(grid USES gridcast_grid)
+gridcast_tests(grid QUICK USES gridcast_grid)

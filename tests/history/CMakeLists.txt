@@ -1,1 +1,1 @@
-gridcast_tests(history USES gridcast_history)
+gridcast_tests(history QUICK USES gridcast_history)

@@ -12,4 +12,6 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model twins 3)
   add_test(NAME model.AStreamSurvivesTwoLossesOrNewMaps
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model stream 3 2 2)
+  get_directory_property(models TESTS)
+  set_tests_properties(${models} PROPERTIES COST 60)  # They are long, so they start first.
 endif()

@@ -9,9 +9,9 @@ foreach(host openmpi mpich)
     set_target_properties(${program}_${host} PROPERTIES
                           RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   endforeach()
-  gridcast_script_tests(${host} drop_in_test.py HOST_MPI=${host})
+  gridcast_script_tests(${host} drop_in_test.py HOST_MPI=${host} CORES 3)  # MPI's ranks spin.
 endforeach()
 
 if(TARGET gridcast_openmpi)
-  gridcast_script_tests(openmpi debian_programs_test.py HOST_MPI=openmpi)
+  gridcast_script_tests(openmpi debian_programs_test.py HOST_MPI=openmpi CORES 4)
 endif()

@@ -1,1 +1,1 @@
-gridcast_tests(plan USES gridcast_verifier)
+gridcast_tests(plan QUICK USES gridcast_verifier)

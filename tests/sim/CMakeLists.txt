@@ -1,1 +1,1 @@
-gridcast_tests(sim USES gridcast_sim)
+gridcast_tests(sim QUICK USES gridcast_sim)

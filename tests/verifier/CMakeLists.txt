@@ -1,1 +1,1 @@
-gridcast_tests(verifier USES gridcast_verifier)
+gridcast_tests(verifier QUICK USES gridcast_verifier)
