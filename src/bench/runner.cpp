@@ -188,7 +188,7 @@ void BenchRunner::striking(const launch::Fault& fault) {
     const std::vector<NodeId> here = controls_.running_nodes();
     for (const NodeId node : fault.nodes) {
       if (std::ranges::count(here, node) == 0) continue;
-      record(struck_line(node, config_.workload.ranks_per_node));
+      record(struck_line(node, config_.workload.ranks()));
     }
   }
   timeline_.struck(std::move(strike));

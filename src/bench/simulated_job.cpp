@@ -131,12 +131,12 @@ class SimulatedJob::Fiber final : public RankEnvironment {
         workload_(job.config_.workload),
         process_(process),
         provenance_(job.pool_),
-        entry_(job.running_.insert(node_id(process.rank() / workload_.ranks_per_node))) {}
+        entry_(job.running_.insert(process.id().node)) {}
   Fiber(const Fiber&) = delete;
   ~Fiber() override { job_.running_.erase(entry_); }
 
-  Grid grid() const override { return grid_of(workload_.map.shape(), workload_.ranks_per_node); }
-  Rank rank() const override { return process_.rank(); }
+  RankTable ranks() const override { return workload_.ranks(); }
+  ProcessId process() const override { return process_.id(); }
   Communicator join() override { return process_.join(); }
   Outcome run(Communicator& communicator, const Call& call) override {
     return job_.options_.run(communicator, call);

@@ -87,10 +87,10 @@ std::vector<std::size_t> sizes(const SizeSweep& sweep) {
 }  // namespace
 
 workload::Workload SizeSweep::workload(const config::Settings& grid, std::size_t scale) const {
-  if (static_cast<std::size_t>(step.root) >= grid.ranks()) {
+  if (step.root >= grid.ranks().size()) {
     throw std::invalid_argument(
         fmt::format("the root {} is outside the {}, which has ranks 0 to {}", step.root,
-                    grid.shape.describe(), grid.ranks() - 1));
+                    grid.shape.describe(), grid.ranks().size() - 1));
   }
   workload::Workload made{
       .name = fmt::format("{} sweep", workload::name_in(workload::kOpNames, step.op)),

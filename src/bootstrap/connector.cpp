@@ -459,10 +459,10 @@ class Connector::Desk {
   }
 
   std::string refusal(const RankGreeting& call) const {
-    const std::string who = fmt::format("rank {}", call.rank);
+    const ProcessId caller = settings_.ranks().process(call.rank);
+    const std::string who = settings_.ranks().describe(caller);
     if (auto why = job_.disagreement(call.terms, who)) return *why;
-    if (call.rank <= settings_.rank ||
-        call.rank >= settings_.rank + static_cast<Rank>(settings_.ranks_per_node)) {
+    if (caller.node != settings_.node() || caller.slot == 0) {
       return who + " called another node than its own";
     }
     if (attached_.contains(call.rank)) return who + " is running twice";
@@ -480,7 +480,7 @@ class Connector::Desk {
       poller_.post([this, why = welcome.refusal] { listener_.rank_refused(why); });
       co_return;
     }
-    poller_.post([this, process, slot = call.rank - settings_.rank,
+    poller_.post([this, process, slot = settings_.ranks().process(call.rank).slot,
                   line = std::make_shared<os::Descriptor>(socket.release())] {
       listener_.rank_attached(slot, process, std::move(*line));
     });

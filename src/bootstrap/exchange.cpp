@@ -45,14 +45,14 @@ struct Card {
 std::vector<std::string> trade(const config::Settings& settings, const Exchange& exchange,
                                const std::string& mine) {
   std::vector<std::string> all = exchange(mine);
-  if (all.size() != settings.ranks()) {
+  if (all.size() != settings.ranks().processes()) {
     throw std::invalid_argument(fmt::format(
         "the job has {} ranks, but a {} with {} a node needs {}; set `grid` to fit", all.size(),
-        settings.shape.describe(), settings.ranks_per_node, settings.ranks()));
+        settings.shape.describe(), settings.ranks_per_node, settings.ranks().processes()));
   }
-  if (all[settings.rank] != mine) {
+  if (all[settings.process] != mine) {
     throw std::invalid_argument(
-        fmt::format("this process is not rank {} of the exchange; set `rank`", settings.rank));
+        fmt::format("this process is not rank {} of the exchange; set `rank`", settings.process));
   }
   return all;
 }
@@ -94,8 +94,9 @@ Placement placement_of(const config::Settings& settings,
                        const std::vector<std::string>& greetings) {
   std::map<std::string, std::uint16_t> numbers;
   std::vector<std::uint16_t> machine_of_node;
-  for (std::size_t rank = 0; rank < greetings.size(); rank += settings.ranks_per_node) {
-    const std::string machine = greetings[rank].substr(0, greetings[rank].find(' '));
+  for (std::size_t node = 0; node < settings.shape.size(); ++node) {
+    const std::string& greeting = greetings[settings.ranks().number({node_id(node)})];
+    const std::string machine = greeting.substr(0, greeting.find(' '));
     machine_of_node.push_back(numbers.try_emplace(machine, numbers.size()).first->second);
   }
   return settings.placement.with_machines_of(Placement(std::move(machine_of_node)));
@@ -109,7 +110,7 @@ JobConfig JobConfig::from_exchange(const config::Settings& settings, const Excha
            .host_name = asio::ip::host_name()};
   const std::string machine = fmt::format("{} ", own.machine);
   const std::string secret =
-      settings.rank == 0 ? fmt::format("{:02x}", fmt::join(config::random_digest(), "")) : "";
+      settings.process == 0 ? fmt::format("{:02x}", fmt::join(config::random_digest(), "")) : "";
   const std::vector<std::string> greetings = trade(settings, exchange, machine + secret);
   const bool one_machine = std::ranges::all_of(
       greetings, [&](const std::string& greeting) { return greeting.starts_with(machine); });
@@ -128,16 +129,15 @@ JobConfig JobConfig::from_exchange(const config::Settings& settings, const Excha
 
   const std::vector<std::string> cards = trade(settings, exchange, own.text());
   observe::Hosts hosts;
-  for (std::size_t rank = 0; rank < cards.size(); rank += settings.ranks_per_node) {
-    hosts.push_back(Card::host_name_in(cards[rank]));
+  for (std::size_t node = 0; node < settings.shape.size(); ++node) {
+    hosts.push_back(Card::host_name_in(cards[settings.ranks().number({node_id(node)})]));
   }
   job.settings.hosts = observe::unless_all_one(std::move(hosts));
   const Map map = settings.first_map();
   for (const Direction side : kDirections) {
     const std::optional<NodeId> neighbour = map.across(settings.node(), side);
     if (!neighbour || settings.slot() != 0) continue;
-    job.neighbours[side] =
-        find_way(own, Card::parse(cards[index(*neighbour) * settings.ranks_per_node]));
+    job.neighbours[side] = find_way(own, Card::parse(cards[settings.ranks().number({*neighbour})]));
   }
   return job;
 }

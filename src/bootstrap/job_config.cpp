@@ -17,7 +17,7 @@ namespace {
 
 config::Key read_key(const config::Settings& settings) {
   if (!settings.key_file.empty()) return config::Key::read(settings.key_file);
-  if (settings.ranks() > 1) {
+  if (settings.ranks().processes() > 1) {
     throw std::invalid_argument(
         "a job of several processes needs a key-file; `gridcast run` makes one by itself");
   }
@@ -142,9 +142,8 @@ std::optional<std::string> JobConfig::disagreement(const AgreedSettings& theirs,
   for (const auto& [setting, mine] : terms()) {
     const auto found = theirs.find(setting);
     if (found != theirs.end() && found->second == mine) continue;
-    return fmt::format("`{}` must be the same everywhere, but rank {} has {} and {} has {}",
-                       setting, settings.rank, mine, who,
-                       found == theirs.end() ? "none" : found->second);
+    return fmt::format("`{}` must be the same everywhere, but {} has {} and {} has {}", setting,
+                       settings.who(), mine, who, found == theirs.end() ? "none" : found->second);
   }
   return std::nullopt;
 }

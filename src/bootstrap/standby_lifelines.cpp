@@ -77,7 +77,7 @@ StandbyLifelines make_standby_lifelines(const JobConfig& job,
   StandbyLifelines lifelines;
   for (const auto& [side, place] : job.neighbours) {
     const NodeId callee = settings.shape.neighbour(settings.node(), side).value_or(settings.node());
-    lifelines.own.emplace(side, call(place.host, ports.at(index(callee) * settings.ranks_per_node),
+    lifelines.own.emplace(side, call(place.host, ports.at(settings.ranks().number({callee})),
                                      word_for(job, callee, opposite(side))));
   }
   exchange("called");

@@ -48,8 +48,7 @@ workload::WorkloadStep step_from_flags(const PlanOptions& options,
       .type = workload::kTypes.at(place_in(workload::kTypeNames, options.type)),
       .over = static_cast<workload::Over>(place_in(workload::kOverNames, options.over))};
   step.count = (config::parse_size(options.bytes) + step.element() - 1) / step.element();
-  const int ranks =
-      workload::RankGroup{workload.map.shape(), workload.ranks_per_node, step.over}.size();
+  const int ranks = workload::RankGroup{workload.ranks(), step.over}.size();
   if (step.root >= ranks) {
     throw std::invalid_argument(fmt::format(
         "--root: {} is outside the communicator, which has ranks 0 to {}", step.root, ranks - 1));

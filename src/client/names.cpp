@@ -8,11 +8,11 @@
 namespace gridcast::client {
 namespace {
 
-bool holds_whole_nodes(const std::vector<Rank>& roster, int ranks_per_node) {
-  if (ranks_per_node == 1) return true;
-  std::map<int, int> ranks_on;
-  for (const Rank rank : roster) ++ranks_on[rank / ranks_per_node];
-  return std::ranges::all_of(ranks_on, [&](auto node) { return node.second == ranks_per_node; });
+bool holds_whole_nodes(const std::vector<Rank>& roster, const RankTable& table) {
+  if (table.per_node() == 1) return true;
+  std::map<NodeId, Slot> ranks_on;
+  for (const Rank rank : roster) ++ranks_on[table.home(rank)];
+  return std::ranges::all_of(ranks_on, [&](auto node) { return node.second == table.per_node(); });
 }
 
 // A rank's communicators that it has not reopened: the world, and then the rest, oldest first.
@@ -139,11 +139,12 @@ std::shared_ptr<CommStatus> Names::open(const engine::Opened& opened, const Comm
                         .incarnation = parent.incarnation,
                         .name = parent.name.empty() ? opened.name : parent.name + "/" + opened.name,
                         .grid = parent.grid,
+                        .homes = parent.homes,
                         .roster = opened.roster.expand(),
                         .rank = opened.rank};
   identity.size = static_cast<int>(identity.roster.size());
   if (opened.id == engine::CommunicatorId::world) identity.roster = std::vector<Rank>();
-  identity.holds_whole_nodes = holds_whole_nodes(identity.roster, identity.grid.ranks_per_node);
+  identity.holds_whole_nodes = holds_whole_nodes(identity.roster, identity.homes);
   return std::make_shared<CommStatus>(CommStatus{
       std::make_shared<CommIdentity>(std::move(identity)),
       std::make_shared<std::vector<Rank>>(opened.members.expand()), opened.next, opened.successes});

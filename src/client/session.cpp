@@ -261,8 +261,9 @@ std::shared_ptr<CommHandle> Session::admission(Lock& lock) {
   if (!world_) {
     const engine::Admitted& welcome = admitted_.value();
     const Grid grid{welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node};
-    world_ = Names::open(welcome.communicators.front(),
-                         {.incarnation = standing_.incarnation, .grid = grid});
+    world_ =
+        Names::open(welcome.communicators.front(),
+                    {.incarnation = standing_.incarnation, .grid = grid, .homes = welcome.ranks()});
   }
   std::shared_ptr<CommHandle> handle = world_handle_.lock();
   if (!handle) world_handle_ = handle = std::make_shared<CommHandle>(shared_from_this(), world_);

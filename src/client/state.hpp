@@ -16,6 +16,7 @@ struct CommIdentity {
   int incarnation = 0;  // Of the session, when this was opened.
   std::string name;
   Grid grid;
+  RankTable homes;           // A rank is not told where the others run.
   std::vector<Rank> roster;  // Empty for the world.
   int size = 0;
   Rank rank = 0;
@@ -23,8 +24,8 @@ struct CommIdentity {
 
   Rank world_rank(Rank of) const { return roster.empty() ? of : roster[of]; }
   Position position(Rank of) const {
-    const int node = world_rank(of) / grid.ranks_per_node;
-    return {node / grid.columns, node % grid.columns};
+    const NodeId home = homes.home(world_rank(of));
+    return {homes.shape().row(home), homes.shape().column(home)};
   }
 };
 

@@ -50,10 +50,11 @@ void read_ranks_per_node(Settings& into, Text text) {
 }
 
 void read_rank(Settings& into, Text text) {
-  into.rank = static_cast<Rank>(parse_count(text));
-  if (parse_count(text) >= into.ranks()) {
+  into.process = static_cast<ProcessNumber>(parse_count(text));
+  if (parse_count(text) >= into.ranks().processes()) {
     throw std::invalid_argument(fmt::format("the {} has ranks 0 to {}, and no rank {}",
-                                            into.shape.describe(), into.ranks() - 1, text));
+                                            into.shape.describe(), into.ranks().processes() - 1,
+                                            text));
   }
 }
 

@@ -13,6 +13,7 @@
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
+#include "grid/rank_table.hpp"
 #include "membership/event.hpp"
 #include "membership/timeouts.hpp"
 #include "observe/wording.hpp"
@@ -31,7 +32,7 @@ struct FaultInjection {
 
 struct Settings {
   Shape shape;
-  Rank rank = 0;
+  ProcessNumber process = 0;
   std::uint32_t ranks_per_node = 1;
   bool emulate = true;
   Forwarding forwarding = Forwarding::router;
@@ -67,9 +68,12 @@ struct Settings {
 
   // For warnings: "node 5 at (1,1) of rack2-03".
   std::string describe(NodeId any) const { return observe::describe_node(shape, any, hosts); }
-  NodeId node() const { return node_id(rank / ranks_per_node); }
-  std::uint32_t slot() const { return rank % ranks_per_node; }
-  std::size_t ranks() const { return shape.size() * ranks_per_node; }
+  RankTable ranks() const { return {shape, ranks_per_node}; }  // As the job begins.
+  NodeId node() const { return ranks().process(process).node; }
+  Slot slot() const { return ranks().process(process).slot; }
+  // For messages, this process or another of its node: "rank 5".
+  std::string who() const { return who(slot()); }
+  std::string who(Slot in_slot) const { return ranks().describe({node(), in_slot}); }
   Map first_map() const;
 };
 

@@ -53,9 +53,8 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
       will_close_(start.will_close),
       has_newcomer_(start.is_newcomer) {
   const RankMap& rank_map = *view_.rank_map;
-  const auto node_of = [&](Rank rank) { return rank_map.node_of(rank); };
-  for (const Rank rank : std::ranges::equal_range(rank_map.by_node, view_.self, {}, node_of)) {
-    const Slot slot = rank_map.world_ranks[rank] % rank_map.ranks_per_node;
+  for (const Rank rank : rank_map.ranks_on(view_.self)) {
+    const Slot slot = rank_map.table.slot(rank_map.world_ranks[rank]);
     callers_.push_back({.slot = slot, .rank = rank, .issued = next_});
     // It is in step with the others only once it has had an outcome.
     if (start.is_newcomer) last_changes_[rank_map.world_ranks[rank]] = next_;
@@ -97,7 +96,7 @@ std::vector<Rank> CommState::untold_changes(Slot slot, const std::vector<Rank>& 
   std::vector<Rank> untold;
   for (Rank place = 0; place < std::ssize(world_ranks); ++place) {
     const auto change = last_changes_.find(world_ranks[place]);
-    if (!map().live(node_id(world_ranks[place] / context_.config.ranks_per_node)) ||
+    if (!map().live(view_.rank_map->table.holder(world_ranks[place])) ||
         (change != last_changes_.end() && change->second >= first_unheard)) {
       untold.push_back(place);
     }

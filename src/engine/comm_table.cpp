@@ -66,10 +66,7 @@ void CommTable::share_grid() {
   context_.router.pass_only(std::nullopt);
 }
 
-int CommTable::world_size() const {
-  return static_cast<int>(context_.config.first_map.shape().size() *
-                          context_.config.ranks_per_node);
-}
+int CommTable::world_size() const { return context_.ranks.size(); }
 
 CommState* CommTable::find(CommunicatorId id) {
   const auto found = by_id_.find(id);
@@ -124,7 +121,7 @@ std::optional<Failure> CommTable::open_subgroup(Slot slot, const CollectiveArgs&
   if (untold.empty()) return name_is_spent(roster.size());
   std::vector<Rank> came;
   std::ranges::copy_if(untold, std::back_inserter(came), [&](Rank place) {
-    return parent->map().live(node_id(roster[place] / context_.config.ranks_per_node));
+    return parent->map().live(context_.ranks.holder(roster[place]));
   });
   const Failure failure{Error::membership_changed, RankList(untold), RankList(came)};
   subgroups_.note_answer(id, slot, failure);
@@ -149,7 +146,7 @@ bool CommTable::must_decline(CommunicatorId invitation) const {
 }
 
 Rank CommTable::world_rank(Slot slot) const {
-  return static_cast<Rank>(index(context_.config.node) * context_.config.ranks_per_node + slot);
+  return context_.ranks.rank_of({context_.config.node, slot}).value();
 }
 
 void CommTable::forget_unblocked() {
@@ -325,7 +322,7 @@ CommState& CommTable::open(const CommState::Start& start, const Map& map) {
 std::vector<CommState::Start> CommTable::own_children(
     const std::shared_ptr<const SplitRecord>& split_record) const {
   const auto is_here = [&](Rank rank) {
-    return node_id(rank / context_.config.ranks_per_node) == context_.config.node;
+    return context_.ranks.holder(rank) == context_.config.node;
   };
   std::vector<CommState::Start> children;
   for (std::size_t i = 0; i < split_record->rosters.size(); ++i) {
@@ -475,7 +472,7 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
 
   const Slot slots = context_.config.ranks_per_node;
   const auto survives = [&](Rank rank) {
-    const NodeId node = node_id(rank / slots);
+    const NodeId node = context_.ranks.holder(rank);
     return map.live(node) && !std::ranges::binary_search(decision.admitted, node);
   };
   const Shape& shape = map.shape();

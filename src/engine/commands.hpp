@@ -9,13 +9,12 @@
 
 #include "base/codec.hpp"
 #include "base/time.hpp"
-#include "grid/shape.hpp"
+#include "grid/rank_table.hpp"
 #include "membership/messages.hpp"
 
 namespace gridcast::engine {
 
-// A rank's place on its node, from 0.
-using Slot = std::uint32_t;
+using gridcast::Slot;
 // In the memory of the rank that made the call.
 using Address = std::uintptr_t;
 
@@ -147,9 +146,14 @@ struct Admitted {
   int ranks_per_node = 1;
   bool job_was_running = false;
   std::vector<Opened> communicators;
+  std::vector<NodeId> spares;
 
+  // Every rank is at its home in this.
+  RankTable ranks() const {
+    return {Shape{rows, columns, wrap}, static_cast<Slot>(ranks_per_node), Holders(spares)};
+  }
   auto fields() {
-    return std::tie(rows, columns, wrap, ranks_per_node, job_was_running, communicators);
+    return std::tie(rows, columns, wrap, ranks_per_node, job_was_running, communicators, spares);
   }
 };
 

@@ -42,6 +42,8 @@ struct NodeConfig {
   bool merges_wake_ups = false;
   std::uint64_t nonce = 0;  // Random, and new for every process.
   std::shared_ptr<RankMapCache> rank_maps = make_rank_map_cache();
+
+  RankTable ranks_on(const Map& map) const { return {map, ranks_per_node}; }
 };
 
 class Host : public fabric::Wire, public membership::EventSink {

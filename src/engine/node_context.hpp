@@ -19,7 +19,8 @@ struct NodeContext {
   Time now;
   Time awake;  // See membership::Neighbours::awake().
   Epoch epoch{};
-  Epoch called_under{};  // See Status.
+  RankTable ranks = config.ranks_on(config.first_map);  // Of the map that communicators are on.
+  Epoch called_under{};                                 // See Status.
   // Whether the world has ever been split. Until then, no other data can be on the grid.
   bool grid_is_shared = false;
   bool came_back = false;  // To a running job, so it has forgotten how subgroups ended.

@@ -13,7 +13,7 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
       .root = has_root(call.collective) ? rank_map.node_of(call.root) : rank_map.nodes().front()};
   if (!has_blocks(problem.collective)) {
     const std::size_t sides =
-        call.collective == Collective::halo ? kDirections.size() * rank_map.ranks_per_node : 1;
+        call.collective == Collective::halo ? kDirections.size() * rank_map.table.per_node() : 1;
     problem.bytes = sides * call.count * call.element;
     return problem;
   }

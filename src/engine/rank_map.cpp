@@ -41,14 +41,22 @@ RankMap::RankMap(const NodeConfig& config, const Map& map, const RankList& roste
                  const plan::Planner* earlier)
     : map(map),
       map_hash(hash_of(map)),
-      ranks_per_node(config.ranks_per_node),
+      table(config.ranks_on(map)),
       roster(roster),
       world_ranks(roster.expand()),
       by_node(live_ranks(*this, map)),
       members(by_node),
       planner(topology_of(*this, config, map), earlier),
       trees(map, nodes()) {
-  std::ranges::stable_sort(by_node, {}, [this](Rank rank) { return node_of(rank); });
+  std::ranges::stable_sort(by_node, {}, [this](Rank rank) { return home_of(rank); });
+}
+
+std::span<const Rank> RankMap::ranks_on(NodeId node) const {
+  const std::optional<NodeId> home = map.holders().home_held_by(node);
+  if (!home) return {};
+  const auto found =
+      std::ranges::equal_range(by_node, *home, {}, [this](Rank rank) { return home_of(rank); });
+  return {found.begin(), found.end()};
 }
 
 std::shared_ptr<RankMap> RankMapCache::rank_map(const NodeConfig& config, const Map& map,

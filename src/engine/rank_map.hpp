@@ -12,15 +12,18 @@ struct RankMap {
           const plan::Planner* earlier = nullptr);
 
   const std::vector<NodeId>& nodes() const { return planner.topology().members; }
-  NodeId node_of(Rank rank) const { return node_id(world_ranks[rank] / ranks_per_node); }
+  NodeId node_of(Rank rank) const { return table.holder(world_ranks[rank]); }
+  NodeId home_of(Rank rank) const { return table.home(world_ranks[rank]); }
+  // Those that this node holds, ascending.
+  std::span<const Rank> ranks_on(NodeId node) const;
 
   // The agreed map itself. The planner and the trees each work on a changed copy of their own.
   Map map;
   std::uint64_t map_hash;
-  Slot ranks_per_node;
+  RankTable table;
   RankList roster;
   std::vector<Rank> world_ranks;  // The roster, expanded.
-  std::vector<Rank> by_node;      // Live ranks, by node and then by rank.
+  std::vector<Rank> by_node;      // Live ranks, by home and then by rank.
   RankList members;               // The same, ascending.
   plan::Planner planner;
   plan::CommitTrees trees;

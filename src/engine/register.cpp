@@ -42,7 +42,8 @@ void Register::move_to(const Map& map, const plan::Branch& tree, const Families&
 }
 
 void Register::enter(Family family) {
-  const auto is_live = [&](Rank rank) { return map_.live(node_id(rank / ranks_per_node_)); };
+  const RankTable ranks(map_, ranks_per_node_);
+  const auto is_live = [&](Rank rank) { return map_.live(ranks.holder(rank)); };
   const SplitRecord& split_record = family.split_record;
   generation_ = std::max(generation_, split_record.generation + 1);
   for (std::size_t i = 0; i < split_record.rosters.size(); ++i) {
@@ -84,7 +85,7 @@ void Register::on_news(Direction from, const base::Bytes& bytes) {
   const std::optional<News> news = base::decode<News>(bytes);
   if (!news || std::ranges::count(tree_links_, from) == 0) return;
   const auto* const opening = std::get_if<Opening>(&*news);
-  const auto world_size = static_cast<int>(map_.shape().size() * ranks_per_node_);
+  const int world_size = RankTable(map_, ranks_per_node_).size();
   if (opening == nullptr || opening->split_record.is_within(world_size)) hear(from, *news);
 }
 

@@ -30,7 +30,7 @@ Rosters by_place(SplitBy by, const RankMap& parent) {
   const Shape& shape = parent.map.shape();
   Rosters rosters;
   for (Rank rank = 0; rank < std::ssize(parent.world_ranks); ++rank) {
-    const NodeId node = parent.node_of(rank);
+    const NodeId node = parent.home_of(rank);
     const int colour = by == SplitBy::rows      ? shape.row(node)
                        : by == SplitBy::columns ? shape.column(node)
                                                 : 0;

@@ -1,9 +1,11 @@
 // What is alive: a shape, less its dead nodes and cut links, with the rates of what is left.
+// It also says which node holds whose ranks.
 #pragma once
 
 #include <array>
 #include <vector>
 
+#include "grid/holders.hpp"
 #include "grid/rates.hpp"
 #include "grid/shape.hpp"
 
@@ -34,8 +36,10 @@ class Map {
   // Measured, like the cuts. So neither may decide the order of a reduction.
   const Rates& rates() const { return rates_; }
   Rates& rates() { return rates_; }
+  const Holders& holders() const { return holders_; }
 
   void set_live(NodeId node, bool live);
+  void set_holders(Holders holders) { holders_ = std::move(holders); }
   // A map never holds half a link: this cuts both directions.
   void cut(NodeId node, Direction direction);
   void cut(Link link);
@@ -55,6 +59,7 @@ class Map {
   Shape shape_;
   std::vector<std::uint8_t> state_;
   Rates rates_;
+  Holders holders_;
 };
 
 }  // namespace gridcast

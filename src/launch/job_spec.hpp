@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "grid/map.hpp"
+#include "grid/rank_table.hpp"
 
 namespace gridcast::launch {
 
@@ -24,6 +24,7 @@ struct Cluster {
 struct JobSpec {
   Map map;  // The grid, less the nodes that never start and the links that never work.
   int ranks_per_node = 1;
+  RankTable ranks() const { return {map, static_cast<std::size_t>(ranks_per_node)}; }
   std::vector<std::string> program;             // With its arguments.
   std::map<std::string, std::string> settings;  // For every rank, by the names in the table.
   // Whatever else must be the same on every machine. The program and its arguments may differ.

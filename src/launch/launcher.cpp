@@ -747,7 +747,7 @@ class Launcher::Parts {
     if (stranded) census_.release_those_leaving(share_.running());
     // A launcher has whole nodes, or a single rank. A node runs in its first rank.
     census_.take(share_.running(),
-                 layout_.ranks.empty() || layout_.ranks.front() % job_.ranks_per_node == 0);
+                 layout_.ranks.empty() || job_.ranks().process(layout_.ranks.front()).slot == 0);
   }
 
   void close() {

@@ -103,7 +103,7 @@ void refuse_launchers_ports(const Wiring& wiring, const Hosts& hosts, std::size_
 std::vector<std::size_t> share_out(const JobSpec& job, const Hosts& hosts, const Wiring& wiring,
                                    std::size_t machines, const Placement& wanted) {
   const Shape& shape = job.map.shape();
-  const std::size_t ranks = shape.size() * job.ranks_per_node;
+  const std::size_t ranks = job.ranks().processes();
   const bool task_a_rank = machines == ranks && shape.size() % hosts.size() == 0;
   if (machines > shape.size() && !task_a_rank) {
     throw std::invalid_argument(
@@ -123,7 +123,8 @@ std::vector<std::size_t> share_out(const JobSpec& job, const Hosts& hosts, const
   }
   std::vector<std::size_t> of_rank(ranks);
   for (std::size_t rank = 0; rank < ranks; ++rank) {
-    of_rank[rank] = machines > shape.size() ? rank : of_node[rank / job.ranks_per_node];
+    const NodeId node = job.ranks().process(static_cast<ProcessNumber>(rank)).node;
+    of_rank[rank] = machines > shape.size() ? rank : of_node[index(node)];
   }
   return of_rank;
 }
@@ -212,7 +213,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   const std::vector<std::size_t> machine_of =
       share_out(job, hosts, addresses, machines.size(), given.placement);
   for (std::size_t node = 0; node < nodes; ++node) {
-    machine_of_node.push_back(machine_of[node * job.ranks_per_node]);
+    machine_of_node.push_back(machine_of[job.ranks().number({node_id(node)})]);
   }
   placement = given.placement;
   if (!given.placement_given) {
@@ -236,9 +237,9 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
     std::string& name = addresses[node].host_name;
     if (name.empty()) name = hosts[machine_of_node[node] / (machines.size() / hosts.size())];
   }
-  for (std::size_t rank = 0; rank < machine_of.size(); ++rank) {
-    if (machine_of[rank] == self && job.map.live(node_id(rank / job.ranks_per_node))) {
-      ranks.push_back(static_cast<Rank>(rank));
+  for (ProcessNumber number = 0; number < std::ssize(machine_of); ++number) {
+    if (machine_of[number] == self && job.map.live(job.ranks().process(number).node)) {
+      ranks.push_back(number);
     }
   }
 }

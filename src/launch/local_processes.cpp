@@ -57,10 +57,10 @@ std::set<NodeId> dead_in_latest_map(const std::vector<bootstrap::AdminReply>& re
   return dead;
 }
 
-std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, int ranks_per_node) {
+std::vector<NodeId> nodes_of(const std::vector<Rank>& ranks, const RankTable& table) {
   std::vector<NodeId> nodes;
   for (const Rank rank : ranks) {
-    const NodeId node = node_id(rank / ranks_per_node);
+    const NodeId node = table.process(rank).node;
     if (nodes.empty() || nodes.back() != node) nodes.push_back(node);
   }
   return nodes;
@@ -86,8 +86,9 @@ std::vector<os::Descriptor> reserve_ports(const JobLayout& layout,
   std::vector<os::Descriptor> ports;
   std::set<config::HostPort> seen;  // Nodes in different network namespaces may have the same one.
   for (const Rank rank : layout.ranks) {
-    if (rank % settings.ranks_per_node != 0) continue;
-    const config::NodeAddress& own = layout.addresses[rank / settings.ranks_per_node];
+    const auto [node, slot] = settings.ranks().process(rank);
+    if (slot != 0) continue;
+    const config::NodeAddress& own = layout.addresses[index(node)];
     for (const config::HostPort& place : bootstrap::listening_places(settings, own)) {
       if (ports.size() < most && seen.insert(place).second)
         ports.push_back(bootstrap::reserve(place));
@@ -114,7 +115,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
     : io_(io),
       scratch_(scratch),
       observer_(observer),
-      numbers_(nodes_of(layout.ranks, job.ranks_per_node)),
+      numbers_(nodes_of(layout.ranks, job.ranks())),
       all_nodes_(job.map.live_nodes()),
       disks_(job.state, scratch.folder(), numbers_),
       errands_(io, layout.addresses, config::Key::read(files.at("key-file"))),
@@ -143,7 +144,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
                              layout.addresses.front().main.host.starts_with("127.");
 
   for (std::size_t at = 0; at < layout.ranks.size(); ++at) {
-    const NodeId number = node_id(layout.ranks[at] / job.ranks_per_node);
+    const NodeId number = job.ranks().process(layout.ranks[at]).node;
     nodes_[number].slots.push_back({{layout.ranks[at], number}, at, cores[at]});
     nodes_[number].restarts_left = job.restarts;
   }

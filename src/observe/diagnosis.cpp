@@ -312,7 +312,7 @@ class Examination {
 
   void blame_rank(Culprit::Kind kind, Rank rank, const CollectiveProgress& progress,
                   std::string_view more) {
-    const NodeId node = node_id(rank / survey_.ranks_per_node);
+    const NodeId node = survey_.ranks().holder(rank);
     blame(kind, node,
           fmt::format("rank {} on {} has not called collective {} ({}) of {} after {}{}", rank,
                       describe(node), progress.sequence, name(progress.collective),

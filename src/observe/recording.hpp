@@ -52,9 +52,8 @@ struct Recording {
   bool forgets_incidents = false;  // Its loop of them has come round. This is not saved.
 
   Duration since_1970(Time time) const { return time.time_since_epoch() + calendar_offset; }
-  Rank rank(engine::Slot slot) const {
-    return static_cast<Rank>(index(node) * ranks_per_node + slot);
-  }
+  RankTable ranks() const { return {shape, ranks_per_node}; }
+  Rank rank(engine::Slot slot) const { return ranks().rank_from(node, slot); }
   std::string name_of(engine::CommunicatorId communicator) const;
 
   auto fields() {

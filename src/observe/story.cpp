@@ -29,7 +29,7 @@ std::string name_ranks(const Recording& recording, const engine::RankList& list,
   const std::vector<Rank> ranks = list.expand();
   std::string text = listed("rank", ranks);
   if (!in_world) return "its " + text;
-  const auto node = [&](Rank rank) { return node_id(rank / recording.ranks_per_node); };
+  const auto node = [&](Rank rank) { return recording.ranks().holder(rank); };
   if (ranks.size() == 1) {
     return fmt::format("{} on {}", text,
                        describe_node(recording.shape, node(ranks.front()), hosts));

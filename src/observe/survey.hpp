@@ -21,6 +21,8 @@ struct JobStatus {
   std::vector<Answer> earlier;  // By NodeId.
   std::vector<Answer> latest;
   Hosts hosts;
+
+  RankTable ranks() const { return {first_map, ranks_per_node}; }
 };
 
 }  // namespace gridcast::observe

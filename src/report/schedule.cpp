@@ -14,8 +14,7 @@ std::vector<workload::RankGroup> groups(const workload::Workload& workload, work
   std::map<std::uint32_t, workload::RankGroup> by_id;
   for (const NodeId node : workload.map.live_nodes()) {
     const auto group =
-        workload::RankGroup::holding(static_cast<Rank>(node) * workload.ranks_per_node,
-                                     workload.map.shape(), workload.ranks_per_node, over);
+        workload::RankGroup::holding(workload.ranks().rank_from(node), workload.ranks(), over);
     by_id.emplace(group.id(), group);
   }
   std::vector<workload::RankGroup> all;
@@ -27,8 +26,7 @@ std::vector<workload::RankGroup> groups(const workload::Workload& workload, work
 engine::RankList roster_of(const workload::RankGroup& group) {
   std::vector<Rank> world_ranks(group.size());
   for (Rank rank = 0; rank < group.size(); ++rank) {
-    world_ranks[rank] =
-        static_cast<Rank>(group.node(rank)) * group.ranks_per_node + rank % group.ranks_per_node;
+    world_ranks[rank] = group.world_rank(rank);
   }
   return engine::RankList(world_ranks);
 }

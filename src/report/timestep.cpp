@@ -24,8 +24,7 @@ std::set<NodeId> costly_places(const workload::Workload& workload) {
   add(node_id(0), shape.rows / 2, shape.columns / 2);
   add(node_id(0), shape.rows - 1, shape.columns - 1);
   const auto rooted = std::ranges::find_if(workload.steps, &workload::WorkloadStep::rooted);
-  const NodeId root =
-      node_id(rooted == workload.steps.end() ? 0 : rooted->root / workload.ranks_per_node);
+  const NodeId root = workload.ranks().home(rooted == workload.steps.end() ? 0 : rooted->root);
   add(root, 0, 1);
   add(root, 1, 0);
   if (const auto dead = map.dead_nodes(); !dead.empty()) add(dead.front(), 0, shape.columns / 2);

@@ -34,7 +34,7 @@ class ExitHalt {
  public:
   ExitHalt(const config::Settings& settings, NodeClient& node, Inbox& inbox)
       : log_(settings),
-        rank_(settings.rank),
+        rank_(settings.process),
         launcher_(settings.mailbox),
         node_(node),
         inbox_(inbox) {}

@@ -29,10 +29,11 @@ observe::Recording blank_recording(const config::Settings& settings) {
           .began = began};
 }
 
-std::string ranks_of(std::uint64_t node, std::uint32_t ranks_per_node) {
-  const std::uint64_t first = node * ranks_per_node;
-  if (ranks_per_node == 1) return fmt::format("rank {} is", first);
-  return fmt::format("ranks {} to {} are", first, first + ranks_per_node - 1);
+std::string ranks_of(NodeId node, const RankTable& ranks) {
+  if (ranks.holders().has_spares()) return "processes are";
+  const Rank first = ranks.rank_from(node);
+  if (ranks.per_node() == 1) return fmt::format("rank {} is", first);
+  return fmt::format("ranks {} to {} are", first, ranks.rank_from(node, ranks.per_node() - 1));
 }
 
 }  // namespace
@@ -42,7 +43,6 @@ FlightRecorder::FlightRecorder(const config::Settings& settings, StateFolder& fo
       log_(config::Log::of_node(settings)),
       folder_(folder),
       shape_(settings.shape),
-      ranks_per_node_(settings.ranks_per_node),
       emulated_(settings.emulate),
       save_at_end_(settings.trace),
       ring_(blank_recording(settings), settings.trace ? kLongRing : kShortRing) {}
@@ -115,7 +115,8 @@ void FlightRecorder::log_event(const membership::Event& event) {
       return log_.warning(fmt::format(
           "calls wait for {}, whose {} silent: stopped, cut off or dead; `evict-silent` is off, so "
           "they wait for as long as it takes",
-          shape_.describe(node_id(event.subject)), ranks_of(event.subject, ranks_per_node_)));
+          shape_.describe(node_id(event.subject)),
+          ranks_of(node_id(event.subject), settings_.ranks())));
     case EventKind::link_up:
       return log_.info(fmt::format("the link to node {} is up", event.subject));
     case EventKind::link_down:

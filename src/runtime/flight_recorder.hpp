@@ -38,7 +38,6 @@ class FlightRecorder : public membership::EventSink {
   config::Log log_;
   StateFolder& folder_;
   Shape shape_;
-  std::uint32_t ranks_per_node_;
   bool emulated_;
   bool save_at_end_;
   bool map_unsaved_ = false;

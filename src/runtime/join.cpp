@@ -26,11 +26,10 @@ namespace {
 client::Warn warn_of_unchecked_failures(const config::Settings& settings) {
   constexpr std::uint64_t kAllUpTo = 100;
   const auto count = std::make_shared<std::atomic<std::uint64_t>>(0);
-  return [log = config::Log(settings), rank = settings.rank, count](std::string_view failure) {
+  return [log = config::Log(settings), who = settings.who(), count](std::string_view failure) {
     const std::uint64_t number = ++*count;
     if (number > kAllUpTo && !std::has_single_bit(number)) return;
-    log.warning(
-        fmt::format("rank {} never checked a failure ({} so far): {}", rank, number, failure));
+    log.warning(fmt::format("{} never checked a failure ({} so far): {}", who, number, failure));
   };
 }
 
@@ -41,7 +40,7 @@ class RankEndpoint final : public client::Endpoint {
         log_(job.settings),
         launcher_(job.settings.mailbox),
         notes_maps_(launcher_.read(bootstrap::Mailbox::kSeveralMachines).has_value()),
-        rank_(job.settings.rank),
+        rank_(job.settings.process),
         membership_note_(launcher_.place_of(bootstrap::Mailbox::member(rank_))),
         outsiders_note_(launcher_.place_of(bootstrap::Mailbox::outsider(rank_))),
         left_note_(launcher_.place_of(bootstrap::Mailbox::left(rank_))),
@@ -131,7 +130,7 @@ class RankEndpoint final : public client::Endpoint {
 // Each process would otherwise be a whole job of one rank, and give a wrong sum without a word.
 void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options,
                                         const config::Settings& settings) {
-  if (options.exchange || settings.ranks() > 1 || options.settings.contains("grid") ||
+  if (options.exchange || settings.ranks().processes() > 1 || options.settings.contains("grid") ||
       std::getenv("GRIDCAST_GRID") != nullptr) {
     return;
   }
@@ -153,7 +152,7 @@ config::Settings settings_to_join_with(const JoinOptions& options) {
   os::hold_standard_descriptors();
   try {
     config::Settings settings = config::read_settings(options.settings, options.defaults);
-    if (settings.mailbox.empty() && settings.rank == 0) {  // Otherwise the launcher has said it.
+    if (settings.mailbox.empty() && settings.process == 0) {  // Otherwise the launcher has said it.
       for (const std::string& warning : config::misspelt_variables())
         config::Log(settings).warning(warning);
     }
@@ -193,16 +192,16 @@ Communicator open_world(const JoinOptions& options) {
         "the gridcast command is of another version than this program's library, and could not "
         "watch over the job. Use the two from one installation");
   }
-  launcher.leave(bootstrap::Mailbox::joining(settings.rank));
-  launcher.take(bootstrap::Mailbox::left(settings.rank));
+  launcher.leave(bootstrap::Mailbox::joining(settings.process));
+  launcher.take(bootstrap::Mailbox::left(settings.process));
   try {
     Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
-    launcher.leave(bootstrap::Mailbox::member(settings.rank));
-    launcher.take(bootstrap::Mailbox::outsider(settings.rank));  // Of an earlier join().
+    launcher.leave(bootstrap::Mailbox::member(settings.process));
+    launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
     return world;
   } catch (const JoinError&) {
-    launcher.take(bootstrap::Mailbox::joining(settings.rank));
+    launcher.take(bootstrap::Mailbox::joining(settings.process));
     throw;
   }
 }

@@ -40,11 +40,12 @@ bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig
   } catch (const std::system_error& error) {
     if (os::lacks_descriptors(error.code().value())) throw;
     trouble = fmt::format(
-        "a node's leader must reach the others' memory, but rank {} cannot open {}; mount /proc "
+        "a node's leader must reach the others' memory, but {} cannot open {}; mount /proc "
         "and leave the process dumpable, or use one rank a node",
-        settings.rank, error.what());
+        settings.who(), error.what());
   }
-  const bootstrap::Greeting greeting = bootstrap::RankGreeting{job.terms(), settings.rank, trouble};
+  const bootstrap::Greeting greeting =
+      bootstrap::RankGreeting{job.terms(), settings.process, trouble};
   const Time latest = os::clock_now() + settings.timeouts.start;
   // Searching is slow when thousands of ranks start at once, and is seldom needed.
   constexpr int kTriesPerSearch = 16;
@@ -73,8 +74,8 @@ bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig
       if (error.code() != asio::error::connection_refused) last_answer = os::clock_now();
       if (job.neighbours_stand_by && tries % kTriesPerSearch == 0 &&
           os::clock_now() - last_answer >= settings.timeouts.give_up()) {
-        throw std::runtime_error(fmt::format("rank {} ended before the job had started",
-                                             settings.rank - settings.slot()));
+        throw std::runtime_error(
+            fmt::format("{} ended before the job had started", settings.who(0)));
       }
     }
     if (leader) {
@@ -86,9 +87,9 @@ bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig
     }
     co_await bootstrap::pause_for(pause);
   }
-  throw std::runtime_error(fmt::format(
-      "rank {} waited in vain for rank {}, which must run on the same machine with the same key",
-      settings.rank, settings.rank - settings.slot()));
+  throw std::runtime_error(
+      fmt::format("{} waited in vain for {}, which must run on the same machine with the same key",
+                  settings.who(), settings.who(0)));
 }
 
 bool is_answered(const engine::Command& command) {

@@ -155,7 +155,7 @@ bool is_last(const engine::Notice& notice) {
 }
 
 void die_with_node(const config::Settings& settings, const std::string& why) {
-  config::Log(settings).warning(fmt::format("rank {} ends, because {}", settings.rank, why));
+  config::Log(settings).warning(fmt::format("{} ends, because {}", settings.who(), why));
   std::raise(SIGKILL);
   std::abort();
 }

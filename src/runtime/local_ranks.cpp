@@ -33,7 +33,7 @@ std::vector<Rank> LocalRanks::missing() const {
   for (Slot slot = 1; slot < settings_.ranks_per_node; ++slot) {
     const auto rank = ranks_.find(slot);
     if (rank != ranks_.end() && rank->second.memory) continue;
-    ranks.push_back(settings_.rank + static_cast<Rank>(slot));
+    ranks.push_back(settings_.ranks().number({settings_.node(), slot}));
   }
   return ranks;
 }
@@ -102,9 +102,9 @@ void LocalRanks::note_silence(Slot slot) {
     return;
   }
   config::Log::of_node(settings_).warning(
-      fmt::format("rank {} is silent, and may be stopped; calls that need it wait for as long as "
+      fmt::format("{} is silent, and may be stopped; calls that need it wait for as long as "
                   "it takes",
-                  settings_.rank + slot));
+                  settings_.who(slot)));
 }
 
 bool LocalRanks::is_behind(Slot slot, engine::CommunicatorId communicator) const {
@@ -171,7 +171,7 @@ void LocalRanks::take_result(Slot slot, const OperationResult& result) {
 }
 
 void LocalRanks::lose_rank(Slot slot) const {
-  die_with_node(settings_, fmt::format("rank {} has ended", settings_.rank + slot));
+  die_with_node(settings_, fmt::format("{} has ended", settings_.who(slot)));
 }
 
 // The rank's process should end first, so that the launcher blames it and lets it finish its exit.
@@ -190,13 +190,12 @@ void LocalRanks::halt_for(Slot slot) {
     if (files[1].revents != 0) break;
     line.receive<ToNode>();
   }
-  die_with_node(settings_,
-                fmt::format("rank {} has exited with a call open", settings_.rank + slot));
+  die_with_node(settings_, fmt::format("{} has exited with a call open", settings_.who(slot)));
 }
 
 void LocalRanks::lose_buffer(Slot slot) const {
-  die_with_node(settings_, fmt::format("a buffer of rank {} is out of reach: {}",
-                                       settings_.rank + slot, std::strerror(errno)));
+  die_with_node(settings_, fmt::format("a buffer of {} is out of reach: {}", settings_.who(slot),
+                                       std::strerror(errno)));
 }
 
 Payload LocalRanks::read(Slot slot, Address address, std::size_t size) {

@@ -72,7 +72,7 @@ void Sleeper::wake_local_ranks() {
   const auto wake = [&](std::uint32_t slot) {
     std::optional<os::Descriptor> process = bootstrap::wake_local_rank(socket_name(slot), job_.key);
     if (!process) return false;
-    job_.woken_ranks.emplace(job_.settings.rank + slot, std::move(*process));
+    job_.woken_ranks.emplace(job_.settings.process + slot, std::move(*process));
     return true;
   };
   // Another user may have filled its queue of calls for a moment.
@@ -85,7 +85,7 @@ void Sleeper::wake_local_ranks() {
   job_.listeners.clear();  // That is how the other ranks hear of it.
   job_.standby_lifelines = {};
   throw std::runtime_error(
-      fmt::format("rank {} ended before the job had started", job_.settings.rank + slots.front()));
+      fmt::format("{} ended before the job had started", job_.settings.who(slots.front())));
 }
 
 void Sleeper::cancel() {

@@ -18,7 +18,7 @@ Incarnation::Incarnation(SimContext& context, NodeId node, int number)
     : context_(context), node_(node), number_(number), running_(context.setup.ranks_per_node) {
   context_.running_ranks += running_;
   for (engine::Slot slot = 0; slot < running_; ++slot) {
-    const auto rank = static_cast<Rank>(index(node) * running_ + slot);
+    const Rank rank = context.setup.ranks().number({node, slot});
     ranks_.push_back(
         std::make_shared<RankProcess>(*this, context.clock, slot, rank, context.program));
     ranks_.back()->start();

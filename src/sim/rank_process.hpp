@@ -34,6 +34,7 @@ class RankProcess final : public Process, public std::enable_shared_from_this<Ra
   void unwind();
 
   Communicator join() override;
+  ProcessId id() const override { return {home_.node(), slot_}; }
   Rank rank() const override { return rank_; }
   int incarnation() const override { return home_.incarnation(); }
   Time now() const override { return clock_.now(); }

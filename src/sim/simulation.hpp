@@ -52,6 +52,8 @@ struct Setup {
   engine::Memory* memory = nullptr;             // Real bytes unless given.
   std::function<void(fabric::Packet&)> tamper;  // May change each packet as it is sent.
   std::function<void(std::string_view)> warn;   // Takes the warnings for the job's log.
+
+  RankTable ranks() const { return {first_map, ranks_per_node}; }
 };
 
 // What a rank's program has in place of an operating system. Its own code takes no time, so a loop
@@ -61,7 +63,8 @@ class Process {
   virtual ~Process() = default;
 
   virtual Communicator join() = 0;
-  virtual Rank rank() const = 0;
+  virtual ProcessId id() const = 0;
+  virtual Rank rank() const = 0;        // In a job without spares.
   virtual int incarnation() const = 0;  // How often the node has been restarted.
   virtual Time now() const = 0;
   virtual void sleep(Duration duration) = 0;

@@ -32,7 +32,7 @@ std::size_t most_halo_sides(const CallParams& call) {
                       return call.partner(rank, side).value_or(rank) != rank;
                     }));
   }
-  return most * call.group.ranks_per_node;
+  return most * call.group.world.per_node();
 }
 
 // Through the busiest port.

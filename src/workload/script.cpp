@@ -15,7 +15,7 @@ constexpr std::size_t kMostCalls = 4096;  // So that reports stay small, whateve
 constexpr std::size_t kBookkeeping = 600;
 
 std::size_t group_size(const Workload& workload, const WorkloadStep& step) {
-  return RankGroup{workload.map.shape(), workload.ranks_per_node, step.over}.size();
+  return RankGroup{workload.ranks(), step.over}.size();
 }
 
 }  // namespace

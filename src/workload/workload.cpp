@@ -68,7 +68,7 @@ void read_root(WorkloadStep& into, const TomlTable& step, const Workload& worklo
     into.root_rule = step.choice("root", kRules) == 0 ? RootRule::rotate : RootRule::zipf;
     return;
   }
-  const int size = RankGroup{workload.map.shape(), workload.ranks_per_node, into.over}.size();
+  const int size = RankGroup{workload.ranks(), into.over}.size();
   const std::int64_t root = step.integer("root", INT64_MIN, INT64_MAX);
   if (root < 0 || root >= size) {
     step.refuse("root", fmt::format("{} is outside the communicator, which has ranks 0 to {}", root,

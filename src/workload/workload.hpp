@@ -36,6 +36,7 @@ struct Workload {
   std::vector<std::string> notices;
 
   void take_grid(const config::Settings& settings);
+  RankTable ranks() const { return {map, static_cast<std::size_t>(ranks_per_node)}; }
   std::size_t processes() const { return map.live_count() * ranks_per_node; }
 };
 

@@ -68,7 +68,7 @@ TEST(CallParams, RootsRotateOverLiveRanksAndGetStandIns) {
                             "{op = 'gather', bytes = '8kB', root = 3, skew = 2}"));
   const std::vector<Rank> members = {0, 2};
   const auto params = [&](workload::CallIndex call_index) {
-    return workload::CallParams{config.script, call_index, {config.workload.map.shape()}, members};
+    return workload::CallParams{config.script, call_index, {config.workload.ranks()}, members};
   };
   EXPECT_EQ(params({.timestep = 1}).root(), 2);
   EXPECT_EQ(params({.timestep = 2}).root(), 0);

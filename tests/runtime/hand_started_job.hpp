@@ -109,12 +109,12 @@ class HandStartedJob {
     own.insert(texts_.begin(), texts_.end());
     own["rank"] = std::to_string(rank);
     auto variables = config::as_variables(own);
-    variables["EXCHANGE_RANKS"] = std::to_string(settings.ranks());
+    variables["EXCHANGE_RANKS"] = std::to_string(settings.ranks().processes());
     ranks.erase(rank);
     return ranks.try_emplace(rank, variables, exchange).first->second;
   }
   std::vector<std::string> start_the_rest() {
-    for (Rank rank = 0; rank < static_cast<Rank>(settings.ranks()); ++rank) {
+    for (Rank rank = 0; rank < static_cast<Rank>(settings.ranks().processes()); ++rank) {
       if (!ranks.contains(rank)) start(rank);
     }
     return hear_all();

@@ -5,16 +5,11 @@
 
 namespace gridcast::bench {
 
-workload::RankGroup group_of(Rank world_rank, const Grid& grid, workload::Over over) {
-  return workload::RankGroup::holding(world_rank, {grid.rows, grid.columns, grid.wrap},
-                                      grid.ranks_per_node, over);
-}
-
-BenchCommunicator::BenchCommunicator(Communicator communicator, workload::Over over,
+BenchCommunicator::BenchCommunicator(Communicator communicator, workload::RankGroup group,
                                      HistoryWriter& history_writer)
     : communicator_(std::move(communicator)),
       history_writer_(&history_writer),
-      group_(group_of(communicator_.world_rank(communicator_.rank()), communicator_.grid(), over)),
+      group_(std::move(group)),
       successes_at_entry_(communicator_.successes()),
       next_sequence_(communicator_.next_sequence()) {
   set_members(communicator_.members());

@@ -13,7 +13,8 @@ struct Evicted {};
 
 class BenchCommunicator {
  public:
-  BenchCommunicator(Communicator communicator, workload::Over over, HistoryWriter& history_writer);
+  BenchCommunicator(Communicator communicator, workload::RankGroup group,
+                    HistoryWriter& history_writer);
 
   Communicator& communicator() { return communicator_; }
   const workload::RankGroup& group() const { return group_; }
@@ -52,7 +53,5 @@ class BenchCommunicator {
   std::uint64_t owed_ = 0;
   Sequence next_sequence_;
 };
-
-workload::RankGroup group_of(Rank world_rank, const Grid& grid, workload::Over over);
 
 }  // namespace gridcast::bench

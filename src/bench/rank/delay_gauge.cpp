@@ -11,10 +11,10 @@ MachinePair path_of(Link link) { return {index(link.first), index(link.second)};
 
 }  // namespace
 
-DelayGauge::DelayGauge(Rank rank, const Grid& grid, Reading first)
+DelayGauge::DelayGauge(Rank rank, const Shape& shape, NodeId node, Reading first)
     : rank_(rank),
-      shape_{grid.rows, grid.columns, grid.wrap},
-      node_(node_id(rank / grid.ranks_per_node)),
+      shape_(shape),
+      node_(node),
       first_(std::move(first)),
       before_step_(first_.statistics.links) {}
 

@@ -17,7 +17,7 @@ class DelayGauge {
     Statistics statistics;
   };
 
-  DelayGauge(Rank rank, const Grid& grid, Reading first);
+  DelayGauge(Rank rank, const Shape& shape, NodeId node, Reading first);
 
   void step_ended(std::uint32_t step, const Statistics& now);
   Delays finish(std::uint32_t last_step, const Reading& last);

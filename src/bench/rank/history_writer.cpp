@@ -71,9 +71,9 @@ void HistoryWriter::ended() {
   if (write_) write_(fmt::format("ended {}\n", who_));
 }
 
-std::string struck_line(NodeId node, int ranks_per_node) {
-  const std::size_t first = index(node) * ranks_per_node;
-  return fmt::format("struck ranks={}-{}\n", first, first + ranks_per_node - 1);
+std::string struck_line(NodeId node, const RankTable& ranks) {
+  return fmt::format("struck ranks={}-{}\n", ranks.rank_from(node),
+                     ranks.rank_from(node, ranks.per_node() - 1));
 }
 
 }  // namespace gridcast::bench

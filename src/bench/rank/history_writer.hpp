@@ -35,6 +35,6 @@ class HistoryWriter {
 };
 
 // For a fault that may put the node out of the map.
-std::string struck_line(NodeId node, int ranks_per_node);
+std::string struck_line(NodeId node, const RankTable& ranks);
 
 }  // namespace gridcast::bench

@@ -50,8 +50,8 @@ class RankProcess final : public RankEnvironment {
     if (script.measures_delays && settings_.slot() > 0) pause_watch_.emplace();
   }
 
-  Grid grid() const override { return grid_of(settings_.shape, settings_.ranks_per_node); }
-  Rank rank() const override { return settings_.rank; }
+  RankTable ranks() const override { return settings_.ranks(); }
+  ProcessId process() const override { return {settings_.node(), settings_.slot()}; }
   Communicator join() override { return gridcast::join(); }
   Time now() const override { return std::chrono::steady_clock::now(); }
   void sleep(Duration duration) override { std::this_thread::sleep_for(duration); }

@@ -39,14 +39,16 @@ std::size_t furnish(std::vector<Turn>& turns, RankEnvironment& environment) {
 
 // Touches the buffers before joining, since the others wait for a rank that comes in midway.
 void warm_up(const workload::Script& script, RankEnvironment& environment) {
+  const RankTable ranks = environment.ranks();
+  const Rank rank = ranks.rank_of(environment.process()).value_or(ranks.size() - 1);
   std::vector<Turn> turns;
   for (const workload::CallIndex& call_index : script.part(0).call_indices(0)) {
     const workload::WorkloadStep& step = script.steps[call_index.step];
     if (step.bytes() < Store::kHugePage / 2) continue;
-    const workload::RankGroup group = group_of(environment.rank(), environment.grid(), step.over);
+    const auto group = workload::RankGroup::holding(rank, ranks, step.over);
     const SharedMembers all = std::make_shared<std::vector<Rank>>(group.all_but({}));
     turns.push_back({0, call_index,
-                     CallFixture(script, call_index, group, group.rank_of(environment.rank()),
+                     CallFixture(script, call_index, group, group.rank_of(rank),
                                  environment.store(call_index.step), all)});
   }
   furnish(turns, environment);
@@ -60,9 +62,9 @@ class Stay {
       : script_(script),
         environment_(environment),
         gauges_(gauges),
-        history_writer_(environment.rank(), gauges.admitted(world.statistics()), history_writer()) {
-    teams_.emplace(workload::Over::all,
-                   BenchCommunicator(std::move(world), workload::Over::all, history_writer_));
+        rank_(world.rank()),
+        history_writer_(rank_, gauges.admitted(world.statistics()), history_writer()) {
+    add_team(workload::Over::all, std::move(world));
   }
 
   // False if the node was evicted.
@@ -88,6 +90,11 @@ class Stay {
     return teams_.at(script_.steps[call_index.step].over);
   }
 
+  void add_team(workload::Over over, Communicator communicator) {
+    const auto group = workload::RankGroup::holding(rank_, environment_.ranks(), over);
+    teams_.emplace(over, BenchCommunicator(std::move(communicator), group, history_writer_));
+  }
+
   HistoryWriter::Write history_writer() {
     if (!script_.keeps_history) return nullptr;
     return [this](std::string lines) { environment_.send({.history = std::move(lines)}); };
@@ -111,7 +118,7 @@ class Stay {
     } else {
       made = parent.reopen(name);
     }
-    if (made) teams_.emplace(over, BenchCommunicator(*made, over, history_writer_));
+    if (made) add_team(over, *made);
     return made.has_value();
   }
 
@@ -167,7 +174,7 @@ class Stay {
                                   environment_.store(call_index.step), team.members())});
   }
 
-  bool hosts_node() const { return environment_.rank() % environment_.grid().ranks_per_node == 0; }
+  bool hosts_node() const { return environment_.process().slot == 0; }
 
   Statistics delay_statistics() {
     if (hosts_node()) return world().communicator().statistics();
@@ -182,7 +189,8 @@ class Stay {
   void run_timed(bool opens) {
     std::optional<DelayGauge> gauge;
     if (script_.measures_delays)
-      gauge.emplace(environment_.rank(), environment_.grid(), read_delays());
+      gauge.emplace(rank_, environment_.ranks().shape(), environment_.process().node,
+                    read_delays());
     const Time start = environment_.now();
     const Duration cpu_at_start = environment_.cpu_time();
     if (opens) announce(start);
@@ -239,11 +247,10 @@ class Stay {
   }
 
   Loads read_gauges(std::size_t buffer_bytes) {
-    const Rank rank = environment_.rank();
-    const int ranks_per_node = environment_.grid().ranks_per_node;
-    Loads loads{.memory = {{rank, {environment_.peak_resident_bytes(), buffer_bytes}}}};
+    const ProcessNumber process = environment_.ranks().number(environment_.process());
+    Loads loads{.memory = {{process, {environment_.peak_resident_bytes(), buffer_bytes}}}};
     if (hosts_node()) {
-      gauges_.read(world().communicator().statistics(), node_id(rank / ranks_per_node), totals_,
+      gauges_.read(world().communicator().statistics(), environment_.process().node, totals_,
                    loads);
     }
     return loads;
@@ -277,6 +284,7 @@ class Stay {
   const workload::Script& script_;
   RankEnvironment& environment_;
   Gauges& gauges_;
+  Rank rank_;
   HistoryWriter history_writer_;
   std::map<workload::Over, BenchCommunicator> teams_;
   workload::PartNumber number_ = 0;
@@ -288,21 +296,21 @@ class Stay {
 }  // namespace
 
 void run_rank(const workload::Script& script, RankEnvironment& environment) {
-  const Rank rank = environment.rank();
+  const std::string who = environment.ranks().describe(environment.process());
   try {
     warm_up(script, environment);
     Gauges gauges;
     Communicator world = environment.join();
     while (!Stay(script, environment, gauges, world).play()) world = world.rejoin();
   } catch (const JoinError& error) {
-    RankReport report{.notices = {fmt::format("rank {} could not join: {}", rank, error.what())}};
+    RankReport report{.notices = {fmt::format("{} could not join: {}", who, error.what())}};
     // A node may hear of the end before its launcher does.
     if (std::string_view(error.what()).find("the job has ended") == std::string_view::npos) {
-      report.unjoined = {node_id(rank / environment.grid().ranks_per_node)};
+      report.unjoined = {environment.process().node};
     }
     environment.send(std::move(report));
   } catch (const std::exception& error) {
-    environment.send({.problems = {fmt::format("rank {}: {}", rank, error.what())}});
+    environment.send({.problems = {fmt::format("{}: {}", who, error.what())}});
   }
 }
 

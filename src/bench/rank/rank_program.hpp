@@ -4,6 +4,7 @@
 
 #include "bench/rank/store.hpp"
 #include "bench/results/rank_report.hpp"
+#include "grid/rank_table.hpp"
 #include "gridcast/gridcast.hpp"
 
 namespace gridcast::bench {
@@ -13,9 +14,9 @@ class RankEnvironment {
  public:
   virtual ~RankEnvironment() = default;
 
-  // The world, as the rank knows it before it has joined.
-  virtual Grid grid() const = 0;
-  virtual Rank rank() const = 0;
+  // All that a process knows before it has joined.
+  virtual RankTable ranks() const = 0;
+  virtual ProcessId process() const = 0;
   virtual Communicator join() = 0;
   // Every collective of a step goes through here, so that a test can spoil one.
   virtual Outcome run(Communicator& communicator, const Call& call) {
@@ -37,10 +38,6 @@ class RankEnvironment {
   virtual std::size_t peak_resident_bytes() const = 0;
   virtual void send(RankReport report) = 0;
 };
-
-inline Grid grid_of(const Shape& shape, std::size_t ranks_per_node) {
-  return {shape.rows, shape.columns, shape.wrap, static_cast<int>(ranks_per_node)};
-}
 
 void run_rank(const workload::Script& script, RankEnvironment& environment);
 

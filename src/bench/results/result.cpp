@@ -12,11 +12,12 @@ constexpr double kFarTooSlow = 5;
 constexpr double kShortCall = 2e-3;  // Seconds, by its bound.
 constexpr double kRounding = 1e-9;   // Of a sum of seconds.
 
-std::map<int, MemoryPeak> memory_by_node(const Loads& loads, int ranks_per_node) {
-  std::map<int, MemoryPeak> nodes;
-  for (const auto& [rank, peak] : loads.memory) {
-    nodes[rank / ranks_per_node].resident += peak.resident;
-    nodes[rank / ranks_per_node].buffers += peak.buffers;
+std::map<NodeId, MemoryPeak> memory_by_node(const Loads& loads, const RankTable& ranks) {
+  std::map<NodeId, MemoryPeak> nodes;
+  for (const auto& [process, peak] : loads.memory) {
+    MemoryPeak& node = nodes[ranks.process(process).node];
+    node.resident += peak.resident;
+    node.buffers += peak.buffers;
   }
   return nodes;
 }
@@ -59,7 +60,7 @@ Figures::Figures(const workload::Workload& workload, const Result& result) {
   for (const auto& [link, load] : result.loads.links) {
     max_flows_per_link = std::max(max_flows_per_link, load.max_flows);
   }
-  for (const auto& [node, peak] : memory_by_node(result.loads, workload.ranks_per_node)) {
+  for (const auto& [node, peak] : memory_by_node(result.loads, workload.ranks())) {
     if (peak.resident > largest_node.resident) largest_node = peak;
     if (peak.resident > peak.buffers) {
       most_beyond_buffers = std::max(most_beyond_buffers, peak.resident - peak.buffers);

@@ -34,9 +34,8 @@ bool covers_the_result(const Return& returned, const workload::CallParams& call)
 
 // The ids of the groups that had a member at some time in a part, by the kind of group.
 std::map<workload::Over, std::set<std::uint32_t>> groups_present(const PartTotals& totals,
-                                                                 const Shape& shape,
-                                                                 int ranks_per_node) {
-  const workload::RankGroup world{shape, ranks_per_node};
+                                                                 const RankTable& ranks) {
+  const workload::RankGroup world{ranks};
   std::set<std::uint64_t> memberships;
   for (const auto& [call, returned] : totals.returns) {
     if (call.first == world.id()) memberships.insert(returned.members);
@@ -45,7 +44,7 @@ std::map<workload::Over, std::set<std::uint32_t>> groups_present(const PartTotal
   for (const std::uint64_t members : memberships) {
     for (const Rank rank : world.all_but(totals.absent.at(members))) {
       for (const auto over : {workload::Over::all, workload::Over::rows, workload::Over::columns}) {
-        groups[over].insert(workload::RankGroup::holding(rank, shape, ranks_per_node, over).id());
+        groups[over].insert(workload::RankGroup::holding(rank, ranks, over).id());
       }
     }
   }
@@ -176,7 +175,7 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
   const std::vector<workload::CallIndex> call_indices =
       script_.part(number).call_indices(timestep.timestep);
   std::map<std::uint32_t, std::map<std::uint32_t, double>> bounds;  // By step, then by group.
-  auto present = groups_present(totals, map_.shape(), workload_.ranks_per_node);
+  auto present = groups_present(totals, workload_.ranks());
   std::map<std::uint32_t, std::set<std::uint32_t>> undigested;  // By step, the groups still owed.
   for (const workload::Part::Run& run : script_.part(number).runs) {
     const workload::WorkloadStep& step = script_.steps[run.step];
@@ -189,8 +188,7 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
     } else if (returned.error != Error::none) {
       ++timestep.steps[call_indices.at(std::max(returned.call_index, 0)).step].failures;
     } else if (returned.call_index >= 0) {
-      const workload::RankGroup group =
-          workload::RankGroup::with_id(call.first, map_.shape(), workload_.ranks_per_node);
+      const workload::RankGroup group = workload::RankGroup::with_id(call.first, workload_.ranks());
       const std::vector<Rank> members = group.all_but(totals.absent.at(returned.members));
       const workload::CallParams params{script_, call_indices.at(returned.call_index), group,
                                         members};
@@ -220,8 +218,8 @@ void ResultBuilder::enter_departures(const Entry& entry) {
   for (const auto& [call, returned] : entry.totals.returns) {
     if (call.first != workload::RankGroup().id()) continue;
     for (const Rank rank : returned.left) {
-      if (rank % workload_.ranks_per_node != 0) continue;
-      timeline_.left(node_id(rank / workload_.ranks_per_node), entry.last_heard);
+      if (workload_.ranks().slot(rank) != 0) continue;
+      timeline_.left(workload_.ranks().home(rank), entry.last_heard);
     }
   }
 }
@@ -254,7 +252,7 @@ void ResultBuilder::enter_map(const PartTotals& totals, TimestepResult& timestep
   for (const auto& [call, returned] : totals.returns) {
     if (returned.call_index != Return::kClosing || returned.error != Error::none) continue;
     for (const Rank rank : totals.absent.at(returned.members)) {
-      map_.set_live(node_id(rank / workload_.ranks_per_node), false);
+      map_.set_live(workload_.ranks().home(rank), false);
     }
   }
   bound_.set_map(best_of(before, map_));

@@ -186,9 +186,8 @@ class Inquiry {
       if (strike.at < timestep.ended && strike.at + strike.fault.duration > timestep.began)
         struck.insert(strike.fault.nodes.begin(), strike.fault.nodes.end());
     }
-    return std::ranges::all_of(cause.ranks, [&](Rank rank) {
-      return struck.contains(node_id(rank / workload_.ranks_per_node));
-    });
+    return std::ranges::all_of(
+        cause.ranks, [&](Rank rank) { return struck.contains(workload_.ranks().home(rank)); });
   }
 
   // Whether timesteps on this map are slower than those on the first, and this one no more so.
