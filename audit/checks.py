@@ -3,7 +3,10 @@ import collections
 import math
 import zlib
 
+import communicator_checks
 import excuses
+import health_checks
+import life_checks
 import long_checks
 import model
 from record import ENDINGS
@@ -103,9 +106,9 @@ def subgroups_agree(record):
             if any(called.get((line["name"], rank), math.inf) > line["time"]
                    for rank in line["asked"]):
                 yield f"{what} succeeded before all had called"
-        else:
+        elif line["error"] != "deadline_missed":
             blamed = {line["asked"][rank] // record.scenario.ranks_per_node
-                      for rank in line["left"]}
+                      for rank in line["left"] + line["came"]}
             if not blamed or not blamed <= record.scenario.exposed:
                 yield f"{what} gave {line['error']}, and blames the nodes {sorted(blamed)}"
 
@@ -128,6 +131,8 @@ def buffers_given_back(record):
     for call in filter(has_buffers, record.returned()):
         if call.later and call.later["arena"] != call.result["arena"]:
             yield f"{call} changed a buffer after it had returned"
+        if call.result["written_early"]:
+            yield f"{call} works on copies, and changed its output before its outcome"
 
 
 def float_sums(record):
@@ -146,6 +151,10 @@ def same_bits(record):
     for key, call in float_sums(record):
         if first.setdefault(key, call).result["output"] != call.result["output"]:
             yield f"{call} has other bits than {first[key]}"
+    for each in record.with_outcome("none"):
+        if each.decided[0].issue["op"] == "allreduce":
+            if len({call.result["output"] for call in each.decided}) > 1:
+                yield f"{each} has other bits on other ranks"
 
 
 def order(record):
@@ -153,6 +162,8 @@ def order(record):
     for call in record.returned():
         if call.result["numbered"] != call.issue["seq"]:
             yield f"{call} came back as number {call.result['numbered']}"
+        if call.result.get("request_number", call.issue["seq"]) != call.issue["seq"]:
+            yield f"{call} had a request of number {call.result['request_number']}"
         if call.result.get("overtaken"):
             yield f"{call} was still open when the next had data or an outcome"
         before = last.get(id(call.comm))
@@ -304,11 +315,11 @@ def admission(record):
     for (comm, seq), each in record.decided.items():
         if seq % 2**32 == 0 or (comm, seq) in known:
             known[comm, seq + 1] = known.get((comm, seq), 0) + (each.outcome["error"] == "none")
-    for line in record.lines["open"]:
+    for line in record.lines["open"] + record.lines["closed"]:
         key = line["comm"], line["seq"]
         right = 0 if line["seq"] % 2**32 == 0 else known.get(key, line["successes"])
         if line["successes"] != right:
-            yield f"{line['life']} opened {key} with {line['successes']} successes, not {right}"
+            yield f"{line['life']} stood at {key} with {line['successes']} successes, not {right}"
     ran = set()
     for line in sorted(record.lines["joined"], key=lambda line: line["time"]):
         if line["life"][0] in ran and not line["rejoined"]:
@@ -327,10 +338,12 @@ def no_hang(record):
         yield f"the job ended with: {record.ending}"
     if record.scenario.stalls and not record.lines["logged_stranding"]:
         yield "the launcher did not say that no majority can form"
+    ordered = {(line["pid"], line["code"]) for line in record.lines["abandons"] if "code" in line}
     for event in record.events:
         if event["event"] == "end" and record.ending != "hung":
             killed = event["node"] in record.scenario.exposed and event.get("signal") == 9
             killed = killed or (record.scenario.stalls and event.get("signal") == 15)
+            killed = killed or (event.get("pid"), event.get("code")) in ordered
             if not killed and (event.get("code") or event.get("signal")):
                 yield f"world rank {event['rank']} crashed: {event}"
     if record.ending == record.scenario.exit_code:
@@ -355,4 +368,5 @@ CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, subgroups_agre
           buffers_given_back, same_bits, order, no_silent_change, root_gone, mismatch_named,
           late_named, only_delays, excuses.excuses_lapse, one_map,
           no_conflicts, no_reruns, majority_needed, admission, refusal_named, few_maps,
-          claims_hold, no_hang, reached_its_aim, *long_checks.CHECKS)
+          claims_hold, no_hang, reached_its_aim, *long_checks.CHECKS, *life_checks.CHECKS,
+          *communicator_checks.CHECKS, *health_checks.CHECKS)

@@ -11,10 +11,10 @@ from record import ENDINGS
 
 # The launcher logs a fault before the nodes hear of it, or of its end.
 LAG = 1e9
-LASTING = ("cut", "corrupt", "slow", "flap")
+LASTING = ("cut", "corrupt", "slow", "flap", "lose", "slow_port")
 
 
-def _faults(record):
+def faults_of(record, lasting=LASTING):
     """Yields (from, until, nodes, links) for each that hid any."""
     scenario, troubled = record.scenario, collections.defaultdict(list)
     for event in record.events:
@@ -26,7 +26,7 @@ def _faults(record):
             longest = max(fault.get("seconds", 0) for fault in scenario.faults)
             yield time, time + longest * 1e9, range(scenario.rows * scenario.columns), ()
         for link in links:
-            if kind in LASTING:
+            if kind in lasting:
                 troubled[link].append(time)
             elif kind == "heal" and link in troubled:
                 yield troubled.pop(link)[0], time, (), (link,)
@@ -34,12 +34,23 @@ def _faults(record):
     yield from ((stop["from"], stop["until"], (stop["node"],), ()) for stop in record.stops)
 
 
-def _absences(record, endings):
+def _first_endings(record):
+    """By node and incarnation."""
+    first = {}
+    for call in sorted(record.returned(), key=lambda call: call.result["time"]):
+        if call.error in ENDINGS:
+            first.setdefault((call.life[0] // record.scenario.ranks_per_node, *call.life[1:]), call)
+    return first
+
+
+def absences_of(record):
     """Yields (from, until, node) for each time that a node was no member."""
     per_node = record.scenario.ranks_per_node
     ends = [(event["time_ns"], event["node"]) for event in record.events
             if event["event"] == "end" and (event["signal"] or event.get("code"))]
-    ends += [(call.result["time"], call.life[0] // per_node) for call in endings]
+    ends += [(call.result["time"], call.life[0] // per_node)
+             for call in _first_endings(record).values()]
+    ends += [(line["time"], line["life"][0] // per_node) for line in record.lines["abandons"]]
     for time, node in ends:
         back = min((line["time"] for line in record.lines["joined"]
                     if line["life"][0] // per_node == node and line["time"] > time),
@@ -53,11 +64,16 @@ def _last_success(record, node, before):
                 if call.result["time"] < before), default=0)
 
 
-def _is_with_a_majority(scenario, node, away, cuts):
+def declared_damage(scenario):
     declared = scenario.settings
     dead = {int(each) for each in declared.get("dead", "").split(",") if each}
-    cuts = cuts | {frozenset(map(int, each.split("-")))
-                   for each in declared.get("cut", "").split(",") if each}
+    return dead, {frozenset(map(int, each.split("-")))
+                  for each in declared.get("cut", "").split(",") if each}
+
+
+def is_with_a_majority(scenario, node, away, cuts):
+    dead, never_work = declared_damage(scenario)
+    cuts = cuts | never_work
     reached, edge = set(), [node]
     while edge:
         one = edge.pop()
@@ -69,24 +85,27 @@ def _is_with_a_majority(scenario, node, away, cuts):
     return 2 * len(reached) > scenario.rows * scenario.columns - len(dead)
 
 
-def excuses_lapse(record):
-    scenario, first = record.scenario, {}
-    for call in sorted(record.returned(), key=lambda call: call.result["time"]):
-        if call.error in ENDINGS:
-            first.setdefault((call.life[0] // scenario.ranks_per_node, *call.life[1:]), call)
-    faults, absences = list(_faults(record)), list(_absences(record, first.values()))
-    for (node, start, _), call in first.items():
+def unasked_endings(record):
+    """Yields (node, call, since, until) for each incarnation that was put out while it ran."""
+    for (node, start, _), call in _first_endings(record).items():
         until = call.result["time"]
         since = _last_success(record, node, until) - LAG
-        gave_up = any(line["life"][0] // scenario.ranks_per_node == node and
+        gave_up = any(line["life"][0] // record.scenario.ranks_per_node == node and
                       since <= line["time"] <= until for line in record.lines["abandons"])
         was_dying = any(event["event"] == "end" and event["signal"] and
                         (event["node"], event["start"]) == (node, start) and
                         event["time_ns"] <= until + LAG for event in record.events)
+        if not gave_up and not was_dying:
+            yield node, call, since, until
+
+
+def excuses_lapse(record):
+    faults, absences = list(faults_of(record)), list(absences_of(record))
+    for node, call, since, until in unasked_endings(record):
         recent = [fault for fault in faults if fault[0] <= until and fault[1] >= since]
         away = {one for _, _, nodes, _ in recent for one in nodes}
         away |= {one for began, ended, one in absences
                  if one != node and began <= until and ended >= since}
         cuts = {link for _, _, _, links in recent for link in links}
-        if not gave_up and not was_dying and _is_with_a_majority(scenario, node, away, cuts):
+        if is_with_a_majority(record.scenario, node, away, cuts):
             yield f"{call} gave {call.error}, with no fault to blame since its last success"

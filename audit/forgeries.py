@@ -3,6 +3,7 @@ import dataclasses
 
 import checks
 import excuses
+import health_forgeries
 import long_checks
 
 
@@ -127,7 +128,7 @@ def _open_a_subgroup(record, *errors, callers=(0, 1), got=(0, 1), left=(1,)):
         _add(record, "subgroup_called", name="forged", life=(rank, 0, 1))
     for error in errors:
         _add(record, "subgroup_returned", name="forged", error=error, asked=(0, 1), got=got,
-             left=left)
+             left=left, came=())
 
 
 FORGERIES = (
@@ -176,6 +177,7 @@ FORGERIES = (
                                                 "signal": 11})),
     (checks.no_hang, lambda r: r.lines["left"].clear()),
     (checks.reached_its_aim, lambda r: _scenario(r, expects=("isolated",))),
+    *health_forgeries.FORGERIES,
 )
 
 

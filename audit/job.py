@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 
+import by_hand
 import machines
 
 LAST_FAULT = 60  # Seconds. A job that has not reached its strikes by then is stuck.
@@ -29,7 +30,9 @@ class Scenario:
     intake: str = ""  # The rate at which each of them takes bytes in, behind a short queue.
     # By node, where each of its starts in turn is struck, such as "kill:prepared:30".
     strikes: dict = dataclasses.field(default_factory=dict)
-    signals: tuple = ()  # (seconds, rank, signal), for one process and not its whole node.
+    signals: tuple = ()  # (seconds, rank, signal), for one process. Rank -1 is the launcher.
+    orders: tuple = ()  # (seconds, rank, one of client/orders.hpp).
+    by_hand: dict = None  # If given, by_hand.py starts the job. These are fields of its Plan.
     nap_seconds: float = 0  # How long a `stop` strike lasts.
     cut_off: tuple = ()  # Nodes that may be evicted although nothing kills them.
     gone: tuple = ()  # Nodes that are not there at the end.
@@ -61,11 +64,23 @@ class Scenario:
     most_maps: int = None
     forks: bool = False  # A thread of each rank keeps forking children.
     corner: bool = False  # Run client/corners.cpp's program of this name, up to a "+", instead.
+    nests: bool = False  # Lasting communicators have brief splits and subgroups of their own.
+    all_types: bool = False  # Every type with every operation. Not together with `nuisances`.
+    throws: int = 0  # Beside one request in so many, an exception is thrown and caught.
+    window: int = 4  # One more than the most requests that stay open on a communicator.
+    deadline_ms: int = 100  # Of the calls with a late rank.
+    quiet: bool = False  # Nothing may be logged.
+    recurring: bool = False  # Outcomes must keep coming while its faults last.
     patience: int = 60  # Seconds after the last fault, before the job counts as hung.
 
     @property
     def processes(self):
         return self.rows * self.columns * self.ranks_per_node
+
+    @property
+    def timeless(self):
+        """No timeout can fire in it, so a busy host cannot fail it."""
+        return self.settings.get("suspicion-timeout") == "600s"
 
     @property
     def survivors(self):
@@ -95,7 +110,7 @@ class Scenario:
     def without_faults(self):
         """It is long enough for each of the calls that repeat, after those that split."""
         return dataclasses.replace(self, faults=[], strikes={}, signals=(), bad_wires=False,
-                                   calls=16, misuse=0, long_misuse=0, forks=False)
+                                   calls=16, misuse=0, long_misuse=0, forks=False, orders=())
 
     def neighbour(self, node, step):
         place = []
@@ -131,7 +146,9 @@ class Scenario:
                 "long_misuse": self.long_misuse, "abandons": int(self.abandons),
                 "camps": int(self.camps), "skew_ms": self.skew_ms, "only": ",".join(self.only),
                 "least_bytes": self.least_bytes, "roots": ",".join(map(str, self.roots)),
-                "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires)}
+                "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires),
+                "nests": int(self.nests), "all_types": int(self.all_types), "throws": self.throws,
+                "window": self.window, "deadline_ms": self.deadline_ms, "orders": len(self.orders)}
         if self.dies_at_end is not None:
             keys["die_at_end"] = self.dies_at_end
         for node, points in self.strikes.items():
@@ -142,6 +159,9 @@ class Scenario:
             program = [clients / "corners", folder, self.name.partition("+")[0]]
         command = [gridcast, "run", *(f"--{key}={value}" for key, value in flags.items()), "--",
                    *program]
+        if self.by_hand is not None:
+            (folder / "by-hand.json").write_text(json.dumps({"faults": inside, **self.by_hand}))
+            return ["unshare", "-rnm", sys.executable, "-B", by_hand.__file__, folder, *command]
         if self.machines == 1:
             return command
         (folder / "machines.json").write_text(
@@ -182,11 +202,14 @@ def _wake_sleepers(scenario, events, asleep, folder):
                     del asleep[event["pid"]]
 
 
-def _send_due_signals(scenario, pending, events, folder):
-    running = _running(events)
+def _send_due_signals(scenario, pending, events, folder, launcher):
+    running = {**_running(events), -1: {"pid": launcher.pid}}
     while pending and events and time.monotonic() > events[0]["time_ns"] / 1e9 + pending[0][0]:
         due, rank, number = pending.pop(0)
-        if number == signal.SIGCONT:
+        if isinstance(number, str):
+            (folder / f"order.{rank}").write_text(number)
+            continue
+        if number == signal.SIGCONT and rank >= 0:
             stopped = max(at for at, whom, _ in scenario.signals if whom == rank and at < due)
             _note_stop(folder, rank // scenario.ranks_per_node, events[0]["time_ns"] / 1e9 + stopped)
         if rank in running:
@@ -196,11 +219,12 @@ def _send_due_signals(scenario, pending, events, folder):
 
 def _watch(scenario, launcher, folder):
     """Lets the clients stop once the faults are over, and says how the job ended."""
-    began, calm_since, asleep, signals = time.monotonic(), None, {}, sorted(scenario.signals)
+    began, calm_since, asleep = time.monotonic(), None, {}
+    signals = sorted([*scenario.signals, *scenario.orders], key=lambda each: each[0])
     while launcher.poll() is None:
         time.sleep(0.1)
         events = _events(folder)
-        _send_due_signals(scenario, signals, events, folder)
+        _send_due_signals(scenario, signals, events, folder, launcher)
         if scenario.nap_seconds:
             _wake_sleepers(scenario, events, asleep, folder)
         struck = sum(event["event"] not in ("start", "end") and "lasts" not in event
@@ -212,7 +236,7 @@ def _watch(scenario, launcher, folder):
         if calm_since is None and struck >= len(scenario.faults) and not signals and not armed:
             calm_since = time.monotonic()
         calm = time.monotonic() - calm_since if calm_since else -1
-        if calm > (1 if scenario.faults else 0):
+        if calm > (1 if scenario.faults or scenario.orders else 0):
             (folder / "stop").touch()
         if calm > scenario.patience or time.monotonic() - began > scenario.patience + LAST_FAULT:
             return "stalled" if scenario.stalls else "hung"
@@ -237,6 +261,7 @@ def play(scenario, gridcast, clients, folder):
     (folder / "stops").touch()
     with open(folder / "output", "w") as output:
         launcher = subprocess.Popen(scenario.command(gridcast, clients, folder),
+                                    env={**os.environ, "TMPDIR": str(folder)},
                                     stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         try:
             ending = _watch(scenario, launcher, folder)
@@ -248,6 +273,8 @@ def play(scenario, gridcast, clients, folder):
     pids = [event["pid"] for event in _events(folder) if event["event"] == "start"]
     if not _all_end_soon(pids, folder):
         ending = "processes left behind"
+    elif isinstance(ending, int) and scenario.machines == 1 and any(folder.glob("gridcast-*")):
+        ending = "a temporary folder left behind"
     (folder / "ending").write_text(json.dumps(ending))
     if scenario.long_on and scenario != scenario.without_faults():
         play(scenario.without_faults(), gridcast, clients, folder / "calm")

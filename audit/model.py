@@ -13,6 +13,14 @@ ELEMENTS = {
     "f64_max": (np.float64, 1, np.maximum), "u8x3": (np.uint8, 3, np.add),
     "u32x5": (np.uint32, 5, np.add),
 }
+# A name that ends with ~ is noisy, as client/script.hpp explains.
+ELEMENTS |= {f"{name}_{op}{noise}": (np.dtype(lane).type, lanes, operation)
+             for name, lane, lanes in (("i32", "i4", 1), ("i64", "i8", 1), ("u32", "u4", 1),
+                                       ("u64", "u8", 1), ("f32", "f4", 1), ("f64", "f8", 1),
+                                       ("c64", "f4", 2), ("c128", "f8", 2))
+             for op, operation in (("sum", np.add), ("prod", np.multiply), ("min", np.minimum),
+                                   ("max", np.maximum))
+             for noise in ("", "~")}
 EAST_SOUTH_WEST_NORTH = ((0, 1), (1, 0), (0, -1), (-1, 0))
 
 
@@ -26,12 +34,19 @@ def mix(x):
 def input_of(call):
     """The bytes that client/arena.hpp made. The record's digest of them confirms it."""
     issue = call.issue
-    lane, _, operation = ELEMENTS[issue["element"]]
+    lane, lanes, operation = ELEMENTS[issue["element"]]
+    key = mix((issue["salt"] + mix(call.rank)) & MASK)
     words = np.arange(1, issue["in"][1] // np.dtype(lane).itemsize + 1, dtype=np.uint64)
-    words *= np.uint64(mix((issue["salt"] + mix(call.rank)) & MASK) | 1)
+    words *= np.uint64(key | 1)
     words ^= words >> np.uint64(29)
     if operation is np.multiply:
         words |= np.uint64(1)
+    if issue["element"].endswith("~"):
+        whole = 1.0 + words % np.uint64(4) if operation is np.add else (words & np.uint64(2)) - 1.0
+        if operation is np.multiply and lanes == 2:
+            place = np.arange(len(words))
+            whole[(key // 2 % 2 + place // 2 + place) % 2 == 0] = 0
+        return (whole + (words >> np.uint64(12)) * 2.0**-65).astype(lane).view(np.uint8)
     if lane is np.float64:
         return ((words >> np.uint64(12)) | np.float64(1).view(np.uint64)).view(np.uint8)
     if lane is np.float32:
@@ -81,8 +96,10 @@ class Success:
 
     @functools.cached_property
     def combined(self):
-        vectors = (each.view(self.lane) for each in self.sent.values())
-        return functools.reduce(self.operation, vectors).view(np.uint8)
+        element = self.issue["element"]
+        kind = f"c{self.element_bytes}" if element.startswith("c") else self.lane
+        total = functools.reduce(self.operation, (each.view(kind) for each in self.sent.values()))
+        return (np.round(total) + 0 if element.endswith("~") else total).view(np.uint8)
 
     @functools.cached_property
     def gathered(self):

@@ -81,6 +81,7 @@ class Record:
         for path in sorted(folder.glob("*.jsonl")):
             self._add_process(path)
         output = (folder / "output").read_text(errors="replace").splitlines()
+        self.lines["logged"] = output
         self.lines["logged_wait"] = [line for line in output if "wait for a majority" in line]
         self.lines["logged_stranding"] = [line for line in output if "no majority can ever form again" in line]
         everything = collections.defaultdict(Collective)

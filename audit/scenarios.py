@@ -292,15 +292,17 @@ def chaos(seed):
 
 
 RANK_3_DIES = {"ranks_per_node": 2, "gone": (1,), "cut_off": (1,), "exit_code": 137}
+TIMELESS = {"ranks_per_node": 2, "settings": {"suspicion-timeout": "600s"},
+            "isolation_seconds": 600, "patience": 600}
 CORNERS = [
     Scenario(name, **{"rows": 3, "columns": 3, "corner": True, "isolation_seconds": 2, **rest})
     for name, rest in {
-        "wrong-calls": {"ranks_per_node": 2},
-        "subtle-mismatches": {"ranks_per_node": 2},
+        "wrong-calls": TIMELESS,
+        "subtle-mismatches": TIMELESS,
         "special-floats": {"ranks_per_node": 2},
         "deep-pipeline": {"rows": 1, "ranks_per_node": 2},
         "many-communicators": {"rows": 2, "gone": (5,), "cut_off": (5,), "exit_code": 137},
-        "colliding-names": {"ranks_per_node": 2},
+        "colliding-names": TIMELESS,
         "forked-child": {"ranks_per_node": 2},
         "early-leaver": {},
         "one-row-works-late": {},
@@ -318,6 +320,8 @@ CORNERS = [
         "many-maps": {"rows": 1, "patience": 200},
         "memory-during-a-wait+faults": {"rows": 2, "columns": 2, "faults": (
             trouble("flap", 1, 9, [(0, 1)], period="50ms") + stall(3, 1.5, [(2, 3)]))},
+        "memory-during-a-wait+pauses": {"rows": 2, "columns": 2, "ranks_per_node": 2, "faults": (
+            pause(2.8, 1.9, 3) + pause(8.5, 1.9, 0))},
         "beyond-four-gigabytes+faults": {
             "rows": 1, "columns": 2, "settings": {"emulate": "false"},
             "faults": trouble("flap", 1, 0, [(0, 1)], period="200ms")},

@@ -78,6 +78,7 @@ Every entry has a line here.
 - [The traps of a first hour, and of a first night on call](decisions/traps.md)
 - [Layers and names](decisions/layers-and-names.md)
 - [A manual that can be read](decisions/manual.md)
+- [One outside checker](decisions/one-outside-checker.md)
 
 ## Measurements
 
@@ -92,6 +93,7 @@ Every entry has a line here.
 - [Trying it as a new user](measurements/new-user.md)
 - [Beside Open MPI, on links that the kernel enforces](measurements/peers.md)
 - [A verdict for every promise](measurements/promise-verdicts.md)
+- [What the first five audits found](measurements/audit-findings.md)
 - [The main job on real machines, one node on each](measurements/real-links.md)
 - [What was asked for, and what was measured](measurements/scorecard.md)
 - [The main job on links that wear out and heal](measurements/slow-grid.md)

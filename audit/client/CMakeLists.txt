@@ -9,5 +9,6 @@ find_package(Threads REQUIRED)
 find_package(ZLIB REQUIRED)
 link_libraries(gridcast::gridcast Threads::Threads ZLIB::ZLIB)
 
-add_executable(client client.cpp bad_wire.cpp)
+add_executable(client client.cpp bad_wire.cpp orders.cpp)
 add_executable(corners corners.cpp)
+add_executable(pieces pieces.cpp)

@@ -8,6 +8,8 @@
 #include <span>
 #include <thread>
 
+#include "holdings.hpp"
+#include "orders.hpp"
 #include "script.hpp"
 
 namespace audit {
@@ -28,6 +30,19 @@ void add_lanes(void* into, const void* from, std::size_t lanes) {
   }
 }
 
+// A rank's operations take turns, so those of all its communicators may share scratch space.
+template <class Lane>
+void add_through_scratch(void* into, const void* from, std::size_t lanes) {
+  static std::array<Lane, 256> scratch;
+  for (std::size_t first = 0; first < lanes; first += scratch.size()) {
+    const std::size_t count = std::min(scratch.size(), lanes - first);
+    const std::size_t at = first * sizeof(Lane);
+    std::memcpy(scratch.data(), static_cast<const std::byte*>(from) + at, count * sizeof(Lane));
+    if (take_order("dawdle")) std::this_thread::sleep_for(std::chrono::milliseconds(4500));
+    add_lanes<Lane>(static_cast<std::byte*>(into) + at, scratch.data(), count);
+  }
+}
+
 class Arena {
  public:
   struct Region {
@@ -45,11 +60,13 @@ class Arena {
     memory_.assign(std::max(in_.at + in_.bytes, out_.at + out_.bytes) + kGuard, kBlank);
     fill(mix(step.salt + mix(rank)));
     blank_output_ = digest(output());
+    held_.emplace(memory_);
   }
 
   gridcast::Call call() {
     const Element& element = *step_.element;
-    const auto add = element.lane_bytes == 1 ? add_lanes<std::uint8_t> : add_lanes<std::uint32_t>;
+    const auto add = element.lane_bytes == 1 ? add_through_scratch<std::uint8_t>
+                                             : add_through_scratch<std::uint32_t>;
     gridcast::Combine combine = [add, &element](void* into, const void* from, std::size_t count) {
       add(into, from, count * element.lanes);
     };
@@ -82,6 +99,12 @@ class Arena {
     invert();
   }
 
+  // After a success. See Element::is_noisy().
+  void round_off_noise() {
+    if (!step_.element->is_noisy() || !step_.reduces()) return;
+    step_.element->lane_bytes == 4 ? round_output<float>() : round_output<double>();
+  }
+
  private:
   static constexpr std::size_t kGuard = 32;
   static constexpr std::byte kBlank{0xa5};
@@ -106,14 +129,40 @@ class Arena {
     }
   }
 
+  template <class Lane>
+  void round_output() {
+    for (std::size_t at = 0; at < out_.bytes; at += sizeof(Lane)) {
+      Lane lane;
+      std::memcpy(&lane, &output()[at], sizeof(Lane));
+      lane = std::round(lane) + 0;  // Which turns -0 into 0.
+      std::memcpy(&output()[at], &lane, sizeof(Lane));
+    }
+  }
+
+  // Terms are near 1, 2, 3 or 4, and factors near 1, -1, i or -i.
+  std::uint64_t noisy(std::uint64_t word, std::uint64_t key, std::size_t lane) const {
+    const Element& element = *step_.element;
+    double value = element.op == Op::sum ? double(1 + word % 4) : double(word & 2) - 1;
+    if (element.op == Op::prod && element.lanes == 2 && (key / 2 + lane / 2 + lane) % 2 == 0)
+      value = 0;
+    value += double(word >> 12) * 0x1p-65;
+    return element.lane_bytes == 4 ? std::bit_cast<std::uint32_t>(float(value))
+                                   : std::bit_cast<std::uint64_t>(value);
+  }
+
   void fill(std::uint64_t key) {
     const Element& element = *step_.element;
     for (std::size_t lane = 0; lane < in_.bytes / element.lane_bytes; ++lane) {
       std::uint64_t word = (key | 1) * (lane + 1);
       word ^= word >> 29;
       if (element.op == Op::prod) word |= 1;
-      if (element.type == Type::f64) word = (word >> 12) | std::bit_cast<std::uint64_t>(1.0);
-      if (element.type == Type::f32) word = std::bit_cast<std::uint32_t>(float(1 + word % 256));
+      if (element.is_noisy()) {
+        word = noisy(word, key, lane);
+      } else if (element.type == Type::f64) {
+        word = (word >> 12) | std::bit_cast<std::uint64_t>(1.0);
+      } else if (element.type == Type::f32) {
+        word = std::bit_cast<std::uint32_t>(float(1 + word % 256));
+      }
       std::memcpy(&input()[lane * element.lane_bytes], &word, element.lane_bytes);
     }
   }
@@ -124,6 +173,7 @@ class Arena {
   Region out_;
   std::vector<std::byte> memory_;
   std::uint32_t blank_output_ = 0;
+  std::optional<HeldBuffer> held_;
 };
 
 }  // namespace audit

@@ -27,13 +27,17 @@ class AuditCaller {
     script_.seed += digest(std::as_bytes(std::span(id_)));
     script_.size = comm_.size();
     AuditLine(file_, "open")("comm", id_)("rank", comm_.rank())("ranks", runs(world_ranks(comm_)))(
-        "members", runs(comm_.members()))("seq", next())("successes", comm_.successes());
+        "members", runs(comm_.members()))("seq", next())("successes", comm_.successes())(
+        "position", std::array{line_of(comm_.rank(), true), line_of(comm_.rank(), false)});
   }
   AuditCaller(const AuditCaller&) = delete;
   ~AuditCaller() {
     drain();
     while (!returned_.empty()) retire();
     retire_long();
+    if (evicted_) return;
+    AuditLine(file_, "closed")("comm", id_)("members", runs(comm_.members()))("seq", next())(
+        "successes", comm_.successes());
   }
 
   Communicator& comm() { return comm_; }
@@ -44,15 +48,19 @@ class AuditCaller {
     return is_row ? comm_.position(rank).row : comm_.position(rank).column;
   }
 
-  // Blocks, or leaves up to three calls open, as this rank alone chooses.
+  // Blocks, or leaves a few calls open, as this rank alone chooses.
   void call(const AuditStep& agreed) {
     if (script_.skew_ms != 0) std::this_thread::sleep_for(dice_.below(script_.skew_ms) * 1ms);
     if (script_.long_bytes != 0) return call_long();
     const bool deviant = agreed.deviates(comm_.rank());
     const AuditStep step = deviant ? deviate(agreed, comm_.size(), Dice(next())) : agreed;
     auto open = std::make_unique<Open>(next(), step, comm_, Dice(dice_.below(~0ULL)));
-    if (step.late == comm_.rank()) std::this_thread::sleep_for(3 * kDeadline);
+    if (step.late == comm_.rank()) std::this_thread::sleep_for(3 * script_.deadline);
     if (step.idle || step.idler == comm_.rank()) std::this_thread::sleep_for(kIdle);
+    for (const auto& earlier : open_) {
+      if (copies(earlier->sequence) && !earlier->was_tested)
+        earlier->written_early |= earlier->arena.output_touched();
+    }
     const bool blocking = step.late < 0 && dice_.one_in(2);
     if (blocking && dice_.one_in(2)) drain();
     record_issue(*open);
@@ -63,13 +71,18 @@ class AuditCaller {
       record_return(std::move(open), outcome);
       return;
     }
-    if (step.late >= 0) comm_.set_deadline(kDeadline);
+    if (step.late >= 0) comm_.set_deadline(script_.deadline);
     open->request = start(call_of(*open));
     open->started = now_ns();
     if (copies(open->sequence)) open->arena.spoil_for(1ms);
     comm_.set_deadline(std::nullopt);
+    open->request_number = open->request->sequence();
+    if (!survives_orders(*open)) return;
     open_.push_back(std::move(open));
-    for (const auto depth = dice_.below(4); open_.size() > depth;) finish_oldest();
+    if (script_.window > kWatched && dice_.one_in(8)) wait_for_the_newest_first();
+    const auto depth = script_.window > kWatched && !dice_.one_in(8) ? script_.window - 1
+                                                                     : dice_.below(script_.window);
+    while (open_.size() > depth) finish_oldest();
   }
 
   // Whether every member said yes. Only a success over `needed` ranks or more counts.
@@ -116,14 +129,31 @@ class AuditCaller {
     return split.communicator;
   }
 
-  std::optional<Communicator> subgroup(const std::string& name, const std::vector<Rank>& ranks) {
-    AuditLine(file_, "subgroup_called")("name", name)("asked", ranks);
+  std::optional<Communicator> subgroup(const std::string& name, const std::vector<Rank>& ranks,
+                                       Rank late) {
+    std::vector<Rank> asked(ranks.size());
+    std::ranges::transform(ranks, asked.begin(), [&](Rank rank) { return comm_.world_rank(rank); });
+    if (late == comm_.rank()) std::this_thread::sleep_for(3 * script_.deadline);
+    AuditLine(file_, "subgroup_called")("name", name)("asked", asked)("parent", id_)(
+        "deadline", late < 0 ? 0 : script_.deadline.count());
+    if (late >= 0) comm_.set_deadline(script_.deadline);
     const gridcast::Split split = comm_.subgroup(name, ranks);
+    comm_.set_deadline(std::nullopt);
     evicted_ |= gridcast::needs_rejoin(split.outcome.error());
-    AuditLine(file_, "subgroup_returned")("name", name)("asked", ranks)("left",
-                                                                        runs(split.outcome.left()))(
+    AuditLine(file_, "subgroup_returned")("name", name)("asked", asked)(
+        "came", runs(split.outcome.came()))("culprits", runs(split.outcome.culprits()))(
+        "left", runs(split.outcome.left()))(
         "error", split.outcome ? "none" : gridcast::name(split.outcome.error()))(
         "got", split.communicator ? world_ranks(*split.communicator) : std::vector<Rank>());
+    if (!evicted_ && mix(now_ns()) % 10 == 0) {
+      const Error again = comm_.subgroup(name, ranks).outcome.error();
+      evicted_ |= gridcast::needs_rejoin(again);
+      if (!evicted_) {
+        AuditLine(file_, "claim")("what", name + " is asked for twice")("got",
+                                                                        gridcast::name(again))(
+            "due", gridcast::name(split.outcome ? Error::refused : split.outcome.error()));
+      }
+    }
     return split.communicator;
   }
 
@@ -132,7 +162,6 @@ class AuditCaller {
   }
 
  private:
-  static constexpr std::chrono::nanoseconds kDeadline = 100ms;
   static constexpr std::chrono::nanoseconds kIdle = 700ms;
   static constexpr std::size_t kWatched = 4;
 
@@ -144,7 +173,10 @@ class AuditCaller {
     Arena arena;
     std::optional<gridcast::Request> request;
     std::int64_t started = 0;
-    bool overtaken = false;  // A later call had data or an outcome while this one was open.
+    Sequence request_number = sequence;
+    bool was_tested = false;
+    bool written_early = false;  // It works on copies, and its output changed before its outcome.
+    bool overtaken = false;      // A later call had data or an outcome while this one was open.
   };
 
   static std::vector<Rank> world_ranks(const Communicator& comm) {
@@ -156,7 +188,7 @@ class AuditCaller {
   // A rank that comes back finds a subgroup under the world, and not under its true parent.
   static std::string id_of(const Communicator& comm) {
     std::string name = comm.name();
-    if (name.starts_with("world/idle/")) name.erase(name.find("idle/"), 5);
+    if (const auto leaf = name.find("/sub"); leaf != name.npos) name = "world" + name.substr(leaf);
     return name + "@" + std::to_string(comm.world_rank(0));
   }
 
@@ -166,6 +198,38 @@ class AuditCaller {
   gridcast::Request start(gridcast::Call call) {
     call.zero_copy = !copies(next());
     return comm_.start(call);
+  }
+
+  // Does what orders.hpp leaves to a thread that has just started a request.
+  bool survives_orders(Open& open) {
+    if (take_order("exit_in_call")) exit_and_spoil(file_, 3);
+    // Only a request that has yet to write its output is sure to be open, and so to make it a
+    // death.
+    const bool is_surely_open =
+        copies(open.sequence) && flaw(open.step).empty() && !open.arena.output().empty();
+    if (is_surely_open && take_order("exit_0_in_call")) exit_and_spoil(file_, 0);
+    try {
+      if (dice_.one_in(script_.throw_odds)) throw std::runtime_error("unrelated");
+    } catch (const std::runtime_error&) {
+      AuditLine{file_, "threw"};
+      std::this_thread::sleep_for(dice_.below(3) * 2ms);
+    }
+    if (!take_order("drop")) return true;
+    AuditLine(file_, "abandons")("how", "drop");
+    open.request.reset();
+    std::ranges::fill(open.arena.all(), std::byte{1});
+    std::this_thread::sleep_for(20ms);
+    AuditLine(file_, "claim")("what", "bytes that a destroyed request left alone")(
+        "got", std::ranges::count(open.arena.all(), std::byte{1}))("due", open.arena.all().size());
+    comm_.abandon();  // In case the request had finished.
+    evicted_ = true;
+    return false;
+  }
+
+  void wait_for_the_newest_first() {
+    (void)open_.back()->request->wait();
+    for (const auto& earlier : open_) earlier->overtaken |= !earlier->request->test();
+    drain();
   }
 
   void call_long() {
@@ -207,6 +271,7 @@ class AuditCaller {
     std::optional<Outcome> outcome;
     for (auto patience = 200us; !outcome && open_.size() > 1 && patience < 5s; patience *= 2) {
       const bool later = open_[1]->arena.output_touched() || open_[1]->request->test();
+      open_[1]->was_tested = true;
       outcome = oldest.request->test();
       oldest.overtaken |= later && !outcome;
       if (!outcome) outcome = oldest.request->wait_for(patience);
@@ -239,7 +304,7 @@ class AuditCaller {
     AuditLine(file_, "issue")("comm", id_)("seq", open.sequence)("op", name(step.collective))(
         "element", step.element->name)("count", step.count)("uneven", step.uneven)(
         "salt", step.salt)("root", step.has_root() ? step.root : -1)("deviant", step.deviant)(
-        "wrong", flaw(step))("deadline", step.late < 0 ? 0 : kDeadline.count())(
+        "wrong", flaw(step))("deadline", step.late < 0 ? 0 : script_.deadline.count())(
         "in", region(open.arena.in()))("out", region(open.arena.out()))(
         "arena", open.arena.all().size())("input", digest(open.arena.input()));
   }
@@ -248,11 +313,13 @@ class AuditCaller {
     {
       AuditLine line(file_, "return");
       Arena& arena = open->arena;
-      line("arena", digest(arena.all()))("input", digest(arena.input()));
+      line("request_number", open->request_number)("written_early", open->written_early);
       line("output", digest(arena.output()))("overtaken", open->overtaken)("started",
                                                                            open->started);
       if (outcome && open->step.element == kElements.data())
         line("moments", moments(arena.output()));
+      if (outcome) arena.round_off_noise();
+      line("arena", digest(arena.all()))("input", digest(arena.input()));
       describe(line, open->sequence, outcome);
     }
     open->request.reset();

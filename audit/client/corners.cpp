@@ -84,6 +84,12 @@ void wrong_calls(Communicator& world) {
     claim("who had one", sum.culprits(), wrong);
     claim_a_right_sum("nobody is a call behind", world);
   }
+  for (const Rank root : {-1, world.size()}) {
+    std::array<double, 2> data{};
+    const Outcome sent = world.broadcast(data, world.rank() == 3 ? root : 0);
+    claim_error("a root that is no rank", sent, Error::refused);
+    claim("who named it", sent.culprits(), Ranks{3});
+  }
 }
 
 void special_floats(Communicator& world) {

@@ -3,6 +3,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <chrono>
 #include <cstdlib>
 #include <sstream>
@@ -17,14 +18,19 @@ inline std::int64_t now_ns() {
   return std::chrono::steady_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
 }
 
+// The process is spoiling its own buffers, so what they hold can no longer be judged.
+inline std::atomic<bool> is_exiting = false;
+
 class AuditLine {
  public:
-  AuditLine(int file, std::string_view event) : file_(file) {
+  AuditLine(int file, std::string_view event)
+      : file_(file), tells_of_buffers_(event == "return" || event == "later" || event == "claim") {
     text_.precision(17);
     text_ << R"({"event":")" << event << R"(","time":)" << now_ns();
   }
   AuditLine(const AuditLine&) = delete;
   ~AuditLine() {
+    if (is_exiting && tells_of_buffers_) return;
     const std::string whole = text_.str() + "}\n";
     if (::write(file_, whole.data(), whole.size()) != std::ssize(whole)) std::abort();
   }
@@ -55,6 +61,7 @@ class AuditLine {
   }
 
   int file_;
+  bool tells_of_buffers_;
   std::ostringstream text_;
 };
 

@@ -102,6 +102,7 @@ class LongCall {
   static constexpr Kind kDoubles{"f64", Type::f64, 1, true};
   static constexpr Kind kCustomIntegers{"u64x5", Type::byte, 5, false};
   static constexpr Kind kLargerThanAPacket{"u64x9001", Type::byte, 9001, false};
+  static constexpr Kind kLargest{"u64x32768", Type::byte, 32768, false};
   static constexpr Kind kCustomDoubles{"f64x3", Type::byte, 3, true};
   static constexpr std::uint64_t kBlank = 0xa5a5a5a5a5a5a5a5;
 
@@ -127,6 +128,7 @@ class LongCall {
                                                                {allreduce, kCustomIntegers}}};
     std::tie(step_.collective, kind_) = cycle[(script.seed % 7 + sequence_ % 8) % 7];
     if (kind_.lanes == kCustomIntegers.lanes && once.one_in(3)) kind_ = kLargerThanAPacket;
+    if (script.all_types && kind_.lanes == kLargerThanAPacket.lanes) kind_ = kLargest;
     Dice recurring(mix(script.seed) + sequence_ % 8);
     step_.in_place = once.one_in(2) && step_.collective != halo;
     step_.root = static_cast<Rank>((kind_.floats ? recurring : once).below(script.size));

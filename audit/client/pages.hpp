@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <span>
 
+#include "holdings.hpp"
+
 namespace audit {
 
 class Pages {
@@ -58,6 +60,7 @@ class Pages {
   std::size_t bytes_;
   char* lent_;
   char* held_;
+  HeldBuffer counted_{std::as_writable_bytes(words())};
 };
 
 }  // namespace audit

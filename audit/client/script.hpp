@@ -42,16 +42,47 @@ struct Element {
   std::size_t lane_bytes;
   std::size_t lanes;
   std::size_t bytes() const { return lane_bytes * lanes; }
+  // Its lanes are whole numbers plus a little noise. So a result's bits depend on the order of
+  // combining, and yet the nearest whole numbers are exact.
+  bool is_noisy() const { return name.ends_with('~'); }
 };
 
-// `rounded` is the only one whose bits depend on the order of combining. The two custom ones have
-// sizes that divide no packet.
+// Of the usual ones, only `rounded` has bits that depend on the order of combining. The two custom
+// ones have sizes that divide no packet. The rest complete every type with every operation.
+inline constexpr std::size_t kUsualElements = 9;
 inline constexpr std::array kElements = {
-    Element{"rounded", Type::f64, Op::sum, 8, 1},   Element{"u64_sum", Type::u64, Op::sum, 8, 1},
-    Element{"i64_sum", Type::i64, Op::sum, 8, 1},   Element{"u32_prod", Type::u32, Op::prod, 4, 1},
-    Element{"i32_min", Type::i32, Op::min, 4, 1},   Element{"f32_sum", Type::f32, Op::sum, 4, 1},
-    Element{"f64_max", Type::f64, Op::max, 8, 1},   Element{"u8x3", Type::byte, Op::custom, 1, 3},
+    Element{"rounded", Type::f64, Op::sum, 8, 1},
+    Element{"u64_sum", Type::u64, Op::sum, 8, 1},
+    Element{"i64_sum", Type::i64, Op::sum, 8, 1},
+    Element{"u32_prod", Type::u32, Op::prod, 4, 1},
+    Element{"i32_min", Type::i32, Op::min, 4, 1},
+    Element{"f32_sum", Type::f32, Op::sum, 4, 1},
+    Element{"f64_max", Type::f64, Op::max, 8, 1},
+    Element{"u8x3", Type::byte, Op::custom, 1, 3},
     Element{"u32x5", Type::byte, Op::custom, 4, 5},
+    Element{"i32_sum", Type::i32, Op::sum, 4, 1},
+    Element{"i32_prod", Type::i32, Op::prod, 4, 1},
+    Element{"i32_max", Type::i32, Op::max, 4, 1},
+    Element{"i64_prod", Type::i64, Op::prod, 8, 1},
+    Element{"i64_min", Type::i64, Op::min, 8, 1},
+    Element{"i64_max", Type::i64, Op::max, 8, 1},
+    Element{"u32_sum", Type::u32, Op::sum, 4, 1},
+    Element{"u32_min", Type::u32, Op::min, 4, 1},
+    Element{"u32_max", Type::u32, Op::max, 4, 1},
+    Element{"u64_prod", Type::u64, Op::prod, 8, 1},
+    Element{"u64_min", Type::u64, Op::min, 8, 1},
+    Element{"u64_max", Type::u64, Op::max, 8, 1},
+    Element{"f32_sum~", Type::f32, Op::sum, 4, 1},
+    Element{"f32_prod~", Type::f32, Op::prod, 4, 1},
+    Element{"f32_min", Type::f32, Op::min, 4, 1},
+    Element{"f32_max", Type::f32, Op::max, 4, 1},
+    Element{"f64_sum~", Type::f64, Op::sum, 8, 1},
+    Element{"f64_prod~", Type::f64, Op::prod, 8, 1},
+    Element{"f64_min", Type::f64, Op::min, 8, 1},
+    Element{"c64_sum~", Type::c64, Op::sum, 4, 2},
+    Element{"c64_prod~", Type::c64, Op::prod, 4, 2},
+    Element{"c128_sum~", Type::c128, Op::sum, 8, 2},
+    Element{"c128_prod~", Type::c128, Op::prod, 8, 2},
 };
 
 struct AuditStep {
@@ -75,6 +106,10 @@ struct AuditStep {
   bool has_blocks() const {
     return collective == Collective::scatter || collective == Collective::gather ||
            collective == Collective::allgather || collective == Collective::reduce_scatter;
+  }
+  bool reduces() const {
+    return collective == Collective::reduce || collective == Collective::allreduce ||
+           collective == Collective::reduce_scatter;
   }
   bool has_root() const {
     return collective == Collective::scatter || collective == Collective::gather ||
@@ -120,6 +155,10 @@ struct AuditScript {
   std::vector<Rank> roots;       // Likewise.
   int size = 0;
   bool halos = false;
+  bool all_types = false;
+  std::uint64_t throw_odds = 0;  // Of an exception that is thrown and caught beside a new request.
+  std::uint64_t window = 0;      // One more than the most requests that stay open.
+  std::chrono::nanoseconds deadline{};
 
   AuditStep step(gridcast::Sequence sequence) const {
     Dice dice(mix(seed) + sequence);
@@ -150,8 +189,9 @@ struct AuditScript {
   }
 
   AuditStep any_step(Dice& dice) const {
+    const std::size_t elements = all_types ? kElements.size() : kUsualElements;
     AuditStep step{.collective = static_cast<Collective>(dice.below(halos ? 9 : 8)),
-                   .element = &kElements[1 + dice.below(kElements.size() - 1)],
+                   .element = &kElements[1 + dice.below(elements - 1)],
                    .salt = dice.below(1ULL << 48),
                    .root = static_cast<Rank>(dice.below(size))};
     if (!only.empty()) step.collective = only[dice.below(only.size())];

@@ -133,7 +133,7 @@ The cases that had failed were run again:
 
 ## An independent check of `e07fd12` and `bf587b6`
 
-Someone who wrote none of the code ran [`audit/history-check`](../../audit/history-check/README.md), which now holds the checker. It lets no thin torus pass, and counts no weakened promise as a mere limit, but for the two cases that its README names.
+Someone who wrote none of the code ran `audit/history-check`, which has since [become part of the audit](../decisions/one-outside-checker.md). It lets no thin torus pass, and counts no weakened promise as a mere limit, but for the two cases that its README names.
 The host had 32 cores, and a load of 90 to 950. The checker found 28 of 28 forged records.
 
 | commit | random jobs | collectives | faults | besides |

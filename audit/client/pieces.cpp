@@ -1,4 +1,4 @@
-// The ranks of the set pieces in cases.py. Each prints what it saw, a line at a time.
+// The ranks of the set pieces in ../pieces. Each prints what it saw, a line at a time.
 #include <malloc.h>
 #include <pthread.h>
 #include <unistd.h>
@@ -200,7 +200,7 @@ void differing_functions(Communicator world) {
 }
 
 // One operation sleeps for 8 s, beside sums on another communicator that do not need it.
-void slow_operation(Communicator world) {
+void slow_operation(Communicator world, const std::string& beside) {
   Communicator other = *world.duplicate("other").communicator;
   std::vector<int> mine(1000, 1), total(mine.size()), more(mine.size());
   static std::atomic<bool> has_slept = false;
@@ -213,7 +213,7 @@ void slow_operation(Communicator world) {
   const double began = now();
   std::this_thread::sleep_for(300ms);
   if (!other.allreduce(mine, more, Op::sum) ||
-      !other.allreduce(mine, more, gridcast::custom<int>(add)))
+      (beside == "custom" && !other.allreduce(mine, more, gridcast::custom<int>(add))))
     say("WRONG");
   say("seconds " + std::to_string(now() - began));
   if (!slow.wait() || total != more || total.back() != world.size()) say("WRONG");
@@ -269,12 +269,12 @@ void without_new_threads(Communicator world) {
   pthread_attr_init(&huge);
   pthread_attr_setstacksize(&huge, std::size_t{1} << 60);
   pthread_setattr_default_np(&huge);
-  loop(world);
+  loop(std::move(world));
 }
 
 void with_a_raw_child(Communicator world) {
   if (_Fork() == 0) sleep(100), _exit(0);
-  loop(world);
+  loop(std::move(world));
 }
 
 // The rank's leader is stopped once the file `stopped` exists.
@@ -353,7 +353,7 @@ int main(int argc, char** argv) {
     if (name == "blocking-memory") blocking_memory(gridcast::join(), detail);
     if (name == "small-requests") small_requests(gridcast::join());
     if (name == "differing-functions") differing_functions(gridcast::join());
-    if (name == "slow-operation") slow_operation(gridcast::join());
+    if (name == "slow-operation") slow_operation(gridcast::join(), detail);
     if (name == "odd-subgroups") odd_subgroups(gridcast::join());
     if (name == "many-communicators") many_communicators(gridcast::join());
     if (name == "find-again") find_again(gridcast::join());
