@@ -53,6 +53,7 @@ Every entry has a line here.
 
 ### A rank's process
 
+- [A request's operation owns what it uses](decisions/operations-own-what-they-use.md)
 - [Endings](decisions/endings.md)
 - [Leaving or dying](decisions/leaving-or-dying.md)
 - [Forked children](decisions/forks.md)
@@ -188,16 +189,16 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A caught bad_alloc on a local rank gave a wrong sum, or a hang](bugs/caught-bad-alloc-loses-a-message.md)
 - [A caught bad_alloc skipped a call's number](bugs/caught-bad-alloc-skips-a-call.md)
 - [A closed standard output or error hung the job](bugs/closed-standard-stream-hangs-the-job.md)
-- [An operation for another element type gave a partial sum](bugs/operation-for-another-type.md) **open**
+- [An operation for another element type gave a partial sum](bugs/operation-for-another-type.md)
 - [`std::cout` was never flushed at exit](bugs/cout-not-flushed.md)
 - [At the limit on threads, one death aborted every survivor](bugs/death-aborts-survivors-at-the-thread-limit.md)
 - [A later call gave `evicted` while an earlier one was still open](bugs/eviction-overtakes-an-earlier-call.md)
 - [An exception destroyed the buffer of another thread's call](bugs/exception-destroys-a-buffer.md) **open**
-- [An exception destroyed a table that an open operation used](bugs/exception-destroys-a-table.md) **open**
-- [A throw by a library with its own libstdc++ went unheard](bugs/librarys-throw-goes-unheard.md) **open**
+- [An exception destroyed a table that an open operation used](bugs/exception-destroys-a-table.md)
+- [A throw by a library with its own libstdc++ went unheard](bugs/librarys-throw-goes-unheard.md)
 - [Half-filled scratch space passed for padding, and let a destroyed table through](bugs/scratch-space-passed-for-padding.md)
-- [An operation that logged or allocated cost its node its place after an exception](bugs/logging-operation-was-evicted.md) **open**
-- [A stack trace counts as a throw in a program that carries the unwinder](bugs/stack-trace-counts-as-a-throw.md) **open**
+- [An operation that logged or allocated cost its node its place after an exception](bugs/logging-operation-was-evicted.md)
+- [A stack trace counts as a throw in a program that carries the unwinder](bugs/stack-trace-counts-as-a-throw.md)
 - [A snapshot that could not prepare itself cost a correct node its place](bugs/snapshot-allocates-too-late.md)
 - [A `fork()` beside a throw stalled it for a minute, and cost the node its place](bugs/fork-beside-a-throw.md)
 - [An exit during `rejoin()` hung the whole job](bugs/exit-during-rejoin.md)

@@ -79,7 +79,7 @@ class Arena {
             .type = element.type,
             .element_size = element.bytes(),
             .op = element.op,
-            .combine = element.op == Op::custom ? combine : nullptr,
+            .combine = element.op == Op::custom ? combine.borrowing() : nullptr,
             .root = step_.has_root() ? step_.root : 0,
             .counts = step_.has_blocks() ? gridcast::Counts(counts_) : gridcast::Counts()};
   }

@@ -54,7 +54,7 @@ class LongCall {
             .type = kind_.type,
             .element_size = kind_.lanes * 8,
             .op = kind_.type == Type::byte ? Op::custom : Op::sum,
-            .combine = kind_.type == Type::byte ? counting_sum() : nullptr,
+            .combine = kind_.type == Type::byte ? counting_sum().borrowing() : nullptr,
             .root = step_.has_root() ? step_.root : 0,
             .counts = step_.has_blocks() ? gridcast::Counts(counts_.words()) : gridcast::Counts(),
             .refusal = refusal()};

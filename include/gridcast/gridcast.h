@@ -198,7 +198,8 @@ typedef struct gridcast_call {
 
 GRIDCAST_NODISCARD gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);
 /* The request works on copies: this reads the input, and the output is written as the outcome is
- * given. Until then, a call that uses the output is refused. */
+ * given. Until then, a call that uses the output is refused. So is a request whose operation has a
+ * `context` or is a nested function: start that with gridcast_start_with(). */
 GRIDCAST_NODISCARD gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
                                                   gridcast_request** request);
 /* This one uses the buffers where they lie. However the program ends, it must not free them, or
@@ -208,6 +209,20 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start(gridcast_comm* comm, const gri
 GRIDCAST_NODISCARD gridcast_status gridcast_start_zero_copy(gridcast_comm* comm,
                                                             const gridcast_call* call,
                                                             gridcast_request** request);
+
+enum {
+  GRIDCAST_ZERO_COPY = 1, /* As in gridcast_start_zero_copy(). */
+  /* The program's word that all that the operation refers to stays unchanged until the outcome,
+   * however the program ends. Otherwise other ranks may get wrong results. */
+  GRIDCAST_BORROWS = 2
+};
+/* gridcast_start() with those flags. Unless `context_bytes` is 0, the operation is given a copy of
+ * so many bytes of `context`, which is made now. What they point to is not copied. */
+GRIDCAST_NODISCARD gridcast_status gridcast_start_with(gridcast_comm* comm,
+                                                       const gridcast_call* call,
+                                                       size_t context_bytes, unsigned flags,
+                                                       gridcast_request** request);
+
 /* For a wrapper with checks of its own: makes `call` fail on every rank with GRIDCAST_REFUSED.
  * Leave out its buffers unless both are real memory. With a `request` it only starts. */
 GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call,
@@ -241,6 +256,10 @@ GRIDCAST_NODISCARD gridcast_status gridcast_duplicate(gridcast_comm* comm, const
 
 /* For later calls from this rank. Zero means none. */
 GRIDCAST_NODISCARD gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds);
+/* Unless `zero_copy` is 0, all later calls from this rank use their buffers where they lie, at the
+ * risk of gridcast_start_zero_copy(). Otherwise requests copy them, and so do the blocking calls of
+ * a program with several threads. */
+GRIDCAST_NODISCARD gridcast_status gridcast_set_zero_copy(gridcast_comm* comm, int zero_copy);
 /* After GRIDCAST_EVICTED or GRIDCAST_ISOLATED: waits for a map to admit this node. `comm` must
  * still be freed. */
 GRIDCAST_NODISCARD gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world);

@@ -19,8 +19,8 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
-#include <typeinfo>
 
+#include "gridcast/reduction.hpp"
 #include "gridcast/types.hpp"
 
 namespace gridcast {
@@ -105,14 +105,16 @@ class [[nodiscard]] GRIDCAST_API Request {
 //   allreduce       the vector                the vector
 //   reduce_scatter  all blocks                this rank's block
 //   halo            four sides, by Direction  four sides: what came from each Direction
-struct Call {
+//
+// The tag changes with the members, so that a program built with other headers stops loudly.
+struct [[gnu::abi_tag("v2")]] Call {
   Collective collective = Collective::barrier;
   std::span<const std::byte> input;
   std::span<std::byte> output;
   Type type = Type::byte;
   std::size_t element_size = 0;  // Only for Type::byte, where 0 means 1.
   Op op = Op::sum;
-  Combine combine;  // For Op::custom.
+  Combine combine;  // For Op::custom. reduction.hpp says which ones a request takes.
   Rank root = 0;
   std::span<const std::size_t> counts;  // Elements in each rank's block, on all ranks. Empty: even.
   // For a wrapper with checks of its own. If this is set, the call is `refused` for this reason,
@@ -128,13 +130,14 @@ struct Call {
   // 26.8 without, and at 64 KiB it gained about 1% at most. Turn it on for long calls whose buffers
   // are never freed, or where memory is short. See journal/decisions/endings.md.
   bool zero_copy = false;
-};
 
-// Names a function by its place in its executable or library, which is the same in every process.
-GRIDCAST_API std::string signature_of(const void* function);
-// Likewise for a std::function at `wrapper`, whose target has this type. target<T>() would not do,
-// since a function of any prototype that converts may be in there, `noexcept` or not.
-GRIDCAST_API std::string signature_of(const void* wrapper, const std::type_info& type);
+  // A collective that reduces nothing ignores `op` and `combine`.
+  bool runs_combine() const {
+    return op == Op::custom && combine &&
+           (collective == Collective::reduce || collective == Collective::allreduce ||
+            collective == Collective::reduce_scatter);
+  }
+};
 
 template <class T>
 constexpr Type type_of() {
@@ -153,156 +156,14 @@ constexpr Type type_of() {
   return Type::byte;
 }
 
-namespace client {
-// Tells types apart without RTTI. Each executable or shared library has its own mark for a type, so
-// two can be compared only if they also have one mark for `void`.
-struct Marks {
-  const void* of_type = nullptr;
-  const void* of_void = nullptr;
-};
-}  // namespace client
-
-// An operation for reductions: one of Op, or a function of the user's own.
-struct Reduction {
-  Reduction(Op built_in) : op(built_in) {}  // NOLINT(google-explicit-constructor)
-  explicit Reduction(Combine own, std::string own_signature = {})
-      : op(Op::custom), combine(std::move(own)), signature(std::move(own_signature)) {}
-  Op op;
-  Combine combine;
-  std::string signature;  // See Call.
-  std::string refusal;    // If custom() could not make it. Calls with it are `refused`.
-  // What custom() made it for. A call on other elements is `refused`. A size of 0 fits any.
-  std::size_t operand_size = 0;
-  const std::type_info* operand_kind = nullptr;
-  bool operand_is_integer = false;  // The rest is known without RTTI too.
-  bool operand_is_class = false;
-  client::Marks operand_marks;
-};
-
-namespace client {
-template <class Prototype>
-std::string signature_of_function(const std::function<Prototype>& wrapper) {
-  return signature_of(&wrapper, wrapper.target_type());
-}
-
-// Runs `fill`, which prepares a call. An exception would make this rank skip the call's number, and
-// match each later call with the others' previous one. So it becomes a refusal.
-template <class Fill>
-void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
-#ifdef __cpp_exceptions
-  try {
-    fill();
-  } catch (const std::bad_alloc&) {
-    refusal = "out of memory";
-  } catch (...) {
-    refusal = "copying the operation threw an exception";
-  }
-#else
-  static_cast<void>(refusal);
-  fill();
-#endif
-}
-
-template <class T>
-constexpr bool kIsInteger =
-#ifdef __SIZEOF_INT128__  // Only the GNU dialects count these as integral.
-    std::is_same_v<std::remove_cv_t<T>, __int128_t> ||
-    std::is_same_v<std::remove_cv_t<T>, __uint128_t> ||
-#endif
-    std::is_integral_v<T> || std::is_enum_v<T>;
-
-// All integers are of one kind, since they convert without a change of bits.
-template <class T>
-using OperandKind = std::conditional_t<kIsInteger<T>, int, std::remove_cv_t<T>>;
-
-// Null without RTTI.
-template <class T>
-const std::type_info* kind_of() {
-#ifdef __cpp_rtti
-  // libstdc++ lacks that of some numbers, such as _Float16.
-  return &typeid(std::type_identity<OperandKind<T>>);
-#else
-  return nullptr;
-#endif
-}
-
-// It is not constant, since a linker may merge equal constants.
-template <class T>
-struct __attribute__((visibility("hidden"))) Mark {
-  static inline char byte = 0;
-};
-
-template <class T>
-Marks marks_of() {
-  return {&Mark<OperandKind<T>>::byte, &Mark<void>::byte};
-}
-
-// An operation reads each element's bytes as one operand.
-template <class Element>
-bool fits(const Reduction& op) {
-  if (op.operand_size == 0) return true;
-  if (op.operand_size != sizeof(Element) || op.operand_is_integer != kIsInteger<Element> ||
-      op.operand_is_class != std::is_class_v<Element>) {
-    return false;
-  }
-  const std::type_info* const kind = kind_of<Element>();
-  if (kind != nullptr && op.operand_kind != nullptr) return *kind == *op.operand_kind;
-  const Marks marks = marks_of<Element>();
-  return marks.of_void != op.operand_marks.of_void || marks.of_type == op.operand_marks.of_type;
-}
-
-// Says which operation this is where its type does not: all functions, and all std::functions, of
-// one prototype have one type. Otherwise it is empty.
-template <class T, class Operation>
-std::string identify(const Operation& operation) {
-  if constexpr (std::is_pointer_v<Operation>) {
-    return signature_of(reinterpret_cast<const void*>(operation));
-  } else if constexpr (!std::is_same_v<std::unwrap_reference_t<Operation>, Operation>) {
-    return identify<T, std::decay_t<typename Operation::type>>(operation.get());
-  } else if constexpr (requires { signature_of_function(operation); }) {
-    return signature_of_function(operation);
-  } else if constexpr (requires { operation.target_type(); }) {
-    return operation.target_type().name();
-  } else {
-    return {};
-  }
-}
-}  // namespace client
-
-// Makes a Reduction of `T operation(T, T)`, which must be associative and commutative. Ranks that
-// give different functions get `mismatch`, unless they give them the same `signature`. Values that
-// a function has captured are not compared: put them in the signature if they could differ.
-template <class T, class Operation>
-Reduction custom(Operation operation, std::string signature = {}) {
-  Reduction made(Combine(), std::move(signature));
-  made.operand_size = sizeof(T);
-  made.operand_is_integer = client::kIsInteger<T>;
-  made.operand_is_class = std::is_class_v<T>;
-  made.operand_kind = client::kind_of<T>();
-  made.operand_marks = client::marks_of<T>();
-  client::fill_or_refuse(made.refusal, [&] {
-    if (made.signature.empty()) made.signature = client::identify<T>(operation);
-    made.combine = [operation](void* into, const void* from, std::size_t count) {
-      for (std::size_t at = 0; at < count * sizeof(T); at += sizeof(T)) {
-        T left;
-        T right;
-        __builtin_memcpy(&left, static_cast<std::byte*>(into) + at, sizeof(T));
-        __builtin_memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(T));
-        T result = operation(left, right);
-#if __has_builtin(__builtin_clear_padding)
-        __builtin_clear_padding(&result);  // The same operands must give the same bits.
-#endif
-        __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
-      }
-    };
-  });
-  return made;
-}
-
 // A span, a vector, an array or the like. A temporary vector is none, since a request outlasts it.
 template <class Range>
 concept Buffer = std::ranges::contiguous_range<Range> && std::ranges::sized_range<Range> &&
     std::ranges::borrowed_range<Range>;
+
+// What a reduction takes: one of Op, or custom<T>() for the buffer's elements.
+template <class Range>
+using ReductionFor = Reduction<std::ranges::range_value_t<Range>>;
 
 struct Grid {
   int rows = 1;
@@ -343,14 +204,16 @@ class GRIDCAST_API Communicator {
   Outcome allgather(Buffer auto&& mine, Buffer auto&& blocks, Counts counts = {}) {
     return run(typed(Collective::allgather, mine, blocks, 0, counts));
   }
-  Outcome reduce(Buffer auto&& mine, Buffer auto&& total, const Reduction& op, Rank root) {
+  Outcome reduce(Buffer auto&& mine, Buffer auto&& total, const ReductionFor<decltype(total)>& op,
+                 Rank root) {
     return run(typed(Collective::reduce, mine, total, root, {}, op));
   }
-  Outcome allreduce(Buffer auto&& mine, Buffer auto&& total, const Reduction& op) {
+  Outcome allreduce(Buffer auto&& mine, Buffer auto&& total,
+                    const ReductionFor<decltype(total)>& op) {
     return run(typed(Collective::allreduce, mine, total, 0, {}, op));
   }
-  Outcome reduce_scatter(Buffer auto&& blocks, Buffer auto&& mine, const Reduction& op,
-                         Counts counts = {}) {
+  Outcome reduce_scatter(Buffer auto&& blocks, Buffer auto&& mine,
+                         const ReductionFor<decltype(mine)>& op, Counts counts = {}) {
     return run(typed(Collective::reduce_scatter, blocks, mine, 0, counts, op));
   }
   // Each rank trades a side with the rank in the same place on each neighbouring node. A side with
@@ -365,7 +228,7 @@ class GRIDCAST_API Communicator {
   Outcome run(const Call& call);
   Request start(const Call& call);
   static Call typed(Collective collective, Buffer auto&& input, Buffer auto&& output, Rank root = 0,
-                    Counts counts = {}, const Reduction& op = Op::sum) {
+                    Counts counts = {}, const ReductionFor<decltype(output)>& op = Op::sum) {
     using T = std::remove_reference_t<std::ranges::range_reference_t<decltype(output)>>;
     static_assert(std::is_same_v<std::ranges::range_value_t<decltype(input)>, T>,
                   "one element type, and a real output");
@@ -378,13 +241,7 @@ class GRIDCAST_API Communicator {
               {},
               root,
               counts};
-    client::fill_or_refuse(call.refusal, [&] {
-      call.refusal = op.refusal;
-      if (!client::fits<T>(op))
-        call.refusal = "the T of custom<T> is not the buffers' element type";
-      call.combine = op.combine;
-      call.signature = op.signature;
-    });
+    op.copy_to(call);
     return call;
   }
 
@@ -407,6 +264,9 @@ class GRIDCAST_API Communicator {
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);
+  // Makes all later calls from this rank Call::zero_copy, at that risk. Like a deadline, it does
+  // not pass to communicators that are split from this one, or that rejoin() gives.
+  void set_zero_copy(bool zero_copy);
 
   // Ends the node's incarnation, as Request::abandon() does, whether or not a call is open. Any
   // thread may call it, so it is the way out of another thread's blocking call or split.

@@ -46,7 +46,7 @@ enum class Op : std::uint8_t { sum, prod, min, max, custom };
 // and must not throw or call Gridcast. It runs on a thread of the library's, or on any that is
 // inside a call, and may take any time. A rank's operations take turns, so one must not wait for
 // another's call (docs/api.md). The data need not be aligned.
-using Combine = std::function<void(void* into, const void* from, std::size_t count)>;
+using CombineFunction = std::function<void(void* into, const void* from, std::size_t count)>;
 
 // Columns count eastward and rows southward.
 enum class Direction : std::uint8_t { east, south, west, north };

@@ -113,3 +113,7 @@ got the same 0 in 2 of 2 jobs. So it breaks no promise, and the values that an o
 To fail whenever the snapshot takes a mutex would catch this program, but not the one with the branch, and would evict correct ones that only log under a lock, which look the same.
 The documents had claimed more, and now say this. They had also said that all of glibc's own locks are taken. Its read-write locks are not: the same tester's operation, which called `strerror()` beside
 a thread in `setlocale()`, was evicted in 5 of 7 jobs. That is the known issue `an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw`.
+
+## Closed
+
+The mechanism above is gone: [operations own what they use](../decisions/operations-own-what-they-use.md).

@@ -20,3 +20,7 @@ would hear only the exceptions that leave the library, and would take each threa
 
 An independent tester had such a library throw beside open sums, from the calling thread and from another, and every sum was right. Backtraces, also from a profiling signal, and cancelled threads cost no rank its place.
 The new and changed tests passed 40 times in parallel.
+
+## Closed
+
+The mechanism above is gone: [operations own what they use](../decisions/operations-own-what-they-use.md).

@@ -50,3 +50,7 @@ passed in all 70 jobs on a loaded machine, and no older test was changed. It fou
 - An operation that logged to a vector under a mutex, as another thread did, lost its node in 3 of 3 jobs, probably since the snapshot found the vector half changed.
 - glibc's own read-write locks are not taken. `strerror()` in an operation, beside a thread that called `setlocale()`, lost a node in 5 of 7 jobs.
 - A mutex that serves as a latch still lets the snapshot through, as it did before, to confirm a sum whose weight the throw had left unset.
+
+## Closed
+
+The mechanism above is gone: [operations own what they use](../decisions/operations-own-what-they-use.md).

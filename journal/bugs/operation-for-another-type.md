@@ -64,3 +64,7 @@ To refuse what cannot be compared would refuse the correct program that takes it
 
 An independent tester tried operations for 11 types on each of them in 12 programs, from GCC and Clang, with and without RTTI. No right type was refused, and within one executable every wrong one was.
 Wrong ones passed only across a shared library where one side had no RTTI, which is the known issue.
+
+## Closed
+
+The mechanism above is gone: [operations own what they use](../decisions/operations-own-what-they-use.md).

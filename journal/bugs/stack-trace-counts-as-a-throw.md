@@ -8,3 +8,7 @@
 but would then miss whatever else throws through that unwinder. That was not built, since a missed throw can give a wrong sum, and this only an eviction.
 
 **Test.** `jobs.Unwinding.nor_is_it_in_a_program_that_carries_the_unwinder` is expected to fail. `a_stack_trace_is_no_throw` is the same program, linked as usual.
+
+## Closed
+
+The mechanism above is gone: [operations own what they use](../decisions/operations-own-what-they-use.md).

@@ -18,6 +18,7 @@ struct CommHandle {
   std::shared_ptr<Session> session;
   std::shared_ptr<CommStatus> status;
   std::optional<Duration> deadline;
+  std::atomic<bool> zero_copy = false;
   bool closes = true;           // Whether its end closes the communicator.
   ProcessMutex children_mutex;  // Threads that have rejoined share a world, and reopen from it.
   std::map<std::string, std::weak_ptr<CommHandle>, std::less<>> children;

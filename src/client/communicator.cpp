@@ -39,13 +39,7 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
     pending.buffers = buffers_for(checked, may_be_packed, style, *handle.session);
-    pending.combine = call.combine;
-    if (style == CallStyle::copying_request && call.combine) {
-      pending.combine = pending.unwinding.emplace(std::move(pending.combine))
-                            .guarded(checked.issue.element, [&pending] {
-                              pending.session->retire_for_operation(pending);
-                            });
-    }
+    pending.combine = call.combine.function();
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();
     checked.issue.output = address_of(pending.buffers.node_output().data());
@@ -54,6 +48,20 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be
     return std::move(checked.issue);
   };
   return post(handle, call, prepare, style, may_be_packed);
+}
+
+// The program runs on beside a request, and may destroy what its operation refers to.
+Request begin_request(CommHandle& handle, const Call& call, CallStyle style, bool may_be_packed) {
+  if (!call.runs_combine() || call.combine.suits_requests() || !call.refusal.empty()) {
+    return begin(handle, call, style, may_be_packed);
+  }
+  const auto refuse = [](PendingCall& /*pending*/) -> engine::CollectiveArgs {
+    throw std::invalid_argument(
+        "a request's operation must own what it uses: give a function or lambda that captures "
+        "nothing, or have a table copied by custom<T>(f, table), or write custom<T>(f).borrowing() "
+        "if all that it uses outlives the request");
+  };
+  return post(handle, call, refuse, style, may_be_packed);
 }
 
 }  // namespace
@@ -92,11 +100,14 @@ Request Communicator::start(const Call& call) { return start_with(call, false); 
 Outcome Communicator::run(const Call& call) { return run_with(call, false); }
 
 Request Communicator::start_with(const Call& call, bool may_be_packed) {
-  const bool copies = !call.zero_copy && handle_->session->can_copy_buffers();
-  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request,
-               may_be_packed);
+  const bool copies =
+      !call.zero_copy && !handle_->zero_copy && handle_->session->can_copy_buffers();
+  return begin_request(*handle_, call,
+                       copies ? CallStyle::copying_request : CallStyle::zero_copy_request,
+                       may_be_packed);
 }
 
+// To the program this is a blocking call, so it takes any operation.
 Request Communicator::start_out_of_turn(const Call& call) {
   return begin(*handle_, call, CallStyle::zero_copy_request, /*may_be_packed=*/false,
                /*takes_turns=*/false);
@@ -106,8 +117,8 @@ Request Communicator::start_out_of_turn(const Call& call) {
 // the call is refused if there is no memory for the copies.
 Outcome Communicator::run_with(const Call& call, bool may_be_packed) {
   const std::size_t bytes = call.input.size() + call.output.size();
-  const bool copies =
-      bytes > 0 && !call.zero_copy && handle_->session->buffers_may_be_another_threads(bytes);
+  const bool copies = bytes > 0 && !call.zero_copy && !handle_->zero_copy &&
+                      handle_->session->buffers_may_be_another_threads(bytes);
   return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking,
                may_be_packed)
       .wait();
@@ -118,6 +129,8 @@ void Communicator::set_deadline(std::optional<std::chrono::nanoseconds> deadline
   if (deadline && deadline->count() < 0) throw std::invalid_argument("a deadline is not negative");
   handle_->deadline = deadline > kFarthest ? std::nullopt : deadline;
 }
+
+void Communicator::set_zero_copy(bool zero_copy) { handle_->zero_copy = zero_copy; }
 
 void Communicator::abandon() { handle_->session->retire(handle_->identity()); }
 
@@ -137,8 +150,8 @@ std::uint64_t Communicator::successes() const {
 
 void Communicator::post_bulletin(std::string_view text) { handle_->session->post_bulletin(text); }
 
-std::vector<std::string> Communicator::bulletins() const { return handle_->session->bulletins(); }
-
-Statistics Communicator::statistics() const { return handle_->session->statistics(); }
+std::vector<std::string> Communicator::bulletins() const {
+  return handle_->session->counters().bulletins;
+}
 
 }  // namespace gridcast

@@ -1,15 +1,16 @@
-// One rank's conversation with its node. Whichever thread is waiting reads for all of them.
+// One rank's conversation with its node: joining, issuing calls, ending an incarnation and leaving.
+// It holds the one lock that guards its parts, each of which has a job and a file of its own.
 #pragma once
 
 #include <mutex>
-#include <set>
 #include <thread>
 
 #include "client/comm_handle.hpp"
 #include "client/names.hpp"
+#include "client/notice_reader.hpp"
+#include "client/open_calls.hpp"
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
-#include "client/wait_list.hpp"
 
 namespace gridcast::client {
 
@@ -68,69 +69,40 @@ class Session : public std::enable_shared_from_this<Session> {
   void discard(PendingCall& pending) noexcept;
   // Ends the incarnation to which the communicator belongs, unless that is over.
   void retire(const CommIdentity& communicator);
-  // Likewise, since this call's operation may have made junk.
-  void retire_for_operation(const PendingCall& pending);
-  Statistics statistics();
+  engine::NodeCounters counters();
   void post_bulletin(std::string_view text);
-  std::vector<std::string> bulletins();
 
  private:
   using Lock = ProcessMutex::Lock;
 
-  template <class Done>
-  bool wait_until(Lock& lock, std::optional<Duration> timeout, Done done);
-  std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
-  void catch_up(Lock& lock);
-  std::uint64_t ask_for_counts();
-  void hear_outcomes_so_far(Lock& lock);
   bool retire_if_open(Lock& lock, PendingCall& pending);
-  bool has_operation_in_doubt() const;
   void retire(Lock& lock, const CommIdentity& communicator);
   void halt();
-  // A notice cannot be had twice. So if memory runs out in these, the rank dies: the others can go
-  // on after a death, but not with a rank that has lost an outcome.
   void on_notice(engine::Notice notice) noexcept;
-  void conclude(PendingCall& pending, engine::Finished finished) noexcept;
-  void fail_in_order(PendingCall& pending, Error ending);
-  void conclude_calls_in_line(engine::CommunicatorId communicator) noexcept;
-  void settle(PendingCall& pending);
-  const PendingCall* request_that_writes(std::span<const std::byte> bytes) const;
-  void refuse_if_buffers_are_held(PendingCall& pending, engine::CollectiveArgs& call) const;
-  void hand_back_buffers(PendingCall& pending) noexcept;
-  void release_buffers(PendingCall& pending);
   void give_up_on_leader();
-  void watch(OutcomeData& failure);
-  void note_ending(const CommIdentity& communicator, Error error) noexcept;
   std::shared_ptr<CommHandle> admission(Lock& lock);
 
   std::unique_ptr<Endpoint> endpoint_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   ProcessMutex mutex_;
-  WaitList news_;
-  bool receiving_ = false;
 
   Standing standing_;
+  Endings endings_;
+  NoticeReader reader_{*endpoint_, standing_,
+                       [this](engine::Notice notice) { on_notice(std::move(notice)); }};
   Names names_{*endpoint_, standing_};
+  HeldBuffers buffers_{*endpoint_, standing_};
+  OpenCalls calls_{*endpoint_, standing_, endings_, buffers_};
 
   Heir heir_;
   bool never_leaves_ = false;
 
-  std::vector<Error> endings_;  // By incarnation, for those that are over: evicted or isolated.
   // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.
   std::shared_ptr<CommStatus> world_;
   std::weak_ptr<CommHandle> world_handle_;
   bool has_joined_ = false;
   std::string refusal_;
   std::optional<engine::Admitted> admitted_;
-  std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall*> open_calls_;
-  // The requests that hold an output, by where it begins. No two of those overlap.
-  std::map<const std::byte*, PendingCall*> held_outputs_;
-  std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;  // Those that the program still holds.
-  ScratchBuffer spare_;
-  std::uint64_t notices_heard_ = 0;
-  std::uint64_t counts_asked_ = 0;
-  std::uint64_t counts_heard_ = 0;
-  engine::NodeCounters latest_count_;
 };
 
 }  // namespace gridcast::client

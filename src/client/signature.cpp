@@ -101,14 +101,14 @@ std::string signature_of(const void* wrapper, const std::type_info& type) {
 }
 
 bool client::has_unknown_operation(const Call& call) {
-  return call.signature.empty() ? signature_of_function(call.combine) == kInNoFile
+  return call.signature.empty() ? signature_of_function(call.combine.function()) == kInNoFile
                                 : call.signature == kInNoFile;
 }
 
 std::uint64_t client::hash_of_signature(const Call& call) {
   if (!call.signature.empty()) return hash_of(call.signature);
   if (!engine::reduces(call.collective) || call.op != Op::custom) return 0;
-  return hash_of(signature_of_function(call.combine));
+  return hash_of(signature_of_function(call.combine.function()));
 }
 
 }  // namespace gridcast

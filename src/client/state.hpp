@@ -3,7 +3,6 @@
 
 #include "client/call_buffers.hpp"
 #include "client/process_mutex.hpp"
-#include "client/unwinding.hpp"
 
 namespace gridcast::client {
 
@@ -56,6 +55,13 @@ struct OutcomeData {
 
 std::string describe(const OutcomeData& report);
 
+// For a call that exit() has overtaken. It reads only what no other thread writes.
+inline std::shared_ptr<const OutcomeData> evicted_outcome(const OutcomeData& call) {
+  return std::make_shared<OutcomeData>(OutcomeData{call.identity, call.collective, call.sequence,
+                                                   call.root, Error::evicted,
+                                                   std::make_shared<std::vector<Rank>>()});
+}
+
 // How a call treats the program's buffers.
 enum class CallStyle : std::uint8_t {
   blocking,
@@ -73,8 +79,7 @@ struct PendingCall {
   // From start() until the program is given an outcome, which may be long after there is one.
   bool holds_buffers = false;
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
-  std::optional<UnwindingGuard> unwinding;   // Of `combine`, in a call that works on copies.
-  Combine combine;
+  CombineFunction combine;
 
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;

@@ -64,7 +64,7 @@ struct CollectiveArgs {
   Type type = Type::byte;
   std::size_t element = 1;
   Op op = Op::sum;
-  Address combine = 0;          // Of a gridcast::Combine, for Op::custom.
+  Address combine = 0;          // Of a gridcast::CombineFunction, for Op::custom.
   std::uint64_t signature = 0;  // A hash of Call::signature, or of what stands in for it.
   bool takes_turns = true;
   Rank root = 0;

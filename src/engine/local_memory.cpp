@@ -94,7 +94,7 @@ Payload LocalMemory::combine(Slot /*slot*/, const CollectiveArgs& call, Payload 
   if (call.op == Op::custom || left.reuse().empty()) left = Payload::copy(left.bytes());
   const std::span<std::byte> result = left.reuse();
   if (call.op == Op::custom) {
-    const auto& operation = *reinterpret_cast<const Combine*>(call.combine);
+    const auto& operation = *reinterpret_cast<const CombineFunction*>(call.combine);
     operation(result.data(), right.bytes().data(), left.size / call.element);
   } else {
     combine_built_in(call.type, call.op, {result.data(), right.bytes().data(), left.size});

@@ -81,13 +81,9 @@ Descriptor open_socket(int family) {
 
 std::array<Descriptor, 2> open_socket_pair() {
   std::array<int, 2> ends{};
-  const int result = [&] {
-    const auto lock = prepare_to_open();
-    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return -1;
-    for (const int end : ends) mark(end);
-    return 0;
-  }();
-  checked(result, "socketpair");  // A throw may take a snapshot, which needs the lock.
+  const auto lock = prepare_to_open();
+  checked(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  for (const int end : ends) mark(end);
   return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
 

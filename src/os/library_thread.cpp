@@ -18,7 +18,6 @@ namespace gridcast::os {
 namespace {
 
 std::atomic<int> library_threads = 0;
-thread_local bool belongs_to_library = false;
 
 [[gnu::constructor]] void count_afresh_in_forked_children() {
   ::pthread_atfork(nullptr, nullptr, [] { library_threads = 0; });
@@ -58,7 +57,6 @@ std::thread start_library_thread(const char* name, std::function<void()> body) t
   const BlockedSignals blocked;
   std::thread thread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
-    belongs_to_library = true;
     const StandardArithmetic arithmetic;
     body();
     --library_threads;
@@ -69,8 +67,6 @@ std::thread start_library_thread(const char* name, std::function<void()> body) t
   throw std::system_error(error.code(), std::string("cannot start the thread ") + name +
                                             " (see `ulimit -u`, `ulimit -v` and pids.max)");
 }
-
-bool is_library_thread() { return belongs_to_library; }
 
 CountedThread::CountedThread() { ++library_threads; }
 CountedThread::~CountedThread() { --library_threads; }

@@ -22,7 +22,6 @@ class StandardArithmetic {
 
 // A thread with standard arithmetic, which takes none of the program's signals.
 std::thread start_library_thread(const char* name, std::function<void()> body);
-bool is_library_thread();
 
 // For a thread that the library has had started in some other way. This must not outlive it.
 class CountedThread {

@@ -20,7 +20,7 @@ CustomOperation CustomOperation::of(const engine::CollectiveArgs& call,
 base::Bytes CustomOperation::run(pid_t rank) const {
   const os::StandardArithmetic arithmetic;
   return engine::fold(operands, [&](base::Bytes left, const base::Bytes& right) {
-    (*reinterpret_cast<const Combine*>(combine))(left.data(), right.data(), count);
+    (*reinterpret_cast<const CombineFunction*>(combine))(left.data(), right.data(), count);
     os::end_if_forked_from(rank);
     return left;
   });

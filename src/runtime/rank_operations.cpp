@@ -1,6 +1,5 @@
 #include "runtime/rank_operations.hpp"
 
-#include "client/unwinding.hpp"
 #include "runtime/local_rank_socket.hpp"
 
 namespace gridcast::runtime {
@@ -13,13 +12,8 @@ void RankOperations::run(CustomOperation operation, std::function<void(base::Byt
   }
   worker_for(communicator)
       .post([this, operation = std::move(operation), answer = std::move(answer)] {
-        base::Bytes result;
-        try {
-          const auto use = [&] { return operation.run(process_); };
-          result = operation.takes_turns ? turns_.run(use) : use();
-        } catch (const client::UnwindingGuard::CalledOff&) {
-          return note_return(operation.communicator);  // The node is halting, and needs no answer.
-        }
+        const auto use = [&] { return operation.run(process_); };
+        base::Bytes result = operation.takes_turns ? turns_.run(use) : use();
         note_return(operation.communicator);
         answer(std::move(result));
       });

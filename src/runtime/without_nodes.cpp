@@ -190,7 +190,7 @@ void run(const engine::NodeConfig& config, const Call& call, const std::vector<R
   const os::StandardArithmetic arithmetic;
   client::CheckedCall checked =
       client::check(call, {.size = int(world_ranks.size()), .rank = rank});
-  checked.issue.combine = reinterpret_cast<engine::Address>(&call.combine);
+  checked.issue.combine = reinterpret_cast<engine::Address>(&call.combine.function());
   engine::RankMap rank_map(config, config.first_map, engine::RankList(world_ranks));
   if (rank_map.by_node.size() != world_ranks.size()) {
     throw std::invalid_argument("a rank's node is declared dead");

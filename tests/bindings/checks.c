@@ -61,7 +61,7 @@ static void a_request_runs_an_operation_of_our_own(void) {
                               .context = &mask};
   const uint64_t sequence = gridcast_next_sequence(world);
   gridcast_request* request = NULL;
-  EXPECT_OK(gridcast_start(world, &call, &request));
+  EXPECT_OK(gridcast_start_with(world, &call, sizeof mask, 0, &request));
   gridcast_status status = gridcast_test(&request);
   if (status == GRIDCAST_PENDING) status = gridcast_wait(&request);
   EXPECT(status == GRIDCAST_OK && request == NULL && bits == mask);

@@ -61,7 +61,7 @@ class Loop {
   void run() {
     for (; timestep_ < kTimesteps && goes_on(); ++timestep_) {
       std::this_thread::sleep_for(random_.up_to(10ms));
-      bool done = attempt(makes_a_bad_call());
+      bool done = attempt(makes_a_bad_call(), /*is_first=*/true);
       while (retries_ && !done && goes_on()) done = attempt(false);
     }
   }
@@ -77,11 +77,13 @@ class Loop {
   }
 
   // The buffers are freed on return, whatever happened.
-  bool attempt(bool bad) {
+  bool attempt(bool bad, bool is_first = false) {
     Exercise exercise(key_, timestep_, on_);
+    const bool captures = is_first && !bad && exercise.first_captures();
     std::optional<Outcome> outcome;
     try {
-      outcome = make(bad ? exercise.bad_call(random_) : exercise.call());
+      outcome = captures ? on_.start(exercise.capturing_call()).wait()
+                         : make(bad ? exercise.bad_call(random_) : exercise.call());
     } catch (const std::invalid_argument& refusal) {
       report(bad ? "calls.threw" : "WRONG refusal", refusal.what());
       return false;
@@ -91,6 +93,7 @@ class Loop {
       return false;
     }
     report(fmt::format("outcomes.{}", name(outcome->error())), outcome->message());
+    if (captures) report(*outcome ? "WRONG success of a request that captures" : "calls.captured");
     if (*outcome && !exercise.is_right(outcome->members())) report("WRONG result");
     if (!*outcome && !exercise.input_is_intact()) report("WRONG input after a failure");
     if (is_final(outcome->error())) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "gridcast/gridcast.hpp"
@@ -35,12 +36,25 @@ class Exercise {
   // Junk shows a late read even where no sanitizer can, as from another process.
   ~Exercise() {
     for (std::uint64_t& word : input_) *static_cast<volatile std::uint64_t*>(&word) = kUntouched;
+    *static_cast<volatile std::uint64_t*>(&weight_) = kUntouched;
   }
 
   Call call() {
     const std::span<std::uint64_t> output(in_place_ ? input_.data() : output_.data(), outputs());
     return Communicator::typed(collective_, std::span(input_), output, root_, {},
-                               custom_ ? custom<std::uint64_t>(std::plus()) : Op::sum);
+                               custom_ ? own_sum() : Op::sum);
+  }
+
+  // Now and then one rank starts a request whose operation captures, and does not say so.
+  bool first_captures() const {
+    const bool reduces =
+        is(Collective::reduce) || is(Collective::allreduce) || is(Collective::reduce_scatter);
+    return custom_ && reduces && std::cmp_equal(values_ % (size_ * std::size_t{10}), rank_);
+  }
+  Call capturing_call() {
+    Call capturing = call();
+    capturing.combine = capturing_sum().combine;
+    return capturing;
   }
 
   // Most of these are refused on this rank alone. The rest disagree with the others' calls, or
@@ -95,6 +109,25 @@ class Exercise {
   std::size_t outputs() const { return output_.size() - 1; }  // The last is for bad_call().
   std::uint64_t value(Rank rank, std::size_t at) const { return scramble(values_ + rank) + at; }
 
+  Reduction<std::uint64_t> capturing_sum() const {
+    return custom<std::uint64_t>(
+        [this](std::uint64_t a, std::uint64_t b) { return weight_ * (a + b); }, "sum");
+  }
+
+  // Each rank has any of the three forms that a request takes. A table is spoiled at once.
+  Reduction<std::uint64_t> own_sum() const {
+    const std::uint64_t form = scramble(values_, rank_) % 3;
+    if (form == 0) return custom<std::uint64_t>(std::plus(), "sum");
+    if (form == 1) return capturing_sum().borrowing();
+    std::vector<std::uint64_t> weights(1, 1);
+    const auto add = [](std::uint64_t a, std::uint64_t b, const auto& table) {
+      return table[0] * (a + b);
+    };
+    Reduction sum = custom<std::uint64_t>(add, std::span(weights), "sum");
+    *static_cast<volatile std::uint64_t*>(weights.data()) = kUntouched;
+    return sum;
+  }
+
   std::uint64_t expected(const std::vector<Rank>& members, std::size_t at) const {
     if (collects()) {
       const auto owner = static_cast<Rank>(at / block_);
@@ -114,6 +147,7 @@ class Exercise {
   std::size_t block_ = 0;
   Rank root_ = 0;
   bool custom_ = false;
+  std::uint64_t weight_ = 1;
   bool in_place_ = false;
   std::vector<std::uint64_t> input_;
   std::vector<std::uint64_t> output_;

@@ -66,7 +66,7 @@ void replace(void* into, const void* from, std::size_t count) {
 
 TEST(Outcome, DifferentCustomOperationsAreAMismatchUnlessTheyHaveOneSignature) {
   simulate(kGrid, [](Communicator& world) {
-    const auto culprits = [&](const Reduction& usual, const Reduction& odd) {
+    const auto culprits = [&](const Reduction<int>& usual, const Reduction<int>& odd) {
       std::array value = {world.rank()};
       return world.allreduce(std::span(value), std::span(value), world.rank() == 5 ? odd : usual)
           .culprits();
@@ -252,28 +252,21 @@ TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
 }
 
 // A program that was built with earlier headers loads this library too, and leaves junk in what was
-// padding for it.
+// padding for it. So a new member needs a new abi_tag.
 TEST(Outcome, ACallHasNoMemberBeyondThoseThatEarlierProgramsFillIn) {
   [[maybe_unused]] const auto [collective, input, output, type, element_size, op, combine, root,
                                counts, refusal, signature, zero_copy] = Call{};
   EXPECT_FALSE(zero_copy);
 }
 
-TEST(Outcome, AnOperationForOtherElementsIsRefused) {
+// Any other does not compile: see tests/jobs/operations_test.py.
+TEST(Outcome, AnOperationFitsItsOwnElementsAndIntegersOfTheirSize) {
   simulate(kGrid, [](Communicator& world) {
-    const auto error = [&](auto element, const Reduction& op) {
+    const auto error = [&](auto element, const auto& op) {
       std::vector values(8, element);
       return world.allreduce(values, values, op).error();
     };
-    EXPECT_EQ(error(1L, custom<int>(std::plus())), Error::refused);
-    EXPECT_EQ(error(std::complex(1.0, 1.0), custom<double>(std::plus())), Error::refused);
-    EXPECT_EQ(error(1.0F, custom<int>(std::plus())), Error::refused);
-    EXPECT_EQ(error(std::array{1.0F, 1.0F}, custom<double>(std::plus())), Error::refused);
-    EXPECT_EQ(error(std::array{1.0, 1.0}, custom<long double>(std::plus())), Error::refused);
     EXPECT_EQ(error(ShortVector<double, 2>{}, sum_of_short_vectors()), Error::none);
-    Reduction without_rtti = custom<int>(std::plus());
-    without_rtti.operand_kind = nullptr;
-    EXPECT_EQ(error(1.0F, without_rtti), Error::refused);
     EXPECT_EQ(error(__int128_t{1}, custom<__uint128_t>(std::plus())), Error::none);
 #ifdef __FLT16_MAX__
     EXPECT_EQ(error(_Float16{1}, custom<_Float16>(std::plus())), Error::none);

@@ -6,7 +6,7 @@
 
 namespace gridcast {
 
-Reduction sum_of_short_vectors() {
+Reduction<ShortVector<double>> sum_of_short_vectors() {
   using Pair = ShortVector<double>;
   return custom<Pair>([](Pair a, Pair b) {
     return Pair{{a.parts[0] + b.parts[0], a.parts[1] + b.parts[1]}};

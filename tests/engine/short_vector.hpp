@@ -10,6 +10,6 @@ struct ShortVector {
   T parts[kLength];
 };
 
-Reduction sum_of_short_vectors();
+Reduction<ShortVector<double>> sum_of_short_vectors();
 
 }  // namespace gridcast

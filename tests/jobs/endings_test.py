@@ -4,41 +4,55 @@ import shutil
 from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
 
 
-# journal/bugs/exception-destroys-a-table.md
-operation_fails_in_the_snapshot = known_issue(
-    "hang or refusal",
-    trigger="After any exception, an open call's custom operation needs a file, a thread, a held "
-            "lock, much shared memory or data that has changed since.",
-    effect="Its node is evicted.",
-    way_round="Set `zero_copy`.")
+# journal/decisions/operations-own-what-they-use.md
+destroys_what_it_has_lent = known_issue(
+    "program's error",
+    trigger="A program, or its exception, destroys what an open call has borrowed: a buffer under "
+            "`zero_copy` or the MPI drop-in, or [what a custom operation refers to](api.md#custom-operations).",
+    effect="The other ranks get a wrong sum as a success.",
+    way_round="Let the calling thread own its buffers, and the operation its table.")
+
+ON_A_LOCAL_RANK = 2, "env", "EVERY_OTHER_RANK=1"
 
 
 class Unwinding(JobTest):
-    def sums(self, mode, ranks_per_node=1, *command, program="unwinding"):
+    def sums(self, mode, ranks_per_node=1, *command, program="unwinding", operation="owns"):
         """What the ranks say that no exception has passed."""
         for name in "go", "done":
             (self.folder / name).unlink(missing_ok=True)
         job = self.launch("--grid", "2x2", "--ranks-per-node", ranks_per_node, "--", *command,
-                          self.program(program), mode)
+                          self.program(program), mode, variables={"OPERATION": operation})
         ended = job.exit_code()
         said = {line.split("it ")[1] for line in job.output().splitlines() if line.split("] ")[-1].startswith("it ")}
         if ended is None or not said:
             raise CannotRun(job.output())
         return said
 
+    def assertSurvivesItsTable(self, *arguments, **options):
+        """For a mode that destroys the table, and waits for the sum."""
+        self.assertEqual(self.sums(*arguments, **options), {"is right"}, (arguments, options))
+        self.assertEqual(self.sums(*arguments, **options, operation="captures"), {"failed"}, (arguments, options))
+
+    def assertGoesOn(self, *arguments, **options):
+        """For a mode whose table outlives the sum."""
+        for operation in "owns", "borrows":
+            self.assertEqual(self.sums(*arguments, **options, operation=operation), {"is right"}, (arguments, operation))
+
     def test_an_operation_does_not_use_a_table_that_an_exception_has_destroyed(self):
         for mode in "table", "table_and_handler":
             for ranks_per_node in 1, 2:
                 self.assertNotIn("is WRONG", self.sums(mode, ranks_per_node), mode)
+                self.assertEqual(self.sums(mode, ranks_per_node, operation="captures"), {"failed"}, mode)
 
     def test_nor_does_one_of_a_local_rank(self):
-        self.assertNotIn("is WRONG", self.sums("table_and_handler", 2, "env", "EVERY_OTHER_RANK=1"))
+        for operation in "owns", "captures":
+            self.assertNotIn("is WRONG", self.sums("table_and_handler", *ON_A_LOCAL_RANK, operation=operation))
 
     def test_nor_does_one_whose_handler_takes_long(self):
-        self.assertNotIn("is WRONG", self.sums("table_and_long_handler"))
+        self.assertSurvivesItsTable("table_and_long_handler")
 
     def test_a_helper_thread_that_waits_for_a_request_can_be_joined_by_an_exception(self):
-        self.assertEqual(self.sums("helper_waits"), {"is right"})
+        self.assertGoesOn("helper_waits")
 
     def test_an_operation_that_is_held_up_does_not_cost_an_exit_its_handlers(self):
         job = self.launch("--grid", "2x2", "--ranks-per-node", 2, "--", "env", "EVERY_OTHER_RANK=1",
@@ -56,77 +70,72 @@ class Unwinding(JobTest):
     def test_nor_does_one_that_finds_no_memory_for_its_copies(self):
         self.assertEqual(self.sums("queued_buffer_and_no_memory"), {"was refused", "failed"})
 
-    # journal/bugs/exception-destroys-a-buffer.md
-    @known_issue(
-        "program's error",
-        trigger="Another thread's exception destroys the buffer of a blocking `zero_copy` call, "
-                "or of a call under the MPI drop-in.",
-        effect="The other ranks get a wrong sum as a success.",
-        way_round="Let the calling thread own its buffers.")
+    @destroys_what_it_has_lent
     def test_nor_does_one_that_is_zero_copy(self):
         self.assertNotIn("is WRONG", self.sums("queued_buffer_and_zero_copy"))
 
     def test_a_helper_may_fill_its_buffer_and_call_while_an_exception_joins_it(self):
         self.assertEqual(self.sums("zeros_before_the_call"), {"is right"})
 
-    @unsanitized  # They report the crash.
-    # journal/bugs/exception-destroys-a-table.md
-    @known_issue(
-        "hang or refusal",
-        trigger="An exception unmaps what an open call's custom operation refers to.",
-        effect="The rank can crash.",
-        way_round="Capture by value.")
     def test_a_table_that_is_unmapped_does_not_crash_its_rank(self):
-        self.assertIn("lives on", self.sums("unmapped_table"))
+        self.assertEqual(self.sums("unmapped_table"), {"lives on", "is right"})
+        self.assertEqual(self.sums("unmapped_table", operation="captures"), {"lives on", "failed"})
 
     def test_a_handler_may_join_a_thread_that_uses_the_same_operation(self):
         self.assertEnds(self.launch("--grid", "2x2", "--", self.program("handler_joins_a_helper")))
 
     def test_a_request_that_outlives_an_exception_goes_on(self):
         for mode in "unrelated", "polls_in_handler", "waits_in_destructor":
-            self.assertEqual(self.sums(mode), {"is right"}, mode)
+            self.assertGoesOn(mode)
 
     def test_a_destructor_that_waits_does_not_use_a_destroyed_table(self):
-        self.assertNotIn("is WRONG", self.sums("table_and_wait"))
-        self.assertNotIn("is WRONG", self.sums("table_and_wait", 2, "env", "EVERY_OTHER_RANK=1"))
+        self.assertSurvivesItsTable("table_and_wait")
+        self.assertEqual(self.sums("table_and_wait", *ON_A_LOCAL_RANK), {"is right"})
+        # The other half of the ranks has a sum of its own.
+        self.assertEqual(self.sums("table_and_wait", *ON_A_LOCAL_RANK, operation="captures"), {"failed", "is right"})
 
-    def test_nor_does_a_later_wait_or_a_helper_threads_call(self):
-        for mode in "table_and_later_wait", "table_and_rethrow", "helper_uses_table":
-            self.assertNotIn("is WRONG", self.sums(mode), mode)
+    def test_a_later_wait_does_not_use_a_destroyed_table(self):
+        for mode in "table_and_later_wait", "table_and_rethrow":
+            self.assertSurvivesItsTable(mode)
+
+    def test_a_helper_threads_blocking_call_survives_the_table_that_its_operation_has_copied(self):
+        self.assertEqual(self.sums("helper_uses_table"), {"is right"})
+
+    @destroys_what_it_has_lent
+    def test_a_helper_threads_blocking_call_survives_the_table_that_its_operation_has_captured(self):
+        self.assertNotIn("is WRONG", self.sums("helper_uses_table", operation="captures"))
+
+    @destroys_what_it_has_lent
+    def test_a_request_survives_the_table_that_its_operation_is_said_to_borrow(self):
+        self.assertNotIn("is WRONG", self.sums("table_and_wait", operation="borrows"))
 
     def test_nor_is_a_destroyed_table_used_that_lies_in_shared_memory(self):
         for mode in "shared_table", "large_shared_table":
-            self.assertNotIn("is WRONG", self.sums(mode), mode)
+            self.assertSurvivesItsTable(mode)
 
     def test_one_there_that_outlives_the_exception_is(self):
-        self.assertEqual(self.sums("lasting_shared_table"), {"is right"})
+        self.assertGoesOn("lasting_shared_table")
 
     @unsanitized
     def test_a_program_that_carries_its_own_libstdcxx_is_guarded_too(self):
         for program in "unwinding_with_libstdcxx", "unwinding_with_unwinder":
             self.built(f"tests/jobs/{program}")
-            for mode in "table_and_wait", "table_and_rethrow", "helper_uses_table":
-                self.assertNotIn("is WRONG", self.sums(mode, program=program), (program, mode))
-            self.assertEqual(self.sums("waits_in_destructor", program=program), {"is right"}, program)
+            for mode in "table_and_wait", "table_and_rethrow":
+                self.assertSurvivesItsTable(mode, program=program)
+            self.assertEqual(self.sums("helper_uses_table", program=program), {"is right"}, program)
+            self.assertGoesOn("waits_in_destructor", program=program)
 
     @unsanitized
     def test_so_is_a_throw_by_a_library_that_carries_its_own(self):
         library = self.built("tests/jobs/libthrows_privately.so")
-        self.assertNotIn("is WRONG", self.sums("table_and_a_librarys_throw", 1, "env", f"THROWER={library}"))
-        self.assertNotIn("is WRONG", self.sums("table_within_a_library", 1, "env", f"THROWER={library}"))
-        self.assertEqual(self.sums("throw_within_a_library", 1, "env", f"THROWER={library}"), {"is right"})
+        self.assertSurvivesItsTable("table_and_a_librarys_throw", 1, "env", f"THROWER={library}")
+        self.assertSurvivesItsTable("table_within_a_library", 1, "env", f"THROWER={library}")
+        self.assertGoesOn("throw_within_a_library", 1, "env", f"THROWER={library}")
 
     @unsanitized
-    # journal/bugs/exception-destroys-a-table.md
-    @known_issue(
-        "wrong result",
-        trigger="Code with its own unwinder throws, and destroys what an open call's custom "
-                "operation refers to.",
-        effect="The sum can be wrong.",
-        way_round="Capture by value.")
     def test_so_is_one_by_a_library_that_carries_its_own_unwinder(self):
         library = self.built("tests/jobs/libunwinds_privately.so")
-        self.assertNotIn("is WRONG", self.sums("table_within_a_library", 1, "env", f"THROWER={library}"))
+        self.assertSurvivesItsTable("table_within_a_library", 1, "env", f"THROWER={library}")
 
     def test_a_backtrace_or_a_threads_exit_is_not_taken_for_a_throw(self):
         self.assertEqual(self.sums("unwinds_without_a_throw"), {"is right"})
@@ -135,13 +144,6 @@ class Unwinding(JobTest):
         self.assertEqual(self.sums("stack_trace"), {"is right"})
 
     @unsanitized
-    # journal/bugs/stack-trace-counts-as-a-throw.md
-    @known_issue(
-        "hang or refusal",
-        trigger="A program linked with `-static-libgcc` takes a stack trace while a custom "
-                "operation is open.",
-        effect="That counts as an exception.",
-        way_round="Set `zero_copy`.")
     def test_nor_is_it_in_a_program_that_carries_the_unwinder(self):
         self.built("tests/jobs/unwinding_with_unwinder")
         self.assertEqual(self.sums("stack_trace", program="unwinding_with_unwinder"), {"is right"})
@@ -153,7 +155,7 @@ class Unwinding(JobTest):
     def test_another_thread_may_throw_just_as_a_call_begins(self):
         self.assertEnds(self.launch("--grid", "1x2", "--suspicion-timeout", "60s", "--", self.program("throws_beside_sums")))
 
-    def test_the_snapshot_is_not_the_programs_child_and_ends_with_the_call(self):
+    def test_an_exception_beside_an_open_request_starts_no_process(self):
         self.assertEqual(self.sums("leaves_no_child"), {"is right"})
 
     def test_an_operation_may_need_a_lock_that_was_held_at_an_exception_that_is_over(self):
@@ -163,17 +165,14 @@ class Unwinding(JobTest):
         self.assertEqual(self.sums("lock_and_wait"), {"is right"})
 
     def test_such_an_operation_does_not_use_a_destroyed_table(self):
-        self.assertNotIn("is WRONG", self.sums("table_and_lock"))
-
-    def test_a_snapshot_that_waits_for_another_thread_holds_nothing_up(self):
-        self.assertLessEqual(self.sums("with_another_thread"), {"is right", "failed"})
+        self.assertEqual(self.sums("table_and_lock"), {"is right"})
 
     def test_a_handler_may_wait_for_an_operation_that_writes_to_a_file(self):
         self.assertEqual(self.sums("file_and_wait"), {"is right"})
 
     def test_one_that_needs_a_file_does_not_use_a_destroyed_table(self):
         for mode in "table_and_file", "table_and_reading":
-            self.assertNotIn("is WRONG", self.sums(mode), mode)
+            self.assertEqual(self.sums(mode), {"is right"}, mode)
 
     @unsanitized  # They keep variables off the stack.
     def test_an_operation_may_leave_junk_in_its_padding(self):
@@ -185,10 +184,14 @@ class Unwinding(JobTest):
             raise CannotRun(job.output())
         return {line.split("] it ")[1] for line in job.output().splitlines() if "] it " in line}
 
-    def test_half_filled_scratch_space_does_not_pass_for_padding(self):
-        self.assertEqual(self.said_by_two("half_filled_scratch", "destroys"), {"failed"})
+    def test_an_exception_in_the_middle_of_an_operation_does_not_reach_the_weight_that_it_owns(self):
+        self.assertEqual(self.said_by_two("half_filled_scratch", "owns"), {"is right"})
 
-    def test_nor_does_it_cost_a_correct_program_its_node(self):
+    @destroys_what_it_has_lent
+    def test_an_exception_in_the_middle_of_an_operation_may_change_a_global_that_it_reads(self):
+        self.assertNotIn("is WRONG", self.said_by_two("half_filled_scratch", "destroys"))
+
+    def test_an_exception_in_the_middle_of_an_operation_costs_a_correct_program_nothing(self):
         self.assertEqual(self.said_by_two("half_filled_scratch", "keeps"), {"is right"})
 
     @unsanitized  # They hold signals back, and place threads' stacks themselves.
@@ -200,59 +203,31 @@ class Unwinding(JobTest):
         self.assertEqual(self.said_by_two("held_at_the_throw", "allocator", "env", "MALLOC_ARENA_MAX=1"), {"is right"})
 
     @unsanitized  # They have an allocator of their own.
-    def test_a_snapshot_is_made_again_if_it_cannot_prepare_itself(self):
-        said = self.said_by_two("allocator_with_classes", "")
-        if not (self.folder / "a snapshot has waited").exists():
-            raise CannotRun("no snapshot needed a zeroed block")
-        self.assertEqual(said, {"is right"})
-
-    @unsanitized  # They have an allocator of their own.
     def test_another_thread_may_fork_beside_a_throw(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "forking"), {"is right"})
 
     @unsanitized  # They hold signals back.
-    def test_the_snapshot_does_not_take_a_latch_for_a_lock(self):
-        self.assertEqual(self.said_by_two("held_at_the_throw", "latch"), {"failed"})
-
-    @unsanitized  # They hold signals back.
-    @operation_fails_in_the_snapshot
     def test_an_operation_may_need_a_shared_mutex_that_was_held_at_the_throw(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "shared_mutex"), {"is right"})
 
     @unsanitized  # They hold signals back.
-    @operation_fails_in_the_snapshot
     def test_an_operation_may_use_a_log_that_was_half_changed_at_the_throw(self):
         self.assertEqual(self.said_by_two("held_at_the_throw", "half_changed"), {"is right"})
 
-    def test_an_operation_that_exits_in_the_snapshot_runs_no_exit_handler_there(self):
-        self.sums("reading_and_wait")
-        self.assertFalse((self.folder / "copy exited").exists())
-
-    def test_the_snapshot_is_the_first_to_be_killed_for_lack_of_memory(self):
-        self.assertNotIn("may be killed for it", self.sums("rewrites_a_field"))
-
-    @known_issue(
-        "memory",
-        trigger="An exception is thrown while a call with a custom operation is open.",
-        effect="Each page that then changes is held twice.",
-        way_round="Set `zero_copy`.")
     def test_an_exception_costs_no_copy_of_what_the_program_changes(self):
-        self.assertNotIn("holds two copies", self.sums("rewrites_a_field"))
+        self.assertEqual(self.sums("rewrites_a_field"), {"is right"})
 
-    @operation_fails_in_the_snapshot
     def test_a_handler_may_wait_for_an_operation_that_reads_a_file(self):
         self.assertEqual(self.sums("reading_and_wait"), {"is right"})
+        self.assertFalse((self.folder / "copy exited").exists())
 
-    @operation_fails_in_the_snapshot
     def test_an_operation_may_need_another_thread_after_an_exception(self):
         self.assertEqual(self.sums("with_another_thread"), {"is right"})
 
-    @operation_fails_in_the_snapshot
     def test_a_table_may_lie_in_a_large_shared_mapping(self):
-        self.assertEqual(self.sums("lasting_large_shared_table"), {"is right"})
+        self.assertGoesOn("lasting_large_shared_table")
 
-    @operation_fails_in_the_snapshot
-    def test_a_table_may_be_filled_after_an_exception_and_before_its_first_use(self):
+    def test_a_table_may_change_once_its_operation_has_a_copy(self):
         self.assertEqual(self.sums("changes_table"), {"is right"})
 
     # journal/bugs/exception-destroys-a-buffer.md
@@ -266,14 +241,14 @@ class Unwinding(JobTest):
         self.assertNotIn("is WRONG", self.sums("buffer_before_the_call"))
 
     def test_a_handler_may_wait_elsewhere_for_a_rank_that_needs_its_request(self):
-        self.assertEqual(self.sums("handler_waits_elsewhere"), {"is right"})
+        self.assertGoesOn("handler_waits_elsewhere")
 
 
 @unsanitized  # They hold memory of their own.
 class BlockingCall(JobTest):
-    def copies(self, threads, team=3):
+    def copies(self, threads, team=3, **variables):
         job = self.launch("--grid", "1x1", "--", self.program("hybrid"), threads,
-                          variables={"OMP_NUM_THREADS": str(team), "OMP_DYNAMIC": "false"})
+                          variables={"OMP_NUM_THREADS": str(team), "OMP_DYNAMIC": "false", **variables})
         if job.exit_code() != 0:
             raise CannotRun(job.output())
         return int(job.output().split()[-2])
@@ -288,14 +263,9 @@ class BlockingCall(JobTest):
         self.assertEqual(self.copies("openmp,own"), 2)
         self.assertEqual(self.copies("own", team=2), 2)
 
-    # journal/bugs/exception-destroys-a-buffer.md
-    @known_issue(
-        "memory",
-        trigger="A program with threads, other than OpenMP's idle ones, makes a blocking call.",
-        effect="The call holds a copy of both buffers, or is `refused`.",
-        way_round="Set `zero_copy`.")
-    def test_copies_nothing_beside_another_thread(self):
-        self.assertEqual(self.copies("own"), 0)
+    def test_copies_nothing_beside_another_thread_if_its_communicator_declines(self):
+        self.assertEqual(self.copies("own"), 2)
+        self.assertEqual(self.copies("own", ZERO_COPY="1"), 0)
 
 
 class LeavingOrDying(JobTest):

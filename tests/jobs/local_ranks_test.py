@@ -320,11 +320,8 @@ class SharedScratch(JobTest):
     def test_an_exception_during_its_sleep_costs_no_node(self):
         self.assertIn("it is right", self.assertEnds(self.job("throws")))
 
-    def test_unless_it_destroys_what_the_sleeper_refers_to(self):
-        job = self.job("destroys")
-        self.assertIsNotNone(job.exit_code(), job.output())
-        self.assertIn("cannot be shown to give", job.output())
-        self.assertNotIn("it is WRONG", job.output())
+    def test_an_exception_during_its_sleep_does_not_reach_the_table_that_an_operation_owns(self):
+        self.assertIn("it is right", self.assertEnds(self.job("destroys")))
 
     @operations_hold_each_other_up
     def test_one_may_wait_for_a_lock_that_is_held_across_the_others_call(self):

@@ -33,6 +33,23 @@ int main(void) {
 }
 """
 
+NESTED_REQUEST = """
+#include <stdio.h>
+#include <string.h>
+
+int main(void) {
+  int weight = 1, mine = 3, total = 0;
+  void add(void* into, const void* from, size_t one, void* none) { *(int*)into += weight * *(int*)from; }
+  const gridcast_call call = {GRIDCAST_ALLREDUCE, GRIDCAST_I32, GRIDCAST_CUSTOM, .input = &mine, .input_bytes = 4,
+                              .output = &total, .output_bytes = 4, .combine = add, .signature = "sum"};
+  gridcast_request* request;
+  if (join() < 0 || gridcast_start(world, &call, &request) || gridcast_wait(&request) != GRIDCAST_REFUSED) return 1;
+  if (!strstr(gridcast_last_outcome()->reason, "nested function")) return 2;
+  if (gridcast_start_with(world, &call, 0, GRIDCAST_BORROWS, &request) || gridcast_wait(&request)) return 3;
+  printf("the sum is %d\\n", total);
+}
+"""
+
 CALLBACKS = """
 from ctypes import CDLL, CFUNCTYPE, POINTER, c_char_p, c_int
 
@@ -66,6 +83,9 @@ class RunTimeCode(JobTest):
         for flags in [], ["-no-pie", "-fno-pie"], ["-fcf-protection"]:
             with self.subTest(flags):
                 self.check(SUM + NESTED, flags, ["./sum"], "mismatch, a sum")
+
+    def test_a_request_with_a_nested_function_must_say_that_it_borrows(self):
+        self.check(SUM + NESTED_REQUEST, [], ["./sum"], "the sum is 12")
 
     def test_callbacks_of_ctypes_need_a_signature(self):
         self.check(SUM, ["-shared", "-fPIC"], [sys.executable, "-c", CALLBACKS], "refused, a sum")

@@ -15,27 +15,9 @@ class UnusualProcess(JobTest):
     def test_may_have_more_thread_local_data_than_a_stack_holds(self):
         self.assertEnds(self.launch(*PAIRS, "--", "sh", "-c", 'ulimit -s 2048; exec "$0"', self.program("large_thread_locals")))
 
-    def without_rtti(self, scene):
-        self.assertEnds(self.launch("--grid", "1x2", "--", self.program("without_rtti"), scene))
-
-    @unsanitized
-    def test_has_an_operation_for_another_type_refused_without_rtti(self):
-        self.without_rtti("wrong")
-
     @unsanitized
     def test_may_take_an_operation_from_a_library_without_rtti(self):
-        self.without_rtti("right")
-
-    @unsanitized
-    # journal/bugs/operation-for-another-type.md
-    @known_issue(
-        "wrong result",
-        trigger="With `-fno-rtti`, a `custom<T>` from one shared library is used in another, on a "
-                "different type of the same size.",
-        effect="Junk is a success.",
-        way_round="Keep RTTI on.")
-    def test_has_a_librarys_operation_for_another_struct_refused_without_rtti(self):
-        self.without_rtti("wrong-from-a-library")
+        self.assertEnds(self.launch("--grid", "1x2", "--", self.program("without_rtti")))
 
     def test_joins_again_on_a_node_of_two_ranks(self):
         self.play("joins-again")

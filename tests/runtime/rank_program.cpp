@@ -44,7 +44,8 @@ std::string verdict(const gridcast::Outcome& outcome, bool right) {
   return right ? "right" : "wrong";
 }
 
-std::string sum(Communicator& world, std::size_t count, const gridcast::Reduction& operation) {
+std::string sum(Communicator& world, std::size_t count,
+                const gridcast::Reduction<long>& operation) {
   std::vector<std::int64_t> mine(count);
   std::vector<std::int64_t> total(count);
   for (std::size_t at = 0; at < count; ++at) mine[at] = (at + 1) * (world.rank() + 1);
@@ -136,7 +137,7 @@ bool fork_amid_threads(const Communicator& world, std::size_t children) {
 }
 
 // Adds, but the first time it forks, and the child returns to the library with a wrong sum.
-gridcast::Reduction forking_addition() {
+gridcast::Reduction<long> forking_addition() {
   return gridcast::custom<long>([](long left, long right) {
     static bool forked = false;
     if (std::exchange(forked, true)) return left + right;
@@ -148,7 +149,7 @@ gridcast::Reduction forking_addition() {
 }
 
 // Adds, but the first time it says "combining", and waits for an empty line.
-gridcast::Reduction slow_addition() {
+gridcast::Reduction<long> slow_addition() {
   return gridcast::custom<long>(
       [](long left, long right) {
         static bool waited = false;

@@ -1,6 +1,7 @@
 #include <utility>
 
 #include "boundary.hpp"
+#include "operation.hpp"
 
 // Fortran's buffers may be the compiler's copies, so that a call in place does not look like one.
 // If the output holds any value but 0 that the input holds too, or either is over 1 MiB, a failure
@@ -48,11 +49,7 @@ void translate(const Communicator& communicator, const gridcast_call& call, Call
   result.element_size = call.element_size;
   result.op = one_of(call.op, Op::custom, "gridcast_op");
   if (call.counts != nullptr) result.counts = {call.counts, std::size_t(communicator.size())};
-  if (call.combine != nullptr) {
-    result.combine = [call](void* into, const void* from, std::size_t count) {
-      call.combine(into, from, count, call.context);
-    };
-  }
+  if (call.combine != nullptr) result.combine = operation_of(call);
   if (call.signature != nullptr) result.signature = call.signature;
   if (result.signature.empty() && result.op == Op::custom) {
     result.signature = signature_of(reinterpret_cast<const void*>(call.combine));
@@ -62,6 +59,19 @@ void translate(const Communicator& communicator, const gridcast_call& call, Call
 Call translated(const Communicator& communicator, const gridcast_call* call) {
   return filled(
       {}, [&](Call& result) { translate(communicator, *required(call, "the call"), result); });
+}
+
+Call translated_request(const Communicator& communicator, const gridcast_call* call,
+                        std::size_t context_bytes, unsigned flags) {
+  return filled({}, [&](Call& result) {
+    result.zero_copy = (flags & GRIDCAST_ZERO_COPY) != 0;
+    translate(communicator, *required(call, "the call"), result);
+    if (flags > (GRIDCAST_ZERO_COPY | GRIDCAST_BORROWS)) {
+      throw std::invalid_argument("the flags are GRIDCAST_ZERO_COPY and GRIDCAST_BORROWS");
+    }
+    if (!result.runs_combine()) return;
+    result.combine = operation_for_request(*call, context_bytes, (flags & GRIDCAST_BORROWS) != 0);
+  });
 }
 
 // With nowhere to keep a request, the call is refused, and its outcome is returned at once.
@@ -153,17 +163,21 @@ gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call) {
 
 gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
                                gridcast_request** request) {
-  if (request != nullptr) *request = nullptr;
-  return attempted([&] { return start(unwrap(comm), translated(unwrap(comm), call), request); });
+  return gridcast_start_with(comm, call, 0, 0, request);
 }
 
 gridcast_status gridcast_start_zero_copy(gridcast_comm* comm, const gridcast_call* call,
                                          gridcast_request** request) {
+  return gridcast_start_with(comm, call, 0, GRIDCAST_ZERO_COPY, request);
+}
+
+gridcast_status gridcast_start_with(gridcast_comm* comm, const gridcast_call* call,
+                                    size_t context_bytes, unsigned flags,
+                                    gridcast_request** request) {
   if (request != nullptr) *request = nullptr;
   return attempted([&] {
-    Call uncopied = translated(unwrap(comm), call);
-    uncopied.zero_copy = true;
-    return start(unwrap(comm), std::move(uncopied), request);
+    return start(unwrap(comm), translated_request(unwrap(comm), call, context_bytes, flags),
+                 request);
   });
 }
 

@@ -96,6 +96,10 @@ gridcast_status gridcast_set_deadline(gridcast_comm* comm, double seconds) {
   return status;
 }
 
+gridcast_status gridcast_set_zero_copy(gridcast_comm* comm, int zero_copy) {
+  return guarded([&] { unwrap(comm).set_zero_copy(zero_copy != 0); });
+}
+
 gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world) {
   return guarded([&] {
     gridcast_comm*& result = cleared(world);

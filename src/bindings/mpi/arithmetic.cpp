@@ -11,7 +11,15 @@
 namespace gridcast::mpi {
 namespace {
 
-using Found = std::optional<Reduction>;
+// A Reduction without its type, for which the table below answers.
+struct Operation {
+  template <class T>
+  Operation(Reduction<T> typed)  // NOLINT(google-explicit-constructor)
+      : op(typed.op), combine(std::move(typed.combine)) {}
+  Op op;
+  Combine combine;
+};
+using Found = std::optional<Operation>;
 
 // Numbers the predefined operations, since Open MPI's handles are addresses that differ by rank.
 std::optional<std::size_t> number_of(MPI_Op op) {
@@ -39,8 +47,8 @@ Found bitwise(MPI_Op op) {
 }
 
 template <class T, class Operation>
-Reduction built_in_or(Op op, Operation operation) {
-  return type_of<T>() == Type::byte ? custom<T>(operation) : Reduction(op);
+Reduction<T> built_in_or(Op op, Operation operation) {
+  return type_of<T>() == Type::byte ? custom<T>(operation) : Reduction<T>(op);
 }
 
 template <class T>

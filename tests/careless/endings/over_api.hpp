@@ -6,6 +6,11 @@
 
 class ApiJob {
  public:
+  // With a table, the sum is a custom operation. Its table is the buffer's first number, and so is
+  // destroyed with that.
+  enum class Table : std::uint8_t { none, owned, borrowed };
+  Table table = Table::none;
+
   Script begin(int seed) {
     const Script script = script_begin(seed, world_.rank(), world_.size(), world_.rejoined());
     while (world_.successes() == 0) {
@@ -22,8 +27,8 @@ class ApiJob {
   gridcast::Request start_sum(std::int64_t* buffer, std::size_t count, bool zero_copy = true) {
     gridcast::Call call =
         gridcast::Communicator::typed(gridcast::Collective::allreduce, std::span(buffer, count),
-                                      std::span(buffer + count, count));
-    call.zero_copy = zero_copy;
+                                      std::span(buffer + count, count), 0, {}, operation(buffer));
+    call.zero_copy = zero_copy && table == Table::none;
     return world_.start(call);
   }
 
@@ -39,6 +44,19 @@ class ApiJob {
   }
 
  private:
+  gridcast::Reduction<std::int64_t> operation(const std::int64_t* buffer) const {
+    // That number is a power of two, until script_destroy() overwrites it.
+    static constexpr auto kAdd = [](std::int64_t a, std::int64_t b,
+                                    std::span<const std::int64_t> first) {
+      return a + b + (first[0] & (first[0] - 1));
+    };
+    const std::span first(buffer, 1);
+    if (table == Table::none) return gridcast::Op::sum;
+    if (table == Table::owned) return gridcast::custom<std::int64_t>(kAdd, first);
+    const auto add = [first](std::int64_t a, std::int64_t b) { return kAdd(a, b, first); };
+    return gridcast::custom<std::int64_t>(add).borrowing();
+  }
+
   gridcast::Communicator world_ = gridcast::join();
   std::optional<gridcast::Communicator> later_;
 };

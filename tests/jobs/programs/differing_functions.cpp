@@ -37,13 +37,13 @@ int main() {
   gridcast::Communicator world = gridcast::join();
   for (const bool differs : {false, true}) {
     const bool odd = differs && world.rank() == 0;
-    const std::pair<const char*, Reduction> operations[] = {
+    const std::pair<const char*, Reduction<double>> operations[] = {
         {"noexcept", Reduction(odd ? combine<1> : combine<2>)},
         {"with a result", Reduction(odd ? combine_and_count<1> : combine_and_count<2>)},
         {"by reference", Reduction(odd ? std::ref(combine<1>) : std::ref(combine<2>))},
         {"of the C library", custom<double>(Binary(odd ? ::fmin : ::fmax))},
         {"of other types", custom<double>(Binary(odd ? wide<1> : wide<2>))}};
-    const auto check = [&](const char* kind, auto one, const Reduction& operation) {
+    const auto check = [&](const char* kind, auto one, const auto& operation) {
       std::array<decltype(one), 1> total{};
       const std::array mine = {one};
       const gridcast::Error error = world.allreduce(mine, total, operation).error();

@@ -66,8 +66,9 @@ void judge(int step, const Outcome& outcome, const Field& total) {
 }
 
 // Too large to be kept inside a std::function.
-gridcast::Reduction own_sum() {
-  return gridcast::custom<long>([zeros = Field{}](long a, long b) { return a + b + zeros[0]; });
+gridcast::Reduction<long> own_sum() {
+  return gridcast::custom<long>([](long a, long b, const Field& zeros) { return a + b + zeros[0]; },
+                                Field{});
 }
 
 void blocking(Communicator& world, int step) {

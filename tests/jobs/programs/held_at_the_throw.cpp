@@ -1,9 +1,7 @@
 // usage: held_at_the_throw MODE. Rank 0 throws and catches while a sum is open, and something that
 // its operation needs is held. Each mode is a function below.
-#include <linux/futex.h>
 #include <pthread.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -26,8 +24,9 @@ struct Job {
     const std::vector<long> mine{world.rank() + 3};
     std::vector<long> total(1);
     if (world.rank() != 0) (void)other.barrier().error();
-    gridcast::Request request = world.start(world.typed(gridcast::Collective::allreduce, mine,
-                                                        total, 0, {}, gridcast::custom<long>(add)));
+    gridcast::Request request =
+        world.start(world.typed(gridcast::Collective::allreduce, mine, total, 0, {},
+                                gridcast::custom<long>(add).borrowing()));
     if (world.rank() == 0) {
       meanwhile();
       (void)other.barrier().error();
@@ -95,8 +94,7 @@ std::string allocator(Job& job) {
   return said;
 }
 
-// fork() holds the allocator. Its child must not keep the rank from hearing that a snapshot, which
-// found that so, has ended. The child lives until the sum is over.
+// fork() holds the allocator. The child lives until the sum is over.
 std::string forking(Job& job) {
   std::string said = "is right";
   for (int round = 0; round < 120 && said == "is right"; ++round) {
@@ -125,24 +123,6 @@ std::string forking(Job& job) {
     ::wait(nullptr);
   }
   return said;
-}
-
-// The weight is not there yet at the throw, which keeps it from ever coming. A snapshot that was
-// let through the latch, whose futex is 2 like a held lock's, would confirm that sum.
-std::string latch(Job& job) {
-  const bool is_ready = job.world.rank() != 0;
-  struct {
-    std::atomic<int> awaited;
-    std::array<int, 2> like_an_owner{1000, 1000};
-  } latch{is_ready ? 0 : 2};
-  const auto add = [&, weight = is_ready ? 1 : 0](long left, long right) {
-    while (latch.awaited == 2) ::syscall(SYS_futex, &latch.awaited, FUTEX_WAIT_PRIVATE, 2, nullptr);
-    return weight * (left + right);
-  };
-  return job.sum(add, [&] {
-    throw_and_catch();
-    latch.awaited = 0;
-  });
 }
 
 std::string shared_mutex(Job& job) {
@@ -177,10 +157,11 @@ std::string half_changed(Job& job) {
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
-  const std::map<std::string, std::string (*)(Job&)> modes = {
-      {"file", file},       {"allocator", allocator},
-      {"forking", forking}, {"half_changed", half_changed},
-      {"latch", latch},     {"shared_mutex", shared_mutex}};
+  const std::map<std::string, std::string (*)(Job&)> modes = {{"file", file},
+                                                              {"allocator", allocator},
+                                                              {"forking", forking},
+                                                              {"half_changed", half_changed},
+                                                              {"shared_mutex", shared_mutex}};
   Job job;
   std::cout << "it " + modes.at(arguments[1])(job) << std::endl;
 }

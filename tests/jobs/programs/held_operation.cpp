@@ -42,11 +42,11 @@ Request start_held_sum(Communicator& on, bool is_holder, std::vector<long>& fiel
     }
     return left + right;
   };
-  return on.start(
-      on.typed(Collective::allreduce, field, field, 0, {}, gridcast::custom<long>(add)));
+  return on.start(on.typed(Collective::allreduce, field, field, 0, {},
+                           gridcast::custom<long>(add).borrowing()));
 }
 
-void count_ranks(Communicator& on, const gridcast::Reduction& sum) {
+void count_ranks(Communicator& on, const gridcast::Reduction<long>& sum) {
   std::array<long, 1> count = {1};
   require(on.allreduce(count, count, sum) && count[0] == on.size(), "the other sum failed");
 }
@@ -123,7 +123,8 @@ void briefly_under_borrowed_links(Communicator& world) {
       },
       "add");
   std::vector<long> field(1 << 21, 1);
-  Request sum = world.start(world.typed(Collective::allreduce, field, field, 0, {}, add));
+  Request sum =
+      world.start(world.typed(Collective::allreduce, field, field, 0, {}, add.borrowing()));
   wait_for_file("held");
   if (world.rank() < row.size()) count_ranks(row, gridcast::Op::sum);
   if (world.rank() == 0) make_file("released");

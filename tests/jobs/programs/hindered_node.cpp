@@ -69,7 +69,7 @@ bool node_answers_during_an_operation(gridcast::Communicator& world) {
     for (has_begun = true; !may_end;) ::usleep(1000);
     return one + other;
   };
-  const gridcast::Reduction operation = gridcast::custom<int>(add);
+  const gridcast::Reduction operation = gridcast::custom<int>(add).borrowing();
   std::vector<int> ones(1, 1);
   gridcast::Request sum =
       world.start(world.typed(gridcast::Collective::allreduce, ones, ones, 0, {}, operation));

@@ -1,5 +1,6 @@
 // usage: hybrid THREADS. Makes a large blocking sum, and prints how many copies of its buffers the
 // rank has held. Its other threads are idle: `none`, `openmp`, `own`, or both as `openmp,own`.
+// With ZERO_COPY set, the communicator declines the copies.
 #include <sys/resource.h>
 
 #include <future>
@@ -26,6 +27,7 @@ long most_bytes_held() {
 int main(int /*count*/, char** arguments) {
   const std::string threads = arguments[1];
   gridcast::Communicator world = gridcast::join();
+  if (std::getenv("ZERO_COPY") != nullptr) world.set_zero_copy(true);
   std::jthread own;
   std::promise<void> is_done;
   if (threads.ends_with("own")) own = std::jthread([done = is_done.get_future()] { done.wait(); });

@@ -28,9 +28,10 @@ int main() {
   const bool is_slow = world.rank() == 1;
   long operations = 0;
   const gridcast::Reduction add = gridcast::custom<long>([&](long left, long right) {
-    if (is_slow && ++operations % 1000 == 0) std::this_thread::sleep_for(1ms);
-    return left + right;
-  });
+                                    if (is_slow && ++operations % 1000 == 0)
+                                      std::this_thread::sleep_for(1ms);
+                                    return left + right;
+                                  }).borrowing();
   const std::vector<long> mine(kCount, 7);
   std::vector<std::vector<long>> totals(kCommunicators,
                                         std::vector<long>(world.rank() == 0 ? kCount : 0));

@@ -9,7 +9,7 @@
 //   polls      It polls until the maximum is known, whose operation lasts for two polls.
 //   dirties    It sleeps for 4 s or until the maximum is known, which expects the variable cleared.
 //   throws     It sleeps likewise, once, and the program throws and catches.
-//   destroys   Likewise, but the exception destroys something that it refers to.
+//   destroys   Likewise, but the exception destroys what its table was copied from.
 #include <atomic>
 #include <future>
 #include <gridcast/gridcast.hpp>
@@ -59,7 +59,7 @@ void throw_and_catch() try {
   has_thrown.notify_all();
 }
 
-long add(long left, long right) {
+long add(long left, long right, long offset) {
   const bool sleeps_now = is_to_sleep_once.exchange(false);
   scratch = left;
   if (mode == "computes") compute_for(2s);
@@ -70,7 +70,7 @@ long add(long left, long right) {
   if (mode == "dirties" || sleeps_now) maximum.wait_for(4s);
   if (mode == "dozes") std::this_thread::sleep_for(20ms);
   if (mode == "locks") wait_for_lock();
-  return scratch.exchange(0) + right + junk;
+  return scratch.exchange(0) + right + offset;
 }
 
 long larger(long left, long right) {
@@ -94,8 +94,8 @@ int main(int /*count*/, char** arguments) {
   std::vector<long> sums(count, 1000);
   std::vector<long> maxima(count, 7);
   std::unique_lock lock(program_lock);
-  gridcast::Request sum = world.start(
-      world.typed(gridcast::Collective::reduce, sums, sums, 0, {}, gridcast::custom<long>(add)));
+  gridcast::Request sum = world.start(world.typed(gridcast::Collective::reduce, sums, sums, 0, {},
+                                                  gridcast::custom<long>(add, junk.load())));
   while (world.rank() == 0 && scratch == 0) std::this_thread::sleep_for(1ms);
   if (world.rank() == 0 && throws) throw_and_catch();
   if (!other.reduce(maxima, maxima, gridcast::custom<long>(larger), 0)) return 2;

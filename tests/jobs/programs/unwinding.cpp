@@ -1,6 +1,7 @@
 // usage: unwinding MODE. An exception passes rank 1 while a sum is open. Each mode is a function
 // below. The other ranks call once rank 1 has made the file "go", and make the file "done"
-// afterwards.
+// afterwards. OPERATION says how rank 1's operation has its table: it `owns` a copy (the default),
+// `captures` it, or captures it and says that it `borrows`.
 #include <dlfcn.h>
 #include <execinfo.h>
 #include <fcntl.h>
@@ -64,17 +65,28 @@ void throw_and_catch() try {
 } catch (const std::exception&) {
 }
 
-gridcast::Reduction weighted_sum(const Ones& weights) {
+gridcast::Reduction<double> weighted_sum(const Ones& weights) {
   return gridcast::custom<double>(
       [table = weights.values](double left, double right) { return table[0] * (left + right); },
       "sum");
+}
+
+gridcast::Reduction<double> chosen_sum(const Ones& weights) {
+  const char* const chosen = std::getenv("OPERATION");
+  const std::string_view form = chosen != nullptr ? chosen : "owns";
+  if (form == "captures") return weighted_sum(weights);
+  if (form == "borrows") return weighted_sum(weights).borrowing();
+  const auto add = [](double left, double right, std::span<const double> table) {
+    return table[0] * (left + right);
+  };
+  return gridcast::custom<double>(add, weights.values, "sum");
 }
 
 gridcast::Request start_sum(Communicator& world, const Ones& table) {
   static Ones mine;
   static Ones total;
   return world.start(world.typed(gridcast::Collective::allreduce, mine.values, total.values, 0, {},
-                                 weighted_sum(table)));
+                                 chosen_sum(table)));
 }
 
 void block_on_sum(Communicator& world, const Ones& mine) {
@@ -108,7 +120,7 @@ void table_and_handler(Communicator& world) {
   }
 }
 
-// Such as one that writes a checkpoint. Operations were once held up for only 30 s.
+// Such as one that writes a checkpoint.
 void table_and_long_handler(Communicator& world) {
   std::optional<gridcast::Request> request;
   try {
@@ -202,10 +214,9 @@ void table_within_a_library(Communicator& world, bool is_destroyed) {
   (void)request.wait().error();
 }
 
-// These use the unwinder too. A snapshot would take the change for an exception's work.
+// These use the unwinder too.
 void unwinds_without_a_throw(Communicator& world) {
   const Ones table;
-  table.values[0] = 0;
   gridcast::Request request = start_sum(world, table);
   std::array<void*, 8> frames{};
   ::backtrace(frames.data(), frames.size());
@@ -213,7 +224,7 @@ void unwinds_without_a_throw(Communicator& world) {
   ::pthread_create(
       &thread, nullptr, [](void* /*nothing*/) -> void* { ::pthread_exit(nullptr); }, nullptr);
   ::pthread_join(thread, nullptr);
-  table.values[0] = 1;
+  table.values[0] = 0;
   let_the_others_call();
   (void)request.wait().error();
 }
@@ -223,7 +234,7 @@ void helper_uses_table(Communicator& world) {
   const AtEnd go{let_the_others_call};
   const Ones table;
   const gridcast::Sequence before = world.next_sequence();
-  helper = std::jthread([&world, sum = weighted_sum(table)] {
+  helper = std::jthread([&world, sum = chosen_sum(table)] {
     std::vector<double> mine(kCount, 1);
     (void)world.allreduce(mine, mine, sum).error();
   });
@@ -394,8 +405,9 @@ void with_a_locking_operation(Communicator& world, bool waits_in_handler) {
     const std::lock_guard lock(mutex);
     return left + right;
   };
-  gridcast::Request request = world.start(world.typed(gridcast::Collective::allreduce, mine, mine,
-                                                      0, {}, gridcast::custom<double>(add, "sum")));
+  gridcast::Request request =
+      world.start(world.typed(gridcast::Collective::allreduce, mine, mine, 0, {},
+                              gridcast::custom<double>(add, "sum").borrowing()));
   try {
     const std::lock_guard lock(mutex);
     throw std::runtime_error("a file is missing");
@@ -406,13 +418,12 @@ void with_a_locking_operation(Communicator& world, bool waits_in_handler) {
   (void)request.wait().error();
 }
 
-// The operation is changed before it has ever run, and not by the exception.
+// The table is changed before the operation has ever run, and not by the exception.
 void changes_table(Communicator& world) {
   const Ones table;
-  table.values[0] = 5;
   gridcast::Request request = start_sum(world, table);
   throw_and_catch();
-  table.values[0] = 1;
+  table.values[0] = 5;
   let_the_others_call();
   (void)request.wait().error();
 }
@@ -425,13 +436,14 @@ void with_an_operation_that(Communicator& world, const std::function<void()>& st
   std::optional<gridcast::Request> request;
   try {
     const Ones brief;
-    const auto add = [&step, table = waits_in_handler ? lasting.values : brief.values](
-                         double left, double right) {
+    const auto add = [&step](double left, double right, std::span<const double> table) {
       step();
       return table[0] * (left + right);
     };
-    request = world.start(world.typed(gridcast::Collective::allreduce, mine, mine, 0, {},
-                                      gridcast::custom<double>(add, "sum")));
+    request = world.start(world.typed(
+        gridcast::Collective::allreduce, mine, mine, 0, {},
+        gridcast::custom<double>(add, (waits_in_handler ? lasting : brief).values, "sum")
+            .borrowing()));
     const std::lock_guard lock(held);
     throw std::runtime_error("a file is missing");
   } catch (const std::exception&) {
@@ -451,7 +463,6 @@ void table_and_lock(Communicator& world) {
 }
 
 // Its exit handler makes the file "copy exited" if it runs in another process than the rank.
-// Only writing works in a snapshot.
 void with_a_file(Communicator& world, bool reads, bool waits_in_handler) {
   static const pid_t rank = ::getpid();
   std::atexit([] {
@@ -466,7 +477,7 @@ void with_a_file(Communicator& world, bool reads, bool waits_in_handler) {
   with_an_operation_that(world, use_file, waits_in_handler, unrelated);
 }
 
-// It throws nothing. Its operation could not run in a snapshot.
+// It throws nothing.
 void stack_trace(Communicator& world) {
   const int file = ::open("/dev/zero", O_RDONLY);
   const auto add = [file](double left, double right) {
@@ -475,15 +486,16 @@ void stack_trace(Communicator& world) {
     return left + right;
   };
   std::vector<double> mine(kCount, 1);
-  gridcast::Request request = world.start(world.typed(gridcast::Collective::allreduce, mine, mine,
-                                                      0, {}, gridcast::custom<double>(add, "sum")));
+  gridcast::Request request =
+      world.start(world.typed(gridcast::Collective::allreduce, mine, mine, 0, {},
+                              gridcast::custom<double>(add, "sum").borrowing()));
   _Unwind_Backtrace([](_Unwind_Context* /*frame*/, void* /*unused*/) { return _URC_NO_REASON; },
                     nullptr);
   let_the_others_call();
   (void)request.wait().error();
 }
 
-// Says "it was held up" if the sum takes as long as a snapshot that hangs.
+// Says "it was held up" if the sum takes long.
 void with_another_thread(Communicator& world) {
   std::vector<double> mine(kCount, 1);
   std::mutex mutex;
@@ -494,8 +506,9 @@ void with_another_thread(Communicator& world) {
     news.wait(lock, [&] { return is_ready; });
     return left + right;
   };
-  gridcast::Request request = world.start(world.typed(gridcast::Collective::allreduce, mine, mine,
-                                                      0, {}, gridcast::custom<double>(add, "sum")));
+  gridcast::Request request =
+      world.start(world.typed(gridcast::Collective::allreduce, mine, mine, 0, {},
+                              gridcast::custom<double>(add, "sum").borrowing()));
   throw_and_catch();
   {
     const std::lock_guard lock(mutex);
@@ -506,8 +519,7 @@ void with_another_thread(Communicator& world) {
   (void)request.wait().error();
 }
 
-// Says "it holds two copies" if another process keeps the field as it was, and "it may be killed
-// for it" unless that one would be the first to go.
+// Says "it holds two copies" if another process keeps the field as it was.
 void rewrites_a_field(Communicator& world) {
   constexpr long kBytes = 64 << 20;
   std::vector<char> field(kBytes, 1);
@@ -522,18 +534,12 @@ void rewrites_a_field(Communicator& world) {
     long pages = 0;
     std::ifstream(process.path() / "statm") >> pages >> pages;
     if (pages * ::getpagesize() > kBytes / field.back()) std::cout << "it holds two copies\n";
-    int score = 0;
-    for (int looks = 0; looks < 6000 && score != 1000; ++looks) {
-      std::this_thread::sleep_for(5ms);
-      std::ifstream(process.path() / "oom_score_adj") >> score;
-    }
-    if (score != 1000) std::cout << "it may be killed for it\n";
   }
   let_the_others_call();
   (void)request.wait().error();
 }
 
-// Says "it has a child" if one is left that wait() can see, or any once the call is over.
+// Says "it has a child" if it has one of any kind, during the call or after it.
 void leaves_no_child(Communicator& world) {
   const Ones table;
   gridcast::Request request = start_sum(world, table);
@@ -541,7 +547,7 @@ void leaves_no_child(Communicator& world) {
     throw std::runtime_error("a file is missing");
   } catch (const std::exception&) {
   }
-  const bool is_seen = ::waitpid(-1, nullptr, WNOHANG) >= 0;
+  const bool is_seen = ::waitpid(-1, nullptr, WNOHANG | __WALL) >= 0;
   let_the_others_call();
   (void)request.wait().error();
   if (is_seen || ::waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) std::cout << "it has a child\n";

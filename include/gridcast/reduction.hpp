@@ -1,0 +1,253 @@
+// Operations of the program's own, for reductions. gridcast.hpp includes this.
+//
+// A request runs while the program goes on, and an exception or a return may then destroy whatever
+// its operation refers to. So start() takes an operation only in one of three forms:
+//
+//   custom<double>([](double a, double b) { return a + b; })                   captures nothing
+//   custom<double>([](double a, double b, const auto& w) { ... }, weights)     owns a copy
+//   custom<double>([&](double a, double b) { ... }).borrowing()                says that it borrows
+//
+// Any other is `refused`. A blocking call takes them all. What an operation borrows, globals
+// included, must stay unchanged until the outcome, as in MPI.
+#pragma once
+
+#include <concepts>
+#include <memory>
+#include <ranges>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <typeinfo>
+
+#include "gridcast/types.hpp"
+
+namespace gridcast {
+
+// Names a function by its place in its executable or library, which is the same in every process.
+GRIDCAST_API std::string signature_of(const void* function);
+// Likewise for a std::function at `wrapper`, whose target has this type. target<T>() would not do,
+// since a function of any prototype that converts may be in there, `noexcept` or not.
+GRIDCAST_API std::string signature_of(const void* wrapper, const std::type_info& type);
+
+namespace client {
+
+// A plain function, or an object with no members. A std::function may hide anything.
+template <class Operation>
+constexpr bool kCapturesNothing =
+    std::is_empty_v<Operation> ||
+    std::is_function_v<std::remove_pointer_t<std::decay_t<std::unwrap_reference_t<Operation>>>>;
+
+// Whether a copy is seen to refer to the original's memory. The members of a struct cannot be seen.
+template <class T>
+constexpr bool refers_elsewhere() {
+  if constexpr (std::ranges::range<T>) {
+    return std::ranges::view<T> || refers_elsewhere<std::ranges::range_value_t<T>>();
+  } else {
+    return (std::is_pointer_v<T> && !kCapturesNothing<T>) || std::input_iterator<T> ||
+           !std::is_same_v<std::unwrap_reference_t<T>, T>;
+  }
+}
+
+template <class T>
+constexpr bool kIsInteger =
+#ifdef __SIZEOF_INT128__  // Only the GNU dialects count these as integral.
+    std::is_same_v<T, __int128_t> || std::is_same_v<T, __uint128_t> ||
+#endif
+    std::is_integral_v<T> || std::is_enum_v<T>;
+
+// An operation reads each element's bytes as one operand. Integers of one size convert without a
+// change of bits.
+template <class Operand, class Element>
+constexpr bool fits() {
+  if constexpr (kIsInteger<Operand> && kIsInteger<Element>) {
+    return sizeof(Operand) == sizeof(Element);
+  } else {
+    return std::is_void_v<Operand> || std::is_same_v<Operand, Element>;
+  }
+}
+
+// Runs `fill`, which prepares a call. An exception would make this rank skip the call's number, and
+// match each later call with the others' previous one. So it becomes a refusal.
+template <class Fill>
+void fill_or_refuse(std::string& refusal, Fill fill) noexcept {
+#ifdef __cpp_exceptions
+  try {
+    fill();
+  } catch (const std::bad_alloc&) {
+    refusal = "out of memory";
+  } catch (...) {
+    refusal = "copying the operation threw an exception";
+  }
+#else
+  static_cast<void>(refusal);
+  fill();
+#endif
+}
+
+template <class Prototype>
+std::string signature_of_function(const std::function<Prototype>& wrapper) {
+  return signature_of(&wrapper, wrapper.target_type());
+}
+
+// Says which operation this is where its type does not: all functions, and all std::functions, of
+// one prototype have one type. Otherwise it is empty.
+template <class Operation>
+std::string identify(const Operation& operation) {
+  if constexpr (std::is_pointer_v<Operation>) {
+    return signature_of(reinterpret_cast<const void*>(operation));
+  } else if constexpr (!std::is_same_v<std::unwrap_reference_t<Operation>, Operation>) {
+    return identify<std::decay_t<typename Operation::type>>(operation.get());
+  } else if constexpr (requires { signature_of_function(operation); }) {
+    return signature_of_function(operation);
+  } else if constexpr (requires { operation.target_type(); }) {
+    return operation.target_type().name();
+  } else {
+    return {};
+  }
+}
+
+template <class T, class Operation, class... Table>
+void combine_each(void* into, const void* from, std::size_t count, const Operation& operation,
+                  const Table&... table) {
+  for (std::size_t at = 0; at < count * sizeof(T); at += sizeof(T)) {
+    T left;
+    T right;
+    __builtin_memcpy(&left, static_cast<std::byte*>(into) + at, sizeof(T));
+    __builtin_memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(T));
+    T result = operation(left, right, table...);
+#if __has_builtin(__builtin_clear_padding)
+    __builtin_clear_padding(&result);  // The same operands must give the same bits.
+#endif
+    __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
+  }
+}
+
+// Such a range does not own its elements, or cannot be copied as a whole.
+template <class Table>
+concept CopiedByElement = std::ranges::view<Table> || std::is_array_v<Table> ||
+    std::is_same_v<Table, std::initializer_list<typename Table::value_type>>;
+
+template <class Table>
+auto copy_of_table(const Table& table) {
+  if constexpr (CopiedByElement<Table>) {
+    using Element = std::ranges::range_value_t<Table>;
+    static_assert(!refers_elsewhere<Element>(), "give custom() the values, not pointers to them");
+    return std::make_shared<const std::vector<Element>>(std::begin(table), std::end(table));
+  } else {
+    static_assert(!refers_elsewhere<Table>(), "give custom() the values, not pointers to them");
+    return std::make_shared<const Table>(table);
+  }
+}
+
+// The result's type is its signature, so it must not depend on the form in which the table came.
+template <class T, class Operation, class Table>
+auto with_table(const Operation& operation, std::shared_ptr<const Table> table) {
+  return [operation, table = std::move(table)](void* into, const void* from, std::size_t count) {
+    combine_each<T>(into, from, count, operation, *table);
+  };
+}
+
+}  // namespace client
+
+// An operation on bytes: a CombineFunction that knows whether a request may take it.
+class Combine {
+ public:
+  Combine() = default;
+  template <class Function>
+  requires(!std::same_as<Function, Combine> && std::constructible_from<CombineFunction, Function>)
+      Combine(Function function)  // NOLINT(google-explicit-constructor)
+      : function_(std::move(function)), suits_requests_(client::kCapturesNothing<Function>) {}
+
+  // The program's word that all that the function refers to stays unchanged until the outcome.
+  [[nodiscard]] Combine borrowing() && {
+    suits_requests_ = true;
+    return std::move(*this);
+  }
+  [[nodiscard]] Combine borrowing() const& { return Combine(*this).borrowing(); }
+  bool suits_requests() const { return suits_requests_; }
+
+  void operator()(void* into, const void* from, std::size_t count) const {
+    function_(into, from, count);
+  }
+  explicit operator bool() const { return static_cast<bool>(function_); }
+  const CombineFunction& function() const { return function_; }
+
+ private:
+  CombineFunction function_;
+  bool suits_requests_ = true;
+};
+
+// An operation on elements of type T: one of Op, or what custom<T>() has made. A Reduction<> is one
+// of Op or an operation on bytes, and fits any elements.
+template <class T = void>
+struct Reduction {
+  Reduction(Op built_in) : op(built_in) {}  // NOLINT(google-explicit-constructor)
+  explicit Reduction(Combine own, std::string own_signature = {})
+      : op(Op::custom), combine(std::move(own)), signature(std::move(own_signature)) {}
+  template <class Operand>
+  Reduction(const Reduction<Operand>& other)
+      : op(other.op) {  // NOLINT(google-explicit-constructor)
+    static_assert(
+        client::fits<Operand, T>(),
+        "the T of custom<T> must be the buffers' element type: keep it in a Reduction<T>");
+    other.copy_to(*this);
+  }
+
+  // The program's word that all that the operation refers to stays unchanged until the outcome,
+  // however the program ends. Otherwise other ranks may get wrong results.
+  [[nodiscard]] Reduction borrowing() const {
+    Reduction marked(op);
+    copy_to(marked);
+    marked.combine = std::move(marked.combine).borrowing();
+    return marked;
+  }
+
+  // To a Call or another Reduction. If that fails, calls with it are `refused`.
+  void copy_to(auto& target) const noexcept {
+    client::fill_or_refuse(target.refusal, [&] {
+      target.refusal = refusal;
+      target.combine = combine;
+      target.signature = signature;
+    });
+  }
+
+  Op op;
+  Combine combine;
+  std::string signature;  // See Call.
+  std::string refusal;    // If it could not be made. Calls with it are `refused`.
+};
+
+// Makes a Reduction of `T operation(T, T)`, which must be associative and commutative. Ranks that
+// give different functions get `mismatch`, unless they give them the same `signature`. Values that
+// a function has captured are not compared: put them in the signature if they could differ.
+template <class T, std::invocable<T&, T&> Operation>
+Reduction<T> custom(Operation operation, std::string signature = {}) {
+  Reduction<T> made(Combine(), std::move(signature));
+  client::fill_or_refuse(made.refusal, [&] {
+    if (made.signature.empty()) made.signature = client::identify(operation);
+    made.combine = [operation](void* into, const void* from, std::size_t count) {
+      client::combine_each<T>(into, from, count, operation);
+    };
+  });
+  if (client::kCapturesNothing<Operation>) made.combine = std::move(made.combine).borrowing();
+  return made;
+}
+
+// Likewise for `T operation(T, T, const Table&)`, which is given a copy of `table` that is made
+// now. The table is a number, a struct or a container. A std::span or a plain array is copied into
+// a std::vector. What a struct's members point to is borrowed. Tables are not compared either.
+template <class T, class Operation, class Table>
+requires(!std::convertible_to<const Table&, std::string> ||
+         !std::invocable<Operation, T&, T&>) Reduction<T> custom(Operation operation,
+                                                                 const Table& table,
+                                                                 std::string signature = {}) {
+  Reduction<T> made(Combine(), std::move(signature));
+  client::fill_or_refuse(made.refusal, [&] {
+    if (made.signature.empty()) made.signature = client::identify(operation);
+    made.combine = client::with_table<T>(operation, client::copy_of_table(table));
+  });
+  if (client::kCapturesNothing<Operation>) made.combine = std::move(made.combine).borrowing();
+  return made;
+}
+
+}  // namespace gridcast

@@ -1,0 +1,74 @@
+#include "client/held_buffers.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "client/checked_call.hpp"
+
+namespace gridcast::client {
+
+void HeldBuffers::hold(PendingCall& pending, engine::CollectiveArgs& call) {
+  refuse_if_held(pending, call);
+  pending.holds_buffers = pending.style != CallStyle::blocking;
+  if (pending.holds_buffers && !pending.buffers.output().empty()) {
+    held_outputs_[pending.buffers.output().data()] = &pending;
+  }
+}
+
+void HeldBuffers::settle(PendingCall& pending) {
+  ScratchBuffer used = pending.buffers.settle(pending.report.error == Error::none, endpoint_);
+  if (used.size > spare_.size) spare_ = std::move(used);
+}
+
+const PendingCall* HeldBuffers::request_that_writes(std::span<const std::byte> bytes) const {
+  const auto beyond = held_outputs_.lower_bound(std::to_address(bytes.end()));
+  if (bytes.empty() || beyond == held_outputs_.begin()) return nullptr;
+  const PendingCall* const last = std::prev(beyond)->second;
+  const std::byte* const end = std::to_address(last->buffers.output().end());
+  return std::less()(bytes.data(), end) ? last : nullptr;
+}
+
+// What such a call would read depends on timing, and on whether the request then fails.
+void HeldBuffers::refuse_if_held(PendingCall& pending, engine::CollectiveArgs& call) const {
+  const PendingCall* holder = request_that_writes(pending.buffers.input());
+  if (holder == nullptr) holder = request_that_writes(pending.buffers.output());
+  if (holder == nullptr) return;
+  pending.buffers = {};  // They are not this call's to zero.
+  const std::optional<Duration> deadline = call.deadline;
+  call = refusal(call.collective,
+                 std::invalid_argument(fmt::format(
+                     "a buffer overlaps the output of the request of collective {} of {}: wait "
+                     "for that first",
+                     holder->report.sequence, holder->report.identity->name)));
+  call.deadline = deadline;
+}
+
+// Only a program that asks for a request's outcome shows that the buffers still exist.
+void HeldBuffers::hand_back(PendingCall& pending) noexcept {
+  if (!pending.outcome || !pending.holds_buffers) return;
+  release(pending);
+  if (pending.style != CallStyle::copying_request) return;
+  if (!standing_.halted) return settle(pending);
+  // exit() may have destroyed the output, and without it this is no success.
+  if (pending.report.error == Error::none) pending.outcome = evicted_outcome(pending.report);
+}
+
+void HeldBuffers::release(PendingCall& pending) {
+  const std::span<std::byte> output = pending.buffers.output();
+  if (std::exchange(pending.holds_buffers, false) && !output.empty()) {
+    held_outputs_.erase(output.data());
+  }
+}
+
+bool HeldBuffers::has_output_to_write() const {
+  return std::ranges::any_of(held_outputs_,
+                             [](const auto& held) { return held.second->has_output_to_write(); });
+}
+
+ScratchBuffer HeldBuffers::take_spare(std::size_t largest) {
+  return spare_.size <= largest ? std::exchange(spare_, {}) : ScratchBuffer();
+}
+
+}  // namespace gridcast::client

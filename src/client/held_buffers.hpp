@@ -1,0 +1,40 @@
+// Which of the program's buffers its requests hold, and how each call gives them back. It is
+// guarded by the session's lock.
+#pragma once
+
+#include <map>
+
+#include "client/standing.hpp"
+
+namespace gridcast::client {
+
+class HeldBuffers {
+ public:
+  HeldBuffers(Endpoint& endpoint, const Standing& standing)
+      : endpoint_(endpoint), standing_(standing) {}
+
+  // As a call is issued. `call` becomes a refusal if it uses the output of an open request.
+  void hold(PendingCall& pending, engine::CollectiveArgs& call);
+  // Leaves the program's buffers as the call's outcome promises.
+  void settle(PendingCall& pending);
+  // As the program is given a request's outcome. With none yet, it does nothing.
+  void hand_back(PendingCall& pending) noexcept;
+  // Lets go of a request's buffers without touching them.
+  void release(PendingCall& pending);
+  bool has_output_to_write() const;
+
+  // The memory that an earlier call's copies used, unless it is larger than this.
+  ScratchBuffer take_spare(std::size_t largest);
+
+ private:
+  const PendingCall* request_that_writes(std::span<const std::byte> bytes) const;
+  void refuse_if_held(PendingCall& pending, engine::CollectiveArgs& call) const;
+
+  Endpoint& endpoint_;
+  const Standing& standing_;
+  // The requests that hold an output, by where it begins. No two of those overlap.
+  std::map<const std::byte*, PendingCall*> held_outputs_;
+  ScratchBuffer spare_;
+};
+
+}  // namespace gridcast::client

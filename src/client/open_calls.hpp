@@ -1,0 +1,45 @@
+// A rank's calls that have no outcome yet. It is guarded by the session's lock.
+//
+// Invariant: each call gets one outcome, and a communicator's calls get theirs in issue order, even
+// those that the node never sees.
+#pragma once
+
+#include <map>
+
+#include "client/endings.hpp"
+#include "client/held_buffers.hpp"
+
+namespace gridcast::client {
+
+class OpenCalls {
+ public:
+  OpenCalls(Endpoint& endpoint, const Standing& standing, Endings& endings, HeldBuffers& buffers)
+      : endpoint_(endpoint), standing_(standing), endings_(endings), buffers_(buffers) {}
+
+  // For a call that has its number. Returns false if it fails without the node.
+  bool add(PendingCall& pending);
+  void finish(engine::Finished finished) noexcept;
+  void fail_all() noexcept;                 // The node has ended.
+  void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.
+
+  bool empty() const { return calls_.empty(); }
+  bool any_has_custom_operation() const;
+  // Those of earlier calls that the program still holds, and has not looked at.
+  void log_unchecked_failures();
+
+ private:
+  void fail_in_order(PendingCall& pending, Error ending);
+  void conclude_calls_in_line(engine::CommunicatorId communicator) noexcept;
+  // An outcome cannot be had twice, so if memory runs out here the rank dies.
+  void conclude(PendingCall& pending, engine::Finished finished) noexcept;
+  void watch(OutcomeData& failure);
+
+  Endpoint& endpoint_;
+  const Standing& standing_;
+  Endings& endings_;
+  HeldBuffers& buffers_;
+  std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall*> calls_;
+  std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;
+};
+
+}  // namespace gridcast::client

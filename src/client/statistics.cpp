@@ -1,0 +1,28 @@
+// What the node has counted, in the words of the public API.
+#include <algorithm>
+
+#include "client/session.hpp"
+
+namespace gridcast {
+
+Statistics Communicator::statistics() const {
+  const engine::NodeCounters counted = handle_->session->counters();
+  Statistics statistics{.emulated = counted.emulated,
+                        .relayed_bytes = counted.relayed_bytes,
+                        .resent_bytes = counted.resent_bytes,
+                        .reruns = counted.reruns,
+                        .late = counted.late,
+                        .port_time_lost = counted.port_time_lost,
+                        .pauses = {counted.pauses.begin(), counted.pauses.end()}};
+  for (std::size_t side = 0; side < counted.stalls.size(); ++side) {
+    statistics.stalls.at(side) = {counted.stalls[side].begin(), counted.stalls[side].end()};
+  }
+  std::ranges::copy(counted.links, statistics.links.begin());
+  for (const auto& [epoch, installed] : counted.maps) statistics.maps.push_back({epoch, installed});
+  for (const auto& [from, to] : counted.cuts) {
+    statistics.cut_links.push_back({static_cast<int>(from), static_cast<int>(to)});
+  }
+  return statistics;
+}
+
+}  // namespace gridcast
