@@ -69,7 +69,7 @@ std::optional<SplitRecord> CommState::split_record() const {
 }
 
 SplitRecord CommState::dated(SplitRecord split_record) const {
-  split_record.generation = attempt_->generation();
+  split_record.generation = attempt_->commit().generation();
   return split_record;
 }
 
@@ -198,9 +198,9 @@ bool CommState::advance() {
   }
   if (!attempt_ && !try_to_start()) return false;
   bool more = attempt_->advance();
-  if (attempt_->awaits_register() && register_offspring()) more = attempt_->advance();
+  if (attempt_->commit().awaits_register() && register_offspring()) more = attempt_->advance();
   if (attempt_->take_fresh_start() && std::exchange(last_begun_, next_) == next_) ++context_.reruns;
-  if (!attempt_->committed()) return more;
+  if (!attempt_->commit().committed()) return more;
   succeed();
   return true;
 }
@@ -240,7 +240,7 @@ LocalCall CommState::first_call() const {
 }
 
 void CommState::succeed() {
-  GRIDCAST_ASSERT(attempt_ && attempt_->prepared());
+  GRIDCAST_ASSERT(attempt_ && attempt_->commit().prepared());
   const Collective collective = first_call().issue->collective;
   const Finished outcome{.error = attempt_->root_gone() ? Error::root_gone : Error::none,
                          .algorithm = attempt_->algorithm()};
@@ -343,7 +343,7 @@ bool CommState::has_call_from(Slot slot) const {
 }
 
 Time CommState::decision_due() const {
-  if (!untold_.empty() || (attempt_ && attempt_->mismatched())) return context_.now;
+  if (!untold_.empty() || (attempt_ && attempt_->commit().mismatched())) return context_.now;
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
@@ -355,7 +355,7 @@ CommProgress CommState::report(Time surveyed) {
   CommProgress progress{.next = next_,
                         .successes = successes_,
                         .some_begun = resumption_ || (attempt_ && attempt_->moves_data()),
-                        .all_prepared = attempt_ && attempt_->prepared(),
+                        .all_prepared = attempt_ && attempt_->commit().prepared(),
                         .root_gone = attempt_ && attempt_->root_gone(),
                         .is_last = attempt_ && !busy()};
   progress.some_let_go = is_let_go_;
@@ -364,7 +364,7 @@ CommProgress CommState::report(Time surveyed) {
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
   progress.was_named = was_named_;
-  progress.plans_differ = attempt_ && attempt_->plans_differ();
+  progress.plans_differ = attempt_ && attempt_->commit().plans_differ();
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
     progress.some_have_not_called |= caller.queue.empty();
@@ -388,7 +388,8 @@ CommProgress CommState::report(Time surveyed) {
 }
 
 std::optional<SplitRecord> CommState::offspring() const {
-  if (!attempt_ || !attempt_->prepared() || first_call().issue->collective != Collective::split) {
+  if (!attempt_ || !attempt_->commit().prepared() ||
+      first_call().issue->collective != Collective::split) {
     return std::nullopt;
   }
   return record_of_split();
@@ -491,8 +492,8 @@ Status::Open CommState::status() const {
   if (attempt_) {
     open.algorithm = attempt_->algorithm();
     open.running_for = context_.now - attempt_->started_at();
-    open.matched = attempt_->matched();
-    open.delivered = attempt_->delivered();
+    open.matched = attempt_->commit().matched();
+    open.delivered = attempt_->commit().delivered();
   }
   return open;
 }

@@ -1,4 +1,28 @@
 // One node's share of a communicator: its ranks' queues of calls, and the fate of each number.
+//
+// A number is begun, as an Attempt, once all of the node's ranks have issued it. It is decided in
+// one of two ways: by the attempt's commit (see commit.hpp), or by a recovery, in three steps:
+//
+//   report()    tells the leader how far this node is. The node then stands still.
+//   settle()    lets the number succeed, if some node saw it succeed or every survivor is prepared.
+//   move_to()   ends the attempt. It fails the number if the members have changed, or if the
+//               verdict names a failure. Otherwise the number goes on in a new attempt.
+//
+// Its own two messages follow the call tree, and belong to no attempt:
+//
+//   closing    to all members: some rank waits to close a communicator that has a newcomer
+//   inviting   one step: the sender waits for this subgroup (see subgroup_ledger.hpp)
+//
+// Invariants:
+//
+// 1. Every number below `next_` is decided, and only `next_` can have an attempt. So calls complete
+//    in order, and no byte of a later one reaches a buffer first.
+// 2. Members are at most one number apart, since none commits until all are prepared. Packets for
+//    `next_` and the number after it are kept until it begins, and any others are stale.
+// 3. A failure follows from the verdict and the map alone, so it is the same on every member. It
+//    keeps its number, and a rank that has not issued that number hears of it when it does.
+// 4. The attempt and its data are gone before any rank is given the outcome, so nothing touches a
+//    buffer afterwards.
 #pragma once
 
 #include <deque>

@@ -52,7 +52,7 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
 
 }  // namespace
 
-// No call has begun, so the router passes no data yet (see attempt.hpp).
+// No call has begun, so the router passes no data yet (see link_lease.hpp).
 CommTable::CommTable(NodeContext& context, Register::Send send_register_news)
     : context_(context),
       register_(context.config.first_map.shape(), context.config.ranks_per_node, context.generation,

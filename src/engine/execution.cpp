@@ -392,7 +392,7 @@ fabric::Label Execution::label_of(Index send_channel, const Kept& packet) const 
                   program_->send_channels[send_channel].tag, packet.position);
 }
 
-void Execution::on_data(fabric::Packet packet) {
+void Execution::on_data(fabric::Packet&& packet) {
   deliver(packet.source, packet.label, std::move(packet.payload));
 }
 

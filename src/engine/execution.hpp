@@ -50,7 +50,7 @@ class Execution {
   bool gets_head_start() { return !head_start_.empty() || head_start_.take(1); }
   void end_head_start() { head_start_.give_back(); }
 
-  void on_data(fabric::Packet packet);
+  void on_data(fabric::Packet&& packet);
   void on_credit(const fabric::Packet& packet);
   void on_resend(const fabric::Packet& packet);
   // Does a bounded amount of work, and returns whether more could be done at once.

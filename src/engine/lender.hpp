@@ -1,6 +1,6 @@
 // Lets one communicator at a time borrow links.
 //
-// A borrower must have each of its members hold back all other data (see attempt.hpp). Two that
+// A borrower must have each of its members hold back all other data (see link_lease.hpp). Two that
 // overlap could each hold some nodes, and wait for ever for the rest. So a borrower's call root
 // first waits its turn at the lender, which is the node in the middle of the map, member or not:
 //

@@ -23,7 +23,7 @@ enum class Opcode : std::uint32_t {
   go,       // `tag` is 1 if the routes that would borrow links are to be relayed.
   matched,  // `tag` is the highest generation of all.
   result_is_held,
-  // Up the commit tree, and down it. A gather or a reduce may swap the trees (see attempt.hpp).
+  // Up the commit tree, and down it. A gather or a reduce may swap the trees (see commit.hpp).
   prepared,
   committed,
   // Both ways along the call tree, to nodes that have made no call too: some rank has closed.

@@ -1,5 +1,5 @@
 /* One stream of one collective, across lost packets and new maps, after src/engine/execution.cpp,
- * src/engine/attempt.cpp and src/fabric/link_session.cpp. recovery.pml has the agreement itself, so
+ * src/engine/transfer.cpp and src/fabric/link_session.cpp. recovery.pml has the agreement itself, so
  * here a new map is only this: both nodes freeze, there is a verdict, and each installs it.
  *
  * The writer's packets cross a link that numbers them, and sends again the header of any that may

@@ -1,0 +1,142 @@
+#include "engine/commit.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace gridcast::engine {
+namespace {
+
+using membership::EventKind;
+
+// The lowest bit of a `called` packet's amount. The others hold its subtree's channels' hash.
+constexpr std::uint32_t kDiffer = 1;
+
+bool makes_communicators(const CollectiveArgs& call) {
+  return call.collective == Collective::split || !call.subgroup.empty();
+}
+
+}  // namespace
+
+Commit::Commit(const Waves& waves, Listener& listener, std::span<const LocalCall> calls)
+    : waves_(waves),
+      listener_(listener),
+      awaits_generation_(makes_communicators(*calls.front().issue)),
+      needs_register_(awaits_generation_ && waves.at_call_root()) {
+  differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
+    return fingerprint(*call.issue) != waves.label.check;
+  });
+  // A refused call agrees with none, even if every rank's was refused alike.
+  for (const LocalCall& call : calls) differ_ = differ_ || !call.issue->refusal.empty();
+}
+
+void Commit::await_result_on(NodeId root) {
+  awaits_root_ = true;
+  is_result_root_ = root == waves_.view.self;
+  swaps_trees_ = waves_.view.rank_map->trees.is_nearer_commit_root(root);
+}
+
+void Commit::on_planned(PlanHashes hashes) {
+  plan_hash_ = hashes.common;
+  channels_hash_ = hashes.channels & ~kDiffer;
+}
+
+void Commit::on_packet(const fabric::Packet& packet) {
+  switch (opcode_of(packet)) {
+    case Opcode::called:
+      return on_called(packet);
+    case Opcode::dated:
+      generation_ = std::max(generation_, packet.label.tag);
+      ++children_dated_;
+      break;
+    case Opcode::root_holds:
+      return on_root_holds();
+    case Opcode::result_is_held:
+      return on_result_is_held();
+    case Opcode::matched:
+      return on_matched(packet.label.tag);
+    case Opcode::prepared:
+      ++children_prepared_;
+      break;
+    case Opcode::committed:
+      if (said_prepared_) on_committed();
+      break;
+    default:
+      break;
+  }
+}
+
+void Commit::on_called(const fabric::Packet& packet) {
+  ++children_called_;
+  differ_ =
+      differ_ || packet.label.check != waves_.label.check || (packet.label.amount & kDiffer) != 0;
+  channels_hash_ ^= packet.label.amount & ~kDiffer;
+  if (differ_ || packet.label.tag == plan_hash_) return;
+  on_plans_differ(fmt::format("nodes {} and {}", index(waves_.view.self), index(packet.source)));
+}
+
+void Commit::on_plans_differ(std::string_view who) {
+  differ_ = plans_differ_ = true;
+  waves_.context.host.warn(fmt::format(
+      "{} made different plans for collective {}, which therefore fails; if they run the same "
+      "build with the same settings, please report this as a bug",
+      who, waves_.sequence));
+}
+
+void Commit::send_call_up() {
+  if (!said_called_ && all_called()) {
+    said_called_ = true;
+    const std::uint32_t amount = channels_hash_ | (differ_ ? kDiffer : 0);
+    const bool is_root = !waves_.send_up(call_tree(), Opcode::called, plan_hash_, amount);
+    if (is_root && !differ_ && channels_hash_ != 0) on_plans_differ("some nodes");
+  }
+  if (awaits_generation_ && children_dated_ == call_tree().children.size()) {
+    awaits_generation_ = false;
+    waves_.send_up(call_tree(), Opcode::dated, generation_);
+  }
+}
+
+void Commit::on_delivered() {
+  delivered_ = true;
+  waves_.announce(EventKind::delivered);
+  if (is_result_root_) on_root_holds();
+}
+
+void Commit::advance_outcome() {
+  if (!matched_ && all_agree() && !awaits_generation_) on_matched(generation_);
+  if (!prepared_ && matched_ && delivered_ && !awaits_root_ && !needs_register_) {
+    prepared_ = true;
+    waves_.announce(EventKind::prepared);
+  }
+  const plan::Branch& tree = tree_for_commit();
+  if (!said_prepared_ && prepared_ && children_prepared_ == tree.children.size()) {
+    said_prepared_ = true;
+    if (!waves_.send_up(tree, Opcode::prepared)) on_committed();
+  }
+}
+
+void Commit::on_root_holds() {
+  if (!waves_.send_up(tree_for_result(), Opcode::root_holds)) on_result_is_held();
+}
+
+void Commit::on_result_is_held() {
+  if (std::exchange(awaits_root_, false))
+    waves_.send_down(tree_for_result(), Opcode::result_is_held);
+}
+
+void Commit::on_matched(std::uint32_t generation) {
+  if (std::exchange(matched_, true)) return;
+  generation_ = generation;
+  waves_.announce(EventKind::matched);
+  listener_.on_matched();
+  waves_.send_down(call_tree(), Opcode::matched, generation);
+}
+
+void Commit::on_committed() {
+  if (std::exchange(committed_, true)) return;
+  waves_.announce(EventKind::committed);
+  listener_.on_committed();
+  waves_.send_down(tree_for_commit(), Opcode::committed);
+}
+
+}  // namespace gridcast::engine

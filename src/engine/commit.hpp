@@ -1,0 +1,130 @@
+// Decides that one sequence number has succeeded, on all of a communicator's members. It moves no
+// data, and knows of the data only what it is told: the plan's hashes, and that all has arrived.
+//
+// Four waves do that:
+//
+//   called      up the call tree, with each subtree's fingerprint and the hashes of its plan
+//   matched     back down, if all agree
+//   prepared    up the commit tree, from nodes that are matched and hold their output
+//   committed   back down
+//
+// Some calls add more:
+//
+//   root_holds, result_is_held   In a gather or a reduce, up the call tree and back down. If the
+//               root is nearer to the top of the commit tree, the two trees swap this part and the
+//               last two waves, which saves up to one crossing.
+//   dated       In a call that makes communicators, up the call tree with the subtree's highest
+//               generation. `matched` brings back the highest of all.
+//
+// Invariants:
+//
+// 1. A node is prepared only if all members made the same call and the same plan, and it holds its
+//    whole output. In a gather or a reduce, it must also know that the root holds the result.
+// 2. A node commits only if every member is prepared. So a recovery that finds a survivor
+//    unprepared knows that nobody has returned a success (see recovery_report.hpp).
+// 3. A commit never fails a call. The call root only finds that calls differ, and a recovery then
+//    fails them alike everywhere.
+// 4. A node sends each upward message once. A downward one may come several times, by shortcuts.
+// 5. Nothing here outlives its map. Under the next, all waves run afresh over the new trees.
+//
+// Members with different plans could put bytes in wrong places. Only a bug, or builds that round
+// differently, can cause that. The hashes are a safeguard: such a call fails as a mismatch.
+#pragma once
+
+#include "engine/buffers.hpp"
+#include "engine/waves.hpp"
+
+namespace gridcast::engine {
+
+class Commit {
+ public:
+  // Hears of each once, just before the node's children in the tree do.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_matched() = 0;
+    virtual void on_committed() = 0;
+  };
+
+  Commit(const Waves& waves, Listener& listener, std::span<const LocalCall> calls);
+
+  // These two come before any packet and any advance, if the call moves data.
+  void await_result_on(NodeId root);
+  void on_planned(PlanHashes hashes);
+
+  void on_packet(const fabric::Packet& packet);
+  // The waves up the call tree. They are sent ahead of the data, which would delay them.
+  void advance_call() {
+    if (!said_called_ || awaits_generation_) send_call_up();
+  }
+  // This node holds its whole output, and has sent all that it owes.
+  void on_delivered();
+  // All the other waves.
+  void advance() {
+    if (!matched_ || delivered_) advance_outcome();
+  }
+
+  // The call root of a call that makes communicators is not prepared until all nodes have heard of
+  // them (see register.hpp).
+  bool awaits_register() const { return needs_register_ && matched_ && delivered_; }
+  void on_registered() { needs_register_ = false; }
+
+  // Among this node's ranks, and the subtrees that have called.
+  bool calls_differ() const { return differ_; }
+  // Only the call root finds one of these two, once every member has called.
+  bool all_agree() const { return waves_.at_call_root() && all_called() && !differ_; }
+  bool mismatched() const { return differ_ && waves_.at_call_root() && all_called(); }
+  // Only the node that compared them knows.
+  bool plans_differ() const { return plans_differ_; }
+  bool matched() const { return matched_; }
+  bool delivered() const { return delivered_; }
+  bool prepared() const { return prepared_; }
+  bool committed() const { return committed_; }
+  // The highest on any member's node, once the calls are matched.
+  std::uint32_t generation() const { return generation_; }
+
+ private:
+  const plan::Branch& call_tree() const { return waves_.view.calls; }
+  const plan::Branch& tree_for_result() const {
+    return swaps_trees_ ? waves_.view.commits : call_tree();
+  }
+  const plan::Branch& tree_for_commit() const {
+    return swaps_trees_ ? call_tree() : waves_.view.commits;
+  }
+  bool all_called() const { return children_called_ == call_tree().children.size(); }
+  void send_call_up();
+  void advance_outcome();
+  void on_called(const fabric::Packet& packet);
+  void on_plans_differ(std::string_view who);
+  void on_root_holds();
+  void on_result_is_held();
+  void on_matched(std::uint32_t generation);
+  void on_committed();
+
+  const Waves& waves_;
+  Listener& listener_;
+
+  std::uint32_t plan_hash_ = 0;
+  std::uint32_t channels_hash_ = 0;  // Of this node, and the subtrees that have called.
+  std::uint32_t generation_ = waves_.context.generation;
+  std::uint32_t children_called_ = 0;
+  std::uint32_t children_dated_ = 0;
+  std::uint32_t children_prepared_ = 0;
+
+  bool awaits_generation_;
+  bool needs_register_;
+  bool differ_ = false;
+  bool plans_differ_ = false;
+  bool is_result_root_ = false;
+  bool awaits_root_ = false;
+  bool swaps_trees_ = false;
+
+  bool said_called_ = false;
+  bool matched_ = false;
+  bool delivered_ = false;
+  bool prepared_ = false;
+  bool said_prepared_ = false;
+  bool committed_ = false;
+};
+
+}  // namespace gridcast::engine

@@ -1,0 +1,33 @@
+// One node's place in a communicator, under one map: its branches of the two trees, and its
+// programs for the calls that were made lately.
+#pragma once
+
+#include "engine/planned.hpp"
+#include "engine/rank_map.hpp"
+
+namespace gridcast::engine {
+
+// Of all the arguments on which a call's ranks must agree.
+std::uint64_t fingerprint(const CollectiveArgs& call);
+
+using PlannedProgram = Planned<plan::Program>;
+
+// What members compare, to be sure that their programs belong to one plan (see plan_hashes.hpp).
+struct PlanHashes {
+  std::uint32_t common = 0;    // The same on every member.
+  std::uint32_t channels = 0;  // All members' together cancel out, by exclusive or.
+};
+
+struct LocalView {
+  LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self);
+  PlannedProgram program(const CollectiveArgs& call, const plan::Problem& problem, Host& host);
+
+  CommunicatorId id;
+  std::shared_ptr<RankMap> rank_map;
+  NodeId self;
+  plan::Branch calls;
+  plan::Branch commits;
+  std::vector<std::pair<std::uint64_t, PlannedProgram>> recent_programs;  // The latest first.
+};
+
+}  // namespace gridcast::engine

@@ -1,0 +1,92 @@
+#include "engine/transfer.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "engine/opcodes.hpp"
+
+namespace gridcast::engine {
+namespace {
+
+// On borrowed routes that have not delivered yet, before `go`. The router of a node that is late to
+// call may hold it all.
+constexpr std::size_t kMostBytesBeforeGo = plan::kMaxWindowBytes / 2;
+
+// Of what all members' programs have in common.
+std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
+  const std::uint64_t seed =
+      planned_on.map_hash + program.flows_hash + 2 * program.packet_bytes + program.borrows_links;
+  return static_cast<std::uint32_t>(
+      XXH3_64bits_withSeed(program.algorithm.data(), program.algorithm.size(), seed));
+}
+
+PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const LocalView& view,
+                        const plan::Problem& problem, Host& host) {
+  return start_planning(host, [planned_on, now = view.rank_map, problem, member = view.self] {
+    return planned_on->planner.rerouted(problem, member, now->planner.topology());
+  });
+}
+
+}  // namespace
+
+Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& label,
+                   const CollectiveArgs& call, Buffers buffers, Resumption* resumption)
+    : context_(context), view_(view) {
+  context.slowdown_reporter.on_call(view.rank_map->planner.topology(), buffers.problem());
+  const std::shared_ptr<RankMap>& planned_on = resumption ? resumption->planned_on : view.rank_map;
+  PlannedProgram program = planned_on != view.rank_map
+                               ? rerouted(planned_on, view, buffers.problem(), context.host)
+                               : view.program(call, buffers.problem(), context.host);
+  planning_ =
+      std::make_unique<Planning>(Planning{std::move(program), planned_on, std::move(buffers), label,
+                                          call.collective, resumption != nullptr});
+  if (resumption) execution_ = std::move(resumption->execution);
+}
+
+std::optional<PlanHashes> Transfer::begin_if_planned() {
+  const std::optional<plan::Program>& made = *planning_->program;
+  if (!made) return std::nullopt;
+  const std::shared_ptr<const plan::Program> program(planning_->program, &*made);
+  const std::unique_ptr<Planning> planned = std::move(planning_);
+  warn_of_fallback(planned->collective, *program);
+  // After a new map, old credit says nothing about the routes.
+  may_run_ = !program->borrows_links || (!context_.grid_is_shared && !planned->resumes);
+  started_afresh_ = !execution_;
+  if (started_afresh_) {
+    execution_ =
+        std::make_unique<Execution>(program, std::move(planned->buffers), planned->label, context_);
+  }
+  if (planned->resumes) execution_->resume(program);
+  execution_->limit_untried_routes(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
+  return PlanHashes{hash_of(*program, *planned->planned_on),
+                    static_cast<std::uint32_t>(program->channels_hash)};
+}
+
+// Every member finds the same, and remembers it. Only the first says so, and only the first time.
+void Transfer::warn_of_fallback(Collective collective, const plan::Program& program) {
+  const auto asked = context_.config.algorithms.find(collective);
+  if (asked == context_.config.algorithms.end() || asked->second == program.algorithm) return;
+  const bool is_news = context_.known_to_fall_back.insert(collective).second;
+  const std::vector<NodeId>& members = view_.rank_map->nodes();
+  if (!is_news || view_.self != members.front()) return;
+  context_.host.warn(fmt::format(
+      "{}={} was asked for, but cannot run this call over {} nodes of map {}, so {} does instead; "
+      "this is said only once",
+      name(collective), asked->second, members.size(), static_cast<std::uint32_t>(context_.epoch),
+      program.algorithm));
+}
+
+void Transfer::on_go(bool by_relays) {
+  may_run_ = true;
+  execution_->limit_untried_routes(SIZE_MAX);
+  if (by_relays) execution_->borrow_no_links();
+}
+
+void Transfer::on_packet(fabric::Packet&& packet) {
+  const Opcode opcode = opcode_of(packet);
+  if (opcode == Opcode::credit) return execution_->on_credit(packet);
+  if (opcode == Opcode::resend) return execution_->on_resend(packet);
+  execution_->on_data(std::move(packet));
+}
+
+}  // namespace gridcast::engine

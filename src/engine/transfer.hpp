@@ -1,0 +1,89 @@
+// The plan and the data of one call, on one node, under one map.
+//
+// Its messages go between the two ends of a channel (see execution.hpp):
+//
+//   data, data_awaited   from the writer, as far as its credit reaches
+//   credit               from the reader, for bytes that it has used
+//   resend               from the reader, for bytes that can no longer come
+//
+// Invariants:
+//
+// 1. A transfer decides no outcome, and waits for no wave. done() says only that this node holds
+//    its whole output, and has sent all that it owes. It must then live on until the commit, since
+//    a reader may still ask for a lost packet.
+// 2. All its packets bear the label that it was given, and it keeps nothing about the call's
+// number.
+//    So any number of transfers may be open on a node, if their labels differ.
+// 3. A new map ends the transfer, but not its Execution. The next transfer keeps the plan, takes
+// its
+//    routes from the new map, and goes on from where the data stood. So the bits stay the same.
+// 4. A plan that borrows links sends nothing before on_go(), with one exception: the few megabytes
+//    that link_lease.hpp allows while the world is the only communicator.
+#pragma once
+
+#include "engine/execution.hpp"
+#include "engine/local_view.hpp"
+
+namespace gridcast::engine {
+
+// A collective that some member had begun when the map changed. All members keep to the plan that
+// it began with, even those that start only now, and take just its routes from the new map.
+struct Resumption {
+  std::shared_ptr<RankMap> planned_on;
+  std::unique_ptr<Execution> execution;  // If this node had begun.
+};
+
+class Transfer {
+ public:
+  // Asks for the plan. It takes the execution out of `resumption`, which is null for a new call.
+  Transfer(NodeContext& context, LocalView& view, const fabric::Label& label,
+           const CollectiveArgs& call, Buffers buffers, Resumption* resumption);
+  std::unique_ptr<Execution> suspend() && { return std::move(execution_); }
+
+  bool awaits_plan() const { return planning_ != nullptr; }
+  // Only while it awaits its plan. Gives nothing if that is still being made (see planned.hpp).
+  std::optional<PlanHashes> begin_if_planned();
+  // True once, after it has begun its data from the first byte.
+  bool take_fresh_start() { return std::exchange(started_afresh_, false); }
+  std::string algorithm() const { return execution_ ? execution_->program().algorithm : ""; }
+  void list_working_set(base::WorkingSet& set) const {
+    if (execution_) execution_->list_working_set(set);
+  }
+
+  // The rest are for a transfer that has begun.
+  bool borrows_links() const { return execution_->program().borrows_links; }
+  void on_go(bool by_relays);
+  // All members are known to have made this call, so it needs none of NodeContext::head_starts.
+  void on_matched() {
+    is_matched_ = true;
+    execution_->end_head_start();
+  }
+  void on_packet(fabric::Packet&& packet);
+  // Whether it waits for on_matched(), because too many of the node's other calls have not.
+  bool awaits_match() { return may_run_ && !is_matched_ && !execution_->gets_head_start(); }
+  // Not while it does. Returns whether more could be done at once.
+  bool run() { return may_run_ && execution_->run(); }
+  bool done() const { return execution_->done(); }
+
+ private:
+  struct Planning {
+    PlannedProgram program;
+    std::shared_ptr<const RankMap> planned_on;
+    Buffers buffers;
+    fabric::Label label;
+    Collective collective{};
+    bool resumes = false;
+  };
+
+  void warn_of_fallback(Collective collective, const plan::Program& program);
+
+  NodeContext& context_;
+  const LocalView& view_;
+  std::unique_ptr<Execution> execution_;
+  std::unique_ptr<Planning> planning_;
+  bool started_afresh_ = false;
+  bool may_run_ = false;
+  bool is_matched_ = false;
+};
+
+}  // namespace gridcast::engine
