@@ -31,6 +31,11 @@ class Fifo {
     close_gap();
     items_.push_back(std::move(item));
   }
+  template <class... Arguments>
+  void emplace_back(Arguments&&... arguments) {
+    close_gap();
+    items_.emplace_back(std::forward<Arguments>(arguments)...);
+  }
   void insert(std::size_t place, T item) {
     close_gap();
     items_.insert(begin() + static_cast<std::ptrdiff_t>(place), std::move(item));

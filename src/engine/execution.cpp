@@ -65,7 +65,7 @@ void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
   program_ = std::move(rerouted);
   borrows_no_links_ = false;
   note_routes();
-  outbox_.clear();
+  outboxes_.clear();
   ahead_.clear();
   for (SendChannel& send_channel : send_channels_) send_channel.awaits_resend = true;
   for (Index recv_channel = 0; recv_channel < recv_channels_.size(); ++recv_channel) {
@@ -169,7 +169,7 @@ bool Execution::run() {
     return !cursors_[lane].combined || cursors_[lane].queued;
   });
   while (work_ < kWorkPerRun) {
-    if (empty_outbox() && !ready_for_port_.empty()) {
+    if (empty_outboxes() && !ready_for_port_.empty()) {
       take_turn(ready_for_port_.pop_front());
     } else if (!ready_otherwise_.empty()) {
       take_turn(ready_otherwise_.pop_front());
@@ -180,31 +180,58 @@ bool Execution::run() {
   return true;
 }
 
-bool Execution::empty_outbox() {
-  while (!outbox_.empty()) {
-    const plan::ChannelEnd& channel = program_->send_channels[outbox_.front().send_channel];
-    const std::size_t turn = channel.split ? next_path(*channel.split) : 0;
-    const plan::SplitPath* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
-    const Route& route = path ? path->route : channel.route;
-    const bool relayed =
-        (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
-    const bool is_untried =
-        send_channels_[outbox_.front().send_channel].credited == 0 && route.hops() > 1;
-    if (is_untried && bytes_for_untried_routes_ == 0) return false;
-    if (!router_.port_takes(label_.owner, route.front())) return false;
-    auto [send_channel, packet] = outbox_.pop_front();
-    if (is_untried)
-      bytes_for_untried_routes_ -= std::min(bytes_for_untried_routes_, packet.payload.size);
-    std::size_t& left_port = send_channels_[send_channel].left_port;
-    if (packet.position < left_port) context_.resent_bytes += packet.payload.size;
-    left_port = std::max(left_port, packet.position + packet.payload.size);
-    if (path) dealt_[*channel.split][turn] += packet.payload.size;
-    router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
-                       .label = label_of(send_channel, packet),
-                       .route = route,
-                       .payload = std::move(packet.payload)});
+void Execution::post(Index send_channel, Kept packet) {
+  const plan::ChannelEnd& channel = program_->send_channels[send_channel];
+  const Route* route = &channel.route;
+  Index path = 0;
+  if (channel.split) {
+    path = next_path(*channel.split);
+    dealt_[*channel.split][path] += packet.payload.size;
+    route = &program_->splits[*channel.split][path].route;
   }
-  return true;
+  outboxes_.push(route->front(), {send_channel, path, std::move(packet)});
+}
+
+// Paths are dealt in the order of sending, so those that wait are dealt theirs again.
+void Execution::post_first(Index send_channel, Kept packet) {
+  std::vector<Outgoing> waiting;
+  outboxes_.offer([&](Direction /*link*/, Outgoing& outgoing) {
+    if (const auto split = program_->send_channels[outgoing.send_channel].split)
+      dealt_[*split][outgoing.path] -= outgoing.packet.payload.size;
+    waiting.push_back(std::move(outgoing));
+    return fabric::kNoLinks;
+  });
+  post(send_channel, std::move(packet));
+  for (Outgoing& outgoing : waiting) post(outgoing.send_channel, std::move(outgoing.packet));
+}
+
+bool Execution::empty_outboxes() {
+  return outboxes_.empty() || outboxes_.offer([this](Direction link, Outgoing& next) {
+    return try_to_send(link, next);
+  });
+}
+
+fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
+  auto& [send_channel, turn, packet] = outgoing;
+  const plan::ChannelEnd& channel = program_->send_channels[send_channel];
+  const plan::SplitPath* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
+  const Route& route = path ? path->route : channel.route;
+  const bool is_untried = send_channels_[send_channel].credited == 0 && route.hops() > 1;
+  if ((is_untried && bytes_for_untried_routes_ == 0) || !router_.port_takes(label_.owner, link))
+    return router_.links_beside(link);
+
+  if (is_untried)
+    bytes_for_untried_routes_ -= std::min(bytes_for_untried_routes_, packet.payload.size);
+  std::size_t& left_port = send_channels_[send_channel].left_port;
+  if (packet.position < left_port) context_.resent_bytes += packet.payload.size;
+  left_port = std::max(left_port, packet.position + packet.payload.size);
+  const bool relayed =
+      (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
+  router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
+                     .label = label_of(send_channel, packet),
+                     .route = route,
+                     .payload = std::move(packet.payload)});
+  return fabric::kNoLinks;
 }
 
 // The one that is furthest behind its share, so that each path's packets are evenly spaced.
@@ -224,7 +251,7 @@ void Execution::take_turn(Index lane) {
   };
   do {
     fire(lane);
-  } while (outbox_.empty() && can_fire(lane) && next_fits());
+  } while (outboxes_.empty() && can_fire(lane) && next_fits());
   for (const Index send_channel : unflushed_) flush(send_channel);
   unflushed_.clear();
   cursors_[lane].queued = false;
@@ -381,7 +408,7 @@ void Execution::flush(Index to) {
   send_channel.sent = send_channel.written;
   if (program_->send_channels[to].peer == self_)
     return deliver(self_, label_of(to, packet), packet.payload);
-  if (!send_channel.awaits_resend) outbox_.push_back({to, packet});
+  if (!send_channel.awaits_resend) post(to, packet);
   packet.output_offset = send_channel.unsent_output_offset;
   if (packet.output_offset) packet.payload = {.size = packet.payload.size};
   send_channel.kept.push_back(std::move(packet));
@@ -447,8 +474,8 @@ void Execution::on_resend(const fabric::Packet& packet) {
 
   const bool lost_all = std::exchange(send_channel.awaits_resend, false);
   for (const Kept& kept : send_channel.kept) {
-    if (lost_all && kept.position >= position) outbox_.push_back({to, with_its_bytes(kept)});
-    if (!lost_all && kept.position == position) outbox_.insert(0, {to, with_its_bytes(kept)});
+    if (lost_all && kept.position >= position) post(to, with_its_bytes(kept));
+    if (!lost_all && kept.position == position) post_first(to, with_its_bytes(kept));
   }
 }
 
@@ -476,7 +503,7 @@ void Execution::list_working_set(base::WorkingSet& set) const {
   set.add_items(first_uses_);
   set.add_items(unflushed_);
   ready_for_port_.list_working_set(set);
-  outbox_.list_working_set(set);
+  outboxes_.list_working_set(set);
   for (const fabric::Packet& packet : router_.expected_data()) {
     const auto found = recv_channel_by_name_.find(channel_name(packet.source, packet.label.tag));
     if (found == recv_channel_by_name_.end()) continue;

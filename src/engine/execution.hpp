@@ -55,7 +55,7 @@ class Execution {
   void on_resend(const fabric::Packet& packet);
   // Does a bounded amount of work, and returns whether more could be done at once.
   bool run();
-  bool done() const { return unfinished_lanes_ == 0 && outbox_.empty(); }
+  bool done() const { return unfinished_lanes_ == 0 && outboxes_.empty(); }
   const plan::Program& program() const { return *program_; }
   void list_working_set(base::WorkingSet& set) const;
 
@@ -104,6 +104,7 @@ class Execution {
   };
   struct Outgoing {
     Index send_channel = 0;
+    Index path = 0;  // If the channel is split.
     Kept packet;
   };
   struct Cursor {
@@ -141,7 +142,10 @@ class Execution {
   void deliver(NodeId from, const fabric::Label& label, Payload payload);
   void grant(NodeId from, const fabric::Label& label);
   fabric::Label label_of(Index send_channel, const Kept& packet) const;
-  bool empty_outbox();
+  void post(Index send_channel, Kept packet);
+  void post_first(Index send_channel, Kept packet);
+  bool empty_outboxes();
+  fabric::LinkSet try_to_send(Direction link, Outgoing& outgoing);
   std::size_t next_path(std::size_t split) const;
 
   std::shared_ptr<const plan::Program> program_;
@@ -168,7 +172,7 @@ class Execution {
   base::Fifo<Index> ready_for_port_;
   base::Fifo<Index> ready_otherwise_;
   std::vector<Index> unflushed_;
-  base::Fifo<Outgoing> outbox_;
+  fabric::Outboxes<Outgoing> outboxes_;
   std::size_t bytes_for_untried_routes_ = SIZE_MAX;
   bool borrows_no_links_ = false;
   std::size_t work_ = 0;  // Since run() began, in bytes.

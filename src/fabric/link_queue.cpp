@@ -10,7 +10,7 @@ constexpr Duration kSlowestUsefulHeader = std::chrono::seconds(3);
 
 }  // namespace
 
-void LinkQueue::push_data(Packet packet, Time now) {
+void LinkQueue::push_data(Packet&& packet, Time now) {
   dropped_data_ends_ = kNever;
   count_conflict(packet);
   auto flow = std::ranges::find(flows_, packet.port, &Flow::port);
@@ -80,11 +80,6 @@ Time LinkQueue::transmit(Packet& packet, Time earliest) {
   packet.head = start + speed_.latency;
   packet.tail = end + speed_.latency;
   return end;
-}
-
-void LinkQueue::count_unqueued(const Packet& packet) {
-  counters_.data_bytes += wire_size(packet);
-  counters_.max_flows = 1;
 }
 
 void LinkQueue::drop_data(Time now) {

@@ -24,7 +24,7 @@ class LinkQueue {
   explicit LinkQueue(LinkSpeed speed = {}) : speed_(speed) {}
 
   void set_speed(LinkSpeed speed) { speed_ = speed; }
-  void push_data(Packet packet, Time now);
+  void push_data(Packet&& packet, Time now);
   // The next packet whose turn has come. Senders take turns, packet by packet.
   std::optional<Packet> pop_data(Time now);
   // Control packets have their own lane, and wait only for each other.
@@ -37,12 +37,11 @@ class LinkQueue {
   bool is_slower_than(const LinkSpeed& speed) const {
     return speed_.bytes_per_second < speed.bytes_per_second;
   }
-  // For a real link, which needs no queue of ours.
-  void count_unqueued(const Packet& packet);
   // What is already on the link may go on for a second. A link that crawls would otherwise hold up
   // the recovery that is to leave it out, for the sake of packets that nobody will take.
   void drop_data(Time now);
 
+  bool holds_data() const { return waiting_ > 0; }
   bool holds_data_from(NodeId port) const;
   Time wake_at() const { return waiting_ == 0 ? kNever : data_.needs_more_at(); }
   Time quiet_at() const { return waiting_ == 0 ? data_.free_at() : kNever; }

@@ -60,6 +60,11 @@ inline std::size_t wire_size(const Packet& packet) {
   return kHeaderBytes + packet.route.bytes().size() + packet.payload.size;
 }
 
+// What is left of a lost data packet is as short as a control packet, and pays like one.
+inline bool has_data(const Packet& packet) {
+  return packet.kind >= Kind::data && packet.payload.size > 0;
+}
+
 inline bool is_numbered(const Packet& packet) { return packet.kind >= Kind::agreement; }
 
 // A request for a second connection over a link that delivers nothing.

@@ -6,7 +6,7 @@ namespace gridcast::fabric {
 
 // A packet never passes one from the same port. Times that were converted from another machine's
 // clock could otherwise swap the two.
-void ReceivingPort::push(Packet packet) {
+void ReceivingPort::push(Packet&& packet) {
   auto place = waiting_.end();
   while (place != waiting_.begin() && place[-1].head > packet.head &&
          place[-1].port != packet.port) {

@@ -1,13 +1,11 @@
-// A node's router, with its four links and its one port. It knows nothing of collectives.
+// A node's router. It decides where each packet goes and whether it may go yet: by its route, its
+// epoch and its link's session. When it then moves is up to the Port. Neither knows of collectives.
 #pragma once
 
-#include <deque>
+#include <memory>
 #include <variant>
 
-#include "fabric/link_queue.hpp"
-#include "fabric/link_session.hpp"
-#include "fabric/pacer.hpp"
-#include "fabric/receiving_port.hpp"
+#include "fabric/port.hpp"
 #include "grid/forwarding.hpp"
 
 namespace gridcast::fabric {
@@ -31,6 +29,8 @@ class Router {
  public:
   Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forwarding forwarding,
          Wire& wire);
+  Router(const Router&) = delete;  // Its port refers to its links.
+  Router& operator=(const Router&) = delete;
 
   // From the driver.
   void set_time(Time now) { now_ = now; }
@@ -43,13 +43,15 @@ class Router {
   // Moves queued packets on. Returns when there will next be anything to do.
   Time advance();
   // Lets advance() name a later time where that saves a wake-up, and leaves no port idle.
-  void merge_wake_ups() { merges_wake_ups_ = true; }
+  void merge_wake_ups() { port_->merge_wake_ups(); }
 
   // From this node. A packet's route is all of its hops. The receiver may put off a control packet
   // for as long as `patience`, to save a wake-up.
   void send_control(Packet packet, Duration patience = {});
   // Whether the port takes a data packet now. If not, advance() will say when to ask again.
   bool port_takes(std::uint64_t owner, Direction first_hop);
+  // The links whose data must wait too, while this one's does.
+  LinkSet links_beside(Direction link) const { return port_->links_beside(link); }
   void send_data(Packet packet);
 
   // Routed packets pass only in the open epoch. A later epoch's wait here, and others are dropped.
@@ -68,103 +70,80 @@ class Router {
   // Whether all data has left this node's links. If not, advance() will say when to ask again.
   bool quiet();
 
-  LinkSession& session(Direction link) { return links_[index(link)].session; }
-  Wire& wire() const { return wire_; }
-  bool emulated() const { return emulated_; }
+  LinkSession& session(Direction link) { return links_.session(link); }
+  Wire& wire() const { return links_.wire(); }
+  bool emulated() const { return port_->is_emulated(); }
   const LinkSpeed& speed() const { return speed_; }
-  const Statistics::Link& counters(Direction link) const;
+  const Statistics::Link& counters(Direction link) const { return port_->counters(link); }
 
   // What link health is judged by. These count packets of every kind, with their headers.
-  std::uint64_t bytes_in(Direction from) const { return links_[index(from)].bytes_in; }
+  std::uint64_t bytes_in(Direction from) const { return inlets_[index(from)].bytes_in; }
   std::uint64_t bytes_in() const;
   // Those, and what has come of the next packet. On a link that crawls, one takes seconds.
   std::uint64_t bytes_heard(Direction from);
   std::uint64_t bytes_heard();
   // When the latest packet will have crossed. Over an emulated link that crawls, it takes seconds.
-  Time crossed_at(Direction from) const { return links_[index(from)].crossed_at; }
+  Time crossed_at(Direction from) const { return port_->crossed_at(from); }
   // It may step back a little, since a transport adds headers of its own.
-  std::int64_t bytes_out() const {
-    return static_cast<std::int64_t>(bytes_given_ - bytes_out_of_sight());
-  }
+  std::int64_t bytes_out() const;
   // An emulated link has its queue here, and its transmitter shows what it has done. A real link's
   // packets wait out of sight, and the neighbour counts one only when all of it has crossed.
-  const LinkQueue::Work& transmitted(Direction link) const {
-    return links_[index(link)].out.work();
-  }
-  std::size_t bytes_out_of_sight() const { return emulated_ ? 0 : wire_.unacknowledged_bytes(); }
-  bool holds_padding(Direction link) const;  // Among those.
+  LinkQueue::Work transmitted(Direction link) const { return port_->transmitted(link); }
+  std::size_t bytes_out_of_sight() const { return port_->bytes_out_of_sight(); }
+  bool holds_padding(Direction link) const { return port_->holds_padding(link); }  // Among those.
   // Whether a real link still holds bytes that it was given over a second ago.
-  bool is_backed_up(Direction link);
+  bool is_backed_up(Direction link) { return port_->is_backed_up(link, now_); }
   Duration time_until_received(std::size_t bytes) const {
-    return emulated_ ? Duration() : pacer_.speed().transmission(bytes);
+    return port_->time_until_received(bytes);
   }
 
   std::uint64_t relayed_bytes() const { return relayed_bytes_; }
   // How long the emulated port stood idle because the node came back late with a waiting packet.
-  Duration port_time_lost() const { return port_time_lost_; }
+  Duration port_time_lost() const { return port_->time_lost(); }
   Duration transmission(std::size_t bytes) const { return speed_.transmission(bytes); }
-  void set_link_share(Direction link, double share_of_bandwidth);
+  void set_link_share(Direction link, double share_of_bandwidth) {
+    port_->set_link_share(link, share_of_bandwidth);
+  }
   // What a real port and its links have been seen to carry, in place of the setting.
-  void set_real_rate(double bytes_per_second) { pacer_.set_rate(bytes_per_second); }
+  void set_real_rate(double bytes_per_second) { port_->set_real_rate(bytes_per_second); }
   void list_working_set(base::WorkingSet& set) const;
   // The data that this node is likely to be given next.
-  std::span<const Packet> expected_data() const;
+  std::span<const Packet> expected_data() const { return port_->expected_data(); }
 
  private:
   struct Due {
     Time at;
     std::variant<Packet, LinkChange> what;
   };
-  struct Link {
-    LinkQueue out;
-    base::Fifo<Due> in;
-    LinkSession session;
-    Time resent_until;  // When the last packet that was sent again reaches the far end.
+  // What one link has brought.
+  struct Inlet {
+    base::Fifo<Due> due;  // All but data.
     std::uint64_t bytes_in = 0;
-    std::uint64_t bytes_given = 0;        // To the wire.
-    std::uint64_t last_padding_byte = 0;  // Of those, or 0.
-    std::uint64_t marked_byte = 0;        // Of those too. Its wait is being timed.
-    Time marked_at;
-    Time crossed_at;
     std::uint64_t bytes_heard = 0;
     std::uint64_t heard_of_next = 0;  // Of the unfinished packet, when last asked.
   };
 
-  void route(Direction from, Packet packet);
-  void hold_for_later_epoch(Direction from, Packet packet);
+  void route(Direction from, Packet&& packet);
+  void hold_for_later_epoch(Direction from, Packet&& packet);
   void resend(Direction link);
-  bool loses(Direction link, const Packet& control) const;
-  void pass_control(Packet packet, Duration patience);
-  void pass_data(Packet packet);
-  bool holds_too_much(Direction link) const;
-  void through_port(Packet packet);
-  void drain(Direction link);
-  void transmit(Direction link, Packet packet, Duration patience);
-  void put_on_wire(Direction link, Packet packet, Duration patience);
-  Time wake_for_data() const;
-  std::optional<Packet> next_data();
+  void pass_control(Packet&& packet, Duration patience);
+  void through_port(Packet&& packet);
   void send_relays();
   bool leads_somewhere(const Route& route) const;
 
   Shape shape_;
   NodeId self_;
   LinkSpeed speed_;
-  bool emulated_;
-  bool merges_wake_ups_ = false;
   Forwarding forwarding_;
-  Wire& wire_;
   Time now_;
   Time asked_for_ = kNever;  // The earliest time at which a refusal since advance() may lapse.
 
-  std::array<Link, 4> links_;
-  Transmitter sending_port_;
-  bool port_was_full_ = false;  // When it was last asked.
-  Duration port_time_lost_{};
-  ReceivingPort receiving_port_;
-  base::Fifo<Packet> unpaced_;  // Data for this node, with emulation off.
-  Pacer pacer_{speed_};         // In place of those two, with emulation off.
-  std::deque<Packet> relays_;
-  std::uint64_t bytes_given_ = 0;  // To the wire.
+  Links links_;
+  std::unique_ptr<Port> port_;
+  std::array<Inlet, kDirections.size()> inlets_;
+  // By link: when the last packet that was sent again reaches the far end.
+  std::array<Time, kDirections.size()> resent_until_;
+  Outboxes<Packet> relays_;
   std::uint64_t relayed_bytes_ = 0;
   std::optional<std::uint64_t> lent_to_;
   std::optional<Label> passes_only_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "fabric/pacer.hpp"
 #include "membership/prober.hpp"
 
 namespace gridcast::membership {

@@ -1,6 +1,7 @@
 // Bare routers on a virtual clock, against the closed forms of the machine that they emulate.
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <list>
 
 #include "fabric/router.hpp"

@@ -1,0 +1,131 @@
+#include "fabric/emulated_port.hpp"
+
+#include <utility>
+
+namespace gridcast::fabric {
+namespace {
+
+// A sending port is let run down to this much work for the sake of fewer wake-ups, and no further,
+// so that it still outlasts most late ones.
+constexpr Duration kLeastInHand = std::chrono::microseconds(2500);
+
+}  // namespace
+
+EmulatedPort::EmulatedPort(NodeId self, LinkSpeed speed, Links& links)
+    : speed_(speed), links_(links), self_(self), receiving_(speed) {
+  for (LinkQueue& queue : queues_) queue.set_speed(speed);
+}
+
+Time EmulatedPort::next_turn(Direction link, Time now) {
+  const bool was_full = std::exchange(was_full_, false);
+  const LinkQueue& queue = queues_[index(link)];
+  if (queue.holds_data()) drain(link, now);
+  if (queue.holds_data() && queue.holds_data_from(self_)) return kNever;
+  if (was_full && now > sending_.free_at()) time_lost_ += now - sending_.free_at();
+  if (sending_.has_room(now)) return now;
+  was_full_ = true;
+  return sending_.needs_more_at();
+}
+
+void EmulatedPort::send_data(Direction link, Packet&& packet, std::size_t bytes, Time now) {
+  packet.head = std::max(now, sending_.free_at());
+  packet.tail = packet.head + speed_.transmission(bytes);
+  sending_.occupy_until(packet.tail);
+  pass_data(link, std::move(packet), now);
+}
+
+void EmulatedPort::pass_data(Direction link, Packet&& packet, Time now) {
+  queues_[index(link)].push_data(std::move(packet), now);
+  drain(link, now);
+}
+
+void EmulatedPort::send_control(Direction link, Packet&& packet, Duration patience, Time now) {
+  if (loses(link, packet, now)) return links_.session(link).send(packet);
+  queues_[index(link)].time_control(packet, now);
+  links_.transmit(link, std::move(packet), patience);
+}
+
+bool EmulatedPort::time_resent(Direction link, Packet& packet, Time now) {
+  if (has_data(packet)) {
+    queues_[index(link)].time_resent_data(packet);
+    return true;
+  }
+  if (loses(link, packet, now)) return false;
+  queues_[index(link)].time_control(packet, now);
+  return true;
+}
+
+// A grid that is that slow by its settings has timeouts to match.
+bool EmulatedPort::loses(Direction link, const Packet& control, Time now) const {
+  const LinkQueue& queue = queues_[index(link)];
+  return queue.is_slower_than(speed_) && queue.is_control_lane_full(control, now);
+}
+
+void EmulatedPort::drain(Direction link, Time now) {
+  if (links_.session(link).is_catching_up()) return;
+  while (std::optional<Packet> packet = queues_[index(link)].pop_data(now)) {
+    links_.transmit(link, std::move(*packet));
+  }
+}
+
+void EmulatedPort::drain(Time now) {
+  for (const Direction link : kDirections) {
+    if (queues_[index(link)].holds_data()) drain(link, now);
+  }
+}
+
+Time EmulatedPort::wake_at(Time /*now*/) const {
+  Time wake = wake_for_data();
+  for (const Direction link : kDirections) {
+    const LinkQueue& queue = queues_[index(link)];
+    if (queue.holds_data() && !links_.session(link).is_catching_up())
+      wake = std::min(wake, queue.wake_at());
+  }
+  return wake;
+}
+
+// What arrives while the sending port has plenty in hand could not go on yet. So it may wait for
+// the wake-up that the port will need anyway, but no longer than the receiving port can make up
+// for.
+Time EmulatedPort::wake_for_data() const {
+  const Time arrives = receiving_.wake_at();
+  if (!merges_wake_ups_ || arrives == kNever) return arrives;
+  const Duration one_packet = speed_.transmission(wire_size(receiving_.waiting().front()));
+  return std::max(arrives, std::min({arrives + one_packet, sending_.needs_more_at(),
+                                     sending_.free_at() - kLeastInHand}));
+}
+
+Time EmulatedPort::quiet_at() const {
+  Time quiet;
+  for (const LinkQueue& queue : queues_) quiet = std::max(quiet, queue.quiet_at());
+  return quiet;
+}
+
+void EmulatedPort::drop_data(Time now) {
+  was_full_ = false;
+  for (LinkQueue& queue : queues_) queue.drop_data(now);
+  receiving_.drop_all();
+}
+
+void EmulatedPort::set_link_share(Direction link, double share_of_bandwidth) {
+  queues_[index(link)].set_speed({speed_.bytes_per_second * share_of_bandwidth, speed_.latency});
+}
+
+std::span<const Packet> EmulatedPort::expected_data() const {
+  const base::Fifo<Packet>& waiting = receiving_.waiting();
+  return {waiting.begin(), std::min<std::size_t>(waiting.size(), kSlackPackets)};
+}
+
+void EmulatedPort::list_working_set(base::WorkingSet& set) const {
+  set.add(*this);
+  receiving_.waiting().list_working_set(set);
+  for (const Packet& packet : expected_data()) {
+    if (packet.payload.block) set.add_bytes(packet.payload.block.get(), base::kCacheLine);
+  }
+  for (const Direction link : kDirections) {
+    const bool is_idle = links_.session(link).unacknowledged().empty();
+    if (!is_idle) queues_[index(link)].list_working_set(set);
+  }
+}
+
+}  // namespace gridcast::fabric

@@ -1,0 +1,65 @@
+// With emulation off, a packet goes to the wire at once, and has arrived when it is read. All that
+// is left to do is to keep the queues that cannot be seen short, and to watch what they hold.
+#pragma once
+
+#include "fabric/pacer.hpp"
+#include "fabric/port.hpp"
+#include "grid/forwarding.hpp"
+
+namespace gridcast::fabric {
+
+class RealPort final : public Port {
+ public:
+  RealPort(LinkSpeed setting, Forwarding forwarding, Links& links)
+      : setting_(setting), forwarding_(forwarding), links_(links), pacer_(setting) {}
+
+  Time next_turn(Direction link, Time now) override;
+  void send_data(Direction link, Packet&& packet, std::size_t bytes, Time now) override;
+  void pass_data(Direction link, Packet&& packet, Time now) override;
+  void send_control(Direction link, Packet&& packet, Duration patience, Time now) override;
+  // If data did not make room for it, the port's queue would grow, and the link would be blamed.
+  void on_own_padding(std::size_t bytes, Time now) override { pacer_.sent(bytes, now); }
+
+  void time_arrival(Direction /*from*/, Packet& packet, Time now) override {
+    packet.head = packet.tail = now;
+  }
+  void take_in(Packet&& packet) override { arrived_.push_back(std::move(packet)); }
+  std::optional<Packet> next_data(Time now) override;
+
+  Time wake_at(Time now) const override { return arrived_.empty() ? kNever : now; }
+  void drop_data(Time /*now*/) override { arrived_.clear(); }
+  void list_working_set(base::WorkingSet& set) const override { set.add(*this); }
+
+  bool is_emulated() const override { return false; }
+  const Statistics::Link& counters(Direction link) const override {
+    return marks_[index(link)].counters;
+  }
+  std::size_t bytes_out_of_sight() const override { return links_.wire().unacknowledged_bytes(); }
+  bool holds_padding(Direction link) const override;
+  bool is_backed_up(Direction link, Time now) override;
+  Duration time_until_received(std::size_t bytes) const override {
+    return pacer_.speed().transmission(bytes);
+  }
+  void set_real_rate(double bytes_per_second) override { pacer_.set_rate(bytes_per_second); }
+
+ private:
+  // Bytes are counted as Links::bytes_given() does.
+  struct Marks {
+    Statistics::Link counters;
+    std::uint64_t last_padding_byte = 0;  // Or 0.
+    std::uint64_t timed_byte = 0;         // Its wait is being timed.
+    Time timed_since;
+  };
+
+  bool holds_too_much(Direction link) const;
+  bool still_holds(Direction link, std::uint64_t byte) const;
+
+  LinkSpeed setting_;
+  Forwarding forwarding_;
+  Links& links_;
+  Pacer pacer_;
+  base::Fifo<Packet> arrived_;
+  std::array<Marks, kDirections.size()> marks_;
+};
+
+}  // namespace gridcast::fabric
