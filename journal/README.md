@@ -78,6 +78,7 @@ Every entry has a line here.
 - [Saying why a window was missed](decisions/missed-windows.md)
 - [The traps of a first hour, and of a first night on call](decisions/traps.md)
 - [Layers and names](decisions/layers-and-names.md)
+- [Two seams: transfer and commit, and the port](decisions/transfer-commit-and-port.md)
 - [A manual that can be read](decisions/manual.md)
 - [One outside checker](decisions/one-outside-checker.md)
 
