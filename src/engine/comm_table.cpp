@@ -266,6 +266,7 @@ void CommTable::on_packet(fabric::Packet packet) {
 CommTable::Needs CommTable::advance() {
   Needs needs;
   if (ending_ != Ending::none || frozen_since_) return needs;
+  context_.lender.advance();
   // Communicators take turns to be first at the port.
   if (active_.size() > 1) std::rotate(active_.begin(), active_.begin() + 1, active_.end());
   bool busy = false;

@@ -12,7 +12,7 @@ void LinkLease::advance(bool all_agree) {
   }
   if (state_ == State::queued && context.lender.has_turn(waves_.label.owner)) on_clear_links();
   if (state_ != State::clearing || children_cleared_ < waves_.view.calls.children.size() ||
-      !context.router.quiet()) {
+      context.lender.awaits_spares() || !context.router.quiet()) {
     return;
   }
   state_ = State::cleared;
@@ -25,6 +25,7 @@ void LinkLease::on_clear_links() {
   state_ = State::clearing;
   waves_.context.router.lend(waves_.label.owner);
   waves_.send_down(waves_.view.calls, Opcode::clear_links);
+  if (waves_.at_call_root()) waves_.context.lender.borrow_from_spares(waves_.label.owner);
 }
 
 void LinkLease::on_go(bool by_relays) {

@@ -14,8 +14,8 @@
 //   may even set out before `go`. Until then a node sends only a few megabytes on routes that have
 //   not delivered, which bounds what a late node's router must hold.
 // - If other communicators share the grid, the call root waits for its turn (see lender.hpp), and
-//   then has every member clear its links. It borrows only its members' links, so the other nodes
-//   may go on sending.
+//   then has every member, and every idle spare, clear its links. It borrows no others, so the
+//   other nodes may go on sending.
 // - A custom operation may take any time, and other communicators must not wait for that. So on a
 //   shared grid its `go` says to borrow nothing. The same routes are then relayed.
 //

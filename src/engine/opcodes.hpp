@@ -34,6 +34,10 @@ enum class Opcode : std::uint32_t {
   turn_wanted,
   turn_granted,
   turn_ended,
+  // Between a call root and the idle spares (see lender.hpp too).
+  lend_links,
+  links_lent,
+  links_returned,
 };
 
 inline Opcode opcode_of(const fabric::Packet& packet) {

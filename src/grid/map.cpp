@@ -25,6 +25,14 @@ std::vector<NodeId> nodes_that_are(bool live, const Map& map) {
 std::vector<NodeId> Map::live_nodes() const { return nodes_that_are(true, *this); }
 std::vector<NodeId> Map::dead_nodes() const { return nodes_that_are(false, *this); }
 
+std::vector<NodeId> Map::idle_nodes() const {
+  std::vector<NodeId> idle = holders_.spares();
+  for (const auto& [home, holder] : holders_.moves()) idle.push_back(home);
+  std::erase_if(idle, [&](NodeId node) { return !live(node) || holders_.home_held_by(node); });
+  std::ranges::sort(idle);
+  return idle;
+}
+
 std::size_t Map::live_count() const {
   return std::ranges::count_if(state_, [](std::uint8_t state) { return (state & kDead) == 0; });
 }

@@ -20,6 +20,7 @@ class Map {
   std::vector<NodeId> live_nodes() const;
   std::size_t live_count() const;
   std::vector<NodeId> dead_nodes() const;
+  std::vector<NodeId> idle_nodes() const;  // Live, and holding no ranks. Ascending.
 
   // The neighbour, if both ends are live and the link between them works.
   std::optional<NodeId> across(NodeId node, Direction direction) const {

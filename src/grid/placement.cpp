@@ -53,6 +53,15 @@ Placement Placement::as_found() const {
   return changed;
 }
 
+Placement Placement::of_only(const std::vector<NodeId>& nodes) const {
+  if (!table_) return *this;
+  std::vector<std::uint16_t> table;
+  table.reserve(nodes.size());
+  for (const NodeId node : nodes) table.push_back((*table_)[index(node)]);
+  const Placement part(std::move(table), rate_);
+  return is_found_ ? part.as_found() : part;
+}
+
 bool Placement::operator==(const Placement& other) const {
   if (machines_ != other.machines_ || rate_ != other.rate_ || is_known_ != other.is_known_ ||
       is_found_ != other.is_found_) {

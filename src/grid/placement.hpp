@@ -36,6 +36,8 @@ class Placement {
 
   Placement at_rate(double bytes_per_second) const;
   Placement as_found() const;
+  // For a smaller grid, whose nodes are these.
+  Placement of_only(const std::vector<NodeId>& nodes) const;
   // The same rate, for the machines that a launcher found.
   Placement with_machines_of(const Placement& found) const {
     return found.as_found().at_rate(rate_);

@@ -12,12 +12,14 @@ Map members_only(const Map& map, const std::vector<NodeId>& members) {
   Map own = map;
   for (const NodeId node : map.live_nodes()) own.set_live(node, false);
   for (const NodeId member : members) own.set_live(member, true);
+  for (const NodeId spare : map.idle_nodes()) own.set_live(spare, true);
   return own.connected() ? own : map;
 }
 
 // Borrowers take turns, so communicators that may well run side by side must not borrow.
 bool are_most_of_grid(const CommTopology& topology) {
-  return 2 * topology.members.size() > topology.map.shape().size();
+  const Map& map = topology.map;
+  return 2 * topology.members.size() > map.shape().size() - map.holders().spares().size();
 }
 
 }  // namespace

@@ -12,8 +12,8 @@
 namespace gridcast::plan {
 
 // A communicator that lacks only a few live nodes is planned as if those were dead. It may then
-// borrow links as the world does, since it takes only its own members'. Any other site is
-// unchanged.
+// borrow links as the world does, since it takes only its own members', and idle spares'. Any other
+// site is unchanged.
 CommTopology as_planned(CommTopology topology);
 
 class PlanContext {

@@ -147,6 +147,13 @@ std::uint32_t Plan::end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends
   return entry->second;
 }
 
+void Plan::carry_to_holders(const Homes& homes) {
+  homes.carry_to_holders(demand_);
+  self_ = homes.holder_of(self_);
+  for (ChannelEnd& end : program_.recv_channels) end.peer = self_;
+  for (ChannelEnd& end : program_.send_channels) end.peer = self_;
+}
+
 Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
   for (ChannelEnd& recv_channel : program_.recv_channels) {
     if (recv_channel.tag >= kFirstLocal) continue;

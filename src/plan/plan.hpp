@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "plan/context.hpp"
+#include "plan/homes.hpp"
 #include "plan/patterns/stripes.hpp"
 #include "plan/program.hpp"
 #include "plan/routing.hpp"
@@ -94,6 +95,8 @@ class Plan {
   Duration time_for(std::size_t packets, const Stripe& stripe) const;
   LaneWriter lane(NodeId node, std::size_t rounds = 1, Duration pace = {});
 
+  // Once it is written, for a plan whose nodes were places.
+  void carry_to_holders(const Homes& homes);
   const Demand& demand() const& { return demand_; }
   Demand demand() && { return std::move(demand_); }
   Program finish(std::string_view algorithm, const Routing& routing) &&;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "base/invariant.hpp"
 #include "plan/estimates.hpp"
@@ -76,20 +77,30 @@ struct Planner::State {
   // as the sums do, so only their routes see a placement that was found.
   std::shared_ptr<const PlanContext> real_for_sums;
   std::deque<Decision> decisions;  // The latest first.
+  // In a job with spares, all the above are on the grid of homes, and only routes are not.
+  std::optional<Homes> homes;
+  std::optional<CommTopology> on_holders;
+
+  const CommTopology& topology() const { return on_holders ? *on_holders : real.topology(); }
 
   const PlanContext& context(const Problem& problem) const {
     return combines(problem.collective) ? *reductions->context : real;
   }
 
   Decision& decide(const Problem& problem) {
+    return homes ? decide_at_homes(homes->at_homes(problem)) : decide_at_homes(problem);
+  }
+
+  Decision& decide_at_homes(const Problem& problem) {
     const auto known = std::ranges::find(decisions, problem, &Decision::problem);
     if (known != decisions.end()) return *known;
     if (decisions.size() == kDecisionsKept) decisions.pop_back();
     Decision& decision = decisions.emplace_front(problem, combines(problem.collective)
                                                               ? reductions->estimate(problem)
                                                               : winning_estimate(real, problem));
-    if (&context(problem) == &real) decision.routing = std::move(decision.estimate.routing);
-    if (!real.map().rates().slow_links().empty()) spare_bottlenecks(decision);
+    if (&context(problem) == &real && !homes)
+      decision.routing = std::move(decision.estimate.routing);
+    if (!topology().map.rates().slow_links().empty()) spare_bottlenecks(decision);
     return decision;
   }
 
@@ -98,14 +109,16 @@ struct Planner::State {
     const PlanContext& unspared = combines(problem.collective) ? *real_for_sums : real;
     const PlanContext& actual = decision.sparing ? *decision.sparing : unspared;
     Plan plan(combines(problem.collective) ? context(problem) : actual, problem,
-              decision.estimate.prediction.packet_bytes, member, routing, &actual);
+              decision.estimate.prediction.packet_bytes,
+              homes ? homes->place_held_by(member) : member, routing, &actual);
     decision.estimate.algorithm->write(plan);
+    if (homes) plan.carry_to_holders(*homes);
     return plan;
   }
 
   // Over the real map. Returns what the plan takes there.
   Prediction route(Decision& decision) const {
-    const CommTopology& topology = real.topology();
+    const CommTopology& topology = this->topology();
     const Plan plan = write(decision, topology.members.front(), nullptr);
     decision.routing.emplace(topology, plan.demand(), decision.borrows_on(topology));
     const RoutingCost routed = take_stock(topology, plan.demand(), *decision.routing);
@@ -117,7 +130,11 @@ struct Planner::State {
   // with real cuts, only its totals go other ways.
   void spare_bottlenecks(Decision& decision) const {
     const double score = decision.routing ? decision.estimate.score() : route(decision).score();
-    const std::vector<Link>& bottlenecks = decision.routing.value().bottlenecks();
+    std::vector<Link> bottlenecks;
+    for (const Link& link : decision.routing.value().bottlenecks()) {
+      if (const std::optional<Link> seen = homes ? homes->at_homes(link) : link)
+        bottlenecks.push_back(*seen);
+    }
     if (bottlenecks.empty()) return;
     CommTopology topology =
         (combines(decision.problem.collective) ? *real_for_sums : real).topology();
@@ -132,6 +149,12 @@ struct Planner::State {
 
 Planner::Planner(CommTopology topology, const Planner* earlier) {
   topology = as_planned(std::move(topology));
+  std::optional<Homes> homes;
+  std::optional<CommTopology> on_holders;
+  if (topology.map.holders().has_spares()) {
+    homes.emplace(topology.map);
+    on_holders = std::exchange(topology, homes->at_homes(topology));
+  }
   auto ideal = std::make_shared<const PlanContext>(PlanContext::for_reductions(topology));
   auto real = std::make_shared<const PlanContext>(topology);
   topology.placement = ideal->topology().placement;
@@ -145,15 +168,17 @@ Planner::Planner(CommTopology topology, const Planner* earlier) {
                                    are_alike(*ideal, *real_for_sums) ? real_for_sums : ideal});
   state_ = std::make_unique<State>(State{.owned_real = std::move(real),
                                          .reductions = std::move(reductions),
-                                         .real_for_sums = std::move(real_for_sums)});
+                                         .real_for_sums = std::move(real_for_sums),
+                                         .homes = std::move(homes),
+                                         .on_holders = std::move(on_holders)});
 }
 
 Planner::~Planner() = default;
 
-const CommTopology& Planner::topology() const { return state_->real.topology(); }
+const CommTopology& Planner::topology() const { return state_->topology(); }
 
 Program Planner::program(const Problem& problem, NodeId member) {
-  GRIDCAST_ASSERT(problem.bytes > 0 && state_->real.is_member(member));
+  GRIDCAST_ASSERT(problem.bytes > 0 && std::ranges::binary_search(topology().members, member));
   Decision& decision = state_->decide(problem);
   const Estimate& estimate = decision.estimate;
   Plan plan = state_->write(decision, member, decision.routing ? &*decision.routing : nullptr);
@@ -191,7 +216,8 @@ Prediction Planner::predict(const Problem& problem) {
 }
 
 Choice Planner::explain(const Problem& problem) {
-  const std::vector<Estimate> estimates = all_estimates(state_->context(problem), problem);
+  const std::vector<Estimate> estimates = all_estimates(
+      state_->context(problem), state_->homes ? state_->homes->at_homes(problem) : problem);
   Choice choice{.reason = reason_for(state_->context(problem), estimates,
                                      asked_for(topology(), problem.collective))};
   if (is_unopposed(topology(), problem))

@@ -30,13 +30,16 @@ struct CommTopology {
   // Algorithms that the user asked for. One that cannot run here gives way to the cheapest.
   std::map<Collective, std::string> algorithms;
   Placement placement;
+  // Only on a grid of homes (see homes.hpp): the spares' places, which halos step over. Ascending.
+  std::vector<NodeId> spare_places;
 
   // A link belongs to the node at its tail, so plans that send only to neighbours, or relay, can
   // never meet. A plan may borrow other nodes' links only if they have routers, and its members are
-  // the whole map: the engine then keeps all other communicators' data off their links while it
-  // runs. See also as_planned().
+  // the whole map but for idle spares: the engine then keeps all other communicators' data off all
+  // those nodes' links while it runs. See also as_planned().
   bool may_borrow() const {
-    return forwarding == Forwarding::router && members.size() == map.live_count();
+    return forwarding == Forwarding::router &&
+           members.size() + map.idle_nodes().size() == map.live_count();
   }
   bool operator==(const CommTopology&) const = default;
 };
@@ -61,8 +64,9 @@ struct Problem {
   std::size_t bytes = 0;
   std::size_t element = 1;  // Every offset, size and stride in a plan is a multiple of this.
   NodeId root{};
-  std::vector<Range>
-      blocks;  // One for each of CommTopology::members, end to end. Any may be empty.
+  // One for each of CommTopology::members, end to end in the order of their homes. Any may be
+  // empty.
+  std::vector<Range> blocks;
 
   bool operator==(const Problem&) const = default;
 };

@@ -85,6 +85,18 @@ class Specification::Results {
 Specification::Specification(const plan::CommTopology& topology, const plan::Problem& problem)
     : topology_(topology), problem_(problem) {
   check_problem(topology, problem);
+  for (const NodeId member : topology.members) {
+    const std::optional<NodeId> home = topology.map.holders().home_held_by(member);
+    if (!home) reject(Flaw::malformed, "{} holds no ranks", topology.map.shape().describe(member));
+    homes_.push_back(*home);
+  }
+  if (problem.blocks.size() == homes_.size()) {
+    std::vector<NodeId> in_order = homes_;
+    std::ranges::sort(in_order);
+    for (const NodeId home : homes_)
+      blocks_.push_back(
+          problem.blocks[std::ranges::lower_bound(in_order, home) - in_order.begin()]);
+  }
   for (std::size_t member = 0; member < topology.members.size(); ++member) {
     room_.push_back(room(member));
   }
@@ -97,7 +109,7 @@ bool Specification::holds(std::size_t member, plan::Range range) const {
       return is_root(member) && contains(whole(), range);
     case Collective::gather:
     case Collective::allgather:
-      return contains(problem_.blocks[member], range);
+      return contains(blocks_[member], range);
     default:
       return contains(whole(), range);
   }
@@ -140,7 +152,7 @@ std::vector<Specification::Demand> Specification::demands(std::size_t member) co
     case Collective::broadcast:
       return {{whole(), member_at(problem_.root)}};
     case Collective::scatter:
-      return {{problem_.blocks[member], member_at(problem_.root)}};
+      return {{blocks_[member], member_at(problem_.root)}};
     case Collective::gather:
       return is_root(member) ? all_blocks() : Demands{};
     case Collective::allgather:
@@ -150,7 +162,7 @@ std::vector<Specification::Demand> Specification::demands(std::size_t member) co
     case Collective::allreduce:
       return {{whole()}};
     case Collective::reduce_scatter:
-      return {{problem_.blocks[member]}};
+      return {{blocks_[member]}};
     default:
       return halo_sides(member);
   }
@@ -158,26 +170,38 @@ std::vector<Specification::Demand> Specification::demands(std::size_t member) co
 
 std::vector<Specification::Demand> Specification::all_blocks() const {
   std::vector<Demand> all;
-  all.reserve(problem_.blocks.size());
-  for (const plan::Range block : problem_.blocks) all.push_back({block, all.size()});
+  all.reserve(blocks_.size());
+  for (const plan::Range block : blocks_) all.push_back({block, all.size()});
+  std::ranges::stable_sort(
+      all, {}, [](const Demand& block) { return std::pair(block.range.offset, block.range.size); });
   return all;
+}
+
+// The one whose halo, sent in this direction, reaches `member`.
+std::optional<std::size_t> Specification::member_behind(std::size_t member,
+                                                        Direction direction) const {
+  const Shape& shape = topology_.map.shape();
+  const Holders& holders = topology_.map.holders();
+  // By coordinates and not by links, since a torus wraps even where it has no wrap link.
+  constexpr std::array<std::pair<int, int>, 4> kTravel = {{{0, 1}, {1, 0}, {0, -1}, {-1, 0}}};
+  const auto [down, across] = kTravel.at(index(direction));
+  NodeId home = homes_[member];
+  do {
+    const int row = shape.row(home) - down;
+    const int column = shape.column(home) - across;
+    const bool is_inside = row >= 0 && row < shape.rows && column >= 0 && column < shape.columns;
+    if (!is_inside && !shape.wrap) return std::nullopt;
+    home = shape.node((row + shape.rows) % shape.rows, (column + shape.columns) % shape.columns);
+  } while (holders.is_spare(home));
+  return member_at(holders.holder(home));
 }
 
 std::vector<Specification::Demand> Specification::halo_sides(std::size_t member) const {
   std::vector<Demand> sides;
   const std::size_t side = problem_.bytes / kDirections.size();
-  const Shape& shape = topology_.map.shape();
-  // By coordinates and not by links, since a torus wraps even where it has no wrap link.
-  constexpr std::array<std::pair<int, int>, 4> kTravel = {{{0, 1}, {1, 0}, {0, -1}, {-1, 0}}};
   for (const Direction direction : kDirections) {
-    const auto [down, across] = kTravel.at(index(direction));
-    const int row = shape.row(topology_.members[member]) - down;
-    const int column = shape.column(topology_.members[member]) - across;
-    const bool is_inside = row >= 0 && row < shape.rows && column >= 0 && column < shape.columns;
-    if (!is_inside && !shape.wrap) continue;
-    const auto from = member_at(
-        shape.node((row + shape.rows) % shape.rows, (column + shape.columns) % shape.columns));
-    if (from) sides.push_back({{index(direction) * side, side}, from});
+    if (const auto from = member_behind(member, direction))
+      sides.push_back({{index(direction) * side, side}, from});
   }
   return sides;
 }

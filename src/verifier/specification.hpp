@@ -9,6 +9,8 @@ class Specification {
  public:
   Specification(const plan::CommTopology& topology, const plan::Problem& problem);
 
+  // By member, the node on which its ranks began. That is what names its input.
+  const std::vector<NodeId>& homes() const { return homes_; }
   bool holds(std::size_t member, plan::Range range) const;
   bool has_room(std::size_t member, plan::Range range) const;
   // Checks every member's output, and returns the fingerprint of the combining order.
@@ -25,6 +27,7 @@ class Specification {
   bool is_root(std::size_t member) const { return topology_.members[member] == problem_.root; }
   plan::Range whole() const { return {0, problem_.bytes}; }
   std::optional<std::size_t> member_at(std::optional<NodeId> node) const;
+  std::optional<std::size_t> member_behind(std::size_t member, Direction direction) const;
   std::vector<plan::Range> room(std::size_t member) const;
   std::vector<Demand> demands(std::size_t member) const;
   std::vector<Demand> all_blocks() const;
@@ -34,6 +37,8 @@ class Specification {
 
   const plan::CommTopology& topology_;
   const plan::Problem& problem_;
+  std::vector<NodeId> homes_;
+  std::vector<plan::Range> blocks_;  // By member.
   std::vector<std::vector<plan::Range>> room_;
 };
 

@@ -71,6 +71,7 @@ void check_borrowing(const plan::CommTopology& topology, const ProcessNetwork& n
     for (const ProcessNetwork::Way& way : network.channels()[id].ways) {
       for (const Hop& hop : way.hops) {
         if (!way.borrows() || std::ranges::binary_search(topology.members, hop.tail)) continue;
+        if (!topology.map.holders().home_held_by(hop.tail)) continue;  // Idle spares lend theirs.
         reject(Flaw::borrowing, "{} borrows a link of {}, which is no member",
                network.describe_channel(id), topology.map.shape().describe(hop.tail));
       }
@@ -102,7 +103,7 @@ Verification verify(const plan::CommTopology& topology, const plan::Problem& pro
   try {
     const Specification specification(topology, problem);
     const ProcessNetwork network(topology, problem, programs);
-    TermTable terms(topology.members);
+    TermTable terms(specification.homes());
     LinkTurns turns(network);
     const SymbolicRun run(network, specification, terms, turns);
     verdict.combining_order = specification.check(run.outputs(), terms);

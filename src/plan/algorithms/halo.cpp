@@ -1,6 +1,8 @@
 // The exchange with the four neighbours. Each side has a lane of its own, and they take turns at
 // the port. One side after another is as good on a torus, but wherever a node lacks a side it gets
 // a step ahead, and two neighbours then send into one port while others idle.
+#include <algorithm>
+
 #include "plan/algorithm.hpp"
 
 namespace gridcast::plan {
@@ -11,13 +13,20 @@ std::optional<Cost> cost(const PlanContext& /*ground*/, const Problem& problem) 
   return Cost{.port_bytes = bytes, .depth = 4, .hops = 1, .largest_packet = bytes / 4};
 }
 
+std::optional<NodeId> beside(const PlanContext& context, NodeId member, Direction side) {
+  std::optional<NodeId> next = context.shape().beside(member, side);
+  while (next && std::ranges::binary_search(context.topology().spare_places, *next))
+    next = context.shape().beside(*next, side);
+  return next;
+}
+
 void write(Plan& plan) {
   const PlanContext& context = plan.context();
   const std::size_t side = plan.problem().bytes / 4;
   for (const Direction direction : kDirections) {
     const Range quarter{index(direction) * side, side};
     for (const NodeId member : context.members()) {
-      const auto neighbour = context.shape().beside(member, direction);
+      const auto neighbour = beside(context, member, direction);
       if (!neighbour || !context.is_member(*neighbour)) continue;
       if (*neighbour == member) {
         plan.lane(member).add({.range = quarter, .from = {Flow::input}, .keep = true});

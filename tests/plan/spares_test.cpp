@@ -1,0 +1,219 @@
+// Plans for jobs with spares, before and after ranks have moved (see plan/homes.hpp).
+#include "proofs.hpp"
+
+namespace gridcast::plan::proofs {
+namespace {
+
+constexpr std::array kForwardings = {Forwarding::router, Forwarding::port};
+
+Map with_spare_column(Shape shape) {
+  std::vector<NodeId> spares;
+  spares.reserve(shape.rows);
+  for (int row = 0; row < shape.rows; ++row) spares.push_back(shape.node(row, shape.columns - 1));
+  Map map(shape);
+  map.set_holders(Holders(spares));
+  return map;
+}
+
+// A column, a row, both or neither, and a few more anywhere. Node 0 is always a home.
+Map with_spares_anywhere(MapRandom& random) {
+  const auto below = [&](int limit) { return static_cast<int>(random() % limit); };
+  const Shape shape{1 + below(7), 2 + below(6), below(3) > 0};
+  const int row = below(3 * shape.rows);
+  const int column = below(3 * shape.columns / 2);
+  const int one_in = below(2) == 0 ? 1000 : 6;
+  std::vector<NodeId> spares;
+  for (std::size_t number = 1; number < shape.size(); ++number) {
+    const NodeId node = node_id(number);
+    if (shape.row(node) == row || shape.column(node) == column || below(one_in) == 0)
+      spares.push_back(node);
+  }
+  if (spares.empty()) spares.push_back(node_id(shape.size() - 1));
+  Map map(shape);
+  map.set_holders(Holders(spares));
+  return map;
+}
+
+Map after_move(Map map, NodeId from, NodeId to, bool dies = true) {
+  const NodeId home = map.holders().home_held_by(from).value();
+  Holders::Moves moves = map.holders().moves();
+  moves[home] = to;
+  if (home == to) moves.erase(home);
+  map.set_holders(Holders(map.holders().spares(), moves));
+  map.set_live(from, !dies);
+  return map;
+}
+
+// Ranks move, their old holders mostly die, spares die, and links are cut or slowed.
+Map after_blows(Map map, std::size_t blows, MapRandom& random) {
+  for (; blows > 0; --blows) {
+    const std::vector<NodeId> idle = map.idle_nodes();
+    const NodeId node = node_id(random() % map.shape().size());
+    if (!map.live(node)) continue;
+    Map worse = damaged(map, 0, random() % 2, random);
+    const std::optional<NodeId> next = worse.across(node, kDirections.at(random() % 4));
+    if (next && random() % 4 == 0) worse.rates().set({node, *next}, Share{20});
+    if (!map.holders().home_held_by(node)) {
+      worse.set_live(node, false);
+    } else if (!idle.empty()) {
+      const NodeId spare = idle[random() % idle.size()];
+      worse = after_move(worse, node, spare, random() % 4 > 0);
+    }
+    if (worse.connected()) map = worse;
+  }
+  return map;
+}
+
+std::vector<NodeId> all_homes(const Map& map) {
+  std::vector<NodeId> homes = Map(map.shape()).live_nodes();
+  std::erase_if(homes, [&](NodeId node) { return map.holders().is_spare(node); });
+  return homes;
+}
+
+// The world, a row, a column, or nearly all. Each has the rank whose home is node 0.
+std::vector<NodeId> some_homes(const Map& map, MapRandom& random) {
+  std::vector<NodeId> homes = all_homes(map);
+  const std::size_t kind = random() % 6;
+  std::erase_if(homes, [&](NodeId home) {
+    return (kind == 0 && map.shape().row(home) > 0) ||
+           (kind == 1 && map.shape().column(home) > 0) ||
+           (kind == 2 && index(home) > 0 && random() % 8 == 0);
+  });
+  return homes;
+}
+
+CommTopology holders_of(const std::vector<NodeId>& homes, const Map& map, Forwarding forwarding) {
+  CommTopology topology{.map = map, .forwarding = forwarding};
+  for (const NodeId home : homes) topology.members.push_back(map.holders().holder(home));
+  std::ranges::sort(topology.members);
+  return topology;
+}
+
+Problem rooted_at_first_home(const CommTopology& topology, Collective collective,
+                             std::size_t elements, std::uint64_t seed = 0) {
+  MapRandom blocks(seed);
+  return problem_on(topology, collective, elements, topology.map.holders().holder(node_id(0)),
+                    seed % 2 == 0 ? nullptr : &blocks);
+}
+
+std::size_t some_length(MapRandom& random) {
+  constexpr std::array<std::size_t, 3> kLengths = {3, 5'000, 400'000};
+  return kLengths.at(random() % kLengths.size());
+}
+
+TEST(Spares, EveryAlgorithmIsProvedWhereverSparesAndMovedRanksLie) {
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(seed);
+    MapRandom random(seed);
+    const Map map = after_blows(with_spares_anywhere(random), seed % 7, random);
+    const std::vector<NodeId> homes = some_homes(map, random);
+    const CommTopology topology = holders_of(homes, map, kForwardings.at(random() % 2));
+    for (const Collective collective : kPlanned) {
+      const NodeId root = topology.members[random() % topology.members.size()];
+      expect_all_right(topology,
+                       problem_on(topology, collective, some_length(random), root, &random));
+    }
+  }
+}
+
+TEST(Spares, NoTakeoverOrDeathOfASpareChangesTheOrderOfASum) {
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    MapRandom random(seed);
+    const Map first = with_spares_anywhere(random);
+    const std::vector<NodeId> homes = some_homes(first, random);
+    const Forwarding forwarding = kForwardings.at(random() % 2);
+    CommTopology before = holders_of(homes, first, forwarding);
+    CommTopology after = holders_of(homes, after_blows(first, 1 + seed % 7, random), forwarding);
+    after.placement = Placement::blocks(first.shape(), 3, 2);
+    if (seed % 3 == 0) before.placement = after.placement;
+    if (seed % 3 != 0) after.placement = after.placement.as_found();
+    for (const Collective collective : kPlanned) {
+      if (!combines(collective)) continue;
+      const std::size_t elements = some_length(random);
+      const auto order_on = [&](const CommTopology& topology) {
+        const verifier::Verification verdict =
+            prove(topology, rooted_at_first_home(topology, collective, elements, seed)).verdict;
+        EXPECT_TRUE(verdict) << verdict.complaint;
+        return verdict.combining_order;
+      };
+      EXPECT_EQ(order_on(before), order_on(after));
+    }
+  }
+}
+
+TEST(Spares, ACollectiveUnderWayIsReroutedWhenIdleSparesDieAndLinksAreCut) {
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(seed);
+    MapRandom random(seed);
+    const Map map = after_blows(with_spares_anywhere(random), seed % 4, random);
+    const CommTopology first = holders_of(all_homes(map), map, kForwardings.at(random() % 2));
+    CommTopology later = first;
+    for (const NodeId spare : map.idle_nodes()) {
+      later.map.set_live(spare, random() % 2 == 0);
+      if (!later.map.connected()) later.map.set_live(spare, true);
+    }
+    later.map = damaged(later.map, 0, 2, random);
+    Planner planner(first);
+    for (const Collective collective : kPlanned) {
+      const Problem problem = rooted_at_first_home(first, collective, some_length(random), seed);
+      std::vector<Program> programs;
+      programs.reserve(first.members.size());
+      for (const NodeId node : first.members)
+        programs.push_back(planner.rerouted(problem, node, later));
+      const verifier::Verification verdict = verifier::verify(later, problem, programs);
+      EXPECT_TRUE(verdict) << verdict.complaint;
+      EXPECT_TRUE(hashes_agree(programs));
+      for (std::size_t member = 0; member < programs.size(); ++member) {
+        EXPECT_TRUE(std::ranges::equal(
+            planner.program(problem, first.members[member]).recv_channels,
+            programs[member].recv_channels, {}, &ChannelEnd::window, &ChannelEnd::window));
+      }
+    }
+  }
+}
+
+TEST(Spares, AColumnOfIdleSparesLeavesThePlansOfTheGridWithoutIt) {
+  const Map map = with_spare_column({12, 13});
+  for (const Forwarding forwarding : kForwardings) {
+    const CommTopology with = holders_of(all_homes(map), map, forwarding);
+    CommTopology without = whole(Shape{12, 12});
+    without.forwarding = forwarding;
+    for (const Collective collective : kPlanned) {
+      const Problem problem = rooted_at_first_home(with, collective, 2'000'000);
+      const Proof spared = prove(with, problem);
+      const Proof plain = prove(without, problem);
+      ASSERT_TRUE(spared.verdict) << spared.verdict.complaint;
+      EXPECT_EQ(spared.first.algorithm, plain.first.algorithm);
+      for (std::size_t member = 0; member < with.members.size(); ++member) {
+        ASSERT_EQ(spared.verdict.traffic.nodes[index(with.members[member])].sent,
+                  plain.verdict.traffic.nodes[member].sent)
+            << spared.first.algorithm;
+      }
+    }
+  }
+}
+
+TEST(Spares, TheVerifierRejectsAHaloThatGoesToAMovedRanksPhysicalNeighbours) {
+  const Map map = after_move(with_spare_column({4, 5}), node_id(6), node_id(9));
+  const CommTopology topology = holders_of(all_homes(map), map, Forwarding::router);
+  CommTopology unaware = topology;
+  unaware.map.set_holders({});
+  const Problem halo = rooted_at_first_home(topology, Collective::halo, 400);
+  EXPECT_TRUE(prove(topology, halo).verdict);
+  EXPECT_FALSE(verifier::verify(topology, halo, programs_for(unaware, halo)));
+}
+
+TEST(Spares, TheVerifierRejectsBlocksInTheOrderOfHoldersAndNotOfHomes) {
+  const Map map = after_move(with_spare_column({4, 5}), node_id(6), node_id(9));
+  const CommTopology topology = holders_of(all_homes(map), map, Forwarding::router);
+  CommTopology unaware = topology;
+  unaware.map.set_holders({});
+  const Problem gather = rooted_at_first_home(topology, Collective::gather, 400);
+  EXPECT_TRUE(prove(topology, gather).verdict);
+  EXPECT_EQ(verifier::verify(topology, gather, programs_for(unaware, gather)).flaw,
+            verifier::Flaw::out_of_bounds);
+}
+
+}  // namespace
+}  // namespace gridcast::plan::proofs
