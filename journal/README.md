@@ -57,6 +57,7 @@ Every entry has a line here.
 - [Endings](decisions/endings.md)
 - [Leaving or dying](decisions/leaving-or-dying.md)
 - [Forked children](decisions/forks.md)
+- [A typed Fortran module](decisions/typed-fortran.md)
 - [Calls in place](decisions/in-place-calls.md)
 - [A refused call takes its number](decisions/refused-calls.md)
 - [A failure that nobody looks at](decisions/unchecked-failures.md)
@@ -237,23 +238,23 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 ### C, Fortran and Python
 
 - [A C enum of 255 was undefined behaviour before it was checked](bugs/c-enum-out-of-range.md)
-- [A Fortran allocatable component travelled as its address](bugs/fortran-component-travels-as-an-address.md) **open**
+- [A Fortran allocatable component travelled as its address](bugs/fortran-component-travels-as-an-address.md)
 - [A copied Fortran request reported another call's success](bugs/fortran-copied-request.md) **open**
 - [A Fortran call on a copy of an open request's output is not refused](bugs/fortran-copy-of-an-open-output.md) **open**
 - [A freed Fortran communicator's copy stayed closed when it was given a live handle](bugs/fortran-copy-with-a-live-handle.md)
 - [Fortran refused empty sections, and took some assumed-size arrays for empty or short](bugs/fortran-empty-and-assumed-size-arrays.md)
 - [Through a module of the program's own, Fortran's generic calls picked other forms](bugs/fortran-forms-reversed-through-a-module.md)
-- [Fortran's `start` refuses a scalar of a derived type](bugs/fortran-start-refuses-derived-scalars.md) **open**
-- [Fortran's `gridcast_buffer` moved the program's allocatable array](bugs/fortran-start-moves-an-allocatable-array.md) **open**
+- [Fortran's `start` refuses a scalar of a derived type](bugs/fortran-start-refuses-derived-scalars.md)
+- [Fortran's `gridcast_buffer` moved the program's allocatable array](bugs/fortran-start-moves-an-allocatable-array.md)
 - [A failure zeroed the input of a Fortran call in place on `cells%depth`](bugs/fortran-in-place-part-zeroed-by-a-failure.md) **open**
 - [After one failure of a long call, a Fortran root was late for every retry](bugs/fortran-failure-makes-the-root-late.md)
-- [Optimized Fortran read a request's output before the wait](bugs/fortran-request-output-stale.md) **open**
+- [Optimized Fortran read a request's output before the wait](bugs/fortran-request-output-stale.md)
 - [Fortran refused an empty part or expression](bugs/fortran-empty-part-is-refused.md) **open**
 - [A Fortran parameterized type travelled as an address](bugs/fortran-parameterized-type.md)
 - [Fortran refused an array that `reshape` had allocated](bugs/fortran-reshaped-array-is-refused.md) **open**
-- [Fortran refused a polymorphic array even inside `select type`](bugs/fortran-select-type-array-is-refused.md) **open**
+- [Fortran refused a polymorphic array even inside `select type`](bugs/fortran-select-type-array-is-refused.md)
 - [A Fortran broadcast through a pointer to a part moved whole elements](bugs/fortran-pointer-to-a-part.md) **open**
-- [A Fortran call on `state%waves%re` moved both parts](bugs/fortran-complex-part-of-a-component.md) **open**
+- [A Fortran call on `state%waves%re` moved both parts](bugs/fortran-complex-part-of-a-component.md)
 - [Fortran strings moved the wrong bytes](bugs/fortran-strings-move-the-wrong-bytes.md) **open**
 - [Different operations counted as one if their code was made at run time](bugs/run-time-code-counts-as-one.md) **open**
 - [In Python, a caught exception is a leave unless the communicator is in a `with`](bugs/python-caught-exception-is-a-leave.md) **open**

@@ -227,9 +227,9 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start_with(gridcast_comm* comm,
  * Leave out its buffers unless both are real memory. With a `request` it only starts. */
 GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call,
                                                    const char* reason, gridcast_request** request);
-/* For the Fortran module, whose buffers may be the compiler's copies of one variable. It is the
- * four above, but spares such an output. With a `refusal` it refuses, and with a `request` it only
- * starts. */
+/* For the Fortran module, whose two buffers may be the compiler's copies of one variable. So a
+ * failure leaves the output as it was, unless it is a broadcast's. With a `refusal` it refuses, and
+ * with a `request` it only starts. */
 GRIDCAST_NODISCARD gridcast_status gridcast_issue_packed(gridcast_comm* comm,
                                                          const gridcast_call* call, int zero_copy,
                                                          const char* refusal,

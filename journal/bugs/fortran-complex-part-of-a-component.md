@@ -24,3 +24,5 @@ With `%im` most of these calls crash the compiler. Only another interface could 
 
 **Cost.** A wrong program's call with a real input and a complex output is still refused, but its output is no longer zeroed.
 The same goes for strings or derived types of 16 bytes as input and 32 as output.
+
+What was left open here went with [the typed module](../decisions/typed-fortran.md).

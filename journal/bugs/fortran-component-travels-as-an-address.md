@@ -90,3 +90,5 @@ would bring the wrong result back, which is worse. The call used to work through
 The module takes about 12 s more to build.
 
 The search reads the input once, if its elements have 64 bytes or more. If it finds a descriptor, it also reads the program's initialized variables.
+
+What was left open here went with [the typed module](../decisions/typed-fortran.md).

@@ -20,3 +20,5 @@ A routine of the program's that returns with a request open must itself declare 
 gfortran 12 heeds only `target` there, or `asynchronous` on the caller's own variable, which the standard asks for. The caller is told by the program's own interface that the address does not escape,
 and `wait()` is not given the buffers, so nothing that the library declares or does can reach it. The guide is corrected, which is a weaker promise.
 `so_it_does_if_another_routine_started_the_request` has the two ways that work, and `it_is_enough_that_the_starting_routines_buffers_are_asynchronous` is expected to fail.
+
+What was left open here went with [the typed module](../decisions/typed-fortran.md).

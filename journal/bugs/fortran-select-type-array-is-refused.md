@@ -18,3 +18,5 @@ Inside `select type`, `gather` and `allgather` still refuse such an array, and s
 a pointer to a part of each element. That is still open, and `it_is_gathered_there_too` is expected to fail.
 
 An independent tester then made 567 scatters and broadcasts inside `select type`, with empty shares, empty sections and other lower bounds, at `-O0` and at `-O2`. None was refused or wrong, and an empty array where elements were due still failed.
+
+What was left open here went with [the typed module](../decisions/typed-fortran.md).

@@ -26,3 +26,5 @@ gfortran 12 also crashes on `gridcast_buffer(waves%im)` for some arrays `waves`,
 An independent tester gave `start` and `broadcast` about 200 kinds of buffer at `88fcb99` and before the fix. No array was moved any more, and the only wrong bytes were in a case that gfortran passes wrongly to any routine: `wet%cell` for a `class(cell)` dummy argument.
 The fix has one more cost: after `state%view => layers%heat`, `start` refuses the whole array `state%u` too (6 of 6 jobs, and none before), as it does a contiguous pointer that the routine also points at a part.
 The crash of gfortran on `waves%im` also comes where `waves` is not allocatable.
+
+What was left open here went with [the typed module](../decisions/typed-fortran.md).

@@ -21,3 +21,5 @@ An array of one element does the same job.
 ## Test
 
 `jobs.Fortran.a_request_takes_a_scalar_of_a_derived_type` is expected to fail.
+
+What was left open here went with [the typed module](../decisions/typed-fortran.md).

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <vector>
 
 #include "fabric/payload.hpp"
 
@@ -30,46 +29,12 @@ bool may_leave_gaps(Collective collective) {
          collective == Collective::halo;
 }
 
-// The least that two parts of a variable can have in common. Half of a complex number is a part.
-// So is a substring, and a copy of a structure need not have its padding.
-std::size_t unit_of(Type type) {
-  if (type == Type::f64 || type == Type::i64 || type == Type::c128) return 8;
-  return type == Type::f32 || type == Type::i32 || type == Type::c64 ? 4 : 1;
-}
-
 }  // namespace
 
-bool may_be_copies_of_one(std::span<const std::byte> first, std::span<const std::byte> second,
-                          Type type) noexcept try {
-  if (first.size() > second.size()) std::swap(first, second);
-  if (first.empty()) return false;
-  // A search takes far longer than a call, and would make this rank late for the next one.
-  constexpr std::size_t kLongestSearch = 1 << 20;
-  if (second.size() > kLongestSearch) return true;
-  const std::size_t unit = unit_of(type);
-  // A hash table of the values in `first`, in which 0 marks a free slot.
-  std::vector<std::uint64_t> table(unit == 1 ? 1024 : first.size() / unit * 3 / 2 + 1);
-  const auto value_at = [&](const std::byte& start) {
-    std::uint64_t value = 0;
-    std::memcpy(&value, &start, unit);
-    return value;
-  };
-  const auto slot_for = [&](std::uint64_t value) -> std::uint64_t& {
-    const std::uint64_t mixed = (value ^ value >> 32) * 0x9e3779b97f4a7c15;
-    std::size_t at = (mixed ^ mixed >> 32) % table.size();
-    while (table[at] != 0 && table[at] != value) at = (at + 1) % table.size();
-    return table[at];
-  };
-  for (std::size_t at = 0; at + unit <= first.size(); at += unit) {
-    const std::uint64_t value = value_at(first[at]);
-    slot_for(value) = value;
-  }
-  for (std::size_t at = 0; at + unit <= second.size(); at += unit) {
-    if (slot_for(value_at(second[at])) != 0) return true;
-  }
-  return false;
-} catch (const std::bad_alloc&) {
-  return true;
+bool zeroing_would_change(std::span<const std::byte> input, std::span<std::byte> output) {
+  if (overlap(input, output).size() == output.size()) return false;
+  return output.front() != std::byte{} ||
+         std::memcmp(output.data(), output.data() + 1, output.size() - 1) != 0;
 }
 
 CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output)
@@ -98,8 +63,10 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
 }
 
 CallBuffers CallBuffers::copied(Collective collective, std::span<const std::byte> input,
-                                std::span<std::byte> output, ScratchBuffer spare) {
+                                std::span<std::byte> output, bool keeps_output,
+                                ScratchBuffer spare) {
   CallBuffers buffers(input, output);
+  if (keeps_output) buffers.to_restore_.emplace();
   // A custom operation may count on its operands being as well aligned as the caller's.
   constexpr std::size_t kAlignment = 64;
   const std::size_t input_room = (input.size() + kAlignment - 1) / kAlignment * kAlignment;
@@ -113,30 +80,26 @@ CallBuffers CallBuffers::copied(Collective collective, std::span<const std::byte
   return buffers;
 }
 
-void CallBuffers::allow_for_packing(Type type, const std::function<ScratchBuffer()>& take_spare) {
-  // Two copies never overlap, and zeros do no harm to zeros.
-  if (input_.empty() || output_.empty() || !shared_.empty()) return;
-  if (node_output_.data() == output_.data()) {
-    const bool is_uniform =
-        std::memcmp(output_.data(), output_.data() + 1, output_.size() - 1) == 0;
-    if (is_uniform && output_.front() == std::byte{}) return;
-    scratch_ = at_least(output_.size(), take_spare());
-    fabric::copy_bytes(output_, scratch_.bytes.get());
-  }
-  packed_type_ = type;
-}
-
-// What the output held before the call.
-std::span<const std::byte> CallBuffers::earlier_output() const {
-  return node_output_.data() == output_.data() ? std::span(scratch_.bytes.get(), output_.size())
-                                               : output_;
+CallBuffers CallBuffers::restoring(std::span<const std::byte> input, std::span<std::byte> output,
+                                   const std::function<ScratchBuffer(std::size_t)>& take_spare) {
+  CallBuffers buffers(input, output);
+  // If the two overlap, one copy of both also serves as the input's stand-in.
+  const bool overlaps = !buffers.shared_.empty();
+  const std::byte* start = overlaps && input.data() < output.data() ? input.data() : output.data();
+  const std::size_t size = output.size() + (overlaps ? input.size() - buffers.shared_.size() : 0);
+  buffers.scratch_ = at_least(size, take_spare(size));
+  std::byte* copy = buffers.scratch_.bytes.get();
+  fabric::copy_bytes({start, size}, copy);
+  if (overlaps) buffers.node_input_ = {copy + (input.data() - start), input.size()};
+  buffers.to_restore_.emplace(copy + (output.data() - start), output.size());
+  return buffers;
 }
 
 ScratchBuffer CallBuffers::settle(bool success, Endpoint& endpoint) {
   if (success) {
     if (node_output_.data() != output_.data()) fabric::copy_bytes(node_output_, output_.data());
-  } else if (packed_type_ && may_be_copies_of_one(node_input_, earlier_output(), *packed_type_)) {
-    if (node_output_.data() == output_.data()) fabric::copy_bytes(earlier_output(), output_.data());
+  } else if (to_restore_) {
+    if (!to_restore_->empty()) fabric::copy_bytes(*to_restore_, output_.data());
   } else if (shared_.empty()) {
     endpoint.zero(output_);
   } else {

@@ -13,10 +13,8 @@ struct ScratchBuffer {
   std::size_t size = 0;
 };
 
-// Whether two buffers of such elements may be copies of variables that overlap, as far as zeroing
-// would harm: they have a value other than 0 in common, or it would take too much to find out.
-bool may_be_copies_of_one(std::span<const std::byte> first, std::span<const std::byte> second,
-                          Type type) noexcept;
+// Whether a failure's zeroing might change the output. It spares the bytes that are also input.
+bool zeroing_would_change(std::span<const std::byte> input, std::span<std::byte> output);
 
 // Of two buffers that overlap, the smaller gets a stand-in.
 class CallBuffers {
@@ -31,11 +29,11 @@ class CallBuffers {
   // For a request: both get stand-ins, so that only this and settle() touch the caller's. Its
   // program runs on meanwhile, and an exception or a return may free them before the request.
   static CallBuffers copied(Collective collective, std::span<const std::byte> input,
-                            std::span<std::byte> output, ScratchBuffer spare);
+                            std::span<std::byte> output, bool keeps_output, ScratchBuffer spare);
 
-  // For Fortran, whose buffers may be the compiler's copies of one variable. It must come before
-  // the node has the buffers.
-  void allow_for_packing(Type type, const std::function<ScratchBuffer()>& take_spare);
+  // The node writes the caller's output, and a failure puts back a copy of what it held.
+  static CallBuffers restoring(std::span<const std::byte> input, std::span<std::byte> output,
+                               const std::function<ScratchBuffer(std::size_t)>& take_spare);
 
   bool empty() const { return input_.empty() && output_.empty(); }
   std::span<const std::byte> input() const { return input_; }
@@ -48,8 +46,6 @@ class CallBuffers {
   ScratchBuffer settle(bool success, Endpoint& endpoint);
 
  private:
-  std::span<const std::byte> earlier_output() const;
-
   std::span<const std::byte> input_;
   std::span<std::byte> output_;
   std::span<std::byte> shared_;  // The bytes of the output that are also input.
@@ -58,7 +54,8 @@ class CallBuffers {
   ScratchBuffer scratch_;
   std::unique_ptr<engine::InputCopy> copy_;
   bool copy_is_lazy_ = false;
-  std::optional<Type> packed_type_;  // Set if zeroing the output might destroy the input.
+  // Set if a failure leaves the output as it was. Empty if the node never writes there.
+  std::optional<std::span<const std::byte>> to_restore_;
 };
 
 }  // namespace gridcast::client

@@ -176,13 +176,8 @@ CallBuffers refused_buffers(const Call& call, bool may_be_packed,
   if (call.collective == Collective::broadcast && root_is_unknown) return {};
   const engine::Role role = engine::role_of(call.collective, communicator.rank == call.root);
   const bool has_input = role.input != Holds::nothing || root_is_unknown;
-  // This is decided now, since a request's input may be gone by the time of its outcome.
-  if (may_be_packed && has_input && role.output != Holds::nothing &&
-      may_be_copies_of_one(call.input, call.output, call.type)) {
-    return {call.input, {}};
-  }
   return {has_input ? call.input : std::span<const std::byte>(),
-          role.output != Holds::nothing ? call.output : std::span<std::byte>()};
+          role.output != Holds::nothing && !may_be_packed ? call.output : std::span<std::byte>()};
 }
 
 }  // namespace gridcast::client

@@ -21,17 +21,15 @@ CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Cal
     return style == CallStyle::blocking ? session.take_spare()
                                         : session.take_spare(2 * needed + kSmall);
   };
-  const std::size_t smaller = std::min(call.input.size(), call.output.size());
-  CallBuffers buffers =
-      style == CallStyle::copying_request
-          ? CallBuffers::copied(call.issue.collective, call.input, call.output,
-                                take_spare(call.input.size() + call.output.size()))
-          : CallBuffers(
-                call.input, call.output, [&] { return take_spare(smaller); }, session.hosts_node());
-  if (may_be_packed) {
-    buffers.allow_for_packing(call.issue.type, [&] { return take_spare(call.output.size()); });
+  if (style == CallStyle::copying_request) {
+    return CallBuffers::copied(call.issue.collective, call.input, call.output, may_be_packed,
+                               take_spare(call.input.size() + call.output.size()));
   }
-  return buffers;
+  if (may_be_packed && client::zeroing_would_change(call.input, call.output)) {
+    return CallBuffers::restoring(call.input, call.output, take_spare);
+  }
+  const std::size_t smaller = std::min(call.input.size(), call.output.size());
+  return {call.input, call.output, [&] { return take_spare(smaller); }, session.hosts_node()};
 }
 
 Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be_packed,

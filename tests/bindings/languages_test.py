@@ -26,9 +26,6 @@ class Languages(ProcessTest):
     def test_the_c_example_sums(self):
         self.check_example(self.built("examples/sum_c"))
 
-    def test_the_fortran_example_sums(self):
-        self.check_example(self.built("examples/sum_fortran"))
-
     def test_the_python_example_sums(self):
         self.check_example(*self.python("examples/sum.py"))
 
@@ -51,22 +48,6 @@ class Languages(ProcessTest):
     def test_a_python_programs_children_leave_the_job_alone(self):
         output = self.on_grid(*self.python("tests/bindings/children.py"), options=["--no-labels"])
         self.assertEqual(output, "passed\n" * 6)
-
-    def test_a_fortran_program_has_every_collective_and_outlives_a_node(self):
-        self.check_api(self.built("tests/checks_fortran"))
-
-    def test_a_fortran_request_cannot_be_given_an_expression(self):
-        source = self.folder / "start.f90"
-        for buffer, compiles in ("a", True), ("2*a", False), ("a([2, 1])", False):
-            source.write_text(f"""
-                use gridcast
-                type(gridcast_comm) :: world
-                type(gridcast_request) :: request
-                real :: a(2)
-                call world%start(gridcast_reduce, request, gridcast_buffer({buffer}))
-                end""")
-            self.execute("gfortran", "-fsyntax-only", "-I", self.built("fortran"), source,
-                         succeeds=compiles)
 
     def test_python_ends_well_with_daemon_threads_inside_calls(self):
         for _ in range(5):

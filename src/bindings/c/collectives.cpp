@@ -4,8 +4,7 @@
 #include "operation.hpp"
 
 // Fortran's buffers may be the compiler's copies, so that a call in place does not look like one.
-// If the output holds any value but 0 that the input holds too, or either is over 1 MiB, a failure
-// leaves it as it was.
+// So a failure must not zero the output, and leaves it as it was.
 struct gridcast::client::FortranAccess {
   static Request start(Communicator& communicator, const Call& call, bool may_be_packed) {
     return communicator.start_with(call, may_be_packed);
@@ -201,8 +200,9 @@ gridcast_status gridcast_issue_packed(gridcast_comm* comm, const gridcast_call* 
       if (refusal != nullptr) result.refusal = *refusal != '\0' ? refusal : "no reason was given";
     });
     packed.zero_copy = zero_copy != 0;
-    return request ? start(unwrap(comm), std::move(packed), request, true)
-                   : remember(client::FortranAccess::run(unwrap(comm), packed, true));
+    const bool has_two_buffers = packed.collective != Collective::broadcast;
+    return request ? start(unwrap(comm), std::move(packed), request, has_two_buffers)
+                   : remember(client::FortranAccess::run(unwrap(comm), packed, has_two_buffers));
   });
 }
 

@@ -1,31 +1,50 @@
+# Part of Gridcast's own build, and also a project of its own. A module serves only the compiler that
+# made it, so each further compiler needs its own, but they all share one libgridcast.
+if(CMAKE_SOURCE_DIR STREQUAL CMAKE_CURRENT_SOURCE_DIR)
+  cmake_minimum_required(VERSION 3.22)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "")
+  project(gridcast_fortran C Fortran)
+endif()
 if(NOT CMAKE_Fortran_COMPILER)
   message(STATUS "Skipping the Fortran module: no Fortran compiler was found")
   return()
 endif()
 
-include(forms.cmake)
+# Array descriptors are the Fortran compiler's. The C compiler may have another header of this name.
+file(REAL_PATH ${CMAKE_Fortran_COMPILER} compiler)
+cmake_path(GET compiler PARENT_PATH programs)
+find_file(GRIDCAST_DESCRIPTOR_HEADER ISO_Fortran_binding.h NO_DEFAULT_PATH
+          HINTS ${CMAKE_Fortran_IMPLICIT_INCLUDE_DIRECTORIES} ${programs}/../include/flang)
+if(NOT GRIDCAST_DESCRIPTOR_HEADER)
+  message(STATUS "Skipping the Fortran module: set GRIDCAST_DESCRIPTOR_HEADER to the compiler's "
+                 "ISO_Fortran_binding.h")
+  return()
+endif()
 
-add_library(gridcast_fortran STATIC gridcast.f90 gridcast_buffers.F90 gridcast_c.f90
-            gridcast_outcomes.f90 ${CMAKE_CURRENT_BINARY_DIR}/forms_of_types.f90 describe.c
-            gfortran_layouts.c allocation_search.c tickets.c buffer_of_request.f90)
-target_include_directories(gridcast_fortran PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+include(specifics.cmake)
+
+add_library(gridcast_fortran STATIC gridcast.f90 gridcast_buffers.f90 gridcast_c.f90
+            gridcast_calls.f90 gridcast_outcomes.f90 layout.c tickets.c)
 add_library(gridcast::fortran ALIAS gridcast_fortran)
+set_property(SOURCE layout.c PROPERTY COMPILE_DEFINITIONS
+  GRIDCAST_DESCRIPTOR_HEADER="${GRIDCAST_DESCRIPTOR_HEADER}"
+  GRIDCAST_IS_FLANG=$<Fortran_COMPILER_ID:LLVMFlang>)
 set_target_properties(gridcast_fortran PROPERTIES
   EXPORT_NAME fortran
+  POSITION_INDEPENDENT_CODE ON
   ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
   Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran)
-target_link_libraries(gridcast_fortran PUBLIC gridcast)
-target_include_directories(gridcast_fortran PUBLIC
+target_include_directories(gridcast_fortran PRIVATE ${CMAKE_CURRENT_BINARY_DIR} PUBLIC
   $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>
   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}/gridcast>)
+if(TARGET gridcast)
+  target_link_libraries(gridcast_fortran PUBLIC gridcast)
+endif()
 
-# Array descriptors are the Fortran compiler's, whichever compiler builds the C.
-find_path(GRIDCAST_FORTRAN_BINDING ISO_Fortran_binding.h REQUIRED
-          HINTS ${CMAKE_Fortran_IMPLICIT_INCLUDE_DIRECTORIES})
-target_compile_options(gridcast_fortran PRIVATE
-  $<$<COMPILE_LANGUAGE:C>:-idirafter${GRIDCAST_FORTRAN_BINDING}>)
-
-install(TARGETS gridcast_fortran EXPORT gridcast)
-install(FILES ${PROJECT_BINARY_DIR}/fortran/gridcast.mod TYPE INCLUDE RENAME gridcast/gridcast.mod)
-gridcast_pkg_config(gridcast-fortran "Gridcast's Fortran module" REQUIRES gridcast
-                    CFLAGS "-I\${includedir}/gridcast" LIBS -lgridcast_fortran)
+if(PROJECT_NAME STREQUAL "gridcast")
+  install(TARGETS gridcast_fortran EXPORT gridcast)
+  # flang's gridcast.mod refers to the modules that it uses.
+  install(DIRECTORY ${PROJECT_BINARY_DIR}/fortran/ DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/gridcast)
+  gridcast_pkg_config(gridcast-fortran "Gridcast's Fortran module" REQUIRES gridcast
+                      CFLAGS "-I\${includedir}/gridcast" LIBS -lgridcast_fortran)
+endif()

@@ -1,4 +1,4 @@
-! gridcast.h, describe.c and tickets.c, as Fortran sees them.
+! gridcast.h and tickets.c, as Fortran sees them.
 module gridcast_c
   use, intrinsic :: iso_c_binding
   implicit none
@@ -18,11 +18,7 @@ module gridcast_c
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max
   end enum
   enum, bind(c)
-    enumerator :: raw_bytes = 0, f32 = 5, f64, c64, c128
-  end enum
-  enum, bind(c)
-    enumerator :: flawless = 0, strided, assumed_size, maybe_polymorphic, maybe_substring, &
-      part_of_each
+    enumerator :: raw_bytes = 0, i32, i64, f32 = 5, f64, c64, c128
   end enum
 
   type, bind(c) :: c_ranks
@@ -46,13 +42,6 @@ module gridcast_c
     type(c_ptr) :: counts = c_null_ptr
     type(c_funptr) :: combine = c_null_funptr
     type(c_ptr) :: context = c_null_ptr, signature = c_null_ptr
-  end type
-
-  type, bind(c) :: c_buffer
-    type(c_ptr) :: start
-    integer(c_size_t) :: bytes, element_size
-    integer(c_int) :: type, flaw
-    type(c_ptr) :: dynamic_type = c_null_ptr  ! gfortran's record of it, if it is known.
   end type
 
   type, bind(c) :: c_ticket
@@ -157,9 +146,10 @@ module gridcast_c
       type(c_ptr), value :: comm
       real(c_double), value :: seconds
     end function
-    type(c_buffer) function c_describe(array) bind(c, name="gridcast_fortran_describe")
+    integer(c_int) function c_set_zero_copy(comm, zero_copy) bind(c, name="gridcast_set_zero_copy")
       import
-      type(*), dimension(..), target :: array
+      type(c_ptr), value :: comm
+      integer(c_int), value :: zero_copy
     end function
     type(c_ticket) function ticket_for(handle) bind(c, name="gridcast_fortran_ticket_for")
       import

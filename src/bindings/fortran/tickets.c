@@ -58,3 +58,17 @@ void gridcast_fortran_void_ticket(struct Ticket* ticket, const void* handle) {
   }
   *ticket = (struct Ticket){NULL, 0, NULL};
 }
+
+static void say_why(void) {
+  fputs(
+      "gridcast: a request went out of scope, or was started again, while it was open: wait for "
+      "it first, and keep no copy of it\n",
+      stderr);
+}
+
+/* The routine is freeing its arrays, so nothing may come before the node halts, which is exit()'s
+ * first act. ERROR STOP would print a backtrace first. */
+void gridcast_fortran_die_of_open_request(void) {
+  atexit(say_why);
+  exit(EXIT_FAILURE);
+}

@@ -67,7 +67,7 @@ module endings
   type(script_type) :: script
   type(gridcast_comm) :: world
   type(gridcast_request) :: saved_request
-  integer(c_int64_t), allocatable, asynchronous :: field(:)
+  integer(c_int64_t), allocatable, target :: field(:)
 
 contains
 
@@ -87,7 +87,7 @@ contains
   end function
 
   subroutine start_sum(buffer, request)
-    integer(c_int64_t), intent(inout), asynchronous :: buffer(:)
+    integer(c_int64_t), intent(inout), target :: buffer(:)
     type(gridcast_request), intent(out) :: request
     call script_fill(buffer)
     call world%start(gridcast_allreduce, request, gridcast_buffer(buffer(:script%count)), &
@@ -123,10 +123,10 @@ contains
 
   ! gfortran frees the first of these arrays after it finalises the request, and the others before.
   subroutine end_with_a_request_open()
-    integer(c_int64_t), allocatable, asynchronous :: freed_late(:)
+    integer(c_int64_t), allocatable, target :: freed_late(:)
     type(gridcast_request) :: request
-    integer(c_int64_t), allocatable, asynchronous :: soon_freed(:)
-    type(slowly_freed), asynchronous :: slow
+    integer(c_int64_t), allocatable, target :: soon_freed(:)
+    type(slowly_freed), target :: slow
     if (storage == "local_freed_slowly") then
       allocate (slow%values(2*script%count))
       call start_sum(slow%values, request)

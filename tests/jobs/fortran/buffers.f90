@@ -1,14 +1,8 @@
 ! usage: buffers CASE, on two ranks. Rank 0 starts with A's, and rank 1 with B's.
 program buffers
+  use, intrinsic :: iso_c_binding
   use gridcast
   implicit none
-  type :: settings
-    character(8) :: name, guard
-    character(:), allocatable :: title, titles(:)
-  end type
-  type :: state
-    real(8), allocatable :: heights(:)
-  end type
   type(gridcast_comm) :: world
   type(gridcast_outcome) :: outcome
   character(40) :: which
@@ -19,45 +13,27 @@ program buffers
   rank = world%rank()
   letter = merge("A", "B", rank == 0)
   call get_command_argument(1, which)
-  if (which == "strings") call strings()
-  if (which == "unlimited") call unlimited()
-  if (which == "assumed_size") call assumed_sizes()
-  if (which == "empty") call empty_sections()
-  if (which == "empty_parts") call empty_parts()
-  if (which == "two_empty_parts") call two_empty_parts()
-  if (which == "equal_output") call failed_sum(1, 1d0)
-  if (which == "long_output") call failed_sum(2**17 + 1, -1d0)
-  if (which == "no_copy") call sum_without_a_copy()
-  if (which == "component") call component()
-  if (which == "components_in_array") call components_in_array()
-  if (which == "components_in_blocks") call components_in_blocks()
-  if (which == "components_in_gather") call components_in_gather()
-  if (which == "components_in_halo") call components_in_halo()
-  if (which == "components_in_request") call components_in_request()
-  if (which == "string_in_gather") call string_in_gather()
-  if (which == "unrecorded_type_in_gather") call unrecorded_type_in_gather()
-  if (which == "lookalikes") call lookalikes()
-  if (which == "pointer_in_gather") call pointer_in_gather()
-  if (which == "rare_parts") call rare_parts()
-  if (which == "derived_part") call derived_part()
-  if (which == "derived_scalar_in_request") call derived_scalar_in_request()
-  if (which == "part_in_request") call part_in_request()
-  if (which == "part_of_another_array") call part_beside_a_request(is_held=.false.)
-  if (which == "part_of_an_open_output") call part_beside_a_request(is_held=.true.)
-  if (which == "kinds_in_request") call kinds_in_request()
-  if (which == "substring_in_request") call substring_in_request()
-  if (which == "only_part_in_request") call only_part_in_request()
-  if (which == "selected_in_gather") call selected_in_gather()
-  if (which == "beside_a_pointer") call beside_a_pointer()
-  if (which == "selected") call selected()
-  if (which == "reshaped") call reshaped()
-  if (which == "parameterized") call parameterized()
-  if (which == "derived_arrays") call derived_arrays()
-  if (which == "derived_blocks") call derived_blocks()
-  if (which == "any_rank") call any_rank()
-  if (which == "blocks_of_any_rank") call blocks_of_any_rank()
-  if (which == "parts_of_elements") call parts_of_elements()
-  if (which == "deferred_section") call deferred_section()
+  select case (which)
+  case ("strings"); call strings()
+  case ("assumed_sizes"); call assumed_sizes()
+  case ("empty_sections"); call empty_sections()
+  case ("empty_parts"); call empty_parts()
+  case ("two_empty_parts"); call two_empty_parts()
+  case ("unallocated_off_the_root"); call unallocated_off_the_root()
+  case ("failures"); call failures()
+  case ("sum_without_a_copy"); call sum_without_a_copy()
+  case ("calls_without_a_copy"); call calls_without_a_copy()
+  case ("declined_copies"); call declined_copies()
+  case ("started_by_a_wrapper"); call started_by_a_wrapper()
+  case ("kinds_in_request"); call kinds_in_request()
+  case ("reshaped"); call reshaped()
+  case ("derived_types"); call derived_types()
+  case ("any_rank"); call any_rank()
+  case ("blocks_of_any_rank"); call blocks_of_any_rank()
+  case ("part_of_another_array"); call part_beside_a_request(is_held=.false.)
+  case ("part_of_an_open_output"); call part_beside_a_request(is_held=.true.)
+  case default; error stop "no such case"
+  end select
   print "(a)", "passed"
 
 contains
@@ -69,6 +45,10 @@ contains
   end subroutine
 
   subroutine strings()
+    type :: settings
+      character(8) :: name, guard
+      character(:), allocatable :: title
+    end type
     type(settings) :: run
     character(2) :: pairs(2)
     character(8) :: names(2)
@@ -87,18 +67,10 @@ contains
     call expect(run%title == "AAAAAAAA", "all of an allocatable component")
     call world%scatter(names, run%name(7:8), 0, outcome=outcome)
     call expect(outcome%status == gridcast_refused, "a refusal of another length")
-  end subroutine
-
-  subroutine unlimited()
-    integer :: numbers(6)
-    numbers = rank
-    call broadcast_anything(numbers(1:6:2))
-    call expect(all(numbers(2:6:2) == rank), "untouched gaps")
-  end subroutine
-
-  subroutine broadcast_anything(anything)
-    class(*) :: anything(:)
-    call world%broadcast(anything, 0, outcome)
+    names = ["a", "b"]
+    if (rank == 0) call world%scatter(names, run%name, 0)
+    if (rank == 1) call world%scatter("?", run%name, 0)
+    call expect(run%name == names(rank + 1), "a share beside an unused string of another length")
   end subroutine
 
   subroutine assumed_sizes()
@@ -108,15 +80,25 @@ contains
   end subroutine
 
   subroutine sum_assumed_sizes(a, b, c, d)
-    real(8) :: a(*), b(0:*), c(-3:*), d(5:*)
-    call world%allreduce(a, a, gridcast_sum, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of a(*)")
-    call world%allreduce(b, b, gridcast_sum, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of b(0:*)")
-    call world%allreduce(c, c, gridcast_sum, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of c(-3:*)")
-    call world%allreduce(d, d, gridcast_sum, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of d(5:*)")
+    real(8) :: a(*), b(0:*), c(-3:*), d(2, 5:*)
+    call expect_no_length(a, "a(*)")
+    call expect_no_length(b, "b(0:*)")
+    call expect_no_length(c, "c(-3:*)")
+    call expect_no_length(d, "d(2, 5:*)")
+  end subroutine
+
+  subroutine expect_no_length(array, what)
+    real(8) :: array(..)
+    character(*), intent(in) :: what
+    call world%allreduce(array, array, gridcast_sum, outcome)
+    call expect(index(outcome%reason, "assumed-size") > 0, "a refusal to sum "//what)
+    call world%broadcast(array, 0, outcome)
+    call expect(index(outcome%reason, "assumed-size") > 0, "a refusal to broadcast "//what)
+    call world%reduce_scatter([1d0, 1d0], array, gridcast_sum, [2, 0], outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a share in "//what)
+    call world%allgather([real(8) ::], array, [0, 1], outcome)
+    call expect(outcome%status == gridcast_refused .and. size(outcome%culprits) == 2, &
+                "a refusal of blocks in "//what)
   end subroutine
 
   subroutine empty_sections()
@@ -151,14 +133,13 @@ contains
     whole = 1
     call world%reduce_scatter(whole, cells%depth, gridcast_sum, [3, 0], outcome)
     call expect(outcome%ok() .and. all(cells%depth == 2), "a share or none")
-    call world%allgather_any_rank(cells%depth, whole, [3, 0], outcome)
+    call world%allgather(cells%depth, whole, [3, 0], outcome)
     call expect(outcome%ok() .and. all(whole == 2), "a block or none")
     call parts_on_the_root_alone()
     call world%allreduce(2*none, total, gridcast_sum, outcome)
     call expect(outcome%ok(), "a sum of an empty expression")
     call world%allgather(none, cells(:0)%depth, outcome=outcome)
     call expect(outcome%ok(), "no blocks")
-    call share_assumed_size(whole)
   end subroutine
 
   subroutine parts_on_the_root_alone()
@@ -168,10 +149,78 @@ contains
     type(cell), allocatable :: cells(:), global(:)
     allocate (cells(merge(3, 0, rank == 0)), global(merge(3, 0, rank == 0)), source=cell(0, 0))
     cells%depth = 7
-    call world%gather_any_rank(cells%depth, global%depth, 0, [3, 0], outcome)
+    call world%gather(cells%depth, global%depth, 0, [3, 0], outcome)
     call expect(outcome%ok() .and. all(global%depth == 7), "a gather into a part")
-    call world%scatter_any_rank(global%depth, cells%salt, 0, [3, 0], outcome)
+    call world%scatter(global%depth, cells%salt, 0, [3, 0], outcome)
     call expect(outcome%ok() .and. all(cells%salt == 7), "a scatter from a part")
+  end subroutine
+
+  subroutine two_empty_parts()
+    type :: cell
+      real(8) :: depth, salt
+    end type
+    type(cell), allocatable :: cells(:)
+    allocate (cells(0))
+    call world%allreduce(cells%depth, cells%salt, gridcast_sum, outcome)
+    call expect(outcome%ok(), "an empty sum")
+  end subroutine
+
+  subroutine unallocated_off_the_root()
+    integer, allocatable, target :: whole(:)
+    integer, target :: mine
+    type(gridcast_request) :: request
+    if (rank == 0) whole = [5, 6]
+    call world%scatter(whole, mine, 0)
+    call world%gather(2*mine, whole, 0)
+    if (rank == 0) call expect(all(whole == [10, 12]), "the blocks back")
+    call world%start(gridcast_gather, request, gridcast_buffer(mine), gridcast_buffer(whole))
+    call request%wait()
+    if (rank == 0) call expect(all(whole == [5, 6]), "a request's blocks")
+    call world%start(gridcast_allgather, request, gridcast_buffer(mine), gridcast_buffer(whole))
+    call request%wait(outcome)
+    call expect(index(outcome%reason, "not allocated") > 0, "a refusal where it is needed")
+  end subroutine
+
+  ! Each call fails, since the other rank makes a barrier.
+  subroutine failures()
+    real(8), allocatable, target :: mine(:), total(:)
+    type(gridcast_request) :: request
+    integer :: length, form, caller
+    do length = 4, 2**17 + 4, 2**17
+      do caller = 0, 1
+        do form = 1, 14
+          mine = spread(1d0, 1, length)
+          total = spread(merge(1d0, -1d0, length == 4), 1, 2*length)
+          if (rank /= caller) then
+            call world%barrier(outcome)
+            cycle
+          end if
+          select case (form)
+          case (1); call world%allreduce(mine, total(:length), gridcast_sum, outcome)
+          case (2); call world%reduce(mine, total(:length), gridcast_sum, 0, outcome)
+          case (3); call world%gather(mine, total, 0, outcome=outcome)
+          case (4); call world%allgather(mine, total, outcome=outcome)
+          case (5); call world%allgather(total(:length), total, outcome=outcome)
+          case (6); call world%scatter(total, mine, 0, outcome=outcome)
+          case (7); call world%reduce_scatter(total, mine, gridcast_sum, outcome=outcome)
+          case (8); call world%halo(mine, total(:length), outcome)
+          case (9); call world%allreduce(total(:length), total(3:length + 2), gridcast_sum, outcome)
+          case (10); call world%allreduce_in_place(total, gridcast_sum, outcome)
+          case (11); call world%reduce_in_place(total, gridcast_sum, 0, outcome)
+          case (12); call world%allreduce(mine, total, gridcast_sum, outcome)  ! Refused.
+          case default
+            call world%start(gridcast_allgather, request, gridcast_buffer(mine), &
+                             gridcast_buffer(total), zero_copy=form == 14)
+            call request%wait(outcome)
+          end select
+          call expect(outcome%status == merge(gridcast_refused, gridcast_mismatch, form == 12), "a failure")
+          call expect(all(mine == 1) .and. all(total == merge(1, -1, length == 4)), &
+                      "both buffers as they were after "//outcome%message)
+        end do
+      end do
+    end do
+    call world%broadcast(mine(:rank + 1), 0, outcome)
+    call expect(outcome%status == gridcast_mismatch .and. mine(1) == 1 - rank, "zeros off the root")
   end subroutine
 
   integer function peak_kilobytes()
@@ -196,183 +245,45 @@ contains
     call expect(peak_kilobytes() - before < 48*1024, "no copy of 64 MiB")
   end subroutine
 
-  subroutine failed_sum(length, earlier)
-    integer, intent(in) :: length
-    real(8), intent(in) :: earlier
+  subroutine calls_without_a_copy()
     real(8), allocatable :: mine(:), total(:)
-    allocate (mine(length), source=1d0)
-    allocate (total(length), source=earlier)
-    call world%allreduce(mine, total, merge(gridcast_max, gridcast_sum, rank == 0), outcome)
-    call expect(all(total == 0), "a zeroed output")
+    integer :: before
+    allocate (mine(2**23), total(2**23), source=rank + 1d0)
+    before = peak_kilobytes()
+    call world%broadcast(mine, 0)
+    call broadcast_of_any_shape(total)
+    call expect(all(mine == 1) .and. all(total == 2), "two broadcasts")
+    call expect(peak_kilobytes() - before < 48*1024, "no copy of a broadcast")
+    total = 0
+    call world%allreduce(mine, total, gridcast_sum)
+    call expect(peak_kilobytes() - before < 48*1024, "no copy of an output of zeros")
   end subroutine
 
-  subroutine share_assumed_size(a)
-    real(8) :: a(0:*), none(0)
-    call world%reduce_scatter([1d0, 1d0], a, gridcast_sum, [2, 0], outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of a share in a(0:*)")
-    call world%allgather_any_rank(none, a, [0, 1], outcome)
-    call expect(outcome%status == gridcast_refused .and. size(outcome%culprits) == 2, &
-                "a refusal of blocks in a(0:*)")
-  end subroutine
-
-  subroutine two_empty_parts()
-    type :: cell
-      real(8) :: depth, salt
-    end type
-    type(cell), allocatable :: cells(:)
-    allocate (cells(0))
-    call world%allreduce(cells%depth, cells%salt, gridcast_sum, outcome)
-    call expect(outcome%ok(), "an empty sum")
-  end subroutine
-
-  subroutine component()
-    type :: nested
-      integer(1) :: flag = 1
-      type(state) :: inner
-    end type
-    type(nested) :: sea
-    call world%broadcast_scalar(sea, 0)
-    allocate (sea%inner%heights(1000), source=1d0*rank)
-    call world%broadcast_scalar(sea, 0, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-    call expect(all(sea%inner%heights == rank), "an untouched component")
-  end subroutine
-
-  subroutine components_in_array()
-    type(state) :: seas(1), grid(2, 2), row(2)
-    allocate (seas(1)%heights(1000), source=1d0*rank)
-    call world%broadcast(seas, 0, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-    call expect(all(seas(1)%heights == rank), "an untouched component")
-    if (rank == 1) allocate (grid(2, 2)%heights(0))
-    call world%broadcast(grid, 1, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal for the last element")
-    call world%scatter(grid, row, 1, outcome=outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of blocks")
-    call world%scatter(grid, row, 0)
-  end subroutine
-
-  subroutine components_in_gather()
-    type(state) :: mine(1), seas(2)
-    allocate (mine(1)%heights(1000), source=1d0*rank)
-    call world%allgather(mine, seas, outcome=outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-  end subroutine
-
-  subroutine components_in_halo()
-    type(state) :: to(4), from(4)
-    allocate (to(gridcast_east)%heights(1000), source=1d0*rank)
-    call world%halo(to, from, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-  end subroutine
-
-  subroutine components_in_request()
-    type(state), asynchronous :: seas(1)
+  subroutine declined_copies()
+    real(8), allocatable, target :: field(:)
     type(gridcast_request) :: request
-    allocate (seas(1)%heights(1000), source=1d0*rank)
-    call world%start(gridcast_broadcast, request, gridcast_buffer(seas), gridcast_buffer(seas))
-    call request%wait(outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
+    integer :: before, turn
+    allocate (field(2**23))
+    do turn = 1, 2
+      field = rank + turn
+      before = peak_kilobytes()
+      call world%set_zero_copy(turn == 1)
+      call world%start(gridcast_broadcast, request, gridcast_buffer(field), gridcast_buffer(field))
+      call request%wait()
+      call expect(all(field == turn), "a broadcast")
+      call expect(peak_kilobytes() - before < 48*1024 .eqv. turn == 1, "a copy unless it is declined")
+    end do
   end subroutine
 
-  subroutine string_in_gather()
-    type(settings) :: mine(1), every(2)
-    mine(1)%title = letter
-    call world%allgather(mine, every, outcome=outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-  end subroutine
-
-  subroutine unrecorded_type_in_gather()
-    type :: unrecorded
-      real(8), allocatable :: heights(:)
-      real(8) :: filler(40)
-    end type
-    type(unrecorded) :: mine(1), seas(2)
-    allocate (mine(1)%heights(1000), source=1d0*rank)
-    call world%allgather(mine, seas, outcome=outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-  end subroutine
-
-  ! Each holds a descriptor, but not one of an allocation that travels.
-  subroutine lookalikes()
-    type :: view
-      real(8), pointer :: heights(:)
-      integer(8) :: owner(20)
-    end type
-    type(view) :: mine(1), views(2)
-    type(state) :: freed(1), seas(2)
-    allocate (mine(1)%heights(10), freed(1)%heights(10))
-    mine(1)%owner = rank
-    call world%allgather(mine, views)
-    call expect(all(views%owner(20) == [0, 1]), "elements with pointers")
-    deallocate (mine(1)%heights, freed(1)%heights)
-    call world%allgather(freed, seas)
-    if (rank == 1) allocate (seas(1)%heights(10))
-    call world%scatter_any_rank(seas, freed, 0)
-  end subroutine
-
-  subroutine pointer_in_gather()
-    type :: view  ! As large as `state`.
-      real(8), pointer :: heights(:)
-    end type
-    type(view) :: mine(1), views(2)
-    real(8), target :: heights(10)
-    mine(1)%heights => heights
-    call world%allgather(mine, views, outcome=outcome)
-    call expect(outcome%ok(), "a success")
-  end subroutine
-
-  subroutine rare_parts()
-    type :: cell
-      integer :: guard
-      integer(1) :: flag
-      logical(8) :: wet
-      character(2, 4) :: name
-      real(selected_real_kind(18)) :: depth
-    end type
-    type(cell) :: cells(3), many(1, 1, 1, 1, 1, 1, 1, 2)
-    cells = cell(rank, rank, rank == 0, char(rank, 4), rank)
-    many = cells(1)
-    call world%broadcast(cells%flag, 0)
-    call world%broadcast(cells%wet, 0)
-    call world%broadcast(cells%name, 0)
-    call world%scatter(spread(0*cells(1)%depth, 1, 6), cells%depth, 0)
-    call expect(all(cells%flag == 0 .and. cells%name == char(0, 4) .and. cells%depth == 0), "parts")
-    call expect(logical(all(cells%wet)) .and. all(cells%guard == rank), "the rest of each element")
-    call world%broadcast(many%guard, 0)
-    call expect(all(many%guard == 0 .and. many%flag == rank), "a part in eight dimensions")
-  end subroutine
-
-  subroutine derived_part()
-    type :: point
-      integer :: x, y
-    end type
-    type :: cell
-      integer :: guard
-      type(point) :: corner
-    end type
-    type(cell) :: cells(2)
-    cells = cell(rank, point(rank, rank))
-    call world%broadcast(cells(:1)%corner, 0, outcome)
-    call expect(outcome%ok() .and. all(cells%corner%y == [0, rank]), "a corner")
-  end subroutine
-
-  subroutine derived_scalar_in_request()
-    type :: point
-      integer :: x
-    end type
-    type(point), asynchronous :: corner
-    type(gridcast_request) :: request
-    corner%x = rank + 1
-    call world%start(gridcast_broadcast, request, gridcast_buffer(corner), gridcast_buffer(corner))
-    call request%wait(outcome)
-    call expect(outcome%ok() .and. corner%x == 1, "the root's corner")
+  subroutine broadcast_of_any_shape(field)
+    real(8) :: field(:)
+    call world%broadcast(field, 1)
   end subroutine
 
   ! The library gets the same packed copy of either array's real parts.
   subroutine part_beside_a_request(is_held)
     logical, intent(in) :: is_held
-    complex(8), asynchronous :: waves(3), sums(3), other(3)
+    complex(8), target :: waves(3), sums(3), other(3)
     real(8) :: total(3)
     type(gridcast_request) :: request
     waves = (1, 1)
@@ -393,155 +304,44 @@ contains
     end if
   end subroutine
 
-  subroutine part_in_request()
-    type :: budget
-      real(8) :: mass, heat, salt
-    end type
-    type(budget), allocatable, asynchronous :: layers(:)
-    real(8), asynchronous :: total(3)
+  subroutine started_by_a_wrapper()
+    real(8), target :: field(1000)
+    real(8), pointer :: pointed(:)  ! Not known to be contiguous.
     type(gridcast_request) :: request
-    allocate (layers(3), source=budget(100, 1, 7))
-    call world%start(gridcast_allreduce, request, gridcast_buffer(layers%heat), gridcast_buffer(total))
-    call request%wait(outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-    call expect(all(layers%mass == 100), "the array where it was")
-    call world%allreduce(layers%heat, total, gridcast_sum)
-    call expect(all(total == 2), "the sum of the heat")
+    field = rank + 1
+    pointed => field
+    call start_sum(pointed, request)
+    call request%wait()
+    call expect(all(field == 3), "the sum in the caller's own array")
   end subroutine
 
-  subroutine started_broadcast(data)
-    type(*), dimension(..), asynchronous :: data
-    type(gridcast_request) :: request
-    call world%start(gridcast_broadcast, request, gridcast_buffer(data), gridcast_buffer(data))
-    call request%wait(outcome)
+  subroutine start_sum(field, request)
+    real(8), target :: field(:)
+    type(gridcast_request), intent(out) :: request
+    call world%start(gridcast_allreduce, request, gridcast_buffer(field), gridcast_buffer(field))
   end subroutine
 
-  ! None of these is a packed copy, though they are numbered from 0 as one is.
   subroutine kinds_in_request()
-    type :: point
-      integer :: x
-    end type
-    integer, asynchronous, target :: fixed(0:2, 0:1)
-    integer, allocatable, asynchronous :: allocated(:), none(:)
-    integer, pointer, asynchronous :: pointed(:, :)
-    class(point), allocatable, asynchronous :: points(:)
-    character(4), asynchronous :: word
+    integer, target :: cube(1, 1, 1, 1, 1, 1, 2)
+    integer, allocatable, target :: none(:)
+    integer, pointer, contiguous :: nothing(:) => null()
     type(gridcast_request) :: request
-    allocate (allocated(0:2), none(0:-1), points(0:1))
-    fixed = rank + 1
-    call world%start(gridcast_broadcast, request, gridcast_buffer(fixed), gridcast_buffer(fixed))
+    allocate (none(0:-1))
+    cube = rank + 1
+    call world%start(gridcast_broadcast, request, gridcast_buffer(cube), gridcast_buffer(cube))
     call request%wait(outcome)
-    call expect(outcome%ok() .and. all(fixed == 1), "a fixed array")
-    allocated = rank + 1
-    call started_broadcast(allocated)
-    call expect(outcome%ok() .and. all(allocated == 1), "an allocated one")
-    fixed = rank + 2
-    pointed => fixed
-    call started_broadcast(pointed)
-    call expect(outcome%ok() .and. all(fixed == 2), "a pointer's")
-    call started_broadcast(none)
-    call expect(outcome%ok(), "an empty one")
-    points = [point(rank + 1), point(rank + 1)]
-    call world%start(gridcast_broadcast, request, gridcast_buffer(points), gridcast_buffer(points))
+    call expect(outcome%ok() .and. all(cube == 1), "seven dimensions")
+    call world%start(gridcast_broadcast, request, gridcast_buffer(none), gridcast_buffer(none))
     call request%wait(outcome)
-    call expect(outcome%ok() .and. points(1)%x == 1, "a polymorphic one")
-    word = repeat(letter, 4)
-    call world%start(gridcast_broadcast, request, gridcast_buffer(word), gridcast_buffer(word))
+    call expect(outcome%ok(), "an empty array")
+    call world%start(gridcast_broadcast, request, gridcast_buffer(nothing), gridcast_buffer(nothing))
     call request%wait(outcome)
-    call expect(outcome%ok() .and. word == "AAAA", "a whole string")
-  end subroutine
-
-  subroutine substring_in_request()
-    character(4), asynchronous :: word
-    type(gridcast_request) :: request
-    word = repeat(letter, 4)
-    call world%start(gridcast_broadcast, request, gridcast_buffer(word(2:3)), gridcast_buffer(word(2:3)))
-    call request%wait(outcome)
-    if (word /= repeat(letter, 4) .and. word /= letter//"AA"//letter) error stop "the wrong bytes"
-    call expect(outcome%ok(), "a substring")
-  end subroutine
-
-  subroutine only_part_in_request()
-    type :: point
-      integer :: x, y
-    end type
-    type(point), asynchronous :: corners(1)
-    type(gridcast_request) :: request
-    corners = point(0, rank + 1)
-    call world%start(gridcast_broadcast, request, gridcast_buffer(corners%y), gridcast_buffer(corners%y))
-    call request%wait(outcome)
-    call expect(outcome%ok() .and. corners(1)%y == 1, "a part of one element")
-  end subroutine
-
-  subroutine selected()
-    type :: cell
-      real(8) :: depth
-    end type
-    type, extends(cell) :: wet_cell
-      real(8) :: salt
-    end type
-    class(cell), allocatable :: row(:)
-    allocate (row(4), source=wet_cell(rank, rank))
-    select type (row)
-    type is (wet_cell)
-      call world%broadcast(row(::2), 0, outcome)
-      call expect(outcome%status == gridcast_refused, "a refusal of a stride")
-      call world%broadcast(row%cell, 0, outcome)
-      call expect(outcome%status == gridcast_refused, "a refusal of a part")
-      call world%broadcast(row(2:3), 0, outcome)
-      call expect(outcome%ok() .and. all(row%depth == [rank, 0, 0, rank]), "a section")
-      call expect(all(row%salt == row%depth), "all of its elements")
-      call world%broadcast(row, 1, outcome)
-      call expect(outcome%ok() .and. all(row%salt == [1, 0, 0, 1]), "the array")
-    end select
-    deallocate (row)
-    allocate (wet_cell :: row(2*rank))
-    select type (row)
-    type is (wet_cell)
-      call world%scatter([wet_cell(1, 2), wet_cell(3, 4)], row, 0, [0, 2], outcome)
-      call expect(outcome%ok() .and. sum(row%salt) == 6*rank, "a scatter with an empty share")
-    end select
-  end subroutine
-
-  subroutine selected_in_gather()
-    type :: cell
-      real(8) :: depth
-    end type
-    type, extends(cell) :: wet_cell
-      real(8) :: salt
-    end type
-    class(cell), allocatable :: row(:)
-    type(wet_cell) :: both(4)
-    allocate (row(2), source=wet_cell(rank, rank))
-    select type (row)
-    type is (wet_cell)
-      call world%allgather(row, both, outcome=outcome)
-      call expect(outcome%ok() .and. all(both%salt == [0, 0, 1, 1]), "an allgather")
-    end select
-  end subroutine
-
-  subroutine beside_a_pointer()
-    type :: budget
-      real(8) :: mass, heat
-    end type
-    type :: model
-      real(8) :: u(2)
-      real(8), pointer :: view(:)
-    end type
-    type(budget), target :: layers(3)
-    type(model), asynchronous :: run
-    type(gridcast_request) :: request
-    run%u = rank + 1
-    run%view => layers%heat
-    call world%start(gridcast_broadcast, request, gridcast_buffer(run%u), gridcast_buffer(run%u))
-    call request%wait(outcome)
-    if (outcome%ok() .and. any(run%u /= 1)) error stop "the wrong bytes"
-    call expect(outcome%ok(), "a whole array")
+    call expect(index(outcome%reason, "null pointer") > 0, "a refusal of a null pointer")
   end subroutine
 
   subroutine reshaped()
-    real(8), allocatable, save, asynchronous :: field(:, :)
-    real(8) :: flat(8), both(16)
+    real(8), allocatable, save, target :: field(:, :)
+    real(8), target :: flat(8), both(16)
     type(gridcast_request) :: request
     flat = rank + 1
     field = reshape(flat, [2, 4])
@@ -552,78 +352,57 @@ contains
     call world%start(gridcast_allreduce, request, gridcast_buffer(field), gridcast_buffer(flat))
     call request%wait(outcome)
     call expect(outcome%ok() .and. all(flat == 2), "a request")
+    field(:, :) = rank
+    call world%broadcast(field(1, :), 0, outcome)
+    call expect(all(field(1, :) == merge(0, rank, outcome%ok())) .and. all(field(2, :) == rank), &
+                "a row, or nothing")
   end subroutine
 
-  subroutine parameterized()
-    type :: column(levels)
-      integer, len :: levels
-      real(8) :: heat(levels)
-    end type
-    type(column(4)) :: one
-    one%heat = rank
-    call world%broadcast(one, 0, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-  end subroutine
-
-  subroutine derived_blocks()
-    type :: point
-      integer :: x, y
-    end type
-    type :: named
-      character(:), allocatable :: name
-    end type
-    type(point) :: corner, corners(2)
-    type(named) :: sea(1), seas(2)
-    corner = point(rank, 10 + rank)
-    call world%gather(corner, corners, 1)
-    call expect(rank == 0 .or. all(corners%y == [10, 11]), "each rank's scalar")
-    corners = [point(1, 2), point(3, 4)]
-    call world%scatter(corners, corner, 0)
-    call expect(corner%y == 2 + 2*rank, "a scalar for each rank")
-    if (rank == 0) seas(2)%name = "Baltic"
-    call world%scatter(seas, sea, 0, outcome=outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of an allocated string")
-  end subroutine
-
-  subroutine derived_arrays()
-    type :: point
-      integer :: x, y
+  subroutine derived_types()
+    type, bind(c) :: point
+      integer(c_int) :: x, y
     end type
     type :: cell
-      character(2) :: name
-      type(point) :: corner
+      real(8) :: depth
     end type
-    type(cell), target :: cells(4)
-    type(point), pointer :: corners(:)
-    type(state) :: nothing, nothings(2)
-    cells = cell(letter, point(rank, rank))
-    call world%broadcast(cells(:1)%corner, 0, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of a part")
-    corners => cells%corner
-    call world%broadcast(corners, 0, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of a pointer to parts")
-    call world%broadcast(cells(::2), 0, outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of a stride")
-    call expect(all(cells%name == letter) .and. all(cells%corner%y == rank), "untouched cells")
-    call world%broadcast(cells(:0)%corner, 0)
-    call world%broadcast_any_rank(cells(2:3)%corner, 0)
-    call expect(all(cells(2:3)%corner%y == 0) .and. all(cells%name == letter), "two corners")
-    cells%corner%y = rank
-    call world%broadcast(cells(2:3), root=0)
-    call expect(rank == 0 .or. all(cells%corner%y == [1, 0, 0, 1]), "a section")
-    call world%scatter(["wx", "yz"], cells(4:)%name, 1)
-    call expect(cells(4)%name == merge("wx", "yz", rank == 0), "a name")
-    call world%allgather([nothing], nothings)  ! As class(*), this would crash its caller.
+    type, extends(cell) :: wet_cell
+      real(8) :: salt
+    end type
+    type(point), target :: corner, corners(2)
+    class(cell), allocatable, target :: row(:)
+    type(wet_cell), target :: both(4)
+    type(gridcast_request) :: request
+    integer(c_size_t) :: each
+    corner = point(rank, 10 + rank)
+    call world%gather(gridcast_bytes(c_loc(corner), c_sizeof(corner)), &
+                      gridcast_bytes(c_loc(corners), c_sizeof(corners)), 1)
+    if (rank == 1) call expect(all(corners%y == [10, 11]), "each rank's scalar")
+    corners = [point(1, 2), point(3, 4)]
+    call world%scatter(gridcast_bytes(c_loc(corners), c_sizeof(corners)), &
+                       gridcast_bytes(c_loc(corner), c_sizeof(corner)), 0, [8, 8])
+    call expect(corner%y == 2 + 2*rank, "a scalar for each rank, by counts of bytes")
+    call world%start(gridcast_broadcast, request, gridcast_bytes(c_loc(corner), c_sizeof(corner)), &
+                     gridcast_bytes(c_loc(corner), c_sizeof(corner)))
+    call request%wait()
+    call expect(corner%y == 2, "the root's corner")
+    allocate (row(2), source=wet_cell(rank, rank))
+    each = storage_size(both)/8
+    select type (row)
+    type is (wet_cell)
+      call world%allgather(gridcast_bytes(c_loc(row), 2*each), gridcast_bytes(c_loc(both), 4*each))
+    end select
+    call expect(all(both%salt == [0, 0, 1, 1]), "all of a polymorphic array")
+    call world%broadcast(gridcast_bytes(c_null_ptr, each), 0, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a null address")
+    call world%broadcast(gridcast_bytes(c_loc(both), -each), 0, outcome)
+    call expect(outcome%status == gridcast_refused, "a refusal of a negative size")
   end subroutine
 
   subroutine any_rank()
     integer :: numbers(2, 2)
     numbers = rank
     call broadcast_of_any_rank(numbers(:, 1))
-    call broadcast_of_any_type(numbers(:, 2))
-    call expect(all(numbers == 1), "both columns")
-    call world%broadcast(numbers, [0], outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of an array for a root")
+    call expect(all(numbers(:, 1) == 1) .and. all(numbers(:, 2) == rank), "one column")
   end subroutine
 
   subroutine broadcast_of_any_rank(numbers)
@@ -631,64 +410,20 @@ contains
     call world%broadcast(numbers, 1)
   end subroutine
 
-  subroutine broadcast_of_any_type(anything)
-    type(*) :: anything(:)
-    call world%broadcast(anything, 1, outcome)
-  end subroutine
-
   subroutine blocks_of_any_rank()
     integer :: one, pair(2), pairs(2, 2)
     pair = [1, 2] + 10*rank
     call gather_and_scatter(pair, pairs)
-    call expect(rank == 0 .or. all([pairs] == [1, 2, 11, 12]), "both pairs")
+    call expect(all([pairs] == [1, 2, 11, 12]), "both pairs")
     one = rank + 5
     call gather_and_scatter(one, pair)
-    call expect(rank == 0 .or. all(pair == [5, 6]), "both scalars")
-    call scatter_of_any_type([7, 8, 9, 10], pair)
-    call expect(all(pair == [7, 8] + 2*rank), "a block of any type")
-    call world%gather(one, pair, 1.0, outcome=outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal of a real for a root")
+    call expect(all(pair == [5, 6]), "both scalars")
   end subroutine
 
   subroutine gather_and_scatter(mine, blocks)
     integer :: mine(..), blocks(..)
     call world%gather(mine, blocks, 1)
     call world%scatter(blocks, mine, root=1, counts=[size(mine), size(mine)])
-  end subroutine
-
-  subroutine scatter_of_any_type(blocks, mine)
-    type(*) :: blocks(:), mine(:)
-    call world%scatter(blocks, mine, 0)
-  end subroutine
-
-  subroutine components_in_blocks()
-    type(state) :: seas(2), mine
-    allocate (seas(2)%heights(1000), source=1d0)
-    call world%scatter(seas, mine, 0, outcome=outcome)
-    call expect(outcome%status == gridcast_refused, "a refusal")
-    call expect(all(seas(2)%heights == 1), "an untouched component")
-    if (rank == 0) deallocate (seas(2)%heights)
-    call world%scatter(seas, mine, 0)
-  end subroutine
-
-  subroutine parts_of_elements()
-    type :: cell
-      real(8) :: salt, depth
-    end type
-    type(cell) :: cells(2)
-    cells = cell(rank, rank)
-    call world%broadcast(cells%depth, 0)
-    call expect(all(cells%depth == 0) .and. all(cells%salt == rank), "only the depths")
-  end subroutine
-
-  subroutine deferred_section()
-    type(settings) :: run
-    character(2) :: all_four(4)
-    allocate (character(2) :: run%titles(4))
-    run%titles(:) = letter
-    call world%broadcast(run%titles(2:3), 0, outcome)
-    all_four = run%titles
-    call expect(rank == 0 .or. .not. outcome%ok() .or. all(all_four == ["B", "A", "A", "B"]), &
-                "the second and the third")
+    call world%allgather(mine, blocks)
   end subroutine
 end program

@@ -3,17 +3,21 @@
 program packed
   use gridcast
   implicit none
+  interface
+    subroutine raise(signal) bind(c)
+      integer, value :: signal
+    end subroutine
+  end interface
   type :: cell
     real(8) :: depth, salt
     character(4) :: name
   end type
-  integer, parameter :: forms = 16
+  integer, parameter :: forms = 18
   type(gridcast_comm) :: world, comms(forms)
   type(gridcast_outcome) :: outcome
   type(cell), target :: cells(12), before(12)
   complex(8), target :: waves(12)
   real(8) :: separate(12)
-  real(8), allocatable :: long(:), long_total(:)
   character(8) :: fault, name
   integer :: form, rank, i, status
 
@@ -26,7 +30,7 @@ program packed
     if (fault == "deadline") call comms(form)%set_deadline(0.05d0)
   end do
   call world%barrier(outcome)
-  if (fault == "death" .and. rank == 2) call kill(getpid(), 9)
+  if (fault == "death" .and. rank == 2) call raise(9)
   status = gridcast_membership_changed
   if (fault == "mismatch") status = gridcast_mismatch
   if (fault == "refusal") status = gridcast_refused
@@ -46,15 +50,9 @@ program packed
     end if
     call expect(all(cells%depth == before%depth .and. cells%name == before%name), "intact cells")
     call expect(all(waves == cmplx(before%depth, 35, 8)), "intact waves")
+    call expect(all(separate == -1) .and. all(cells%salt == 35), "outputs as they were")
   end do
-  ! These are too long to search for a common value, which would make the rank late.
-  allocate (long(2**17 + 1), source=1d0)
-  allocate (long_total(size(long)), source=-1d0)
   call world%barrier(outcome)
-  if (fault == "mismatch") then
-    call world%allreduce(long, long_total, merge(gridcast_max, gridcast_sum, rank == 2), outcome)
-    call expect(outcome%status == status .and. all(long_total == -1), "a long output as it was")
-  end if
   print "(a)", "passed"
 
 contains
@@ -85,7 +83,6 @@ contains
     case (6)
       if (rank == 0) call comm%scatter(cells%depth, cells(5:8)%depth, 0, outcome=outcome)
       if (rank == 1) call comm%scatter(cells%depth, separate(:4), 0, outcome=outcome)
-      call expect(rank == 0 .or. all(separate(:4) == 0), "a zeroed block")
     case (7)
       call comm%halo(cells%depth, cells%depth, outcome)
     case (8)
@@ -98,14 +95,16 @@ contains
       call start_and_wait(comm, cells%depth, cells%depth, zero_copy=form == 12)
     case (13)
       call comm%allreduce(cells%depth, separate, gridcast_sum, outcome)
-      call expect(all(separate == 0), "a zeroed output")
     case (14)
       call comm%allreduce(cells%depth, cells%salt, gridcast_sum, outcome)
-      call expect(all(cells%salt == 0), "a zeroed part")
     case (15, 16)  ! Ranks 0 and 1 are refused themselves, which only a call of rank 2's reveals.
       if (form == 15) call comm%allreduce(cells%depth, cells(:5)%depth, gridcast_sum, outcome)
-      if (form == 16) call comm%allreduce(waves%re, waves, gridcast_sum, outcome)
+      if (form == 16) call comm%allreduce(waves%re, waves%re, -1, outcome)
       if (outcome%status == gridcast_refused) expected = gridcast_refused
+    case (17)
+      call comm%allreduce_in_place(cells%depth, gridcast_sum, outcome)
+    case (18)
+      call comm%reduce_in_place(cells%depth, gridcast_sum, 0, outcome)
     end select
     call expect(outcome%status == expected, "another failure than '"//outcome%message//"'")
   end subroutine

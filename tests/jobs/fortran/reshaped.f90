@@ -1,5 +1,5 @@
 ! Broadcasts a local array that reshape() has allocated, and whose descriptor lies where some 16s
-! were left. It is compiled without optimization, so that both routines have the same stack.
+! were left. Without optimization, both routines have the same stack.
 program reshaped
   use gridcast
   implicit none

@@ -5,16 +5,18 @@ program copies
   type(gridcast_comm) :: world
   type(gridcast_outcome) :: outcome
   type(gridcast_request) :: request, copy
-  integer, asynchronous :: one = 1, sums(3) = -1
+  integer, target :: one = 1, sums(3) = -1
   character(40) :: which
 
   call gridcast_join(world)
   call get_command_argument(1, which)
   if (which == "wait" .or. which == "test") call stale_request()
+  if (which == "scope") call leave_the_scope()
   if (which == "overwrite") call overwrite()
   if (which == "communicator") call stale_communicator()
   if (which == "new_handle") call stale_copies_with_a_new_handle()
   if (which == "correct") call correct_copies()
+  if (which == "result") call result_of_a_function()
   print "(a)", "passed"
 
 contains
@@ -38,6 +40,14 @@ contains
     if (which == "wait") call copy%wait(outcome)
     if (which == "test") call copy%test(outcome)
     call expect(.false., "the copy to stop the program")
+  end subroutine
+
+  subroutine leave_the_scope()
+    block
+      type(gridcast_request) :: local
+      call world%start(gridcast_barrier, local)
+    end block
+    call expect(.false., "the end of the block to stop the program")
   end subroutine
 
   subroutine overwrite()
@@ -111,12 +121,11 @@ contains
     call expect(all(sums == 2), "three sums")
     call expect(kept%collective == gridcast_barrier .and. all(kept%members == [0, 1]), &
                 "an outcome of its own")
-#if __GNUC__ < 13
-    ! Later compilers finalise a function's result, which is then an open request out of scope.
-    sums = -1
+  end subroutine
+
+  subroutine result_of_a_function()
     request = started(1)
     call request%wait()
     call expect(sums(1) == 2, "the sum of a function's result")
-#endif
   end subroutine
 end program

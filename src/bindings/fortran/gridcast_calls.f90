@@ -1,0 +1,118 @@
+! Checks a call's buffers, and hands it to the C API. A call that is wrong still takes its number,
+! and is refused on every rank.
+module gridcast_calls
+  use gridcast_buffers
+  use gridcast_c
+  use gridcast_outcomes
+  implicit none
+  private
+  public :: issue
+
+contains
+
+  ! A buffer that this rank lacks may be left out. With `request`, the collective only starts.
+  subroutine issue(comm, collective, outcome, input, output, counts, request, zero_copy)
+    type(c_ptr), value :: comm
+    type(c_call), intent(in) :: collective
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(c_buffer), target, intent(in), optional :: input, output
+    integer, intent(in), optional :: counts(:)
+    type(c_ptr), intent(out), optional :: request
+    logical, intent(in), optional :: zero_copy
+    integer(c_size_t), allocatable, target :: wide_counts(:)
+    character(:), allocatable :: flaw
+    type(c_call) :: what
+    type(c_buffer) :: from, to
+    integer(c_int) :: uncopied
+    what = collective
+    if (present(input)) from = input
+    if (present(output)) to = output
+    if (.not. present(input)) from = emptied(to)
+    if (.not. present(output)) to = emptied(from)
+    if (c_associated(comm)) then  ! Otherwise the C API says that it is closed.
+      if (present(counts)) then
+        wide_counts = counts
+        if (size(counts) /= c_size(comm) .or. any(counts < 0)) then
+          flaw = "counts needs one number for each rank, and none negative"
+        else
+          what%counts = c_loc(wide_counts)
+        end if
+      end if
+      if (.not. allocated(flaw)) then
+        call drop_unused(what, c_rank(comm), from, to, counts)
+        call attach(what, from, to, flaw)
+      end if
+    end if
+    uncopied = 0
+    if (present(zero_copy)) uncopied = merge(1, 0, zero_copy)
+    if (allocated(flaw)) then
+      call report(c_issue(comm, what, uncopied, flaw//c_null_char, request), outcome)
+    else
+      call report(c_issue(comm, what, uncopied, request=request), outcome)
+    end if
+  end subroutine
+
+  ! A flaw does no harm in a buffer of which the call uses nothing. That matters most for gfortran's
+  ! copy of an empty part or expression, which looks just like the assumed-size array a(0:*).
+  subroutine drop_unused(what, rank, input, output, counts)
+    type(c_call), intent(in) :: what
+    integer, intent(in) :: rank
+    type(c_buffer), intent(inout) :: input, output
+    integer, intent(in), optional :: counts(:)
+    logical :: has_whole
+    has_whole = rank == what%root .or. &
+      all(what%collective /= [gridcast_scatter, gridcast_gather, gridcast_reduce])
+    select case (what%collective)
+    case (gridcast_gather, gridcast_allgather)
+      call drop_from(input, output, counts)
+    case (gridcast_scatter, gridcast_reduce_scatter)
+      call drop_from(output, input, counts)
+    case (gridcast_reduce, gridcast_allreduce, gridcast_halo)
+      call drop_from(input, output)
+    end select
+  contains
+    subroutine drop_from(mine, whole, shares)
+      type(c_buffer), intent(inout) :: mine, whole
+      integer, intent(in), optional :: shares(:)
+      logical :: none_is_mine, none_at_all
+      if (.not. has_whole) whole = emptied(mine)
+      if (present(shares)) then
+        none_is_mine = shares(rank + 1) == 0
+        none_at_all = all(shares == 0)
+      else  ! Off the root this is taken on trust. If the root expects more, the calls mismatch.
+        none_is_mine = whole%flaw == flawless .and. whole%bytes == 0
+        none_at_all = mine%flaw == flawless .and. mine%bytes == 0
+      end if
+      if (none_is_mine .and. may_be_empty(mine)) mine = emptied(mine)
+      if (none_at_all .and. may_be_empty(whole)) whole = emptied(whole)
+    end subroutine
+  end subroutine
+
+  logical function may_be_empty(buffer)
+    type(c_buffer), intent(in) :: buffer
+    may_be_empty = buffer%flaw == assumed_size .and. buffer%bytes == 0
+  end function
+
+  subroutine attach(what, input, output, flaw)
+    type(c_call), intent(inout) :: what
+    type(c_buffer), target, intent(in) :: input, output
+    character(:), allocatable, intent(inout) :: flaw
+    if (any([input%flaw, output%flaw] == unallocated)) then
+      flaw = "a buffer is not allocated, or is a null pointer"
+    else if (any([input%flaw, output%flaw] == assumed_size)) then
+      flaw = "an assumed-size array has no length: pass a section, such as a(1:n). An empty "// &
+        "part or expression, or a(5:3), can look like one: pass a(1:0)"
+    else if (any([input%flaw, output%flaw] == strided)) then
+      flaw = "a buffer is not contiguous: copy the section into an array of its own"
+    else if (input%type /= output%type .or. input%element_size /= output%element_size) then
+      flaw = "the input and the output differ in type, kind or string length"
+    else
+      what%type = input%type
+      what%element_size = input%element_size
+      what%input = input%start
+      what%input_bytes = input%bytes
+      what%output = output%start
+      what%output_bytes = output%bytes
+    end if
+  end subroutine
+end module
