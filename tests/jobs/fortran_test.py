@@ -35,6 +35,17 @@ class Fortran(FortranTest):
     def test_a_buffer_that_only_the_root_uses_may_be_unallocated_elsewhere(self) -> None:
         self.check("buffers", "unallocated_off_the_root")
 
+    def test_a_gather_from_a_pointer_to_a_part_reads_nothing_beyond_the_array(self) -> None:
+        self.check("last_page")
+
+    def test_calls_pick_the_same_forms_through_a_module_of_the_programs_own(self) -> None:
+        source = self.folder / "between.f90"
+        source.write_text("module between\n  use gridcast\nend module\n"
+                          + (PROGRAMS / "buffers.f90").read_text().replace("use gridcast", "use between"))
+        program = self.compile(source)
+        for case in "strings", "empty_sections", "empty_parts", "derived_types", "any_rank", "blocks_of_any_rank":
+            self.assertEqual(self.assertEnds(self.launch("--grid", "1x2", "--", program, case)).count("passed"), 2)
+
     def test_derived_types_move_as_bytes(self) -> None:
         self.check("buffers", "derived_types")
 
