@@ -223,6 +223,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A punctual leader was blamed for a deadline](bugs/punctual-leader-blamed.md)
 - [A punctual local rank was blamed when its leader was paused](bugs/punctual-local-rank-blamed.md)
 - [A child of _Fork hid a rank's death, and the job hung](bugs/raw-child-hides-a-death.md) **open**
+- [A node went silent behind a local rank's memory](bugs/node-waits-for-a-local-ranks-memory.md) **open**
 - [A second join() failed on nodes of several ranks](bugs/second-join-fails.md)
 - [A long signal handler got its node evicted](bugs/signal-handler-silences-node.md) **open**
 - [A slow custom operation held up calls that did not need it](bugs/slow-operation-holds-up-other-calls.md)

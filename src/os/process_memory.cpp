@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
 
 #include "os/forks.hpp"
 #include "os/move_all.hpp"
@@ -29,7 +32,12 @@ bool is_invalid(int advice, std::span<const std::byte> bytes) {
     return ::madvise(reinterpret_cast<void*>(address - offset), offset + size, advice) != 0 &&
            errno == EINVAL;
   };
-  return !bytes.empty() && fails(bytes.data(), bytes.size()) && !fails(&advice, 1);
+  // Each piece holds the address space's lock for a few milliseconds.
+  constexpr std::size_t kPiece = std::size_t{4} << 20;
+  for (std::size_t at = 0; at < bytes.size(); at += kPiece) {
+    if (fails(&bytes[at], std::min(kPiece, bytes.size() - at))) return !fails(&advice, 1);
+  }
+  return false;
 }
 
 }  // namespace
@@ -51,10 +59,10 @@ Descriptor open_own_memory() {
   return Descriptor(checked(close_on_fork(open), kPath));
 }
 
-// Where nothing is mapped a read fails, and only with no address space does it give nothing.
+// With no address space a write gives 0. Otherwise this one fails for want of a source, before the
+// kernel asks for the address space's lock.
 bool memory_has_gone(const Descriptor& memory) {
-  std::byte byte{};
-  return ::pread(memory.get(), &byte, 1, 0) == 0;
+  return ::syscall(SYS_pwrite64, memory.get(), nullptr, std::size_t{1}, off_t{0}) == 0;
 }
 
 bool read_memory(const Descriptor& memory, std::uintptr_t address, std::span<std::byte> bytes) {

@@ -3,6 +3,10 @@
 // A process id will not do for that: after an exec() or a death, other memory is behind it. An open
 // /proc/PID/mem stays with the address space that it was opened on, and gives nothing once that has
 // gone. A process opens its own and hands it over, so nobody needs the right to trace it.
+//
+// Each read or write shares the kernel's lock on that address space. It waits behind any mmap(),
+// and that behind whoever is bringing pages in. A node that waits is silent, so nothing here holds
+// the lock for long, and a node takes it only for a rank that has calls open.
 #pragma once
 
 #include <cstdint>
@@ -20,7 +24,7 @@ Descriptor open_own_memory();
 bool is_protected_from_reading(std::span<const std::byte> bytes);
 bool is_protected_from_writing(std::span<std::byte> bytes);
 
-// Whether the process has died or called exec().
+// Whether the process has died or called exec(). It never waits.
 bool memory_has_gone(const Descriptor& memory);
 
 // These are false, with errno set, if any byte is out of reach.
