@@ -7,6 +7,9 @@ function(job_programs folder)
     set_target_properties(jobs_${name} PROPERTIES OUTPUT_NAME ${name}
                           RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
     target_link_libraries(jobs_${name} PRIVATE ${ARGN} Threads::Threads ${CMAKE_DL_LIBS})
+    if(folder STREQUAL simulated)  # The rest are compiled as a user's would be.
+      gridcast_precompiled(standard jobs_${name})
+    endif()
   endforeach()
 endfunction()
 job_programs(programs gridcast)
