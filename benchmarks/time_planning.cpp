@@ -55,7 +55,7 @@ std::vector<Lap> plan_afresh(const workload::Workload& workload, NodeId node) {
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
     const workload::WorkloadStep& step = workload.steps[number];
     if (!step.moves_data()) continue;
-    const workload::CallParams call{script, {.step = number}, {workload.map.shape()}, members};
+    const workload::CallParams call{script, {.step = number}, {workload.ranks()}, members};
     const engine::CollectiveArgs issue = call.issue();
     time([&] { return rank_map->planner.program(problem_of(issue, *rank_map), node).algorithm; });
   }
