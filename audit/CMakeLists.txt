@@ -9,5 +9,6 @@ if(NOT GRIDCAST_SANITIZE)
            COMMAND ${Python_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/run
                    --build ${PROJECT_BINARY_DIR} --out ${CMAKE_CURRENT_BINARY_DIR}/quick
                    quick-* long-quick subtle-mismatches wrong-calls colliding-names
-                   piece-held-output piece-differing-functions piece-precedence piece-second-join)
+                   piece-held-output piece-differing-functions piece-precedence piece-second-join
+                   piece-forms-of-operations piece-doomed-tables piece-harmless-exception)
 endif()

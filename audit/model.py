@@ -11,7 +11,7 @@ ELEMENTS = {
     "i64_sum": (np.int64, 1, np.add), "u32_prod": (np.uint32, 1, np.multiply),
     "i32_min": (np.int32, 1, np.minimum), "f32_sum": (np.float32, 1, np.add),
     "f64_max": (np.float64, 1, np.maximum), "u8x3": (np.uint8, 3, np.add),
-    "u32x5": (np.uint32, 5, np.add),
+    "u32x5": (np.uint32, 5, np.add), "u32_by_table": (np.uint32, 1, np.add),
 }
 # A name that ends with ~ is noisy, as client/script.hpp explains.
 ELEMENTS |= {f"{name}_{op}{noise}": (np.dtype(lane).type, lanes, operation)

@@ -43,6 +43,17 @@ void add_through_scratch(void* into, const void* from, std::size_t lanes) {
   }
 }
 
+// Its table is spoiled and freed before the call begins.
+inline gridcast::Combine add_by_table() {
+  std::vector<std::uint32_t> ones(16, 1);
+  const auto add = [](std::uint32_t a, std::uint32_t b, const auto& table) {
+    return a + table[a % 16] * b;
+  };
+  const auto op = gridcast::custom<std::uint32_t>(add, std::span(ones));
+  std::fill_n(static_cast<volatile std::uint32_t*>(ones.data()), ones.size(), 77);
+  return gridcast::Communicator::typed(Collective::allreduce, ones, ones, 0, {}, op).combine;
+}
+
 class Arena {
  public:
   struct Region {
@@ -70,6 +81,7 @@ class Arena {
     gridcast::Combine combine = [add, &element](void* into, const void* from, std::size_t count) {
       add(into, from, count * element.lanes);
     };
+    combine = element.type == Type::u32 ? add_by_table() : combine.borrowing();
     // Communicator::broadcast() passes its one buffer as both.
     const bool both = step_.collective == Collective::broadcast && memory_.size() % 2 == 0;
     const std::span<std::byte> vector = in_.bytes != 0 ? input() : output();
@@ -79,7 +91,7 @@ class Arena {
             .type = element.type,
             .element_size = element.bytes(),
             .op = element.op,
-            .combine = element.op == Op::custom ? combine.borrowing() : nullptr,
+            .combine = element.op == Op::custom ? combine : nullptr,
             .root = step_.has_root() ? step_.root : 0,
             .counts = step_.has_blocks() ? gridcast::Counts(counts_) : gridcast::Counts()};
   }

@@ -171,7 +171,8 @@ void say_peak() {
 
 // A blocking call with separate buffers needs no copy of either.
 void blocking_memory(Communicator world, const std::string& company) {
-  if (company == "thread") std::thread([] { pause(); }).detach();
+  world.set_zero_copy(company == "declined");
+  if (company != "alone") std::thread([] { pause(); }).detach();
   std::vector<double> mine(8'000'000, 1), total(mine.size());
   say_peak();
   say(world.allreduce(mine, total, Op::sum));

@@ -60,6 +60,7 @@ inline constexpr std::array kElements = {
     Element{"f64_max", Type::f64, Op::max, 8, 1},
     Element{"u8x3", Type::byte, Op::custom, 1, 3},
     Element{"u32x5", Type::byte, Op::custom, 4, 5},
+    Element{"u32_by_table", Type::u32, Op::custom, 4, 1},
     Element{"i32_sum", Type::i32, Op::sum, 4, 1},
     Element{"i32_prod", Type::i32, Op::prod, 4, 1},
     Element{"i32_max", Type::i32, Op::max, 4, 1},

@@ -1,8 +1,8 @@
 """Set pieces: short stories of processes, for promises that random jobs do not reach."""
 
-from . import calls, communicators, launcher, majorities, members, resources
+from . import calls, communicators, launcher, majorities, members, operations, resources
 from .play import breaches_of
 from .rules import PIECES
 
 __all__ = ["PIECES", "breaches_of"]
-TOPICS = (calls, communicators, launcher, majorities, members, resources)
+TOPICS = (calls, communicators, launcher, majorities, members, operations, resources)

@@ -12,9 +12,15 @@ from typing import Any
 
 from .rules import PATIENCE, Breach, expect, until
 
-GRIDCAST, PROGRAM, OCEAN = (
-    os.environ.get(f"AUDIT_{name}", "") for name in ("GRIDCAST", "PROGRAM", "OCEAN")
-)
+
+def client(name: str) -> str:
+    """The path of a program of ../client."""
+    return os.environ.get("AUDIT_FORGER", f"{os.environ.get('AUDIT_CLIENTS')}/{name}")
+
+
+GRIDCAST = os.environ.get("AUDIT_GRIDCAST", "")
+OCEAN = os.environ.get("AUDIT_FORGER", os.environ.get("AUDIT_OCEAN", ""))
+PROGRAM = client("pieces")
 
 
 def find(pattern: str, text: str) -> re.Match[str]:

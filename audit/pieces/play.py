@@ -19,25 +19,20 @@ def breaches_of(name: str, out: Path, build: Path, forged: bool = False) -> list
     folder = out / (name + "-forged" * forged)
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(0o700)
-    programs = {
-        "AUDIT_PROGRAM": out / "client/pieces",
-        "AUDIT_OCEAN": build / "examples/ocean_model",
-    }
-    if forged:
-        (folder / "forger").touch(0o700)
-        (folder / "forger").write_text(FORGER)
-        programs = dict.fromkeys(programs, folder / "forger")
     environment = {
         "PATH": os.environ["PATH"],
         "PYTHONPATH": str(Path(__file__).parents[1]),
         "TMPDIR": str(folder),
         "AUDIT_GRIDCAST": str(out / "prefix/bin/gridcast"),
-        **{variable: str(path) for variable, path in programs.items()},
+        "AUDIT_CLIENTS": str(out / "client"),
+        "AUDIT_OCEAN": str(build / "examples/ocean_model"),
     }
     if PIECES[name].timeless:
         environment.update(AUDIT_PATIENCE="600", GRIDCAST_SUSPICION_TIMEOUT="600s")
     if forged:
-        environment.update(AUDIT_PATIENCE="2")
+        (folder / "forger").touch(0o700)
+        (folder / "forger").write_text(FORGER)
+        environment.update(AUDIT_PATIENCE="2", AUDIT_FORGER=str(folder / "forger"))
     told = subprocess.run(
         [*UNSHARE, sys.executable, "-B", "-m", "pieces", name],
         cwd=folder,

@@ -58,3 +58,9 @@ def copies() -> None:
 def copies_beside_a_thread() -> None:
     grown = growth_of_peak(launch("--grid 2x2 --emulate=false", "blocking-memory", "thread")[1])
     expect(grown < 48, f"a blocking sum of 61 MiB took {grown} MiB more")
+
+
+@piece("O9 L6")
+def copies_declined() -> None:
+    grown = growth_of_peak(launch("--grid 2x2 --emulate=false", "blocking-memory", "declined")[1])
+    expect(grown < 48, f"a blocking sum of 61 MiB took {grown} MiB more")
