@@ -72,6 +72,7 @@ Every entry has a line here.
 ### The launcher and the tools
 
 - [Starting a job on many machines](decisions/placement.md)
+- [A process founds a run or names one](decisions/runs-never-mix.md)
 - [Jobs that can never go on](decisions/stranded-jobs.md)
 - [Checking machines before a job](decisions/check.md)
 - [The benchmark: checking every byte without disturbing the clock](decisions/benchmark.md)
@@ -142,7 +143,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A node that died while it was being admitted counted as silent](bugs/death-in-admission-counts-as-silence.md)
 - [A node that an exception had left half changed ran on](bugs/half-changed-node-ran-on.md)
 - [A job stopped when exactly half of its nodes restarted](bugs/half-the-nodes-restart.md) **open**
-- [A machine with exactly half of the nodes cannot come back after a power cut](bugs/half-refused-after-a-power-cut.md) **open**
+- [A machine with exactly half of the nodes cannot come back after a power cut](bugs/half-refused-after-a-power-cut.md)
 - [A launcher that had once refused a machine never again waited for half of the nodes](bugs/launcher-remembers-a-refused-half.md)
 - [A node behind a very slow port was evicted](bugs/node-behind-a-slow-port-is-evicted.md) **open**
 - [Faults that recurred froze the job](bugs/recurring-faults-freeze-the-job.md) **open**
@@ -358,8 +359,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A spare machine that was refused ended a job whose other half was only cut off](bugs/spare-machine-ends-a-cut-job.md)
 - [A refused machine that was outside the map ended a job that waited for half of its nodes](bugs/refused-bystander-ends-a-job.md)
 - [One refused call marked a live launcher as gone for good](bugs/refused-call-marks-a-launcher-gone.md)
-- [Machines that had missed a stop took in the next job](bugs/missed-stop-lets-the-next-job-in.md) **open**
-- [A launcher that had just come back let the next job into a stopped one](bugs/returned-launcher-vouches-for-a-silent-machine.md) **open**
+- [Machines that had missed a stop took in the next job](bugs/missed-stop-lets-the-next-job-in.md)
+- [A launcher that had just come back let the next job into a stopped one](bugs/returned-launcher-vouches-for-a-silent-machine.md)
 - [Before the first map, most of the machines let the next job into a stopped one](bugs/next-job-let-in-before-the-first-map.md)
 - [A finished job waited for `start-timeout`](bugs/finished-job-waits-for-a-join.md) **open**
 - [A wrapper's exit with 0 hid a death inside the first `join()`](bugs/wrapper-hides-a-death-in-the-first-join.md)
@@ -381,16 +382,16 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With one task a rank, a kill that was asked for failed the job](bugs/asked-for-kill-fails-a-job-of-tasks.md)
 - [A launcher that was paused over the job's end exited with 0, and the others with 1](bugs/paused-launcher-splits-the-exit-code.md)
 - [The launcher killed a program that had set a short `isolation-timeout` to save its state](bugs/launcher-ignores-the-programs-isolation-timeout.md)
-- [A program's own `job-name` or `key-file` blinded the launcher](bugs/programs-own-job-name-blinds-the-launcher.md) **open**
+- [A program's own `job-name` or `key-file` blinded the launcher](bugs/programs-own-job-name-blinds-the-launcher.md)
 - [Overriding that name mixed two programs' sums](bugs/overridden-job-name-mixes-two-stages.md)
 - [A rank that was killed with its node is taken for the cause](bugs/wrapper-gets-a-killed-sibling-blamed.md) **open**
 - [A machine with only dead nodes ended a failed job with another exit code](bugs/machine-with-only-dead-nodes-splits-the-exit-code.md)
-- [What a launcher said before it gave up outlived it, and a script's jobs mixed](bugs/launcher-that-gave-up-still-counts-as-come.md) **open**
+- [What a launcher said before it gave up outlived it, and a script's jobs mixed](bugs/launcher-that-gave-up-still-counts-as-come.md)
 - [`gridcast bench` took its own pause for a hang](bugs/bench-takes-its-own-pause-for-a-hang.md)
 - [`--no-labels` added a last newline](bugs/no-labels-adds-a-last-newline.md)
 - [`--no-labels` joined an unfinished line to other output](bugs/no-labels-joins-an-unfinished-line-to-others.md)
-- [A launcher that was killed as it waited could not come back](bugs/launcher-killed-while-waiting-is-kept-out.md) **open**
-- [An old stop keeps a machine out of a later run](bugs/old-stop-note-keeps-a-machine-out-of-a-fresh-run.md) **open**
+- [A launcher that was killed as it waited could not come back](bugs/launcher-killed-while-waiting-is-kept-out.md)
+- [An old stop keeps a machine out of a later run](bugs/old-stop-note-keeps-a-machine-out-of-a-fresh-run.md)
 - [A second program on fewer nodes was ended as it joined](bugs/smaller-second-job-is-ended-as-it-joins.md)
 - [A job that had finished in part was failed for a crash that had been made good](bugs/finished-jobs-joiners-blame-a-mended-crash.md)
 - [`--fail-fast` ended a job whose dead node was to be restarted](bugs/fail-fast-ends-a-job-that-restarts-should-mend.md)

@@ -1,4 +1,4 @@
-# A machine with exactly half of the nodes cannot come back after a power cut (open)
+# A machine with exactly half of the nodes cannot come back after a power cut
 
 **How it showed.** An independent tester froze the second of two machines for 12 s, killed its processes, and ran the command there again. It was refused, and the job was ended,
 though the other half had the lowest node and [could have gone on](half-the-nodes-restart.md).
@@ -16,3 +16,5 @@ That needs a disk that can be trusted to be neither old nor copied, which nothin
 
 **Test.** `jobs.HalfUnderALauncher.lose_power_with_their_machine_which_then_comes_back` is expected to fail.
 `are_not_replaced_by_the_next_jobs_after_a_stop_that_the_rest_missed` passes, and gave that sum without the condition.
+
+**Closed.** A process now [founds a run or names one](../decisions/runs-never-mix.md), which replaces the rules above.

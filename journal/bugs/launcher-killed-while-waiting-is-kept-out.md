@@ -1,4 +1,4 @@
-# A launcher that was killed as it waited could not come back (open in part)
+# A launcher that was killed as it waited could not come back
 
 **How it showed.** An independent tester started the first and last of four machines, and killed the last one's launcher. Six seconds later the other two came, and the run began. The last machine's next launcher was refused for good.
 
@@ -13,3 +13,5 @@
 **Still open.** The first machine begins the run, and counts the silence from when it last heard news of that launcher, even second-hand. So it still begins if the last machine comes within 3 s of that.
 `one_that_is_killed_just_before_the_last_come_may_come_back` is expected to fail. Waiting for a new beat from every machine, once all have come, should close this. It would delay every start, and is not written.
 The earlier fix stays, since its bug was a wrong sum.
+
+**Closed.** A process now [founds a run or names one](../decisions/runs-never-mix.md), which replaces the rules above.

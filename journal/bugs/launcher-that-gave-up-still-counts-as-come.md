@@ -19,3 +19,5 @@ By then the others have fallen silent too. Tasks of `mpirun` or Slurm do not sta
 **Still open.** Nothing tells a script's commands apart but time, since programs may differ between machines. A launcher that is held up for seconds just as the others refuse can still meet their next command,
 as can one whose patience outlasts theirs. docs/cluster.md says to end a script at a command that fails.
 A launcher cannot tell that from the same command, run again where it had given up. `one_that_waits_longer_does_not_run_with_the_others_next_command` is expected to fail.
+
+**Closed.** A process now [founds a run or names one](../decisions/runs-never-mix.md), which replaces the rules above.

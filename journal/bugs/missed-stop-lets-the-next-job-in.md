@@ -1,4 +1,4 @@
-# Machines that had missed a stop took in the next job (fixed, unless the stopped machine forgets)
+# Machines that had missed a stop took in the next job
 
 **How it showed.** An independent tester began a cut between two machines with TCP resets, and stopped the job on the second. The next job there, with another input, was let into the old run,
 and [sums mixed old and new inputs](refused-call-marks-a-launcher-gone.md). Reading that again showed a plainer case, which needs no resets: stop the job on one machine of three while it is cut off, mend the network, and start the next job there.
@@ -22,3 +22,5 @@ The message's advice failed as written, because the launcher that gave it was st
 
 **Still open.** If that folder has no room for the note (the launcher warns), or is emptied, as a reboot may do, or the next job has another `TMPDIR`, or starts on a machine that had left before the stop, nothing there knows of the stop, and the old rules apply.
 A run that can go on then takes its command as "come back", as is documented, and so does half of one whose cut began with resets. `nor_if_the_stop_was_then_forgotten` is expected to fail.
+
+**Closed.** A process now [founds a run or names one](../decisions/runs-never-mix.md), which replaces the rules above.

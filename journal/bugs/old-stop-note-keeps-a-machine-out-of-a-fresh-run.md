@@ -1,4 +1,4 @@
-# An old stop keeps a machine out of a later run (open)
+# An old stop keeps a machine out of a later run
 
 **How it showed.** An independent tester stopped a waiting launcher, and started the job again. That machine's new launcher was killed half a second before the last machine came, and the run began.
 Its next one was refused, as "stopped on this machine". The message names the file to remove.
@@ -11,3 +11,5 @@ Removing the note once a launcher meets others that wait is no better: they may 
 **Test.** `jobs.CommandsThatStartedNothing.a_stop_that_is_older_than_the_run_keeps_no_machine_out` is expected to fail. In place of the timed kill, it gives the launcher that sees the run begin another temporary folder.
 
 The tester also found that docs/cluster.md promised a note for every end by `--fail-fast`. A failed rank leaves none, and it now says so. No mixing was seen from that.
+
+**Closed.** A process now [founds a run or names one](../decisions/runs-never-mix.md), which replaces the rules above.

@@ -1,4 +1,4 @@
-# A program's own `job-name` or `key-file` blinded the launcher (open)
+# A program's own `job-name` or `key-file` blinded the launcher
 
 **How it showed.** An independent tester's program gave `job-name` in `JoinOptions::settings`, under `gridcast run`. The job ran, but `gridcast status` said that no node answered,
 a machine could not come back, and a job without a majority was not ended (2 of 2). A `key-file` did the same.
@@ -14,3 +14,5 @@ Another tester found that such a program's node is not restarted if a rank dies 
 by the mistake that also ended jobs which a restart would have mended. That was the commoner case, so its fix stays.
 
 **Tests.** `jobs.ProgramsOwnSettings.a_job_name_does_not_blind_the_launcher`, `nor_does_one_that_a_wrapper_sets`, `nor_does_a_key_file` and `nor_does_a_job_name_hide_a_death_with_0_from_fail_fast` are expected to fail.
+
+**Closed.** A process now [founds a run or names one](../decisions/runs-never-mix.md), which replaces the rules above.

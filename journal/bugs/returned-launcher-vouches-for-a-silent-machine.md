@@ -23,3 +23,5 @@ and took it for a fresh beat. It then found that port closed, and so had "seen i
 
 **Still open.** That refusal is wider than the cost above says: it is enough that all the launchers that call a machine went with it. Calling a machine once its own connection closes might mend it, and was not tried.
 `jobs.HalfUnderALauncher.come_back_on_eight_machines_whichever_they_are` is expected to fail. The fix stays, since mixed runs are worse.
+
+**Closed.** A process now [founds a run or names one](../decisions/runs-never-mix.md), which replaces the rules above.

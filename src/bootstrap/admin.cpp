@@ -10,12 +10,12 @@ namespace {
 
 Coroutine<AdminReply> ask(const config::HostPort& address, const config::Key& key,
                           const AdminQuestion& question, Duration timeout,
-                          const std::string& job_name) {
+                          const Addressee& addressee) {
   AdminReply reply;
   try {
     Socket socket = co_await connect_to(address, timeout);
     const SocketTimeout deadline(socket, timeout);
-    const Greeting greeting = AdminGreeting{question.node, question.request, job_name};
+    const Greeting greeting = AdminGreeting{question.node, question.request, addressee};
     reply = Handshake::understand<AdminReply>(co_await greet(socket, key, greeting));
   } catch (const std::system_error& error) {
     const bool silent = error.code() == asio::error::operation_aborted ||
@@ -31,7 +31,7 @@ Coroutine<AdminReply> ask(const config::HostPort& address, const config::Key& ke
 
 std::vector<AdminReply> ask_nodes(std::span<const config::NodeAddress> addresses,
                                   const config::Key& key, std::span<const AdminQuestion> questions,
-                                  Duration timeout, const std::string& job_name) {
+                                  Duration timeout, const Addressee& addressee) {
   constexpr std::size_t kAtOnce = 512;  // Well under the usual limit of 1,024 open files.
   std::vector<AdminReply> replies(questions.size());
   std::size_t next = 0;
@@ -41,7 +41,7 @@ std::vector<AdminReply> ask_nodes(std::span<const config::NodeAddress> addresses
       AdminReply& reply = replies[next++];
       if (index(question.node) < addresses.size()) {
         reply =
-            co_await ask(addresses[index(question.node)].main, key, question, timeout, job_name);
+            co_await ask(addresses[index(question.node)].main, key, question, timeout, addressee);
       } else {
         reply.problem = "the address file has no such node";
       }

@@ -55,11 +55,17 @@ struct AdminReply {
   auto fields() { return std::tie(status, problem, job); }
 };
 
+// Whose nodes are to answer and obey. What is left empty fits any.
+struct Addressee {
+  config::RunId run = config::RunId::none;
+  std::string job_name = {};
+  auto fields() { return std::tie(run, job_name); }
+};
+
 // Asks many nodes at once, and gives one reply for each question. A node that has not answered
-// within `patience` of being called counts as silent. Given a `job_name`, no other job's nodes
-// answer or obey.
+// within `patience` of being called counts as silent.
 std::vector<AdminReply> ask_nodes(std::span<const config::NodeAddress> addresses,
                                   const config::Key& key, std::span<const AdminQuestion> questions,
-                                  Duration timeout, const std::string& job_name = {});
+                                  Duration timeout, const Addressee& addressee = {});
 
 }  // namespace gridcast::bootstrap

@@ -33,6 +33,8 @@ constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kTimeToDenyDeath = 1500ms;
 constexpr Duration kFirstRetry = 2ms;
 constexpr Duration kLastRetry = 200ms;
+// Neighbours enter a run or a stage at slightly different moments, which is worth no warning.
+constexpr Duration kQuietlyApart = 2s;
 
 // One end of each link calls. The other only probes, to learn whether the caller has died, or to
 // wake it from standby.
@@ -86,6 +88,10 @@ class Connector::Desk {
       if (job_.neighbours_stand_by) spawn_for_good(let_standby_lifelines_go());
       open_ = true;
     });
+  }
+
+  void name_run(config::RunId run) {
+    asio::post(context_, [this, run] { gate_.name_run(run); });
   }
 
   void stop_taking_ranks() { takes_ranks_ = false; }
@@ -175,6 +181,23 @@ class Connector::Desk {
 
   void report_stray(const std::string& why) {
     poller_.post([=, this] { listener_.stray_call(why); });
+  }
+
+  // Whether the neighbour is of this run and stage. If not, says why.
+  bool passes_gate(Direction side, const Credentials& theirs) {
+    const RunGate::Verdict verdict = gate_.judge(side, theirs);
+    if (verdict.objection.empty()) {
+      warn_of_gate_at_.erase(side);
+      return true;
+    }
+    report(side, verdict.objection, verdict.gives_up);
+    const Time now = os::clock_now();
+    if (Time& due = warn_of_gate_at_.try_emplace(side, now + kQuietlyApart).first->second;
+        due <= now) {
+      due = kNever;
+      config::Log::of_node(settings_).warning(verdict.objection);
+    }
+    return false;
   }
 
   void note_shortage(int error) {
@@ -313,7 +336,8 @@ class Connector::Desk {
   }
 
   NeighbourGreeting greeting_for(const Side& side) const {
-    return {job_.terms(), settings_.node(), neighbour(side.direction), side.direction, machine_};
+    return {job_.terms(),   settings_.node(), neighbour(side.direction),
+            side.direction, machine_,         gate_.credentials(side.direction)};
   }
 
   // The caller makes both, since a firewall may let only its calls through.
@@ -372,7 +396,10 @@ class Connector::Desk {
     const Greeting greeting = greeting_for(side);
     Handshake handshake(socket, job_.key, Handshake::Role::caller);
     const auto welcome = Handshake::understand<Welcome>(co_await handshake.greet(greeting));
+    if (welcome.astray) co_return report_stray(welcome.refusal);
+    if (!passes_gate(side.direction, welcome.credentials)) co_return;
     if (welcome.ready) {
+      gate_.note_link(side.direction, welcome.credentials);
       // No link comes up without lifelines, but one that has them is not held up for new ones.
       const bool needs_lifelines = !settings_.timeouts.evicts_silent_nodes;
       if (needs_lifelines && side.lifeline.expired()) {
@@ -385,8 +412,6 @@ class Connector::Desk {
       co_await hand_over(side, socket, handshake, welcome.machine);
     } else if (welcome.refusal.empty()) {
       report(side.direction, "it is waiting for its ranks", false);
-    } else if (welcome.astray) {
-      report_stray(welcome.refusal);
     } else {
       report(side.direction, welcome.refusal, true);
     }
@@ -434,11 +459,15 @@ class Connector::Desk {
   }
 
   Coroutine<> answer(const NeighbourGreeting& call, Handshake& handshake, Socket& socket) {
-    Welcome welcome{
-        .refusal = refusal(call), .machine = machine_, .astray = !is_for_this_node(call)};
-    welcome.ready = open_ && welcome.refusal.empty();
-    co_await handshake.send(base::encode(welcome));
     const Direction side = opposite(kDirections[index(call.direction) % kDirections.size()]);
+    Welcome welcome{.machine = machine_,
+                    .astray = !is_for_this_node(call),
+                    .credentials = gate_.credentials(side)};
+    const bool belongs = !welcome.astray && passes_gate(side, call.credentials);
+    if (welcome.astray || belongs) welcome.refusal = refusal(call);
+    welcome.ready = open_ && belongs && welcome.refusal.empty();
+    if (welcome.ready) gate_.note_link(side, call.credentials);
+    co_await handshake.send(base::encode(welcome));
     if (welcome.astray) {
       report_stray(welcome.refusal);
     } else if (!welcome.refusal.empty()) {
@@ -451,8 +480,9 @@ class Connector::Desk {
     os::reset_on_close(socket.native_handle());
     // A proxy closes what is idle, and a neighbour that is paused could not deny its death.
     const bool is_direct = call.port == port_of(socket.remote_endpoint());
-    const Welcome welcome{.ready = open_ && is_direct && is_for_this_node(call.link) &&
-                                   refusal(call.link).empty()};
+    const Welcome welcome{
+        .ready = open_ && is_direct && is_for_this_node(call.link) && refusal(call.link).empty() &&
+                 passes_gate(opposite(call.link.direction), call.link.credentials)};
     co_await handshake.send(base::encode(welcome));
     if (!welcome.ready) co_return;
     take_lifeline(*sides_.at(opposite(call.link.direction)), std::move(socket), !call.is_callers);
@@ -465,6 +495,7 @@ class Connector::Desk {
     if (caller.node != settings_.node() || caller.slot == 0) {
       return who + " called another node than its own";
     }
+    if (call.run != settings_.run) return who + " and its node's leader differ in `rejoin`";
     if (attached_.contains(call.rank)) return who + " is running twice";
     return call.trouble;
   }
@@ -488,7 +519,9 @@ class Connector::Desk {
 
   Coroutine<> answer(const AdminGreeting& call, Handshake& handshake, Socket& /*socket*/) {
     AdminReply reply{.problem = fmt::format("that is node {}", index(settings_.node()))};
-    if (!call.job_name.empty() && call.job_name != settings_.job_name) {
+    const auto& [run, job_name] = call.addressee;
+    if ((run != config::RunId::none && run != gate_.run()) ||
+        (!job_name.empty() && job_name != settings_.job_name)) {
       reply.problem = "another job runs there";
     } else if (call.to == settings_.node()) {
       asio::steady_timer served(context_);
@@ -508,6 +541,8 @@ class Connector::Desk {
   os::Poller& poller_;
   Listener& listener_;
   StandbyLifelines standby_lifelines_;
+  RunGate gate_{settings_};
+  std::map<Direction, Time> warn_of_gate_at_;
   const std::uint64_t machine_ = os::machine_identity();
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
                        [this](int error) { note_shortage(error); }};
@@ -529,6 +564,8 @@ Connector::Connector(JobConfig& job, os::Poller& poller, Listener& listener)
 Connector::~Connector() = default;
 
 void Connector::open_lines() { desk_->open_lines(); }
+
+void Connector::name_run(config::RunId run) { desk_->name_run(run); }
 
 void Connector::stop_taking_ranks() { desk_->stop_taking_ranks(); }
 

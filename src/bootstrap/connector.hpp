@@ -49,6 +49,8 @@ class Connector {
 
   // From now on, keeps a line to each neighbour, calling again for as long as it takes.
   void open_lines();
+  // For a founder, once the first map has admitted it.
+  void name_run(config::RunId run);
   // A rank that has heard of the node's end may at once call for the next node of this name. From
   // now on it finds nobody, and so calls again.
   void stop_taking_ranks();

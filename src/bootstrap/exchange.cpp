@@ -118,7 +118,8 @@ JobConfig JobConfig::from_exchange(const config::Settings& settings, const Excha
                 .key = config::Key(std::as_bytes(std::span(greetings.front())))};
   // The key keeps this run from any other. Its recordings must be told from theirs too.
   const config::Digest run = job.key.derive("run", {});
-  job.settings.job_name += fmt::format("/{:02x}", fmt::join(std::span(run).first(8), ""));
+  job.settings.run = config::run_from(std::as_bytes(std::span(run)));
+  job.settings.job_name += '/' + run_text(job.settings.run);
   if (!settings.placement_given) job.settings.placement = placement_of(settings, greetings);
 
   own.listening.host = one_machine ? "127.0.0.1" : "0.0.0.0";

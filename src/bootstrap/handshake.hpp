@@ -19,6 +19,7 @@
 #include "bootstrap/admin.hpp"
 #include "bootstrap/job_config.hpp"
 #include "bootstrap/local_socket.hpp"
+#include "bootstrap/run_gate.hpp"
 #include "fabric/packet.hpp"
 
 namespace gridcast::bootstrap {
@@ -34,7 +35,8 @@ struct NeighbourGreeting {
   NodeId to{};
   Direction direction{};  // Of `to`, as `from` sees it.
   std::uint64_t machine = 0;
-  auto fields() { return std::tie(terms, from, to, direction, machine); }
+  Credentials credentials;
+  auto fields() { return std::tie(terms, from, to, direction, machine, credentials); }
 };
 
 struct RankGreeting {
@@ -42,14 +44,15 @@ struct RankGreeting {
   Rank rank = 0;
   std::string
       trouble;  // If the rank knows that it cannot take part, so that the node need not wait.
-  auto fields() { return std::tie(terms, rank, trouble); }
+  config::RunId run = config::RunId::none;  // That it was started with.
+  auto fields() { return std::tie(terms, rank, trouble, run); }
 };
 
 struct AdminGreeting {
   NodeId to{};
   AdminRequest request;
-  std::string job_name;  // Empty: whichever job it is.
-  auto fields() { return std::tie(to, request, job_name); }
+  Addressee addressee;
+  auto fields() { return std::tie(to, request, addressee); }
 };
 
 // For a connection that carries nothing, and closes only when one end's process does. A child that
@@ -70,7 +73,8 @@ struct Welcome {
   std::string refusal;  // If calling again cannot help, or the call went astray.
   std::uint64_t machine = 0;
   bool astray = false;  // The call reached another job or node, so the next may fare better.
-  auto fields() { return std::tie(ready, refusal, machine, astray); }
+  Credentials credentials = {};
+  auto fields() { return std::tie(ready, refusal, machine, astray, credentials); }
 };
 
 // All that a node sends which has ended, and cannot wait for a paused neighbour's nonce. The

@@ -7,13 +7,18 @@
 
 #include "base/checksum.hpp"
 #include "bootstrap/local_socket.hpp"
+#include "bootstrap/mailbox.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
+#include "os/command_line.hpp"
 #include "os/machine.hpp"
 #include "sources.hpp"
 
 namespace gridcast::bootstrap {
 namespace {
+
+// The one term that is no setting. It sorts after `programs-differ`, which is the better complaint.
+constexpr const char* kCommand = "the command";
 
 config::Key read_key(const config::Settings& settings) {
   if (!settings.key_file.empty()) return config::Key::read(settings.key_file);
@@ -42,7 +47,31 @@ std::string shortened(const std::string& text) {
                      base::checksum(std::as_bytes(std::span(text))));
 }
 
+// The run is part of the name, which sockets and recordings go by.
+config::Settings with_run(config::Settings settings) {
+  const Mailbox launcher(settings.mailbox);
+  settings.run = launcher.run();
+  if (settings.run == config::RunId::none) {
+    settings.run = settings.rejoin;
+    return settings;
+  }
+  settings.rejoin = config::RunId::none;
+  settings.key_file = launcher.place_of(Mailbox::kKey);
+  settings.job_name += '/' + run_text(settings.run);
+  return settings;
+}
+
 }  // namespace
+
+std::string command_digest(std::span<const std::string> command) {
+  if (command.empty()) return "";
+  const std::string program = std::filesystem::path(command.front()).filename();
+  if (command.size() == 1) return program;
+  std::string arguments;
+  for (const std::string& word : command.subspan(1)) arguments += word + '\0';
+  return fmt::format("{} (arguments with checksum {:x})", program,
+                     base::checksum(std::as_bytes(std::span(arguments))));
+}
 
 std::vector<config::HostPort> listening_places(const config::Settings& settings,
                                                const config::NodeAddress& own) {
@@ -62,8 +91,10 @@ std::vector<config::HostPort> listening_places(const config::Settings& settings,
   return needed;
 }
 
-JobConfig JobConfig::from_files(const config::Settings& settings) {
+JobConfig JobConfig::from_files(const config::Settings& given) {
+  const config::Settings settings = with_run(given);
   JobConfig job{.settings = settings, .key = read_key(settings)};
+  if (!settings.programs_differ) job.command = command_digest(os::command_line());
   if (settings.addresses.empty()) {
     if (settings.shape.size() > 1) {
       throw std::invalid_argument(fmt::format(
@@ -104,8 +135,8 @@ void JobConfig::open_local_socket() {
 }
 
 std::string JobConfig::local_name(NodeId node) const {
-  const std::string facts =
-      fmt::format("local {} {} {}", settings.job_name, index(node), os::clock_name());
+  const std::string facts = fmt::format("local {} {} {} {}", settings.job_name, settings.stage,
+                                        index(node), os::clock_name());
   const config::Digest digest = key.sign(std::as_bytes(std::span(facts)));
   return '\0' + fmt::format("gridcast-{:02x}", fmt::join(std::span(digest).first(16), ""));
 }
@@ -132,6 +163,8 @@ AgreedSettings JobConfig::terms() const {
       {"algorithms", shortened(algorithms)},
       {"encrypt", settings.encrypt ? "true" : "false"},
       {"job-name", shortened(settings.job_name)},
+      {"programs-differ", settings.programs_differ ? "true" : "false"},
+      {kCommand, command},
       {"heartbeat", config::time_text(settings.timeouts.heartbeat)},
       {"evict-silent", settings.timeouts.evicts_silent_nodes ? "true" : "false"},
       {"suspicion-timeout", config::time_text(settings.timeouts.suspicion)}};
@@ -142,6 +175,12 @@ std::optional<std::string> JobConfig::disagreement(const AgreedSettings& theirs,
   for (const auto& [setting, mine] : terms()) {
     const auto found = theirs.find(setting);
     if (found != theirs.end() && found->second == mine) continue;
+    if (setting == kCommand && found != theirs.end()) {
+      return fmt::format(
+          "{} runs {}, and {} runs {}. If they are one job all the same, give all of it "
+          "--programs-differ, or GRIDCAST_PROGRAMS_DIFFER=true",
+          settings.who(), mine, who, found->second);
+    }
     return fmt::format("`{}` must be the same everywhere, but {} has {} and {} has {}", setting,
                        settings.who(), mine, who, found == theirs.end() ? "none" : found->second);
   }

@@ -32,8 +32,10 @@ struct JobConfig {
   // A process handle for each local rank that its leader has woken from standby. It may be empty.
   std::map<Rank, os::Descriptor> woken_ranks = {};
 
+  std::string command = {};  // Its digest, if all processes must have the same.
+
   // From the address file and the key file. A job of one process needs neither.
-  static JobConfig from_files(const config::Settings& settings);
+  static JobConfig from_files(const config::Settings& given);
   // Through another launcher's channel, which all ranks must be using at once.
   static JobConfig from_exchange(const config::Settings& settings,
                                  const decltype(JoinOptions::exchange)& exchange);
@@ -53,6 +55,9 @@ struct JobConfig {
   // Comes before TCP, so that a neighbour who gets through there finds this socket too.
   void open_local_socket();
 };
+
+// A program's name and a checksum of its arguments. Its folder may differ from machine to machine.
+std::string command_digest(std::span<const std::string> command);
 
 // The numeric addresses on which a node listens.
 std::vector<config::HostPort> listening_places(const config::Settings& settings,

@@ -96,6 +96,12 @@ void Mailbox::forget_stop_order() {
   take(kStop);
 }
 
+void Mailbox::remove_all(std::string_view prefix) const {
+  for (const auto& file : std::filesystem::directory_iterator(folder_)) {
+    if (file.path().filename().string().starts_with(prefix)) std::filesystem::remove(file);
+  }
+}
+
 bool Mailbox::any_joining() const {
   std::error_code ignored;
   return std::ranges::any_of(

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "config/run_id.hpp"
 #include "gridcast/types.hpp"
 #include "os/descriptor.hpp"
 
@@ -34,11 +35,18 @@ class Mailbox {
   // These two are the launcher's: the machines that it cannot reach, and its state folder.
   static constexpr std::string_view kAbsent = "absent";
   static constexpr std::string_view kState = "state-folder";
+  // So are these. Ranks take the run and the key from here, so no setting can part them from their
+  // launcher. `gridcast status` prints the commands, and `gridcast stop` waits for the grace
+  // period.
+  static constexpr std::string_view kRun = "run";
+  static constexpr std::string_view kKey = "key";
+  static constexpr std::string_view kWaysBack = "ways-back";
+  static constexpr std::string_view kGracePeriod = "grace-period";
   // The launcher's too. Ranks then keep a note told_of(), by which their failures are put in order.
   static constexpr std::string_view kSeveralMachines = "several-machines";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-2";  // Before kState.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-3";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 
@@ -65,6 +73,12 @@ class Mailbox {
   bool order_stop(const StopOrder& order) const;
   std::optional<StopOrder> stop_order();
   void forget_stop_order();
+
+  // None if there is no launcher, or it has yet to found its run.
+  config::RunId run() const { return config::parse_run(read(kRun).value_or("")); }
+  // How the names of the notes begin by which a rank counts its joins (runtime/stage.hpp).
+  static std::string stages(Rank rank) { return "stage-" + std::to_string(rank) + "-"; }
+  void remove_all(std::string_view prefix) const;
 
   static std::string joining(Rank rank) { return std::string(kJoining) + std::to_string(rank); }
   bool any_joining() const;

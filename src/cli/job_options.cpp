@@ -6,6 +6,7 @@
 
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
+#include "os/command_line.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -15,13 +16,16 @@ constexpr std::string_view kOfTheGrid[] = {
     "dead", "cut",  "algorithms",     "placement", "machine-bandwidth"};
 constexpr std::string_view kOfTheLauncher[] = {"rank",  "addresses",    "key-file",
                                                "state", "window-table", "mailbox"};
-constexpr std::string_view kOfEveryDay[] = {"emulate", "encrypt", "log", "settings", "trace"};
+constexpr std::string_view kOfEveryDay[] = {"emulate",  "encrypt", "log",
+                                            "settings", "trace",   "grace-period"};
+constexpr std::string_view kOfTheRun[] = {"rejoin", "job-name", "programs-differ"};
 // Options in a group whose name ends so are shown only by --help-all.
 constexpr std::string_view kRare = "(rarely needed)";
 constexpr const char* kSwitchType = "[on|off]";
 
 std::string group_of(const config::Setting& setting, bool of_the_grid) {
   if (of_the_grid) return "Grid";
+  if (std::ranges::count(kOfTheRun, setting.name) > 0) return "Many machines";
   if (std::ranges::count(kOfEveryDay, setting.name) > 0) return "Settings";
   return rare_group(setting.meaning.starts_with("For tests") ? "For tests" : "Further settings");
 }
@@ -54,6 +58,12 @@ void add_settings(CLI::App& command, launch::JobSpec& job, bool of_the_grid) {
             ->group(group_of(setting, of_the_grid));
     if (name == "algorithms")
       option->multi_option_policy(CLI::MultiOptionPolicy::Join)->delimiter(',');
+    // A script whose `--rejoin "$(cat run)"` found no file must not found a run instead.
+    if (name == "rejoin") {
+      option->check([](const std::string& run) {
+        return config::parse_run(run) == config::RunId::none ? "it names no run" : "";
+      });
+    }
     if (is_switch(setting)) option->type_name(kSwitchType);
   }
 }
@@ -145,6 +155,7 @@ CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time
 
 void add_job_options(CLI::App& command, launch::JobSpec& job) {
   job.spools_output = true;
+  job.own_command = os::command_line();
   command.add_option("--state", job.state, "Keep the nodes' state folders here, and not in /tmp.")
       ->envname("GRIDCAST_STATE");
   // Gains a dead node's place back. What that saves was not measured. Off because a program that

@@ -30,9 +30,9 @@ std::shared_ptr<Folders> add_folders(CLI::App& command) {
 bool a_later_run_used(const std::filesystem::path& folder,
                       std::span<const observe::Recording> recordings) {
   const std::filesystem::path file = launch::directions_in(folder);
-  const std::string name = launch::read_directions(file).job_name;
-  const bool never_began = name.ends_with(launch::run_name("", launch::RunId::none));
-  if (name.empty() || never_began || name == recordings.front().job_name) return false;
+  const config::RunId run = launch::read_directions(file).run;
+  if (run == config::RunId::none || recordings.front().job_name.ends_with(run_text(run)))
+    return false;
   const auto written = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(file));
   return written.time_since_epoch() > observe::first_start(recordings);
 }

@@ -10,8 +10,10 @@
 #include "bootstrap/mailbox.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "config/quantities.hpp"
 #include "launch/job_locator.hpp"
 #include "launch/scratch.hpp"
+#include "launch/way_back.hpp"
 #include "observe/status_formats.hpp"
 
 namespace gridcast::cli {
@@ -24,8 +26,9 @@ struct StatusOptions {
   fs::path folder;
   fs::path addresses;
   fs::path key_file;
-  std::string job_name;
+  bootstrap::Addressee job;
   Duration patience = std::chrono::seconds(1);
+  bool only_run = false;
   bool json = false;
   bool prometheus = false;
 };
@@ -48,7 +51,7 @@ void locate(StatusOptions& options) {
     launch::refuse_if_planted(options.addresses);
   }
   const launch::JobLocator directions = launch::read_directions(options.addresses);
-  if (!directions.job_name.empty()) options.job_name = directions.job_name;
+  if (directions.run != config::RunId::none) options.job = {directions.run};
   // The launcher's own copy is still right if the user's file has been replaced.
   if (options.key_file.empty())
     options.key_file =
@@ -62,40 +65,82 @@ std::vector<observe::Answer> answers(Replies replies) {
   return all;
 }
 
-observe::JobStatus take_survey(const StatusOptions& options) {
-  const std::vector<config::NodeAddress> addresses = config::read_addresses(options.addresses);
-  const config::Key key = config::Key::read(options.key_file);
+Replies ask_all(const StatusOptions& options, std::span<const config::NodeAddress> addresses) {
   std::vector<bootstrap::AdminQuestion> questions;
   for (std::size_t node = 0; node < addresses.size(); ++node) questions.push_back({node_id(node)});
+  return bootstrap::ask_nodes(addresses, config::Key::read(options.key_file), questions,
+                              options.patience, options.job);
+}
 
-  const Time second_round = std::chrono::steady_clock::now() + options.patience;
-  const auto ask = [&] {
-    return bootstrap::ask_nodes(addresses, key, questions, options.patience, options.job_name);
-  };
-  Replies earlier = ask();
-  const auto told = std::ranges::find_if(earlier, [](auto& reply) { return !reply.job.empty(); });
-  if (told == earlier.end()) {
-    const bootstrap::Mailbox launcher(launch::read_directions(options.addresses).mailbox);
-    if (const auto absent = launcher.read(bootstrap::Mailbox::kAbsent);
-        absent && !absent->empty()) {
-      throw std::runtime_error("no node answers. The launcher here waits for " + *absent);
-    }
-    throw std::runtime_error(fmt::format("no node answers ({}). Is the job running, with this key?",
-                                         earlier.empty() ? "none is listed" : earlier[0].problem));
+// Its `rejoin` is the run, if that has begun.
+config::Settings settings_told(const StatusOptions& options, const Replies& replies) {
+  const launch::JobLocator directions = launch::read_directions(options.addresses);
+  const auto told = std::ranges::max_element(replies, {}, [](auto& it) {
+    return std::pair(it.status && it.status->member, it.job.size());
+  });
+  // Whatever answers for a launcher that has no run yet is another job.
+  const bool is_founding = !directions.mailbox.empty() && directions.run == config::RunId::none;
+  if (told != replies.end() && !told->job.empty() && !is_founding) {
+    config::SettingTexts texts = told->job;
+    texts.emplace("rejoin", "");
+    return config::read_settings(texts);
   }
-  const config::Settings job = config::read_settings(told->job);
+  const auto absent = bootstrap::Mailbox(directions.mailbox).read(bootstrap::Mailbox::kAbsent);
+  if (absent && !absent->empty()) {
+    throw std::runtime_error("no node answers. The launcher here waits for " + *absent);
+  }
+  throw std::runtime_error(fmt::format("no node answers ({}). Is the job running, with this key?",
+                                       replies.empty() ? "none is listed" : replies[0].problem));
+}
+
+observe::RunAdvice advice_for(const launch::JobLocator& directions, config::RunId run) {
+  if (run == config::RunId::none)
+    return {"", [](const auto& host) { return "start the ranks on " + host; }};
+  if (directions.run == config::RunId::none) {
+    return {run_text(run), [run](const auto& host) {
+              return fmt::format("start the ranks on {} with GRIDCAST_REJOIN={}", host,
+                                 run_text(run));
+            }};
+  }
+  const launch::WaysBack ways = launch::read_ways_back(bootstrap::Mailbox(directions.mailbox));
+  return {run_text(run),
+          [=](const auto& host) { return launch::advice_on_return(ways, host, run); }};
+}
+
+std::string name_of_run(const StatusOptions& options) {
+  const launch::JobLocator directions = launch::read_directions(options.addresses);
+  // A launcher that runs here knows it, whatever its nodes are doing.
+  const config::RunId run =
+      directions.mailbox.empty()
+          ? settings_told(options, ask_all(options, config::read_addresses(options.addresses)))
+                .rejoin
+          : directions.run;
+  if (run == config::RunId::none) throw std::runtime_error("the run has not begun");
+  return run_text(run) + '\n';
+}
+
+std::string describe_job(const StatusOptions& options) {
+  const std::vector<config::NodeAddress> addresses = config::read_addresses(options.addresses);
+  const Time second_round = std::chrono::steady_clock::now() + options.patience;
+  Replies earlier = ask_all(options, addresses);
+  const config::Settings job = settings_told(options, earlier);
   if (job.shape.size() != addresses.size()) {
     throw std::invalid_argument(fmt::format("{} does not list the nodes of a {}",
                                             options.addresses.string(), job.shape.describe()));
   }
   std::this_thread::sleep_until(second_round);
-  return {.first_map = job.first_map(),
-          .ranks_per_node = job.ranks_per_node,
-          .speed = job.speed,
-          .heartbeat = job.timeouts.heartbeat,
-          .earlier = answers(std::move(earlier)),
-          .latest = answers(ask()),
-          .hosts = config::host_names(addresses)};
+  const observe::JobStatus survey{.first_map = job.first_map(),
+                                  .ranks_per_node = job.ranks_per_node,
+                                  .speed = job.speed,
+                                  .heartbeat = job.timeouts.heartbeat,
+                                  .earlier = answers(std::move(earlier)),
+                                  .latest = answers(ask_all(options, addresses)),
+                                  .hosts = config::host_names(addresses)};
+  const observe::Diagnosis diagnosis = observe::diagnose(survey);
+  if (options.prometheus) return observe::status_metrics(survey, diagnosis);
+  const observe::RunAdvice advice =
+      advice_for(launch::read_directions(options.addresses), job.rejoin);
+  return options.json ? status_json(diagnosis, advice) : status_text(diagnosis, advice);
 }
 
 int stop(const fs::path& given) {
@@ -118,7 +163,9 @@ int stop(const fs::path& given) {
     throw std::invalid_argument(fmt::format("{} leads to no launcher here. {}, without a folder",
                                             folders.front().string(), kElsewhere));
   }
-  const Time latest = std::chrono::steady_clock::now() + 30s;
+  const auto grace = bootstrap::Mailbox(told.front()).read(bootstrap::Mailbox::kGracePeriod);
+  const Time latest =
+      std::chrono::steady_clock::now() + 30s + config::parse_time(grace.value_or("0s"));
   for (const fs::path& mailbox : told) {
     while (launch::ScratchFolder::in_use(mailbox)) {
       if (std::chrono::steady_clock::now() > latest) {
@@ -157,22 +204,20 @@ Action define_status(CLI::App& command) {
       .add_option("--key-file", options->key_file,
                   "The job's key, if that folder does not lead to it.")
       ->envname("GRIDCAST_KEY_FILE");
-  command.add_option("--job-name", options->job_name, "That of a job which was started by hand.")
+  command
+      .add_option("--job-name", options->job.job_name, "That of a job which was started by hand.")
       ->envname("GRIDCAST_JOB_NAME");
   add_time(command, "--patience", options->patience, "For an answer, and between the two rounds.");
   // These two gain a form that programs can read. Off because people read the usual output. Turn
   // them on for scripts and for monitoring. Nothing was measured, and they have no journal entry.
   CLI::Option* json = command.add_flag("--json", options->json, "Print JSON.");
-  command.add_flag("--prometheus", options->prometheus, "Print metrics.")->excludes(json);
+  CLI::Option* metrics =
+      command.add_flag("--prometheus", options->prometheus, "Print metrics.")->excludes(json);
+  command.add_flag("--run", options->only_run, "Print only the run's name, for --rejoin.")
+      ->excludes(json, metrics);
   return [options] {
     locate(*options);
-    const observe::JobStatus survey = take_survey(*options);
-    const observe::Diagnosis diagnosis = observe::diagnose(survey);
-    if (options->prometheus) {
-      fmt::print("{}", observe::status_metrics(survey, diagnosis));
-    } else {
-      fmt::print("{}", options->json ? status_json(diagnosis) : status_text(diagnosis));
-    }
+    fmt::print("{}", options->only_run ? name_of_run(*options) : describe_job(*options));
     return 0;
   };
 }

@@ -223,6 +223,8 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_timeout<&Timeouts::isolation>},
     {"start-timeout", "120s", "How long a process waits for a map that admits its node.",
      read_timeout<&Timeouts::start>},
+    {"grace-period", "25s", "How long the launcher leaves ranks between SIGTERM and SIGKILL.",
+     [](Settings& into, Text text) { into.grace_period = parse_time(text); }},
     {"transport", "auto", "`tcp`, or `auto`: shared memory between emulated nodes on one machine.",
      read_transport},
     {"path-window", "auto",
@@ -251,9 +253,16 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"key-file", "", "The job's secret: 16 random bytes or more, in a file of mode 600.",
      [](Settings& into, Text text) { into.key_file = text; }},
     {"job-name", "",
-     "Tells apart jobs that share a key. By default it is made from their addresses. A launcher "
-     "adds a number for the run.",
+     "Tells apart jobs that share a key, and the programs of one script. By default it is made "
+     "from the addresses.",
      [](Settings& into, Text text) { into.job_name = text; }},
+    {"rejoin", "",
+     "The run to return to, as `gridcast status` prints it. Without it, a new run is founded.",
+     [](Settings& into, Text text) { into.rejoin = parse_run(text); }},
+    // Gains jobs of several programs, and no speed. Off because ranks of two jobs could then be
+    // taken for one. Turn it on if they differ on purpose. See journal/decisions/runs-never-mix.md.
+    {"programs-differ", "false", "Whether ranks may have different programs or arguments.",
+     [](Settings& into, Text text) { into.programs_differ = parse_switch(text); }},
     {"listen", "", "A numeric address to listen on, instead of the node's own.", read_listen},
     {"state", "", "A folder in which node N keeps `node-N/`, for people to read.",
      [](Settings& into, Text text) { into.state = text; }},

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "config/impairment.hpp"
+#include "config/run_id.hpp"
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
@@ -53,6 +54,9 @@ struct Settings {
   std::filesystem::path addresses;
   std::filesystem::path key_file;
   std::string job_name;
+  RunId rejoin = RunId::none;
+  bool programs_differ = false;
+  Duration grace_period{};
   std::string listen;
   std::filesystem::path state;
   std::filesystem::path mailbox;
@@ -65,6 +69,9 @@ struct Settings {
   std::optional<FaultInjection> strike;
   // No setting: a JobConfig fills it in from the address file or the exchange.
   observe::Hosts hosts;
+  // Nor is this: the launcher's run, the exchange's, or `rejoin`. A founder has none.
+  RunId run = RunId::none;
+  std::uint32_t stage = 0;  // Nor is this, which join() counts (runtime/stage.hpp).
 
   // For warnings: "node 5 at (1,1) of rack2-03".
   std::string describe(NodeId any) const { return observe::describe_node(shape, any, hosts); }

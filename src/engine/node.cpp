@@ -48,6 +48,7 @@ class Node::Parts {
   Time advance(Time now);
   bool finished() const { return finished_; }
   Status status() const;
+  std::uint64_t map_nonce() const { return agreement_.map_nonce(); }
   void list_working_set(base::WorkingSet& set) const;
   fabric::Router& router() { return router_; }
 
@@ -324,6 +325,7 @@ void Node::command(Slot slot, Command command) { parts_->command(slot, std::move
 Time Node::advance(Time now) { return parts_->advance(now); }
 bool Node::finished() const { return parts_->finished(); }
 Status Node::status() const { return parts_->status(); }
+std::uint64_t Node::map_nonce() const { return parts_->map_nonce(); }
 void Node::list_working_set(base::WorkingSet& set) const { parts_->list_working_set(set); }
 void Node::set_link_share(Direction direction, double share_of_bandwidth) {
   parts_->router().set_link_share(direction, share_of_bandwidth);

@@ -96,6 +96,8 @@ class Node {
   // True after Left or Refused went to every rank. The driver sends what it holds, and closes.
   bool finished() const;
   Status status() const;
+  // Random, and the same on all nodes that hold this map. That of the first map names the run.
+  std::uint64_t map_nonce() const;
   void list_working_set(base::WorkingSet& set) const;
   // Makes an emulated outgoing link slower than the rest, as a faulty one would be.
   void set_link_share(Direction direction, double share_of_bandwidth);

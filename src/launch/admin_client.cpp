@@ -10,11 +10,11 @@ AdminClient::AdminClient(asio::io_context& io, std::vector<config::NodeAddress> 
 
 void AdminClient::ask(std::vector<bootstrap::AdminQuestion> questions, Done done) {
   constexpr Duration kPatience = std::chrono::seconds(1);
-  asio::post(worker_, [=, this, job_name = job_name_, questions = std::move(questions),
-                       done = std::move(done)] {
-    auto replies = bootstrap::ask_nodes(addresses_, key_, questions, kPatience, job_name);
-    asio::post(io_, [done, replies = std::move(replies)] { done(replies); });
-  });
+  asio::post(worker_,
+             [=, this, run = run_, questions = std::move(questions), done = std::move(done)] {
+               auto replies = bootstrap::ask_nodes(addresses_, key_, questions, kPatience, {run});
+               asio::post(io_, [done, replies = std::move(replies)] { done(replies); });
+             });
 }
 
 }  // namespace gridcast::launch

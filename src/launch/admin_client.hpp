@@ -16,8 +16,8 @@ class AdminClient {
   AdminClient(asio::io_context& io, std::vector<config::NodeAddress> addresses,
               const config::Key& key);
 
-  // From now on, only the nodes of this job answer.
-  void name_job(std::string job_name) { job_name_ = std::move(job_name); }
+  // From now on, only the nodes of this run answer.
+  void name_run(config::RunId run) { run_ = run; }
   // Errands run in order, and `done` runs on the launcher's thread.
   void ask(std::vector<bootstrap::AdminQuestion> questions, Done done);
 
@@ -25,7 +25,7 @@ class AdminClient {
   asio::io_context& io_;
   std::vector<config::NodeAddress> addresses_;
   config::Key key_;
-  std::string job_name_;
+  config::RunId run_ = config::RunId::none;
   asio::thread_pool worker_{1};
 };
 

@@ -38,7 +38,6 @@ GossipLog::GossipLog(asio::io_context& io, const JobLayout& layout, const config
     : io_(io),
       layout_(layout),
       key_(key),
-      stop_notes_(key, layout.self),
       listener_(std::move(listener)),
       acceptor_(io),
       life_(random_life()),
@@ -141,23 +140,28 @@ void GossipLog::call_missing() {
   }
 }
 
-bool GossipLog::is_outside(const Peer& peer) const {
-  return run_ != RunId::none && peer.who && peer.who->run == RunId::none;
+bool GossipLog::of_this_run(const Peer& peer) const {
+  if (!peer.who || peer.who->run != run_) return false;
+  return run_ != RunId::none || (layout_.rejoin == RunId::none && peer.who->rejoin == RunId::none &&
+                                 peer.who->schedulers_job == layout_.schedulers_job);
+}
+
+bool GossipLog::is_of_this_gathering(const Peer& peer) const {
+  const auto agree = [](const LauncherStatus& one, const LauncherStatus& other) {
+    return one.beat == 0 || other.beat == 0 || one.life == other.life;
+  };
+  if (finishing_since_ || !std::ranges::equal(launcher_statuses_, peer.heard, agree)) return false;
+  // A gathering that has failed does not drag down a founder that had no part in it.
+  const bool have_met = peer.heard[layout_.self].beat > 0 ||
+                        (peer.who && launcher_statuses_[peer.who->machine].beat > 0);
+  return have_met || std::ranges::none_of(peer.heard, &LauncherStatus::left);
 }
 
 bool GossipLog::was_there(const Introduction& who) const {
   return launcher_statuses_[who.machine].life == who.life;
 }
 
-void GossipLog::begin_run() { enter(static_cast<RunId>(random_life() | 1), {}); }
-
-// One that is of no run may have been waiting to come back to any, so its note holds for all.
-bool GossipLog::note_stop() const {
-  return launcher_statuses_.size() == 1 || stop_notes_.leave(run_);
-}
-
 void GossipLog::enter(RunId run, Duration age) {
-  if (!came_back_) stop_notes_.remove(RunId::none);
   run_ = run;
   began_ = Time::clock::now() - age;
   for (const auto& peer : peers_) {
@@ -179,38 +183,34 @@ void GossipLog::start_afresh(Peer& peer) {
   peer.farewell_said = false;
 }
 
-std::vector<Introduction> GossipLog::newcomers() const {
-  std::vector<Introduction> all;
-  for (const auto& peer : peers_) {
-    if (is_outside(*peer) && peer->who && !peer->invited && !was_there(*peer->who)) {
-      all.push_back(*peer->who);
-    }
-  }
-  return all;
+std::string GossipLog::objection(const Introduction& who) const {
+  const LauncherStatus& former = launcher_statuses_[who.machine];
+  if (who.job != former.job) return "its grid, or its workload and options, differ";
+  if (who.command != former.command) return "it had another program or other arguments here";
+  return std::ranges::any_of(launcher_statuses_, &LauncherStatus::stopped) ? "it is being stopped"
+                                                                           : "";
 }
 
-void GossipLog::admit(const Introduction& newcomer) {
-  admitted_.insert(newcomer.life);
-  spread_launcher_statuses();
+std::string GossipLog::refusal() const {
+  if (layout_.machines.size() == 1) return "a job on one machine ends with its launcher";
+  std::map<std::size_t, RunId> others;
+  for (const auto& peer : peers_) {
+    if (!peer->refusal.empty()) return peer->refusal;
+    if (!peer->who || peer->who->run == RunId::none) continue;
+    if (peer->who->run == layout_.rejoin) return "";
+    if (peer->called) others[*peer->called] = peer->who->run;
+  }
+  if (others.size() < machines_to_call().size()) return "";
+  return "the other machines are of run " + run_text(others.begin()->second);
 }
 
-void GossipLog::refuse(const Introduction& newcomer, const std::string& why) {
+std::map<RunId, std::size_t> GossipLog::runs_of_peers() const {
+  std::map<RunId, std::size_t> runs;
   for (const auto& peer : peers_) {
-    if (!peer->who || peer->who->life != newcomer.life || peer->refusal == why) continue;
-    peer->refusal = why;
-    peer->refusal_due = true;
-    peer->channel->wake();
+    if (peer->who && peer->who->run != RunId::none)
+      runs.emplace(peer->who->run, peer->who->machine);
   }
-}
-
-std::map<std::size_t, std::string> GossipLog::other_runs() const {
-  std::map<std::size_t, std::string> reasons;
-  for (const auto& peer : peers_) {
-    if (!peer->who || peer->who->run == RunId::none || of_this_run(*peer)) continue;
-    std::string& why = reasons[peer->who->machine];
-    if (why.empty()) why = peer->refusal;
-  }
-  return reasons;
+  return runs;
 }
 
 void GossipLog::take(Peer& from, const Introduction& who) {
@@ -219,23 +219,10 @@ void GossipLog::take(Peer& from, const Introduction& who) {
   start_afresh(from);
 }
 
-void GossipLog::take(Peer& from, const Invitation& invitation) {
-  if (run_ != RunId::none || finishing_since_) return;
-  std::optional<std::filesystem::path> note = stop_notes_.find(invitation.run);
-  if (!note && invitation.came_back) note = stop_notes_.find(RunId::none);
-  if (note) {
-    from.refusal = fmt::format(
-        "it was stopped on this machine (to rejoin it all the same, interrupt this command, remove "
-        "{} and run it again)",
-        note->string());
-    return;
+void GossipLog::take(Peer& /*from*/, const Invitation& invitation) {
+  if (run_ == RunId::none && invitation.run == layout_.rejoin && !finishing_since_) {
+    enter(invitation.run, invitation.age);
   }
-  // Those were of launchers that may not be in the run. Its own standings follow.
-  for (std::size_t machine = 0; machine < launcher_statuses_.size(); ++machine) {
-    if (machine != layout_.self) launcher_statuses_[machine] = {};
-  }
-  came_back_ = invitation.came_back;
-  enter(invitation.run, invitation.age);
 }
 
 void GossipLog::take(Peer& from, Refusal refusal) { from.refusal = std::move(refusal.why); }
@@ -253,13 +240,17 @@ void GossipLog::take(Peer& from, Farewell farewell) {
 std::optional<GossipLog::Message> GossipLog::next_for(Peer& peer) {
   if (std::exchange(peer.introduction_due, false)) {
     const LauncherStatus& mine = launcher_statuses_[layout_.self];
-    return Introduction{layout_.self, life_, run_, mine.job, mine.command, mine.port};
+    return Introduction{layout_.self,           life_,    run_,         layout_.rejoin,
+                        layout_.schedulers_job, mine.job, mine.command, mine.port};
   }
-  if (is_outside(peer) && peer.who && !peer.invited) {
-    const bool founder = was_there(*peer.who);
-    peer.invited = founder || (admitted_.contains(peer.who->life) && !finishing_since_);
-    if (peer.invited) return Invitation{run_, Time::clock::now() - began_, !founder};
-    if (std::exchange(peer.refusal_due, false)) return Refusal{peer.refusal};
+  // One that has just come back itself may not have heard yet what that machine had run.
+  if (run_ != RunId::none && peer.who && peer.who->run == RunId::none && peer.who->rejoin == run_ &&
+      launcher_statuses_[peer.who->machine].beat > 0 && !peer.invited && peer.refusal.empty() &&
+      !finishing_since_) {
+    peer.refusal = objection(*peer.who);
+    if (!peer.refusal.empty()) return Refusal{peer.refusal};
+    peer.invited = true;
+    return Invitation{run_, Time::clock::now() - began_};
   }
   if (!of_this_run(peer)) return std::nullopt;
   if (std::optional<News> news = news_for(peer)) return std::move(*news);
@@ -365,10 +356,7 @@ void GossipLog::take(Peer& from, const Beats& beats) {
 void GossipLog::merge(const Peer& from) {
   const std::vector<LauncherStatus>& theirs = from.heard;
   if (theirs.size() != launcher_statuses_.size()) return;
-  if (from.who) {
-    heard_first_hand_at_[from.who->life] = ticks_;
-    seen_to_go_.erase(from.who->life);  // A firewall can refuse a call too.
-  }
+  if (run_ == RunId::none && !is_of_this_gathering(from)) return;
   const auto gave_up = [this](const LauncherStatus& it) {
     return std::ranges::count(it.ended_without, layout_.self) > 0;
   };
@@ -421,9 +409,20 @@ bool GossipLog::port_is_closed(std::size_t machine) const {
   return found_nobody_at_[machine] > heard_at_[machine] + kReplacedTicks;
 }
 
-bool GossipLog::seen_to_go(std::size_t machine) const {
-  const LauncherStatus& former = launcher_statuses_[machine];
-  return former.left || seen_to_go_.contains(former.life);
+bool GossipLog::has_gone(std::size_t machine) const {
+  const LauncherStatus& founder = launcher_statuses_[machine];
+  const auto replaces_it = [&](const auto& peer) {
+    return peer->who && peer->who->machine == machine && !was_there(*peer->who);
+  };
+  return machine != layout_.self && founder.beat > 0 &&
+         (founder.left || port_is_closed(machine) || std::ranges::any_of(peers_, replaces_it));
+}
+
+bool GossipLog::has_another_schedulers_job(std::size_t machine) const {
+  return std::ranges::any_of(peers_, [&](const auto& peer) {
+    return peer->who && peer->who->machine == machine &&
+           peer->who->schedulers_job != layout_.schedulers_job;
+  });
 }
 
 bool GossipLog::was_given_up() const {
@@ -432,24 +431,9 @@ bool GossipLog::was_given_up() const {
 }
 
 void GossipLog::note_freeze() {
-  if (Time::clock::now() - ticked_at_ > kTick * (kLostTicks - 2 * kBeatTicks)) {
-    frozen_at_ = beat_at_tick_;
-  }
-}
-
-void GossipLog::note_those_gone() {
-  constexpr std::size_t kSoonTicks = kLostTicks / 3;
   const Time now = Time::clock::now();
-  if (now - std::exchange(ticked_at_, now) > kTick * kSoonTicks) fresh_from_ = ticks_ + kBeatTicks;
-  const auto note = [this](std::size_t machine) {
-    const auto heard = heard_first_hand_at_.find(launcher_statuses_[machine].life);
-    if (heard == heard_first_hand_at_.end()) return;
-    const std::size_t last = std::min(heard->second, heard_at_[machine]);
-    if (last >= fresh_from_ && ticks_ - last <= kSoonTicks) seen_to_go_.insert(heard->first);
-  };
-  for (const auto& peer : peers_) {
-    if (peer->called && peer->channel->found_nobody()) note(*peer->called);
-    if (peer->who && replaces(*peer, peer->who->machine)) note(peer->who->machine);
+  if (now - std::exchange(ticked_at_, now) > kTick * (kLostTicks - 2 * kBeatTicks)) {
+    frozen_at_ = beat_at_tick_;
   }
 }
 
@@ -466,7 +450,6 @@ void GossipLog::tick() {
     if (peer->channel->tick() > kSilentChannelTicks) peer->channel->close();
   }
   note_freeze();
-  note_those_gone();
   drop_closed_peers();
   if (finishing_since_ && !hanging_up_) hang_up_once_heard();
   if (hanging_up_) return;
@@ -484,16 +467,8 @@ void GossipLog::tick() {
 }
 
 void GossipLog::finish() {
-  if (std::ranges::all_of(launcher_statuses_, &LauncherStatus::stopped)) stop_notes_.remove(run_);
   finishing_since_ = ticks_;
   spread_launcher_statuses();
-}
-
-void GossipLog::fall_silent() {
-  hanging_up_ = true;
-  acceptor_.close();
-  for (const auto& peer : peers_) peer->channel->close();
-  drop_closed_peers();
 }
 
 void GossipLog::hang_up_once_heard() {

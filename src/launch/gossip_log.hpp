@@ -6,21 +6,25 @@
 //
 // - A new entry goes down a binomial tree from its publisher, and reaches each launcher once.
 // - That misses whoever is below a lost launcher. So at each beat a launcher tells one of its
-// peers,
-//   in turn, which entries it holds, and is sent the rest.
+//   peers, in turn, which entries it holds, and is sent the rest.
 // - Standings go to every peer, but whole only when more than a beat has changed. They then follow
 //   all entries that the peer is not known to hold.
 //
-// The same hosts and key may serve one job after another, and a launcher may outlive its job. So
-// each run has a random number, and launchers pass on nothing unless they are of the same run:
+// Messages, each on a signed connection (channel.hpp):
 //
-// - Launchers that have just started are of none, and tell each other only how they stand. Once all
-//   have come, the first machine's draws the number.
-// - A launcher of a run invites one that it knows to have been there then. Any other is a newcomer,
-//   which needs to be admitted (return_check.hpp).
+//   Introduction          who the sender is, and of which run; first, and again once it has one
+//   Invitation, Refusal   a run's answers to a launcher that names it (gathering.hpp)
+//   Entry, Holdings       one line of the log; how many of each life's the sender holds
+//   statuses, Beats       how every machine stands, as far as the sender knows
+//   Farewell              the sender ends. A connection may break with the last statuses in it, so
+//                         it stays until those that it calls have answered, or have ended too
 //
-// A connection may break with the last standings in it. So a launcher that ends says farewell after
-// them, and stays until those that it calls have answered, or have ended too.
+// Invariants:
+//
+// - The last three rows pass only within one run, or among founders of one scheduler's job.
+// - Each life's entries are delivered once and in order, and before any status that followed them.
+// - Only a machine's own launcher raises its beat, and the status with the higher beat is the
+// later.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -30,35 +34,35 @@
 
 #include "bootstrap/mailbox.hpp"
 #include "launch/channel.hpp"
-#include "launch/job_locator.hpp"
 #include "launch/layout.hpp"
 #include "launch/majority_check.hpp"
-#include "launch/stop_notes.hpp"
 
 namespace gridcast::launch {
 
-// The first message on a connection. It is sent again once its launcher is of a run.
 struct Introduction {
   std::size_t machine = 0;
   std::uint64_t life = 0;  // Random, and new for every launcher process.
   RunId run = RunId::none;
-  std::uint64_t job = 0;  // As in its LauncherStatus.
+  RunId rejoin = RunId::none;  // These two are as in its JobLayout,
+  std::string schedulers_job;
+  std::uint64_t job = 0;  // and the rest as in its LauncherStatus.
   std::uint64_t command = 0;
   std::uint64_t port = 0;
-  auto fields() { return std::tie(machine, life, run, job, command, port); }
+  auto fields() { return std::tie(machine, life, run, rejoin, schedulers_job, job, command, port); }
 };
 
 struct LauncherStatus {
   std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
   std::uint64_t life = 0;
-  std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
-  std::uint64_t command = 0;  // Another, of the program and its arguments,
-  std::uint64_t command_less_folder = 0;  // and one that machines should share.
+  std::uint64_t job = 0;         // A fingerprint of what must be the same on every machine.
+  std::uint64_t command = 0;     // Another, of the program and its arguments,
+  bool programs_differ = false;  // which it lets differ from the others'.
   std::uint64_t port = 0;  // Another, of its address and the running kernel in which it holds that.
-  bool began = false;      // It has started its ranks.
-  bool joining = false;    // Some rank of its has called join(),
-  bool joined = false;     // and some call has returned.
-  bool left = false;       // It was interrupted, or gave up before the run began.
+  bool has_met_all = false;  // As a founder.
+  bool began = false;        // It has started its ranks.
+  bool joining = false;      // Some rank of its has called join(),
+  bool joined = false;       // and some call has returned.
+  bool left = false;         // It was interrupted, or gave up before the run began.
   bool idle = false;
   bool finishing = false;
   bool stopped = false;
@@ -70,9 +74,9 @@ struct LauncherStatus {
   std::vector<std::uint32_t> refused_by;
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
   auto fields() {
-    return std::tie(beat, life, job, command, command_less_folder, port, began, joining, joined,
-                    left, idle, finishing, stopped, any_ended, census, stranded, order, refused_by,
-                    ended_without);
+    return std::tie(beat, life, job, command, programs_differ, port, has_met_all, began, joining,
+                    joined, left, idle, finishing, stopped, any_ended, census, stranded, order,
+                    refused_by, ended_without);
   }
   bool operator==(const LauncherStatus&) const = default;
 };
@@ -100,9 +104,9 @@ class GossipLog {
   bool vacant(std::size_t machine) const;
   // Whether a call to it has been refused, well after it was last heard. A paused one's is not.
   bool port_is_closed(std::size_t machine) const;
-  // Whether its launcher has left, or was found gone too soon to have taken this one for lost.
-  // Otherwise it may have ended the run without this one.
-  bool seen_to_go(std::size_t machine) const;
+  // For a founder: whether the one that it has heard of there has given up, ended or been replaced.
+  bool has_gone(std::size_t machine) const;
+  bool has_another_schedulers_job(std::size_t machine) const;
   // Whether this launcher was frozen for long enough to be lost, and has not been heard since by
   // any that still waited for it.
   bool was_given_up() const;
@@ -110,19 +114,15 @@ class GossipLog {
   const std::set<std::uint32_t>& refused_by() const { return refused_by_; }
 
   RunId run() const { return run_; }
-  void begin_run();
-  // Keeps the next launcher on this machine out of this run, unless all machines turn out to have
-  // stopped too. Returns whether it could.
-  bool note_stop() const;
+  void begin_run(RunId run) { enter(run, {}); }
   // When the run began, on this machine's clock.
   Time began() const { return began_; }
   // Whether this launcher was admitted to a run that had begun without it.
-  bool came_back() const { return came_back_; }
-  std::vector<Introduction> newcomers() const;
-  void admit(const Introduction& newcomer);
-  void refuse(const Introduction& newcomer, const std::string& why);
-  // The machines whose launcher is of another run, each with its reason to keep this one out.
-  std::map<std::size_t, std::string> other_runs() const;
+  bool came_back() const { return run_ != RunId::none && run_ == layout_.rejoin; }
+  // Why the run that it names will not have it, if that is known.
+  std::string refusal() const;
+  // Each with the machine of one such peer.
+  std::map<RunId, std::size_t> runs_of_peers() const;
 
   // Entries that came when they were already held.
   std::size_t repeats() const { return repeats_; }
@@ -132,8 +132,6 @@ class GossipLog {
   void deliver();
   // Sends what is left. Ticks must go on until it is finished().
   void finish();
-  // After finish(), drops whatever is still unsent.
-  void fall_silent();
   bool finished() const { return hanging_up_ && peers_.empty(); }
 
  private:
@@ -149,8 +147,7 @@ class GossipLog {
   struct Invitation {
     RunId run = RunId::none;
     Duration age{};
-    bool came_back = false;
-    auto fields() { return std::tie(run, age, came_back); }
+    auto fields() { return std::tie(run, age); }
   };
   struct Refusal {
     std::string why;
@@ -179,7 +176,6 @@ class GossipLog {
     bool introduction_due = true;
     bool invited = false;
     std::string refusal;  // To it, or from it.
-    bool refusal_due = false;
     bool farewell_said = false;
     bool farewell_answer_due = false;
   };
@@ -191,12 +187,12 @@ class GossipLog {
   void connect(asio::ip::tcp::socket socket, std::optional<std::size_t> machine);
   void call_missing();
   std::vector<std::size_t> machines_to_call() const;
-  bool of_this_run(const Peer& peer) const { return peer.who && peer.who->run == run_; }
-  bool is_outside(const Peer& peer) const;
+  bool of_this_run(const Peer& peer) const;
+  bool is_of_this_gathering(const Peer& peer) const;
+  std::string objection(const Introduction& who) const;
   bool was_there(const Introduction& who) const;
   bool replaces(const Peer& peer, std::size_t machine) const;
   void note_freeze();
-  void note_those_gone();
   void enter(RunId run, Duration age);
   static void start_afresh(Peer& peer);
   std::optional<Message> next_for(Peer& peer);
@@ -220,30 +216,22 @@ class GossipLog {
   asio::io_context& io_;
   const JobLayout& layout_;
   config::Key key_;
-  StopNotes stop_notes_;
   Listener listener_;
   asio::ip::tcp::acceptor acceptor_;
   std::list<std::shared_ptr<Peer>> peers_;
   std::uint64_t life_;
   RunId run_ = RunId::none;
   Time began_;
-  bool came_back_ = false;
-  std::set<std::uint64_t> admitted_;  // Lives.
   std::deque<Entry> log_;
   std::size_t delivered_ = 0;
   Holdings next_number_;
   std::size_t repeats_ = 0;
   std::vector<LauncherStatus> launcher_statuses_;
   std::vector<std::size_t> heard_at_;  // The tick at which each machine's beat last rose.
-  // By life. What others pass on may be old, so only this shows when a launcher was still there.
-  std::map<std::uint64_t, std::size_t> heard_first_hand_at_;
   std::vector<std::size_t> found_nobody_at_;
   std::set<std::uint32_t> refused_by_;
-  std::set<std::uint64_t> seen_to_go_;  // Lives.
   std::size_t ticks_ = 0;
   Time ticked_at_ = Time::clock::now();
-  std::size_t fresh_from_ =
-      0;  // A tick. Beats before it may have waited while this one was frozen.
   std::uint64_t beat_at_tick_ = 0;
   std::optional<std::uint64_t> frozen_at_;  // Its own beat.
   std::uint64_t echoed_beat_ = 0;  // These two are its own standing, as others have sent it back.

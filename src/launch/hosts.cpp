@@ -7,6 +7,7 @@
 #include <asio/ip/host_name.hpp>
 #include <asio/ip/tcp.hpp>
 #include <filesystem>
+#include <optional>
 #include <sstream>
 
 #include "config/quantities.hpp"
@@ -56,29 +57,6 @@ void expand_list(std::string_view list, std::vector<std::string>& hosts) {
   }
 }
 
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value == nullptr ? "" : value;
-}
-
-// The variables in which one starter describes a task.
-struct Starter {
-  const char* number;
-  const char* count;
-  const char* local;
-  const char* hosts;
-  const char* local_count;
-};
-
-// mpirun comes first: inside an allocation, Slurm's variables describe mpirun's own daemons.
-constexpr Starter kStarters[] = {
-    {"OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_RANK",
-     "SLURM_JOB_NODELIST", "OMPI_COMM_WORLD_LOCAL_SIZE"},
-    {"PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "SLURM_JOB_NODELIST", "MPI_LOCALNRANKS"},
-    {"SLURM_PROCID", "SLURM_STEP_NUM_TASKS", "SLURM_LOCALID", "SLURM_STEP_NODELIST",
-     "SLURM_STEP_TASKS_PER_NODE"},
-};
-
 std::optional<asio::ip::address> look_up(const std::string& host) {
   asio::io_context io;
   asio::error_code error;
@@ -112,19 +90,6 @@ std::vector<std::string> expand_hosts(const std::string& list) {
   }
   if (hosts.empty()) throw std::invalid_argument(fmt::format("\"{}\" names no host", list));
   return hosts;
-}
-
-std::optional<SchedulerTask> this_task() {
-  for (const Starter& starter : kStarters) {
-    const std::string count = variable(starter.count);
-    if (count.empty() || variable(starter.local).empty()) continue;
-    if (parse_count(count) < 2) break;
-    return SchedulerTask{
-        parse_count(variable(starter.number)), parse_count(count),
-        parse_count(variable(starter.local)),
-        variable(starter.local_count) == count ? "127.0.0.1" : variable(starter.hosts)};
-  }
-  return std::nullopt;
 }
 
 std::string numeric_address(const std::string& host) {

@@ -1,7 +1,6 @@
-// Host lists, and what Slurm or mpirun says about this task.
+// Host lists.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,16 +10,6 @@ namespace gridcast::launch {
 // The file may be one for mpirun.
 // Throws std::invalid_argument.
 std::vector<std::string> expand_hosts(const std::string& list);
-
-struct SchedulerTask {
-  std::size_t number = 0;
-  std::size_t count = 1;
-  std::size_t local = 0;  // Its number among the tasks on its host.
-  std::string hosts;      // Empty if the starter does not say.
-};
-
-// Nothing, unless this process is one of several that srun or mpirun started together.
-std::optional<SchedulerTask> this_task();
 
 // The first address of `host`, in numeric form. Throws std::invalid_argument.
 std::string numeric_address(const std::string& host);

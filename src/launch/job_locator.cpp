@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kBeforeKeyFile = "# key-file: ";
 constexpr std::string_view kBeforeMailbox = "# mailbox: ";
-constexpr std::string_view kBeforeJobName = "# job-name: ";
+constexpr std::string_view kBeforeRun = "# run: ";
 
 // In a folder that others may write in, only the owner can replace such a file.
 bool is_own(const fs::path& file) {
@@ -54,22 +54,19 @@ void refuse_if_planted(const fs::path& file) {
       file.string(), ScratchFolder::parent().string()));
 }
 
-std::string run_name(std::string_view job_name, RunId run) {
-  return fmt::format("{}/{:016x}", job_name, static_cast<std::uint64_t>(run));
-}
-
 fs::path directions_in(const fs::path& folder) { return folder / "gridcast-job"; }
 
 void leave_directions(const fs::path& folder, std::span<const config::NodeAddress> addresses,
-                      const fs::path& key_file, const fs::path& mailbox,
-                      std::string_view job_name) {
+                      const JobLocator& job) {
+  const std::string run = job.run == config::RunId::none ? "" : run_text(job.run);
   const std::string text =
-      fmt::format("{}{}\n{}{}\n{}{}\n{}", kBeforeKeyFile, key_file.string(), kBeforeMailbox,
-                  mailbox.string(), kBeforeJobName, job_name, config::addresses_text(addresses));
+      fmt::format("{}{}\n{}{}\n{}{}\n{}", kBeforeKeyFile, job.key_file.string(), kBeforeMailbox,
+                  job.mailbox.string(), kBeforeRun, run, config::addresses_text(addresses));
   try {
     observe::replace_file(directions_in(folder), directions_in(folder).concat(".draft"), text);
     // Whatever the umask, since nobody would believe a file that all may write.
     fs::permissions(directions_in(folder), fs::perms::others_write, fs::perm_options::remove);
+    if (!run.empty()) observe::replace_file(folder / "run", folder / "run.draft", run + '\n');
   } catch (const std::runtime_error&) {
     // The disk is full, or another machine's launcher is writing the same file.
   }
@@ -82,7 +79,7 @@ JobLocator read_directions(const fs::path& file) {
   for (std::string line; std::getline(in, line);) {
     if (line.starts_with(kBeforeKeyFile)) found.key_file = line.substr(kBeforeKeyFile.size());
     if (line.starts_with(kBeforeMailbox)) found.mailbox = line.substr(kBeforeMailbox.size());
-    if (line.starts_with(kBeforeJobName)) found.job_name = line.substr(kBeforeJobName.size());
+    if (line.starts_with(kBeforeRun)) found.run = config::parse_run(line.substr(kBeforeRun.size()));
   }
   // A shared state folder may name another machine's, and then anyone could make one of that name.
   if (!has_my_launcher(found.mailbox)) found.mailbox.clear();

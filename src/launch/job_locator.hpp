@@ -8,27 +8,22 @@
 #include <span>
 
 #include "config/addresses.hpp"
+#include "config/run_id.hpp"
 
 namespace gridcast::launch {
 
-enum class RunId : std::uint64_t { none };
-
-// The `job-name` of a run's nodes, which keeps them from those of any other run.
-std::string run_name(std::string_view job_name, RunId run);
-
 struct JobLocator {
   std::filesystem::path key_file;
-  std::string job_name;
+  config::RunId run = config::RunId::none;  // Until it has begun.
   std::filesystem::path mailbox;  // Empty unless that launcher is this user's, and runs here.
 };
 
 std::filesystem::path directions_in(const std::filesystem::path& folder);
 
+// Once the run has begun, this also leaves its name alone in the file `run`, for scripts.
 // Gives up quietly, since the job runs as well without them.
 void leave_directions(const std::filesystem::path& folder,
-                      std::span<const config::NodeAddress> addresses,
-                      const std::filesystem::path& key_file, const std::filesystem::path& mailbox,
-                      std::string_view job_name);
+                      std::span<const config::NodeAddress> addresses, const JobLocator& job);
 
 // Throws std::invalid_argument if the file exists, and another user may have written it.
 void refuse_if_planted(const std::filesystem::path& file);

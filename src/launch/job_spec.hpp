@@ -17,7 +17,7 @@ struct Cluster {
   std::string machine;  // This one's name or number. Empty: find out.
   std::filesystem::path key_file;
   std::filesystem::path wiring;  // Each node's own address, for a grid with real links.
-  int first_port = 0;            // 0: any free ports on one machine, and a default on many.
+  int first_port = 0;  // 0: any free ports on one machine, and layout.cpp's choice on many.
   Duration patience = std::chrono::seconds(120);  // For a machine that has not come yet.
 };
 
@@ -27,8 +27,10 @@ struct JobSpec {
   RankTable ranks() const { return {map, static_cast<std::size_t>(ranks_per_node)}; }
   std::vector<std::string> program;             // With its arguments.
   std::map<std::string, std::string> settings;  // For every rank, by the names in the table.
-  // Whatever else must be the same on every machine. The program and its arguments may differ.
+  // If there are any, these must be the same on every machine, instead of `program`.
   std::string terms;
+  // The launcher's own words, from which the others say how to bring its machine back.
+  std::vector<std::string> own_command;
   Cluster cluster;
   std::filesystem::path state;  // Holds the nodes' state folders. Empty: temporary.
   // Gives up address space randomization if the job stays on loopback. Processes that share a core

@@ -8,17 +8,36 @@
 #include <asio/ip/tcp.hpp>
 #include <set>
 
+#include "base/checksum.hpp"
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
+#include "config/starters.hpp"
 #include "launch/hosts.hpp"
 
 namespace gridcast::launch {
 namespace {
 
+using config::SchedulerTask;
 using Hosts = std::vector<std::string>;
 using Wiring = std::vector<config::NodeAddress>;
 
-constexpr std::size_t kFirstPort = 7100;
+std::uint64_t scatter(const std::string& name) {
+  return base::checksum(std::as_bytes(std::span(name)));
+}
+
+// Jobs that start together on the same hosts need different ports, which all their launchers must
+// know before they have met. So a job that has a name takes them from that, below those that the
+// kernel hands to outgoing connections. Two jobs cannot share a wiring anyway.
+std::size_t choose_first_port(const Cluster& cluster, const std::string& name) {
+  if (cluster.first_port != 0) return cluster.first_port;
+  return name.empty() || !cluster.wiring.empty() ? 7100 : 10000 + scatter(name) % 16000;
+}
+
+// The many small jobs of an ensemble would still meet on a port now and then.
+std::string own_loopback_address(const SchedulerTask& task) {
+  const std::uint64_t bits = scatter(task.job) >> 32;
+  return fmt::format("127.{}.{}.{}", 1 + (bits >> 16) % 254, (bits >> 8) % 256, bits % 256);
+}
 
 Wiring read_wiring(const JobSpec& job) {
   if (job.cluster.wiring.empty()) return {};
@@ -31,7 +50,7 @@ Wiring read_wiring(const JobSpec& job) {
 
 // Empty for a job on this machine alone.
 Hosts find_hosts(const Cluster& cluster, const Wiring& wiring,
-                 const std::optional<SchedulerTask>& task) {
+                 const std::optional<SchedulerTask>& task, const config::Settings& given) {
   if (!cluster.hosts.empty()) return expand_hosts(cluster.hosts);
   Hosts hosts;
   for (const config::NodeAddress& node : wiring) {
@@ -40,6 +59,7 @@ Hosts find_hosts(const Cluster& cluster, const Wiring& wiring,
   if (!hosts.empty()) return hosts;
   if (!cluster.machine.empty()) throw std::invalid_argument("--machine needs --hosts or --wiring");
   if (!task) return {};
+  if (task->on_one_host) return {given.listen.empty() ? own_loopback_address(*task) : "127.0.0.1"};
   if (task->hosts.empty()) {
     throw std::invalid_argument("mpirun does not tell tasks where the others are; add --hosts");
   }
@@ -183,12 +203,22 @@ Wiring addresses_at(const std::string& listen, std::size_t nodes) {
 
 JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   const std::size_t nodes = job.map.shape().size();
-  const std::optional<SchedulerTask> task =
-      job.cluster.machine.empty() ? this_task() : std::nullopt;
+  std::optional<SchedulerTask> task = config::this_task();
+  if (task) schedulers_job = config::job_name_from(task->job);
+  if (!job.cluster.machine.empty()) task.reset();
   tasks = task.has_value();
-  Hosts hosts = find_hosts(job.cluster, addresses, task);
   const config::Settings given = given_settings(job);
+  rejoin = given.rejoin;
+  programs_differ = given.programs_differ;
+  if (tasks && rejoin != RunId::none) {
+    throw std::invalid_argument("the tasks of srun or mpirun found a run, and cannot --rejoin one");
+  }
+  Hosts hosts = find_hosts(job.cluster, addresses, task, given);
   const bool alone = hosts.empty();
+  if (given.ranks().processes() == 1 && alone && job.terms.empty() &&
+      config::given_text(job.settings, "grid").empty()) {
+    config::refuse_to_be_one_of_many_lone_jobs(job.program.at(0));
+  }
   if (alone) hosts = {"127.0.0.1"};
   if (alone && job.cluster.first_port == 0) {
     addresses = given.listen.empty() ? config::loopback_addresses(nodes)
@@ -197,7 +227,8 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   }
 
   // Each launcher has a port of its own, and each host's nodes have the ports after all those.
-  const std::size_t first_port = job.cluster.first_port == 0 ? kFirstPort : job.cluster.first_port;
+  const std::size_t first_port =
+      choose_first_port(job.cluster, given.job_name + (tasks ? schedulers_job : ""));
   machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
   if (!job.cluster.wiring.empty())
     refuse_launchers_ports(addresses, hosts, machines.size(), first_port);

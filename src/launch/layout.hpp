@@ -2,10 +2,13 @@
 #pragma once
 
 #include "config/addresses.hpp"
+#include "config/run_id.hpp"
 #include "grid/placement.hpp"
 #include "launch/job_spec.hpp"
 
 namespace gridcast::launch {
+
+using config::RunId;
 
 // One launcher and its share of the ranks. Under Slurm or mpirun that is one task, so a host may
 // hold several.
@@ -30,6 +33,9 @@ struct JobLayout {
   // many tasks it has.
   Placement placement;
   std::string job_name;
+  std::string schedulers_job;  // Empty unless srun or mpirun started this launcher among others.
+  RunId rejoin = RunId::none;  // These two are the settings.
+  bool programs_differ = false;
   // Debian gives a machine's own name a loopback address, which the others cannot reach.
   bool listen_everywhere = false;
 };

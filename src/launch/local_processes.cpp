@@ -70,6 +70,8 @@ config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout
   config::SettingTexts texts = config::grid_texts(job.map, job.ranks_per_node);
   texts.insert(job.settings.begin(), job.settings.end());
   texts["placement"] = config::placement_text(layout.placement, job.map.shape());
+  texts["rejoin"] = "";  // That was for the launcher, and not for any job that a rank may start.
+  if (!job.terms.empty()) texts["programs-differ"] = "true";
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   if (layout.listen_everywhere && config::given_text(job.settings, "listen").empty()) {
     texts.emplace("listen", "0.0.0.0");
@@ -136,6 +138,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   const config::Settings settings = config::read_settings(texts);
   isolation_timeout_ = settings.timeouts.isolation;
   start_timeout_ = settings.timeouts.start;
+  grace_period_ = settings.grace_period;
   reserved_ports_ = reserve_ports(layout, settings);
   const auto cores = choose_cores(layout.ranks.size(), settings);
   command_ = {find_program(job.program.at(0)), job.program, config::as_variables(texts)};
@@ -158,11 +161,8 @@ std::vector<NodeId> LocalProcesses::running() const {
   return numbers;
 }
 
-void LocalProcesses::start(const std::string& job_name) {
-  errands_.name_job(job_name);
-  for (auto& [name, value] : config::as_variables({{"job-name", job_name}})) {
-    command_.variables[name] = value;
-  }
+void LocalProcesses::start(RunId run) {
+  errands_.name_run(run);
   for (auto& [number, node] : nodes_) {
     if (!ending_ && node.starts == 0) start(number, node, Disk::kept);
   }
@@ -187,6 +187,10 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
   if (disk == Disk::full) command.full_folder = disks_.folder(number);
   config::SettingTexts own = link_faults_.at_start(number);
   for (Slot& slot : node.slots) {
+    if (node.starts > 0) {
+      bootstrap::Mailbox(scratch_.folder())
+          .remove_all(bootstrap::Mailbox::stages(slot.process.rank));
+    }
     own["rank"] = std::to_string(slot.process.rank);
     for (auto& [name, value] : config::as_variables(own)) command.variables[name] = value;
     // Only the terminal's foreground group may read it.
@@ -291,6 +295,10 @@ void LocalProcesses::resume(const Fault& pause) {
     const auto found = nodes_.find(number);
     if (found != nodes_.end() && !found->second.paused()) found->second.signal(SIGCONT);
   }
+}
+
+void LocalProcesses::pass_on(int signal) {
+  for (auto& [number, node] : nodes_) node.signal(signal);
 }
 
 void LocalProcesses::end(int signal) {

@@ -36,6 +36,7 @@ class LocalProcesses {
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   Duration isolation_timeout() const { return isolation_timeout_; }
+  Duration grace_period() const { return grace_period_; }
   // The first rank that ended for good. That matters only while the job has had no map.
   struct Deserter {
     Rank rank;
@@ -44,14 +45,14 @@ class LocalProcesses {
   };
   const std::optional<Deserter>& deserter() const { return deserter_; }
 
-  // Under a name that no other run has.
-  void start(const std::string& job_name);
+  void start(RunId run);
   // Returns those nodes. There are none once the job is coming to its end.
   std::vector<NodeId> restart_the_ended();
   // Of a pause, this only does the stopping.
   void strike(const Fault& fault);
   void resume(const Fault& pause);
-  // Sends every process `signal`, and starts none again.
+  void pass_on(int signal);  // To every process.
+  // The same, and starts none again.
   void end(int signal);
   // Says that `kill` or `restart` faults may come, here and under the other launchers.
   void expect_kills() { expects_kills_ = true; }
@@ -128,6 +129,7 @@ class LocalProcesses {
   std::size_t times_tended_ = 0;
   Duration isolation_timeout_{};
   Duration start_timeout_{};
+  Duration grace_period_{};
   Time ask_witnesses_at_{};
   std::optional<Deserter> deserter_;
   std::set<NodeId> out_of_the_map_;

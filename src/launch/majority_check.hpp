@@ -64,7 +64,7 @@ class MajorityCheck {
   MajorityCheck(asio::io_context& io, std::vector<config::NodeAddress> addresses,
                 const config::Key& key, std::optional<Map> first_map = std::nullopt);
 
-  void name_job(std::string job_name) { errands_.name_job(std::move(job_name)); }
+  void name_run(config::RunId run) { errands_.name_run(run); }
   // Asks this machine's running nodes, unless the last answers are still awaited.
   // A node whose ranks have several launchers is asked by all, but only one `counts` it.
   void take(const std::vector<NodeId>& running, bool counts);

@@ -57,6 +57,14 @@ bool hand_over_to_earlier_launcher(const JobSpec& job) {
   for (const std::filesystem::path& folder : running_launchers()) {
     const bootstrap::Mailbox earlier(folder);
     if (earlier.read(kIdentity) != own) continue;
+    if (const RunId run = earlier.run(); run == RunId::none || run != JobLayout(job).rejoin) {
+      throw std::invalid_argument(fmt::format(
+          "this job's launcher is already running here, {}. `gridcast stop` ends that job, and a "
+          "--job-name tells another from it",
+          run == RunId::none
+              ? "and waits for the others"
+              : "and restarts nodes that have ended if you add --rejoin " + run_text(run)));
+    }
     take_answer(earlier);  // One that came too late for another command.
     if (!earlier.leave(kRequest)) continue;
     const Time latest = std::chrono::steady_clock::now() + 10s;

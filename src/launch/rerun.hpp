@@ -1,5 +1,8 @@
-// A launcher outlives its ranks, to hear how the job ends. So the command that is run again after a
-// crash finds its port taken. It then asks that launcher to restart the nodes that have ended.
+// A launcher outlives its ranks, to hear how the job ends. So a command with --rejoin, after a
+// crash, finds its port taken. It then asks that launcher to restart the nodes that have ended.
+//
+// The request and the answer are notes in that launcher's mailbox. Only a command that names its
+// run, and has its program, asks.
 #pragma once
 
 #include <functional>
@@ -24,8 +27,8 @@ bool take_rerun(const bootstrap::Mailbox& mailbox);
 void answer_reruns(const bootstrap::Mailbox& mailbox,
                    const std::function<std::vector<NodeId>()>& restart);
 
-// Throws HandedOver, or std::invalid_argument if no node needed it. Returns true if that launcher
-// ends instead, and false if there is none or it does not answer.
+// Throws HandedOver, or std::invalid_argument if no node needed it or the run is another.
+// Returns true if that launcher ends instead, and false if there is none or it does not answer.
 bool hand_over_to_earlier_launcher(const JobSpec& job);
 
 }  // namespace gridcast::launch

@@ -96,7 +96,7 @@ void ScratchFolder::note_new_leader() const {
 void ScratchFolder::watch(int lifeline) {
   // Whatever ends the launcher, by its group or by its name, must miss this process.
   ::prctl(PR_SET_NAME, "scratch-watcher");
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, SIG_IGN);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
   ::dup2(lifeline, STDIN_FILENO);
   ::closefrom(STDOUT_FILENO);
   char nothing = 0;

@@ -66,6 +66,8 @@ class Agreement {
   // Only the leader of a survey finds that, and only in a job whose deaths are final.
   bool first_map_is_impossible() const { return first_map_is_impossible_; }
   Epoch epoch() const { return last_ ? last_->epoch : Epoch{}; }
+  // Random, and the same on all nodes that hold this map.
+  std::uint64_t map_nonce() const { return last_ ? last_->origin.nonce : 0; }
   const Map& map() const { return map_; }
   const Neighbours& neighbours() const { return neighbours_; }
   // Nodes that the latest stalled wave waited for.

@@ -41,7 +41,7 @@ std::string progress_text(const CollectiveProgress& progress) {
   return text;
 }
 
-std::string to_do(const Diagnosis& diagnosis) {
+std::string to_do(const Diagnosis& diagnosis, const RunAdvice& advice) {
   const std::vector<NodeId> members = diagnosis.map.live_nodes();
   const std::size_t voteless =
       std::ranges::count(diagnosis.culprits, Culprit::Kind::no_vote, &Culprit::kind);
@@ -60,25 +60,25 @@ std::string to_do(const Diagnosis& diagnosis) {
     lowest_is_gone =
         lowest_is_gone || (!members.empty() && std::ranges::count(nodes, members.front()) > 0);
   }
-  // Restarted nodes have no vote, so running the command again cannot bring a majority back.
+  std::string text;
   if (2 * members_gone >= members.size()) {
+    // Restarted nodes have no vote, so their return cannot bring a majority back.
     const bool may_return = 2 * members_gone == members.size() && !lowest_is_gone;
-    return fmt::format(
+    text = fmt::format(
         "{:12}check this machine's network, and ask on another: no majority answers here{}\n",
-        "To do",
-        may_return ? ". If the other half has ended, run the job's command again where it ran"
-                   : "");
+        "To do", may_return ? ". If the other half has ended, bring it back" : "");
+    if (!may_return) return text;
   }
-  return section("To do", diagnosis.gone, [&](const auto& host) {
-    if (diagnosis.stalled_hosts.contains(host.first)) {
-      return fmt::format(
-          "look for a slow network or a stopped process on {}, which is up: "
-          "no answer from {}",
-          host.first, listed_nodes(host.second));
-    }
-    return fmt::format("run the job's command again on {}: no answer from {}", host.first,
-                       listed_nodes(host.second));
-  });
+  return text + section(text.empty() ? "To do" : "", diagnosis.gone, [&](const auto& host) {
+           if (diagnosis.stalled_hosts.contains(host.first)) {
+             return fmt::format(
+                 "look for a slow network or a stopped process on {}, which is up: "
+                 "no answer from {}",
+                 host.first, listed_nodes(host.second));
+           }
+           return fmt::format("no answer from {}, so {}", listed_nodes(host.second),
+                              advice.on_return(host.first));
+         });
 }
 
 // The nodes that a host has lost take one line between them, or they would crowd out all else.
@@ -108,12 +108,13 @@ std::vector<Item> first_few(const std::vector<Item>& all) {
 
 }  // namespace
 
-std::string status_text(const Diagnosis& diagnosis) {
+std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
   const std::string map =
       diagnosis.epoch == Epoch{}
           ? "none agreed yet"
           : fmt::format("epoch {}", static_cast<std::uint32_t>(diagnosis.epoch));
-  std::string text = to_do(diagnosis);
+  std::string text = to_do(diagnosis, advice);
+  if (!advice.run.empty()) text += fmt::format("{:12}{}\n", "Run", advice.run);
   text += fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
   text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
   if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
@@ -135,7 +136,7 @@ std::string status_text(const Diagnosis& diagnosis) {
          section("To blame", blame_lines(diagnosis), std::identity());
 }
 
-std::string status_json(const Diagnosis& diagnosis) {
+std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
   const Shape& shape = diagnosis.map.shape();
   ordered_json all = {{"map",
                        {{"epoch", diagnosis.epoch},
@@ -144,6 +145,7 @@ std::string status_json(const Diagnosis& diagnosis) {
                         {"wrap", shape.wrap},
                         {"dead", diagnosis.map.dead_nodes()},
                         {"cut", diagnosis.map.cuts()}}},
+                      {"run", advice.run},
                       {"answered", diagnosis.answered},
                       {"recovering", diagnosis.recovering},
                       {"unanswered_but_heard", diagnosis.unanswered_but_heard},

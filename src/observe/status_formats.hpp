@@ -1,12 +1,19 @@
 // A job's status for a person, for a script, and for Prometheus.
 #pragma once
 
+#include <functional>
+
 #include "observe/diagnosis.hpp"
 
 namespace gridcast::observe {
 
-std::string status_text(const Diagnosis& diagnosis);
-std::string status_json(const Diagnosis& diagnosis);
+struct RunAdvice {
+  std::string run;                                                // Empty before it has begun.
+  std::function<std::string(const std::string& host)> on_return;  // What brings its nodes back.
+};
+
+std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice);
+std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice);
 std::string status_metrics(const JobStatus& survey, const Diagnosis& diagnosis);
 
 }  // namespace gridcast::observe

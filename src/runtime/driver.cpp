@@ -20,6 +20,10 @@
 namespace gridcast::runtime {
 namespace {
 
+constexpr const char* kRunBeganWithout =
+    "the run has begun without this process. To return to it, set GRIDCAST_REJOIN to what "
+    "`gridcast status --run` prints";
+
 engine::NodeConfig real_config_of(const config::Settings& settings) {
   engine::NodeConfig config = config_of(settings);
   config.describe_node = [&settings](NodeId node) { return settings.describe(node); };
@@ -104,6 +108,7 @@ void Driver::work() {
   next_work_ = std::min(links_.settle(rounded_), ranks_.next_look());
   in_touch_at_ = std::max(in_touch_at_, now);
   if (save_map_at_ <= now) save_map();
+  if (epoch_ != Epoch{} && run_ == config::RunId::none) refuse(kRunBeganWithout);
 }
 
 // An idle node works once a heartbeat, so this is seldom due.
@@ -204,8 +209,25 @@ void Driver::observe(const membership::Event& event) {
     const auto side = settings_.shape.direction(settings_.node(), node_id(event.subject));
     if (side) links_.link_changed(*side, up);
   }
+  if (event.kind == membership::EventKind::admitted) enter_run(event);
   recorder_.observe(event);
   strike(event.kind);
+}
+
+// Invariant 4 of bootstrap/run_gate.hpp. This comes before any rank hears of its admission.
+void Driver::enter_run(const membership::Event& event) {
+  const bool is_first_map = event.epoch == Epoch{1};
+  if (is_first_map && settings_.rejoin != config::RunId::none) {
+    return refuse(fmt::format("run {} is over. To found a new one, leave GRIDCAST_REJOIN out",
+                              run_text(settings_.rejoin)));
+  }
+  if (run_ == config::RunId::none) {
+    if (!is_first_map) return refuse(kRunBeganWithout);
+    const std::uint64_t nonce = node_->map_nonce();
+    run_ = config::run_from(std::as_bytes(std::span(&nonce, 1)));
+    connector_.name_run(run_);
+  }
+  if (settings_.mailbox.empty()) folder_.write_text("run", run_text(run_) + '\n');
 }
 
 void Driver::strike(membership::EventKind kind) {
@@ -216,6 +238,7 @@ void Driver::strike(membership::EventKind kind) {
 }
 
 void Driver::notify(engine::Slot slot, engine::Notice notice) {
+  if (stopping_ && std::holds_alternative<engine::Admitted>(notice)) return;  // See enter_run().
   if (auto* const refused = std::get_if<engine::Refused>(&notice)) refused->reason += troubles();
   if (auto* const counted = std::get_if<engine::NodeCounters>(&notice)) add_delays(*counted);
   if (auto* const finished = std::get_if<engine::Finished>(&notice)) finished->epoch = epoch_;
@@ -338,6 +361,7 @@ bootstrap::AdminReply Driver::serve(const bootstrap::AdminRequest& request) {
   job["heartbeat"] = config::time_text(settings_.timeouts.heartbeat);
   job["suspicion-timeout"] = config::time_text(settings_.timeouts.suspicion);
   job["isolation-timeout"] = config::time_text(settings_.timeouts.isolation);
+  if (run_ != config::RunId::none) job["rejoin"] = run_text(run_);
   return {.status = status(), .job = std::move(job)};
 }
 

@@ -35,6 +35,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void look_after_woken_ranks();
   void command(engine::Slot slot, engine::Command command);
   void save_map();
+  void enter_run(const membership::Event& event);
   void refuse(const std::string& why);
   std::string troubles() const;
   void strike(membership::EventKind kind);
@@ -111,6 +112,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   Time next_shortage_warning_;
   Time save_map_at_ = kNever;  // No alarm is set for it, since heartbeats wake the node.
   Epoch epoch_{};
+  config::RunId run_ = settings_.run;
   bool admitted_ = false;
   bool map_is_new_ = false;  // Its installing was the last event.
   bool stopping_ = false;

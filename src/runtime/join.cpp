@@ -7,6 +7,7 @@
 #include "bootstrap/mailbox.hpp"
 #include "client/endpoint.hpp"
 #include "config/log.hpp"
+#include "config/starters.hpp"
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
@@ -16,6 +17,7 @@
 #include "runtime/node_client.hpp"
 #include "runtime/prefault.hpp"
 #include "runtime/sleeper.hpp"
+#include "runtime/stage.hpp"
 #include "runtime/termination.hpp"
 
 namespace gridcast::runtime {
@@ -127,27 +129,6 @@ class RankEndpoint final : public client::Endpoint {
   std::unique_ptr<ExitHalt> exit_halt_;
 };
 
-// Each process would otherwise be a whole job of one rank, and give a wrong sum without a word.
-void refuse_to_be_one_of_many_lone_jobs(const JoinOptions& options,
-                                        const config::Settings& settings) {
-  if (options.exchange || settings.ranks().processes() > 1 || options.settings.contains("grid") ||
-      std::getenv("GRIDCAST_GRID") != nullptr) {
-    return;
-  }
-  for (const auto& [variable, starter] : {std::pair("OMPI_COMM_WORLD_SIZE", "mpirun"),
-                                          {"PMI_SIZE", "mpirun"},
-                                          {"SLURM_STEP_NUM_TASKS", "srun"}}) {
-    const char* count = std::getenv(variable);
-    if (count == nullptr) continue;
-    if (std::strtol(count, nullptr, 10) < 2) return;
-    throw std::invalid_argument(fmt::format(
-        "{0} started {1} processes, and each would be a job of one rank. For one job on this "
-        "machine, use `gridcast run --grid 1x{1} -- {2}`. On many, put `{0}` before that and add "
-        "--key-file (docs/cluster.md). For jobs of one rank, set GRIDCAST_GRID=1x1",
-        starter, count, program_invocation_name));
-  }
-}
-
 config::Settings settings_to_join_with(const JoinOptions& options) {
   os::hold_standard_descriptors();
   try {
@@ -156,7 +137,12 @@ config::Settings settings_to_join_with(const JoinOptions& options) {
       for (const std::string& warning : config::misspelt_variables())
         config::Log(settings).warning(warning);
     }
-    refuse_to_be_one_of_many_lone_jobs(options, settings);
+    if (!options.exchange && settings.ranks().processes() == 1 &&
+        config::given_text(options.settings, "grid").empty()) {
+      config::refuse_to_be_one_of_many_lone_jobs(program_invocation_name);
+    }
+    // Whatever it joins after the run that it returned to, it founds with the others.
+    if (Stage::has_joined_before()) settings.rejoin = config::RunId::none;
     return settings;
   } catch (const std::exception& error) {
     throw JoinError(error.what());
@@ -184,7 +170,7 @@ std::unique_ptr<client::Endpoint> open_endpoint(bootstrap::JobConfig job) try {
 
 // The notes let the launcher see that ranks wait for one that has ended without joining.
 Communicator open_world(const JoinOptions& options) {
-  const config::Settings settings = settings_to_join_with(options);
+  config::Settings settings = settings_to_join_with(options);
   const bootstrap::Mailbox launcher(settings.mailbox);
   if (launcher.is_of_another_version(bootstrap::Mailbox::kState,
                                      bootstrap::Mailbox::kLauncherVersion)) {
@@ -192,10 +178,15 @@ Communicator open_world(const JoinOptions& options) {
         "the gridcast command is of another version than this program's library, and could not "
         "watch over the job. Use the two from one installation");
   }
+  // An exchange makes a new key each time, and a job of one rank meets nobody.
+  std::optional<Stage> stage;
+  if (!options.exchange && settings.ranks().processes() > 1)
+    settings.stage = stage.emplace(settings).number();
   launcher.leave(bootstrap::Mailbox::joining(settings.process));
   launcher.take(bootstrap::Mailbox::left(settings.process));
   try {
     Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
+    if (stage) stage->note_joined();
     launcher.leave(bootstrap::Mailbox::member(settings.process));
     launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);

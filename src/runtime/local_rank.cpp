@@ -45,7 +45,7 @@ bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig
         settings.who(), error.what());
   }
   const bootstrap::Greeting greeting =
-      bootstrap::RankGreeting{job.terms(), settings.process, trouble};
+      bootstrap::RankGreeting{job.terms(), settings.process, trouble, settings.run};
   const Time latest = os::clock_now() + settings.timeouts.start;
   // Searching is slow when thousands of ranks start at once, and is seldom needed.
   constexpr int kTriesPerSearch = 16;

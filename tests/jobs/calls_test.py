@@ -51,7 +51,7 @@ class Calls(JobTest):
             resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
         for allocation in itertools.count(step=3):
-            job = self.job("1x2", start_timeout="60s").start([1])
+            job = self.job("1x2", start_timeout="60s", programs_differ="on").start([1])
             wait_until(lambda: self.connect(job.addresses[1]), "node 1 to listen")
             job.command = [self.program("short_of_memory_for_calls"), allocation]
             job.start([0], preexec_fn=no_core)[0].says("joined")

@@ -11,6 +11,7 @@ from pathlib import Path
 from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
 
 WAITS = "half of the nodes have ended, and the rest wait for them"
+KEPT_OUT = "is of an earlier run"
 
 
 def freeze(pids):
@@ -28,7 +29,7 @@ def kill_together(pids):
 
 
 def has_an_answer(launcher):
-    return "cannot rejoin" in launcher.output() or "this machine rejoins" in launcher.output()
+    return any(text in launcher.output() for text in (KEPT_OUT, "cannot rejoin", "this machine rejoins"))
 
 
 # journal/bugs/half-the-nodes-restart.md
@@ -82,18 +83,18 @@ class HalfTheNodes(JobTest):
     def start_a_twin(self, program):
         job = self.ranks([self.program(program)], "1x2", job_name="twins", transport="tcp").start()
         job.must_say([0, 1], "whole")
-        first = job[0]
+        first, run = job[0], job.run()
         first.signal(signal.SIGSTOP)
         host, port = job.addresses[1]
         with socket.create_server((host, 0)) as free:
             Path(self.folder / "moved").write_text(f"{host}:{free.getsockname()[1]}\n{host}:{port}\n")
-        job.start([0], {"GRIDCAST_ADDRESSES": str(self.folder / "moved"), "GRIDCAST_START_TIMEOUT": "6s"})
+        job.start([0], {"GRIDCAST_ADDRESSES": str(self.folder / "moved"), "GRIDCAST_REJOIN": run, "GRIDCAST_START_TIMEOUT": "6s"})
         self.assertFalse(job[0].says("whole"), job.output())
         self.assertEnds(job[0], 4)
         self.assertNotIn("whole again", job.output())
         # Had the twin been let in, this would be a second side that goes on.
         job[1].end()
-        job.start([1])
+        job.start([1], {"GRIDCAST_REJOIN": run})
         first.signal(signal.SIGCONT)
         self.assertTrue(first.says("whole again"), first.output())
 
@@ -148,7 +149,7 @@ class HalfUnderALauncher(JobTest):
         launchers = self.two_machines()
         self.kill_ranks(1, (2, 3))
         self.assertTrue(launchers[0].says(WAITS), launchers[0].output())
-        self.assertEnds(self.machine(1, *self.cluster(1, 2)))
+        self.assertEnds(self.machine(1, *self.cluster(1, 2), *self.rejoin()))
         self.assertFinishes(*launchers)
 
     def test_crash_and_status_says_to_run_the_command_again(self):
@@ -157,7 +158,7 @@ class HalfUnderALauncher(JobTest):
             launchers[rank // 2].must_say(f"[{rank}] whole")
         self.kill_ranks(1, (2, 3))
         launchers[0].must_say(WAITS)
-        advice = "If the other half has ended, run the job's command again"
+        advice = "If the other half has ended, bring it back"
         self.assertTrue(within(PATIENCE, lambda: self.spawn(GRIDCAST, "status", "state-0").says(advice)))
 
     def test_leave_with_their_machine_which_then_comes_back(self):
@@ -166,7 +167,7 @@ class HalfUnderALauncher(JobTest):
         launchers[1].signal(signal.SIGINT)
         self.assertEnds(launchers[1], 130)
         self.assertTrue(launchers[0].says(WAITS), launchers[0].output())
-        self.assertFinishes(launchers[0], self.machine(1, *self.cluster(1, 2)))
+        self.assertFinishes(launchers[0], self.machine(1, *self.cluster(1, 2), *self.rejoin()))
 
     def test_with_the_lowest_among_them_are_not_awaited(self):
         launchers = self.two_machines()
@@ -194,7 +195,7 @@ class HalfUnderALauncher(JobTest):
         launchers[0].must_say("has fallen silent")
         # On loopback the spare cannot have the same address.
         spare = self.machine(2, "--hosts", f"{self.network}.1,{self.network}.3", *self.cluster(1, 2)[2:])
-        spare.must_say("too few of its nodes are at work")
+        spare.must_say(KEPT_OUT)
         self.assertIsNone(launchers[0].exit_code(10), launchers[0].output())
         self.assertNotIn("no majority can ever form", launchers[0].output())
         spare.end()
@@ -205,12 +206,6 @@ class HalfUnderALauncher(JobTest):
         for launcher in launchers:
             self.assertEnds(launcher)
 
-    # journal/bugs/half-refused-after-a-power-cut.md
-    @known_issue(
-        "lost job or node",
-        trigger="A machine with exactly half of the nodes loses power, or is replaced.",
-        effect="It cannot come back.",
-        way_round="Use three machines or more.")
     def test_lose_power_with_their_machine_which_then_comes_back(self):
         self.grid = ("--grid", "2x1")
         launchers = [self.machine(number, *self.cluster(number, 2)) for number in (0, 1)]
@@ -224,18 +219,10 @@ class HalfUnderALauncher(JobTest):
         os.kill(lost, signal.SIGKILL)
         select.select([ended], [], [], PATIENCE)
         launchers[1].end()
-        back = self.machine(2, *self.cluster(1, 2))
+        back = self.machine(2, *self.cluster(1, 2), *self.rejoin())
         wait_until(lambda: "cannot rejoin" in back.output() or "whole again" in back.output() or
                    launchers[0].exit_code(0) is not None, "an answer")
         self.assertIn("whole again", back.output())
-
-    def stop_notes(self):
-        return list(self.folder.glob("stopped-gridcast-*"))
-
-    def forget_the_stop(self):
-        """As a reboot may. The other machines must then keep the runs apart by themselves."""
-        for note in self.stop_notes():
-            note.unlink()
 
     def test_are_not_replaced_by_the_next_jobs_after_a_stop_that_the_rest_missed(self):
         def on(machine, **options):
@@ -250,18 +237,17 @@ class HalfUnderALauncher(JobTest):
         stops.must_say("has fallen silent")
         self.spawn(GRIDCAST, "stop", "state-1").exit_code()
         stops.exit_code()
-        self.forget_the_stop()
         (self.folder / "enough").touch()
         new = on(1, variables={"INPUT": "100"})
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
-        wait_until(lambda: "cannot rejoin" in new.output() or misses.exit_code(0) is not None, "an answer")
+        wait_until(lambda: KEPT_OUT in new.output() or misses.exit_code(0) is not None, "an answer")
         self.assertNotIn("the sum is", misses.output())
         self.assertNotIn("this machine rejoins", new.output())
 
     def test_nor_are_they_on_the_word_of_a_launcher_that_has_just_come_back(self):
-        def on(machine, **options):
-            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), f"--event-log=events-{machine}",
+        def on(machine, *flags, **options):
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), *flags, f"--event-log=events-{machine}",
                                f"--state=state-{machine}", "--", self.program("sums_its_input"), **options)
 
         misses, stops, leaves = on(0), on(1), on(2)
@@ -276,16 +262,15 @@ class HalfUnderALauncher(JobTest):
         stops.must_say("has fallen silent")
         self.spawn(GRIDCAST, "stop", "state-1").exit_code()
         stops.exit_code()
-        self.forget_the_stop()
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
-        on(2, variables={"INPUT": "100"}).must_say("this machine rejoins")
+        on(2, *self.rejoin()).must_say("this machine rejoins")
         misses.exit_code(2)  # Meanwhile it finds the second machine's port closed.
         new = on(1, variables={"INPUT": "100"})
         wait_until(lambda: has_an_answer(new) or misses.exit_code(0) is not None, "an answer")
         self.assertNotIn("this machine rejoins", new.output())
 
-    def next_job_after_resets(self, heals, forgets):
+    def next_job_after_resets(self, heals):
         """A firewall answers the launchers with resets. Then the first machine misses a stop. Returns what the next job says."""
         holder = self.spawn("unshare", "-n", "sh", "-c", "ip link set lo up && echo ready && exec sleep 1000")
         if not holder.says("ready") or not shutil.which("nft"):
@@ -315,8 +300,6 @@ class HalfUnderALauncher(JobTest):
         stops.must_say("has fallen silent")
         self.spawn(*inside, GRIDCAST, "stop", "state-1").exit_code()
         stops.exit_code()
-        if forgets:
-            self.forget_the_stop()
         new = on(1, variables={"INPUT": "100"})
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
@@ -324,25 +307,16 @@ class HalfUnderALauncher(JobTest):
         return new.output()
 
     def test_nor_because_calls_to_their_launcher_were_once_refused(self):
-        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=True, forgets=True))
+        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=True))
 
     def test_nor_if_the_cut_itself_began_with_resets(self):
-        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False, forgets=False))
+        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False))
 
     @unsanitized
-    # journal/bugs/missed-stop-lets-the-next-job-in.md
-    @known_issue(
-        "wrong result",
-        trigger="Half or more of the nodes miss a `gridcast stop`, and the next job starts on a "
-                "machine that has no note of it, as after a reboot.",
-        effect="The job can join the old run, and sums mix both inputs.",
-        way_round="Give each job a new key.")
-    def test_nor_if_the_stop_was_then_forgotten(self):
-        self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False, forgets=True))
 
     def test_nor_does_a_majority_that_missed_a_stop_take_in_the_next_job(self):
-        def on(machine, **options):
-            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), f"--event-log=events-{machine}",
+        def on(machine, *flags, **options):
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), *flags, f"--event-log=events-{machine}",
                                f"--state=state-{machine}", "--", self.program("sums_its_input"), **options)
 
         launchers = [on(machine) for machine in range(3)]
@@ -356,28 +330,12 @@ class HalfUnderALauncher(JobTest):
         for pid in frozen:
             os.kill(pid, signal.SIGCONT)
         new = on(2, variables={"INPUT": "100"})
-        wait_until(lambda: "stopped on this machine" in new.output() or "this machine rejoins" in new.output(), "an answer")
+        wait_until(lambda: has_an_answer(new), "an answer")
         self.assertNotIn("this machine rejoins", new.output())
         new.end()
-        (note,) = self.stop_notes()
-        self.assertIn(str(note), new.output())
-        note.unlink()
-        on(2).must_say("this machine rejoins")
-
-    def test_a_stop_that_all_have_heard_leaves_no_note(self):
-        launchers = self.two_machines()
-        self.assertEnds(self.spawn(GRIDCAST, "stop"))
-        for launcher in launchers:
-            launcher.exit_code()
-        self.assertEqual(self.stop_notes(), [])
+        on(2, *self.rejoin()).must_say("this machine rejoins")
 
     @unsanitized
-    # journal/bugs/returned-launcher-vouches-for-a-silent-machine.md
-    @known_issue(
-        "lost job or node",
-        trigger="Exactly half of many machines are killed at once, and run again over 5 s later.",
-        effect="One can be refused, and the job is ended.",
-        way_round="Start it again.")
     def test_come_back_on_eight_machines_whichever_they_are(self):
         self.grid = ("--grid", "8x2", "--evict-silent=false")
         launchers = [self.machine(number, *self.cluster(number, 8)) for number in range(8)]
@@ -388,9 +346,11 @@ class HalfUnderALauncher(JobTest):
         kill_together([pid for number in gone for pid in (launchers[number].pid, *self.pids_of(number, range(16)))])
         for launcher in launchers[:2]:
             launcher.must_say(f"{self.network}.8 has fallen silent")
-        back = [self.machine(8 + number, *self.cluster(number, 8)) for number in gone]
+        rejoin = self.rejoin()
+        back = [self.machine(8 + number, *self.cluster(number, 8), *rejoin) for number in gone]
         wait_until(lambda: has_an_answer(back[-1]) or launchers[0].exit_code(0) is not None, "an answer")
         self.assertIn("this machine rejoins", back[-1].output())
+        self.assertFinishes(*launchers[:3], launchers[4], *back)
 
     def test_are_awaited_though_a_machine_was_once_refused(self):
         launchers = [self.machine(number, *self.cluster(number, 4)) for number in range(4)]
@@ -407,11 +367,11 @@ class HalfUnderALauncher(JobTest):
         select.select([ended], [], [], PATIENCE)
         launchers[3].end()
         refused = self.machine(4, *self.cluster(3, 4))
-        refused.must_say("too few of its nodes are at work")
+        refused.must_say(KEPT_OUT)
         refused.end()
         for pid in (paused, launchers[2].pid):
             os.kill(pid, signal.SIGCONT)
-        self.machine(5, *self.cluster(3, 4)).must_say("[3] whole again")
+        self.machine(5, *self.cluster(3, 4), *self.rejoin()).must_say("[3] whole again")
         kill_together([paused, *self.pids_of(5, [3])])
         self.assertTrue(launchers[0].says(WAITS), launchers[0].output())
 
@@ -429,9 +389,11 @@ class HalfUnderALauncher(JobTest):
         self.kill_ranks(1, [1])
         launchers[1].must_say("was ended by SIGKILL")
         launchers[2] = self.machine(3, *self.cluster(2, 3))
-        launchers[2].must_say("too few of its nodes are at work")
+        launchers[2].must_say(KEPT_OUT)
         self.assertIsNone(launchers[0].exit_code(10), launchers[0].output())
-        self.assertEnds(self.machine(4, *self.cluster(1, 3)))
+        self.assertEnds(self.machine(4, *self.cluster(1, 3), *self.rejoin()))
+        launchers[2].end()
+        launchers[2] = self.machine(3, *self.cluster(2, 3), *self.rejoin())
         self.assertFinishes(*launchers)
 
 

@@ -136,12 +136,20 @@ class Ranks:
         self.variables = {f"GRIDCAST_{name.upper()}": str(value) for name, value in settings.items()}
 
     def start(self, ranks=None, variables=None, **options):
-        """Starts these ranks, or starts them again, each with an empty log."""
-        for rank in range(self.size) if ranks is None else ranks:
+        """Starts these ranks, each with an empty log. One that was started before returns to the run,
+        if any node knows of one, unless `variables` has an empty GRIDCAST_REJOIN."""
+        ranks = range(self.size) if ranks is None else list(ranks)
+        rejoin = {"GRIDCAST_REJOIN": self.run()} if self.processes.keys() & set(ranks) else {}
+        for rank in ranks:
             self.processes[rank] = self.test.spawn(
                 *self.command, **options,
-                variables={**self.variables, "GRIDCAST_RANK": str(rank), **(variables or {})})
+                variables={**self.variables, **rejoin, "GRIDCAST_RANK": str(rank), **(variables or {})})
         return self
+
+    def run(self):
+        """The run's name, or "" if no node that answers knows it."""
+        status = self.test.spawn(GRIDCAST, "status", "--run", variables=self.variables)
+        return status.output().strip() if status.exit_code() == 0 else ""
 
     def __getitem__(self, rank):
         return self.processes[rank]
@@ -198,6 +206,14 @@ class JobTest(ProcessTest):
         """The flags that make a launcher machine number `machine` of `machines`."""
         hosts = ",".join(f"{self.network}.{number + 1}" for number in range(machines))
         return ["--hosts", hosts, "--machine", machine, "--port", self.port, "--key-file", self.key]
+
+    def rejoin(self):
+        """The flags that return a machine to the one run that has a launcher here."""
+        answers = [self.spawn(GRIDCAST, "status", "--run", folder) for folder in self.folder.glob("gridcast-*")]
+        runs = {answer.output().strip() for answer in answers if answer.exit_code() == 0}
+        if len(runs) != 1:
+            raise CannotRun(f"the launchers here are of these runs: {runs}")
+        return ["--rejoin", runs.pop()]
 
     def assertEnds(self, process, code=0, seconds=PATIENCE):
         """Returns what it printed."""

@@ -23,15 +23,6 @@ def freeze(pid):
     wait_until(lambda: state_of(pid) == "T", "a process to stop")
 
 
-# journal/bugs/programs-own-job-name-blinds-the-launcher.md
-launcher_is_blinded = known_issue(
-    "lost job or node",
-    trigger="A program under `gridcast run` sets its own `job-name` or `key-file`.",
-    effect="`status` sees no node, a machine cannot come back, and the launcher misses some "
-           "deaths.",
-    way_round="Leave both to the launcher.")
-
-
 class ProgramsOwnSettings(JobTest):
     def running(self, *settings, before=()):
         job = self.launch("--grid", "2x2", "--event-log", "events", "--", *before,
@@ -58,19 +49,15 @@ class ProgramsOwnSettings(JobTest):
         self.kill_all_but_rank_0()
         self.assertIn("no majority can ever form again", self.assertEnds(job, 137))
 
-    @launcher_is_blinded
     def test_a_job_name_does_not_blind_the_launcher(self):
         self.check_that_it_is_watched_over(self.running("job-name", "ocean"))
 
-    @launcher_is_blinded
     def test_nor_does_one_that_a_wrapper_sets(self):
         self.check_that_it_is_watched_over(self.running(before=("env", "GRIDCAST_JOB_NAME=ocean")))
 
-    @launcher_is_blinded
     def test_nor_does_a_key_file(self):
         self.check_that_it_is_watched_over(self.running("key-file", self.key))
 
-    @launcher_is_blinded
     def test_nor_does_a_job_name_hide_a_death_with_0_from_fail_fast(self):
         job = self.launch("--grid", "1x3", "--ranks-per-node", 2, "--restarts", 1, "--fail-fast", "--evict-silent=false", "--event-log", "events",
                           "--", "env", "GRIDCAST_JOB_NAME=ocean", self.program("ends_far_apart"), "too_soon", 0)
@@ -92,7 +79,7 @@ class ProgramsInTurn(JobTest):
         script = f"""export {variable}={first}
                      if [ $GRIDCAST_RANK = 0 ]; then "$1" return; echo left; else "$0"; {self.until_all_are_out(3)}; fi
                      {variable}={second} INPUT=100 exec "$0" """
-        job = self.launch("--grid", "2x2", "--evict-silent=false", "--", "sh", "-c", script,
+        job = self.launch("--grid", "2x2", "--evict-silent=false", "--programs-differ", "--", "sh", "-c", script,
                           self.program("sums_its_input"), self.program("ends_with_zero"))
         job.must_say("[0] left")
         job.says("[0] joined", 5)  # Time to get into the first program's run.
@@ -248,15 +235,23 @@ class CommandsThatStartedNothing(JobTest):
     def awaits_only(self, launcher, machine):
         return launcher.says(f"have not come yet: {self.network}.{machine + 1}.")
 
-    def test_a_launcher_that_gave_up_is_waited_for(self):
+    def assertAllGiveUp(self, launchers):
+        for launcher in launchers:
+            said = self.assertEnds(launcher, 1)
+            self.assertIn("gave up or ended before the run had begun", said)
+            self.assertNotIn("] started", said)
+
+    def assertAllStart(self, launchers):
+        for launcher in launchers:
+            self.assertIn("] started", self.assertEnds(launcher))
+
+    def test_a_launcher_that_gives_up_takes_those_that_it_has_met_with_it(self):
         launchers = [self.on(0), self.on(1)]
         for launcher in launchers:
             launcher.must_say("have not come yet")
         self.assertEnds(self.on(2, "--patience", "2s"), 1)
-        launchers.append(self.on(3))
-        self.assertTrue(self.awaits_only(launchers[-1], 2), launchers[-1].output())
-        for launcher in [*launchers, self.on(2)]:
-            self.assertIn("] started", self.assertEnds(launcher))
+        self.assertAllGiveUp(launchers)
+        self.assertAllStart(list(map(self.on, range(4))))
 
     def once_it_has_met_the_last(self, first):
         """Returns how many times it has said whom it waits for."""
@@ -267,38 +262,24 @@ class CommandsThatStartedNothing(JobTest):
         wait_until(has_met, "two machines to meet")
         return first.output().count("have not come yet")
 
-    def test_so_is_one_that_was_killed(self):
+    def test_a_launcher_that_is_killed_takes_those_that_it_has_met_with_it(self):
         first, killed = self.on(0), self.on(3)
-        reminders = self.once_it_has_met_the_last(first)
+        self.once_it_has_met_the_last(first)
         killed.end()
-        wait_until(lambda: first.output().count("have not come yet") > reminders, "a long silence")
-        others = self.on(1), self.on(2)
-        wait_until(lambda: all(launcher.output() for launcher in others), "the others")
-        self.assertNotIn("] started", first.output() + others[0].output())
-        for launcher in first, *others, self.on(3):
-            self.assertIn("] started", self.assertEnds(launcher))
+        self.assertAllGiveUp([first, self.on(1)])  # Only the second calls the killed one's machine.
+        self.assertAllStart(list(map(self.on, range(4))))
 
-    # journal/bugs/launcher-killed-while-waiting-is-kept-out.md
-    @known_issue(
-        "lost job or node",
-        trigger="A launcher is killed while it waits for the others to start.",
-        effect="Its machine may be refused.",
-        way_round="Stop the job, and start it again.")
-    def test_one_that_is_killed_just_before_the_last_come_may_come_back(self):
-        def on(machine):
-            return self.launch("--grid", "4x1", *self.cluster(machine, 4), "--", "sh", "-c", "echo up; exec sleep 1000")
-
-        first, killed = on(0), on(3)
+    def test_no_run_begins_with_a_launcher_that_was_killed_just_before_the_last_came(self):
+        first, killed = self.on(0), self.on(3)
         self.once_it_has_met_the_last(first)
         freeze(first.pid)  # No time passes for it.
         killed.end()
-        for launcher in on(1), on(2):
+        others = self.on(1), self.on(2)
+        for launcher in others:
             launcher.must_say("have not come yet")
         first.signal(signal.SIGCONT)
-        first.must_say("has fallen silent")
-        again = on(3)
-        wait_until(lambda: "cannot rejoin" in again.output() or "] up" in again.output(), "an answer")
-        self.assertIn("] up", again.output())
+        self.assertAllGiveUp([first, *others])
+        self.assertAllStart(list(map(self.on, range(4))))
 
     def test_a_refused_command_is_not_heard_by_the_next(self):
         refused = [self.on(0), self.on(1, grid="4x2"), self.on(2)]
@@ -314,13 +295,6 @@ class CommandsThatStartedNothing(JobTest):
         for launcher in [first, *map(self.on, range(3))]:
             self.assertIn("] started", self.assertEnds(launcher))
 
-    # journal/bugs/launcher-that-gave-up-still-counts-as-come.md
-    @known_issue(
-        "wrong result",
-        trigger="Each machine's script goes on after a command has started nothing, while one "
-                "launcher still waits.",
-        effect="That one runs with the others' next command, and sums mix both inputs.",
-        way_round="Use `set -e`.")
     def test_one_that_waits_longer_does_not_run_with_the_others_next_command(self):
         def on(machine, *flags, **options):
             return self.launch("--grid", "3x1", *self.cluster(machine, 3), *flags, "--", self.program("sums_its_input"), **options)
@@ -331,6 +305,7 @@ class CommandsThatStartedNothing(JobTest):
         for machine in 1, 2:
             on(machine, variables={"INPUT": "100"})
         self.assertFalse(outlasts.says("the sum is 201"), outlasts.output())
+        self.assertEnds(outlasts, 1)
 
     def test_a_stop_of_one_that_waits_to_come_back_keeps_the_next_job_out(self):
         def on(machine, **options):
@@ -350,7 +325,7 @@ class CommandsThatStartedNothing(JobTest):
         for launcher in others:
             launcher.signal(signal.SIGCONT)
         new = on(2, variables={"INPUT": "100"})
-        wait_until(lambda: "stopped on this machine" in new.output() or "this machine rejoins" in new.output(), "an answer")
+        wait_until(lambda: "is of an earlier run" in new.output() or "this machine rejoins" in new.output(), "an answer")
         self.assertNotIn("this machine rejoins", new.output())
 
     def test_such_a_stop_is_forgotten_once_a_run_begins_afresh(self):
@@ -360,32 +335,22 @@ class CommandsThatStartedNothing(JobTest):
         self.assertEnds(waits, 143)
         for launcher in list(map(self.on, range(4))):
             self.assertEnds(launcher)
-        self.assertEqual(list(self.folder.glob("stopped-gridcast-*")), [])
 
-    # journal/bugs/old-stop-note-keeps-a-machine-out-of-a-fresh-run.md
-    @known_issue(
-        "lost job or node",
-        trigger="A waiting launcher is stopped, and that machine's next one is killed just before "
-                "a run begins.",
-        effect="The machine is kept out.",
-        way_round="Remove the file that the message names.")
     def test_a_stop_that_is_older_than_the_run_keeps_no_machine_out(self):
-        def on(machine, **options):
-            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), "--",
-                               self.program("sums_its_input"), **options)
+        def on(machine, *flags):
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), *flags, "--",
+                               self.program("sums_its_input"))
 
         waits = on(2)
         waits.must_say("have not come yet")
         self.spawn(GRIDCAST, "stop").exit_code()
         waits.exit_code()
-        # Like one that is killed just before the run begins, this launcher does not remove the note.
-        (self.folder / "elsewhere").mkdir()
-        launchers = on(0), on(1), on(2, variables={"TMPDIR": str(self.folder / "elsewhere")})
+        launchers = on(0), on(1), on(2)
         for launcher in launchers:
             launcher.must_say("] joined")
         launchers[2].end()
-        again = on(2)
-        wait_until(lambda: "stopped on this machine" in again.output() or "this machine rejoins" in again.output(), "an answer")
+        again = on(2, *self.rejoin())
+        wait_until(lambda: "cannot rejoin" in again.output() or "this machine rejoins" in again.output(), "an answer")
         self.assertIn("this machine rejoins", again.output())
 
 

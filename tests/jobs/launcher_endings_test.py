@@ -33,15 +33,15 @@ class FullTemporaryFolder(JobTest):
         self.assertEnds(job, 143)
 
     def test_the_command_that_is_run_again_brings_ranks_back(self):
-        def command(machine):
-            return [GRIDCAST, "run", "--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), "--", "sh", "-c",
+        def command(machine, *flags):
+            return [GRIDCAST, "run", "--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), *flags, "--", "sh", "-c",
                     "echo $$ > pid-$GRIDCAST_RANK; exec $0", self.program("says_when_whole")]
 
         launchers = [self.spawn(*command(machine)) for machine in range(3)]
         launchers[2].must_say("[2] whole")
         os.kill(int((self.folder / "pid-2").read_text()), signal.SIGKILL)
         launchers[2].must_say("SIGKILL")
-        self.assertEnds(self.spawn("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@" > /dev/null 2>&1', "sh", *command(2)))
+        self.assertEnds(self.spawn("sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@" > /dev/null 2>&1', "sh", *command(2, *self.rejoin())))
         self.assertTrue(launchers[2].says("[2] whole again"), launchers[2].output())
 
 
@@ -117,7 +117,7 @@ class Restarts(JobTest):
         # The others wait in their second join() for rank 3, which skips the first job in its second life.
         job = self.launch("--grid", "2x2", "--restarts", 1, "--evict-silent=false", "--", "sh", "-c",
                           '''if mkdir ran-$GRIDCAST_RANK; then "$0" return; touch out-$GRIDCAST_RANK; [ $GRIDCAST_RANK = 3 ] && exit 3; fi
-                             until [ $(ls -d out-* | wc -l) = 4 ]; do sleep 0.05; done; exec "$0" return''', self.program("ends_with_zero"))
+                             until [ $(ls -d out-* | wc -l) = 4 ]; do sleep 0.05; done; GRIDCAST_JOB_NAME=second exec "$0" return''', self.program("ends_with_zero"))
         self.assertEqual(self.assertEnds(job).count("began"), 8)
 
     def test_ranks_that_all_fail_after_leaving_begin_afresh_on_several_machines(self):
@@ -249,7 +249,7 @@ class Restarts(JobTest):
         wait_until(lambda: all("] whole" in it.output() for it in launchers), "the job")
         launchers[2].end()
         (self.folder / "doomed").touch()
-        launchers[2] = self.under_a_wrapper_that_hides_deaths(*self.cluster(2, 3))
+        launchers[2] = self.under_a_wrapper_that_hides_deaths(*self.cluster(2, 3), *self.rejoin())
         self.assertTrue(launchers[2].says("[2] whole again"), launchers[2].output())
         (self.folder / "enough").touch()
         for launcher in launchers:
@@ -406,9 +406,9 @@ class ComingBack(JobTest):
         launchers = [self.on(machine, "--latency", "30us") for machine in range(3)]
         wait_until(lambda: all(it.output().count("] whole") == 2 for it in launchers), "the job")
         launchers[2].end()
-        wrong = self.on(2)
+        wrong = self.on(2, *self.rejoin())
         wrong.must_say("exited with code 4")
-        launchers[2] = self.on(2, "--latency", "30us")
+        launchers[2] = self.on(2, *self.rejoin(), "--latency", "30us")
         self.assertTrue(launchers[2].says("] whole again"), launchers[2].output())
         self.assertIn("gives way", self.assertEnds(wrong, 143))
         (self.folder / "enough").touch()
@@ -429,9 +429,9 @@ class WaitingToJoinAFinishedJob(JobTest):
     flags = "--start-timeout", "3600s", "--evict-silent=false"
 
     def test_a_machine_that_came_back_too_late_is_ended(self):
-        def on(machine):
+        def on(machine, *flags):
             script = "if [ -e late ]; then until [ -e go ]; do sleep 0.05; done; fi; exec $0"
-            return self.launch("--grid", "3x1", *self.flags, *self.cluster(machine, 3), f"--event-log=events-{machine}", "--",
+            return self.launch("--grid", "3x1", *self.flags, *self.cluster(machine, 3), *flags, f"--event-log=events-{machine}", "--",
                                "sh", "-c", script, self.program("sums_its_input"))
 
         launchers = [on(machine) for machine in range(3)]
@@ -439,7 +439,7 @@ class WaitingToJoinAFinishedJob(JobTest):
             launcher.must_say("] joined")
         launchers[2].end()
         (self.folder / "late").touch()
-        launchers[2] = on(2)
+        launchers[2] = on(2, *self.rejoin())
         launchers[2].must_say("this machine rejoins")
         (self.folder / "enough").touch()
         wait_until(lambda: all('"end"' in (self.folder / f"events-{machine}").read_text() for machine in range(2)), "the job's end")
@@ -514,7 +514,7 @@ class SplitByADeath(JobTest):
     def test_but_not_if_the_command_can_be_run_again(self):
         launchers = self.kill_the_middle(5)
         self.assertIsNone(launchers[0].exit_code(6), launchers[0].output())
-        self.assertEnds(self.spawn(*launchers[2].popen.args))
+        self.assertEnds(self.launch(*self.rejoin(), *launchers[2].popen.args[2:]))
         (self.folder / "enough").touch()
         for launcher in launchers:
             self.assertEnds(launcher)
@@ -583,6 +583,12 @@ class FailFastOnSeveralMachines(JobTest):
         self.spawn(*last.popen.args)
         self.assertEnded(others)
 
+    def test_ranks_that_died_with_a_launcher_end_the_job_though_it_rejoins_at_once(self):
+        *others, last = self.machines(3, "--evict-silent=false")
+        last.end()
+        self.launch(*self.rejoin(), *last.popen.args[2:])
+        self.assertEnded(others)
+
     def test_so_do_those_of_an_interrupted_one(self):
         *others, last = self.machines(3, "--evict-silent=false")
         last.signal(signal.SIGINT)
@@ -594,7 +600,7 @@ class FailFastOnSeveralMachines(JobTest):
         os.kill(int((self.folder / "pid-2").read_text()), signal.SIGSTOP)
         self.assertEnded(others)
 
-    def test_a_launcher_that_is_lost_before_it_has_any_does_not(self):
+    def test_no_ranks_are_blamed_for_a_launcher_that_is_lost_before_it_has_any(self):
         def launch(machine):
             return self.launch("--grid", "3x1", "--fail-fast", "--evict-silent=false", *self.cluster(machine, 3), "--",
                                self.program("ends_with_zero"), "return")
@@ -602,12 +608,9 @@ class FailFastOnSeveralMachines(JobTest):
         for launcher in first, lost:
             launcher.must_say(f"have not come yet: {self.network}.3")
         lost.signal(signal.SIGKILL)
-        last = launch(2)
-        for launcher in first, last:
-            launcher.must_say("has fallen silent")
-            self.assertNotIn("--fail-fast was given", launcher.output())
-        self.assertIsNone(first.exit_code(2), first.output())
-        for launcher in first, last, launch(1):
+        self.assertNotIn("--fail-fast was given", self.assertEnds(first, 1))
+        self.assertIn("nothing was started", first.output())
+        for launcher in list(map(launch, range(3))):
             self.assertEnds(launcher)
 
     def test_a_launcher_that_is_only_paused_does_not(self):
@@ -747,8 +750,8 @@ class CheckOnSeveralMachines(JobTest):
         super().setUp()
         (self.folder / "wrapper").write_text('touch probe-$GRIDCAST_RANK; exec "$@"')
 
-    def check(self, machine, load_time):
-        return self.spawn(GRIDCAST, "check", "--grid", "3x1", *self.cluster(machine, 3), "--load-time", load_time,
+    def check(self, machine, load_time, *flags):
+        return self.spawn(GRIDCAST, "check", "--grid", "3x1", *self.cluster(machine, 3), "--load-time", load_time, *flags,
                           "--wrapper", "sh wrapper")
 
     def test_a_machine_that_is_started_again_ends_it_unfinished(self):
@@ -757,7 +760,7 @@ class CheckOnSeveralMachines(JobTest):
         self.assertIsNone(launchers[1].exit_code(2))
         launchers[1].signal(signal.SIGINT)
         self.assertEnds(launchers[1], 130)
-        launchers[1] = self.check(1, "600s")
+        launchers[1] = self.check(1, "600s", *self.rejoin())
         for launcher in launchers:
             self.assertIn("was started again during the check", self.assertEnds(launcher, 1))
 
@@ -854,17 +857,17 @@ class Starting(JobTest):
         self.assertIn("rank 0 exited with code 7 before it joined", self.assertEnds(job, 7))
 
     def test_such_a_death_is_no_finish_though_a_wrapper_exits_with_0(self):
-        def on(machine):
+        def on(machine, *flags):
             script = """if [ $GRIDCAST_RANK = 2 ] && mkdir died; then
                           "$0" & until [ -e $GRIDCAST_MAILBOX/joining-2 ]; do sleep 0.05; done; kill -9 $!; wait; exit 0
                         fi; until [ -e go ]; do sleep 0.05; done; exec "$0" """
-            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), f"--event-log=events-{machine}", "--",
+            return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), *flags, f"--event-log=events-{machine}", "--",
                                "sh", "-c", script, self.program("sums_its_input"))
 
         launchers = [on(machine) for machine in range(3)]
         events = self.folder / "events-2"
         wait_until(lambda: events.exists() and '"end"' in events.read_text(), "the death")
-        self.assertEnds(on(2))  # Once a rank has finished, this restarts nothing.
+        self.assertEnds(on(2, *self.rejoin()))  # Once a rank has finished, this restarts nothing.
         (self.folder / "enough").touch()
         (self.folder / "go").touch()
         for launcher in launchers:

@@ -221,9 +221,9 @@ class ResultFiles(OutputTest):
 
 
 class EventLogs(OutputTest):
-    def machine(self, number, log, *program, machines=2):
+    def machine(self, number, log, *program, machines=2, flags=()):
         return self.launch("--grid", f"{machines}x1", *self.cluster(number, machines), "--event-log", log,
-                           "--", *program)
+                           *flags, "--", *program)
 
     def test_the_command_that_is_run_again_leaves_the_live_log(self):
         program = ["sh", "-c", f"[ $GRIDCAST_RANK = 1 ] && mkdir crashed && exit 3; {UNTIL.format('end')}"]
@@ -231,7 +231,7 @@ class EventLogs(OutputTest):
         log = self.folder / "log-1"
         wait_until(lambda: log.exists() and '"end"' in log.read_text(), "the crash")
         before = log.read_bytes()
-        if self.machine(1, "log-1", *program).exit_code() != 0:
+        if self.machine(1, "log-1", *program, flags=self.rejoin()).exit_code() != 0:
             raise CannotRun("the earlier launcher did not take the request")
         (self.folder / "end").touch()
         self.assertEnds(launchers[1])
@@ -247,7 +247,7 @@ class EventLogs(OutputTest):
         launchers[2].exit_code()
         launchers[0].must_say("was interrupted")
         before = self.events("log-2")
-        self.machine(2, "log-2", *program, machines=3).must_say("joined")
+        self.machine(2, "log-2", *program, machines=3, flags=self.rejoin()).must_say("joined")
         self.assertEqual(self.events("log-2")[:len(before)], before)
 
     def test_machines_may_share_a_log_and_a_new_job_empties_it(self):

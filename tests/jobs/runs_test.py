@@ -56,10 +56,10 @@ class Runs(OnThreeMachines):
     def test_a_lost_machine_comes_back_with_its_own_command_and_no_other(self):
         *others, lost = self.running()
         lost.end()
-        stranger = self.on(2, arguments=["other"])
+        stranger = self.on(2, *self.rejoin(), arguments=["other"])
         self.assertKeptOut(stranger, "another program or other arguments")
         stranger.end()
-        back = self.on(2)
+        back = self.on(2, *self.rejoin())
         self.assertTrue(within(PATIENCE, lambda: back.output().count("] joined") == 2), back.output())
         self.finish([*others, back], 6)
 
@@ -68,31 +68,31 @@ class Runs(OnThreeMachines):
         lost.end()
         (self.folder / "sums_its_input").symlink_to(self.program("sums_its_input"))
         stranger = self.launch("--grid", "3x2", *self.cluster(2, 3), "--", self.folder / "sums_its_input")
-        self.assertKeptOut(stranger, "another program or other arguments")
+        self.assertKeptOut(stranger, "is of an earlier run")
 
     def test_the_same_command_on_all_machines_of_a_live_run_begins_no_job_and_says_so_on_each(self):
         *others, lost = self.running()
         lost.end()
         for machine in 0, 1:
             self.assertIn("launcher is already running here", self.assertEnds(self.on(machine), 2))
-        back = self.on(2)
+        back = self.on(2, *self.rejoin())
         self.assertTrue(back.says("this machine rejoins the running job"), back.output())
         self.assertTrue(within(PATIENCE, lambda: back.output().count("] joined") == 2), back.output())
         self.finish([*others, back], 6)
 
     def test_a_lost_machine_comes_back_though_one_rank_has_ended_well(self):
-        def on(machine):
+        def on(machine, *flags):
             # Without its note, rank 0 counts as finished, though it never left.
             script = ("[ $GRIDCAST_RANK = 0 ] && export GRIDCAST_STRIKE=kill:prepared:3; $0; "
                       "rm -f $GRIDCAST_MAILBOX/member-$GRIDCAST_RANK; exit 0")
-            return self.launch("--grid", "3x3", *self.cluster(machine, 3), f"--event-log=events-{machine}",
+            return self.launch("--grid", "3x3", *self.cluster(machine, 3), *flags, f"--event-log=events-{machine}",
                                "--", "sh", "-c", script, self.program("sums_its_input"))
 
         launchers = [on(machine) for machine in range(3)]
         launchers[0].must_say("] joined")
         wait_until(lambda: '"end"' in (self.folder / "events-0").read_text(), "rank 0 to end")
         launchers[2].end()
-        back = launchers[2] = on(2)
+        back = launchers[2] = on(2, *self.rejoin())
         self.assertTrue(within(PATIENCE, lambda: back.output().count("] joined") == 3), back.output())
         self.finish(launchers, 8)
 
@@ -145,9 +145,9 @@ class Runs(OnThreeMachines):
 class BeforeTheFirstMap(JobTest):
     """On two machines, whose ranks do not join until the file `go` exists."""
 
-    def on(self, machine, **options):
+    def on(self, machine, *flags, **options):
         script = "echo up; until [ -e go ]; do sleep 0.05; done; exec $0"
-        return self.launch("--grid", "2x1", *self.cluster(machine, 2), f"--event-log=events-{machine}",
+        return self.launch("--grid", "2x1", *self.cluster(machine, 2), *flags, f"--event-log=events-{machine}",
                            f"--state=state-{machine}", "--", "sh", "-c", script, self.program("sums_its_input"), **options)
 
     def both(self):
@@ -164,14 +164,14 @@ class BeforeTheFirstMap(JobTest):
         ends.exit_code()
         new = self.on(0, variables={"INPUT": "100"})
         frozen.signal(signal.SIGCONT)
-        within(PATIENCE, lambda: "cannot rejoin" in new.output() or "] up" in new.output())
-        self.assertIn("it may have ended", new.output())
+        within(PATIENCE, lambda: "is of an earlier run" in new.output() or "] up" in new.output())
+        self.assertIn("is of an earlier run", new.output())
 
     def test_a_machine_that_was_seen_to_die_comes_back_much_later_and_adds_to_its_log(self):
         stays, dies = self.both()
         dies.end()
         stays.must_say("has fallen silent")
-        back = self.on(1)
+        back = self.on(1, *self.rejoin())
         self.assertTrue(back.says("] up"), back.output())
         (self.folder / "go").touch()
         (self.folder / "enough").touch()
@@ -181,9 +181,9 @@ class BeforeTheFirstMap(JobTest):
 
 
 class BeforeTheFirstMapOnFourMachines(JobTest):
-    def on(self, machine, **options):
+    def on(self, machine, *flags, **options):
         script = "echo up; until [ -e go ]; do sleep 0.05; done; exec $0"
-        return self.launch("--grid", "4x1", "--evict-silent=false", *self.cluster(machine, 4), f"--state=state-{machine}",
+        return self.launch("--grid", "4x1", "--evict-silent=false", *self.cluster(machine, 4), *flags, f"--state=state-{machine}",
                            "--", "sh", "-c", script, self.program("sums_its_input"), **options)
 
     def all_four(self):
@@ -193,23 +193,21 @@ class BeforeTheFirstMapOnFourMachines(JobTest):
         return launchers
 
     def stop_unheard(self, stops, others):
-        """On the last machine, which then forgets it, as in a reboot."""
+        """On the last machine."""
         for launcher in others:
             launcher.signal(signal.SIGSTOP)
         for number in range(len(others)):
             stops.must_say(f"{self.network}.{number + 1} has fallen silent")
         self.spawn(GRIDCAST, "stop", "state-3").exit_code()
         stops.exit_code()
-        for note in self.folder.glob("stopped-gridcast-*"):
-            note.unlink()
         for launcher in others:
             launcher.signal(signal.SIGCONT)
 
     def assertLastIsKeptOut(self):
         new = self.on(3, variables={"INPUT": "100"})
-        within(PATIENCE, lambda: "it may have ended" in new.output() or "] up" in new.output())
+        within(PATIENCE, lambda: "is of an earlier run" in new.output() or "] up" in new.output())
         self.assertFalse(new.says("] up", 3), new.output())  # Any one of the others could let it in.
-        self.assertIn("it may have ended", new.output())
+        self.assertIn("is of an earlier run", new.output())
 
     def test_a_launcher_that_has_just_come_back_does_not_let_the_next_job_in(self):
         first, second, leaves, stops = self.all_four()
@@ -218,7 +216,7 @@ class BeforeTheFirstMapOnFourMachines(JobTest):
         for launcher in first, second:
             launcher.must_say("was interrupted")
         self.stop_unheard(stops, [first, second])
-        self.on(2, variables={"INPUT": "100"}).must_say("] up")
+        self.on(2, *self.rejoin()).must_say("] up")
         self.assertLastIsKeptOut()
 
     def test_nor_do_most_of_the_machines_if_they_have_missed_a_stop(self):
@@ -232,7 +230,7 @@ class BeforeTheFirstMapOnFourMachines(JobTest):
         launchers[2].exit_code()
         launchers[3].end()
         launchers[1].must_say("has fallen silent")
-        launchers[2:] = self.on(2), self.on(3)
+        launchers[2:] = self.on(2, *self.rejoin()), self.on(3, *self.rejoin())
         for launcher in launchers:
             self.assertTrue(launcher.says("] up"), launcher.output())
         (self.folder / "enough").touch()
@@ -242,17 +240,17 @@ class BeforeTheFirstMapOnFourMachines(JobTest):
 
 
 class Reruns(JobTest):
-    def on(self, machine, *before, **options):
+    def on(self, machine, *before, flags=()):
         script = "[ $GRIDCAST_RANK = 1 ] && mkdir crashed && exit 3; exec sleep 1000"
-        return self.spawn(*before, GRIDCAST, "run", "--grid", "2x1", *self.cluster(machine, 2), "--",
-                          "sh", "-c", script, **options)
+        return self.spawn(*before, GRIDCAST, "run", "--grid", "2x1", *self.cluster(machine, 2), *flags, "--",
+                          "sh", "-c", script)
 
     def test_the_answer_comes_through_a_full_temporary_folder(self):
         first = self.on(1, "sh", "-c", 'trap "" XFSZ; exec "$@"', "sh")
         self.on(0).must_say("exited with code 3")
         resource.prlimit(first.pid, resource.RLIMIT_FSIZE, (0, 0))
-        self.assertIn("has restarted", self.assertEnds(self.on(1)))
-        self.assertIn("no node to restart", self.assertEnds(self.on(1), 2))
+        self.assertIn("has restarted", self.assertEnds(self.on(1, flags=self.rejoin())))
+        self.assertIn("no node to restart", self.assertEnds(self.on(1, flags=self.rejoin()), 2))
 
 
 class Gathering(JobTest):
@@ -355,9 +353,9 @@ class Verdicts(OnThreeMachines):
             self.assertIn("rank 5 called abort(7)", self.assertEnds(launcher, 7))
 
     def test_an_earlier_exit_with_0_does_not_make_a_later_failure_good(self):
-        def on(machine):
+        def on(machine, *flags):
             script = "trap 'exit 0' TERM; $0 & wait $! && [ ! -e fail-$GRIDCAST_RANK ] || exit 3"
-            return self.launch("--grid", "3x2", *self.cluster(machine, 3), "--", "sh", "-c", script,
+            return self.launch("--grid", "3x2", *self.cluster(machine, 3), *flags, "--", "sh", "-c", script,
                                self.program("sums_its_input"))
 
         launchers = [on(machine) for machine in range(3)]
@@ -365,7 +363,7 @@ class Verdicts(OnThreeMachines):
         launchers[2].signal(signal.SIGTERM)
         launchers[2].exit_code()
         (self.folder / "fail-4").touch()
-        launchers[2] = on(2)
+        launchers[2] = on(2, *self.rejoin())
         wait_until(lambda: launchers[2].output().count("] joined") == 2, "the machine to rejoin")
         (self.folder / "enough").touch()
         for launcher in launchers:
@@ -376,8 +374,8 @@ class Verdicts(OnThreeMachines):
             'name = "rest"\nseed = 1\ntimesteps = 1000000\ngrid = { shape = "3x2" }\n'
             'step = [{ op = "allreduce", bytes = "1kB" }, { op = "compute", time = "100ms" }]\n')
 
-        def on(machine):
-            return self.spawn(GRIDCAST, "bench", "workload.toml", *self.cluster(machine, 3), "--json",
+        def on(machine, *flags):
+            return self.spawn(GRIDCAST, "bench", "workload.toml", *self.cluster(machine, 3), *flags, "--json",
                               f"result-{machine}.json", "--state", f"state-{machine}")
 
         def result(machine):
@@ -386,7 +384,7 @@ class Verdicts(OnThreeMachines):
         launchers = [on(machine) for machine in range(3)]
         launchers[0].must_say("timestep 3")
         launchers[2].end()
-        launchers[2] = on(2)
+        launchers[2] = on(2, *self.rejoin())
         launchers[2].must_say("this machine rejoins")
         self.assertEnds(self.spawn(GRIDCAST, "stop", "state-0"))
         for launcher in launchers:
@@ -401,7 +399,7 @@ class Verdicts(OnThreeMachines):
         *others, lost = self.running("--faults", "faults.toml")
         lost.must_say("cut")
         lost.end()
-        back = self.on(2, "--faults", "faults.toml", "--state", "state")
+        back = self.on(2, *self.rejoin(), "--faults", "faults.toml", "--state", "state")
         wait_until(lambda: back.output().count("] joined") == 2, "the machine to rejoin")
         self.assertNotIn("pause", back.output())
 

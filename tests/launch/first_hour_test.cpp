@@ -17,12 +17,24 @@ class FirstHour : public Shell {
 };
 
 TEST_F(FirstHour, ProcessesOfMpirunOrSrunAreToldHowToBeOneJob) {
-  for (const std::string count : {"OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
+  for (const std::string count : {"OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS",
+                                  "WORLD_SIZE", "FLUX_JOB_SIZE", "JSM_NAMESPACE_SIZE"}) {
     EXPECT_THAT(with_rank(count + "=4 $rank p").output,
                 AllOf(HasSubstr("gridcast run --grid 1x4 -- "), Not(HasSubstr("done"))));
     EXPECT_EQ(with_rank(count + "=4 GRIDCAST_GRID=1x1 $rank p").output, "done\n");
     EXPECT_EQ(with_rank(count + "=1 $rank p").output, "done\n");
   }
+}
+
+TEST_F(FirstHour, AProcessThatIsNotToldHowManyWereStartedDoesNotRunAlone) {
+  for (const std::string sign :
+       {"PMIX_RANK=0", "PALS_RANKID=0", "LSF_PM_TASKID=1", "PBS_TASKNUM=0000000A"}) {
+    for (const char* command : {" $rank p", " gridcast run -- $rank p"}) {
+      EXPECT_THAT(with_rank(sign + command).output, AllOf(HasSubstr(sign), Not(HasSubstr("done"))));
+    }
+    EXPECT_EQ(with_rank(sign + " GRIDCAST_GRID=1x1 $rank p").output, "done\n");
+  }
+  EXPECT_EQ(with_rank("PBS_TASKNUM=1 $rank p").output, "done\n");
 }
 
 TEST_F(FirstHour, APlainMpiProgramIsToldThatItsCopiesAreNotOneJob) {

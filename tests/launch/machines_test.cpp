@@ -78,7 +78,7 @@ TEST_F(Machines, OneThatIsLostIsNamedAndWhatItSaidStillCounts) {
         sh -c '[ $GRIDCAST_RANK = 2 ] && exit 4; sleep 9999' 2> said & lost=$!
       gridcast run --grid 2x2 {0} --machine 0 -- true & 
       await grep -qs code said; sleep 0.5; kill -9 $lost; wait $!)",
-                                        among("$A,$B")));
+                                        among("$A,$B") + " --programs-differ"));
   EXPECT_EQ(result.code, 4);
   EXPECT_THAT(result.output, HasSubstr("were lost"));
 }
@@ -91,9 +91,9 @@ TEST_F(Machines, OneThatComesBackRejoinsAndHearsWhatItMissed) {
         bash -c '[ $GRIDCAST_RANK = 1 ] && exit 4; await test -e back' 2> said &
       await test -e up; await grep -q code said; kill -9 $lost
       await "! grep -qs 'State:.[^Z]' /proc/$lost/status"
-      touch again; gridcast run --grid 2x2 {0} --machine 1 -- sh -c "$program"
+      touch again; gridcast run --grid 2x2 {0} --machine 1 --rejoin $(gridcast status --run) -- sh -c "$program"
       code=$?; wait; cat said; exit $code)",
-                                        among("$A,$B")));
+                                        among("$A,$B") + " --programs-differ"));
   EXPECT_EQ(result.code, 4);
   EXPECT_THAT(result.output, Not(HasSubstr("were lost")));
 }
@@ -143,7 +143,7 @@ TEST_F(Machines, SlurmTasksShareOutANodesRanks) {
   EXPECT_EQ(run(fmt::format(R"(export SLURM_STEP_NUM_TASKS=4 SLURM_STEP_NODELIST=$A,$B
         for task in 0 1 2 3; do
           SLURM_PROCID=$task SLURM_LOCALID=$((task % 2)) \
-            gridcast run --grid 2x1 --ranks-per-node 2 {} -- echo task $task &
+            gridcast run --grid 2x1 --ranks-per-node 2 {} --programs-differ -- echo task $task &
         done | sort)",
                             among("''")))
                 .output,

@@ -10,11 +10,13 @@ using testing::Not;
 
 class OnCall : public Shell {
  protected:
-  // `on HOST` becomes that machine's launcher, with a temporary folder of its own. `start` starts
-  // all three as $a, $b and $c, whose output goes to files of those names, and awaits their ranks.
+  // `on HOST` becomes that machine's launcher, with a temporary folder of its own, and `back HOST`
+  // one that rejoins. `start` starts all three as $a, $b and $c, whose output goes to files of
+  // those names, and awaits their ranks.
   Result play(const std::string& script) const {
     return run(fmt::format(R"(set -m; mkdir $A $B $C
         on() {{ TMPDIR=$PWD/$1 exec gridcast run --grid 3x2 {} --machine $1 $more -- {} l l l l l l; }}
+        back() {{ more+=" --rejoin "$(TMPDIR=$A gridcast status --run); on $1; }}
         start() {{
           on $A &> a & a=$!; on $B &> b & b=$!; on $C &> c & c=$!
           await test -s pid0 -a -s pid1 -a -s pid2 -a -s pid3 -a -s pid4 -a -s pid5
@@ -29,12 +31,13 @@ class OnCall : public Shell {
 TEST_F(OnCall, ALostMachineIsNamedByTheLaunchersByStatusAndInTheStory) {
   const Result result = play(R"(more="--state state"; start; kill -9 $c
       await grep -q silent a; TMPDIR=$A gridcast status; rm pid4 pid5
-      on $C & c=$!; await test -s pid4 -a -s pid5; await grep -q "'is back'" a
+      back $C & c=$!; await test -s pid4 -a -s pid5; await grep -q "'is back'" a
       touch enough; codes $a $b $c; cat a; gridcast story state)");
   EXPECT_THAT(
       result.output,
       AllOf(HasSubstr("C has fallen silent, with nodes 4-5"), HasSubstr("C is back"),
-            HasSubstr("To do       run the job's command again on C: no answer from nodes 4-5"),
+            HasSubstr(
+                "To do       no answer from nodes 4-5, so run this on C: gridcast run --rejoin "),
             HasSubstr("no answer from node 5 either"), HasSubstr("this machine rejoins"),
             HasSubstr("lost the link to node 4 at (2,0) of C"),
             HasSubstr("code 0, code 0, code 0")));
@@ -56,7 +59,7 @@ TEST_F(OnCall, ARestartIsAdvisedForANodeThatHasEndedAndNotForOneThatIsStopped) {
       await 'gridcast status | grep "To do"'; gridcast stop; wait)")
                   .output,
               AllOf(HasSubstr("a stopped process on C, which is up: no answer from node 5"),
-                    HasSubstr("run the job's command again on C: no answer from node 5")));
+                    HasSubstr("no answer from node 5, so run this on C: gridcast run --rejoin ")));
 }
 
 TEST_F(OnCall, StopEndsTheJobOnEveryMachine) {
@@ -89,9 +92,9 @@ TEST_F(OnCall, TheStoryOfARunningJobNeedsNoStateFolder) {
 }
 
 TEST_F(OnCall, ARerunAfterACrashRestartsTheNodesThatEnded) {
-  const Result result = play(R"(start; (on $C); echo too soon $?
+  const Result result = play(R"(start; (back $C); echo too soon $?
       kill -9 $(cat pid4) $(cat pid5); rm pid4 pid5; await grep -q "'rank 4'" a; await grep -q "'rank 5'" a
-      (on $C); echo rerun $?; await test -s pid4 -a -s pid5; touch enough; codes $a $b $c; cat a)");
+      (back $C); echo rerun $?; await test -s pid4 -a -s pid5; touch enough; codes $a $b $c; cat a)");
   EXPECT_THAT(result.output, AllOf(HasSubstr("too soon 2"), HasSubstr("has restarted nodes 4-5"),
                                    HasSubstr("rerun 0"),
                                    HasSubstr("rank 4 on node 4 at (2,0) of C was ended by SIGKILL"),
@@ -101,7 +104,7 @@ TEST_F(OnCall, ARerunAfterACrashRestartsTheNodesThatEnded) {
 TEST_F(OnCall, DeathsThatARerunMadeGoodAreNeitherToldAgainNorCounted) {
   const Result result = play(R"(start; kill -9 $(cat pid4); await grep -q SIGKILL c
       kill -INT $c; codes $c; grep -o "gridcast stop" c; await grep -q interrupted a; rm pid4 pid5
-      on $C & c=$!; await test -s pid4 -a -s pid5; touch enough; codes $a $b $c)");
+      back $C & c=$!; await test -s pid4 -a -s pid5; touch enough; codes $a $b $c)");
   EXPECT_THAT(result.output,
               AllOf(HasSubstr("code 130"), HasSubstr("gridcast stop"), Not(HasSubstr("never")),
                     HasSubstr("code 0, code 0, code 0"), Not(HasSubstr("SIGKILL"))));
@@ -112,7 +115,7 @@ TEST_F(OnCall, ANewKeyInTheSamePlaceBreaksNeitherRestartsNorStatus) {
       old=$(cat pid4); rm pid4; kill -9 $old; await test -s pid4
       TMPDIR=$A gridcast status
       old=$(cat pid4); rm pid4; kill -9 $old; await grep -q "'rank 4'" a
-      (on $C); await test -s pid4; touch enough; codes $a $b $c)");
+      (back $C); await test -s pid4; touch enough; codes $a $b $c)");
   EXPECT_THAT(result.output,
               AllOf(HasSubstr("Answers     6 nodes"), HasSubstr("has restarted node 4"),
                     HasSubstr("code 0, code 0, code 0")));
@@ -120,7 +123,7 @@ TEST_F(OnCall, ANewKeyInTheSamePlaceBreaksNeitherRestartsNorStatus) {
 
 TEST_F(OnCall, AMachineThatComesBackWithANewKeyIsToldSo) {
   EXPECT_THAT(play(R"(start; kill -9 $c; codes $c; head -c 32 /dev/urandom > key
-      more="--patience 3s"; (on $C); touch enough; codes $a $b)")
+      more="--patience 3s"; (back $C); touch enough; codes $a $b)")
                   .output,
               HasSubstr("nothing was started, because the launcher on A, B answers, but has "
                         "another key"));
@@ -164,15 +167,15 @@ TEST_F(OnCall, AHostFileForMpirunWillDo) {
             "[0] \n[1] \n");
 }
 
-TEST_F(OnCall, DifferentCommandsStopABenchmarkAndDrawAWarningOtherwise) {
+TEST_F(OnCall, DifferentCommandsStartNothing) {
   const Result result = run(fmt::format(R"(for m in 0 1; do
         gridcast bench {1}/workloads/one-broadcast.toml --grid 2x2 --scale 1000 {0} --machine $m --seed $m &
       done; wait $!; echo code $?; wait
-      for m in 0 1; do gridcast run --grid 2x2 {0} --machine $m -- true $m & done; wait)",
+      for m in 0 1; do gridcast run --grid 2x2 {0} --machine $m -- echo started $m & done; wait)",
                                         among("$A,$B"), GRIDCAST_SOURCE));
   EXPECT_THAT(result.output,
               AllOf(HasSubstr("workload and its options differ"), HasSubstr("code 2"),
-                    HasSubstr("warning: the program or its arguments differ")));
+                    HasSubstr("the program or its arguments differ"), Not(HasSubstr("] started"))));
 }
 
 }  // namespace

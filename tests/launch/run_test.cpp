@@ -102,7 +102,7 @@ class Ended : public Shell, public testing::WithParamInterface<const char*> {};
 
 TEST_P(Ended, LeavesNoProcessOrFile) {
   EXPECT_EQ(run(fmt::format(R"sh(set -m
-      gridcast run --grid 2x2 -- sh -c 'trap "" INT TERM; sleep 9999 & echo $$ $! >> pids; wait' &
+      gridcast run --grid 2x2 --grace-period 2s -- sh -c 'trap "" INT TERM; sleep 9999 & echo $$ $! >> pids; wait' 2> said &
       await '[ "$(cat pids 2>/dev/null | wc -w)" = 8 ]'; set +m
       {{ kill -{} $!; wait $!; }} 2>/dev/null; echo $(($? > 128))
       for pid in $(cat pids); do await "! grep -qs 'State:.[^Z]' /proc/$pid/status"; done

@@ -40,11 +40,11 @@ TEST_F(WholeJob, EveryMachineEndsWithTheBitsThatOneAloneGets) {
 
 TEST_F(WholeJob, AMachineThatIsKilledComesBackAndTheResultsStillMerge) {
   const Result result = run(fmt::format(R"sh(
-      bench() {{ exec gridcast bench calm.toml --timesteps 60 {} --machine $1 --json $1 &> $1.log; }}
+      bench() {{ exec gridcast bench calm.toml --timesteps 60 {} --machine $1 --json $1 $2 &> $1.log; }}
       bench $A & first=$!; bench $B & bench $C & lost=$!
       await grep -qs '"^timestep [1-9]"' $A.log; kill -9 $lost; wait $lost 2> /dev/null
       await grep -q '"with 8 nodes"' $A.log
-      bench $C & wait $! && wait $first || cat $A.log $C.log; wait
+      bench $C --rejoin=$(gridcast status --run) & wait $! && wait $first || cat $A.log $C.log; wait
       for m in $A $C; do tell $m "len(t), t[-1]['live_nodes'], r['wrong_results']"; done)sh",
                                         among("$A,$B,$C")));
   EXPECT_EQ(result.output, "60 12 0\n60 12 0\n");

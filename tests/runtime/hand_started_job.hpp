@@ -105,7 +105,9 @@ class HandStartedJob {
     config::write_addresses(texts_["addresses"] = folder.path() / "addresses", addresses);
   }
 
+  // Once start_the_rest() has founded a run, the rank returns to it.
   StartedRank& start(Rank rank, config::SettingTexts own = {}, const std::string& exchange = "") {
+    own.emplace("rejoin", run_);
     own.insert(texts_.begin(), texts_.end());
     own["rank"] = std::to_string(rank);
     auto variables = config::as_variables(own);
@@ -117,7 +119,9 @@ class HandStartedJob {
     for (Rank rank = 0; rank < static_cast<Rank>(settings.ranks().processes()); ++rank) {
       if (!ranks.contains(rank)) start(rank);
     }
-    return hear_all();
+    std::vector<std::string> lines = hear_all();
+    if (lines.front() == "joined") run_ = ask(0).job["rejoin"];
+    return lines;
   }
 
   std::vector<std::string> hear_all() {
@@ -156,6 +160,7 @@ class HandStartedJob {
 
  private:
   config::SettingTexts texts_;
+  std::string run_;
 };
 
 }  // namespace gridcast::runtime

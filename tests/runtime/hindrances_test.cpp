@@ -132,7 +132,7 @@ TEST(Hindrances, WithTooFewDescriptorsARankSaysSoAndNoLinkGoesMissing) {
   int starts = 0;
   for (int limit = 8; limit <= 54; ++limit) {
     SCOPED_TRACE(limit);
-    HandStartedJob job("3x3");
+    HandStartedJob job("3x3", {{"programs-differ", "true"}});
     for (Rank rank = 0; rank < 9; ++rank) {
       job.start(rank, {}, rank == 4 ? "--open-files=" + std::to_string(limit) : "");
     }

@@ -1,0 +1,42 @@
+#include "launch/job_files.hpp"
+
+#include "bootstrap/mailbox.hpp"
+#include "config/key.hpp"
+
+namespace gridcast::launch {
+
+config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout,
+                                     const std::filesystem::path& folder) {
+  const std::filesystem::path& given = job.cluster.key_file;
+  if (given.empty() && layout.machines.size() > 1) {
+    throw std::invalid_argument(
+        "several machines or tasks need the same --key-file; make one with: "
+        "(umask 077; head -c 32 /dev/urandom > job.key)");
+  }
+  const std::filesystem::path key = folder / bootstrap::Mailbox::kKey;
+  if (given.empty()) {
+    config::Key::create_file(key);
+  } else {
+    config::Key::read(given);
+    std::filesystem::copy_file(given, key);
+  }
+  const std::filesystem::path addresses = folder / "addresses";
+  config::write_addresses(addresses, layout.addresses);
+  config::SettingTexts files = {{"key-file", key},
+                                {"addresses", addresses},
+                                {"mailbox", folder},
+                                {"job-name", layout.job_name}};
+  if (const std::string settings = config::given_text(job.settings, "settings");
+      !settings.empty()) {
+    files["settings"] = folder / "settings.toml";
+    // /dev/null will do. A pipe is refused, since an earlier read has emptied it.
+    if (std::filesystem::is_character_file(settings)) {
+      files["settings"] = settings;
+    } else {
+      std::filesystem::copy_file(settings, files["settings"]);
+    }
+  }
+  return files;
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,14 @@
+// The files in a launcher's temporary folder that its ranks read. They are copies, so that restarts
+// still work if the user's own are replaced.
+#pragma once
+
+#include "config/settings.hpp"
+#include "launch/layout.hpp"
+
+namespace gridcast::launch {
+
+// Returns the settings that lead to them. Throws std::invalid_argument.
+config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout,
+                                     const std::filesystem::path& folder);
+
+}  // namespace gridcast::launch

@@ -1,0 +1,77 @@
+#include "launch/signals.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+namespace gridcast::launch {
+
+void Signals::listen() {
+  sigset_t all;
+  ::sigemptyset(&all);
+  for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2}) {
+    if (signal == SIGHUP && ignores_hangups()) continue;
+    set_.add(signal);
+    ::sigaddset(&all, signal);
+  }
+  ::pthread_sigmask(SIG_UNBLOCK, &all,
+                    nullptr);  // Whoever started this process may have blocked them.
+  await_next();
+}
+
+void Signals::await_next() {
+  set_.async_wait([this](asio::error_code error, int signal) {
+    if (error) return;
+    await_next();
+    take(signal);
+  });
+}
+
+void Signals::take(int signal) {
+  children_ended_ = true;
+  if (signal == SIGCHLD) return;
+  if (signal == SIGUSR1 || signal == SIGUSR2) {
+    if (launcher_.own.began) return launcher_.processes.pass_on(signal);
+    return launcher_.tell(observe::signal_name(signal) +
+                          " came before any rank had started, and is dropped");
+  }
+  if (signal == SIGINT && interruption_ == 0 && launcher_.own.began &&
+      launcher_.layout.machines.size() > 1 && !launcher_.layout.tasks) {
+    launcher_.tell(
+        "only this machine leaves the job. To end it all, run `gridcast stop` on any other");
+  }
+  const bool insists = std::exchange(interruption_, signal) != 0 && signal == SIGINT;
+  insists ? launcher_.processes.end(SIGKILL) : end_processes(signal);
+}
+
+void Signals::end_processes(int signal) {
+  if (!sent_.insert(signal).second) return;
+  launcher_.processes.end(signal);
+  if (sent_.size() > 1) return;
+  const Time now = Time::clock::now();
+  const Duration grace = launcher_.processes.grace_period();
+  const double seconds = std::chrono::duration<double>(grace).count();
+  const std::string name = observe::signal_name(signal);
+  // Most programs end at once, and then there is nothing to say.
+  if (constexpr Duration kPrompt = std::chrono::seconds(1); grace > kPrompt) {
+    launcher_.at(now + kPrompt, [=, this] {
+      say_if_any_run(fmt::format("ranks have {} s from {} to end (--grace-period)", seconds, name));
+    });
+  }
+  launcher_.at(now + grace, [=, this] {
+    say_if_any_run(
+        fmt::format("killing the ranks that have not ended {} s after {}; for more time, "
+                    "raise --grace-period",
+                    seconds, name));
+    launcher_.processes.end(SIGKILL);
+  });
+}
+
+void Signals::say_if_any_run(const std::string& news) const {
+  const std::vector<NodeId> nodes = launcher_.processes.running();
+  if (nodes.empty()) return;
+  // Unlike fmt, this does not throw if the terminal has hung up.
+  std::fprintf(stderr, "gridcast: %s: %s\n", observe::listed_nodes(nodes).c_str(), news.c_str());
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,108 @@
+#include "launch/stranded_watch.hpp"
+
+#include <fmt/format.h>
+
+namespace gridcast::launch {
+
+StrandedWatch::StrandedWatch(const LauncherContext& launcher, const FaultSchedule& faults,
+                             const config::Key& key)
+    : launcher_(launcher),
+      faults_(faults),
+      census_(launcher.io, launcher.layout.addresses, key, launcher.job.map) {}
+
+std::optional<StrandedWatch::Verdict> StrandedWatch::tick() {
+  constexpr std::size_t kCensusTicks = 10;
+  LauncherStatus& own = launcher_.own;
+  const auto is_vacant = [this](const auto&, auto at) { return launcher_.gossip.vacant(at); };
+  own.any_ended = launcher_.processes.any_ended() || !launcher_.machines_that(is_vacant).empty();
+  if (++ticks_ % kCensusTicks == 0 && !own.stopped && launcher_.any(&LauncherStatus::any_ended)) {
+    take_census();
+  }
+  own.census = census_.report();
+  for (const LauncherStatus& other : launcher_.statuses()) {
+    if (!own.stranded) own.stranded = other.stranded;
+  }
+  return own.stranded ? std::optional(explain(*own.stranded)) : std::nullopt;
+}
+
+StrandedWatch::Verdict StrandedWatch::explain(const NodeCount& count) const {
+  if (count.epoch == Epoch{} && launcher_.any(&LauncherStatus::finishing)) {
+    return {
+        "the job was ended, because some ranks have finished, and those that wait in join() are "
+        "too few to begin again",
+        true};
+  }
+  if (!count.lacks_majority()) {
+    return {fmt::format(
+        "the job was ended, because no majority can ever form again: {}",
+        count.epoch == Epoch{}
+            ? "every node that had a vote has ended, and a restarted node has none"
+            : "the nodes that have ended cut the rest into pieces that are all too small")};
+  }
+  return {fmt::format(
+      "the job was ended, because no majority can ever form again: only {} of the {} nodes of "
+      "map {} can still vote. The rest have ended, and a restarted node has no vote{}",
+      count.voters, count.map_size, static_cast<std::uint32_t>(count.epoch),
+      2 * count.voters == count.map_size && !count.has_lowest
+          ? ". Exactly half can go on only with the map's lowest node"
+          : "")};
+}
+
+// The tasks of mpirun or Slurm only found.
+bool StrandedWatch::takes_reruns() const {
+  return launcher_.layout.machines.size() > 1 && !launcher_.layout.tasks &&
+         !launcher_.any(&LauncherStatus::finishing);
+}
+
+// Most of those of --restarts are made at once, and so are never awaited.
+bool StrandedWatch::expects_restarts() const {
+  return takes_reruns() || faults_.has_restart_due() || launcher_.processes.may_yet_restart() ||
+         launcher_.processes.has_postponed_restart();
+}
+
+// A first map needs every node. Before the job's own, the start timeout names what is missing,
+// and at its end restarted latecomers are no failure.
+std::size_t StrandedWatch::fewest_to_begin() const {
+  const LocalProcesses& processes = launcher_.processes;
+  const bool is_settled = launcher_.own.joined && !faults_.has_restart_due() &&
+                          !processes.has_postponed_restart() &&
+                          (!processes.finishing() || processes.has_a_first_start_outside());
+  return is_settled ? launcher_.job.map.live_count() : 0;
+}
+
+void StrandedWatch::take_census() {
+  const JobSpec& job = launcher_.job;
+  const JobLayout& layout = launcher_.layout;
+  const GossipLog& gossip = launcher_.gossip;
+  std::vector<MajorityReport> reports;
+  for (std::size_t machine = 0; machine < layout.machines.size(); ++machine) {
+    const LauncherStatus& status = launcher_.statuses()[machine];
+    if (!status.idle && !gossip.vacant(machine)) {
+      reports.push_back(gossip.lost(machine) ? MajorityReport() : status.census);
+    }
+  }
+  Epoch map{};
+  for (const MajorityReport& report : reports) map = std::max(map, report.count.epoch);
+  std::optional<NodeCount> stranded = census_.judge(reports, expects_restarts(), fewest_to_begin());
+  const bool is_patient = launcher_.processes.isolation_timeout() <= kTolerableWait;
+  // If all nodes still run, each will time out and be restarted, and they can then begin afresh.
+  const bool may_begin_afresh =
+      stranded && job.restarts > 0 && stranded->nodes == job.map.live_count();
+  if (stranded && is_patient && (stranded->voters > 0 || may_begin_afresh)) stranded.reset();
+  if (!is_patient && census_.awaits_half() && takes_reruns() &&
+      std::exchange(told_of_half_, map) != map) {
+    launcher_.tell(fmt::format(
+        "half of the nodes have ended, and the rest wait for them until `isolation-timeout`. Run "
+        "the "
+        "job's command with `--rejoin {}` where they ran, or end the job with `gridcast stop`",
+        run_text(gossip.run())));
+  }
+  const std::vector<NodeId> running = launcher_.processes.running();
+  if (stranded && stranded->leaving == 0) launcher_.own.stranded = stranded;
+  if (stranded) census_.release_those_leaving(running);
+  // A launcher has whole nodes, or a single rank. A node runs in its first rank.
+  census_.take(running,
+               layout.ranks.empty() || job.ranks().process(layout.ranks.front()).slot == 0);
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,54 @@
+"""A scheduler's warnings reach the ranks, and leave them time to save."""
+import signal
+
+from harness import GRIDCAST, JobTest, Process, main, wait_until
+
+
+class ASignalToTheLauncher(JobTest):
+    def ranks_that_save_on(self, name: str, *flags: str) -> Process:
+        """Saving lasts until the file `saved` exists."""
+        script = f"""trap 'echo saving; until [ -e saved ]; do sleep 0.05; done; echo saved; exit 0' {name}
+                     echo up; while :; do sleep 0.05; done"""
+        job = self.launch("--grid", "2x2", *flags, "--", "sh", "-c", script)
+        wait_until(lambda: job.output().count("] up") == 4, "the ranks")
+        return job
+
+    def test_sigusr1_and_sigusr2_are_passed_on_and_end_nothing(self) -> None:
+        (self.folder / "saved").touch()
+        for name in "USR1", "USR2":
+            job = self.ranks_that_save_on(name)
+            job.signal(signal.Signals[f"SIG{name}"])
+            self.assertEqual(self.assertEnds(job).count("] saved"), 4)
+
+    def test_sigterm_leaves_25_seconds_and_says_so_however_often_it_comes(self) -> None:
+        job = self.ranks_that_save_on("TERM")
+        job.signal(signal.SIGTERM)
+        self.assertTrue(job.says("ranks have 25 s from SIGTERM"), job.output())
+        job.signal(signal.SIGTERM)
+        self.assertIsNone(job.exit_code(3), job.output())
+        (self.folder / "saved").touch()
+        self.assertEqual(self.assertEnds(job, 143).count("] saved"), 4)
+
+    def test_ranks_that_outlast_the_grace_period_are_named_as_they_are_killed(self) -> None:
+        job = self.ranks_that_save_on("TERM", "--grace-period", "500ms")
+        job.signal(signal.SIGTERM)
+        self.assertIn("nodes 0-3: killing the ranks that have not ended 0.5 s after SIGTERM", self.assertEnds(job, 143))
+
+    def test_a_second_ctrl_c_does_not_wait_for_the_grace_period(self) -> None:
+        job = self.ranks_that_save_on("INT", "--grace-period", "3600s")
+        job.signal(signal.SIGINT)
+        job.must_say("] saving")
+        job.signal(signal.SIGINT)
+        self.assertEnds(job, 130)
+
+    def test_gridcast_stop_waits_for_a_grace_period_beyond_its_own_patience(self) -> None:
+        job = self.ranks_that_save_on("TERM", "--grace-period", "3600s")
+        stop = self.spawn(GRIDCAST, "stop")
+        self.assertIsNone(stop.exit_code(32), stop.output())
+        (self.folder / "saved").touch()
+        self.assertEnds(stop)
+        self.assertEqual(self.assertEnds(job, 143).count("] saved"), 4)
+
+
+if __name__ == "__main__":
+    main()
