@@ -9,7 +9,7 @@
 
 - `Transfer`, `Commit` and `LinkLease` know nothing of each other. `Attempt` remains as the hundred lines that join one of each.
   Folding it into `CommState` was the other way, and would have made the longest file longer.
-- `Port` has all that depends on time, as `EmulatedPort` or `RealPort`. `Links` lies below both, and is the only way to the wire.
+- `Port` has all that depends on time, as `EmulatedPort` or `RealPort`. `LinkEnds` lies below both, and is the only way to the wire.
 - `Outboxes` has a queue for each link, for an execution's packets and for a router's relays. The oldest goes first, and a refusal holds up
   the links that `Port::links_beside()` names. With one port those are all four, so packets leave in the old order.
 

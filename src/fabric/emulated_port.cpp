@@ -11,7 +11,7 @@ constexpr Duration kLeastInHand = std::chrono::microseconds(2500);
 
 }  // namespace
 
-EmulatedPort::EmulatedPort(NodeId self, LinkSpeed speed, Links& links)
+EmulatedPort::EmulatedPort(NodeId self, LinkSpeed speed, LinkEnds& links)
     : speed_(speed), links_(links), self_(self), receiving_(speed) {
   for (LinkQueue& queue : queues_) queue.set_speed(speed);
 }

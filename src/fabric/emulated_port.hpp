@@ -10,7 +10,7 @@ namespace gridcast::fabric {
 
 class EmulatedPort final : public Port {
  public:
-  EmulatedPort(NodeId self, LinkSpeed speed, Links& links);
+  EmulatedPort(NodeId self, LinkSpeed speed, LinkEnds& links);
 
   Time next_turn(Direction link, Time now) override;
   void on_data_withheld() override { was_full_ = false; }
@@ -48,7 +48,7 @@ class EmulatedPort final : public Port {
   Time wake_for_data() const;
 
   LinkSpeed speed_;
-  Links& links_;
+  LinkEnds& links_;
   NodeId self_;
   bool merges_wake_ups_ = false;
   bool was_full_ = false;  // When it was last asked.

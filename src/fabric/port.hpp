@@ -13,8 +13,8 @@
 
 #include <span>
 
+#include "fabric/link_ends.hpp"
 #include "fabric/link_queue.hpp"
-#include "fabric/links.hpp"
 #include "fabric/outboxes.hpp"
 
 namespace gridcast::fabric {

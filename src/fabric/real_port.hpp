@@ -10,7 +10,7 @@ namespace gridcast::fabric {
 
 class RealPort final : public Port {
  public:
-  RealPort(LinkSpeed setting, Forwarding forwarding, Links& links)
+  RealPort(LinkSpeed setting, Forwarding forwarding, LinkEnds& links)
       : setting_(setting), forwarding_(forwarding), links_(links), pacer_(setting) {}
 
   Time next_turn(Direction link, Time now) override;
@@ -43,7 +43,7 @@ class RealPort final : public Port {
   void set_real_rate(double bytes_per_second) override { pacer_.set_rate(bytes_per_second); }
 
  private:
-  // Bytes are counted as Links::bytes_given() does.
+  // Bytes are counted as LinkEnds::bytes_given() does.
   struct Marks {
     Statistics::Link counters;
     std::uint64_t last_padding_byte = 0;  // Or 0.
@@ -56,7 +56,7 @@ class RealPort final : public Port {
 
   LinkSpeed setting_;
   Forwarding forwarding_;
-  Links& links_;
+  LinkEnds& links_;
   Pacer pacer_;
   base::Fifo<Packet> arrived_;
   std::array<Marks, kDirections.size()> marks_;

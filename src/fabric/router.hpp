@@ -138,7 +138,7 @@ class Router {
   Time now_;
   Time asked_for_ = kNever;  // The earliest time at which a refusal since advance() may lapse.
 
-  Links links_;
+  LinkEnds links_;
   std::unique_ptr<Port> port_;
   std::array<Inlet, kDirections.size()> inlets_;
   // By link: when the last packet that was sent again reaches the far end.

@@ -6,9 +6,9 @@
 
 namespace gridcast::fabric {
 
-class Links {
+class LinkEnds {
  public:
-  explicit Links(Wire& wire) : wire_(wire) {}
+  explicit LinkEnds(Wire& wire) : wire_(wire) {}
 
   // For a packet that crosses the link for the first time. The receiver may put it off for as long
   // as `patience`.
