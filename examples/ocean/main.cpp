@@ -5,6 +5,8 @@
 // FOLDER gets the checkpoints and sea.png. After any failure, all ranks wait until nobody is
 // missing, go back to the newest checkpoint that all of them hold, and compute the same bits again.
 // If a rank stays away for WAIT seconds the job ends, and the same command takes it up again.
+// If parts of a checkpoint are lacking, so that going on would lose saved work, it names them and
+// ends with 2.
 #include <algorithm>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
@@ -44,6 +46,7 @@ class Run {
 
   void to_the_end() {
     int step = newest_common_checkpoint();
+    std::filesystem::create_directories(options_.folder);
     if (step > 0) tile_.set_cells(checkpoints_.load(step));
     if (is_root()) std::cout << "starting from step " << step << std::endl;
     // The last checkpoint is saved before the last picture is drawn, so that may be missing.
@@ -100,7 +103,7 @@ class Run {
   }
 
   int newest_common_checkpoint() {
-    constexpr int kObjection = -1;
+    constexpr int kObjection = Checkpoints::kDamaged - 1;
     const auto [steps, objection] = checkpoints_.survey(options_.steps);
     const std::array<int, 2> mine = objection.empty() ? steps : std::array{kObjection, kObjection};
     const std::vector<int> all = gather_from_everyone(mine);
@@ -109,11 +112,14 @@ class Run {
               objection +
                   ", and this run would overwrite it. Mend or move it, or choose another folder");
     }
-    int newest = 0;
-    for (const int step : mine) {
-      if (std::ranges::count(all, step) == world_.size()) newest = std::max(newest, step);
+    const auto [step, lacking] = starting_point(all);
+    if (!lacking.empty()) {
+      give_up(
+          kBadInput, kRoot,
+          lacking + ". Starting from step " + std::to_string(step) +
+              " would overwrite what is left. Bring those files back, or choose another folder");
     }
-    return newest;
+    return step;
   }
 
   void advance(int step) {

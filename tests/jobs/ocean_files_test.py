@@ -2,7 +2,7 @@
 import re
 import shutil
 
-from harness import CannotRun, JobTest, main
+from harness import SOURCE, CannotRun, JobTest, main
 
 
 class OceanFiles(JobTest):
@@ -55,12 +55,72 @@ class OceanFiles(JobTest):
         shutil.copy(self.folder / "sea/tile-2.1", self.folder / "sea/tile-2.0")
         self.assertIn("starting from step 75", self.assertEnds(self.sail("sea", 80)))
 
-    def test_nor_does_it_make_up_for_another_ranks(self):
-        calm = self.assertEnds(self.sail("sea", 50))
+    def test_a_copied_checkpoint_does_not_make_up_for_another_ranks(self):
+        self.assertEnds(self.sail("sea", 50))
         shutil.copy(self.folder / "sea/tile-2.0", self.folder / "sea/tile-2.1")
         (self.folder / "sea/tile-3.0").unlink()
-        again = self.assertEnds(self.sail("sea", 50))
-        self.assertEqual(re.findall(r"step 50: variance.*", again), re.findall(r"step 50: variance.*", calm))
+        self.check_that_it_stops("step 50 was saved, but tile-3.0 is missing.")
+
+    def check_that_it_stops(self, message: str) -> None:
+        saved = self.files("sea")
+        self.assertIn(message, self.assertEnds(self.sail("sea", 200), 2))
+        self.assertEqual(self.files("sea"), saved)
+
+    def test_the_ocean_stops_while_ranks_files_are_away_and_goes_on_once_they_are_back(self):
+        self.assertEnds(self.sail("whole", 100))
+        for ranks in "3", "0", "012":
+            shutil.copytree(self.folder / "whole", self.folder / "sea", dirs_exist_ok=True)
+            for file in self.folder.glob(f"sea/tile-[{ranks}].*"):
+                file.unlink()
+            self.check_that_it_stops("step 100 was saved, but " + ", ".join(f"tile-{rank}.0 is missing" for rank in ranks) + ".")
+        shutil.copytree(self.folder / "whole", self.folder / "sea", dirs_exist_ok=True)
+        self.assertIn("starting from step 100", self.assertEnds(self.sail("sea", 110)))
+
+    def test_the_ocean_stops_if_one_rank_has_only_much_older_checkpoints(self):
+        self.assertEnds(self.sail("old", 50))
+        self.assertEnds(self.sail("sea", 150))
+        for file in self.folder.glob("old/tile-1.*"):
+            shutil.copy(file, self.folder / "sea")
+        self.check_that_it_stops("step 150 was saved, but tile-1.0 holds step 50.")
+
+    def test_the_ocean_stops_if_damage_leaves_no_whole_checkpoint(self):
+        self.assertEnds(self.sail("sea", 100))
+        for pattern in "sea/tile-2.*", "sea/tile-*":
+            for file in self.folder.glob(pattern):
+                file.write_bytes(file.read_bytes()[:-1])
+            self.check_that_it_stops("tile-2.0 is damaged, tile-2.1 is damaged")
+
+    def test_a_ranks_own_folder_that_is_away_is_not_made_anew(self):
+        def sail(steps: int):
+            return self.launch("--grid", "2x2", "--", "sh", "-c", f'exec "$0" disk-$GRIDCAST_RANK/sea {steps} 16',
+                               self.built("examples/ocean_model"))
+
+        self.assertEnds(sail(100))
+        (self.folder / "disk-1").rename(self.folder / "away")
+        self.assertIn("tile-1.0 is missing", self.assertEnds(sail(110), 2))
+        self.assertFalse((self.folder / "disk-1").exists())
+        (self.folder / "away").rename(self.folder / "disk-1")
+        self.assertIn("starting from step 100", self.assertEnds(sail(110)))
+
+    def test_checkpoints_that_come_back_during_a_fresh_run_are_not_overwritten(self):
+        self.assertEnds(self.sail("disk", 50, 17))
+        saved = self.files("disk")
+        for link, target in ("sea", "empty"), ("mounted", "disk"):
+            (self.folder / target).mkdir(exist_ok=True)
+            (self.folder / link).symlink_to(target)
+        job = self.sail("sea", 10**9, 16, 1)
+        job.must_say("starting from step 0")
+        (self.folder / "mounted").replace(self.folder / "sea")
+        self.assertIn(job.exit_code(), (1, 2), job.output())
+        for name in filter(lambda name: name.startswith("tile"), saved):
+            self.assertEqual(self.files("disk")[name], saved[name], name)
+
+    def test_checkpoints_of_version_1_still_open(self):
+        shutil.copytree(SOURCE / "tests/jobs/stored/ocean-1", self.folder / "sea")
+        output = self.assertEnds(self.sail("sea", 50, 6))
+        self.assertIn("starting from step 50", output)
+        self.assertIn("bits f42980c5e9946ce4", output)  # As the run that saved them printed.
+        self.assertIn("starting from step 50", self.assertEnds(self.sail("sea", 100, 6)))
 
     def test_a_checkpoint_that_is_only_in_the_others_place_is_not_overwritten(self):
         self.assertEnds(self.sail("sea", 75))
