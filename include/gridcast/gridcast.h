@@ -114,8 +114,8 @@ typedef struct gridcast_outcome {
 const gridcast_outcome* gridcast_last_outcome(void);
 
 /* Joins the job that the environment describes. `settings` is NULL, or names and values in turn
- * and then NULL. The rank leaves at exit(0), or a second after its last communicator and request
- * are freed. Any other exit before then is a death. */
+ * and then NULL. The rank leaves by gridcast_leave, at exit(0), or at its next join once its last
+ * communicator and request are freed. Any other exit before then is a death. */
 GRIDCAST_NODISCARD gridcast_status gridcast_join(const char* const* settings,
                                                  gridcast_comm** world);
 void gridcast_free(gridcast_comm* comm);
@@ -265,7 +265,12 @@ GRIDCAST_NODISCARD gridcast_status gridcast_set_zero_copy(gridcast_comm* comm, i
 GRIDCAST_NODISCARD gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world);
 /* Whether this rank came into a job that was already running. */
 int gridcast_rejoined(const gridcast_comm* comm);
-/* Finds a split again after a restart. `part` becomes NULL if it has been closed. */
+/* Closes a split now, for all its members. On the world, the rank leaves the job instead, and waits
+ * for the others. `comm` must still be freed. See Communicator::leave(). */
+GRIDCAST_NODISCARD gridcast_status gridcast_leave(gridcast_comm* comm);
+/* Finds the latest split of a name again, as after a restart. `name` is a path below `comm`, such
+ * as "rows/halo". `part` becomes NULL if there is none for this rank. See Communicator::reopen().
+ */
 GRIDCAST_NODISCARD gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name,
                                                    gridcast_comm** part);
 uint64_t gridcast_next_sequence(const gridcast_comm* comm);

@@ -277,9 +277,21 @@ class GRIDCAST_API Communicator {
   Communicator rejoin();
   // Whether this rank came into a job that was already running.
   bool rejoined() const;
-  // The latest communicator that was split from this one under `name`, unless it has been closed.
-  // The world stands in for a parent that others have closed.
+  // This rank's communicator from the latest split of that name, and never an older one's. `name`
+  // is a path below this communicator, such as "rows" or "rows/halo", and a subgroup is below the
+  // world. It gives nothing if that split left this rank out, was not of this communicator or its
+  // descendants, or is closed.
+  //
+  // Destroying a communicator changes no name. But a rank that goes on to a call or a wait without
+  // it has given it up: the others' calls on it fail with `mismatch`, and only the rank's next
+  // incarnation can reopen it. That rank's next successful split closes it.
   std::optional<Communicator> reopen(std::string_view name);
+  // Closes this communicator now, for all its members, and waits for none. Calls on it then throw
+  // std::invalid_argument on this rank. Its descendants stay open.
+  //
+  // On the world, the rank leaves the job instead, and waits for the others to leave too. Later
+  // calls give `evicted`. That throws std::invalid_argument while a call is open.
+  void leave();
   // Where this communicator stands: the number of this rank's next call, and how many collectives
   // have succeeded. A program that repeats failed calls catches up by skipping successes() calls.
   Sequence next_sequence() const;
@@ -338,9 +350,10 @@ struct Preview {
 GRIDCAST_API Preview preview(const JoinOptions& options = {});
 
 // Joins the job that the environment describes, and returns once a map holds this node. The rank
-// leaves at exit(0) with no call open, or a second after its last Communicator and Request are
-// destroyed. A failing exit, or an exception that unwinds past the last of them, is a death. With
-// an exchange, it leaves only by destroying them, and at once. Throws JoinError.
+// leaves by the world's leave(), at exit(0) with no call open, or at its next join() once its last
+// Communicator and Request are destroyed. A failing exit, or an exception that unwinds past the
+// last of them, is a death. With an exchange, it leaves only by leave() or by destroying them, and
+// at once. Throws JoinError.
 GRIDCAST_API Communicator join(const JoinOptions& options = {});
 
 // join() in two steps, for a wrapper whose program may never make a call. A rank on standby knows

@@ -1,8 +1,6 @@
 // What all copies of one Communicator share.
 #pragma once
 
-#include <map>
-
 #include "client/state.hpp"
 
 namespace gridcast::client {
@@ -19,9 +17,7 @@ struct CommHandle {
   std::shared_ptr<CommStatus> status;
   std::optional<Duration> deadline;
   std::atomic<bool> zero_copy = false;
-  bool closes = true;           // Whether its end closes the communicator.
-  ProcessMutex children_mutex;  // Threads that have rejoined share a world, and reopen from it.
-  std::map<std::string, std::weak_ptr<CommHandle>, std::less<>> children;
+  bool is_counted = false;  // In CommStatus::handles.
 };
 
 }  // namespace gridcast::client

@@ -1,9 +1,22 @@
-// What a rank knows of its communicators by name: which ones reopen() may give, and when the node
-// hears that one is closed. It is guarded by the session's lock (Session::with_names).
+// What names mean to one rank, and what its node hears of its handles. It is guarded by the
+// session's lock (Session::with_names).
+//
+// Admission gives the rank at most one communicator for each path, and each split that succeeds
+// replaces the one of its path. So there is never a choice to make. See engine/register.hpp.
+//
+//             reopen()        last handle goes          call or wait           split succeeds
+//   unopened ---------> held -----------------> dropped -------------> given up ---------> closed
+//                            <-----------------
+//                                 reopen()
+//
+// A failing program drops its handles too, so the node hears nothing until the rank goes on to a
+// call or a wait. Even then the name stays, for the rank's next incarnation. It goes at leave(), or
+// when the rank makes a new communicator, which bounds what a program that keeps splitting holds.
 #pragma once
 
-#include <set>
+#include <map>
 
+#include "client/comm_handle.hpp"
 #include "client/standing.hpp"
 
 namespace gridcast::client {
@@ -12,35 +25,42 @@ class Names {
  public:
   Names(Endpoint& endpoint, const Standing& standing) : endpoint_(&endpoint), standing_(standing) {}
 
-  static std::shared_ptr<CommStatus> open(const engine::Opened& opened, const CommIdentity& parent);
-  // One of the communicators that admission told of.
-  std::shared_ptr<CommStatus> reopen(const CommIdentity& parent, std::string_view name);
-  void close(const CommIdentity& communicator);
-  // The node then hears that a communicator is closed only when the rank next calls or waits. A
-  // failing program closes its communicators too, and their members must hear of a death, not a
-  // mismatch. What an exception unwinds is put off in any case.
-  void put_off_closes() { puts_off_closes_ = true; }
+  // The incarnation and the grid are taken from `relative`.
+  static std::shared_ptr<CommStatus> open(const engine::Opened& opened,
+                                          const CommIdentity& relative);
+
+  // A split or a subgroup has succeeded. Both `made` and the result are null for a rank that got no
+  // communicator.
+  std::shared_ptr<CommHandle> on_split(const CommHandle& parent, const std::string& path,
+                                       const std::shared_ptr<CommStatus>& made);
+  std::shared_ptr<CommHandle> reopen(const CommHandle& from, std::string_view name);
+  void drop(const std::shared_ptr<CommStatus>& status);  // A handle from those two has gone.
+  void close(CommStatus& status);
 
   // The session calls the rest.
-  void admit(std::vector<engine::Opened> communicators);  // An incarnation begins.
-  void forget();                                          // rejoin() has asked for the next.
-  void on_closing(engine::CommunicatorId id);             // Other members have closed it.
-  void post_closes();                                     // The rank calls or waits.
-  void close_hidden();                                    // The rank begins a split.
+  std::shared_ptr<CommStatus> admit(const engine::Admitted& welcome);  // Returns the world.
+  void forget();                               // rejoin() has asked for the next.
+  void on_closing(engine::CommunicatorId id);  // Another member has closed it.
+  void give_up_dropped();                      // The rank calls or waits.
 
  private:
-  void close_unwanted();
+  struct Named {
+    std::shared_ptr<CommStatus> status;
+    std::weak_ptr<CommHandle> handle;
+    bool is_unopened = false;
+  };
+
+  static std::shared_ptr<CommHandle> hold(Named& named, const std::shared_ptr<Session>& session);
+  void end_calls(CommStatus& status, engine::Command word);
+  void suggest_path(std::string_view name) const;
 
   Endpoint* endpoint_;
   const Standing& standing_;
 
-  bool puts_off_closes_ = false;
-  bool has_unwound_ = false;                                    // One of `closes_`.
-  std::vector<std::pair<int, engine::CommunicatorId>> closes_;  // With their incarnations.
-
-  std::vector<engine::Opened> dormant_;        // Told of by admission, and not yet reopened.
-  std::set<engine::CommunicatorId> unwanted_;  // Of those, the ones that others have closed.
-  bool may_have_hidden_ = false;               // Whether close_hidden() has anything new to see.
+  // All are of the present incarnation.
+  std::map<std::string, Named, std::less<>> by_path_;  // Unopened, held or dropped.
+  std::vector<std::shared_ptr<CommStatus>> dropped_;
+  std::vector<std::shared_ptr<CommStatus>> given_up_;
 };
 
 }  // namespace gridcast::client

@@ -26,15 +26,28 @@ void Session::leave() noexcept {
     if (!has_joined_) return;
     // exit() destroys no local variable, so a failure that one holds is logged now.
     calls_.log_unchecked_failures();
-    if (!calls_.empty()) return;
+    if (!calls_.empty() || has_left_) return;
     standing_.leaving = true;
     endpoint_->note_leaving(endings_.is_over(standing_.incarnation));
     if (!standing_.ended) endpoint_->post(NodeRequest::leave);
     reader_.wait_until(lock, std::nullopt, [] { return false; });
     // At exit, the statics that the node uses are destroyed next.
     endpoint_->hang_up();
+    has_left_ = true;
   } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
   }
+}
+
+void Session::leave_now() {
+  if (const Lock lock(mutex_); !calls_.empty()) {
+    throw std::invalid_argument("a rank cannot leave with a call open: wait for that first");
+  }
+  leave();
+}
+
+void Session::warn_if_in_job(std::string_view text) {
+  const Lock lock(mutex_);
+  if (!standing_.ended) endpoint_->warn(text);
 }
 
 // A call counts as open for as long as this session may yet write to its output.
@@ -54,7 +67,7 @@ void Session::on_notice(engine::Notice notice) noexcept {
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
     if (!standing_.halted) calls_.finish(std::move(*finished));
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
-    names_.admit(admitted->communicators);
+    world_ = names_.admit(*admitted);
     admitted_ = std::move(*admitted);
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
@@ -86,13 +99,6 @@ std::shared_ptr<CommHandle> Session::admission() {
 std::shared_ptr<CommHandle> Session::admission(Lock& lock) {
   if (!reader_.wait_until(lock, std::nullopt, [&] { return admitted_.has_value(); })) {
     throw JoinError("cannot join the job: " + (refusal_.empty() ? "the node has left" : refusal_));
-  }
-  if (!world_) {
-    const engine::Admitted& welcome = admitted_.value();
-    const Grid grid{welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node};
-    world_ =
-        Names::open(welcome.communicators.front(),
-                    {.incarnation = standing_.incarnation, .grid = grid, .homes = welcome.ranks()});
   }
   std::shared_ptr<CommHandle> handle = world_handle_.lock();
   if (!handle) world_handle_ = handle = std::make_shared<CommHandle>(shared_from_this(), world_);
@@ -159,8 +165,8 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
     if (!standing_.ended) halt();
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
-  names_.post_closes();
-  if (call.collective == Collective::split) names_.close_hidden();
+  pending.status->require_open();
+  names_.give_up_dropped();
   buffers_.hold(pending, call);
   call.communicator = pending.status->identity->id;
   pending.report.sequence = call.sequence = pending.status->next++;
@@ -175,7 +181,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
                                                   std::optional<Duration> timeout) {
   if (ProcessMutex::interrupted()) return evicted_outcome(pending.report);
   Lock lock(mutex_);
-  if (!pending.outcome && !standing_.halted) names_.post_closes();
+  if (!pending.outcome && !standing_.halted) names_.give_up_dropped();
   {
     struct Count {
       int& calls;

@@ -14,21 +14,17 @@ using client::Names;
 using client::PendingCall;
 using engine::SplitBy;
 
-// The others count on this rank's communicator, which cannot be had twice. So with no memory for it
-// the rank dies.
-std::optional<Communicator> adopt(CommHandle& parent, std::string_view name,
-                                  std::shared_ptr<client::CommStatus> status) noexcept {
-  if (!status) return std::nullopt;
-  auto child = std::make_shared<CommHandle>(parent.session, std::move(status));
-  std::erase_if(parent.children, [](const auto& known) { return known.second.expired(); });
-  parent.children[std::string(name)] = child;
-  return Access::communicator(std::move(child));
+std::optional<Communicator> communicator_of(std::shared_ptr<CommHandle> handle) {
+  return handle ? std::optional(Access::communicator(std::move(handle))) : std::nullopt;
 }
 
 // The split has succeeded everywhere. A rank that threw here would be out of step, so it dies.
-std::optional<Communicator> open_child(CommHandle& parent, const engine::Opened& created) noexcept {
-  const client::ProcessMutex::Lock lock(parent.children_mutex);
-  return adopt(parent, created.name, Names::open(created, parent.identity()));
+std::optional<Communicator> open_child(CommHandle& parent, std::string_view name,
+                                       const std::optional<engine::Opened>& created) noexcept {
+  const std::string path = engine::path_below(parent.identity().name, name);
+  const auto made = created ? Names::open(*created, parent.identity()) : nullptr;
+  return communicator_of(
+      parent.session->with_names([&](Names& names) { return names.on_split(parent, path, made); }));
 }
 
 Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
@@ -47,8 +43,8 @@ Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
   };
   Request request = post(handle, {.collective = Collective::split}, prepare);
   Outcome outcome = request.wait();
-  const std::optional<engine::Opened>& created = Access::pending(request).created;
-  return {std::move(outcome), created ? open_child(handle, *created) : std::nullopt};
+  if (outcome.peek() != Error::none) return {std::move(outcome)};
+  return {std::move(outcome), open_child(handle, name, Access::pending(request).created)};
 }
 
 }  // namespace
@@ -57,8 +53,8 @@ CommHandle::CommHandle(std::shared_ptr<Session> session, std::shared_ptr<CommSta
     : session(std::move(session)), status(std::move(status)) {}
 
 CommHandle::~CommHandle() {
-  if (!closes || session->out_of_reach()) return;
-  session->with_names([&](Names& names) { names.close(identity()); });
+  if (!is_counted || session->out_of_reach()) return;
+  session->with_names([&](Names& names) { names.drop(status); });
 }
 
 Split Communicator::split(std::string_view name, int colour, int key) {
@@ -93,6 +89,7 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
   if (parent.id == engine::CommunicatorId::world) {
     throw std::invalid_argument("subgroup() is not for the world itself: call it on a duplicate");
   }
+  handle_->session->snapshot(*handle_->status).require_open();
   const auto own = std::ranges::find(ranks, parent.rank);
   if (own == ranks.end() || std::set(ranks.begin(), ranks.end()).size() != ranks.size()) {
     throw std::invalid_argument("a subgroup's ranks must include the caller, and none twice");
@@ -103,34 +100,40 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
     members.push_back(static_cast<Rank>(roster.size()));
     roster.push_back(world_rank(rank));
   }
-  const auto family = engine::SplitRecord::subgroup(std::string(name), engine::RankList(roster));
+  const auto family = engine::SplitRecord::subgroup(name, engine::RankList(roster));
   const engine::Opened opened{.id = family.child(0),
-                              .name = family.name,
+                              .ancestors = family.ancestors,
+                              .path = family.path,
                               .roster = family.rosters.front(),
                               .members = engine::RankList(members),
                               .rank = static_cast<Rank>(own - ranks.begin())};
   const auto child = std::make_shared<CommHandle>(handle_->session, Names::open(opened, parent));
   child->deadline = handle_->deadline;
   // Made here, since a refusal could not tell the node which communicator it is for.
-  engine::CollectiveArgs first{.name = opened.name, .subgroup = opened.roster, .parent = parent.id};
+  engine::CollectiveArgs first{
+      .name = std::string(name), .subgroup = opened.roster, .parent = parent.id};
   Request request = post(*child, {}, [&](PendingCall&) { return std::move(first); });
   Outcome outcome = wait(request);
-  child->deadline.reset();
   // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
-  child->closes = outcome.peek() == Error::none;
-  if (!child->closes) return {std::move(outcome)};
-  return {std::move(outcome), Access::communicator(child)};
+  if (outcome.peek() != Error::none) return {std::move(outcome)};
+  const auto adopt = [&](Names& names) {
+    return names.on_split(*handle_, opened.path, child->status);
+  };
+  return {std::move(outcome), communicator_of(handle_->session->with_names(adopt))};
 } catch (const std::bad_alloc&) {
   std::terminate();  // The other members would wait for ever for a rank that went on.
 }
 
 std::optional<Communicator> Communicator::reopen(std::string_view name) {
-  const client::ProcessMutex::Lock lock(handle_->children_mutex);
-  const auto known = handle_->children.find(name);
-  const auto child = known == handle_->children.end() ? nullptr : known->second.lock();
-  if (child) return Access::communicator(child);
-  const auto reopen = [&](Names& names) { return names.reopen(handle_->identity(), name); };
-  return adopt(*handle_, name, handle_->session->with_names(reopen));
+  const auto find = [&](Names& names) { return names.reopen(*handle_, name); };
+  return communicator_of(handle_->session->with_names(find));
+}
+
+void Communicator::leave() {
+  client::Session& session = *handle_->session;
+  if (session.out_of_reach()) return;
+  if (handle_->identity().id == engine::CommunicatorId::world) return session.leave_now();
+  session.with_names([&](Names& names) { names.close(*handle_->status); });
 }
 
 }  // namespace gridcast

@@ -13,7 +13,8 @@ struct CommHandle;
 struct CommIdentity {
   engine::CommunicatorId id{};
   int incarnation = 0;  // Of the session, when this was opened.
-  std::string name;
+  std::string name;     // Its path.
+  std::vector<engine::CommunicatorId> ancestors;
   Grid grid;
   RankTable homes;           // A rank is not told where the others run.
   std::vector<Rank> roster;  // Empty for the world.
@@ -36,6 +37,12 @@ struct CommStatus {
   MemberList members;
   Sequence next = 0;
   std::uint64_t successes = 0;
+  int handles = 0;        // See names.hpp.
+  bool has_left = false;  // The node takes no more calls on it from this rank.
+
+  void require_open() const {
+    if (has_left) throw std::invalid_argument("this rank has left " + identity->name);
+  }
 };
 
 struct OutcomeData {

@@ -1,5 +1,7 @@
 #include "engine/comm_state.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/invariant.hpp"
@@ -49,9 +51,7 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
       view_(view_on(context, map, start.id, start.roster)),
       next_(start.next),
       successes_(start.successes),
-      is_let_go_(start.is_let_go),
-      will_close_(start.will_close),
-      has_newcomer_(start.is_newcomer) {
+      owes_closing_(start.is_newcomer) {
   const RankMap& rank_map = *view_.rank_map;
   for (const Rank rank : rank_map.ranks_on(view_.self)) {
     const Slot slot = rank_map.table.slot(rank_map.world_ranks[rank]);
@@ -74,9 +74,12 @@ SplitRecord CommState::dated(SplitRecord split_record) const {
 }
 
 SplitRecord CommState::record_of_split() const {
-  SplitRecord made = split_record_of(first_call(), *view_.rank_map, context_.host.memory());
-  if (split_record_) made.origin = split_record_->is_subgroup() ? id() : split_record_->origin;
-  return dated(std::move(made));
+  return dated(
+      split_record_of(first_call(), *view_.rank_map, split_record_.get(), context_.host.memory()));
+}
+
+std::string CommState::path() const {
+  return split_record_ ? split_record_->path : std::string(kWorldPath);
 }
 
 bool CommState::is_pending_subgroup() const {
@@ -107,16 +110,15 @@ std::vector<Rank> CommState::untold_changes(Slot slot, const std::vector<Rank>& 
 std::map<Slot, Opened> CommState::opened() const {
   std::map<Slot, Opened> all;
   for (const Caller& caller : callers_) {
-    all[caller.slot] = {.id = id(),
-                        .parent = split_record_ ? split_record_->parent : id(),
-                        .name = split_record_ ? split_record_->name : "world",
-                        .roster = view_.rank_map->roster,
-                        .members = view_.rank_map->members,
-                        .rank = caller.rank,
-                        .next = next_,
-                        .successes = successes_,
-                        .is_let_go = is_let_go_,
-                        .will_close = will_close_};
+    all[caller.slot] = {
+        .id = id(),
+        .ancestors = split_record_ ? split_record_->ancestors : std::vector<CommunicatorId>(),
+        .path = path(),
+        .roster = view_.rank_map->roster,
+        .members = view_.rank_map->members,
+        .rank = caller.rank,
+        .next = next_,
+        .successes = successes_};
   }
   return all;
 }
@@ -128,7 +130,7 @@ CommState::Caller* CommState::caller_in(Slot slot) {
 
 void CommState::issue(Slot slot, CollectiveArgs call) {
   Caller* caller = caller_in(slot);
-  GRIDCAST_ASSERT(caller && !caller->closing && call.sequence == caller->issued);
+  GRIDCAST_ASSERT(caller && !caller->has_given_up && call.sequence == caller->issued);
   ++caller->issued;
   const Time issued = std::min(call.issued_at, context_.now);
   const Time deadline = call.deadline ? issued + *call.deadline : kNever;
@@ -136,27 +138,24 @@ void CommState::issue(Slot slot, CollectiveArgs call) {
   hand_out_failures();
 }
 
-void CommState::close(Slot slot) {
-  if (Caller* caller = caller_in(slot)) {
-    caller->closing = true;
-    let_go();
-  }
+void CommState::give_up(Slot slot) {
+  if (Caller* caller = caller_in(slot)) caller->has_given_up = true;
   hand_out_failures();
 }
 
-bool CommState::some_closed() const { return std::ranges::any_of(callers_, &Caller::closing); }
+void CommState::shut_out(Slot slot) {
+  if (Caller* caller = caller_in(slot)) caller->owes_reason = true;
+  give_up(slot);
+}
 
-void CommState::update_register() {
-  Register& known = keeper_.job_register();
-  const std::optional<Family::State> state = known.state_of(id());
-  if (!state || view_.calls.parent) return;
-  if (some_closed()) return known.close(id());
-  if (is_let_go_ && state != Family::State::let_go) known.let_go(id());
-  if (!is_let_go_ && state == Family::State::let_go) known.hold(id());
+void CommState::on_closed() {
+  if (!split_record_ || !std::exchange(owes_closing_, false)) return;
+  for (const Caller& caller : callers_) {
+    if (!caller.has_given_up) context_.host.notify(caller.slot, Closing{id()});
+  }
 }
 
 void CommState::on_packet(fabric::Packet packet) {
-  if (opcode_of(packet) == Opcode::closing) return spread_closing();
   if (opcode_of(packet) == Opcode::inviting) return;
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
   if (ahead == 0 && attempt_) return attempt_->on_packet(std::move(packet));
@@ -164,15 +163,6 @@ void CommState::on_packet(fabric::Packet packet) {
   // With only its header left it counts as lost, and the attempt will ask for it again.
   if (!early_bytes_.take(packet.payload.size)) packet.payload = {};
   early_.push_back(std::move(packet));
-}
-
-// See engine::Closing.
-void CommState::spread_closing() {
-  if (!split_record_ || std::exchange(said_closing_, true)) return;
-  for (const Caller& caller : callers_) {
-    if (!caller.closing) context_.host.notify(caller.slot, Closing{id()});
-  }
-  tell_neighbours_in_tree(Opcode::closing);
 }
 
 void CommState::tell_neighbours_in_tree(Opcode opcode) {
@@ -187,33 +177,31 @@ void CommState::tell_neighbours_in_tree(Opcode opcode) {
 }
 
 bool CommState::advance() {
-  const auto is_leaving = [](const Caller& caller) {
-    return caller.closing && caller.queue.size() == 1 &&
-           caller.queue.front().call.collective == Collective::leave;
-  };
-  if (has_newcomer_ && std::ranges::any_of(callers_, is_leaving)) spread_closing();
   if (is_pending_subgroup()) {
     if (!untold_.empty()) return false;
     if (!idle() && !std::exchange(said_inviting_, true)) tell_neighbours_in_tree(Opcode::inviting);
   }
   if (!attempt_ && !try_to_start()) return false;
   bool more = attempt_->advance();
-  if (attempt_->commit().awaits_register() && register_offspring()) more = attempt_->advance();
+  if (attempt_->commit().awaits_register() && is_register_ready()) {
+    attempt_->on_registered();
+    more = attempt_->advance();
+  }
   if (attempt_->take_fresh_start() && std::exchange(last_begun_, next_) == next_) ++context_.reruns;
   if (!attempt_->commit().committed()) return more;
+  if (announced_) keeper_.job_register().on_committed(*announced_);
   succeed();
   return true;
 }
 
-// Returns whether all nodes have heard.
-bool CommState::register_offspring() {
+// A communicator begins only once all nodes list it, and ends only once this one no longer does.
+bool CommState::is_register_ready() {
   Register& known = keeper_.job_register();
+  if (!busy()) return !known.lists(id());
   if (!announced_) {
     announced_ = known.open(is_pending_subgroup() ? dated(*split_record_) : record_of_split());
   }
-  if (!known.is_known_to_all(*announced_)) return false;
-  attempt_->on_registered();
-  return true;
+  return known.is_known_to_all(*announced_);
 }
 
 bool CommState::try_to_start() {
@@ -295,7 +283,7 @@ void CommState::hand_out_failures() {
   if (ended_) return;
   Sequence all_issued = next_;
   for (Caller& caller : callers_) {
-    while (caller.closing || !caller.queue.empty()) {
+    while (caller.has_given_up || !caller.queue.empty()) {
       if (caller.queue.empty()) {
         caller.queue.push_back({CollectiveArgs{id(), caller.issued++, Collective::leave}});
       }
@@ -324,6 +312,12 @@ void CommState::finish(Caller& caller, Finished outcome) {
   if (collective != Collective::leave && error != Error::none)
     context_.called_under = context_.epoch;
   if (collective != Collective::leave) context_.host.notify(caller.slot, std::move(outcome));
+  if (error == Error::mismatch && std::exchange(caller.owes_reason, false)) {
+    context_.host.warn(fmt::format(
+        "calls on {} fail, since rank {} has come back and cannot reopen it: it was closed, or a "
+        "later split took its name. Give each communicator that is in use a name of its own",
+        path(), view_.rank_map->world_ranks[caller.rank]));
+  }
   keeper_.on_outcome(*this, collective, error);
 }
 
@@ -335,11 +329,18 @@ bool CommState::idle() const {
   return std::ranges::all_of(callers_, [](const Caller& caller) { return caller.queue.empty(); });
 }
 
-bool CommState::has_call_from(Slot slot) const {
-  return std::ranges::any_of(callers_, [&](const Caller& caller) {
-    return caller.slot == slot && !caller.queue.empty() &&
-           caller.queue.front().call.collective != Collective::leave;
+bool CommState::is_at_rest() const {
+  // A `leave` that all have queued may be waiting for a custom operation to return.
+  const bool may_start = !attempt_ && std::ranges::none_of(callers_, [](const Caller& caller) {
+    return caller.queue.empty();
   });
+  return !may_start && std::ranges::none_of(callers_, &Caller::has_own_call) &&
+         decision_due() == kNever;
+}
+
+bool CommState::has_call_from(Slot slot) const {
+  return std::ranges::any_of(
+      callers_, [&](const Caller& caller) { return caller.slot == slot && caller.has_own_call(); });
 }
 
 Time CommState::decision_due() const {
@@ -358,9 +359,6 @@ CommProgress CommState::report(Time surveyed) {
                         .all_prepared = attempt_ && attempt_->commit().prepared(),
                         .root_gone = attempt_ && attempt_->root_gone(),
                         .is_last = attempt_ && !busy()};
-  progress.some_let_go = is_let_go_;
-  progress.will_close = will_close_;
-  progress.some_closed = some_closed();
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
   progress.was_named = was_named_;
@@ -414,8 +412,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
   early_bytes_.give_back();
 
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, admitted);
-  has_newcomer_ = has_newcomer_ || (failure && !failure->came.empty());
-  said_closing_ = said_inviting_ = false;
+  said_inviting_ = false;
   if (is_pending_subgroup()) {
     was_named_ = was_named_ || verdict != nullptr;
     if (verdict && verdict->is_put_off() && !spent) {
@@ -474,11 +471,11 @@ void CommState::evict(Error why) {
 }
 
 Status::Open CommState::status() const {
-  Status::Open open{
-      .id = id(), .name = split_record_ ? split_record_->name : "world", .sequence = next_};
+  Status::Open open{.id = id(), .name = path(), .sequence = next_};
   for (const Caller& caller : callers_) {
     const Rank rank = view_.rank_map->world_ranks[caller.rank];
-    if (caller.queue.empty()) {
+    // Only in the world does a rank wait for its `leave`.
+    if (split_record_ ? !caller.has_own_call() : caller.queue.empty()) {
       open.not_called.push_back(rank);
     } else {
       open.called.push_back(rank);

@@ -8,9 +8,8 @@
 //   move_to()   ends the attempt. It fails the number if the members have changed, or if the
 //               verdict names a failure. Otherwise the number goes on in a new attempt.
 //
-// Its own two messages follow the call tree, and belong to no attempt:
+// Its own message follows the call tree, and belongs to no attempt:
 //
-//   closing    to all members: some rank waits to close a communicator that has a newcomer
 //   inviting   one step: the sender waits for this subgroup (see subgroup_ledger.hpp)
 //
 // Invariants:
@@ -53,8 +52,6 @@ class CommState {
     Sequence next = 0;
     std::uint64_t successes = 0;
     bool is_newcomer = false;
-    bool is_let_go = false;
-    bool will_close = false;
   };
 
   CommState(NodeContext& context, Owner& keeper, const Start& start, const Map& map);
@@ -67,21 +64,22 @@ class CommState {
 
   void issue(Slot slot, CollectiveArgs call);
   // From now on the rank's calls are all `leave`, until one succeeds.
-  void close(Slot slot);
-  void let_go() { is_let_go_here_ = is_let_go_ = will_close_ = true; }
-  // Ends the marks that came with the admission. A rank that still means them reports them itself.
-  void reopen() { is_let_go_ = will_close_ = is_let_go_here_; }
-  // Tells all nodes of those three, if they have not heard. Not to be called during a recovery.
-  void update_register();
+  void give_up(Slot slot);
+  // Likewise, for a rank that has come back and has no name by which to reopen this.
+  void shut_out(Slot slot);
+  // The register no longer lists it.
+  void on_closed();
   void on_packet(fabric::Packet packet);
   // Returns whether more could be done at once. Not to be called during a recovery.
   bool advance();
 
   bool busy() const;
   bool awaits_plan() const { return attempt_ && attempt_->awaits_plan(); }
-  // With no call queued, advance() has nothing to do, and no deadline can pass.
-  bool idle() const;
-  bool has_call_from(Slot slot) const;  // Closing is none.
+  // No rank here has a call of its own queued. So no deadline can pass, and advance() has nothing
+  // more to do until a packet, a command or news of the register comes.
+  bool is_at_rest() const;
+  bool idle() const;                    // Not even a `leave` is queued.
+  bool has_call_from(Slot slot) const;  // A `leave` is none.
   // When a deadline passes, or the present if the calls are known to disagree.
   Time decision_due() const;
   bool has_ended() const { return ended_; }
@@ -118,15 +116,19 @@ class CommState {
     Rank rank = 0;
     std::deque<Queued> queue;
     Sequence issued = 0;
-    bool closing = false;
+    bool has_given_up = false;
+    bool owes_reason = false;  // It was shut out, and the log has yet to say so.
+
+    bool has_own_call() const {
+      return !queue.empty() && queue.front().call.collective != Collective::leave;
+    }
   };
 
   Caller* caller_in(Slot slot);
   LocalCall first_call() const;
   bool try_to_start();
-  bool register_offspring();
-  bool some_closed() const;
-  void spread_closing();
+  std::string path() const;
+  bool is_register_ready();
   void tell_neighbours_in_tree(Opcode opcode);
   SplitRecord dated(SplitRecord split_record) const;
   SplitRecord record_of_split() const;
@@ -157,12 +159,8 @@ class CommState {
   std::set<Rank> untold_;
   bool was_named_ = false;      // By a decision, as a pending subgroup.
   bool said_inviting_ = false;  // Under this map.
-  bool is_let_go_;
-  bool will_close_;
-  bool is_let_go_here_ = false;  // By a rank of this incarnation.
   bool ended_ = false;
-  bool has_newcomer_;          // Some member came back after the split, and may never reopen this.
-  bool said_closing_ = false;  // Under this map. A recovery drops what is on its way.
+  bool owes_closing_;  // It came with the admission, so its ranks here may never reopen it.
 };
 
 }  // namespace gridcast::engine

@@ -29,22 +29,17 @@ bool interrupted_a_bystander(const RecoveryReport& verdicts) {
 }
 
 // A newcomer starts after the collective that its own coming fails. Returns false for a
-// communicator that its other members have closed.
+// communicator that has ended.
 bool catch_up(CommState::Start& start, const membership::Decision& decision,
-              const RecoveryReport& verdicts, bool has_survivors) {
+              const RecoveryReport& verdicts) {
   const CommProgress* verdict = verdict_on(verdicts, start.id);
   if (!verdict) {
     // Nobody knows what numbers were used.
     start.next = static_cast<Sequence>(decision.epoch) << 32U;
-    if (has_survivors || !start.split_record) return false;
+    if (!start.split_record) return false;
     const auto family = verdicts.families.find(start.split_record->child(0));
-    if (family == verdicts.families.end() || !family->second.children.contains(start.id))
-      return false;
-    start.is_let_go = family->second.children.at(start.id) == Family::State::let_go;
-    return true;
+    return family != verdicts.families.end() && family->second.children.contains(start.id);
   }
-  start.is_let_go = verdict->some_let_go;
-  start.will_close = verdict->will_close;
   start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
   start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
   return !verdict->all_prepared || !verdict->is_last;
@@ -75,6 +70,11 @@ CommState* CommTable::find(CommunicatorId id) {
 
 void CommTable::activate(CommState& comm) {
   if (std::ranges::find(active_, &comm) == active_.end()) active_.push_back(&comm);
+}
+
+void CommTable::activate_all() {
+  active_.clear();
+  for (const auto& comm : comms_) active_.push_back(comm.get());
 }
 
 void CommTable::issue(Slot slot, CollectiveArgs call) {
@@ -210,50 +210,42 @@ void CommTable::keep_failure(CommunicatorId id, const Failure& failure) {
   subgroups_.note_failure(id, failure);
 }
 
-void CommTable::let_go(CommunicatorId id) {
-  CommState* comm = find(id);
-  if (!comm) return;
-  comm->let_go();
-  update_register(*comm);
-}
-
-void CommTable::reopen(CommunicatorId id) {
-  CommState* comm = find(id);
-  if (!comm) return;
-  comm->reopen();
-  update_register(*comm);
-}
-
-// At once, so that the word goes ahead of the rank's next call. A recovery's end makes up for it.
-void CommTable::update_register(CommState& comm) {
-  if (!frozen_since_) comm.update_register();
-}
-
 void CommTable::on_register_news(Direction from, const base::Bytes& bytes) {
-  if (!frozen_since_) register_.on_news(from, bytes);
+  if (frozen_since_) return;
+  const std::optional<CommunicatorId> closed = register_.on_news(from, bytes);
+  if (CommState* comm = closed ? find(*closed) : nullptr) {
+    activate(*comm);
+    comm->on_closed();
+  }
 }
 
-void CommTable::close(Slot slot, CommunicatorId id) {
+void CommTable::give_up(Slot slot, CommunicatorId id) {
   CommState* comm = find(id);
   if (!comm) return;
   activate(*comm);
-  comm->close(slot);
-  update_register(*comm);
+  comm->give_up(slot);
 }
 
-void CommTable::close_all(Slot slot) {
+// The register hears at once, so that the word goes ahead of the rank's next call.
+void CommTable::close(Slot slot, CommunicatorId id) {
+  CommState* comm = find(id);
+  if (!comm) return;
+  give_up(slot, id);
+  comm->on_closed();
+  frozen_since_ ? closed_while_frozen_.push_back(id) : register_.close(id);
+}
+
+// It closes nothing, since the others may go on without this rank.
+void CommTable::give_up_all(Slot slot) {
   leavers_.insert(slot);
-  active_.clear();
-  for (const auto& comm : comms_) {
-    active_.push_back(comm.get());
-    comm->close(slot);
-    update_register(*comm);
-  }
+  activate_all();
+  for (const auto& comm : comms_) comm->give_up(slot);
 }
 
 void CommTable::on_packet(fabric::Packet packet) {
   if (Lender::is_for_lender(opcode_of(packet))) return context_.lender.on_packet(packet);
   if (CommState* comm = find(static_cast<CommunicatorId>(packet.label.owner))) {
+    if (comm->is_at_rest()) activate(*comm);
     return comm->on_packet(std::move(packet));
   }
   if (opcode_of(packet) == Opcode::inviting) {
@@ -271,14 +263,17 @@ CommTable::Needs CommTable::advance() {
   if (active_.size() > 1) std::rotate(active_.begin(), active_.begin() + 1, active_.end());
   bool busy = false;
   Time decision_due = kNever;
-  for (CommState* comm : active_) {
+  bool has_more = false;
+  // NOLINTNEXTLINE(modernize-loop-convert): a split that commits may add its children.
+  for (std::size_t i = 0; i < active_.size(); ++i) {
+    CommState* const comm = active_[i];
     context_.host.keep_in_touch();
-    needs.wake_at = std::min(needs.wake_at, comm->advance() ? context_.now : kNever);
+    has_more = comm->advance() || has_more;
     decision_due = std::min(decision_due, comm->decision_due());
     busy = busy || comm->busy();
     needs.awaits_plan = needs.awaits_plan || comm->awaits_plan();
   }
-  needs.wake_at = std::min(needs.wake_at, look_at_blocked());
+  needs.wake_at = std::min(has_more ? context_.now : kNever, look_at_blocked());
   if (suspects_deadlock_ ||
       std::ranges::any_of(invitations_, [&](CommunicatorId id) { return must_decline(id); })) {
     decision_due = context_.now;
@@ -287,15 +282,14 @@ CommTable::Needs CommTable::advance() {
   needs.wake_at = std::min(needs.wake_at, decision_due);
   needs.decision = decision_due <= context_.now;
   if (std::ranges::any_of(active_, &CommState::has_ended)) drop_ended();
-  std::erase_if(active_, [](const CommState* comm) { return comm->idle(); });
+  // One that has just finished a call may have a `leave` to begin.
+  std::erase_if(
+      active_, [&](const CommState* comm) { return has_more ? comm->idle() : comm->is_at_rest(); });
   needs.is_between_collectives = std::exchange(just_finished_, false) || !busy;
   return needs;
 }
 
 void CommTable::drop_ended() {
-  for (const auto& comm : comms_) {
-    if (comm->has_ended()) register_.forget(comm->id());
-  }
   std::erase_if(active_, [](const CommState* comm) { return comm->has_ended(); });
   std::erase_if(by_id_, [](const auto& entry) { return entry.second->has_ended(); });
   std::erase_if(comms_, [](const auto& comm) { return comm->has_ended(); });
@@ -314,9 +308,7 @@ CommState& CommTable::open(const CommState::Start& start, const Map& map) {
   CommState& comm = *comms_.emplace_back(std::make_unique<CommState>(context_, keeper, start, map));
   by_id_[start.id] = &comm;
   invitations_.erase(start.id);
-  for (const Slot slot : leavers_) {
-    if (comm.opened().contains(slot)) close(slot, start.id);
-  }
+  for (const Slot slot : leavers_) give_up(slot, start.id);
   return comm;
 }
 
@@ -417,13 +409,15 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   context_.slowdown_reporter.on_map(map, context_.now);
   invitations_.clear();
   note_judged(verdicts);
-  // Nothing is told to the register until it has the new tree.
-  frozen_since_ = context_.awake;
   comms_.empty() ? admit(decision, map, verdicts) : settle(decision, map, verdicts);
   frozen_since_.reset();
   register_.move_to(map, comms_.front()->call_tree(), verdicts.families);
   drop_ended();
-  for (const auto& comm : comms_) update_register(*comm);
+  for (const CommunicatorId id : std::exchange(closed_while_frozen_, {})) register_.close(id);
+  for (const auto& comm : comms_) {
+    if (!register_.lists(comm->id())) comm->on_closed();
+  }
+  activate_all();
 }
 
 void CommTable::settle(const membership::Decision& decision, const Map& map,
@@ -462,34 +456,33 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
   std::map<CommunicatorId, SplitRecord> split_records = verdicts.split_records;
   for (const auto& [id, family] : verdicts.families) split_records.emplace(id, family.split_record);
   for (const auto& [id, split_record] : split_records) {
-    if (split_record.origin != CommunicatorId::world)
-      subgroups_.note_admission(split_record.origin);
+    // Only a child of the world can be a subgroup.
+    if (split_record.ancestors.size() > 1) subgroups_.note_admission(split_record.ancestors[1]);
     std::ranges::move(own_children(std::make_shared<SplitRecord>(split_record)),
                       std::back_inserter(starts));
   }
-  std::ranges::stable_sort(starts, {},
-                           [](const auto& start) { return start.split_record->generation; });
   starts.insert(starts.begin(), {CommunicatorId::world, RankList(everyone)});
 
   const Slot slots = context_.config.ranks_per_node;
-  const auto survives = [&](Rank rank) {
-    const NodeId node = context_.ranks.holder(rank);
-    return map.live(node) && !std::ranges::binary_search(decision.admitted, node);
-  };
   const Shape& shape = map.shape();
   const bool job_was_running = decision.epoch != Epoch{1};
   context_.came_back = job_was_running;
   std::vector<Admitted> welcomes(
       slots, {shape.rows, shape.columns, shape.wrap, static_cast<int>(slots), job_was_running});
   for (CommState::Start& start : starts) {
-    const bool has_survivors = std::ranges::any_of(start.roster.expand(), survives);
-    const bool is_open = !job_was_running || catch_up(start, decision, verdicts, has_survivors);
+    const bool is_open = !job_was_running || catch_up(start, decision, verdicts);
     if (!is_open && start.split_record) continue;
     start.is_newcomer = job_was_running;
     if (start.split_record && start.split_record->is_subgroup())
       subgroups_.note_admission(start.id);
-    for (auto& [slot, opened] : open(start, map).opened()) {
-      welcomes[slot].communicators.push_back(std::move(opened));
+    CommState& comm = open(start, map);
+    for (auto& [slot, opened] : comm.opened()) {
+      if (start.split_record &&
+          !has_name(verdicts.families, *start.split_record, start.id, world_rank(slot))) {
+        comm.shut_out(slot);
+      } else {
+        welcomes[slot].communicators.push_back(std::move(opened));
+      }
     }
   }
   for (Slot slot = 0; slot < slots; ++slot) context_.host.notify(slot, std::move(welcomes[slot]));
@@ -503,6 +496,7 @@ void CommTable::evict(Error why) {
   comms_.clear();
   for_unborn_.clear();
   invitations_.clear();
+  closed_while_frozen_.clear();
   subgroups_ = {};
   blocked_.clear();
   suspects_deadlock_ = false;

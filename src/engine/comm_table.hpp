@@ -1,4 +1,25 @@
 // All of a node's communicators, and their side of a recovery.
+//
+// A communicator's life, by what ranks and their node say to each other (commands.hpp):
+//
+//   Finished  a split has committed, and the node has opened each rank's child
+//   GiveUp    a rank makes no more calls on it. The node calls `leave` in its place, again and
+//             again, so that any other member's call fails with `mismatch` and none hangs.
+//   Close     likewise, and the register unlists it on all nodes (register.hpp)
+//   Admitted  a map has admitted the node. It opens every communicator of its ranks that is listed
+//             or that a survivor holds, and tells each rank of those that have a name for it.
+//             The others it gives up for them.
+//   Closing   one of those has been closed since, so the rank closes it if it has not reopened it
+//
+// Invariants:
+//
+// 1. The nodes of all live members hold a communicator, until a `leave` of all of them succeeds.
+// 2. No node is prepared for that `leave` while it lists the communicator. So one that still has
+//    its name keeps its numbers, whichever members have given it up.
+// 3. What an admitted rank is told follows from the verdict alone.
+//
+// A recovery is freeze(), report(), merge() towards the leader, judge() there, and install(). From
+// the first to the last, no call advances and the register is silent.
 #pragma once
 
 #include <unordered_map>
@@ -23,12 +44,11 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   CommTable(NodeContext& context, Register::Send send_register_news);
 
   void issue(Slot slot, CollectiveArgs call);
+  void give_up(Slot slot, CommunicatorId id);
   void close(Slot slot, CommunicatorId id);
-  void let_go(CommunicatorId id);
-  void reopen(CommunicatorId id);
   void note_blocked(Slot slot, CommunicatorId id) { blocked_[slot] = {id}; }
   // For good: also those that are opened later, as by an admission that was under way.
-  void close_all(Slot slot);
+  void give_up_all(Slot slot);
   void on_packet(fabric::Packet packet);
   Needs advance();
 
@@ -84,17 +104,18 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void start_cool_down();
   void settle(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
   void admit(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
-  void update_register(CommState& comm);
+  void activate_all();
   void drop_ended();
 
   NodeContext& context_;
   std::vector<std::unique_ptr<CommState>> comms_;
   std::unordered_map<CommunicatorId, CommState*> by_id_;
-  // Those that may have a call queued. A program may hold thousands of others, at no cost in time.
+  // Those that may not be at rest. A program may hold thousands of others, at no cost in time.
   std::vector<CommState*> active_;
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
   SubgroupLedger subgroups_;
   Register register_;
+  std::vector<CommunicatorId> closed_while_frozen_;
   // Under this map: subgroups that others wait for, and that this node does not have open.
   std::set<CommunicatorId> invitations_;
   std::set<Slot> leavers_;

@@ -91,11 +91,16 @@ struct CollectiveArgs {
   }
 };
 
+// The rank makes no more calls on it, so the other members' fail with `mismatch`. No name changes.
+struct GiveUp {
+  CommunicatorId communicator{};
+  auto fields() { return std::tie(communicator); }
+};
+
+// Likewise, and it loses its name for all its members.
 struct Close {
   CommunicatorId communicator{};
-  // The program has let go of it, but may be failing. It is not closed until it says so again.
-  bool is_put_off = false;
-  auto fields() { return std::tie(communicator, is_put_off); }
+  auto fields() { return std::tie(communicator); }
 };
 
 // NodeRequest::leave is answered by Left, NodeRequest::rejoin by Admitted or Refused, and
@@ -109,36 +114,24 @@ struct Blocked {
   auto fields() { return std::tie(subgroup); }
 };
 
-// The program holds it again, although it was marked as let go at the admission.
-struct Reopen {
-  CommunicatorId communicator{};
-  auto fields() { return std::tie(communicator); }
-};
-
 using Command =
-    std::variant<CollectiveArgs, Close, NodeRequest, membership::Bulletin, Blocked, Reopen>;
+    std::variant<CollectiveArgs, Close, NodeRequest, membership::Bulletin, Blocked, GiveUp>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
   CommunicatorId id{};
-  CommunicatorId parent{};
-  std::string name;  // The last part of it.
-  RankList roster;   // World ranks, in rank order.
+  std::vector<CommunicatorId> ancestors;  // From the world down to the parent.
+  std::string path;
+  RankList roster;  // World ranks, in rank order.
   RankList members;
   Rank rank = 0;
   Sequence next = 0;
   std::uint64_t successes = 0;
-  bool is_let_go = false;  // By some rank, before this one was admitted.
-  // By one that was still there at an admission. One that was lost first may have been failing.
-  bool will_close = false;
 
-  auto fields() {
-    return std::tie(id, parent, name, roster, members, rank, next, successes, is_let_go,
-                    will_close);
-  }
+  auto fields() { return std::tie(id, ancestors, path, roster, members, rank, next, successes); }
 };
 
-// The first thing that a rank hears. The world comes first, and the rest oldest first.
+// The first thing that a rank hears. The world comes first, and then all that have a name for it.
 struct Admitted {
   int rows = 1;
   int columns = 1;
@@ -182,8 +175,8 @@ struct Finished {
   }
 };
 
-// Another rank has closed a communicator, so no call on it can succeed any more. It ends only once
-// all have closed it, and a rank that came back may have no handle with which to do so.
+// A communicator that the rank was admitted to has been closed. It ends only once all have given it
+// up, and the rank may have no handle with which to do so.
 struct Closing {
   CommunicatorId communicator{};
   auto fields() { return std::tie(communicator); }

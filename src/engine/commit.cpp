@@ -22,7 +22,8 @@ Commit::Commit(const Waves& waves, Listener& listener, std::span<const LocalCall
     : waves_(waves),
       listener_(listener),
       awaits_generation_(makes_communicators(*calls.front().issue)),
-      needs_register_(awaits_generation_ && waves.at_call_root()) {
+      needs_register_((awaits_generation_ && waves.at_call_root()) ||
+                      calls.front().issue->collective == Collective::leave) {
   differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
     return fingerprint(*call.issue) != waves.label.check;
   });

@@ -65,7 +65,7 @@ class Commit {
   }
 
   // The call root of a call that makes communicators is not prepared until all nodes have heard of
-  // them (see register.hpp).
+  // them (see register.hpp). Nor is any node for a `leave`, while it lists the communicator.
   bool awaits_register() const { return needs_register_ && matched_ && delivered_; }
   void on_registered() { needs_register_ = false; }
 

@@ -136,12 +136,10 @@ void Node::Parts::take_events() {
 void Node::Parts::obey(Slot slot, Command command) {
   if (auto* call = std::get_if<CollectiveArgs>(&command))
     return comms_.issue(slot, std::move(*call));
-  if (auto* close = std::get_if<Close>(&command)) {
-    return close->is_put_off ? comms_.let_go(close->communicator)
-                             : comms_.close(slot, close->communicator);
-  }
-  if (const auto* reopen = std::get_if<Reopen>(&command))
-    return comms_.reopen(reopen->communicator);
+  if (const auto* close = std::get_if<Close>(&command))
+    return comms_.close(slot, close->communicator);
+  if (const auto* give_up = std::get_if<GiveUp>(&command))
+    return comms_.give_up(slot, give_up->communicator);
   if (const auto* bulletin = std::get_if<membership::Bulletin>(&command)) {
     return agreement_.spread(*bulletin, std::nullopt);
   }
@@ -160,7 +158,7 @@ void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
   asked_[slot] = ask;
   if (ask != NodeRequest::leave) return;
   context_.host.observe({membership::EventKind::leaving, agreement_.epoch(), slot});
-  comms_.close_all(slot);
+  comms_.give_up_all(slot);
 }
 
 void Node::Parts::see_to_life() {

@@ -26,9 +26,8 @@ enum class Opcode : std::uint32_t {
   // Up the commit tree, and down it. A gather or a reduce may swap the trees (see commit.hpp).
   prepared,
   committed,
-  // Both ways along the call tree, to nodes that have made no call too: some rank has closed.
-  closing,
-  // One step along it, likewise: the sender waits for a subgroup (see subgroup_ledger.hpp).
+  // One step each way along the call tree, to nodes that have made no call too: the sender waits
+  // for a subgroup (see subgroup_ledger.hpp).
   inviting,
   // Between a call root and the lender (see lender.hpp). These come last.
   turn_wanted,

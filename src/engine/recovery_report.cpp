@@ -20,9 +20,6 @@ RankList without(const RankList& all, const RankList& some) {
 }
 
 void add_progress(CommProgress& all, CommProgress other) {
-  all.some_let_go = other.some_let_go = all.some_let_go || other.some_let_go;
-  all.will_close = other.will_close = all.will_close || other.will_close;
-  all.some_closed = other.some_closed = all.some_closed || other.some_closed;
   if (other.next != all.next) {
     if (other.next > all.next) all = std::move(other);
     all.some_lag = true;
@@ -54,7 +51,7 @@ bool is_sound(const SplitRecord& split_record, int world_size) {
 }
 
 bool is_sound(const Family& family, int world_size) {
-  return family.split_record.is_within(world_size);
+  return family.split_record.is_within(world_size) && family.superseded.within(world_size);
 }
 
 // Of the call that makes a family, if that has yet to commit. It is the parent's split, or a
@@ -62,25 +59,10 @@ bool is_sound(const Family& family, int world_size) {
 const CommProgress* maker_of(const SplitRecord& split_record, const RecoveryReport& report) {
   const bool is_subgroup = split_record.is_subgroup();
   const auto maker =
-      report.communicators.find(is_subgroup ? split_record.child(0) : split_record.parent);
+      report.communicators.find(is_subgroup ? split_record.child(0) : split_record.parent());
   const bool is_open = maker != report.communicators.end() &&
                        maker->second.next == (is_subgroup ? 0 : split_record.sequence);
   return is_open ? &maker->second : nullptr;
-}
-
-// What survivors hold is open, even if a member that has died since had closed it.
-void register_held(const SplitRecord& split_record, RecoveryReport& verdict) {
-  const auto [entry, is_new] = verdict.families.try_emplace(split_record.child(0));
-  Family& family = entry->second;
-  if (is_new)
-    family = maker_of(split_record, verdict) ? Family::of(split_record) : Family{split_record};
-  for (std::size_t i = 0; i < split_record.rosters.size(); ++i) {
-    const auto held = verdict.communicators.find(split_record.child(i));
-    if (held == verdict.communicators.end()) continue;
-    const auto& [id, progress] = *held;
-    family.children[id] = progress.some_let_go ? Family::State::let_go : Family::State::open;
-    if (progress.some_closed) family.children.erase(id);
-  }
 }
 
 bool is_sound(const CommProgress& progress, int world_size) {
@@ -181,7 +163,11 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
     if (entry.second.is_subgroup()) pending_subgroups.insert(entry);
     return true;
   });
-  for (const auto& [id, split_record] : split_records) register_held(split_record, *this);
+  for (const auto& [id, split_record] : split_records) {
+    // This verdict commits it, though its call root may have died before all nodes had heard.
+    if (maker_of(split_record, *this)) families.try_emplace(id, Family::of(split_record));
+  }
+  settle_names(families);
   find_deadlocks(*this);
   grid_is_shared = grid_is_shared || !split_records.empty() || !families.empty();
   for (auto& [id, progress] : communicators) {

@@ -38,10 +38,7 @@ struct CommProgress {
   std::map<std::uint64_t, CallSummary> forms;  // Likewise.
   // The last of them to call, and how long before the survey reached its node.
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
-  Refusals refusals;         // Among the callers.
-  bool some_let_go = false;  // Some rank has destroyed its last handle.
-  bool will_close = false;   // See Opened.
-  bool some_closed = false;
+  Refusals refusals;  // Among the callers.
   // Of a pending subgroup: the members of whose leaving or coming some caller had not been told.
   RankList untold;
   // Also of one: some node that holds it has come back, and some has seen a decision name it.
@@ -67,9 +64,8 @@ struct CommProgress {
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
                     root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
-                    callers, forms, latest_caller, refusals, plans_differ, some_let_go, will_close,
-                    some_closed, untold, some_came_back, was_named, blocked, blocked_elsewhere,
-                    is_deadlocked);
+                    callers, forms, latest_caller, refusals, plans_differ, untold, some_came_back,
+                    was_named, blocked, blocked_elsewhere, is_deadlocked);
   }
 };
 

@@ -1,6 +1,7 @@
 #include "engine/register.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace gridcast::engine {
 namespace {
@@ -10,11 +11,32 @@ bool is_vacant(const Family& family) {
       family.children, [](const auto& child) { return child.second == Family::State::vacant; });
 }
 
+// Splits that ran at once, on different threads, may have one generation.
+bool is_later(const Family* one, const Family* other) {
+  return std::pair(one->split_record.generation, one->split_record.child(0)) >
+         std::pair(other->split_record.generation, other->split_record.child(0));
+}
+
+std::set<Rank> set_of(const RankList& list) {
+  const std::vector<Rank> ranks = list.expand();
+  return {ranks.begin(), ranks.end()};
+}
+
+void supersede(Family& family, const std::set<Rank>& ranks) {
+  if (ranks.empty()) return;
+  std::set<Rank> all = set_of(family.superseded);
+  for (const Rank rank : family.split_record.divided.expand()) {
+    if (ranks.contains(rank)) all.insert(rank);
+  }
+  family.superseded = RankList({all.begin(), all.end()});
+}
+
 }  // namespace
 
 Family Family::of(const SplitRecord& split_record) {
   Family family{split_record};
-  for (std::size_t i = 0; i < split_record.rosters.size(); ++i) {
+  // A split that gives no rank a communicator takes its name too, so it needs an entry to end.
+  for (std::size_t i = 0; i < std::max<std::size_t>(split_record.rosters.size(), 1); ++i) {
     family.children[split_record.child(i)] = State::vacant;
   }
   return family;
@@ -26,7 +48,39 @@ void intersect(Families& families, const Families& others) {
     const auto& theirs = others.at(id).children;
     std::erase_if(family.children, [&](const auto& own) { return !theirs.contains(own.first); });
     for (auto& [child, state] : family.children) state = std::max(state, theirs.at(child));
+    if (family.superseded != others.at(id).superseded)
+      supersede(family, set_of(others.at(id).superseded));
   }
+}
+
+void settle_names(Families& families) {
+  std::map<std::string_view, std::vector<Family*>> by_path;
+  for (auto& [id, family] : families) by_path[family.split_record.path].push_back(&family);
+  for (auto& [path, namesakes] : by_path) {
+    std::ranges::sort(namesakes, is_later);
+    std::set<Rank> taken;
+    for (std::size_t i = 1; i < namesakes.size(); ++i) {
+      taken.merge(set_of(namesakes[i - 1]->split_record.divided));
+      supersede(*namesakes[i], taken);
+    }
+  }
+  for (auto& [id, family] : families) {
+    const std::set<Rank> superseded = set_of(family.superseded);
+    const SplitRecord& split_record = family.split_record;
+    for (std::size_t i = 0; i < split_record.rosters.size() && !superseded.empty(); ++i) {
+      if (std::ranges::all_of(split_record.rosters[i].expand(),
+                              [&](Rank rank) { return superseded.contains(rank); })) {
+        family.children.erase(split_record.child(i));
+      }
+    }
+  }
+}
+
+bool has_name(const Families& families, const SplitRecord& split_record, CommunicatorId child,
+              Rank rank) {
+  const auto family = families.find(split_record.child(0));
+  return family != families.end() && family->second.children.contains(child) &&
+         !std::ranges::binary_search(family->second.superseded.expand(), rank);
 }
 
 void Register::move_to(const Map& map, const plan::Branch& tree, const Families& families) {
@@ -38,10 +92,12 @@ void Register::move_to(const Map& map, const plan::Branch& tree, const Families&
   echoes_.clear();
   families_.clear();
   family_of_.clear();
-  for (const auto& [id, family] : families) enter(family);
+  for (const auto& [id, family] : families) {
+    if (is_vacant(enter(family))) erase(family.split_record.child(0));
+  }
 }
 
-void Register::enter(Family family) {
+const Family& Register::enter(Family family) {
   const RankTable ranks(map_, ranks_per_node_);
   const auto is_live = [&](Rank rank) { return map_.live(ranks.holder(rank)); };
   const SplitRecord& split_record = family.split_record;
@@ -53,27 +109,29 @@ void Register::enter(Family family) {
       child->second = Family::State::open;
     }
   }
-  if (is_vacant(family)) return;
   const CommunicatorId id = split_record.child(0);
+  if (families_.contains(id)) erase(id);
   for (const auto& [child, state] : family.children) family_of_[child] = id;
-  families_[id] = std::move(family);
+  return families_[id] = std::move(family);
 }
 
-void Register::forget(CommunicatorId id) {
-  const auto entry = family_of_.extract(id);
-  const auto family = entry ? families_.find(entry.mapped()) : families_.end();
-  if (family == families_.end()) return;
-  family->second.children.erase(id);
-  if (!is_vacant(family->second)) return;
-  for (const auto& [child, state] : family->second.children) family_of_.erase(child);
+void Register::unlist(CommunicatorId id) {
+  const CommunicatorId family_id = family_of_.extract(id).mapped();
+  Family& family = families_.at(family_id);
+  family.children.erase(id);
+  if (!is_vacant(family)) return;
+  std::set<Rank> divided;
+  for (auto& [other_id, other] : families_) {
+    if (other.split_record.path != family.split_record.path || !is_later(&family, &other)) continue;
+    if (divided.empty()) divided = set_of(family.split_record.divided);
+    supersede(other, divided);
+  }
+  erase(family_id);
+}
+
+void Register::erase(CommunicatorId family) {
+  for (const auto& [child, state] : families_.at(family).children) family_of_.erase(child);
   families_.erase(family);
-}
-
-std::optional<Family::State> Register::state_of(CommunicatorId id) const {
-  const auto entry = family_of_.find(id);
-  const auto family = entry == family_of_.end() ? families_.end() : families_.find(entry->second);
-  if (family == families_.end() || !family->second.children.contains(id)) return std::nullopt;
-  return family->second.children.at(id);
 }
 
 CommunicatorId Register::open(const SplitRecord& split_record) {
@@ -81,36 +139,35 @@ CommunicatorId Register::open(const SplitRecord& split_record) {
   return split_record.child(0);
 }
 
-void Register::on_news(Direction from, const base::Bytes& bytes) {
+// No rank will ever close a family that has no members.
+void Register::on_committed(CommunicatorId family) {
+  if (lists(family) && is_vacant(families_.at(family))) close(family);
+}
+
+std::optional<CommunicatorId> Register::on_news(Direction from, const base::Bytes& bytes) {
   const std::optional<News> news = base::decode<News>(bytes);
-  if (!news || std::ranges::count(tree_links_, from) == 0) return;
+  if (!news || std::ranges::count(tree_links_, from) == 0) return std::nullopt;
   const auto* const opening = std::get_if<Opening>(&*news);
   const int world_size = RankTable(map_, ranks_per_node_).size();
   if (opening == nullptr || opening->split_record.is_within(world_size)) hear(from, *news);
+  const auto* const ending = std::get_if<Ending>(&*news);
+  return ending != nullptr ? std::optional(ending->id) : std::nullopt;
 }
 
 void Register::hear(std::optional<Direction> from, const News& news) {
   if (const auto* const noted = std::get_if<Noted>(&news)) return count_answer(noted->family);
+  const auto* const ending = std::get_if<Ending>(&news);
+  if (ending != nullptr && !lists(ending->id)) return;
   const base::Bytes bytes = base::encode(news);
   for (const Direction link : tree_links_) {
     if (link != from) send_(link, bytes);
   }
-  if (const auto* const opening = std::get_if<Opening>(&news)) {
-    const CommunicatorId family = opening->split_record.child(0);
-    enter(Family::of(opening->split_record));
-    echoes_[family] = {from, tree_links_.size() + (from ? 0 : 1)};
-    count_answer(family);  // This node's own.
-  } else if (const auto* const ending = std::get_if<Ending>(&news)) {
-    forget(ending->id);
-  } else if (const auto* const holding = std::get_if<Holding>(&news)) {
-    set_state(holding->id, Family::State::open);
-  } else {
-    set_state(std::get<LettingGo>(news).id, Family::State::let_go);
-  }
-}
-
-void Register::set_state(CommunicatorId id, Family::State state) {
-  if (state_of(id)) families_.at(family_of_.at(id)).children.at(id) = state;
+  if (ending != nullptr) return unlist(ending->id);
+  const SplitRecord& split_record = std::get<Opening>(news).split_record;
+  const CommunicatorId family = split_record.child(0);
+  enter(Family::of(split_record));
+  echoes_[family] = {from, tree_links_.size() + (from ? 0 : 1)};
+  count_answer(family);  // This node's own.
 }
 
 void Register::count_answer(CommunicatorId family) {

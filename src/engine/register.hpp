@@ -1,17 +1,26 @@
-// Every open communicator of the job, as every node keeps it. So one is found again although all
-// its members were lost.
+// What the job's names mean, as every node keeps it. So a rank that comes back finds its
+// communicators, even those that lost all their members.
 //
-// News spreads along the world's call tree, and only between recoveries:
+// A name is a path. A committed split takes its path from all older splits, for each rank that it
+// divided: also for one that was absent, or got no communicator. It does so rank by rank, since
+// every row may have a "world/rows/halo" of its own.
 //
-//   Opening    from the call root of a split or a subgroup, to all
-//   Noted      back, once all beyond a link have it. Only then is that call root prepared.
-//   LettingGo  from a communicator's call root, once a rank there has destroyed its last handle
-//   Holding    likewise, if it is marked as let go but not there, as after a reopen()
-//   Ending     likewise, once a rank there has closed it. No call on it can succeed after that.
+// News spreads along a tree of all live nodes, and only between recoveries:
 //
-// So before any rank has a new communicator, all live nodes have its entry. A recovery keeps the
-// entries that *all* survivors have, and so needs no record of what was closed: one survivor that
-// has heard is enough. It adds the communicators that survivors hold, and gives all the result.
+//   Opening  from the call root of a split or a subgroup, to all
+//   Noted    back, once all beyond a link have it. Only then is that call root prepared.
+//   Ending   from any node where a rank closes a communicator, to all. Each passes it on once.
+//
+// Invariants:
+//
+// 1. Before any rank has a new communicator, all live nodes list it.
+// 2. A node unlists a family only after its split has committed, and first notes in the older
+//    families of that name which ranks it took it from. So a name never goes back to an older one.
+// 3. A recovery keeps what *all* survivors list, and every such note. It drops the splits that it
+//    aborts, adds those that it commits, and gives all nodes the result. So the families of a
+//    verdict have all committed, and what is closed needs no record.
+// 4. Only splits and closing change the list. A handle's end, a death and a return do not.
+// 5. While a communicator is listed, the node of each live member holds it (see comm_table.hpp).
 #pragma once
 
 #include <functional>
@@ -27,7 +36,6 @@ struct Family {
   enum class State : std::uint8_t {
     vacant,  // It only keeps places for absent ranks, and does so while a sibling is open.
     open,
-    let_go,
   };
 
   // With all its communicators vacant.
@@ -35,14 +43,21 @@ struct Family {
 
   SplitRecord split_record;
   std::map<CommunicatorId, State> children;
+  RankList superseded;  // The world ranks for which a later split has taken the name, ascending.
 
-  auto fields() { return std::tie(split_record, children); }
+  auto fields() { return std::tie(split_record, children, superseded); }
 };
 
 using Families = std::map<CommunicatorId, Family>;  // By their first child.
 
 // Leaves what both have.
 void intersect(Families& families, const Families& others);
+// For families that have all committed: each takes its name from the older ones. A communicator
+// that is left with a name for none of its ranks is unlisted.
+void settle_names(Families& families);
+// Of those that are settled: whether a communicator of this split has its name for a world rank.
+bool has_name(const Families& families, const SplitRecord& split_record, CommunicatorId child,
+              Rank rank);
 
 class Register {
  public:
@@ -57,19 +72,18 @@ class Register {
 
   // `tree` is this node's place in the world's call tree.
   void move_to(const Map& map, const plan::Branch& tree, const Families& families);
-  void on_news(Direction from, const base::Bytes& bytes);
+  // Returns the communicator that the news has closed, if any.
+  std::optional<CommunicatorId> on_news(Direction from, const base::Bytes& bytes);
 
-  // These four tell all nodes. The first returns what to ask is_known_to_all() about.
+  // For a call root. The first returns the family, which the others take.
   CommunicatorId open(const SplitRecord& split_record);
-  void let_go(CommunicatorId id) { hear(std::nullopt, LettingGo{id}); }
-  void hold(CommunicatorId id) { hear(std::nullopt, Holding{id}); }
-  void close(CommunicatorId id) { hear(std::nullopt, Ending{id}); }
   bool is_known_to_all(CommunicatorId family) const { return !echoes_.contains(family); }
-  // Only on this node.
-  void forget(CommunicatorId id);
+  void on_committed(CommunicatorId family);
+  // Tells all nodes, unless that has been done.
+  void close(CommunicatorId id) { hear(std::nullopt, Ending{id}); }
 
   const Families& families() const { return families_; }
-  std::optional<Family::State> state_of(CommunicatorId id) const;
+  bool lists(CommunicatorId id) const { return family_of_.contains(id); }
 
  private:
   struct Opening {
@@ -80,19 +94,11 @@ class Register {
     CommunicatorId family{};
     auto fields() { return std::tie(family); }
   };
-  struct LettingGo {
-    CommunicatorId id{};
-    auto fields() { return std::tie(id); }
-  };
   struct Ending {
     CommunicatorId id{};
     auto fields() { return std::tie(id); }
   };
-  struct Holding {
-    CommunicatorId id{};
-    auto fields() { return std::tie(id); }
-  };
-  using News = std::variant<Opening, Noted, LettingGo, Ending, Holding>;
+  using News = std::variant<Opening, Noted, Ending>;
 
   struct Echo {
     std::optional<Direction> back;  // None where the news began.
@@ -101,8 +107,9 @@ class Register {
 
   void hear(std::optional<Direction> from, const News& news);
   void count_answer(CommunicatorId family);
-  void enter(Family family);
-  void set_state(CommunicatorId id, Family::State state);
+  const Family& enter(Family family);
+  void unlist(CommunicatorId id);
+  void erase(CommunicatorId family);
 
   Map map_;
   Slot ranks_per_node_;

@@ -44,28 +44,44 @@ constexpr Sequence kSubgroupMark = Sequence{1} << 63U;
 
 }  // namespace
 
-SplitRecord SplitRecord::subgroup(std::string name, RankList roster) {
+std::string path_below(std::string_view parent, std::string_view name) {
+  return std::string(parent).append("/").append(name);
+}
+
+SplitRecord SplitRecord::subgroup(std::string_view name, const RankList& roster) {
   const std::vector<Rank> ranks = roster.expand();
   const std::uint64_t hash = XXH3_64bits_withSeed(ranks.data(), ranks.size() * sizeof(Rank),
                                                   XXH3_64bits(name.data(), name.size()));
-  return {CommunicatorId::world, kSubgroupMark | hash, std::move(name), {std::move(roster)}};
+  return {{CommunicatorId::world},
+          kSubgroupMark | hash,
+          path_below(kWorldPath, name),
+          roster,
+          {roster}};
 }
 
 bool SplitRecord::is_subgroup() const { return sequence >= kSubgroupMark; }
 
 bool SplitRecord::is_within(int world_size) const {
-  return std::ranges::all_of(rosters,
+  return !ancestors.empty() && divided.within(world_size) &&
+         std::ranges::all_of(rosters,
                              [&](const RankList& roster) { return roster.within(world_size); });
 }
 
 CommunicatorId SplitRecord::child(std::size_t roster) const {
-  const std::array<std::uint64_t, 3> words = {static_cast<std::uint64_t>(parent), sequence, roster};
+  const std::array<std::uint64_t, 3> words = {static_cast<std::uint64_t>(parent()), sequence,
+                                              roster};
   return static_cast<CommunicatorId>(XXH3_64bits(words.data(), sizeof words));
 }
 
-SplitRecord split_record_of(const LocalCall& split, const RankMap& parent, Memory& memory) {
+SplitRecord split_record_of(const LocalCall& split, const RankMap& parent,
+                            const SplitRecord* made_parent, Memory& memory) {
   const CollectiveArgs& call = *split.issue;
-  SplitRecord split_record{call.communicator, call.sequence, call.name};
+  SplitRecord split_record{
+      .sequence = call.sequence,
+      .path = path_below(made_parent != nullptr ? made_parent->path : kWorldPath, call.name),
+      .divided = parent.roster};
+  if (made_parent != nullptr) split_record.ancestors = made_parent->ancestors;
+  split_record.ancestors.push_back(call.communicator);
   const Rosters rosters = call.split_by == SplitBy::colour ? by_colour(split, parent, memory)
                                                            : by_place(call.split_by, parent);
   for (const auto& [colour, roster] : rosters) split_record.rosters.emplace_back(roster);

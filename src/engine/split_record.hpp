@@ -6,26 +6,30 @@
 namespace gridcast::engine {
 
 struct SplitRecord {
-  // A communicator that its own members opened. It counts as the world's.
-  static SplitRecord subgroup(std::string name, RankList roster);
+  // A communicator that its own members opened. It counts as the world's child.
+  static SplitRecord subgroup(std::string_view name, const RankList& roster);
   bool is_subgroup() const;
 
-  CommunicatorId parent{};
-  Sequence sequence = 0;  // Of the split, in the parent.
-  std::string name;
+  std::vector<CommunicatorId> ancestors;  // From the world down to the parent.
+  Sequence sequence = 0;                  // Of the split, in the parent.
+  std::string path;                       // "world/rows"
+  RankList divided;  // All the world ranks of the parent, or of a subgroup. See register.hpp.
   std::vector<RankList> rosters;
   // A logical clock: of two communicators that a rank is in, the one that it opened later has the
   // higher.
   std::uint32_t generation = 0;
-  // The subgroup that it descends from, if any, and else the world. See subgroup_ledger.hpp.
-  CommunicatorId origin{};
 
   bool is_within(int world_size) const;  // Ask of one from the wire.
+  CommunicatorId parent() const { return ancestors.back(); }
   CommunicatorId child(std::size_t roster) const;
-  auto fields() { return std::tie(parent, sequence, name, rosters, generation, origin); }
+  auto fields() { return std::tie(ancestors, sequence, path, divided, rosters, generation); }
 };
 
-// The node must hold the output of `split`.
-SplitRecord split_record_of(const LocalCall& split, const RankMap& parent, Memory& memory);
+constexpr std::string_view kWorldPath = "world";
+std::string path_below(std::string_view parent, std::string_view name);
+
+// The node must hold the output of `split`. `made_parent` is null if the parent is the world.
+SplitRecord split_record_of(const LocalCall& split, const RankMap& parent,
+                            const SplitRecord* made_parent, Memory& memory);
 
 }  // namespace gridcast::engine

@@ -57,15 +57,10 @@ void EventRing::finished(engine::Slot slot, const engine::Finished& outcome, Tim
 
 void EventRing::opened(const engine::Opened& communicator) {
   auto& names = blank_.communicators;
-  if (names.contains(communicator.id)) return;
-  if (communicator.id == engine::CommunicatorId::world) {
-    names[communicator.id] = "world";
-    return;
-  }
-  std::string name = blank_.name_of(communicator.parent) + '/' + communicator.name;
+  const bool is_new = names.emplace(communicator.id, communicator.path).second;
+  if (!is_new || communicator.id == engine::CommunicatorId::world) return;
   if (named_.full()) names.erase(named_.front());
   named_.push_back(communicator.id);
-  names[communicator.id] = std::move(name);
 }
 
 void EventRing::transmitted(Direction direction, Time begin, Time end, std::size_t bytes) {

@@ -402,7 +402,9 @@ TEST(Subgroups, ANameStaysSpentThroughRestartsWhileADescendantIsOpen) {
       await_all(all, process);
       if (world.rank() < 2) {
         refusals += all.subgroup("team", kRanks).outcome.error() == Error::refused ? 1 : 0;
-        if (world.rank() == 0) kept = world.reopen("work");
+        std::string path = "team";
+        for (int level = 1; level <= depth; ++level) path += "/work";
+        if (world.rank() == 0) kept = world.reopen(path);
         if (kept) expect_sum_of_ones(*kept);
         EXPECT_EQ(kept.has_value(), world.rank() == 0);
         EXPECT_TRUE(all.subgroup("other team", kRanks).outcome);

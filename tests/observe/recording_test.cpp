@@ -25,7 +25,7 @@ EventRing ring_of(std::size_t node, Duration clock_ahead = {}) {
                   .calendar_offset = -clock_ahead,
                   .began = kBegan + clock_ahead},
                  kLength);
-  ring.opened({});
+  ring.opened({.path = "world"});
   return ring;
 }
 

@@ -109,6 +109,10 @@ gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world) {
 
 int gridcast_rejoined(const gridcast_comm* comm) { return unwrap(comm).rejoined(); }
 
+gridcast_status gridcast_leave(gridcast_comm* comm) {
+  return guarded([&] { unwrap(comm).leave(); });
+}
+
 gridcast_status gridcast_reopen(gridcast_comm* comm, const char* name, gridcast_comm** part) {
   return guarded([&] {
     gridcast_comm*& result = cleared(part);

@@ -127,6 +127,7 @@ Twin::~Twin() {
   if (watched_as_) retire_steps(*watched_as_);
   const std::scoped_lock lock(twins().mutex);
   twins().opened.erase(this);
+  if (open_ && comm_ != MPI_COMM_WORLD) open_->leave();
 }
 
 // Threads may come here at once, by MPI_Comm_create_group. In a forked child the mutexes may have

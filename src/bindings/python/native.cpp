@@ -247,6 +247,16 @@ Communicator rejoin(const Communicator& communicator) {
   return world.get();
 }
 
+// Nothing can cancel the world's leave() either.
+void leave(const Communicator& communicator) {
+  auto left = begin_joining([copy = communicator]() mutable {
+    copy.leave();
+    return std::move(copy);
+  });
+  await(left);
+  left.get();
+}
+
 // Destroys a communicator as a C++ exception would, which makes the rank's end a death.
 void unwind(Communicator& communicator) {
   struct PythonException {};
@@ -279,6 +289,7 @@ void define_communicator(py::module_& module) {
       .def("set_deadline", &Communicator::set_deadline)
       .def("abandon", &Communicator::abandon, WithoutGil())
       .def("rejoin", rejoin)
+      .def("leave", leave)
       .def("rejoined", &Communicator::rejoined)
       .def("reopen", &Communicator::reopen)
       .def("next_sequence", &Communicator::next_sequence)

@@ -1,5 +1,5 @@
-// usage: destroyed_namesake direct|orphan, on 2x2. All destroy a later namesake of their rows, and
-// rank 3 comes back before their next call has closed that.
+// usage: destroyed_namesake direct|by_path, on 2x2. All destroy later rows, which have the path of
+// their own or another, and rank 3 comes back before their next call.
 #include <filesystem>
 #include <fstream>
 #include <gridcast/gridcast.hpp>
@@ -16,8 +16,8 @@ void await(const std::string& file) {
 
 int main(int /*count*/, char** arguments) {
   gridcast::Communicator world = gridcast::join();
+  const bool is_direct = std::string_view(arguments[1]) == "direct";
   const auto rows_below = [&](const char* parent) {
-    const bool is_direct = std::string_view(arguments[1]) == "direct";
     gridcast::Communicator above = is_direct ? world : world.duplicate(parent).communicator.value();
     return above.split_rows().communicator.value();
   };
@@ -31,7 +31,8 @@ int main(int /*count*/, char** arguments) {
     for (const char* const other : {"destroyed-0", "destroyed-1", "destroyed-2"}) await(other);
     world.abandon();
     world = world.rejoin();
-    std::cout << "it has " << world.reopen("rows").value().successes() << " successes" << std::endl;
+    std::cout << "it has " << world.reopen(is_direct ? "rows" : "model/rows").value().successes()
+              << " successes" << std::endl;
     std::ofstream{"reopened"};
   }
   await("reopened");

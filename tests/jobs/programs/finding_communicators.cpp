@@ -71,7 +71,7 @@ void other_names_beside_a_thread(Communicator& world) {
 void closed_parent(Communicator& world) {
   std::optional<Communicator> child;
   if (world.rejoined()) {
-    child = world.reopen("child");
+    child = world.reopen("parent/child");
     std::cout << (child ? "found" : "lost") << std::endl;
     make("looked");
     if (!child) gridcast::abort(3);

@@ -188,7 +188,7 @@ void use_what_was_unwound(Communicator& world) {
   const auto child = held.front().duplicate("part").communicator;
   std::vector<Communicator> none;
   lose(world, kLast, none, "second-");
-  if (world.rank() == kLast) say_size(held.emplace_back(world.reopen("part").value()));
+  if (world.rank() == kLast) say_size(held.emplace_back(world.reopen("closed/part").value()));
   meet(world, kRanks);
 }
 
@@ -204,8 +204,9 @@ void fail_in_two_steps(Communicator& world) {
     (void)world.statistics();
     std::this_thread::sleep_for(100ms);  // The other nodes hear of that.
     come_back(world);
-    orphan = world.reopen("part");
+    orphan = world.reopen("closed/part");
     say_size(orphan);
+    say_size(world.reopen("own/part"));
     std::ofstream{"back"};
   }
   await("back");
@@ -294,11 +295,14 @@ void come_back_after_a_catch(Communicator& world, bool is_parent, bool is_unwoun
   if (world.rank() == kLast) {
     for (int rank = 0; rank < kRanks; ++rank) await("caught-" + std::to_string(rank));
     come_back(world);
-    part = world.reopen("part");
-    if (part) say_size(part);
+    part = world.reopen(is_parent ? "setup/part" : "part");
+    say_size(part);
     std::ofstream{"back"};
   }
   await("back");
+  gridcast::Error error = part->barrier().error();
+  while (error == gridcast::Error::membership_changed) error = part->barrier().error();
+  std::cout << "got " + std::string(name(error)) + "\n" << std::flush;
   meet(world, kRanks);
 }
 
@@ -306,7 +310,7 @@ void come_back_after_a_catch(Communicator& world, bool is_parent, bool is_unwoun
 
 int main(int /*count*/, char** arguments) {
   const std::string scene = arguments[1];
-  // As under another launcher, a forked process puts off nothing for the sake of its exit status.
+  // As under another launcher, a forked process does not wait to hear its exit status.
   if (scene == "throws_in_a_fork" && ::fork() != 0) {
     int status = 1;
     ::wait(&status);
@@ -352,13 +356,13 @@ int main(int /*count*/, char** arguments) {
     }
     if (colour == 0) return 0;
     int count = 0;
-    while (world.reopen("part")) ++count;
-    while (world.reopen("child")) ++count;
+    for (const char* const path : {"part", "part/child"}) {
+      for (; auto found = world.reopen(path); ++count) found->leave();
+    }
     std::cout << "kept " << count << std::endl;
     return 0;
   }
   if (scene == "orphan") {
-    // The world must not stand in for the second parent, which was alive until the failure.
     keep(world.duplicate("closed").communicator->duplicate("part"));
     keep(keep(world.split("unwound", colour)).duplicate("part"));
   } else {
@@ -366,7 +370,7 @@ int main(int /*count*/, char** arguments) {
     keep(world.split("part", colour));
   }
   lose(world, first, held, "back-");
-  if (colour == 1) held.push_back(world.reopen("part").value());
+  if (colour == 1) held.push_back(world.reopen(scene == "orphan" ? "closed/part" : "part").value());
   if (colour == 1) std::cout << "size " + std::to_string(held.back().size()) + "\n" << std::flush;
   meet(world, kRanks);
 }

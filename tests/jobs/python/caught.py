@@ -1,5 +1,7 @@
-"""An exception unwinds past rank 3's communicator, which is in no `with`. It is caught, and the process stays."""
+"""An exception unwinds past rank 3's communicator, which is in no `with`. It is caught, and the process fails later."""
 import signal
+import sys
+import time
 
 import gridcast
 
@@ -19,4 +21,5 @@ try:
     model()
 except RuntimeError:
     pass
-signal.pause()
+time.sleep(3)
+sys.exit(1)

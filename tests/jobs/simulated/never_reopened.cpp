@@ -44,6 +44,12 @@ void play_round(const std::string& scene, int round, Communicator& world, sim::P
   lose(world, first_lost, process, scene == "at_once" ? 0s : 1s);
 }
 
+Error error_of(Communicator part) {
+  Error error = part.barrier().error();
+  while (error == Error::membership_changed) error = part.barrier().error();
+  return error;
+}
+
 // The last rank comes back, takes part in one more split, and only then looks for what it had.
 void look_late(const std::string& scene, Communicator& world, sim::Process& process) {
   const bool is_last = world.rank() == kLast;
@@ -73,16 +79,12 @@ void look_late(const std::string& scene, Communicator& world, sim::Process& proc
   }
   process.sleep(1s);
   if (scene == "latest" && is_last) {
-    require(world.reopen("part").value().size() == 2, "the older was given");
-  } else if (scene == "held" && is_last) {
-    held = {world.reopen("part"), world.reopen("part")};
-    require(held[0] && held[1], "one that a survivor holds is gone");
-  } else if (scene == "other_ranks" && world.rank() == kLast - 1) {
-    Communicator part = world.reopen("part").value();
-    part.set_deadline(1s);
-    Outcome outcome = part.barrier();
-    if (outcome.error() == Error::membership_changed) outcome = part.barrier();
-    require(outcome.error() == Error::deadline_missed, "another member has closed it");
+    require(world.reopen("parent/part").value().size() == 2, "the older was given");
+  } else if (scene == "held" && world.rank() >= kLast - 1) {
+    if (!is_last) require(error_of(held[0].value()) == Error::mismatch, "the older goes on");
+    require(error_of(world.reopen("part").value()) == Error::none, "the later is gone");
+  } else if (scene == "other_ranks" && world.rank() >= kLast - 1) {
+    require(world.reopen("part").has_value() == is_last, "the name is not the later split's");
   } else if (scene == "unclosed_parent" && is_last) {
     for (const char* const name : {"earlier", "later"}) {
       require(world.reopen(name).value().reopen("part").has_value(), "a child is gone");
@@ -102,7 +104,7 @@ void look_below_a_namesake(Communicator& world, sim::Process& process) {
   lose(world, kLast, process);
   require(world.duplicate("more").communicator.has_value(), "a split failed");
   if (world.rank() == kLast) {
-    Communicator again = world.reopen("work").value();
+    Communicator again = world.reopen("setup/work").value();
     require(again.reopen("work") && again.reopen("halo"), "a child is gone");
   }
   meet(world);

@@ -166,7 +166,7 @@ class Trial {
     if (number < 0) return;
     parts_.at(number).was_let_go = true;
     if (!has_struck_) parts_.at(number).closers.insert(rank);
-    held.erase(number);
+    held.extract(number).mapped().leave();
   }
 
   void reopen(Communicator& world, std::map<int, Communicator>& held) {

@@ -214,7 +214,7 @@ class Communicator:
         return (split_name(name),)
 
     def reopen(self, name):
-        """After a restart: the split of this name, or None if it has been closed."""
+        """This rank's part of the latest split of a path, such as "rows/halo", or else None."""
         native = self._handle().reopen(name)
         return native and Communicator(native)
 
@@ -228,8 +228,12 @@ class Communicator:
         """After Evicted or Isolated: waits for a map to admit this node, and returns the world."""
         return Communicator(self._handle().rejoin())
 
+    def leave(self) -> None:
+        """Closes a split for all its members. On the world, leaves the job and waits for the others."""
+        self._handle().leave()
+
     def close(self):
-        """The rank leaves the job once all its communicators are closed, or when it exits with 0."""
+        """Destroys this handle, as the end of a `with` does. It changes no name: see leave()."""
         self._native = None
 
     def __enter__(self):
