@@ -34,3 +34,9 @@ Repeated mismatches and refusals cost the same, within 0.01 s.
 
 On real processes, 4x4 at 1 Gbit/s on a busy host, with a rank that is 5 s late: the sum took 0.19 to 0.20 s alone.
 Beside the missed deadlines it took 5.21 to 5.24 s before and 0.22 to 0.24 s after, in three runs each.
+
+## Ten times, in place of eight
+
+Longer split records moved the first row to 1.27 of the time alone, past the test's 1.25. What a recovery costs depends on where it finds
+the packets: over ten latencies from 10 to 40 us, the ratio was 1.18 to 1.27 both before and after that change. With a cool-down of ten times
+the cost, whose length counts up to 100 ms, it is 1.16 to 1.20, and at most 1.24 for mismatches and refusals.

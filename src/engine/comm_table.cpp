@@ -17,9 +17,9 @@ const CommProgress* verdict_on(const RecoveryReport& verdicts, CommunicatorId id
 }
 
 // See CommTable::start_cool_down().
-constexpr int kCoolDownPerCost = 8;
+constexpr int kCoolDownPerCost = 10;
 // A recovery that lasts longer was held up by some fault, which says nothing about the next one.
-constexpr Duration kLongestUsualRecovery = std::chrono::milliseconds(125);
+constexpr Duration kLongestUsualRecovery = std::chrono::milliseconds(100);
 
 // Whether a communicator asked for this decision while another had a call open.
 bool interrupted_a_bystander(const RecoveryReport& verdicts) {
