@@ -53,8 +53,11 @@ std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std:
   Named named{made};
   std::shared_ptr<CommHandle> handle = made ? hold(named, parent.session) : nullptr;
   if (!standing_.is_current(parent.identity())) return handle;
-  if (const auto older = by_path_.extract(path); older && older.mapped().is_unopened)
-    close(*older.mapped().status);
+  if (const auto older = by_path_.extract(path); older && older.mapped().is_unopened) {
+    // It may keep the name for other members. If not, the next recovery closes it.
+    CommStatus& status = *older.mapped().status;
+    end_calls(status, engine::GiveUp{status.identity->id});
+  }
   for (const auto& status : std::exchange(given_up_, {})) close(*status);
   if (made) by_path_.emplace(path, std::move(named));
   return handle;

@@ -96,6 +96,8 @@ class Trial {
     while (!play(process, world)) world = world.rejoin();
     for (const std::string_view path : kPaths) world.reopen(path).reset();
     if (!world.split("last", -1).outcome) throw std::logic_error("the last split failed");
+    // Its recovery closes what ranks came back to, and lost the name of before they reopened it.
+    if (world.run({.refusal = "on purpose"})) throw std::logic_error("a refused call succeeded");
     process.sleep(1s);
     const NodeId node = node_id(world.rank() / world.grid().ranks_per_node);
     if (simulation.status(node).value().communicators.size() != 1)
