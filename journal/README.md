@@ -40,6 +40,7 @@ Every entry has a line here.
 - [Measuring what a link carries](decisions/measuring-links.md)
 - [Striking links, and checking that collectives go on](decisions/striking-links.md)
 - [A communicator that fails again and again](decisions/repeated-failures.md)
+- [A name is a path, and means the latest split](decisions/names-are-paths.md)
 
 ### Transport and the emulator
 
@@ -171,9 +172,9 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [`reopen()` found nothing once the parent was destroyed](bugs/reopen-after-closed-parent.md)
 - [`reopen()` gave the older of two subgroups of one name](bugs/reopen-gave-older-subgroup.md)
 - [`reopen()` gave a namesake that all its members had destroyed](bugs/reopen-gives-a-destroyed-namesake.md)
-- [`reopen()` passed over what a failing rank had unwound](bugs/reopen-passes-over-what-was-unwound.md) **open**
-- [A rank that failed with a call open closed its communicators for good](bugs/reopen-unwinding-with-a-call-open-closes-for-good.md) **open**
-- [A handler's `return` made an orphan of what its exception had unwound](bugs/handlers-return-makes-an-orphan.md) **open**
+- [`reopen()` passed over what a failing rank had unwound](bugs/reopen-passes-over-what-was-unwound.md)
+- [A rank that failed with a call open closed its communicators for good](bugs/reopen-unwinding-with-a-call-open-closes-for-good.md)
+- [A handler's `return` made an orphan of what its exception had unwound](bugs/handlers-return-makes-an-orphan.md)
 - [The marks of a failed rank misled `reopen()` for ever](bugs/reopen-marks-outlive-the-failed-rank.md)
 - [A rank that came back had two different failures of its old subgroup](bugs/subgroup-failure-not-repeated-after-a-return.md)
 - [Communicators that only lost ranks held piled up](bugs/lost-ranks-communicators-pile-up.md) **open**
@@ -259,7 +260,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A Fortran call on `state%waves%re` moved both parts](bugs/fortran-complex-part-of-a-component.md)
 - [Fortran strings moved the wrong bytes](bugs/fortran-strings-move-the-wrong-bytes.md) **open**
 - [Different operations counted as one if their code was made at run time](bugs/run-time-code-counts-as-one.md) **open**
-- [In Python, a caught exception is a leave unless the communicator is in a `with`](bugs/python-caught-exception-is-a-leave.md) **open**
+- [In Python, a caught exception is a leave unless the communicator is in a `with`](bugs/python-caught-exception-is-a-leave.md)
 - [Python refused two requests on different fields of one array](bugs/python-disjoint-fields-refused.md)
 - [Python's broadcast of a `timedelta64` lost its unit](bugs/python-duration-loses-its-unit.md)
 - [Python compared most dtypes only by their size](bugs/python-dtypes-compared-by-size.md)
@@ -325,6 +326,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A job under `nohup` died at a hangup](bugs/nohup-job-dies-at-hangup.md)
 - [The ocean ended without its last result](bugs/ocean-ends-without-its-last-result.md)
 - [The ocean overwrote checkpoints that it could not use](bugs/ocean-overwrites-checkpoints.md)
+- [The ocean overwrote every checkpoint when one rank's were away](bugs/ocean-overwrites-when-a-part-is-away.md)
 - [The ocean's picture was lost on a full disk](bugs/ocean-picture-lost-on-a-full-disk.md)
 - [The ocean waited for ever for a rank](bugs/ocean-waits-for-ever.md)
 - [A machine that came back struck all past faults again](bugs/past-faults-struck-again.md)

@@ -162,11 +162,23 @@ static void wait_until_all_are_here(void) {
   }
 }
 
+static void a_path_finds_a_split_until_it_is_closed(gridcast_comm* row) {
+  gridcast_comm* found = NULL;
+  EXPECT_OK(gridcast_leave(row));
+  EXPECT(gridcast_barrier(row) == GRIDCAST_INVALID_ARGUMENT);
+  EXPECT_OK(gridcast_reopen(world, "rows", &found));
+  EXPECT(found == NULL);
+  EXPECT_OK(gridcast_reopen(world, "rows/copy", &found));
+  EXPECT(found != NULL && gridcast_size(found) == 3);
+  gridcast_free(found);
+}
+
 int main(void) {
   const char* const settings[] = {"log", "off", NULL};
   EXPECT_OK(gridcast_join(settings, &world));
   rank = gridcast_rank(world);
   gridcast_comm* row = NULL;
+  gridcast_comm* copy = NULL;
   if (gridcast_rejoined(world)) {
     EXPECT_OK(gridcast_reopen(world, "rows", &row));
   } else {
@@ -177,6 +189,7 @@ int main(void) {
     a_mismatch_names_the_culprit();
     different_functions_are_a_mismatch();
     EXPECT_OK(gridcast_split_rows(world, "rows", &row));
+    EXPECT_OK(gridcast_duplicate(row, "copy", &copy));
     if (rank == 4) raise(SIGKILL);
     EXPECT(gridcast_barrier(world) == GRIDCAST_MEMBERSHIP_CHANGED);
     EXPECT(is_only(gridcast_last_outcome()->left, 4));
@@ -185,6 +198,10 @@ int main(void) {
   gridcast_place place;
   EXPECT_OK(gridcast_locate(row, 2, &place));
   EXPECT(place.row == rank / 3 && place.column == 2 && gridcast_size(row) == 3);
+  a_path_finds_a_split_until_it_is_closed(row);
+  EXPECT_OK(gridcast_leave(world));
+  EXPECT(gridcast_barrier(copy) == GRIDCAST_EVICTED);
+  gridcast_free(copy);
   gridcast_free(row);
   gridcast_free(world);
   puts("passed");

@@ -140,6 +140,7 @@ else:
     numbers_and_fortran_ordered_arrays_will_do()
     failures_are_typed_and_name_ranks()
     row = world.split_rows()
+    copy = row.duplicate("copy")
     if rank == 4:
         os.kill(os.getpid(), signal.SIGKILL)
     with expect.assertRaises(gridcast.MembershipChanged) as caught:
@@ -147,4 +148,11 @@ else:
     expect.assertEqual(caught.exception.outcome.left, [4])
 wait_until_all_are_here()
 expect.assertEqual(row.position(2), (rank // 3, 2))
+row.leave()
+expect.assertIsNone(world.reopen("rows"))
+expect.assertEqual(world.reopen("rows/copy").size, 3)
+world.barrier()
+world.leave()
+with expect.assertRaises(gridcast.Evicted):
+    world.barrier()
 print("passed")

@@ -45,8 +45,8 @@ class Communicators(JobTest):
     @known_issue(
         "memory",
         trigger="Communicators keep losing all their members, and each has a new name.",
-        effect="Each is kept, at times with its closed parent, and slows every recovery.",
-        way_round="Reopen and drop them, or use the same name and ranks again.")
+        effect="Each is kept, and slows every recovery.",
+        way_round="Reopen and drop them, or use the same name again.")
     def test_nor_do_those_that_each_have_a_name_of_their_own(self):
         self.assertEqual(self.kept_after_rejoins("own_names"), 0)
 

@@ -296,6 +296,10 @@ class LeavingOrDying(JobTest):
     def test_a_rank_leaves_at_once_when_any_thread_calls_leave(self):
         self.others_get("mismatch", "helper_leaves", flags=("--exit-hook", "off"))
 
+    def test_a_rank_that_has_left_can_join_again_and_one_with_a_call_open_cannot_leave(self):
+        output = self.assertEnds(self.launch("--grid", "1x2", "--ranks-per-node", 2, "--fail-fast", "--", self.program("leaves_and_joins")))
+        self.assertEqual((output.count("cannot leave with a call open"), output.count("evicted and none")), (1, 4), output)
+
     def test_a_rank_that_destroys_its_last_communicator_and_fails_much_later_dies(self):
         self.others_get("membership_changed", "lets_go_and_fails_later")
 

@@ -1,0 +1,37 @@
+# A name is a path, and means the latest split
+
+## The problem
+
+`reopen()` tried to give "the one that the program still uses". A failing rank destroys its handles just as a finished one does, so that took a guess: two marks, a four-step search, and a
+world that stood in for closed parents. [Each](../bugs/reopen-gives-a-destroyed-namesake.md) [mend](../bugs/reopen-passes-over-what-was-unwound.md) [brought](../bugs/reopen-unwinding-with-a-call-open-closes-for-good.md)
+[another](../bugs/handlers-return-makes-an-orphan.md) bug, and two tests needed opposite answers to the same events. A wrong guess gave a successful sum of 1003 for four ones.
+The world had a like guess: a rank that destroyed it left a second later, unless it had failed by then.
+
+## The options
+
+| design | verdict |
+| --- | --- |
+| Refuse a name that is in use | Breaks `rows = world.split_rows()` in a loop. |
+| **The latest committed split takes the name for good** | Chosen. It needs nothing that only the program knows. |
+| Keep a record of each closed split, so that older ones stay nameless | Grows with every new name. Instead the *older* record notes for which ranks it has lost the name, and that note goes with it. |
+| One communicator for each path in the job | Every row has its own `world/rows/halo`. So a split takes the name only for its parent's ranks, absent ones included. |
+| End a communicator once all have destroyed it, and keep only its record | If two members fail together and one returns before the other has died, it finds nothing. So the last `leave` waits until the name has gone. |
+| Let a live rank reopen what it has given up | Its peers must get `mismatch` while it waits elsewhere. Whether their call or its `reopen()` came first would be a race. It may until its next call, and then gets nothing. |
+| Call the explicit act `close()` | Python's `close()` and C's `gridcast_free` already stand in clean-up code, which failing programs run too. They still only destroy a handle, and the new act is `leave()`. |
+
+A rank's next successful split closes what it has given up. So a program that keeps splitting holds only its last few, with no change to the program.
+
+The second's wait remains only after an exception has unwound the last communicator. The rank then dies in any case, and the wait only lets the launcher see its exit first.
+
+## Wrong guesses
+
+- A rank that leaves the job first closed all its communicators, as it used to. But nothing brings a name back now, and the others may go on without that rank. It only gives them up.
+- A split first closed the unopened communicator whose name it took. Other members may still have that name, if their parent was another. `random_names` found it in 4 of its first 100 seeds.
+  The rank only gives it up, and the next recovery closes whatever has no name for any member.
+
+## Cost
+
+- A split's record holds its whole path, its parent's ranks, and 8 bytes for each ancestor. A chain of splits, each of the last one's child, therefore grows on every node.
+- Two kinds of register news and one control packet are gone. Any node can begin the word that a communicator is closed, and each passes it on once.
+- A communicator that all have given up stays until a member's next split. It takes no time between recoveries.
+- Two splits of one path that run at once, on different threads, have no order that the program can know. Ranks that come back agree on one, but a rank that stayed keeps whichever ended last there.
