@@ -260,7 +260,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A Fortran call on `state%waves%re` moved both parts](bugs/fortran-complex-part-of-a-component.md)
 - [Fortran strings moved the wrong bytes](bugs/fortran-strings-move-the-wrong-bytes.md) **open**
 - [Different operations counted as one if their code was made at run time](bugs/run-time-code-counts-as-one.md) **open**
-- [In Python, a caught exception is a leave unless the communicator is in a `with`](bugs/python-caught-exception-is-a-leave.md)
+- [In Python, a caught exception is a leave unless the communicator is in a `with`](bugs/python-caught-exception-is-a-leave.md) **open**
 - [Python refused two requests on different fields of one array](bugs/python-disjoint-fields-refused.md)
 - [Python's broadcast of a `timedelta64` lost its unit](bugs/python-duration-loses-its-unit.md)
 - [Python compared most dtypes only by their size](bugs/python-dtypes-compared-by-size.md)

@@ -114,7 +114,7 @@ typedef struct gridcast_outcome {
 const gridcast_outcome* gridcast_last_outcome(void);
 
 /* Joins the job that the environment describes. `settings` is NULL, or names and values in turn
- * and then NULL. The rank leaves by gridcast_leave, at exit(0), or at its next join once its last
+ * and then NULL. The rank leaves by gridcast_leave, at exit(0), or a second after its last
  * communicator and request are freed. Any other exit before then is a death. */
 GRIDCAST_NODISCARD gridcast_status gridcast_join(const char* const* settings,
                                                  gridcast_comm** world);

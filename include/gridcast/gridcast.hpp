@@ -350,7 +350,7 @@ struct Preview {
 GRIDCAST_API Preview preview(const JoinOptions& options = {});
 
 // Joins the job that the environment describes, and returns once a map holds this node. The rank
-// leaves by the world's leave(), at exit(0) with no call open, or at its next join() once its last
+// leaves by the world's leave(), at exit(0) with no call open, or a second after its last
 // Communicator and Request are destroyed. A failing exit, or an exception that unwinds past the
 // last of them, is a death. With an exchange, it leaves only by leave() or by destroying them, and
 // at once. Throws JoinError.

@@ -5,7 +5,6 @@
 `reopen()` tried to give "the one that the program still uses". A failing rank destroys its handles just as a finished one does, so that took a guess: two marks, a four-step search, and a
 world that stood in for closed parents. [Each](../bugs/reopen-gives-a-destroyed-namesake.md) [mend](../bugs/reopen-passes-over-what-was-unwound.md) [brought](../bugs/reopen-unwinding-with-a-call-open-closes-for-good.md)
 [another](../bugs/handlers-return-makes-an-orphan.md) bug, and two tests needed opposite answers to the same events. A wrong guess gave a successful sum of 1003 for four ones.
-The world had a like guess: a rank that destroyed it left a second later, unless it had failed by then.
 
 ## The options
 
@@ -21,7 +20,12 @@ The world had a like guess: a rank that destroyed it left a second later, unless
 
 A rank's next successful split closes what it has given up. So a program that keeps splitting holds only its last few, with no change to the program.
 
-The second's wait remains only after an exception has unwound the last communicator. The rank then dies in any case, and the wait only lets the launcher see its exit first.
+## The world keeps its timer
+
+A rank that destroys its last communicator leaves a second later, unless it has failed by then. That is a like guess, and behind two known issues in which the others get `mismatch` for `membership_changed`.
+We built the world without it: a rank left only by `leave()`, a good exit or its next `join()`. Both issues went. But a documented program broke, which destroys its communicators and then saves its results.
+Its ranks were still in the job, so when one failed, the other rank of its node was ended before it had saved (`jobs.Restarts.a_failure_after_leaving_does_not_kill_a_rank_that_saves_its_results`).
+Lost results are worse than the wrong one of two errors, so the timer stays. `leave()` lets a program say what it means.
 
 ## Wrong guesses
 

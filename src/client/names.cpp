@@ -50,17 +50,17 @@ std::shared_ptr<CommHandle> Names::hold(Named& named, const std::shared_ptr<Sess
 
 std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std::string& path,
                                             const std::shared_ptr<CommStatus>& made) {
-  Named named{made};
-  std::shared_ptr<CommHandle> handle = made ? hold(named, parent.session) : nullptr;
-  if (!standing_.is_current(parent.identity())) return handle;
+  Named outdated{made};
+  if (!standing_.is_current(parent.identity()))
+    return made ? hold(outdated, parent.session) : nullptr;
   if (const auto older = by_path_.extract(path); older && older.mapped().is_unopened) {
     // It may keep the name for other members. If not, the next recovery closes it.
     CommStatus& status = *older.mapped().status;
     end_calls(status, engine::GiveUp{status.identity->id});
   }
   for (const auto& status : std::exchange(given_up_, {})) close(*status);
-  if (made) by_path_.emplace(path, std::move(named));
-  return handle;
+  // Last, since an exception that destroyed the handle would take the session's lock again.
+  return made ? hold(by_path_[path] = {made}, parent.session) : nullptr;
 }
 
 std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_view name) {

@@ -45,11 +45,6 @@ void Session::leave_now() {
   leave();
 }
 
-void Session::warn_if_in_job(std::string_view text) {
-  const Lock lock(mutex_);
-  if (!standing_.ended) endpoint_->warn(text);
-}
-
 // A call counts as open for as long as this session may yet write to its output.
 void Session::halt_if_a_call_is_open() {
   if (mutex_.inherited()) return;

@@ -35,7 +35,6 @@ class Session : public std::enable_shared_from_this<Session> {
 
   // Waits for the other ranks to leave too. With a call still open, it does nothing.
   void leave() noexcept;
-  void warn_if_in_job(std::string_view text);
   void leave_now();  // The program has asked. With a call still open, it throws.
   // During exit(). If it halts the node, then neither the node nor this session touches any call's
   // buffers again, and all outcomes are `evicted`.

@@ -1,8 +1,10 @@
 #include "runtime/departure.hpp"
 
+#include <cxxabi.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 #include <cstdlib>
 #include <fstream>
 #include <sstream>
@@ -11,6 +13,7 @@
 #include "os/blocked_signals.hpp"
 #include "os/error_output.hpp"
 #include "os/library_thread.hpp"
+#include "runtime/exit_guard.hpp"
 #include "runtime/node_client.hpp"
 
 namespace gridcast::runtime {
@@ -19,7 +22,7 @@ namespace {
 using client::Session;
 
 constexpr Duration kWaitForExit = std::chrono::seconds(1);
-constexpr Duration kWaitBeforeAdvice = std::chrono::seconds(10);
+constexpr Duration kTimeBetweenLooks = std::chrono::milliseconds(10);
 constexpr Duration kWaitForLastLines = std::chrono::seconds(1);
 
 // A process that was forked without an exec, such as a worker of Python's multiprocessing, usually
@@ -105,6 +108,17 @@ class Departure {
   static void note_failure(int status, void* own) {
     Departure& departure = *static_cast<Departure*>(own);
     if (!is_success(status)) departure.exit_ = Exit::failure;
+    departure.ending_thread_ = 0;
+  }
+
+  static void note_end_of_thread(void* own) {
+    static_cast<Departure*>(own)->ending_thread_ = ::gettid();
+  }
+
+  // Either the status is about to be heard, or that thread alone ends.
+  bool may_be_exiting_unheard() const {
+    const pid_t thread = ending_thread_;
+    return thread != 0 && exit_ == Exit::not_yet && ::tgkill(process_, thread, 0) == 0;
   }
 
   void release(std::unique_ptr<Session> session) {
@@ -116,22 +130,18 @@ class Departure {
     released_ = std::move(session);
     // Without the exit hook, the status must be heard before any slow handler of the program's.
     ::on_exit(note_failure, this);
+    // The thread's thread_local destructors come earlier still. This is the newest, and so the
+    // first.
+    if (!exit_is_hooked()) abi::__cxa_thread_atexit(note_end_of_thread, this, &latest);
     try {
-      os::start_library_thread("gridcast-leave", [this, thrown] {
-        std::this_thread::sleep_for(thrown ? kWaitForExit : kWaitBeforeAdvice);
-        thrown ? finish() : advise();
+      os::start_library_thread("gridcast-leave", [this] {
+        std::this_thread::sleep_for(kWaitForExit);
+        while (may_be_exiting_unheard()) std::this_thread::sleep_for(kTimeBetweenLooks);
+        finish();
       }).detach();
     } catch (const std::system_error&) {
-      if (thrown) released_.reset();
+      released_.reset();
     }
-  }
-
-  void advise() {
-    const std::lock_guard lock(mutex_);
-    if (!released_ || exit_ != Exit::not_yet || began_well_) return;
-    released_->warn_if_in_job(
-        "this rank has destroyed its last communicator, and the others wait for it until it exits: "
-        "to leave the job sooner, call leave() on the world");
   }
 
   static inline std::atomic<Departure*> latest = nullptr;
@@ -142,6 +152,7 @@ class Departure {
   const std::weak_ptr<Session> in_use_;
   const bool leaves_at_exit_;
   const bool awaits_exit_;
+  std::atomic<pid_t> ending_thread_ = 0;
   std::atomic<bool> began_well_ = false;
   std::atomic<bool> is_past_destructors_ = false;
   std::atomic<Exit> exit_ = Exit::not_yet;

@@ -3,13 +3,12 @@
 // `return 3` and `return 0` from main destroy a communicator alike, and only the exit status tells
 // them apart. So when the last communicator goes, the node runs on until one of these comes:
 //
-//   exit(0)         the rank leaves, as it does if it has destroyed nothing
-//   any other exit  it dies with its process, so the launcher sees it end first
-//   another join()  it leaves
+//   exit(0)                        the rank leaves, as it does if it has destroyed nothing
+//   any other exit                 it dies with its process, so the launcher sees it end first
+//   a second, or another join()    it leaves, since the program evidently goes on
 //
-// However long that takes, time decides nothing. A program that goes on says so, with the world's
-// leave(). If an exception unwound past the last communicator, the rank dies in each case, and
-// after a second at the latest.
+// If an exception unwound past the last communicator, the rank dies in each case.
+// The world's leave() comes before all that, and waits for none of it.
 #pragma once
 
 #include "gridcast/gridcast.hpp"

@@ -200,7 +200,7 @@ int main(void) {
   EXPECT(place.row == rank / 3 && place.column == 2 && gridcast_size(row) == 3);
   a_path_finds_a_split_until_it_is_closed(row);
   EXPECT_OK(gridcast_leave(world));
-  EXPECT(gridcast_barrier(copy) == GRIDCAST_EVICTED);
+  EXPECT(gridcast_barrier(world) == GRIDCAST_EVICTED);
   gridcast_free(copy);
   gridcast_free(row);
   gridcast_free(world);

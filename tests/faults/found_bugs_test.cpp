@@ -13,7 +13,7 @@ TEST(FoundBug, AReturningNodeIsNotGivenACommunicatorThatTheOthersHaveClosed) {
       return;
     }
     std::optional<Communicator> row = world.split_rows().communicator;
-    if (world.rank() < 2) row.reset();
+    if (world.rank() < 2) row.value().leave();
     process.sleep(2s);
   });
   simulation.after(1s, [&] { simulation.restart(node_id(0)); });
@@ -24,7 +24,7 @@ TEST(FoundBug, AReturningNodeFindsACommunicatorWhoseParentWasClosed) {
   sim::Simulation simulation({.first_map = Map({2, 2})}, [](sim::Process& process) {
     Communicator world = process.join();
     std::optional<Communicator> row =
-        world.rejoined() ? world.reopen("rows")
+        world.rejoined() ? world.reopen("brief/rows")
                          : world.duplicate("brief").communicator->split_rows().communicator;
     ASSERT_TRUE(row.has_value());
     if (!world.rejoined()) process.sleep(2s);
@@ -42,8 +42,10 @@ TEST(FoundBug, ACommunicatorThatARestartedRankNeverReopensClosesWithTheOthers) {
       Communicator world = process.join();
       if (!world.rejoined()) {
         Split twin = world.duplicate("twin");
-        const Split row = twin.communicator.value().split_rows();
+        Split row = twin.communicator.value().split_rows();
         process.sleep(2s);
+        row.communicator.value().leave();
+        twin.communicator.value().leave();
       }
       for (; process.now() < sim::kStart + 5s; process.sleep(1s)) std::ignore = world.statistics();
       EXPECT_FALSE(world.reopen("twin").has_value());

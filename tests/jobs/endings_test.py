@@ -274,7 +274,6 @@ class LeavingOrDying(JobTest):
         job = self.launch("--grid", "2x2", *flags, "--", *command, self.program("last_rank_ends"), how)
         self.assertIsNotNone(job.exit_code(), job.output())
         self.assertEqual(job.output().count(f"got {error}"), 3, job.output())
-        return job.output()
 
     @unsanitized
     def test_a_rank_that_joined_before_main_leaves(self):
@@ -293,21 +292,24 @@ class LeavingOrDying(JobTest):
         for hook in "on", "off":
             self.others_get("membership_changed", "fails_with_a_slow_thread_local", flags=("--exit-hook", hook))
 
-    def test_a_rank_leaves_at_once_when_any_thread_calls_leave(self):
-        self.others_get("mismatch", "helper_leaves", flags=("--exit-hook", "off"))
+    def test_a_rank_leaves_though_the_thread_that_let_go_has_ended(self):
+        self.others_get("mismatch", "helper_lets_go", flags=("--exit-hook", "off"))
+
+    @known_issue(
+        "hang or refusal",
+        trigger="With `exit-hook` off, one thread destroys the last communicator, and another "
+                "then fails with a slow `thread_local` destructor.",
+        effect="The rank leaves instead of dying.",
+        way_round="Keep `exit-hook` on.")
+    def test_a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked(self):
+        self.others_get("membership_changed", "helper_lets_go_and_main_fails", flags=("--exit-hook", "off"))
+
+    def test_a_rank_that_calls_leave_has_left_however_it_then_ends(self):
+        self.others_get("mismatch", "leaves_and_fails")
 
     def test_a_rank_that_has_left_can_join_again_and_one_with_a_call_open_cannot_leave(self):
         output = self.assertEnds(self.launch("--grid", "1x2", "--ranks-per-node", 2, "--fail-fast", "--", self.program("leaves_and_joins")))
         self.assertEqual((output.count("cannot leave with a call open"), output.count("evicted and none")), (1, 4), output)
-
-    def test_a_rank_that_destroys_its_last_communicator_and_fails_much_later_dies(self):
-        self.others_get("membership_changed", "lets_go_and_fails_later")
-
-    def test_a_rank_that_destroys_its_last_communicator_and_goes_on_is_told_of_leave(self):
-        self.assertIn("call leave() on the world", self.others_get("mismatch", "lets_go_and_goes_on"))
-
-    def test_a_rank_dies_though_another_thread_has_just_let_go_and_exit_is_not_hooked(self):
-        self.others_get("membership_changed", "helper_lets_go_and_main_fails", flags=("--exit-hook", "off"))
 
     def test_a_quick_exit_with_0_leaves(self):
         self.others_get("mismatch", "quick_exit")

@@ -83,7 +83,14 @@ class Python(JobTest):
     def test_a_signal_handlers_exception_is_not_taken_for_a_wrong_argument(self):
         self.check("handler_raises_before_the_number")
 
-    def test_a_rank_that_fails_long_after_a_caught_exception_dies_without_a_with_statement(self):
+    # journal/bugs/python-caught-exception-is-a-leave.md
+    @known_issue(
+        "hang or refusal",
+        trigger="In Python, an exception unwinds past the last communicator, and the process "
+                "lives for over a second more.",
+        effect="The rank leaves instead of dying, so the others get `Mismatch`.",
+        way_round="Hold the communicator in a `with`.")
+    def test_a_caught_exception_is_a_death_without_a_with_statement(self):
         self.built("python")
         job = self.ranks([sys.executable, SCRIPTS / "caught.py"], "2x2").start()
         job.must_say([0], "and no more")

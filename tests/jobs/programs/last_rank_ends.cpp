@@ -49,20 +49,13 @@ int main(int /*count*/, char** arguments) {
   if (!world.barrier()) return 2;
   if (world.rank() == world.size() - 1) {
     if (how == "quick_exit") std::quick_exit(0);
+    if (how == "leaves_and_fails") world.leave();
     if (how == "fails_slowly") std::atexit([] { std::this_thread::sleep_for(3s); });
     if (how == "fails_with_a_slow_thread_local") make_this_thread_slow_to_end(3s);
-    if (how == "lets_go_and_goes_on" || how == "lets_go_and_fails_later") {
-      std::optional(std::move(world)).reset();
-      await_others(how == "lets_go_and_goes_on" ? 13s : 3s);
-      return how == "lets_go_and_goes_on" ? 0 : 3;
-    }
-    if (how == "helper_leaves" || how == "helper_lets_go_and_main_fails") {
+    if (how == "helper_lets_go" || how == "helper_lets_go_and_main_fails") {
       make_this_thread_slow_to_end(30s);
-      std::thread([&how, last = std::optional(std::move(world))]() mutable {
-        if (how == "helper_leaves") last->leave();
-        last.reset();
-      }).join();
-      if (how == "helper_leaves") await_others(600s);
+      std::thread([last = std::optional(std::move(world))]() mutable { last.reset(); }).join();
+      if (how == "helper_lets_go") await_others(600s);
     }
     return how == "returns" ? 0 : 3;
   }

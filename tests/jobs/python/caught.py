@@ -1,7 +1,5 @@
-"""An exception unwinds past rank 3's communicator, which is in no `with`. It is caught, and the process fails later."""
+"""An exception unwinds past rank 3's communicator, which is in no `with`. It is caught, and the process stays."""
 import signal
-import sys
-import time
 
 import gridcast
 
@@ -21,5 +19,4 @@ try:
     model()
 except RuntimeError:
     pass
-time.sleep(3)
-sys.exit(1)
+signal.pause()

@@ -233,7 +233,10 @@ class Communicator:
         self._handle().leave()
 
     def close(self):
-        """Destroys this handle, as the end of a `with` does. It changes no name: see leave()."""
+        """Destroys this handle, as the end of a `with` does. It changes no name: see leave().
+
+        The rank leaves the job once all its handles are gone, or when it exits with 0.
+        """
         self._native = None
 
     def __enter__(self):
