@@ -92,7 +92,7 @@ class OceanFiles(JobTest):
 
     def test_a_ranks_own_folder_that_is_away_is_not_made_anew(self):
         def sail(steps: int):
-            return self.launch("--grid", "2x2", "--", "sh", "-c", f'exec "$0" disk-$GRIDCAST_RANK/sea {steps} 16',
+            return self.launch("--grid", "2x2", "--programs-differ", "--", "sh", "-c", f'exec "$0" disk-$GRIDCAST_RANK/sea {steps} 16',
                                self.built("examples/ocean_model"))
 
         self.assertEnds(sail(100))
