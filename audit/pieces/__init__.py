@@ -1,8 +1,30 @@
 """Set pieces: short stories of processes, for promises that random jobs do not reach."""
 
-from . import calls, communicators, launcher, majorities, members, operations, resources
+from . import (
+    calls,
+    communicators,
+    launcher,
+    majorities,
+    members,
+    names,
+    operations,
+    resources,
+    runs,
+    saved_work,
+)
 from .play import breaches_of
 from .rules import PIECES
 
 __all__ = ["PIECES", "breaches_of"]
-TOPICS = (calls, communicators, launcher, majorities, members, operations, resources)
+TOPICS = (
+    calls,
+    communicators,
+    launcher,
+    majorities,
+    members,
+    names,
+    operations,
+    resources,
+    runs,
+    saved_work,
+)
