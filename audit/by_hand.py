@@ -25,7 +25,7 @@ DIES_WITH_US = ["setpriv", "--pdeathsig=KILL"]
 
 @dataclasses.dataclass
 class Plan:
-    # The launcher's kinds, and `lose` (a share of packets), `slow_port` and `hogs` (busy loops).
+    # The launcher's kinds but `corrupt`; `lose` (a share of packets), `slow_port` and `hogs`.
     faults: list[Fault]
     # These are timed from the moment at which the first rank begins to leave.
     last_faults: list[Fault] = dataclasses.field(default_factory=list)

@@ -109,7 +109,8 @@ def subgroups_agree(record):
         elif line["error"] != "deadline_missed":
             blamed = {line["asked"][rank] // record.scenario.ranks_per_node
                       for rank in line["left"] + line["came"]}
-            if not blamed or not blamed <= record.scenario.exposed:
+            dead, _ = excuses.declared_damage(record.scenario)
+            if not blamed or not blamed <= record.scenario.exposed | dead:
                 yield f"{what} gave {line['error']}, and blames the nodes {sorted(blamed)}"
 
 

@@ -48,11 +48,14 @@ faults and writes the launcher's events, so any scenario can be played by hand a
 
 | `history-check` had | now |
 | --- | --- |
-| Ranks by hand; the kernel's cuts, stalls, losses, corruption, resets, flaps, slow and crawling links and ports | `by_hand.py`, `kernel_links.py`, `fault_dice.py` |
+| Ranks by hand; the kernel's cuts, stalls, losses, resets, flaps, slow and crawling links and ports | `by_hand.py`, `kernel_links.py`, `fault_dice.py` |
 | Six kinds of disk; a full standard error; busy loops on one core | `disks.py`, `slow_reader.py`, `mixed-starved-*` |
 | Seven ways to end in mid-call, forks, slow operations, shared scratch space, exceptions | `client/orders.hpp`, `add_through_scratch`, `throws` |
 | Kills of a rank, a node or a row; pauses of a rank, many nodes or the launcher; partitions | `fault_dice.py`. Even splits stay in `even-halves` and `long-split-for-a-while`. |
 | Its families | `mixed-*`, under the same names. `mixed` is `everything`; `churn`, `memory` and `large` had their like. |
+
+One kind is lost. The old driver had the kernel change bytes of packets, which the kernel refuses in a user namespace, and the audit
+needs no root. Corruption stays covered by `bad-wires` and by the launcher's `corrupt` fault, but not for ranks that are started by hand.
 
 The old driver asked, at each fault, whether a majority would be left. The new one draws a set of victims beforehand, so a job strikes
 fewer different nodes, but an eviction of any other node is a breach at once.
@@ -63,5 +66,8 @@ On `82ee616`, at a load of 60 to 85 on 32 cores: 36 mixed jobs and 36 set pieces
 same three fail now, as known issues. One job, `mixed-recurring-0`, breached `late_named` twice: four links kept failing, recoveries took
 3.6 and 4.3 s, and a rank that was 200 ms past a deadline of 100 ms went unnamed. That fits the known issue of slow surveys, though
 the surveys were not counted. The job and the check stay as they are.
+
+A second run, of every small scenario, found two mistakes of the audit's own: that refused rule, and `subgroups_agree` did not let
+a subgroup blame a node that was declared dead. No scenario had had both before.
 
 A wrong guess: the first watch on a request's output reported early writes in calm jobs. The client's own `test()` had already given the outcome.
