@@ -89,9 +89,18 @@ class Job:
         for rank in self.ranks_of(nodes):
             self.running[rank].send_signal(number)
 
+    def knows_its_run(self) -> bool:
+        """From then on, each process that is started names it."""
+        for file in () if "rejoin" in self.settings else self.folder.glob("state/node-*/run"):
+            if run := file.read_text().strip():
+                self.settings["rejoin"] = run
+        return "rejoin" in self.settings
+
     def start(self, node: int, disk: str = "kept") -> None:
         if self.ranks_of([node]):
             return
+        if node in self.starts:
+            self.knows_its_run()
         disks.prepare(self.folder, node, disk, self.dice)
         self.starts[node] = self.starts.get(node, -1) + 1
         for place in self.dice.sample(range(self.per_node), self.per_node):
@@ -120,6 +129,9 @@ class Job:
 
     def strike(self, fault: Fault) -> None:
         kind, nodes, links = fault["kind"], fault.get("nodes", []), fault.get("links", [])
+        if kind in ("kill", "restart") and not self.knows_its_run():
+            self.timers.enter(0.001, 0, self.strike, (fault,))  # A founder cannot be replaced.
+            return
         lasts = seconds(fault.get("duration", "0ms"))
         self.log(kind, nodes=nodes, links=links, duration_ns=lasts * 1e9)
         if kind in ("kill", "restart"):

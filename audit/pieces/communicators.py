@@ -14,7 +14,7 @@ def lost_row() -> None:
     job.signal([3, 4, 5], signal.SIGKILL)
     job.sums_over([0, 1, 2, 6, 7, 8])
     for rank in (3, 4, 5):
-        job.start(rank)
+        job.bring_back(rank)
     job.sums_over(job.ranks)
     starts = [
         tuple(map(int, find(r"row at (\d+) after (\d+)", job.said(rank)).groups()))
@@ -54,7 +54,7 @@ def late_subgroup(victims: list[int]) -> None:
     job.signal([1], signal.SIGKILL)
     until(lambda: "subgroup" in job.said(0), "the subgroup to fail")
     job.signal(victims, signal.SIGKILL)
-    job.start(1)
+    job.bring_back(1)
     until(lambda: "ready" in job.said(1), "rank 1 to come back")
     Path("call").touch()
     until(lambda: "subgroup" in job.said(1) and "subgroup" in job.said(3), "the late calls")

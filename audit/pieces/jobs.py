@@ -54,7 +54,7 @@ class ByHand:
         nodes = range(rows * columns)
         Path("addresses").write_text("".join(f"127.0.1.{node + 1}:7100\n" for node in nodes))
         self.settings = dict(grid=f"{rows}x{columns}", ranks_per_node=str(per_node), **settings)
-        self.settings.update(key_file="key", addresses="addresses")
+        self.settings.update(key_file="key", addresses="addresses", state="state")
         self.program = program
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.ranks = [rank for rank in range(len(nodes) * per_node) if rank not in absent]
@@ -68,6 +68,10 @@ class ByHand:
             self.processes[rank] = subprocess.Popen(
                 [PROGRAM, *self.program], env=environment, stdout=log, stderr=log
             )
+
+    def bring_back(self, rank: int, **more: str) -> None:
+        until(Path("state/node-0/run").exists, "the run's name")
+        self.start(rank, rejoin=Path("state/node-0/run").read_text().strip(), **more)
 
     def said(self, rank: int) -> str:
         return Path(f"rank{rank}").read_text()
@@ -97,7 +101,7 @@ class ByHand:
         self.sums_over(self.ranks, 4 * PATIENCE)
         self.signal([4], signal.SIGKILL)
         self.sums_over([0, 1, 2, 3, 5, 6, 7, 8])
-        self.start(4)
+        self.bring_back(4)
         self.sums_over(self.ranks)
         self.finish()
         return self.said(4)

@@ -30,7 +30,7 @@ def restart_half(half: list[int]) -> None:
     job.signal(half, signal.SIGSTOP)
     job.signal(half, signal.SIGKILL)
     for rank in half:
-        job.start(rank)
+        job.bring_back(rank)
     job.sums_over(job.ranks, 25)
 
 

@@ -119,3 +119,25 @@ def founders_need_equal_commands() -> None:
     Path("stop-1").touch()
     job = Launched("--grid 2x2 --programs-differ", "sh", "-c", script)
     expect(job.code() == 0 and job.said().count("sum of 1 over 4") == 4, job.said())
+
+
+@piece("J14 M13")
+def run_that_is_over() -> None:
+    job = ByHand(2, 3, start_timeout="8s")
+    job.sums_over(job.ranks)
+    until(Path("state/node-0/run").exists, "the run's name")
+    job.signal(job.ranks, signal.SIGKILL)
+    for rank in job.ranks:
+        job.bring_back(rank)
+    until(lambda: all("thrown" in job.said(rank) for rank in job.ranks), "all to be refused")
+
+
+@piece("J16")
+def founder_is_replaced() -> None:
+    job = ByHand(2, 3, absent=[5], start_timeout="12s")
+    time.sleep(3)
+    job.signal([0], signal.SIGKILL)
+    job.start(0)
+    job.start(5)
+    until(lambda: all(each.poll() is not None for each in job.processes.values()), "all to give up")
+    expect(not any("joined\n" in job.said(rank) for rank in range(6)), "a run began")
