@@ -109,9 +109,6 @@ class FaultsInTurn(JobTest):
     @evicted_behind_a_returning_node
     def test_a_node_stays_behind_one_that_is_coming_back(self):
         self.check_that_nobody_in_reach_is_left_out(1_007_721_590)
-
-    @evicted_behind_a_returning_node
-    def test_so_it_does_behind_one_that_has_restarted_twice(self):
         self.check_that_nobody_in_reach_is_left_out(7_826_108)
 
     # journal/bugs/recurring-faults-freeze-the-job.md
