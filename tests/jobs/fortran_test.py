@@ -139,6 +139,9 @@ class Fortran(FortranTest):
         else:
             self.check_stop("result", "a request went out of scope")
 
+    def test_leave_closes_a_split_or_leaves_the_job(self) -> None:
+        self.check("copies", "leave")
+
     def test_a_copy_of_a_freed_communicator_is_closed(self) -> None:
         self.check("copies", "communicator")
 

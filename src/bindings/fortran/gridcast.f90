@@ -49,7 +49,7 @@ module gridcast
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
     procedure :: barrier, start
     include "names_of_collectives.inc"
-    procedure :: split, split_rows, split_columns, duplicate
+    procedure :: split, split_rows, split_columns, duplicate, leave
     procedure :: set_deadline, set_zero_copy, rejoin, rejoined, reopen, next_sequence, successes
   end type
 
@@ -239,6 +239,14 @@ contains
     type(gridcast_outcome), intent(out), optional :: outcome
     call report(c_reopen(held(comm), trim(name)//c_null_char, part%handle), outcome)
     part%ticket = ticket_for(part%handle)
+  end subroutine
+
+  ! Closes a split for all its members. On the world, leaves the job and waits for the others.
+  ! Either must still be freed.
+  subroutine leave(comm, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_leave(held(comm)), outcome)
   end subroutine
 
   subroutine set_deadline(comm, seconds)

@@ -87,6 +87,7 @@ module gridcast_c
   procedure(of_comm), bind(c, name="gridcast_rank") :: c_rank
   procedure(of_comm), bind(c, name="gridcast_size") :: c_size
   procedure(of_comm), bind(c, name="gridcast_rejoined") :: c_rejoined
+  procedure(of_comm), bind(c, name="gridcast_leave") :: c_leave
   procedure(count_of_comm), bind(c, name="gridcast_next_sequence") :: c_next_sequence
   procedure(count_of_comm), bind(c, name="gridcast_successes") :: c_successes
   procedure(of_request), bind(c, name="gridcast_wait") :: c_wait

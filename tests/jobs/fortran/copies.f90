@@ -11,6 +11,7 @@ program copies
   call gridcast_join(world)
   call get_command_argument(1, which)
   if (which == "wait" .or. which == "test") call stale_request()
+  if (which == "leave") call leave_by_name()
   if (which == "scope") call leave_the_scope()
   if (which == "overwrite") call overwrite()
   if (which == "communicator") call stale_communicator()
@@ -48,6 +49,23 @@ contains
       call world%start(gridcast_barrier, local)
     end block
     call expect(.false., "the end of the block to stop the program")
+  end subroutine
+
+  subroutine leave_by_name()
+    type(gridcast_comm) :: outer, inner, found
+    call world%duplicate("outer", outer)
+    call outer%duplicate("inner", inner)
+    call outer%leave()
+    call outer%barrier(outcome)
+    call expect(outcome%status == gridcast_invalid_argument, "no call on a closed split")
+    call world%reopen("outer", found)
+    call expect(.not. found%is_open(), "its name to be gone")
+    call world%reopen("outer/inner", found)
+    call found%allreduce(one, sums(1), gridcast_sum)
+    call expect(sums(1) == 2, "a sum on its child, found by path")
+    call world%leave()
+    call world%barrier(outcome)
+    call expect(outcome%status == gridcast_evicted, "no call after leaving the job")
   end subroutine
 
   subroutine overwrite()
