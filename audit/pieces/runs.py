@@ -88,7 +88,7 @@ def launcher_must_name_its_run() -> None:
     machines[2].sums_over(6)
     machines[2].process.kill()
     machines[0].sums_over(4)
-    for flags in ([], ["--rejoin=0123456789abcdef"]):
+    for flags in map(str.split, ("", "--rejoin=0123456789abcdef")):
         stranger = Machine(2, 100, *flags)
         time.sleep(6)
         expect("] joined" not in stranger.log.read_text(), f"it got in with {flags}")
