@@ -105,9 +105,11 @@ class [[nodiscard]] GRIDCAST_API Request {
 //   allreduce       the vector                the vector
 //   reduce_scatter  all blocks                this rank's block
 //   halo            four sides, by Direction  four sides: what came from each Direction
+//   exchange        the pattern's sends       its receives
+//   alltoall(v)     a block for each rank     a block from each rank
 //
 // The tag changes with the members, so that a program built with other headers stops loudly.
-struct [[gnu::abi_tag("v2")]] Call {
+struct [[gnu::abi_tag("v3")]] Call {
   Collective collective = Collective::barrier;
   std::span<const std::byte> input;
   std::span<std::byte> output;
@@ -130,6 +132,11 @@ struct [[gnu::abi_tag("v2")]] Call {
   // 26.8 without, and at 64 KiB it gained about 1% at most. Turn it on for long calls whose buffers
   // are never freed, or where memory is short. See journal/decisions/endings.md.
   bool zero_copy = false;
+  // The rest, like `counts`, are read only during run() or start(). These three are a Pattern's.
+  std::string_view pattern_name = {};
+  std::span<const PeerCount> sends = {};
+  std::span<const PeerCount> receives = {};
+  std::span<const std::size_t> receive_counts = {};  // For alltoallv, whose `counts` are sent.
 
   // A collective that reduces nothing ignores `op` and `combine`.
   bool runs_combine() const {
@@ -222,6 +229,21 @@ class GRIDCAST_API Communicator {
   Outcome halo(Buffer auto&& to_sides, Buffer auto&& from_sides) {
     return run(typed(Collective::halo, to_sides, from_sides));
   }
+  // Each rank trades with peers of its own choice. A message to an absent rank is dropped, and one
+  // from an absent rank is left untouched. Peers that disagree on a count get `mismatch` for all.
+  Outcome exchange(const Pattern& pattern, Buffer auto&& to_peers, Buffer auto&& from_peers) {
+    return run(typed(pattern, to_peers, from_peers));
+  }
+  // Block r of the input goes to rank r, and block r of the output comes from it.
+  Outcome alltoall(Buffer auto&& to_all, Buffer auto&& from_all) {
+    return run(typed(Collective::alltoall, to_all, from_all));
+  }
+  Outcome alltoallv(Buffer auto&& to_all, Counts send_counts, Buffer auto&& from_all,
+                    Counts receive_counts) {
+    Call call = typed(Collective::alltoallv, to_all, from_all, 0, send_counts);
+    call.receive_counts = receive_counts;
+    return run(call);
+  }
   Outcome barrier() { return run(Call{}); }
 
   // Any collective, blocking or not. `typed` spells a Call as the methods above do.
@@ -242,6 +264,13 @@ class GRIDCAST_API Communicator {
               root,
               counts};
     op.copy_to(call);
+    return call;
+  }
+  static Call typed(const Pattern& pattern, Buffer auto&& input, Buffer auto&& output) {
+    Call call = typed(Collective::exchange, input, output);
+    call.pattern_name = pattern.name;
+    call.sends = pattern.sends;
+    call.receives = pattern.receives;
     return call;
   }
 

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -34,6 +35,28 @@ enum class Collective : std::uint8_t {
   halo,
   split,  // Also a duplicate.
   leave,
+  exchange,
+  alltoall,
+  alltoallv,
+};
+
+// So many elements, to or from one rank.
+struct PeerCount {
+  Rank peer = 0;
+  std::size_t count = 0;
+};
+
+// One rank's part in an exchange. Its messages lie end to end in the buffers, in this order. Those
+// between two ranks pair off in order too, and must have equal counts. A count of 0 is no message.
+//
+// It is a plain value, which a rank makes by itself, as often as it likes. The members compare
+// their parts in the first exchange that bears the name, and again after a change of members.
+struct Pattern {
+  // The same on all ranks. On one communicator it stands for one set of messages, and a rank that
+  // gives it to others is `refused`. With no name, they are compared in every call, and may change.
+  std::string name;
+  std::vector<PeerCount> sends;
+  std::vector<PeerCount> receives;
 };
 
 // c64 and c128 are complex numbers: pairs of f32 and of f64. They have no min or max.

@@ -26,6 +26,7 @@ double bus_bandwidth(const workload::Workload& workload, const workload::Workloa
   if (step.has_blocks()) factor = (nodes - 1) / nodes;
   if (step.op == workload::StepOp::allreduce) factor = 2 * (nodes - 1) / nodes;
   if (step.op == workload::StepOp::halo) factor = kDirections.size();
+  if (step.op == workload::StepOp::exchange) factor = 4.25;  // Four sides and four corners.
   return factor * algorithm_bandwidth(step, result);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "engine/roles.hpp"
 #include "fabric/payload.hpp"
 
 namespace gridcast::client {
@@ -23,10 +24,10 @@ ScratchBuffer at_least(std::size_t size, ScratchBuffer spare) {
   return {std::make_unique_for_overwrite<std::byte[]>(size), size};
 }
 
-// The node does not write an absent rank's block, or a side with no neighbour.
+// The node does not write an absent rank's block or message, or a side with no neighbour.
 bool may_leave_gaps(Collective collective) {
   return collective == Collective::gather || collective == Collective::allgather ||
-         collective == Collective::halo;
+         collective == Collective::halo || engine::has_trades(collective);
 }
 
 }  // namespace
@@ -44,16 +45,17 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
       node_input_(input),
       node_output_(output) {}
 
-CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
+CallBuffers::CallBuffers(Collective collective, std::span<const std::byte> input,
+                         std::span<std::byte> output,
                          const std::function<ScratchBuffer()>& take_spare, bool hosts_node)
     : CallBuffers(input, output) {
   if (shared_.empty()) return;
   const std::size_t size = std::min(input.size(), output.size());
   scratch_ = at_least(size, take_spare());
   const std::span stand_in(scratch_.bytes.get(), size);
-  // Such an output is one block, all of which the node writes.
   if (output.size() < input.size()) {
     node_output_ = stand_in;
+    if (may_leave_gaps(collective)) fabric::copy_bytes(output, stand_in.data());
     return;
   }
   node_input_ = stand_in;

@@ -23,7 +23,7 @@ class CallBuffers {
   // For a refused call, whose buffers the node never sees. It needs no stand-in.
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output);
   // A node in this rank's own process is left to fill the input's stand-in, as it goes.
-  CallBuffers(std::span<const std::byte> input, std::span<std::byte> output,
+  CallBuffers(Collective collective, std::span<const std::byte> input, std::span<std::byte> output,
               const std::function<ScratchBuffer()>& take_spare, bool hosts_node);
 
   // For a request: both get stand-ins, so that only this and settle() touch the caller's. Its

@@ -110,6 +110,62 @@ Sizes size_vector(const Call& call, const CommIdentity& communicator, std::size_
   return {0, elements};
 }
 
+// Leaves out those with no elements, and returns how many elements the rest have.
+std::size_t list_messages(const Call& call, std::span<const PeerCount> given, std::size_t element,
+                          const CommIdentity& communicator, engine::Messages& list) {
+  std::size_t all = 0;
+  for (const auto& [peer, count] : given) {
+    check_rank(peer, "peer", communicator);
+    if (count > PTRDIFF_MAX / element - all) refuse(call, "the counts are too large");
+    all += count;
+    if (count > 0) list.push_back({peer, count});
+  }
+  return all;
+}
+
+std::vector<PeerCount> one_for_each_rank(const Call& call, Counts counts, int ranks) {
+  if (std::ssize(counts) != ranks)
+    refuse(call, "{} counts were given for {} ranks", counts.size(), ranks);
+  std::vector<PeerCount> messages;
+  for (const std::size_t count : counts)
+    messages.push_back({static_cast<Rank>(messages.size()), count});
+  return messages;
+}
+
+void check_messages(const Call& call, std::span<const PeerCount> sends,
+                    std::span<const PeerCount> receives, const CommIdentity& communicator,
+                    engine::CollectiveArgs& issue) {
+  check_size(call, "input", call.input.size(), issue.element,
+             list_messages(call, sends, issue.element, communicator, issue.sends));
+  check_size(call, "output", call.output.size(), issue.element,
+             list_messages(call, receives, issue.element, communicator, issue.receives));
+}
+
+void check_trades(const Call& call, const CommIdentity& communicator,
+                  engine::CollectiveArgs& issue) {
+  if (call.collective == Collective::exchange) {
+    issue.name = call.pattern_name;
+    return check_messages(call, call.sends, call.receives, communicator, issue);
+  }
+  if (call.collective == Collective::alltoallv) {
+    const std::vector<PeerCount> sends = one_for_each_rank(call, call.counts, communicator.size);
+    return check_messages(call, sends,
+                          one_for_each_rank(call, call.receive_counts, communicator.size),
+                          communicator, issue);
+  }
+  if (!call.counts.empty()) refuse(call, "its blocks are even: use alltoallv for counts");
+  const std::size_t elements = call.input.size() / issue.element;
+  check_size(call, "input", call.input.size(), issue.element, elements);
+  if (elements % communicator.size != 0)
+    refuse(call, "{} elements are not {} equal blocks", elements, communicator.size);
+  check_size(call, "output", call.output.size(), issue.element, elements);
+  issue.count = elements / communicator.size;
+}
+
+bool is_for_a_call(Collective collective) {
+  return collective <= Collective::halo || engine::has_trades(collective);
+}
+
 }  // namespace
 
 void check_rank(Rank rank, std::string_view role, const CommIdentity& communicator) {
@@ -120,7 +176,7 @@ void check_rank(Rank rank, std::string_view role, const CommIdentity& communicat
 
 CheckedCall check(const Call& call, const CommIdentity& communicator) {
   if (!call.refusal.empty()) throw std::invalid_argument(call.refusal);
-  if (call.collective > Collective::halo) {
+  if (!is_for_a_call(call.collective)) {
     throw std::invalid_argument("a Call cannot split or leave: use Communicator::split()");
   }
   CheckedCall checked{
@@ -130,6 +186,12 @@ CheckedCall check(const Call& call, const CommIdentity& communicator) {
   engine::CollectiveArgs& issue = checked.issue;
   issue.type = call.type;
   issue.element = element_size(call);
+  if (engine::has_trades(call.collective)) {
+    check_trades(call, communicator, issue);
+    checked.input = call.input;
+    checked.output = call.output;
+    return checked;
+  }
   if (engine::has_root(call.collective)) {
     check_rank(call.root, "root", communicator);
     issue.root = call.root;
@@ -164,9 +226,9 @@ engine::CollectiveArgs refusal(Collective collective, const std::exception& erro
   // Every rank prints it, in any language, and a cut could have split a UTF-8 character.
   std::ranges::replace_if(
       reason, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
-  // The node gives no outcome for a `leave`, and knows of nothing beyond it.
-  return {.collective = collective <= Collective::split ? collective : Collective::barrier,
-          .refusal = std::move(reason)};
+  // The node gives no outcome for a `leave`, or for what is no collective.
+  const bool is_known = is_for_a_call(collective) || collective == Collective::split;
+  return {.collective = is_known ? collective : Collective::barrier, .refusal = std::move(reason)};
 }
 
 CallBuffers refused_buffers(const Call& call, bool may_be_packed,

@@ -29,7 +29,8 @@ CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Cal
     return CallBuffers::restoring(call.input, call.output, take_spare);
   }
   const std::size_t smaller = std::min(call.input.size(), call.output.size());
-  return {call.input, call.output, [&] { return take_spare(smaller); }, session.hosts_node()};
+  return {call.issue.collective, call.input, call.output, [&] { return take_spare(smaller); },
+          session.hosts_node()};
 }
 
 Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be_packed,

@@ -13,8 +13,11 @@ constexpr Duration kLongCollective = std::chrono::milliseconds(10);
 }  // namespace
 
 Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
-                 std::span<const LocalCall> calls, Resumption* resumption)
-    : waves_{.context = context,
+                 std::span<const LocalCall> calls, Resumption* resumption,
+                 std::shared_ptr<const plan::Trades> trades)
+    : view_(view),
+      resumption_(resumption),
+      waves_{.context = context,
              .view = view,
              .sequence = sequence,
              .label = {.owner = static_cast<std::uint64_t>(view.id),
@@ -22,28 +25,49 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
                        .sequence = static_cast<std::uint32_t>(sequence)}},
       commit_(waves_, *this, calls),
       lease_(waves_, calls.front().issue->op == Op::custom),
-      started_at_(context.now) {
+      started_at_(context.now),
+      trades_(std::move(trades)) {
   waves_.announce(resumption && resumption->execution ? EventKind::resumed : EventKind::started,
                   static_cast<std::uint32_t>(calls.front().issue->collective));
-  if (!commit_.calls_differ()) open_transfer(view, calls, resumption);
+  if (!commit_.calls_differ()) open(calls);
   if (!context.grid_is_shared) context.router.pass_only(waves_.label);
 }
 
-void Attempt::open_transfer(LocalView& view, std::span<const LocalCall> calls,
-                            Resumption* resumption) {
-  NodeContext& context = waves_.context;
+void Attempt::open(std::span<const LocalCall> calls) {
   const CollectiveArgs& call = *calls.front().issue;
-  const RankMap& rank_map = *view.rank_map;
-  root_gone_ = has_root(call.collective) && !rank_map.map.live(rank_map.node_of(call.root));
-  if (root_gone_ || (call.count == 0 && call.counts.empty())) return;
+  if (has_messages(call.collective) && !trades_) {
+    census_ = std::make_unique<Census>(waves_, calls);
+    awaits_census_ = true;
+    return;
+  }
+  if (has_trades(call.collective)) return open_trades(calls);
+  const RankMap& rank_map = *view_.rank_map;
+  if (has_root(call.collective) && !rank_map.map.live(rank_map.node_of(call.root)))
+    error_ = Error::root_gone;
+  if (error_ != Error::none || (call.count == 0 && call.counts.empty())) return;
+  open_transfer(call, Buffers(rank_map, calls, waves_.context.host.memory()));
+}
 
-  Buffers buffers(rank_map, calls, context.host.memory());
+void Attempt::open_trades(std::span<const LocalCall> calls) {
+  const CollectiveArgs& call = *calls.front().issue;
+  const MessageLayout layout(*view_.rank_map, calls);
+  if (!trades_) {
+    trades_ = layout.completed(census_ ? census_->findings().value().trades
+                                       : even_trades(*view_.rank_map, call.count));
+  }
+  open_transfer(call, Buffers(layout, trades_, calls, waves_.context.host.memory()));
+}
+
+void Attempt::open_transfer(const CollectiveArgs& call, Buffers buffers) {
+  NodeContext& context = waves_.context;
   const plan::Problem& problem = buffers.problem();
   if (problem.bytes == 0) return;
-  if (ends_at_root(call.collective)) commit_.await_result_on(rank_map.node_of(call.root));
+  if (ends_at_root(call.collective)) commit_.await_result_on(view_.rank_map->node_of(call.root));
   waves_.take_shortcuts = context.router.transmission(problem.bytes) >= kLongCollective;
-  begin_if_planned(
-      transfer_.emplace(context, view, waves_.label, call, std::move(buffers), resumption));
+  Transfer& transfer =
+      transfer_.emplace(context, view_, waves_.label, call, std::move(buffers), resumption_);
+  if (census_) transfer.wait_for_go();
+  begin_if_planned(transfer);
 }
 
 bool Attempt::begin_if_planned(Transfer& transfer) {
@@ -51,14 +75,19 @@ bool Attempt::begin_if_planned(Transfer& transfer) {
   if (!hashes) return false;
   commit_.on_planned(*hashes);
   if (transfer.borrows_links()) lease_.want();
-  for (fabric::Packet& packet : std::exchange(before_plan_, {})) on_packet(std::move(packet));
+  take_kept_packets();
   return true;
 }
 
+void Attempt::take_kept_packets() {
+  for (fabric::Packet& packet : std::exchange(before_plan_, {})) on_packet(std::move(packet));
+}
+
 void Attempt::on_packet(fabric::Packet&& packet) {
-  if (awaits_plan()) return before_plan_.push_back(std::move(packet));
   const Opcode opcode = opcode_of(packet);
   if (packet.label.check != waves_.label.check && opcode != Opcode::called) return;
+  if (census_ && census_->wants(packet)) return census_->on_packet(std::move(packet));
+  if (awaits_census_ || awaits_plan()) return before_plan_.push_back(std::move(packet));
   switch (opcode) {
     case Opcode::data:
     case Opcode::data_awaited:
@@ -77,7 +106,22 @@ void Attempt::on_packet(fabric::Packet&& packet) {
   }
 }
 
-bool Attempt::advance() {
+bool Attempt::advance_census() {
+  const bool more = census_->advance();
+  const std::optional<CensusFindings>& findings = census_->findings();
+  if (!findings) return more;
+  if (std::exchange(awaits_census_, false)) {
+    if (findings->culprits.empty()) {
+      open_trades(census_->calls());
+    } else {
+      error_ = Error::mismatch;
+    }
+    take_kept_packets();
+  }
+  return advance_call() || more;
+}
+
+bool Attempt::advance_call() {
   if (transfer_ && transfer_->awaits_plan() && !begin_if_planned(*transfer_)) return false;
   if (commit_.committed()) return false;
   commit_.advance_call();
@@ -94,6 +138,12 @@ bool Attempt::advance() {
     commit_.on_delivered();
   commit_.advance();
   return more || (awaits_match && commit_.matched());
+}
+
+Finished Attempt::outcome() const {
+  if (error_ != Error::mismatch) return {.error = error_, .algorithm = algorithm()};
+  const CensusFindings& findings = census_->findings().value();
+  return {.error = error_, .culprits = findings.culprits, .reason = findings.reason};
 }
 
 void Attempt::on_matched() {

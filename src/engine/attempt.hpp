@@ -1,6 +1,7 @@
-// One try at one sequence number under one map. It joins three parts that know nothing of each
+// One try at one sequence number under one map. It joins four parts that know nothing of each
 // other, and has no messages of its own:
 //
+//   Census      what an exchange's plan needs to know, if its pattern is new   (census.hpp)
 //   Transfer    the plan and the data, if the call moves any   (transfer.hpp)
 //   LinkLease   the right to other nodes' links, if the plan borrows any   (link_lease.hpp)
 //   Commit      the waves that decide the outcome   (commit.hpp)
@@ -8,12 +9,13 @@
 // Invariants:
 //
 // 1. Until its plan is made, an attempt only keeps what comes for it. To the other members it is
-//    like one whose ranks are late.
+//    like one whose ranks are late. Only a census goes on meanwhile.
 // 2. Of another call's packets, only `called` reaches a part, which is how a mismatch is found.
 // 3. The commit hears of delivery only when the transfer is done and the lease is held. So no `go`
 //    is still awaited when the commit ends the lease.
 #pragma once
 
+#include "engine/census.hpp"
 #include "engine/commit.hpp"
 #include "engine/link_lease.hpp"
 #include "engine/transfer.hpp"
@@ -23,45 +25,62 @@ namespace gridcast::engine {
 class Attempt final : Commit::Listener {
  public:
   // It takes the execution out of `resumption`, which is null for a collective that is new.
+  // `trades` are those of an exchange whose pattern is known.
   Attempt(NodeContext& context, LocalView& view, Sequence sequence,
-          std::span<const LocalCall> calls, Resumption* resumption);
+          std::span<const LocalCall> calls, Resumption* resumption,
+          std::shared_ptr<const plan::Trades> trades);
   Attempt(const Attempt&) = delete;  // Its parts refer to it.
   Attempt& operator=(const Attempt&) = delete;
   std::unique_ptr<Execution> suspend() && {
-    return transfer_ ? std::move(*transfer_).suspend() : nullptr;
+    if (transfer_) return std::move(*transfer_).suspend();
+    return resumption_ != nullptr ? std::move(resumption_->execution) : nullptr;
   }
 
   void on_packet(fabric::Packet&& packet);
   // Returns whether more could be done at once.
-  bool advance();
+  bool advance() { return census_ ? advance_census() : advance_call(); }
 
-  const Commit& commit() const { return commit_; }
+  const Commit& commit() const { return awaits_census_ ? census_->matching() : commit_; }
   void on_registered() { commit_.on_registered(); }
 
   bool moves_data() const { return transfer_.has_value(); }
   bool awaits_plan() const { return transfer_ && transfer_->awaits_plan(); }
   bool take_fresh_start() { return transfer_ && transfer_->take_fresh_start(); }
   std::string algorithm() const { return transfer_ ? transfer_->algorithm() : ""; }
-  // Such a call is committed like any other, so that all fail alike even if their roots differ.
-  bool root_gone() const { return root_gone_; }
+  // A call whose root is gone, or whose peers disagree, moves no data. It is committed like any
+  // other, so that all fail alike even if their calls differ, and the commit then gives this error.
+  Error error() const { return error_; }
+  Finished outcome() const;
+  // Of an exchange that has no error. Otherwise null.
+  const std::shared_ptr<const plan::Trades>& trades() const { return trades_; }
   Time started_at() const { return started_at_; }
   void list_working_set(base::WorkingSet& set) const {
     if (transfer_) transfer_->list_working_set(set);
   }
 
  private:
-  void open_transfer(LocalView& view, std::span<const LocalCall> calls, Resumption* resumption);
+  void open(std::span<const LocalCall> calls);
+  void open_trades(std::span<const LocalCall> calls);
+  void open_transfer(const CollectiveArgs& call, Buffers buffers);
+  bool advance_census();
+  bool advance_call();
+  void take_kept_packets();
   bool begin_if_planned(Transfer& transfer);
   void on_matched() override;
   void on_committed() override { lease_.give_back(); }
 
+  LocalView& view_;
+  Resumption* resumption_;
   Waves waves_;
   Commit commit_;
   LinkLease lease_;
   std::optional<Transfer> transfer_;
   std::vector<fabric::Packet> before_plan_;  // At most a window from each channel.
   Time started_at_;
-  bool root_gone_ = false;
+  std::unique_ptr<Census> census_;
+  std::shared_ptr<const plan::Trades> trades_;
+  bool awaits_census_ = false;
+  Error error_ = Error::none;
 };
 
 }  // namespace gridcast::engine

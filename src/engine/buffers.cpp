@@ -5,6 +5,7 @@
 
 #include "base/invariant.hpp"
 #include "engine/input_copy.hpp"
+#include "engine/message_layout.hpp"
 #include "engine/problem.hpp"
 #include "engine/roles.hpp"
 
@@ -51,15 +52,41 @@ std::vector<std::size_t> block_offsets(const CollectiveArgs& call, std::size_t r
 
 Buffers::Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memory& memory)
     : memory_(memory), first_(calls.front()), problem_(problem_of(*first_.issue, rank_map)) {
-  for (const auto& [slot, rank, call] : calls) {
-    if (call->input_copy != nullptr) input_copies_.emplace_back(slot, call->input_copy);
-  }
+  note_input_copies(calls);
   if (has_blocks(problem_.collective)) {
     map_blocks(rank_map, calls);
   } else if (problem_.collective == Collective::halo) {
     map_sides(calls);
   } else {
     map_vectors(calls);
+  }
+}
+
+Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades> trades,
+                 std::span<const LocalCall> calls, Memory& memory)
+    : memory_(memory),
+      first_(calls.front()),
+      problem_(problem_of(*first_.issue, std::move(trades))) {
+  note_input_copies(calls);
+  const auto map = [&](Mapping& mapping, const std::vector<MessageLayout::Part>& parts) {
+    Range range;
+    for (const MessageLayout::Part& part : parts) {
+      range = {range.end(), part.elements * problem_.unit};
+      extend(mapping, {range, part.slot, part.address});
+    }
+  };
+  map(inputs_.emplace_back(), layout.sends);
+  map(outputs_.emplace_back(), layout.receives);
+}
+
+Buffers::Buffers(std::span<std::byte> bytes, LocalMemory& memory)
+    : memory_(memory),
+      inputs_{{Extent{{0, bytes.size()}, 0, reinterpret_cast<Address>(bytes.data())}}},
+      outputs_(inputs_) {}
+
+void Buffers::note_input_copies(std::span<const LocalCall> calls) {
+  for (const auto& [slot, rank, call] : calls) {
+    if (call->input_copy != nullptr) input_copies_.emplace_back(slot, call->input_copy);
   }
 }
 
@@ -167,7 +194,7 @@ Payload Buffers::combine(Payload left, const Payload& right) {
 }
 
 bool Buffers::runs_custom_operation(const plan::Step& step) const {
-  return first_.issue->op == Op::custom &&
+  return first_.issue != nullptr && first_.issue->op == Op::custom &&
          (step.sources.size() > 1 || (step.sources.front() == plan::kInput && inputs_.size() > 1));
 }
 

@@ -11,11 +11,18 @@ struct LocalCall {
   const CollectiveArgs* issue = nullptr;
 };
 
+struct MessageLayout;
+
 // In the plan's vector, blocks lie in the order of their nodes, and absent ranks have none.
 class Buffers {
  public:
   // The calls agree, and are in rank order. Their root is live.
   Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memory& memory);
+  // For an exchange or an all-to-all.
+  Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades> trades,
+          std::span<const LocalCall> calls, Memory& memory);
+  // Bytes of the node's own, which are both the input and the output.
+  Buffers(std::span<std::byte> bytes, LocalMemory& memory);
 
   const plan::Problem& problem() const { return problem_; }
 
@@ -39,6 +46,7 @@ class Buffers {
   };
   using Mapping = std::vector<Extent>;  // Ascending, and never overlapping.
 
+  void note_input_copies(std::span<const LocalCall> calls);
   void map_vectors(std::span<const LocalCall> calls);
   void map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls);
   void map_sides(std::span<const LocalCall> calls);

@@ -59,6 +59,7 @@ std::string describe_difference(const CallSummary& one, const RankList& its_rank
   std::string_view what = "signature, or the dtype or order of a Python array,";
   if (one.op == Op::custom) what = "custom operation or its signature";
   if (one.uneven) what = "list of counts, or else the signature,";
+  if (one.collective == Collective::exchange) what = "pattern's name, or else the signature,";
   if (one.collective == Collective::split) what = "split's name or kind";
   return fmt::format("the {} on {} is not that on {}", what, ranks_text(its_ranks),
                      ranks_text(other_ranks));

@@ -210,13 +210,12 @@ bool CommState::try_to_start() {
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
   if (!std::ranges::all_of(callers_, is_ready)) return false;
-  std::vector<LocalCall> calls;
-  calls.reserve(callers_.size());
-  for (const Caller& caller : callers_) {
-    calls.push_back({caller.slot, caller.rank, &caller.queue.front().call});
-  }
+  for (Caller& caller : callers_)
+    patterns_.refuse_if_changed(caller.rank, caller.queue.front().call);
+  const std::vector<LocalCall> calls = first_calls();
   announced_.reset();
-  attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr);
+  attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr,
+                   patterns_.trades_of(*calls.front().issue));
   early_bytes_.give_back();
   for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
   return true;
@@ -227,11 +226,20 @@ LocalCall CommState::first_call() const {
   return {first.slot, first.rank, &first.queue.front().call};
 }
 
+std::vector<LocalCall> CommState::first_calls() const {
+  std::vector<LocalCall> calls;
+  calls.reserve(callers_.size());
+  for (const Caller& caller : callers_) {
+    calls.push_back({caller.slot, caller.rank, &caller.queue.front().call});
+  }
+  return calls;
+}
+
 void CommState::succeed() {
   GRIDCAST_ASSERT(attempt_ && attempt_->commit().prepared());
   const Collective collective = first_call().issue->collective;
-  const Finished outcome{.error = attempt_->root_gone() ? Error::root_gone : Error::none,
-                         .algorithm = attempt_->algorithm()};
+  const Finished outcome = attempt_->outcome();
+  if (attempt_->trades()) patterns_.on_success(first_calls(), attempt_->trades());
   std::map<Slot, Opened> children;
   if (collective == Collective::split) {
     children = keeper_.adopt(offspring().value(), view_.rank_map->map);
@@ -272,6 +280,7 @@ void CommState::fail(const Failure& failure) {
     for (const Rank rank : changed.expand())
       last_changes_[view_.rank_map->world_ranks[rank]] = next_;
   }
+  if (failure.error == Error::membership_changed) patterns_.on_change_of_members();
   failures_.add(next_, failure);
   ++next_;
   hand_out_failures();
@@ -357,7 +366,7 @@ CommProgress CommState::report(Time surveyed) {
                         .successes = successes_,
                         .some_begun = resumption_ || (attempt_ && attempt_->moves_data()),
                         .all_prepared = attempt_ && attempt_->commit().prepared(),
-                        .root_gone = attempt_ && attempt_->root_gone(),
+                        .commits_an_error = attempt_ && attempt_->error() != Error::none,
                         .is_last = attempt_ && !busy()};
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;

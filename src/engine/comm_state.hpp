@@ -27,6 +27,7 @@
 #include <deque>
 
 #include "engine/attempt.hpp"
+#include "engine/known_patterns.hpp"
 #include "engine/missed_failures.hpp"
 
 namespace gridcast::engine {
@@ -126,6 +127,7 @@ class CommState {
 
   Caller* caller_in(Slot slot);
   LocalCall first_call() const;
+  std::vector<LocalCall> first_calls() const;
   bool try_to_start();
   std::string path() const;
   bool is_register_ready();
@@ -154,6 +156,7 @@ class CommState {
   std::vector<fabric::Packet> early_;        // At most a window from each channel.
   Quota::Share early_bytes_{context_.early_bytes};
   MissedFailures failures_;
+  KnownPatterns patterns_;
   // By world rank: the last number that failed because it left or came.
   std::map<Rank, Sequence> last_changes_;
   std::set<Rank> untold_;

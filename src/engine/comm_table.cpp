@@ -41,7 +41,8 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
     return family != verdicts.families.end() && family->second.children.contains(start.id);
   }
   start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
-  start.successes = verdict->successes + (verdict->all_prepared && !verdict->root_gone ? 1 : 0);
+  start.successes =
+      verdict->successes + (verdict->all_prepared && !verdict->commits_an_error ? 1 : 0);
   return !verdict->all_prepared || !verdict->is_last;
 }
 

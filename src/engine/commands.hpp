@@ -54,6 +54,15 @@ class RankList {
   std::vector<Run> runs_;
 };
 
+struct PeerMessage {
+  Rank peer = 0;
+  std::size_t count = 0;
+
+  bool operator==(const PeerMessage&) const = default;
+  auto fields() { return std::tie(peer, count); }
+};
+using Messages = std::vector<PeerMessage>;
+
 class InputCopy;
 
 // One rank's call, already checked. The input and the output never overlap.
@@ -75,11 +84,14 @@ struct CollectiveArgs {
   std::optional<Duration> deadline;
   // On the node's clock. A real rank says so, since the node may read it much later.
   Time issued_at = kNever;
-  std::string name;         // Of a split or a subgroup.
+  std::string name;         // Of a split, a subgroup or an exchange's pattern.
   RankList subgroup;        // Its world ranks, if this is the first call of a subgroup.
   CommunicatorId parent{};  // Of that subgroup.
   SplitBy split_by = SplitBy::colour;
   std::string refusal;  // If set, the call has no arguments. It only fails its number everywhere.
+  // Of an exchange or an alltoallv. They are this rank's own, and so no part of its fingerprint.
+  Messages sends;
+  Messages receives;
   // Set if `input` is a copy that is still to be made. Only a rank in the node's own process may
   // set it, so it is never encoded.
   InputCopy* input_copy = nullptr;
@@ -87,7 +99,7 @@ struct CollectiveArgs {
   auto fields() {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
-                    subgroup, parent, split_by, refusal);
+                    subgroup, parent, split_by, refusal, sends, receives);
   }
 };
 

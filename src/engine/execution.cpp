@@ -419,7 +419,10 @@ fabric::Label Execution::label_of(Index send_channel, const Kept& packet) const 
                   program_->send_channels[send_channel].tag, packet.position);
 }
 
-void Execution::on_data(fabric::Packet&& packet) {
+void Execution::on_packet(fabric::Packet&& packet) {
+  const Opcode opcode = opcode_of(packet);
+  if (opcode == Opcode::credit) return grant(packet.source, packet.label);
+  if (opcode == Opcode::resend) return on_resend(packet);
   deliver(packet.source, packet.label, std::move(packet.payload));
 }
 
@@ -445,8 +448,6 @@ void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload
     packet = std::move(next.mapped());
   }
 }
-
-void Execution::on_credit(const fabric::Packet& packet) { grant(packet.source, packet.label); }
 
 void Execution::grant(NodeId from, const fabric::Label& label) {
   const auto found = send_channel_by_name_.find(channel_name(from, label.tag));

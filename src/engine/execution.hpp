@@ -50,9 +50,7 @@ class Execution {
   bool gets_head_start() { return !head_start_.empty() || head_start_.take(1); }
   void end_head_start() { head_start_.give_back(); }
 
-  void on_data(fabric::Packet&& packet);
-  void on_credit(const fabric::Packet& packet);
-  void on_resend(const fabric::Packet& packet);
+  void on_packet(fabric::Packet&& packet);
   // Does a bounded amount of work, and returns whether more could be done at once.
   bool run();
   bool done() const { return unfinished_lanes_ == 0 && outboxes_.empty(); }
@@ -140,6 +138,7 @@ class Execution {
   Kept with_its_bytes(const Kept& kept);
   void flush(Index send_channel);
   void deliver(NodeId from, const fabric::Label& label, Payload payload);
+  void on_resend(const fabric::Packet& packet);
   void grant(NodeId from, const fabric::Label& label);
   fabric::Label label_of(Index send_channel, const Kept& packet) const;
   void post(Index send_channel, Kept packet);

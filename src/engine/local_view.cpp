@@ -35,7 +35,7 @@ LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeI
 
 PlannedProgram LocalView::program(const CollectiveArgs& call, const plan::Problem& problem,
                                   Host& host) {
-  const std::uint64_t key = plan_key(call);
+  const std::uint64_t key = plan_key(call) + (problem.trades ? problem.trades->hash : 0);
   auto found = std::ranges::find_if(recent_programs,
                                     [&](const auto& recent) { return recent.first == key; });
   if (found == recent_programs.end()) {

@@ -27,4 +27,12 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
   return problem;
 }
 
+plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades) {
+  return {.collective = call.collective,
+          .bytes = trades->most_elements * call.element,
+          .element = std::gcd(call.element, 8U),
+          .trades = std::move(trades),
+          .unit = call.element};
+}
+
 }  // namespace gridcast::engine

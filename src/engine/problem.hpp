@@ -9,6 +9,8 @@ namespace gridcast::engine {
 // Blocks lie in the order of RankMap::by_node, so a node's ranks share one, and absent ranks have
 // none. The call's root is live.
 plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map);
+// For an exchange or an all-to-all.
+plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades);
 
 inline std::size_t block_bytes(const CollectiveArgs& call, Rank rank) {
   return (call.counts.empty() ? call.count : call.counts[rank]) * call.element;

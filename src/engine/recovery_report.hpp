@@ -25,8 +25,8 @@ struct CommProgress {
   bool some_begun = false;  // To move the data of `next`, so its plan is fixed.
   bool some_have_not_called = false;
   bool all_prepared = false;
-  bool root_gone = false;
-  bool is_last = false;  // `next` is the communicator's `leave`.
+  bool commits_an_error = false;  // See Attempt::error().
+  bool is_last = false;           // `next` is the communicator's `leave`.
   bool plans_differ = false;
   // If a deadline has passed: how long before a report half of it had gone. In a verdict, how long
   // before the survey began, at the least.
@@ -63,9 +63,10 @@ struct CommProgress {
 
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
-                    root_gone, is_last, missed_deadline, overdue, all_reported_after_deadline,
-                    callers, forms, latest_caller, refusals, plans_differ, untold, some_came_back,
-                    was_named, blocked, blocked_elsewhere, is_deadlocked);
+                    commits_an_error, is_last, missed_deadline, overdue,
+                    all_reported_after_deadline, callers, forms, latest_caller, refusals,
+                    plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
+                    is_deadlocked);
   }
 };
 

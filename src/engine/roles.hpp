@@ -27,6 +27,9 @@ constexpr Role role_of(Collective collective, bool is_root) {
       return {Holds::all, on_root};
     case Collective::allreduce:
     case Collective::halo:
+    case Collective::exchange:
+    case Collective::alltoall:
+    case Collective::alltoallv:
       return {Holds::all, Holds::all};
     case Collective::reduce_scatter:
       return {Holds::all, Holds::own_block};
@@ -47,6 +50,16 @@ constexpr bool has_root(Collective collective) {
 constexpr bool has_blocks(Collective collective) {
   const Role role = role_of(collective, true);
   return role.input == Holds::own_block || role.output == Holds::own_block;
+}
+
+// Whether each rank lists its own messages.
+constexpr bool has_messages(Collective collective) {
+  return collective == Collective::exchange || collective == Collective::alltoallv;
+}
+
+// Whether it is planned as trades between nodes (see plan/exchange/trades.hpp).
+constexpr bool has_trades(Collective collective) {
+  return has_messages(collective) || collective == Collective::alltoall;
 }
 
 constexpr bool reduces(Collective collective) {

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
-#include "engine/opcodes.hpp"
-
 namespace gridcast::engine {
 namespace {
 
@@ -32,7 +30,8 @@ PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const LocalV
 Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& label,
                    const CollectiveArgs& call, Buffers buffers, Resumption* resumption)
     : context_(context), view_(view) {
-  context.slowdown_reporter.on_call(view.rank_map->planner.topology(), buffers.problem());
+  if (!buffers.problem().trades)
+    context.slowdown_reporter.on_call(view.rank_map->planner.topology(), buffers.problem());
   const std::shared_ptr<RankMap>& planned_on = resumption ? resumption->planned_on : view.rank_map;
   PlannedProgram program = planned_on != view.rank_map
                                ? rerouted(planned_on, view, buffers.problem(), context.host)
@@ -50,7 +49,8 @@ std::optional<PlanHashes> Transfer::begin_if_planned() {
   const std::unique_ptr<Planning> planned = std::move(planning_);
   warn_of_fallback(planned->collective, *program);
   // After a new map, old credit says nothing about the routes.
-  may_run_ = !program->borrows_links || (!context_.grid_is_shared && !planned->resumes);
+  may_run_ =
+      !program->borrows_links || (!context_.grid_is_shared && !planned->resumes && !waits_for_go_);
   started_afresh_ = !execution_;
   if (started_afresh_) {
     execution_ =
@@ -80,13 +80,6 @@ void Transfer::on_go(bool by_relays) {
   may_run_ = true;
   execution_->limit_untried_routes(SIZE_MAX);
   if (by_relays) execution_->borrow_no_links();
-}
-
-void Transfer::on_packet(fabric::Packet&& packet) {
-  const Opcode opcode = opcode_of(packet);
-  if (opcode == Opcode::credit) return execution_->on_credit(packet);
-  if (opcode == Opcode::resend) return execution_->on_resend(packet);
-  execution_->on_data(std::move(packet));
 }
 
 }  // namespace gridcast::engine

@@ -41,6 +41,8 @@ class Transfer {
   std::unique_ptr<Execution> suspend() && { return std::move(execution_); }
 
   bool awaits_plan() const { return planning_ != nullptr; }
+  // Before it begins: a census's data may be on the links until `go`, so it makes no exception.
+  void wait_for_go() { waits_for_go_ = true; }
   // Only while it awaits its plan. Gives nothing if that is still being made (see planned.hpp).
   std::optional<PlanHashes> begin_if_planned();
   // True once, after it has begun its data from the first byte.
@@ -58,7 +60,7 @@ class Transfer {
     is_matched_ = true;
     execution_->end_head_start();
   }
-  void on_packet(fabric::Packet&& packet);
+  void on_packet(fabric::Packet&& packet) { execution_->on_packet(std::move(packet)); }
   // Whether it waits for on_matched(), because too many of the node's other calls have not.
   bool awaits_match() { return may_run_ && !is_matched_ && !execution_->gets_head_start(); }
   // Not while it does. Returns whether more could be done at once.
@@ -82,6 +84,7 @@ class Transfer {
   std::unique_ptr<Execution> execution_;
   std::unique_ptr<Planning> planning_;
   bool started_afresh_ = false;
+  bool waits_for_go_ = false;
   bool may_run_ = false;
   bool is_matched_ = false;
 };

@@ -18,8 +18,7 @@ class LinkEnds {
   }
   // For one that has its number.
   void put_on_wire(Direction link, Packet&& packet, Duration patience = {}) {
-    const bool cuts_through = packet.kind != Kind::relayed && !packet.route.empty();
-    const Time needed_by = cuts_through ? packet.head : packet.tail + patience;
+    const Time needed_by = cuts_through(packet) ? packet.head : packet.tail + patience;
     bytes_given_[index(link)] += wire_size(packet);
     wire_.transmit(link, std::move(packet), needed_by);
   }

@@ -65,6 +65,11 @@ inline bool has_data(const Packet& packet) {
   return packet.kind >= Kind::data && packet.payload.size > 0;
 }
 
+// Whether the node at the end of this link passes it on without its port.
+inline bool cuts_through(const Packet& packet) {
+  return packet.kind != Kind::relayed && !packet.route.empty() && !packet.route.is_at_stop();
+}
+
 inline bool is_numbered(const Packet& packet) { return packet.kind >= Kind::agreement; }
 
 // A request for a second connection over a link that delivers nothing.

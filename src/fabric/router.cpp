@@ -64,7 +64,7 @@ void Router::receive(Direction from, Packet packet) {
   if (packet.kind == Kind::nack) return resend(from);
   if (!in_order) return;
   if (!may_carry_its_payload(packet)) return change(from, LinkChange::broken);
-  if (packet.kind <= Kind::relayed && leads_somewhere(packet.route)) route(from, std::move(packet));
+  if (packet.kind <= Kind::relayed && leads_somewhere(packet)) route(from, std::move(packet));
 }
 
 std::uint64_t Router::bytes_in() const {
@@ -94,8 +94,12 @@ std::int64_t Router::bytes_out() const {
   return static_cast<std::int64_t>(given - bytes_out_of_sight());
 }
 
-bool Router::leads_somewhere(const Route& route) const {
-  return route.empty() || shape_.neighbour(self_, route.front());
+bool Router::leads_somewhere(const Packet& packet) const {
+  if (!packet.route.is_at_stop())
+    return packet.route.empty() || shape_.neighbour(self_, packet.route.front());
+  Route rest = packet.route;
+  rest.leave_stop();
+  return packet.kind >= Kind::data && !rest.empty() && shape_.neighbour(self_, rest.front());
 }
 
 void Router::change(Direction link, LinkChange change) {
@@ -138,7 +142,7 @@ void Router::route(Direction from, Packet&& packet) {
     held_back_.emplace_back(from, std::move(packet));
     return;
   }
-  const bool passes_through = packet.kind != Kind::relayed && !packet.route.empty();
+  const bool passes_through = cuts_through(packet);
   const bool is_test = packet.kind == Kind::probe || packet.kind == Kind::padding;
   if (passes_through && (belongs_to_epoch(packet) || is_test)) {
     if (!is_data) return pass_control(std::move(packet), {});
@@ -165,6 +169,7 @@ std::optional<Arrival> Router::next_arrival() {
     // A damaged packet goes on as its header, as a lost one does (see LinkSession).
     if (packet->payload.block && !packet->payload.block->is_intact()) packet->payload = {};
     if (packet->route.empty()) return Arrival{{}, std::move(*packet)};
+    packet->route.leave_stop();
     const Direction hop = packet->route.front();
     relays_.push(hop, std::move(*packet));
   }

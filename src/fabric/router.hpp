@@ -129,7 +129,7 @@ class Router {
   void pass_control(Packet&& packet, Duration patience);
   void through_port(Packet&& packet);
   void send_relays();
-  bool leads_somewhere(const Route& route) const;
+  bool leads_somewhere(const Packet& packet) const;
 
   Shape shape_;
   NodeId self_;

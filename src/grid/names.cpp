@@ -19,9 +19,9 @@ std::string_view name(Error error) {
 }
 
 std::string_view name(Collective collective) {
-  constexpr std::array<std::string_view, 11> kNames = {
-      "broadcast",      "scatter", "gather", "allgather", "reduce", "allreduce",
-      "reduce_scatter", "barrier", "halo",   "split",     "leave"};
+  constexpr std::array<std::string_view, 14> kNames = {
+      "broadcast", "scatter", "gather", "allgather", "reduce",   "allreduce", "reduce_scatter",
+      "barrier",   "halo",    "split",  "leave",     "exchange", "alltoall",  "alltoallv"};
   return look_up(kNames, collective);
 }
 

@@ -5,7 +5,7 @@
 namespace gridcast {
 namespace {
 
-constexpr std::size_t kLongestRun = 64;
+constexpr std::size_t kLongestRun = 63;  // The next would spell a stop.
 
 char run_of(Direction direction, std::size_t hops) {
   return static_cast<char>((hops - 1) << 2U | index(direction));
@@ -20,7 +20,7 @@ Route Route::from_bytes(std::string runs) {
 }
 
 Direction Route::front() const {
-  GRIDCAST_ASSERT(!empty());
+  GRIDCAST_ASSERT(!empty() && !is_at_stop());
   return direction_of(runs_.front());
 }
 
@@ -28,6 +28,18 @@ std::vector<Direction> Route::directions() const {
   std::vector<Direction> all;
   for (const char run : runs_) all.insert(all.end(), hops_of(run), direction_of(run));
   return all;
+}
+
+std::vector<Route> Route::stages() const {
+  std::vector<Route> all(1);
+  for (const char run : runs_)
+    run == kStop ? void(all.emplace_back()) : all.back().runs_.push_back(run);
+  return all;
+}
+
+NodeId Route::end(const Shape& shape, NodeId start) const {
+  for (const Direction hop : directions()) start = shape.neighbour(start, hop).value();
+  return start;
 }
 
 Route Route::reversed() const {
@@ -39,7 +51,7 @@ Route Route::reversed() const {
 }
 
 void Route::append(Direction direction, std::size_t hops) {
-  if (!empty() && direction_of(runs_.back()) == direction) {
+  if (!empty() && runs_.back() != kStop && direction_of(runs_.back()) == direction) {
     hops += hops_of(runs_.back());
     runs_.pop_back();
   }
@@ -51,7 +63,8 @@ void Route::append(Direction direction, std::size_t hops) {
 }
 
 void Route::append(const Route& more) {
-  for (const char run : more.runs_) append(direction_of(run), hops_of(run));
+  for (const char run : more.runs_)
+    run == kStop ? append_stop() : append(direction_of(run), hops_of(run));
 }
 
 void Route::pop_front() {

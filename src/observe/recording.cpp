@@ -33,7 +33,7 @@ bool makes_sense(const Recording& recording) {
     return static_cast<std::size_t>(moment.kind) < membership::kEventNames.size();
   };
   const auto known_call = [&](const RecordedCall& call) {
-    return call.slot < recording.ranks_per_node && call.collective <= Collective::leave &&
+    return call.slot < recording.ranks_per_node && call.collective <= Collective::alltoallv &&
            call.outcome.error <= Error::refused;
   };
   const auto known_link = [&](const Burst& burst) {

@@ -8,6 +8,7 @@
 
 #include "base/invariant.hpp"
 #include "plan/estimates.hpp"
+#include "plan/exchange/exchange_planner.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -80,6 +81,7 @@ struct Planner::State {
   // In a job with spares, all the above are on the grid of homes, and only routes are not.
   std::optional<Homes> homes;
   std::optional<CommTopology> on_holders;
+  ExchangePlanner exchanges;
 
   const CommTopology& topology() const { return on_holders ? *on_holders : real.topology(); }
 
@@ -179,6 +181,7 @@ const CommTopology& Planner::topology() const { return state_->topology(); }
 
 Program Planner::program(const Problem& problem, NodeId member) {
   GRIDCAST_ASSERT(problem.bytes > 0 && std::ranges::binary_search(topology().members, member));
+  if (problem.trades) return state_->exchanges.program(topology(), problem, member);
   Decision& decision = state_->decide(problem);
   const Estimate& estimate = decision.estimate;
   Plan plan = state_->write(decision, member, decision.routing ? &*decision.routing : nullptr);
@@ -192,6 +195,7 @@ Program Planner::program(const Problem& problem, NodeId member) {
 Program Planner::rerouted(const Problem& problem, NodeId member, const CommTopology& later) {
   const CommTopology now = as_planned(later);
   GRIDCAST_ASSERT(now.members == topology().members);
+  if (problem.trades) return state_->exchanges.program(now, problem, member);
   Decision& decision = state_->decide(problem);
   if (!decision.routing) program(problem, member);
   const Routing& first = decision.routing.value();
@@ -204,6 +208,7 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const CommTopol
 }
 
 Load Planner::load(const Problem& problem) {
+  if (problem.trades) return state_->exchanges.load(topology(), problem);
   const NodeId anyone = topology().members.front();
   program(problem, anyone);
   const Decision& decision = state_->decide(problem);
@@ -212,10 +217,12 @@ Load Planner::load(const Problem& problem) {
 }
 
 Prediction Planner::predict(const Problem& problem) {
+  if (problem.trades) return explain(problem).candidates.front().prediction;
   return state_->route(state_->decide(problem));
 }
 
 Choice Planner::explain(const Problem& problem) {
+  if (problem.trades) return state_->exchanges.explain(topology(), problem);
   const std::vector<Estimate> estimates = all_estimates(
       state_->context(problem), state_->homes ? state_->homes->at_homes(problem) : problem);
   Choice choice{.reason = reason_for(state_->context(problem), estimates,

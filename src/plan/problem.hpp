@@ -3,12 +3,14 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
+#include "plan/exchange/trades.hpp"
 
 namespace gridcast::plan {
 
@@ -58,6 +60,9 @@ struct CommTopology {
 //                   toward Direction d         sent. Skipped where that neighbour is no member.
 //                                              On a thin torus, see Shape::beside().
 //
+// An exchange or an all-to-all has no one vector. Each node has an input and an output of its own
+// (see Trades), and `bytes` is the longest of them all.
+//
 // The engine runs no plan for a barrier, or when `bytes` is 0.
 struct Problem {
   Collective collective = Collective::broadcast;
@@ -67,6 +72,8 @@ struct Problem {
   // One for each of CommTopology::members, end to end in the order of their homes. Any may be
   // empty.
   std::vector<Range> blocks;
+  std::shared_ptr<const Trades> trades;  // Only for an exchange or an all-to-all.
+  std::size_t unit = 1;                  // The bytes in one of their elements.
 
   bool operator==(const Problem&) const = default;
 };

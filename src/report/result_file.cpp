@@ -41,6 +41,8 @@ workload::WorkloadStep read_step(const json& step) {
       .over = static_cast<workload::Over>(choice(step.at("over"), workload::kOverNames)),
       .repeat = static_cast<std::uint32_t>(whole_number(step.at("repeat"), 1, UINT32_MAX))};
   read.count = whole_number(step.at("bytes"), 0, kMostBytes) / read.element();
+  if (step.contains("peers"))
+    read.peers = static_cast<workload::Peers>(choice(step.at("peers"), workload::kPeersNames));
   const json& root = step.at("root");
   if (root.is_string()) {
     read.root_rule = root == "zipf" ? workload::RootRule::zipf : workload::RootRule::rotate;

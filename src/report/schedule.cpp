@@ -4,11 +4,13 @@
 
 #include "engine/problem.hpp"
 #include "workload/bound.hpp"
+#include "workload/exchange_peers.hpp"
 
 namespace gridcast::report {
 namespace {
 
 constexpr std::size_t kMostBytes = 64e12;
+constexpr std::size_t kMostTrades = 1 << 18;
 
 std::vector<workload::RankGroup> groups(const workload::Workload& workload, workload::Over over) {
   std::map<std::uint32_t, workload::RankGroup> by_id;
@@ -29,6 +31,22 @@ engine::RankList roster_of(const workload::RankGroup& group) {
     world_ranks[rank] = group.world_rank(rank);
   }
   return engine::RankList(world_ranks);
+}
+
+plan::Problem problem_of(const workload::CallParams& call, const engine::RankMap& rank_map) {
+  if (call.step().op != workload::StepOp::exchange)
+    return engine::problem_of(call.issue(), rank_map);
+  const Holders& holders = rank_map.map.holders();
+  std::vector<plan::Trade> list;
+  workload::ExchangePeers(call).for_each_trade(
+      call.members, [&](NodeId from, NodeId to, std::size_t elements) {
+        if (list.size() == kMostTrades)
+          throw std::invalid_argument("an all-to-all of over 512 nodes is too long to verify");
+        list.push_back({holders.holder(from), holders.holder(to), elements});
+      });
+  const bool is_named = call.step().collective() == Collective::exchange;
+  return engine::problem_of(
+      call.issue(), std::make_shared<plan::Trades>(plan::Trades::of(std::move(list), is_named)));
 }
 
 double time_planning(const plan::CommTopology& topology, const plan::Problem& problem) {
@@ -85,7 +103,7 @@ Schedule rehearse(const workload::Workload& workload, workload::CallIndex cue,
     throw std::invalid_argument("that is over 64 TB on all nodes together, and too long to verify");
   }
   const workload::Script script{.seed = workload.seed, .steps = workload.steps};
-  workload::Bound bound(workload.map, workload.speed);
+  workload::Bound bound(workload.map, workload.speed, workload.forwarding);
   Schedule schedule{
       .map = workload.map, .placement = workload.placement, .step = workload.steps[cue.step]};
   schedule.verdict.traffic.nodes.resize(workload.map.shape().size());
@@ -100,7 +118,7 @@ Schedule rehearse(const workload::Workload& workload, workload::CallIndex cue,
     engine::RankMap rank_map(config, config.first_map, roster_of(group));
     const std::vector<Rank> ranks = rank_map.members.expand();
     const workload::CallParams call{script, cue, group, ranks};
-    const plan::Problem problem = engine::problem_of(call.issue(), rank_map);
+    const plan::Problem problem = problem_of(call, rank_map);
     plan::Planner& planner = rank_map.planner;
     if (schedule.choice.candidates.empty()) {
       schedule.planning_seconds = time_planning(planner.topology(), problem);

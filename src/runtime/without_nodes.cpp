@@ -188,6 +188,8 @@ std::uint64_t digest_of(const engine::CollectiveArgs& issue, const plan::Program
 void run(const engine::NodeConfig& config, const Call& call, const std::vector<Rank>& world_ranks,
          Rank rank, Messenger& messenger) {
   const os::StandardArithmetic arithmetic;
+  if (engine::has_trades(call.collective))
+    throw std::invalid_argument("an exchange or an all-to-all cannot run without nodes");
   client::CheckedCall checked =
       client::check(call, {.size = int(world_ranks.size()), .rank = rank});
   checked.issue.combine = reinterpret_cast<engine::Address>(&call.combine.function());

@@ -185,14 +185,17 @@ std::vector<ProcessNetwork::Way> ProcessNetwork::ways_of(NodeId from,
 std::vector<Hop> ProcessNetwork::walk(NodeId from, NodeId to, const plan::SplitPath& path) const {
   std::vector<Hop> hops;
   NodeId at = from;
-  for (const Direction direction : path.route.directions()) {
-    const auto next = map_.across(at, direction);
-    if (!next) {
-      reject(Flaw::bad_route, "the route from {} to {} finds no live link {} of {}",
-             shape().describe(from), shape().describe(to), name(direction), shape().describe(at));
+  for (const Route& stage : path.route.stages()) {
+    const NodeId sender = at;
+    for (const Direction direction : stage.directions()) {
+      const auto next = map_.across(at, direction);
+      if (!next) {
+        reject(Flaw::bad_route, "the route from {} to {} finds no live link {} of {}",
+               shape().describe(from), shape().describe(to), name(direction), shape().describe(at));
+      }
+      hops.push_back({at, direction, path.relayed ? at : sender});
+      at = *next;
     }
-    hops.push_back({at, direction, path.relayed ? at : from});
-    at = *next;
   }
   if (at != to) {
     reject(Flaw::bad_route, "the route from {} to {} ends at {}", shape().describe(from),

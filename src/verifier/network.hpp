@@ -26,7 +26,9 @@ class ProcessNetwork {
     plan::SplitPath path;
     std::vector<Hop> hops;
 
-    bool borrows() const { return hops.size() > 1 && !path.relayed; }
+    bool borrows() const {
+      return std::ranges::any_of(hops, [](const Hop& hop) { return hop.sender != hop.tail; });
+    }
   };
 
   // Any of its packets may take any of its ways.

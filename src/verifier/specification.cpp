@@ -16,6 +16,8 @@ void check_problem(const plan::CommTopology& topology, const plan::Problem& prob
     return std::ranges::count(listed, problem.collective) > 0;
   };
   if (is_one_of({barrier, split, leave})) reject(Flaw::malformed, "this collective has no plan");
+  if (is_one_of({exchange, alltoall, alltoallv}) != (problem.trades != nullptr))
+    reject(Flaw::malformed, "exchanges have trades, and nothing else does");
   if (problem.element == 0) reject(Flaw::malformed, "an element has no bytes");
   if (is_one_of({broadcast, scatter, gather, reduce}) &&
       !std::ranges::binary_search(topology.members, problem.root)) {
@@ -97,12 +99,14 @@ Specification::Specification(const plan::CommTopology& topology, const plan::Pro
       blocks_.push_back(
           problem.blocks[std::ranges::lower_bound(in_order, home) - in_order.begin()]);
   }
+  if (problem.trades) lay_out_trades();
   for (std::size_t member = 0; member < topology.members.size(); ++member) {
     room_.push_back(room(member));
   }
 }
 
 bool Specification::holds(std::size_t member, plan::Range range) const {
+  if (problem_.trades) return contains({0, input_bytes_[member]}, range);
   switch (problem_.collective) {
     case Collective::broadcast:
     case Collective::scatter:
@@ -148,6 +152,7 @@ std::vector<plan::Range> Specification::room(std::size_t member) const {
 
 std::vector<Specification::Demand> Specification::demands(std::size_t member) const {
   using Demands = std::vector<Demand>;
+  if (problem_.trades) return traded_[member];
   switch (problem_.collective) {
     case Collective::broadcast:
       return {{whole(), member_at(problem_.root)}};
@@ -206,6 +211,28 @@ std::vector<Specification::Demand> Specification::halo_sides(std::size_t member)
   return sides;
 }
 
+// A member's trade with itself is first in its input and its output. The list's order gives the
+// rest.
+void Specification::lay_out_trades() {
+  const plan::Trades& trades = *problem_.trades;
+  if (!std::ranges::is_sorted(trades.list)) reject(Flaw::malformed, "the trades are out of order");
+  input_bytes_.resize(topology_.members.size());
+  traded_.resize(topology_.members.size());
+  for (const bool with_itself : {true, false}) {
+    for (const plan::Trade& trade : trades.list) {
+      if ((trade.from == trade.to) != with_itself) continue;
+      const auto from = member_at(trade.from);
+      const auto to = member_at(trade.to);
+      if (!from || !to) reject(Flaw::malformed, "an end of a trade is not a member");
+      const std::size_t bytes = trade.elements * problem_.unit;
+      std::vector<Demand>& received = traded_[*to];
+      const std::size_t offset = received.empty() ? 0 : received.back().range.end();
+      received.push_back({{offset, bytes}, from, input_bytes_[*from]});
+      input_bytes_[*from] += bytes;
+    }
+  }
+}
+
 void Specification::check(std::size_t member, const Demand& demand, const Output& output,
                           Results& results) const {
   const Shape& shape = topology_.map.shape();
@@ -219,7 +246,7 @@ void Specification::check(std::size_t member, const Demand& demand, const Output
     const TermRange& piece = found->piece;
     const plan::Range range{rest.offset, piece.size};
     if (piece.term == kGarbage) fail(range, "combine different parts of the vector");
-    if (piece.origin != range.offset) {
+    if (piece.origin != demand.origin + (range.offset - demand.range.offset)) {
       fail(range, fmt::format("hold {} instead", describe({piece.origin, piece.size})));
     }
     if (!demand.copy_of) {

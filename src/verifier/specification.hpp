@@ -21,6 +21,7 @@ class Specification {
   struct Demand {
     plan::Range range;
     std::optional<std::size_t> copy_of;
+    std::size_t origin = range.offset;  // Where they lie in that input.
   };
   class Results;
 
@@ -32,6 +33,7 @@ class Specification {
   std::vector<Demand> demands(std::size_t member) const;
   std::vector<Demand> all_blocks() const;
   std::vector<Demand> halo_sides(std::size_t member) const;
+  void lay_out_trades();
   void check(std::size_t member, const Demand& demand, const Output& output,
              Results& results) const;
 
@@ -40,6 +42,9 @@ class Specification {
   std::vector<NodeId> homes_;
   std::vector<plan::Range> blocks_;  // By member.
   std::vector<std::vector<plan::Range>> room_;
+  // By member, in an exchange.
+  std::vector<std::size_t> input_bytes_;
+  std::vector<std::vector<Demand>> traded_;
 };
 
 }  // namespace gridcast::verifier

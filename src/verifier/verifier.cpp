@@ -22,7 +22,7 @@ void count_way(const ProcessNetwork::Way& way, Traffic::Flow flow, Senders& send
     Traffic::Link& link = tail.links[index(hop.direction)];
     link.bytes += flow.bytes;
     if (senders.emplace(hop.link(), hop.sender).second) ++link.flows;
-    if (flow.relayed && &hop != &way.hops.front()) {
+    if (hop.sender == hop.tail && &hop != &way.hops.front()) {
       tail.sent += flow.bytes;
       tail.received += flow.bytes;
       traffic.relayed_bytes += flow.bytes;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "grid/paths.hpp"
+#include "workload/exchange_peers.hpp"
 
 namespace gridcast::workload {
 namespace {
@@ -56,6 +57,58 @@ double port_bytes(const CallParams& call, std::size_t nodes) {
   }
 }
 
+// What crosses the middle of the grid, by the Direction in which it leaves its half.
+struct Crossings {
+  void add(const Shape& shape, NodeId from, NodeId to, double amount) {
+    const auto is_east = [&](NodeId node) { return shape.column(node) >= shape.columns / 2; };
+    const auto is_south = [&](NodeId node) { return shape.row(node) >= shape.rows / 2; };
+    if (is_east(from) != is_east(to))
+      toward[index(is_east(to) ? Direction::east : Direction::west)] += amount;
+    if (is_south(from) != is_south(to))
+      toward[index(is_south(to) ? Direction::south : Direction::north)] += amount;
+  }
+
+  std::array<double, 4> toward{};
+};
+
+// The elements that some one port or link must carry. Damage is left out, since a link or a node
+// may come back in the middle of a step.
+double fullest_in_exchange(const CallParams& call, Forwarding forwarding) {
+  const Shape& shape = call.group.world.shape();
+  std::vector<double> sent(shape.size());
+  std::vector<double> received(shape.size());
+  Crossings crossing;
+  double times_hops = 0;
+  const auto hops = [&](int apart, int size) {
+    return shape.wrap ? std::min(std::abs(apart), size - std::abs(apart)) : std::abs(apart);
+  };
+  ExchangePeers(call).for_each_trade(call.members, [&](NodeId from, NodeId to, std::size_t count) {
+    const auto elements = static_cast<double>(from == to ? 0 : count);
+    sent[index(from)] += elements;
+    received[index(to)] += elements;
+    crossing.add(shape, from, to, elements);
+    times_hops += elements * (hops(shape.row(from) - shape.row(to), shape.rows) +
+                              hops(shape.column(from) - shape.column(to), shape.columns));
+  });
+  Crossings middle;
+  double links = 0;
+  for (std::size_t node = 0; node < shape.size(); ++node) {
+    for (const Direction hop : kDirections) {
+      const std::optional<NodeId> next = shape.neighbour(node_id(node), hop);
+      if (!next) continue;
+      middle.add(shape, node_id(node), *next, 1);
+      ++links;
+    }
+  }
+  const double carriers =
+      forwarding == Forwarding::port ? static_cast<double>(shape.size()) : links;
+  double most = std::max(
+      {std::ranges::max(sent), std::ranges::max(received), times_hops / std::max(carriers, 1.0)});
+  for (const Direction way : kDirections)
+    most = std::max(most, crossing.toward[index(way)] / std::max(middle.toward[index(way)], 1.0));
+  return most;
+}
+
 int eccentricity(const Map& map, NodeId from, const std::vector<NodeId>& nodes) {
   const Paths paths(map, from);
   int hops = 0;
@@ -69,6 +122,15 @@ void Bound::set_map(const Map& map) {
   if (map == map_) return;
   map_ = map;
   diameters_.clear();
+}
+
+double Bound::exchange_bytes(const CallParams& call) {
+  auto& [members, bytes] = exchanges_[{call.call_index.step, call.group.id()}];
+  if (!std::ranges::equal(members, call.members)) {
+    members.assign(call.members.begin(), call.members.end());
+    bytes = fullest_in_exchange(call, forwarding_) * static_cast<double>(call.step().element());
+  }
+  return bytes;
 }
 
 int Bound::farthest_hops(const std::vector<NodeId>& nodes, std::optional<NodeId> root) {
@@ -87,7 +149,9 @@ int Bound::farthest_hops(const std::vector<NodeId>& nodes, std::optional<NodeId>
 double Bound::seconds(const CallParams& call) {
   using Seconds = std::chrono::duration<double>;
   const std::vector<NodeId> nodes = nodes_of(call);
-  const double transmission = port_bytes(call, nodes.size()) / speed_.bytes_per_second;
+  const double bytes =
+      call.step().op == StepOp::exchange ? exchange_bytes(call) : port_bytes(call, nodes.size());
+  const double transmission = bytes / speed_.bytes_per_second;
   const double hop = Seconds(speed_.latency).count();
   if (transmission >= hop * static_cast<double>(map_.shape().size())) return transmission;
   std::optional<NodeId> root;

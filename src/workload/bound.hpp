@@ -9,7 +9,8 @@ namespace gridcast::workload {
 
 class Bound {
  public:
-  Bound(Map map, LinkSpeed speed) : map_(std::move(map)), speed_(speed) {}
+  Bound(Map map, LinkSpeed speed, Forwarding forwarding = Forwarding::router)
+      : map_(std::move(map)), speed_(speed), forwarding_(forwarding) {}
 
   // What distances are measured on from now on.
   void set_map(const Map& map);
@@ -17,11 +18,16 @@ class Bound {
   double seconds(const CallParams& call);
 
  private:
+  double exchange_bytes(const CallParams& call);
   int farthest_hops(const std::vector<NodeId>& nodes, std::optional<NodeId> root);
 
   Map map_;
   LinkSpeed speed_;
+  Forwarding forwarding_;
   std::map<std::vector<NodeId>, int> diameters_;
+  // By step and group: the latest members, and their exchange_bytes().
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::pair<std::vector<Rank>, double>>
+      exchanges_;
 };
 
 }  // namespace gridcast::workload

@@ -9,17 +9,6 @@ namespace {
 
 constexpr double kRootExponent = 1.2;
 
-// 1, 1/2^exponent, 1/3^exponent, ..., in an order that the key decides.
-std::vector<double> shuffled_zipf(std::size_t count, double exponent, std::uint64_t key) {
-  std::vector<double> weights(count, 1);
-  if (exponent == 0) return weights;
-  for (std::size_t at = 0; at < count; ++at) {
-    weights[at] = std::pow(static_cast<double>(at + 1), -exponent);
-    std::swap(weights[at], weights[mix(key, at) % (at + 1)]);
-  }
-  return weights;
-}
-
 // Rows, or columns, draw the same sizes and roots. Otherwise a different one would be the slowest
 // in each step, and a timestep could finish under the sum of its steps' bounds.
 std::uint64_t call_index_key(const CallParams& params) {
@@ -45,6 +34,16 @@ Rank draw_root(const CallParams& params) {
 }
 
 }  // namespace
+
+std::vector<double> shuffled_zipf(std::size_t count, double exponent, std::uint64_t key) {
+  std::vector<double> weights(count, 1);
+  if (exponent == 0) return weights;
+  for (std::size_t at = 0; at < count; ++at) {
+    weights[at] = std::pow(static_cast<double>(at + 1), -exponent);
+    std::swap(weights[at], weights[mix(key, at) % (at + 1)]);
+  }
+  return weights;
+}
 
 std::uint64_t CallParams::key() const { return mix(call_index_key(*this), group.id()); }
 

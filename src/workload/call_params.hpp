@@ -18,6 +18,9 @@ constexpr std::uint64_t mix(std::uint64_t key, std::uint64_t more) {
   return bits ^ (bits >> 31U);
 }
 
+// 1, 1/2^exponent, 1/3^exponent, ..., in an order that the key decides.
+std::vector<double> shuffled_zipf(std::size_t count, double exponent, std::uint64_t key);
+
 struct CallParams {
   const Script& script;
   CallIndex call_index;

@@ -96,6 +96,9 @@ BufferSizes footprint(const WorkloadStep& step, std::size_t ranks) {
       return {least + 2 * whole};
     case StepOp::halo:
       return {least + 2 * kDirections.size() * whole};
+    case StepOp::exchange:
+      if (step.peers == Peers::all) return {least + 2 * (whole + 2 * ranks * sizeof(std::size_t))};
+      return {least + 2 * kDirections.size() * whole + whole / 2};
     default:
       return {least + whole};
   }

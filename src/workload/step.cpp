@@ -29,6 +29,8 @@ bool WorkloadStep::has_blocks() const {
 
 Collective WorkloadStep::collective() const {
   static_assert(static_cast<int>(StepOp::halo) == static_cast<int>(Collective::halo));
+  if (op == StepOp::exchange && peers != Peers::all) return Collective::exchange;
+  if (op == StepOp::exchange) return skew == 0 ? Collective::alltoall : Collective::alltoallv;
   return op == StepOp::compute ? Collective::barrier : static_cast<Collective>(op);
 }
 

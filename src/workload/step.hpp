@@ -9,7 +9,7 @@
 
 namespace gridcast::workload {
 
-// All but the last are numbered as in Collective.
+// Up to `halo`, they are numbered as in Collective.
 enum class StepOp : std::uint8_t {
   broadcast,
   scatter,
@@ -20,14 +20,19 @@ enum class StepOp : std::uint8_t {
   reduce_scatter,
   barrier,
   halo,
+  exchange,
   compute,
 };
-inline constexpr std::array<std::string_view, 10> kOpNames = {
-    "broadcast", "scatter",        "gather",  "allgather", "reduce",
-    "allreduce", "reduce_scatter", "barrier", "halo",      "compute"};
+inline constexpr std::array<std::string_view, 11> kOpNames = {
+    "broadcast",      "scatter", "gather", "allgather", "reduce", "allreduce",
+    "reduce_scatter", "barrier", "halo",   "exchange",  "compute"};
 
 enum class Over : std::uint8_t { all, rows, columns };
 inline constexpr std::array<std::string_view, 3> kOverNames = {"all", "rows", "columns"};
+
+// Of an exchange.
+enum class Peers : std::uint8_t { eight, fold, all };
+inline constexpr std::array<std::string_view, 3> kPeersNames = {"eight", "fold", "all"};
 
 enum class RootRule : std::uint8_t { named, rotate, zipf };
 
@@ -46,7 +51,7 @@ struct WorkloadStep {
   static constexpr double kSkewUnit = 1e-6;
 
   StepOp op = StepOp::barrier;
-  std::size_t count = 0;  // Elements in the whole vector, or in a halo's side.
+  std::size_t count = 0;  // Elements in the whole vector, or in a side.
   RootRule root_rule = RootRule::named;
   Rank root = 0;
   std::uint64_t skew = 0;  // In kSkewUnit, so that every process gets the very same number.
@@ -59,6 +64,7 @@ struct WorkloadStep {
   // bound either way. Off because the library must then copy the input. Turn it on where the real
   // program calls so. See journal/decisions/in-place-calls.md.
   bool in_place = false;
+  Peers peers = Peers::eight;
 
   std::size_t element() const { return type == Type::f64 || type == Type::i64 ? 8 : 4; }
   std::size_t bytes() const { return count * element(); }
@@ -73,7 +79,8 @@ struct WorkloadStep {
   Collective collective() const;
 
   auto fields() {
-    return std::tie(op, count, root_rule, root, skew, type, reduce, over, repeat, time, in_place);
+    return std::tie(op, count, root_rule, root, skew, type, reduce, over, repeat, time, in_place,
+                    peers);
   }
 };
 

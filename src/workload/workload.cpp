@@ -86,6 +86,10 @@ WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
   if (step.has("skew"))
     read.skew = std::llround(step.number("skew", 0, kMostSkew) / WorkloadStep::kSkewUnit);
   if (step.has("in_place")) read.in_place = step.flag("in_place");
+  if (step.has("peers")) {
+    if (read.op != StepOp::exchange) step.refuse("peers", "is only for an exchange");
+    read.peers = static_cast<Peers>(step.choice("peers", kPeersNames));
+  }
   if (step.has("root")) read_root(read, step, workload);
   if (read.op == StepOp::compute || step.has("time")) read.time = step.time("time");
   if (read.moves_data() || step.has("bytes")) {
@@ -183,7 +187,7 @@ Workload parse_workload(std::string_view text, const std::string& source,
   read_grid(workload, file, overrides);
   for (const TomlTable& step :
        file.sections("step", {"op", "bytes", "root", "skew", "type", "reduce", "over", "repeat",
-                              "time", "in_place"})) {
+                              "time", "in_place", "peers"})) {
     workload.steps.push_back(read_step(step, workload));
   }
   if (workload.steps.empty()) file.refuse("step", "a workload needs at least one [[step]]");

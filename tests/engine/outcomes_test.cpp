@@ -255,7 +255,8 @@ TEST(Outcome, AUsersOwnOperationCombinesWholeElements) {
 // padding for it. So a new member needs a new abi_tag.
 TEST(Outcome, ACallHasNoMemberBeyondThoseThatEarlierProgramsFillIn) {
   [[maybe_unused]] const auto [collective, input, output, type, element_size, op, combine, root,
-                               counts, refusal, signature, zero_copy] = Call{};
+                               counts, refusal, signature, zero_copy, pattern_name, sends, receives,
+                               receive_counts] = Call{};
   EXPECT_FALSE(zero_copy);
 }
 

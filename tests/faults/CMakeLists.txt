@@ -1,4 +1,5 @@
-add_library(random_client STATIC client.cpp recorder.cpp script.cpp specimen.cpp values.cpp)
+add_library(random_client STATIC client.cpp drawn_pattern.cpp recorder.cpp script.cpp specimen.cpp
+            values.cpp)
 target_link_libraries(random_client PUBLIC gridcast_sim gridcast_history)
 
 add_library(fault_schedules STATIC alibis.cpp blight.cpp bottlenecks.cpp cpu_limit.cpp damage.cpp excuses.cpp

@@ -62,6 +62,19 @@ TEST(SeededSchedule, KeepsEveryPromiseWhenPlanningTakesTime) {
   }
 }
 
+class ExchangeSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ExchangeSchedules, KeepEveryPromise) {
+  const std::uint64_t first = kFirstExchangeSchedule + GetParam() * 50;
+  for (std::uint64_t seed = first; seed < first + 50; ++seed) {
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
+    if (seed % 5 != 0) continue;
+    EXPECT_THAT(run_schedule(seed, nullptr, 100us).complaints, IsEmpty()) << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, ExchangeSchedules, testing::Range<std::uint64_t>(0, 4));
+
 class RecurringSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RecurringSchedules, KeepEveryPromise) {
@@ -161,6 +174,11 @@ void expect_every_promise_kept(RealTrial trial) {
   EXPECT_THAT(verdict.complaints, IsEmpty());
   EXPECT_GT(verdict.tally["outcomes.none"], 0U);
   EXPECT_GT(verdict.tally["outcomes.membership_changed"], 0U);
+}
+
+TEST(RealProcesses, KeepEveryPromiseInExchangesAndAllToAlls) {
+  expect_every_promise_kept(
+      {.shape = {3, 4}, .ranks_per_node = 2, .mix = {.seed = 7}, .exchanges = true});
 }
 
 TEST(RealProcesses, KeepEveryPromiseOverSharedMemory) {

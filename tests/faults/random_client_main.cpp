@@ -1,5 +1,5 @@
-// random-client SEED MOST_BYTES WHEN: a rank that prints its history. The job stops after WHEN
-// seconds, or once the file WHEN exists.
+// random-client SEED MOST_BYTES WHEN [exchanges]: a rank that prints its history. The job stops
+// after WHEN seconds, or once the file WHEN exists.
 #include <cstdio>
 #include <filesystem>
 #include <thread>
@@ -38,11 +38,12 @@ class RealProcess final : public gridcast::faults::ClientEnvironment {
 
 int main(int count, char** arguments) {
   using namespace gridcast::faults;
-  if (count != 4) {
-    std::fputs("usage: random-client SEED MOST_BYTES SECONDS|STOP_FILE\n", stderr);
+  if (count != 4 && count != 5) {
+    std::fputs("usage: random-client SEED MOST_BYTES SECONDS|STOP_FILE [exchanges]\n", stderr);
     return 2;
   }
   RealProcess process(arguments[3]);
-  const ClientScript script(std::stoull(arguments[1]), std::stoull(arguments[2]));
+  const ClientScript script(std::stoull(arguments[1]), std::stoull(arguments[2]), Twists::some,
+                            Communicators::few, count == 5 ? Exchanges::most : Exchanges::none);
   return run_client(script, process) == ClientEnding::left ? 0 : 1;
 }

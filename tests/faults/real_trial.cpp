@@ -80,6 +80,7 @@ class Referee final : public launch::LauncherObserver {
     std::vector<std::string> words = trial_.wrapper;
     words.insert(words.end(), {GRIDCAST_RANDOM_CLIENT, std::to_string(trial_.mix.seed),
                                std::to_string(trial_.most_bytes), stop_file_});
+    if (trial_.exchanges) words.emplace_back("exchanges");
     return words;
   }
 

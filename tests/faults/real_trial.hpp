@@ -26,6 +26,7 @@ struct RealTrial {
   // Whether to complain of a healthy link or port that is dropped or blamed. A host that starves a
   // node for seconds brings that about too.
   bool judges_links = false;
+  bool exchanges = false;  // Whether most calls are exchanges and all-to-alls.
 };
 
 Verdict run(const RealTrial& trial);

@@ -226,13 +226,8 @@ Verdict run_slow_port(std::uint64_t seed, std::ostream* story, Duration planning
   return trial.run();
 }
 
-}  // namespace
-
-Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_step) {
-  if (seed - kFirstBlightSchedule < 1'000'000'000) return run_blight(seed, story);
-  if (seed >= kFirstHalfSchedule) return run_half_restarts(seed, story, planning_step);
-  if (seed >= kFirstPortSchedule) return run_slow_port(seed, story, planning_step);
-  if (seed >= kFirstRecurringSchedule) return run_recurring_faults(seed, story, planning_step);
+Verdict run_sabotage(std::uint64_t seed, std::ostream* story, Duration planning_step,
+                     Exchanges exchanges) {
   Random random(seed);
   sim::Setup setup = draw_setup(seed, random);
   setup.planning_step = planning_step;
@@ -247,7 +242,7 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_
   const std::size_t most_bytes = std::max<std::size_t>(all_bytes / ranks, 1 << 10);
   const bool on_communicators = seed >= kFirstCommunicatorSchedule;
   const ClientScript script(seed, most_bytes, Twists::some,
-                            on_communicators ? Communicators::many : Communicators::few);
+                            on_communicators ? Communicators::many : Communicators::few, exchanges);
   Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
                                          Malice::minority, Malice::unbounded});
   if (on_links && random.percent(30)) malice = Malice::harmless;
@@ -271,6 +266,19 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_
   twin.run_at_least(trial.phases());
   add(verdict, twin.run());
   return verdict;
+}
+
+}  // namespace
+
+Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+  if (seed - kFirstBlightSchedule < 1'000'000'000) return run_blight(seed, story);
+  if (const std::uint64_t place = seed - kFirstExchangeSchedule; place < 1'000'000'000)
+    return run_sabotage(place % 3 * kFirstLinkSchedule + place, story, planning_step,
+                        Exchanges::most);
+  if (seed >= kFirstHalfSchedule) return run_half_restarts(seed, story, planning_step);
+  if (seed >= kFirstPortSchedule) return run_slow_port(seed, story, planning_step);
+  if (seed >= kFirstRecurringSchedule) return run_recurring_faults(seed, story, planning_step);
+  return run_sabotage(seed, story, planning_step, Exchanges::none);
 }
 
 }  // namespace gridcast::faults

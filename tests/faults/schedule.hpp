@@ -16,6 +16,9 @@ inline constexpr std::uint64_t kFirstRecurringSchedule = 3'000'000'000;
 inline constexpr std::uint64_t kFirstPortSchedule = 5'000'000'000;
 // For a thousand million from this one, hundreds of links slow down or are cut, and then heal.
 inline constexpr std::uint64_t kFirstBlightSchedule = 6'000'000'000;
+// For a thousand million from this one, most calls are exchanges and all-to-alls. The seeds take
+// turns at the faults and the programs of the first three kinds.
+inline constexpr std::uint64_t kFirstExchangeSchedule = 7'000'000'000;
 // From this one on, exactly half of the nodes restart.
 inline constexpr std::uint64_t kFirstHalfSchedule = 9'000'000'000;
 

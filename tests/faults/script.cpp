@@ -1,5 +1,6 @@
 #include "script.hpp"
 
+#include <algorithm>
 #include <bit>
 
 #include "sim/random.hpp"
@@ -17,6 +18,8 @@ constexpr std::array kCollectives = {
     Collective::broadcast, Collective::scatter,   Collective::gather,    Collective::allgather,
     Collective::reduce,    Collective::allreduce, Collective::allreduce, Collective::reduce_scatter,
     Collective::barrier,   Collective::halo};
+constexpr std::array kExchanges = {Collective::exchange, Collective::exchange, Collective::exchange,
+                                   Collective::alltoall, Collective::alltoallv};
 constexpr std::array kTypes = {Type::byte, Type::i32, Type::i64, Type::u32, Type::u64,
                                Type::f32,  Type::f32, Type::f64, Type::f64};
 constexpr std::array kOps = {Op::sum, Op::sum, Op::sum, Op::prod, Op::min, Op::max};
@@ -54,9 +57,11 @@ bool has_root(Collective collective) {
          collective == Collective::gather || collective == Collective::reduce;
 }
 
+bool has_peers(Collective collective) { return std::ranges::count(kExchanges, collective) > 0; }
+
 ClientScript::ClientScript(std::uint64_t seed, std::size_t most_bytes, Twists twists,
-                           Communicators communicators)
-    : seed_(seed), most_bytes_(most_bytes), communicators_(communicators) {
+                           Communicators communicators, Exchanges exchanges)
+    : seed_(seed), most_bytes_(most_bytes), communicators_(communicators), exchanges_(exchanges) {
   Random random(seed);
   const bool has_many = communicators == Communicators::many;
   splits_ = random.below(3) + (has_many ? kCommunicators - 3 : 0);
@@ -75,7 +80,9 @@ Recipe ClientScript::recipe(std::uint64_t number) const {
                 .root = static_cast<std::uint32_t>(random.next())};
   if (recipe.type == Type::byte) recipe.op = Op::custom;
   const std::size_t halvings = random.below(random.percent(50) ? 4 : std::bit_width(most_bytes_));
-  recipe.bytes = random.below(most_bytes_ >> halvings);
+  recipe.unaltered_bytes = recipe.bytes = random.below(most_bytes_ >> halvings);
+  if (exchanges_ == Exchanges::most && random.percent(70))
+    recipe.collective = random.pick(kExchanges);
   return recipe;
 }
 

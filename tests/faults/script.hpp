@@ -21,6 +21,7 @@ struct Recipe {
   bool uneven = false;
   std::uint32_t root = 0;  // Modulo the communicator's size.
   CallFlaw flaw = CallFlaw::none;
+  std::size_t unaltered_bytes = 0;  // `bytes`, as the ranks that are not odd have it.
 };
 
 enum class Task : std::uint8_t { call, split, subgroup, vote_on_stopping };
@@ -30,6 +31,8 @@ enum class Twist : std::uint8_t { none, mismatch, deadline, refusal };
 enum class Twists : std::uint8_t { none, some };
 // `many` makes subgroups too, and keeps calls open on several communicators at once.
 enum class Communicators : std::uint8_t { few, many };
+// With `most`, that many of the calls are exchanges and all-to-alls.
+enum class Exchanges : std::uint8_t { none, most };
 
 struct ClientStep {
   Task task = Task::call;
@@ -51,7 +54,8 @@ class ClientScript {
   static constexpr std::size_t kCommunicators = 6;  // At most, with the world.
 
   ClientScript(std::uint64_t seed, std::size_t most_bytes, Twists twists = Twists::some,
-               Communicators communicators = Communicators::few);
+               Communicators communicators = Communicators::few,
+               Exchanges exchanges = Exchanges::none);
 
   // The world's calls in each phase are equally many, and the last is the vote.
   std::vector<ClientStep> phase(std::size_t number) const;
@@ -65,6 +69,7 @@ class ClientScript {
   std::uint64_t seed_;
   std::size_t most_bytes_;
   Communicators communicators_;
+  Exchanges exchanges_;
   std::size_t world_calls_;
   std::size_t splits_;
   std::size_t percent_nonblocking_;
@@ -73,5 +78,6 @@ class ClientScript {
 
 bool reduces(Collective collective);
 bool has_root(Collective collective);
+bool has_peers(Collective collective);
 
 }  // namespace gridcast::faults

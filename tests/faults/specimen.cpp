@@ -50,6 +50,7 @@ Specimen::Specimen(const Recipe& recipe, const Communicator& on, bool in_place)
       (recipe.flaw == CallFlaw::counts && !has_blocks(recipe.collective))) {
     recipe_.flaw = CallFlaw::wrapper;
   }
+  if (has_peers(recipe.collective)) peers_ = DrawnPattern(recipe_, on);
   choose_sizes();
   place_buffers();
   make_input(recipe_, rank_, 0, input_.of(memory_));
@@ -81,6 +82,10 @@ void Specimen::place_buffers() {
   if (rank_ != root_ && (collective == broadcast || collective == scatter)) input_.size = 0;
   if (rank_ != root_ && (collective == gather || collective == reduce)) output_.size = 0;
   if (rank_ == root_ && collective == broadcast) output_.size = 0;
+  if (has_peers(collective)) {
+    input_.size = peers_.input_bytes();
+    output_.size = peers_.output_bytes();
+  }
 
   in_place_ = in_place_ && input_.size > 0 && output_.size > 0;
   input_.offset = kMargin + (in_place_ && sends_block ? block(rank_).offset : 0);
@@ -122,6 +127,7 @@ Call Specimen::call() {
             .combine = recipe_.op == Op::custom ? own_operation() : Combine(),
             .root = root_,
             .counts = recipe_.uneven ? Counts(counts_) : Counts()};
+  if (has_peers(recipe_.collective)) peers_.fill_in(call);
   if (recipe_.flaw == CallFlaw::type) call.type = static_cast<Type>(99);
   if (recipe_.flaw == CallFlaw::counts) call.counts = starts_;  // One too many.
   if (recipe_.flaw == CallFlaw::wrapper) call.refusal = flaw();
@@ -130,7 +136,8 @@ Call Specimen::call() {
 
 std::string Specimen::describe_call() const {
   return fmt::format("call={} args=type{}.op{}.{}.{:x}{}{}", name(recipe_.collective),
-                     static_cast<int>(recipe_.type), static_cast<int>(recipe_.op), whole_,
+                     static_cast<int>(recipe_.type), static_cast<int>(recipe_.op),
+                     has_peers(recipe_.collective) ? peers_.common_part() : whole_,
                      digest(std::as_bytes(std::span(starts_))),
                      has_root(recipe_.collective) ? fmt::format(" root={}", root_) : "",
                      recipe_.flaw == CallFlaw::none ? "" : " wrong=" + flaw());
@@ -175,6 +182,7 @@ bool Specimen::is_exact(const std::vector<Rank>& members) {
 
 void Specimen::expect_copies(const std::vector<Rank>& members,
                              std::span<std::byte> expected) const {
+  if (has_peers(recipe_.collective)) return peers_.expect(recipe_, members, expected);
   if (recipe_.collective == broadcast) return make_input(recipe_, root_, 0, expected);
   if (recipe_.collective == scatter) {
     return make_input(recipe_, root_, block(rank_).offset, expected);

@@ -1,7 +1,7 @@
 // One rank's buffers for one call, and the judgement of every byte in and around them.
 #pragma once
 
-#include "script.hpp"
+#include "drawn_pattern.hpp"
 
 namespace gridcast::faults {
 
@@ -46,6 +46,7 @@ class Specimen {
   std::vector<std::size_t> counts_;
   std::vector<std::size_t> starts_;  // Of each rank's block, in bytes, and then the end.
   std::array<std::optional<Rank>, 4> neighbours_;
+  DrawnPattern peers_;
 
   Bytes memory_;
   Bytes snapshot_;

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <numeric>
 
+#include "workload/exchange_peers.hpp"
+
 namespace gridcast::bench {
 namespace {
 
-// Its "input" lies in the sides of a halo that must be left untouched.
+// Its "input" lies in the sides and the messages that must be left untouched.
 constexpr Rank kNobody = -2;
 
 bool same(ByteSpan left, ByteSpan right) {
@@ -53,6 +55,7 @@ CallFixture::CallFixture(const workload::Script& script, workload::CallIndex cal
 }
 
 void CallFixture::cast() {
+  if (step_->op == workload::StepOp::exchange) return cast_exchange();
   root_ = params().root();
   if (step_->op == workload::StepOp::compute) compute_time_ = params().compute_time(rank_);
   std::size_t block = 0;
@@ -67,10 +70,32 @@ void CallFixture::cast() {
   std::tie(input_size_, output_size_) = extents(*step_, rank_ == root_, block);
 }
 
+void CallFixture::cast_exchange() {
+  const workload::ExchangePeers peers(params());
+  Pattern pattern{"step " + std::to_string(call_index_.step), peers.sends(rank_)};
+  for (const auto& incoming : peers.receives(rank_)) pattern.receives.push_back(incoming.message);
+  const auto bytes_of = [&](const std::vector<PeerCount>& messages,
+                            std::vector<std::size_t>& counts) {
+    counts.clear();
+    std::size_t elements = 0;
+    for (const PeerCount& message : messages) {
+      if (step_->collective() == Collective::alltoallv) counts.push_back(message.count);
+      elements += message.count;
+    }
+    return elements * step_->element();
+  };
+  input_size_ = bytes_of(pattern.sends, counts_);
+  output_size_ = bytes_of(pattern.receives, receive_counts_);
+  if (step_->collective() == Collective::exchange) pattern_ = std::move(pattern);
+}
+
+bool CallFixture::may_leave_gaps() const {
+  return step_->op == workload::StepOp::halo || step_->op == workload::StepOp::exchange;
+}
+
 bool CallFixture::one_buffer() const {
   if (step_->op == workload::StepOp::broadcast) return true;
-  return step_->in_place && step_->op != workload::StepOp::halo && input_size_ > 0 &&
-         output_size_ > 0;
+  return step_->in_place && !may_leave_gaps() && input_size_ > 0 && output_size_ > 0;
 }
 
 std::array<std::size_t, 2> CallFixture::sizes() const {
@@ -97,7 +122,7 @@ void CallFixture::furnish() {
 }
 
 void CallFixture::poison_output() {
-  if (step_->op == workload::StepOp::halo) {
+  if (may_leave_gaps()) {
     store_->fill(output_, inputs(), kNobody);
   } else {
     store_->poison(output_);
@@ -113,7 +138,7 @@ void CallFixture::recast(SharedMembers members) {
 std::optional<bool> CallFixture::note_failure() {
   if (output_.empty() || (one_buffer() && !input_.empty())) return std::nullopt;
   const bool zeroed = store_->glance(output_) == 0;
-  if (step_->op == workload::StepOp::halo) poison_output();
+  if (may_leave_gaps()) poison_output();
   return zeroed;
 }
 
@@ -125,7 +150,11 @@ Call CallFixture::call() const {
           .type = step_->type,
           .op = step_->combines() ? step_->reduce : Op::sum,
           .root = root_,
-          .counts = counts_};
+          .counts = counts_,
+          .pattern_name = pattern_.name,
+          .sends = pattern_.sends,
+          .receives = pattern_.receives,
+          .receive_counts = receive_counts_};
 }
 
 Inputs CallFixture::inputs() const {
@@ -155,10 +184,23 @@ bool CallFixture::holds_sides() const {
   });
 }
 
+bool CallFixture::holds_messages() const {
+  std::size_t offset = 0;
+  for (const auto& [message, origin] : workload::ExchangePeers(params()).receives(rank_)) {
+    const ByteSpan bytes = output_.subspan(offset, message.count * step_->element());
+    const bool came = std::ranges::binary_search(*members_, message.peer);
+    if (!holds(bytes, came ? message.peer : kNobody, came ? origin * step_->element() : offset))
+      return false;
+    offset += bytes.size();
+  }
+  return true;
+}
+
 bool CallFixture::output_is_right() const {
   if (output_.empty()) return true;
   if (step_->combines()) return store_->holds(output_, inputs(), *members_, block_offset_);
   if (step_->op == workload::StepOp::halo) return holds_sides();
+  if (step_->op == workload::StepOp::exchange) return holds_messages();
   if (step_->op == workload::StepOp::gather || step_->op == workload::StepOp::allgather)
     return holds_blocks();
   return holds(output_, root_, block_offset_);

@@ -40,12 +40,15 @@ class CallFixture {
  private:
   workload::CallParams params() const { return {*script_, call_index_, group_, *members_}; }
   void cast();
+  void cast_exchange();
+  bool may_leave_gaps() const;
   bool one_buffer() const;
   void poison_output();
   Inputs inputs() const;
   bool holds(ByteSpan bytes, Rank rank, std::size_t offset) const;
   bool holds_blocks() const;
   bool holds_sides() const;
+  bool holds_messages() const;
   bool output_is_right() const;
 
   const workload::Script* script_;
@@ -59,6 +62,8 @@ class CallFixture {
   Rank root_ = 0;
   Duration compute_time_{};
   std::vector<std::size_t> counts_;  // Empty if the blocks are even.
+  std::vector<std::size_t> receive_counts_;
+  Pattern pattern_;
   std::size_t block_offset_ = 0;
   std::size_t input_size_ = 0;
   std::size_t output_size_ = 0;

@@ -84,7 +84,7 @@ ResultBuilder::ResultBuilder(const workload::Workload& workload, const workload:
       timeline_(timeline),
       progress_(std::move(progress)),
       map_(workload.map),
-      bound_(workload.map, workload.speed) {
+      bound_(workload.map, workload.speed, workload.forwarding) {
   result_.maps.push_back({Epoch{1}, 0, map_});
 }
 

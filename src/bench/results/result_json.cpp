@@ -46,15 +46,18 @@ Json step_json(const workload::WorkloadStep& step) {
   Json root = step.root;
   if (step.root_rule != workload::RootRule::named)
     root = step.root_rule == workload::RootRule::zipf ? "zipf" : "rotate";
-  return {{"op", workload::name_in(workload::kOpNames, step.op)},
-          {"bytes", step.bytes()},
-          {"type", workload::type_name(step.type)},
-          {"reduce", workload::name_in(workload::kReduceNames, step.reduce)},
-          {"root", root},
-          {"skew", static_cast<double>(step.skew) * workload::WorkloadStep::kSkewUnit},
-          {"over", workload::name_in(workload::kOverNames, step.over)},
-          {"repeat", step.repeat},
-          {"in_place", step.in_place}};
+  Json all = {{"op", workload::name_in(workload::kOpNames, step.op)},
+              {"bytes", step.bytes()},
+              {"type", workload::type_name(step.type)},
+              {"reduce", workload::name_in(workload::kReduceNames, step.reduce)},
+              {"root", root},
+              {"skew", static_cast<double>(step.skew) * workload::WorkloadStep::kSkewUnit},
+              {"over", workload::name_in(workload::kOverNames, step.over)},
+              {"repeat", step.repeat},
+              {"in_place", step.in_place}};
+  if (step.op == workload::StepOp::exchange)
+    all["peers"] = workload::name_in(workload::kPeersNames, step.peers);
+  return all;
 }
 
 Json workload_json(const workload::Workload& workload, const RunInfo& run_info) {

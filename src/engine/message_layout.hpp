@@ -1,0 +1,37 @@
+// Where the messages of a node's ranks lie in an exchange's input and output (see plan::Trades).
+#pragma once
+
+#include "engine/buffers.hpp"
+
+namespace gridcast::engine {
+
+// Messages with no elements, and those to or from absent ranks, are left out.
+struct MessageLayout {
+  struct Part {
+    NodeId peer{};  // The node at the other end.
+    Rank from = 0;
+    Rank to = 0;
+    Slot slot = 0;
+    Address address = 0;
+    std::size_t elements = 0;
+  };
+
+  // The calls are of one exchange or all-to-all.
+  MessageLayout(const RankMap& rank_map, std::span<const LocalCall> calls);
+
+  // This node's trades alone, as if there were no others.
+  plan::Trades own_trades() const;
+  // What this node plans with, given what all members know.
+  std::shared_ptr<const plan::Trades> completed(plan::Trades common) const;
+
+  NodeId self{};
+  // Within a trade they go by sender, by receiver, and then as their rank listed them. So its two
+  // ends agree on the order.
+  std::vector<Part> sends;
+  std::vector<Part> receives;
+};
+
+// What all members know of an all-to-all with so many elements in each block.
+plan::Trades even_trades(const RankMap& rank_map, std::size_t count);
+
+}  // namespace gridcast::engine

@@ -1,0 +1,361 @@
+// Routing (routing.hpp) searches for each flow that is not between neighbours, and suits plans that
+// have few of those. In an exchange most flows may be far, and nearly all need no search:
+//
+// 1. Each trade takes a plain route (plain_routes.hpp), or a shortest one if both are damaged.
+// 2. Trades that cross one of the fullest resources are split into strands. Each strand takes the
+//    route that adds least to the sum of all resources' loads, each raised to a high power.
+// 3. Step 2 is repeated while it gains, and while its budget of steps lasts.
+//
+// That is done once with every far trade relayed. Where links may be borrowed, it is done again
+// with each trade taking links of its own if it can, the heaviest first. A shift to the diagonal
+// neighbour then passes through no port but its ends':
+//
+//     a --> b --> c        a sends east through b's router, and over b's link south, to e.
+//           |     |        b sends through c's, to f.
+//     d     e     f
+#include "plan/exchange/balancing.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "grid/paths.hpp"
+#include "plan/exchange/plain_routes.hpp"
+#include "plan/load.hpp"
+#include "plan/steps.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+using Kind = Resource::Kind;
+
+constexpr std::size_t kMostStrands = 16;  // Of one trade. Each is at most this share of the time.
+// By round: at this share of the fullest resource's load, one counts as full.
+constexpr std::array kAims = {0.4, 0.9, 1.0, 1.0, 1.0};
+constexpr std::size_t kBudgets = 4;        // A pattern is planned once, and then used many times.
+constexpr double kNearlyFullest = 0.9;     // Strands that cross such a resource are routed again.
+constexpr double kWorthSearching = 1.02;   // Times the least that any routes could take.
+constexpr double kWorthBorrowing = 1.1;    // Borrowers wait for each other, and for all to call.
+constexpr double kShareOfHopShown = 0.25;  // Only the longest routes' hops add to the time.
+constexpr double kMostPrice = 1e12;        // In hops.
+constexpr std::size_t kTollForBorrowedLink = 32;
+
+class Balancer {
+ public:
+  Balancer(const CommTopology& topology, const Problem& problem, std::size_t packet_bytes,
+           bool borrows)
+      : topology_(topology),
+        adjacency_(topology.map),
+        trades_(problem.trades->list),
+        packet_bytes_(packet_bytes),
+        borrows_(borrows),
+        hop_seconds_(std::chrono::duration<double>(topology.speed.latency).count() +
+                     static_cast<double>(packet_bytes) / topology.speed.bytes_per_second),
+        load_(topology),
+        links_(adjacency_.links()) {
+    strands_.reserve(trades_.size());
+    for (const Trade& trade : trades_) {
+      strands_.push_back({.trade = static_cast<std::uint32_t>(strands_.size()),
+                          .bytes = static_cast<double>(trade.elements * problem.unit)});
+    }
+    least_seconds_ = seconds_at_ends();
+    if (borrows) take_private_routes();
+    relay_the_rest();
+    if (borrows) relay_where_links_are_shared();
+    for (const Strand& strand : strands_) lay(strand, 1);
+    balance();
+  }
+
+  double seconds() const { return load_.fullest().seconds(); }
+  double least_seconds() const { return least_seconds_; }
+
+  TradeRoutes finish() && {
+    TradeRoutes routes{.seconds = seconds()};
+    std::ranges::stable_sort(strands_, {}, &Strand::trade);
+    for (Strand& strand : strands_) {
+      if (routes.starts.size() == strand.trade) routes.starts.push_back(routes.paths.size());
+      routes.borrows_links |= !strand.relayed && strand.route.hops() > 1;
+      const auto first = routes.paths.begin() + routes.starts.back();
+      const auto same = std::find_if(first, routes.paths.end(), [&](const SplitPath& path) {
+        return path.route == strand.route && path.relayed == strand.relayed;
+      });
+      if (same == routes.paths.end()) {
+        routes.paths.push_back({std::move(strand.route), strand.relayed});
+      } else if (++same->parts > first->parts) {
+        std::iter_swap(first, same);
+      }
+    }
+    routes.starts.push_back(routes.paths.size());
+    return routes;
+  }
+
+ private:
+  // A trade, or one of its equal parts.
+  struct Strand {
+    std::uint32_t trade = 0;
+    bool relayed = false;
+    bool is_part = false;
+    double bytes = 0;
+    Route route;
+  };
+  struct LinkUse {
+    NodeId port{};
+    int strands = 0;
+  };
+
+  NodeId from(const Strand& strand) const { return trades_[strand.trade].from; }
+  NodeId to(const Strand& strand) const { return trades_[strand.trade].to; }
+  bool needs_route(const Strand& strand) const {
+    return strand.route.empty() && from(strand) != to(strand);
+  }
+  bool is_open_to(NodeId port, NodeId tail, Direction hop) const {
+    const LinkUse& use = links_[link_index(tail, hop)];
+    return use.strands == 0 || use.port == port;
+  }
+  static void give(Strand& strand, Route route, bool relayed) {
+    strand.relayed = relayed && route.hops() > 1;
+    strand.route = std::move(route);
+  }
+
+  // With `times` -1, these take the strand off again.
+  void claim(const Strand& strand, int times) {
+    adjacency_.follow(from(strand), strand.route, [&](NodeId tail, Direction hop) {
+      LinkUse& use = links_[link_index(tail, hop)];
+      use = {strand.relayed ? tail : from(strand), use.strands + times};
+    });
+  }
+  void lay(const Strand& strand, int times) {
+    if (strand.route.empty()) return;
+    claim(strand, times);
+    load_.add(from(strand), {strand.route, strand.relayed}, times * strand.bytes);
+  }
+
+  // No route relieves a trade's own ports, or its own machines' networks.
+  double seconds_at_ends() const {
+    const Placement& placement = topology_.placement;
+    Load ends(topology_);
+    for (const Strand& strand : strands_) {
+      if (from(strand) == to(strand)) continue;
+      ends.add({Kind::port_out, index(from(strand))}, strand.bytes);
+      ends.add({Kind::port_in, index(to(strand))}, strand.bytes);
+      if (!placement.separates(from(strand), to(strand))) continue;
+      ends.add({Kind::machine_out, placement.machine(from(strand))}, strand.bytes);
+      ends.add({Kind::machine_in, placement.machine(to(strand))}, strand.bytes);
+    }
+    return ends.fullest().seconds();
+  }
+
+  // Returns whether one is alive, and either relayed or over links that the sender can have.
+  bool take_plain_route(Strand& strand, bool relayed) const {
+    for (Route& route : plain_routes(adjacency_.shape(), from(strand), to(strand))) {
+      bool is_open = true;
+      const bool is_alive = adjacency_.follow(from(strand), route, [&](NodeId tail, Direction hop) {
+        is_open = is_open && (relayed || is_open_to(from(strand), tail, hop));
+      });
+      if (!is_alive || !is_open) continue;
+      give(strand, std::move(route), relayed);
+      return true;
+    }
+    return false;
+  }
+
+  // Of equal trades the shorter go first, since one long one could take a link from dozens.
+  void take_private_routes() {
+    std::vector<std::pair<std::pair<double, std::size_t>, std::size_t>> order;
+    order.reserve(strands_.size());
+    for (const Strand& strand : strands_) {
+      order.push_back(
+          {{-strand.bytes, adjacency_.fewest_hops(from(strand), to(strand))}, order.size()});
+    }
+    std::ranges::sort(order);
+    for (const auto& [rank, number] : order) {
+      Strand& strand = strands_[number];
+      if (take_plain_route(strand, false)) claim(strand, 1);
+    }
+    const StepBudget budget(adjacency_.shape().size());
+    for (const auto& [rank, number] : order) {
+      Strand& strand = strands_[number];
+      if (!needs_route(strand) || budget.is_spent()) continue;
+      const auto toll = [&](NodeId tail, Direction hop) {
+        return is_open_to(from(strand), tail, hop) ? std::optional<std::size_t>(1) : std::nullopt;
+      };
+      strand.route = adjacency_.cheapest_route(from(strand), to(strand), toll).value_or(Route());
+      claim(strand, 1);
+    }
+  }
+
+  void relay_the_rest() {
+    const StepBudget budget(adjacency_.shape().size());
+    const auto toll = [&](NodeId tail, Direction hop) {
+      return std::optional<std::size_t>(is_open_to(tail, tail, hop) ? 1 : kTollForBorrowedLink);
+    };
+    std::optional<Paths> paths;
+    for (Strand& strand : strands_) {
+      if (!needs_route(strand)) continue;
+      if ((!borrows_ || budget.is_spent()) && take_plain_route(strand, true)) continue;
+      if (!budget.is_spent()) {
+        give(strand, adjacency_.cheapest_route(from(strand), to(strand), toll).value(), true);
+        continue;
+      }
+      if (!paths || paths->source() != from(strand)) paths.emplace(topology_.map, from(strand));
+      give(strand, paths->route(to(strand)), true);
+    }
+  }
+
+  // A relay needs the links of the ports on its way. Whoever had borrowed one is relayed too, and
+  // so may take further links from other trades of its own sender.
+  void relay_where_links_are_shared() {
+    std::vector<bool> serves_own_port(links_.size());
+    for (bool changed = true; std::exchange(changed, false);) {
+      for (Strand& strand : strands_) {
+        adjacency_.follow(from(strand), strand.route, [&](NodeId tail, Direction hop) {
+          const bool is_own_port = strand.relayed || tail == from(strand);
+          if (is_own_port == serves_own_port[link_index(tail, hop)]) return;
+          serves_own_port[link_index(tail, hop)] = changed = true;
+          strand.relayed = strand.relayed || !is_own_port;
+        });
+      }
+    }
+    links_.assign(links_.size(), {});
+  }
+
+  void balance() {
+    const double mean_port = load_.total(Kind::port_out) / topology_.speed.bytes_per_second /
+                             static_cast<double>(topology_.members.size());
+    // Another route has at least two more hops.
+    const double enough =
+        kWorthSearching * std::max(least_seconds_, borrows_ ? 0 : mean_port) + 2 * hop_seconds_;
+    const StepBudget budget(kBudgets *
+                            std::max(adjacency_.shape().size(), StepBudget::kLeastNodes));
+    for (const double aim : kAims) {
+      if (seconds() <= enough) return;
+      full_seconds_ = std::max(enough, aim * seconds());
+      const double limit = std::max(enough, kNearlyFullest * full_seconds_);
+      bool has_moved = false;
+      for (std::size_t strand = 0, end = strands_.size(); strand < end; ++strand) {
+        if (budget.is_spent()) return;
+        if (crosses_more_than(strands_[strand], limit)) has_moved |= move(strand);
+      }
+      if (!has_moved) return;
+    }
+  }
+
+  // Visits what one hop loads, but for the ports at the trade's ends.
+  template <class Visit>
+  void for_each_resource(NodeId tail, Direction hop, bool relays, Visit visit) const {
+    const Placement& placement = topology_.placement;
+    const NodeId head = adjacency_.head(tail, hop);
+    // A link carries no more than its one port does, so it counts only if it may be slower.
+    if (!topology_.map.rates().all_full()) visit(Resource{Kind::link, link_index(tail, hop)});
+    if (relays) {
+      visit(Resource{Kind::port_in, index(tail)});
+      visit(Resource{Kind::port_out, index(tail)});
+    }
+    if (placement.separates(tail, head)) {
+      visit(Resource{Kind::machine_out, placement.machine(tail)});
+      visit(Resource{Kind::machine_in, placement.machine(head)});
+    }
+  }
+
+  bool crosses_more_than(const Strand& strand, double limit) const {
+    bool is_over = false;
+    adjacency_.follow(from(strand), strand.route, [&](NodeId tail, Direction hop) {
+      for_each_resource(tail, hop, strand.relayed && tail != from(strand),
+                        [&](Resource used) { is_over |= load_.burden(used).seconds() > limit; });
+    });
+    return is_over;
+  }
+
+  // In seconds. It grows as fast as the load on a full resource, and hardly at all on one that
+  // has room. It only multiplies and adds, which rounds alike on every node.
+  double strain(double seconds) const {
+    constexpr int kSquarings = 4;
+    double power = seconds / full_seconds_;
+    for (int i = 0; i < kSquarings; ++i) power *= power;
+    return power * full_seconds_ / (1U << kSquarings);
+  }
+
+  AdjacencyTable::Toll toll(const Strand& strand, bool relayed) const {
+    return [this, sender = from(strand), bytes = strand.bytes, relayed](
+               NodeId tail, Direction hop) -> std::optional<std::size_t> {
+      if (!is_open_to(relayed ? tail : sender, tail, hop)) return std::nullopt;
+      double added = 0;
+      for_each_resource(tail, hop, relayed && tail != sender, [&](Resource used) {
+        const ResourceLoad now = load_.burden(used);
+        added += strain((now.bytes + bytes) / now.bytes_per_second) - strain(now.seconds());
+      });
+      const double hops = added / (kShareOfHopShown * hop_seconds_);
+      return 1 + static_cast<std::size_t>(std::clamp(hops, 0.0, kMostPrice));
+    };
+  }
+
+  // Splits a whole trade, and gives each part the cheapest route. Returns whether any has a new
+  // one.
+  bool move(std::size_t number) {
+    Strand part = strands_[number];
+    const double least_part =
+        std::max(static_cast<double>(packet_bytes_),
+                 least_seconds_ * topology_.speed.bytes_per_second / kMostStrands);
+    const auto parts = part.is_part ? 1
+                                    : std::clamp<std::size_t>(
+                                          static_cast<std::size_t>(part.bytes / least_part + 0.5),
+                                          1, kMostStrands);
+    lay(part, -1);
+    part.is_part = true;
+    part.bytes /= static_cast<double>(parts);
+    // Its old links stay claimed meanwhile, so that each part can at least have those.
+    claim(part, 1);
+    bool has_moved = false;
+    for (std::size_t i = 0; i < parts; ++i) {
+      Strand& moved = i == 0 ? strands_[number] : strands_.emplace_back();
+      moved = on_cheapest_route(part);
+      has_moved = has_moved || moved.route != part.route || moved.relayed != part.relayed;
+      lay(moved, 1);
+    }
+    claim(part, -1);
+    return has_moved;
+  }
+
+  Strand on_cheapest_route(Strand strand) const {
+    for (const bool relayed : {false, true}) {
+      if (!relayed && !borrows_) continue;
+      const AdjacencyTable::Toll present = toll(strand, strand.relayed);
+      std::size_t price = 0;
+      adjacency_.follow(from(strand), strand.route,
+                        [&](NodeId tail, Direction hop) { price += present(tail, hop).value(); });
+      std::optional<Route> route =
+          adjacency_.cheapest_route(from(strand), to(strand), toll(strand, relayed), price - 1);
+      if (route) give(strand, std::move(*route), relayed);
+    }
+    return strand;
+  }
+
+  const CommTopology& topology_;
+  AdjacencyTable adjacency_;
+  const std::vector<Trade>& trades_;
+  std::size_t packet_bytes_;
+  bool borrows_;
+  double hop_seconds_;  // That a relay holds a packet up.
+  Load load_;
+  std::vector<LinkUse> links_;
+  std::vector<Strand> strands_;
+  double least_seconds_ = 0;
+  double full_seconds_ = 1;
+};
+
+}  // namespace
+
+TradeRoutes balanced_routes(const CommTopology& topology, const Problem& problem,
+                            std::size_t packet_bytes) {
+  Balancer relayed(topology, problem, packet_bytes, false);
+  const Shape& shape = topology.map.shape();
+  const double lease = std::chrono::duration<double>(topology.speed.latency).count() * 2 *
+                       (shape.rows + shape.columns);
+  const auto gains = [&](double seconds) {
+    return kWorthBorrowing * seconds + lease < relayed.seconds();
+  };
+  if (!topology.may_borrow() || !gains(relayed.least_seconds())) return std::move(relayed).finish();
+  Balancer borrowed(topology, problem, packet_bytes, true);
+  return std::move(gains(borrowed.seconds()) ? borrowed : relayed).finish();
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,236 @@
+#include "plan/exchange/exchange_planner.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "grid/paths.hpp"
+#include "plan/cost.hpp"
+#include "plan/exchange/express_lanes.hpp"
+#include "plan/exchange/plain_routes.hpp"
+#include "plan/plan_hashes.hpp"
+#include "plan/steps.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+constexpr std::size_t kWindowPackets = 8;  // Between neighbours.
+
+std::size_t largest_window(const Trades& trades) {
+  return kMaxWindowBytes / std::max<std::size_t>(trades.most_peers, 1);
+}
+
+Cost cost_of(const CommTopology& topology, const Problem& problem) {
+  const Shape& shape = topology.map.shape();
+  const Trades& trades = *problem.trades;
+  std::size_t hops = trades.is_whole ? 0 : (shape.rows + shape.columns) / 2;
+  for (const Trade& trade : trades.is_whole ? std::span(trades.list) : std::span<const Trade>())
+    hops = std::max(hops, fewest_hops(shape, trade.from, trade.to));
+  const auto bytes = static_cast<double>(problem.bytes);
+  return {.port_bytes = bytes,
+          .depth = static_cast<double>(3 + hops),
+          .largest_packet = std::min(bytes, packet_within(largest_window(trades), problem))};
+}
+
+// Each relay holds a few of a trade's packets, and a detour may go round the whole grid.
+std::size_t window_for(const CommTopology& topology, const Trades& trades, const Trade& trade,
+                       std::size_t packet_bytes) {
+  const Shape& shape = topology.map.shape();
+  const double longest_round_trip = std::chrono::duration<double>(topology.speed.latency).count() *
+                                    2 * (shape.rows + shape.columns);
+  const std::size_t packets = kWindowPackets + 2 * fewest_hops(shape, trade.from, trade.to);
+  const double wanted = static_cast<double>(packets * packet_bytes) +
+                        longest_round_trip * topology.speed.bytes_per_second;
+  return static_cast<std::size_t>(std::min(wanted, static_cast<double>(largest_window(trades))));
+}
+
+// The member's lanes, and its channels without their routes. Also says which trade each is.
+struct Unrouted {
+  Program program;
+  std::vector<std::size_t> sent;
+  std::vector<std::size_t> received;
+};
+
+Unrouted lanes_of(const CommTopology& topology, const Problem& problem, NodeId member) {
+  const Trades& trades = *problem.trades;
+  Unrouted made{{.packet_bytes = best_packet_bytes(cost_of(topology, problem), topology, problem)}};
+  Program& program = made.program;
+  Range read;
+  const auto own = std::ranges::lower_bound(trades.list, Trade{member, member});
+  if (own != trades.list.end() && own->from == member && own->to == member) {
+    read.size = own->elements * problem.unit;
+    program.lanes.push_back({{{.range = read, .sources = {kInput}, .keep = true}}});
+  }
+  Range written = read;
+  take_steps(trades.list.size() / 4);
+  for (std::size_t number = 0; number < trades.list.size(); ++number) {
+    const Trade& trade = trades.list[number];
+    if ((trade.from == member) == (trade.to == member)) continue;
+    const std::size_t bytes = trade.elements * problem.unit;
+    const std::size_t window = window_for(topology, trades, trade, program.packet_bytes);
+    if (trade.from == member) {
+      read = {read.end(), bytes};
+      const auto sink = static_cast<std::uint32_t>(made.sent.size());
+      program.lanes.push_back({{{.range = read, .sources = {kInput}, .sinks = {sink}}}});
+      program.send_channels.push_back({.peer = trade.to, .window = window});
+      made.sent.push_back(number);
+    } else {
+      written = {written.end(), bytes};
+      const auto source = static_cast<Source>(made.received.size());
+      program.lanes.push_back({{{.range = written, .sources = {source}, .keep = true}}});
+      program.recv_channels.push_back({.peer = trade.from, .window = window});
+      made.received.push_back(number);
+    }
+  }
+  return made;
+}
+
+void take_balanced_routes(Unrouted& made, const TradeRoutes& routes) {
+  Program& program = made.program;
+  program.algorithm = "balanced";
+  program.borrows_links = routes.borrows_links;
+  for (std::size_t i = 0; i < made.received.size(); ++i)
+    program.recv_channels[i].route = routes.of(made.received[i]).front().route.reversed();
+  for (std::size_t i = 0; i < made.sent.size(); ++i) {
+    const std::span<const SplitPath> paths = routes.of(made.sent[i]);
+    ChannelEnd& channel = program.send_channels[i];
+    channel.route = paths.front().route;
+    channel.relayed = paths.front().relayed;
+    if (paths.size() == 1) continue;
+    channel.split = program.splits.size();
+    program.splits.emplace_back(paths.begin(), paths.end());
+  }
+}
+
+void take_direct_routes(Program& program, const Map& map, NodeId member) {
+  program.algorithm = "direct";
+  const AdjacencyTable adjacency(map);
+  std::optional<Paths> paths;
+  const auto route_to = [&](NodeId peer) {
+    for (Route& route : plain_routes(map.shape(), member, peer)) {
+      take_steps(route.hops() / 4);
+      if (adjacency.follow(member, route, [](NodeId, Direction) {})) return std::move(route);
+    }
+    return (paths ? *paths : paths.emplace(map, member)).route(peer);
+  };
+  for (ChannelEnd& channel : program.recv_channels) channel.route = route_to(channel.peer);
+  for (ChannelEnd& channel : program.send_channels) {
+    channel.route = route_to(channel.peer);
+    channel.relayed = channel.route.hops() > 1;
+  }
+}
+
+// Lanes are no way to a neighbour, and borrowing them may cost two more crossings of the grid.
+bool takes_express_lanes(const CommTopology& topology, const Problem& problem) {
+  const Shape& shape = topology.map.shape();
+  const std::size_t members = topology.members.size();
+  return topology.may_borrow() && 2 * problem.trades->count > members * members &&
+         topology.speed.transmission(problem.bytes) >
+             topology.speed.latency * (shape.rows + shape.columns) &&
+         ExpressLanes::suit(topology.map);
+}
+
+void take_express_lanes(Program& program, const Map& map, NodeId member) {
+  program.algorithm = "express";
+  program.borrows_links = true;
+  const AdjacencyTable adjacency(map);
+  const ExpressLanes lanes(adjacency, member);
+  for (ChannelEnd& channel : program.send_channels) {
+    channel.route = lanes.route(channel.peer);
+    channel.relayed = false;
+  }
+}
+
+// Far trades leave first, so that relays pass them on while the near ones keep all ports busy.
+// Lanes must be the same on every map, so this goes by the distance on a whole grid.
+void send_far_trades_first(Program& program, const Shape& shape, NodeId member) {
+  // The hops, and then which way. All nodes so take their peers in the same order, and no two begin
+  // by sending to one port.
+  const auto place = [&](const Lane& lane) -> std::tuple<std::size_t, int, int> {
+    const Step& step = lane.steps.front();
+    if (step.sinks.empty()) return {};
+    const NodeId peer = program.send_channels[step.sinks.front()].peer;
+    return {fewest_hops(shape, member, peer),
+            (shape.row(peer) - shape.row(member) + shape.rows) % shape.rows,
+            (shape.column(peer) - shape.column(member) + shape.columns) % shape.columns};
+  };
+  std::ranges::stable_sort(program.lanes, std::greater(), place);
+  for (Lane& lane : program.lanes) lane.priority = std::get<0>(place(lane)) > 1 ? 1 : 0;
+}
+
+}  // namespace
+
+Program ExchangePlanner::program(const CommTopology& topology, const Problem& problem,
+                                 NodeId member) {
+  Unrouted made = lanes_of(topology, problem, member);
+  Program& program = made.program;
+  if (problem.trades->is_whole) {
+    const Latest& latest = routes_for(topology, problem, program.packet_bytes);
+    take_balanced_routes(made, latest.routes);
+    program.flows_hash = latest.hash;
+  } else {
+    take_direct_routes(program, topology.map, member);
+    if (takes_express_lanes(topology, problem)) take_express_lanes(program, topology.map, member);
+  }
+  send_far_trades_first(program, topology.map.shape(), member);
+  program.channels_hash = hash_of_channels(program, member);
+  return std::move(program);
+}
+
+Load ExchangePlanner::load(const CommTopology& topology, const Problem& problem) {
+  Load load(topology);
+  for (const NodeId member : topology.members) {
+    const Program own = program(topology, problem, member);
+    for (const Lane& lane : own.lanes) {
+      const Step& step = lane.steps.front();
+      if (step.sinks.empty()) continue;
+      const ChannelEnd& channel = own.send_channels[step.sinks.front()];
+      NodeId sender = member;
+      for (const Route& stage : channel.route.stages()) {
+        FlowRoute way{stage, channel.relayed};
+        if (channel.split) way.split = own.splits[*channel.split];
+        load.add(sender, way, static_cast<double>(step.range.size));
+        sender = stage.end(topology.map.shape(), sender);
+      }
+    }
+  }
+  return load;
+}
+
+Choice ExchangePlanner::explain(const CommTopology& topology, const Problem& problem) {
+  using enum Resource::Kind;
+  const Load all = load(topology, problem);
+  const Cost cost = cost_of(topology, problem);
+  const Prediction prediction = predict(
+      cost, topology, problem, {all.fullest(), all.fullest({port_out, port_in, link}).seconds()});
+  if (problem.trades->is_whole) {
+    return {{{"balanced", "routes that spread the whole pattern's load", cost, prediction}},
+            "the pattern has a name"};
+  }
+  if (takes_express_lanes(topology, problem)) {
+    return {{{"express", "lanes of four links, which pass most ports by", cost, prediction}},
+            "most nodes trade with most, and there are routers"};
+  }
+  return {{{"direct", "each trade along its row and then its column", cost, prediction}},
+          "each node knows only its own trades"};
+}
+
+const ExchangePlanner::Latest& ExchangePlanner::routes_for(const CommTopology& topology,
+                                                           const Problem& problem,
+                                                           std::size_t packet_bytes) {
+  const std::uint64_t trades = problem.trades->hash;
+  if (latest_ && latest_->trades == trades && latest_->unit == problem.unit &&
+      latest_->map == topology.map) {
+    return *latest_;
+  }
+  TradeRoutes routes = balanced_routes(topology, problem, packet_bytes);
+  std::uint64_t hash = trades;
+  for (const SplitPath& path : routes.paths) {
+    const std::string& runs = path.route.bytes();
+    hash = XXH3_64bits_withSeed(runs.data(), runs.size(),
+                                hash + 2 * path.parts + (path.relayed ? 1 : 0));
+  }
+  return latest_.emplace(Latest{topology.map, trades, problem.unit, std::move(routes), hash});
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,44 @@
+// Plans exchanges and all-to-alls.
+//
+// Each trade is one channel from its sender to its receiver, with a lane of its own at each end.
+// No lane waits for another, so no exchange can deadlock, and a node on the way needs no part in
+// the plan. All that there is to choose is the routes:
+//
+//   balanced   Every node knows all trades, and finds the same routes for all (balancing.hpp).
+//   direct     A node knows only its own trades, and relays each along a plain route.
+//   express    Likewise, but most nodes trade with most, and routers help (express_lanes.hpp).
+#pragma once
+
+#include <optional>
+
+#include "plan/exchange/balancing.hpp"
+#include "plan/planner.hpp"
+
+namespace gridcast::plan {
+
+class ExchangePlanner {
+ public:
+  // Only the routes depend on the map's cuts and rates. So an exchange that is under way can go on
+  // with the program for a later map.
+  Program program(const CommTopology& topology, const Problem& problem, NodeId member);
+  // These two need the trades of all members.
+  Load load(const CommTopology& topology, const Problem& problem);
+  Choice explain(const CommTopology& topology, const Problem& problem);
+
+ private:
+  // Nodes in one process share a planner, and ask for the same routes one after another.
+  struct Latest {
+    Map map;
+    std::uint64_t trades = 0;
+    std::size_t unit = 0;
+    TradeRoutes routes;
+    std::uint64_t hash = 0;
+  };
+
+  const Latest& routes_for(const CommTopology& topology, const Problem& problem,
+                           std::size_t packet_bytes);
+
+  std::optional<Latest> latest_;
+};
+
+}  // namespace gridcast::plan

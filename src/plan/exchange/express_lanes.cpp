@@ -1,0 +1,116 @@
+#include "plan/exchange/express_lanes.hpp"
+
+#include <xxhash.h>
+
+#include <ranges>
+
+#include "grid/paths.hpp"
+#include "plan/exchange/plain_routes.hpp"
+#include "plan/steps.hpp"
+
+namespace gridcast::plan {
+namespace {
+
+using enum Direction;
+
+constexpr std::array kTiling = {east, west, north, south};
+constexpr double kMostShareOfPorts = 0.85;  // Lanes load the ports less evenly than relays do.
+
+}  // namespace
+
+ExpressLanes::ExpressLanes(const AdjacencyTable& adjacency, NodeId source)
+    : adjacency_(adjacency), source_(source), ports_(adjacency.shape().size(), -1) {
+  take_steps(adjacency.links());
+  std::vector<NodeId> reached = {source};
+  ports_[index(source)] = 0;
+  for (std::size_t next = 0; next < reached.size(); ++next) {
+    const NodeId sender = reached[next];
+    for (const Direction travel : kDirections) {
+      if (!sends(sender, travel)) continue;
+      for (auto node = adjacency.across(sender, travel); node;
+           node = sends(*node, travel) ? std::nullopt : adjacency.across(*node, travel)) {
+        if (ports_[index(*node)] >= 0) continue;
+        ports_[index(*node)] = ports_[index(sender)] + 1;
+        reached.push_back(*node);
+      }
+    }
+  }
+}
+
+bool ExpressLanes::sends(NodeId node, Direction direction) const {
+  const Shape& shape = adjacency_.shape();
+  const std::size_t diagonal = shape.column(node) + (kTiling.size() - 1) * shape.row(node);
+  return kTiling[diagonal % kTiling.size()] == direction ||
+         std::ranges::any_of(kDirections,
+                             [&](Direction way) { return !adjacency_.across(node, way); });
+}
+
+std::optional<std::pair<NodeId, std::size_t>> ExpressLanes::sender_into(NodeId node,
+                                                                        Direction travel) const {
+  std::size_t hops = 1;
+  for (auto behind = adjacency_.across(node, opposite(travel)); behind && behind != node;
+       behind = adjacency_.across(*behind, opposite(travel)), ++hops) {
+    if (sends(*behind, travel)) return std::pair(*behind, hops);
+  }
+  return std::nullopt;
+}
+
+std::size_t ExpressLanes::nodes_that_reach(NodeId node) const {
+  std::vector<bool> is_found(ports_.size());
+  std::vector<NodeId> found = {node};
+  is_found[index(node)] = true;
+  for (std::size_t next = 0; next < found.size(); ++next) {
+    for (const Direction travel : kDirections) {
+      const auto sender = sender_into(found[next], travel);
+      if (!sender || is_found[index(sender->first)]) continue;
+      is_found[index(sender->first)] = true;
+      found.push_back(sender->first);
+    }
+  }
+  return found.size();
+}
+
+bool ExpressLanes::suit(const Map& map) {
+  const AdjacencyTable adjacency(map);
+  const std::vector<NodeId> nodes = map.live_nodes();
+  const ExpressLanes lanes(adjacency, nodes.front());
+  const Paths paths(map, nodes.front());
+  double ports = 0;
+  double hops = 0;
+  for (const NodeId node : nodes) {
+    if (lanes.ports_[index(node)] < 0) return false;
+    ports += lanes.ports_[index(node)];
+    hops += paths.distance(node);
+  }
+  return ports < kMostShareOfPorts * hops && lanes.nodes_that_reach(nodes.front()) == nodes.size();
+}
+
+// Where several ways take equally few ports, a hash chooses, which spreads all pairs' loads evenly.
+Route ExpressLanes::route(NodeId to) const {
+  std::vector<Leg> legs;  // The last first.
+  for (NodeId node = to; node != source_;) {
+    std::uint64_t best = 0;
+    NodeId before = node;
+    legs.emplace_back();
+    for (const Direction travel : kDirections) {
+      const auto sender = sender_into(node, travel);
+      if (!sender || ports_[index(sender->first)] + 1 != ports_[index(node)]) continue;
+      const std::array ends = {source_, to, sender->first};
+      const std::uint64_t lot = XXH3_64bits(ends.data(), sizeof ends) | 1U;
+      if (lot < best) continue;
+      best = lot;
+      before = sender->first;
+      legs.back() = {travel, sender->second};
+    }
+    node = before;
+  }
+  take_steps(legs.size() * kDirections.size());
+  Route route;
+  for (const Leg& leg : legs | std::views::reverse) {
+    if (!route.empty()) route.append_stop();
+    route.append(leg.direction, leg.hops);
+  }
+  return route;
+}
+
+}  // namespace gridcast::plan

@@ -1,0 +1,23 @@
+// Routes that need no search: along the row and then the column, or the other way about.
+#pragma once
+
+#include <array>
+
+#include "grid/route.hpp"
+
+namespace gridcast::plan {
+
+// The shorter way along one row or one column.
+struct Leg {
+  Direction direction{};
+  std::size_t hops = 0;
+};
+
+// The row's leg, and the column's.
+std::array<Leg, 2> legs_between(const Shape& shape, NodeId from, NodeId to);
+
+// With the row first, and with the column first. Either may cross damage. If all nodes have the
+// same pattern of peers and all take the first, every port relays the same number of bytes.
+std::array<Route, 2> plain_routes(const Shape& shape, NodeId from, NodeId to);
+
+}  // namespace gridcast::plan
