@@ -61,7 +61,10 @@ typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
   GRIDCAST_REDUCE_SCATTER = 6,
   GRIDCAST_BARRIER = 7,
   GRIDCAST_HALO = 8,
-  GRIDCAST_SPLIT = 9 /* Only in outcomes. */
+  GRIDCAST_SPLIT = 9, /* Only in outcomes. */
+  GRIDCAST_EXCHANGE = 11,
+  GRIDCAST_ALLTOALL = 12,
+  GRIDCAST_ALLTOALLV = 13
 } gridcast_collective;
 
 typedef enum gridcast_type GRIDCAST_ANY_NUMBER {
@@ -173,6 +176,34 @@ GRIDCAST_NODISCARD gridcast_status gridcast_halo(gridcast_comm* comm, const void
                                                  void* from_sides, size_t count,
                                                  gridcast_type type);
 
+typedef struct gridcast_peer_count {
+  int peer;
+  size_t count;
+} gridcast_peer_count;
+
+/* One rank's part in an exchange, as gridcast::Pattern. It is read only while a call is made or
+ * started. `name` may be NULL. */
+typedef struct gridcast_pattern {
+  const char* name;
+  const gridcast_peer_count* sends;
+  size_t send_count;
+  const gridcast_peer_count* receives;
+  size_t receive_count;
+} gridcast_pattern;
+
+GRIDCAST_NODISCARD gridcast_status gridcast_exchange(gridcast_comm* comm,
+                                                     const gridcast_pattern* pattern,
+                                                     const void* to_peers, void* from_peers,
+                                                     gridcast_type type);
+/* `count` is the number of elements in each rank's block. */
+GRIDCAST_NODISCARD gridcast_status gridcast_alltoall(gridcast_comm* comm, const void* to_all,
+                                                     void* from_all, size_t count,
+                                                     gridcast_type type);
+GRIDCAST_NODISCARD gridcast_status gridcast_alltoallv(gridcast_comm* comm, const void* to_all,
+                                                      const size_t* send_counts, void* from_all,
+                                                      const size_t* receive_counts,
+                                                      gridcast_type type);
+
 /* Sets into[i] = into[i] (op) from[i]. It must be associative and commutative. It runs on the
  * library's thread, and the data need not be aligned. */
 typedef void (*gridcast_combine)(void* into, const void* from, size_t count, void* context);
@@ -194,6 +225,9 @@ typedef struct gridcast_call {
   /* Ranks whose signatures differ get GRIDCAST_MISMATCH. If it is NULL, they must give the same
    * `combine` from the same executable or library. `context` is never compared. */
   const char* signature;
+  /* Each of these is read only for its own collective, so older binaries need not have them. */
+  const gridcast_pattern* pattern; /* For GRIDCAST_EXCHANGE. */
+  const size_t* receive_counts;    /* For GRIDCAST_ALLTOALLV, whose `counts` are sent. */
 } gridcast_call;
 
 GRIDCAST_NODISCARD gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call);

@@ -13,6 +13,9 @@ class Fortran(FortranTest):
             output = self.assertEnds(job)
             self.assertEqual((output.count("passed"), output.count("restarted")), (6, 1), output)
 
+    def test_a_program_trades_with_its_peers_and_hears_of_its_mistakes(self) -> None:
+        self.check("exchanges")
+
     def test_a_string_moves_with_its_own_length(self) -> None:
         self.check("buffers", "strings")
 

@@ -22,6 +22,11 @@ static_assert(GRIDCAST_BARRIER == int(Collective::barrier) &&
               GRIDCAST_C128 == int(Type::c128) && GRIDCAST_CUSTOM == int(Op::custom) &&
               GRIDCAST_NORTH == int(Direction::north));
 
+static_assert(GRIDCAST_EXCHANGE == int(Collective::exchange) &&
+              GRIDCAST_ALLTOALLV == int(Collective::alltoallv));
+static_assert(sizeof(gridcast_peer_count) == sizeof(PeerCount) &&
+              offsetof(gridcast_peer_count, count) == offsetof(PeerCount, count));
+
 template <class Enum>
 Enum one_of(unsigned value, Enum highest, const char* what) {
   if (value <= unsigned(highest)) return Enum(value);
@@ -38,9 +43,17 @@ std::span<Byte> bytes_at(Void* start, std::size_t size, const char* what) {
   return {static_cast<Byte*>(size == 0 ? start : required(start, what)), addressable(size)};
 }
 
+std::span<const PeerCount> listed(const gridcast_pattern* pattern, bool sent) {
+  required(pattern, "the pattern");
+  const std::size_t size = sent ? pattern->send_count : pattern->receive_count;
+  if (size == 0) return {};
+  const auto* first = required(sent ? pattern->sends : pattern->receives, "a pattern's list");
+  return {reinterpret_cast<const PeerCount*>(first), addressable(size)};
+}
+
 // The buffers come early, so that the output is zeroed if anything after them is refused.
 void translate(const Communicator& communicator, const gridcast_call& call, Call& result) {
-  result.collective = one_of(call.collective, Collective::split, "gridcast_collective");
+  result.collective = one_of(call.collective, Collective::alltoallv, "gridcast_collective");
   result.root = call.root;
   result.input = bytes_at<const std::byte>(call.input, call.input_bytes, "the input");
   result.output = bytes_at<std::byte>(call.output, call.output_bytes, "the output");
@@ -48,6 +61,13 @@ void translate(const Communicator& communicator, const gridcast_call& call, Call
   result.element_size = call.element_size;
   result.op = one_of(call.op, Op::custom, "gridcast_op");
   if (call.counts != nullptr) result.counts = {call.counts, std::size_t(communicator.size())};
+  if (result.collective == Collective::exchange) {
+    result.sends = listed(call.pattern, true);
+    result.receives = listed(call.pattern, false);
+    if (call.pattern->name != nullptr) result.pattern_name = call.pattern->name;
+  }
+  if (result.collective == Collective::alltoallv && call.receive_counts != nullptr)
+    result.receive_counts = {call.receive_counts, std::size_t(communicator.size())};
   if (call.combine != nullptr) result.combine = operation_of(call);
   if (call.signature != nullptr) result.signature = call.signature;
   if (result.signature.empty() && result.op == Op::custom) {
@@ -88,7 +108,15 @@ gridcast_status start(Communicator& communicator, Call call, gridcast_request** 
 }
 
 // How much of a collective's data one buffer holds.
-enum class Holds { count, count_at_root, all_blocks, all_blocks_at_root, four_sides };
+enum class Holds {
+  count,
+  count_at_root,
+  all_blocks,
+  all_blocks_at_root,
+  four_sides,
+  sent,
+  received
+};
 
 template <class Void>
 struct Buffer {
@@ -101,18 +129,34 @@ std::size_t times(std::size_t left, std::size_t right) {
   return addressable(__builtin_mul_overflow(left, right, &product) ? SIZE_MAX : product);
 }
 
+std::size_t all_of(const std::size_t* counts, const Communicator& communicator) {
+  std::size_t all = 0;
+  for (Rank rank = 0; rank < communicator.size(); ++rank) {
+    all = addressable(all + addressable(counts[rank]));
+  }
+  return all;
+}
+
+std::size_t traded(const Communicator& communicator, const gridcast_call& call, bool sent) {
+  if (call.collective == GRIDCAST_ALLTOALLV)
+    return all_of(required(sent ? call.counts : call.receive_counts, "a list of counts"),
+                  communicator);
+  std::size_t all = 0;
+  for (const PeerCount& message : listed(call.pattern, sent))
+    all = addressable(all + addressable(message.count));
+  return all;
+}
+
 std::size_t elements(Holds holds, const Communicator& communicator, const gridcast_call& call,
                      std::size_t count) {
   const bool at_root = holds == Holds::count_at_root || holds == Holds::all_blocks_at_root;
   if (at_root && communicator.rank() != call.root) return 0;
   if (holds == Holds::count || holds == Holds::count_at_root) return count;
   if (holds == Holds::four_sides) return times(count, kDirections.size());
+  if (holds == Holds::sent || holds == Holds::received)
+    return traded(communicator, call, holds == Holds::sent);
   if (call.counts == nullptr) return times(count, communicator.size());
-  std::size_t all = 0;
-  for (Rank rank = 0; rank < communicator.size(); ++rank) {
-    all = addressable(all + addressable(call.counts[rank]));
-  }
-  return all;
+  return all_of(call.counts, communicator);
 }
 
 std::size_t size_of(gridcast_type type) {
@@ -269,4 +313,24 @@ gridcast_status gridcast_halo(gridcast_comm* comm, const void* to_sides, void* f
                               size_t count, gridcast_type type) {
   return run_sized(comm, {GRIDCAST_HALO, type, GRIDCAST_SUM, 0}, count,
                    {to_sides, Holds::four_sides}, {from_sides, Holds::four_sides});
+}
+
+gridcast_status gridcast_exchange(gridcast_comm* comm, const gridcast_pattern* pattern,
+                                  const void* to_peers, void* from_peers, gridcast_type type) {
+  return run_sized(comm, {.collective = GRIDCAST_EXCHANGE, .type = type, .pattern = pattern}, 0,
+                   {to_peers, Holds::sent}, {from_peers, Holds::received});
+}
+
+gridcast_status gridcast_alltoall(gridcast_comm* comm, const void* to_all, void* from_all,
+                                  size_t count, gridcast_type type) {
+  return run_sized(comm, {GRIDCAST_ALLTOALL, type}, count, {to_all, Holds::all_blocks},
+                   {from_all, Holds::all_blocks});
+}
+
+gridcast_status gridcast_alltoallv(gridcast_comm* comm, const void* to_all,
+                                   const size_t* send_counts, void* from_all,
+                                   const size_t* receive_counts, gridcast_type type) {
+  return run_sized(
+      comm, {.collective = GRIDCAST_ALLTOALLV, .type = type, .receive_counts = receive_counts}, 0,
+      {to_all, Holds::sent}, {from_all, Holds::received}, send_counts);
 }

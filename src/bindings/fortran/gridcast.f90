@@ -15,16 +15,17 @@ module gridcast
   use gridcast_c
   use gridcast_calls
   use gridcast_outcomes
+  use gridcast_patterns
   implicit none
   private
   public :: gridcast_join, gridcast_outcome, gridcast_grid, gridcast_place, gridcast_buffer, &
-    gridcast_bytes
+    gridcast_bytes, gridcast_pattern
   public :: gridcast_ok, gridcast_membership_changed, gridcast_root_gone, gridcast_mismatch, &
     gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, gridcast_pending, &
     gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error, gridcast_refused
   public :: gridcast_broadcast, gridcast_scatter, gridcast_gather, gridcast_allgather, &
     gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
-    gridcast_halo, gridcast_split
+    gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
   public :: gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
   ! The last index of a halo's buffers.
@@ -146,19 +147,22 @@ contains
   ! request uses them where they lie, so they must not be local to a routine that might return first.
   ! It is off for that risk. Turn it on for long calls, or where memory is short: in C++ a sum of 16
   ! MiB over loopback TCP took 20.4 ms against 26.8. See journal/decisions/endings.md.
-  subroutine start(comm, collective, request, input, output, op, root, counts, outcome, zero_copy)
+  subroutine start(comm, collective, request, input, output, op, root, counts, outcome, zero_copy, &
+    pattern, receive_counts)
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: collective
     type(gridcast_request), intent(out) :: request
     type(c_buffer), target, intent(in), optional :: input, output
-    integer, intent(in), optional :: op, root, counts(:)
+    integer, intent(in), optional :: op, root, counts(:), receive_counts(:)
+    type(gridcast_pattern), intent(in), optional :: pattern
     type(gridcast_outcome), intent(out), optional :: outcome
     logical, intent(in), optional :: zero_copy
     type(c_call) :: what
     what = c_call(collective)
     if (present(op)) what%op = op
     if (present(root)) what%root = root
-    call issue(held(comm), what, outcome, input, output, counts, request%handle, zero_copy)
+    call issue(held(comm), what, outcome, input, output, counts, request%handle, zero_copy, &
+      pattern, receive_counts)
     request%ticket = ticket_for(request%handle)
   end subroutine
 

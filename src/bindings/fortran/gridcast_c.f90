@@ -12,7 +12,7 @@ module gridcast_c
   enum, bind(c)
     enumerator :: gridcast_broadcast = 0, gridcast_scatter, gridcast_gather, gridcast_allgather, &
       gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
-      gridcast_halo, gridcast_split
+      gridcast_halo, gridcast_split, gridcast_exchange = 11, gridcast_alltoall, gridcast_alltoallv
   end enum
   enum, bind(c)
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max
@@ -42,6 +42,19 @@ module gridcast_c
     type(c_ptr) :: counts = c_null_ptr
     type(c_funptr) :: combine = c_null_funptr
     type(c_ptr) :: context = c_null_ptr, signature = c_null_ptr
+    type(c_ptr) :: pattern = c_null_ptr, receive_counts = c_null_ptr
+  end type
+
+  type, bind(c) :: c_peer_count
+    integer(c_int) :: peer
+    integer(c_size_t) :: count
+  end type
+
+  type, bind(c) :: c_pattern
+    type(c_ptr) :: name, sends
+    integer(c_size_t) :: send_count
+    type(c_ptr) :: receives
+    integer(c_size_t) :: receive_count
   end type
 
   type, bind(c) :: c_ticket

@@ -4,6 +4,7 @@ module gridcast_calls
   use gridcast_buffers
   use gridcast_c
   use gridcast_outcomes
+  use gridcast_patterns
   implicit none
   private
   public :: issue
@@ -11,15 +12,18 @@ module gridcast_calls
 contains
 
   ! A buffer that this rank lacks may be left out. With `request`, the collective only starts.
-  subroutine issue(comm, collective, outcome, input, output, counts, request, zero_copy)
+  subroutine issue(comm, collective, outcome, input, output, counts, request, zero_copy, pattern, &
+    receive_counts)
     type(c_ptr), value :: comm
     type(c_call), intent(in) :: collective
     type(gridcast_outcome), intent(out), optional :: outcome
     type(c_buffer), target, intent(in), optional :: input, output
-    integer, intent(in), optional :: counts(:)
+    integer, intent(in), optional :: counts(:), receive_counts(:)
     type(c_ptr), intent(out), optional :: request
     logical, intent(in), optional :: zero_copy
-    integer(c_size_t), allocatable, target :: wide_counts(:)
+    type(gridcast_pattern), target, intent(in), optional :: pattern
+    integer(c_size_t), allocatable, target :: wide_counts(:), wide_receive_counts(:)
+    type(c_pattern), target :: spelled
     character(:), allocatable :: flaw
     type(c_call) :: what
     type(c_buffer) :: from, to
@@ -30,14 +34,10 @@ contains
     if (.not. present(input)) from = emptied(to)
     if (.not. present(output)) to = emptied(from)
     if (c_associated(comm)) then  ! Otherwise the C API says that it is closed.
-      if (present(counts)) then
-        wide_counts = counts
-        if (size(counts) /= c_size(comm) .or. any(counts < 0)) then
-          flaw = "counts needs one number for each rank, and none negative"
-        else
-          what%counts = c_loc(wide_counts)
-        end if
-      end if
+      if (present(counts)) call widen(counts, wide_counts, what%counts)
+      if (present(receive_counts)) call widen(receive_counts, wide_receive_counts, what%receive_counts)
+      if (present(pattern)) call spell(pattern, spelled, flaw)
+      if (present(pattern) .and. .not. allocated(flaw)) what%pattern = c_loc(spelled)
       if (.not. allocated(flaw)) then
         call drop_unused(what, c_rank(comm), from, to, counts)
         call attach(what, from, to, flaw)
@@ -50,6 +50,18 @@ contains
     else
       call report(c_issue(comm, what, uncopied, request=request), outcome)
     end if
+  contains
+    subroutine widen(narrow, wide, address)
+      integer, intent(in) :: narrow(:)
+      integer(c_size_t), allocatable, target, intent(out) :: wide(:)
+      type(c_ptr), intent(inout) :: address
+      wide = narrow
+      if (size(narrow) /= c_size(comm) .or. any(narrow < 0)) then
+        flaw = "counts needs one number for each rank, and none negative"
+      else
+        address = c_loc(wide)
+      end if
+    end subroutine
   end subroutine
 
   ! A flaw does no harm in a buffer of which the call uses nothing. That matters most for gfortran's

@@ -25,7 +25,7 @@ macro(fill_in template)
   string(APPEND text_of_${template} "${text}")
   if(${template} STREQUAL "collectives")
     foreach(generic broadcast scatter gather allgather reduce reduce_in_place allreduce
-                    allreduce_in_place reduce_scatter halo)
+                    allreduce_in_place reduce_scatter halo exchange alltoall alltoallv)
       string(APPEND names_of_collectives "procedure, private, non_overridable :: ${generic}_${name}\n"
                                          "generic :: ${generic} => ${generic}_${name}\n")
     endforeach()

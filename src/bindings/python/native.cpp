@@ -75,9 +75,21 @@ struct Held {
   std::unique_ptr<Request, DeleteWithoutGil> request;
 };
 
+using Pairs = std::vector<std::pair<Rank, std::size_t>>;
+
+std::vector<PeerCount> peer_counts(const Pairs& pairs) {
+  std::vector<PeerCount> all;
+  all.reserve(pairs.size());
+  for (const auto& [peer, count] : pairs) all.push_back({peer, count});
+  return all;
+}
+
 Held start(Communicator& communicator, Collective collective, const py::object& input,
            const py::object& output, Type type, std::size_t element_size, Op op, Rank root,
-           const std::vector<std::size_t>& counts, std::string refusal, std::string signature) {
+           const std::vector<std::size_t>& counts, std::string refusal, std::string signature,
+           const std::string& pattern_name, const Pairs& sends, const Pairs& receives,
+           const std::vector<std::size_t>& receive_counts) {
+  const Pattern pattern{pattern_name, peer_counts(sends), peer_counts(receives)};
   Held held{{input, PyBUF_SIMPLE}, {output, PyBUF_WRITABLE}, nullptr};
   const Call call{.collective = collective,
                   .input = held.input.bytes(),
@@ -89,7 +101,11 @@ Held start(Communicator& communicator, Collective collective, const py::object& 
                   .counts = counts,
                   .refusal = std::move(refusal),
                   .signature = std::move(signature),
-                  .zero_copy = true};
+                  .zero_copy = true,
+                  .pattern_name = pattern.name,
+                  .sends = pattern.sends,
+                  .receives = pattern.receives,
+                  .receive_counts = receive_counts};
   {
     const GilReleased release;
     held.request.reset(new Request(communicator.start(call)));
@@ -126,7 +142,7 @@ Outcome wait_or_abandon(Held& held) {
 
 void define_words(py::module_& module) {
   py::enum_<Collective> collectives(module, "Collective");
-  for (int i = 0; i <= int(Collective::split); ++i) {
+  for (int i = 0; i <= int(Collective::alltoallv); ++i) {
     collectives.value(std::string(name(Collective(i))).c_str(), Collective(i));
   }
   py::enum_<Op>(module, "Op")

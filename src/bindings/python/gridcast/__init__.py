@@ -12,9 +12,10 @@ from ._native import Grid, JoinError, Outcome
 from .communicator import EAST, NORTH, SOUTH, WEST, Communicator, Request, abort, join
 from .failures import (DeadlineMissed, Evicted, Failure, Isolated, MembershipChanged, Mismatch,
                        Refused, RootGone)
+from .patterns import Pattern
 
 __all__ = [
     "join", "abort", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
     "JoinError", "Failure", "MembershipChanged", "RootGone", "Mismatch", "DeadlineMissed",
-    "Refused", "Evicted", "Isolated",
+    "Refused", "Evicted", "Isolated", "Pattern",
 ]

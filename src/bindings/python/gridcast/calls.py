@@ -5,11 +5,13 @@ So whatever can raise does so here, before anything is issued.
 """
 import operator
 import weakref
+from collections.abc import Iterable, Iterator
 
 import numpy
 
 from . import arrays, integers
 from ._native import Collective, Op, Type
+from .patterns import Pattern
 
 # The calls of requests that have not given their outcome, as weak references, and those of them
 # whose output is a copy.
@@ -25,7 +27,8 @@ class Call:
         self.element = Type.byte
         self.op = Op.sum
         self.root = 0
-        self.counts = []
+        self.counts, self.receive_counts = [], []
+        self.pattern = b"", [], []
         self.refusal = ""
         self.signature = ""
         self.number = None  # If the call is to return a number: makes it, given the members.
@@ -73,11 +76,21 @@ class Call:
         self._attach(source, target)
         self.element = arrays.element_type(self.source, self.target)
         self.signature += arrays.signature(self.target.dtype)
-        counts = [] if counts is None else [operator.index(count) for count in counts]
-        if not all(0 <= count < 2**63 for count in counts):
-            raise ValueError("a count is negative or too large")
-        self.counts = counts
+        self.counts = [] if counts is None else [_count(count) for count in counts]
         return self
+
+    def expect(self, counts: Iterable[int]) -> None:
+        self.receive_counts = [_count(count) for count in counts]
+
+    def trade_with(self, pattern: Pattern) -> None:
+        if not isinstance(pattern, Pattern):
+            raise TypeError(f"the pattern must be a gridcast.Pattern, not {type(pattern).__name__}")
+        # An iterator would be empty from the second call on.
+        if isinstance(pattern.sends, Iterator) or isinstance(pattern.receives, Iterator):
+            raise TypeError("a pattern's sends and receives are lists, and no iterators")
+        self.pattern = (split_name(pattern.name),
+                        [(int32(peer, "a peer"), _count(count)) for peer, count in pattern.sends],
+                        [(int32(peer, "a peer"), _count(count)) for peer, count in pattern.receives])
 
     def _attach(self, source, output):
         """Arrays with gaps between their fields are copied, and others are used where they lie."""
@@ -121,7 +134,7 @@ class Call:
     def start_on(self, native):
         return native.start(self.collective, self.source, self.target, self.element,
                             self.target.itemsize, self.op, self.root, self.counts, self.refusal,
-                            self.signature)
+                            self.signature, *self.pattern, self.receive_counts)
 
 
 def _came_from_signal_handler(error):
@@ -133,6 +146,13 @@ def _came_from_signal_handler(error):
             if any(it is caller for it in (value if type(value) is tuple else [value])):
                 return True
     return False
+
+
+def _count(count: int) -> int:
+    count = operator.index(count)
+    if not 0 <= count < 2**63:
+        raise ValueError("a count is negative or too large")
+    return count
 
 
 def int32(number, role):

@@ -3,10 +3,12 @@ import functools
 import inspect
 import os
 import sys
+from typing import Any, Iterable
 
 from . import _native, arrays
 from .calls import Call, int32, split_name
 from .failures import Failure, successful
+from .patterns import Pattern
 
 EAST, SOUTH, WEST, NORTH = range(4)
 
@@ -195,6 +197,21 @@ class Communicator:
     def halo(self, call, to_sides, from_sides):
         """Both arrays hold four equal sides, in the order EAST, SOUTH, WEST, NORTH."""
         call.fill(to_sides, from_sides)
+
+    @_collective
+    def exchange(self, call: Call, pattern: Pattern, to_peers: Any, from_peers: Any) -> None:
+        """The arrays hold the pattern's sends and its receives, end to end."""
+        call.fill(to_peers, from_peers).trade_with(pattern)
+
+    @_collective
+    def alltoall(self, call: Call, to_all: Any, from_all: Any) -> None:
+        """Block r of the input goes to rank r, and block r of the output comes from it."""
+        call.fill(to_all, from_all)
+
+    @_collective
+    def alltoallv(self, call: Call, to_all: Any, send_counts: Iterable[int], from_all: Any,
+                  receive_counts: Iterable[int]) -> None:
+        call.fill(to_all, from_all, counts=send_counts).expect(receive_counts)
 
     @_split
     def split(self, name, colour, key=0):
