@@ -1,6 +1,7 @@
 #include "workload/exchange_peers.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace gridcast::workload {

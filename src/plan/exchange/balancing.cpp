@@ -16,6 +16,7 @@
 #include "plan/exchange/balancing.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "grid/paths.hpp"
@@ -296,9 +297,8 @@ class Balancer {
         std::max(static_cast<double>(packet_bytes_),
                  least_seconds_ * topology_.speed.bytes_per_second / kMostStrands);
     const auto parts = part.is_part ? 1
-                                    : std::clamp<std::size_t>(
-                                          static_cast<std::size_t>(part.bytes / least_part + 0.5),
-                                          1, kMostStrands);
+                                    : std::clamp<std::size_t>(std::lround(part.bytes / least_part),
+                                                              1, kMostStrands);
     lay(part, -1);
     part.is_part = true;
     part.bytes /= static_cast<double>(parts);
