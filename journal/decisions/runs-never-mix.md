@@ -24,13 +24,13 @@ None changes who votes: they decide only which processes link, and which admissi
 
 ## Options
 
-None of the rejected ones was built.
+The rejected ones were not built, unless it says so.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
 | Who names a run of launchers? | All, from their random numbers, once each has said that it has met all. | The first machine, once all have been heard. A dead launcher then counts as come, unless a rule of 3 s guesses otherwise. |
 | And a run started by hand? | The nonce of the first map's ballot, which all agree on anyway. | A new field in the agreement. A name that the user gives, since a script gives its next job the same. |
-| What does a plain command do at a live run? | It says so, and waits. | Failing at once: the run may be the script's last job, which is just ending. |
+| What does a plain command do at a live run? | It says so, and waits for the run to end. | Failing at once: the run may be the script's last job, which is just ending. Failing after the usual 120 s, which was built first: a script that had lost one launcher would then skip a job every two minutes, and found a later one with the others' next. |
 | Whose commands must be equal? | The launchers', and those of the processes that call `join()`. | Only the launchers'. A program that fails *before* `join()` is not counted, so in `model 1; model 2` that rank's second would found with the others' first. The price is `--programs-differ` for `model input.$GRIDCAST_RANK`. |
 | Does a `join()` that never got in count? | The rank's later programs under that name are refused. | Counting it: a restarted script that skips a program fails once, and is then level with the wrong stage. Not counting it: a program that is killed in `join()` is replaced by the next. |
 | How do ranks learn the run and the key? | From the launcher's mailbox. | Variables, which a program's own settings outrank. |
@@ -39,6 +39,11 @@ None of the rejected ones was built.
 | What of a program with no launcher and no grid? | It is a job of one rank, unless a known variable shows another launcher. | Always refusing, which breaks `./model`. |
 
 By calculation, two named jobs of 64 ports each overlap in 0.8% of pairs. One then fails to start, and says why.
+
+## Seen
+
+The main job ran on 1,024 processes under 32 launchers on one busy machine (`benchmarks/machine-returns build/gridcast 32 32 --scale 200`). One launcher was
+killed and came back with `--rejoin`: the maps had 1,024, 992 and 1,024 nodes, with no wrong result and no conflict.
 
 ## What is left
 

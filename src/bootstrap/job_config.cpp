@@ -65,7 +65,7 @@ config::Settings with_run(config::Settings settings) {
 
 std::string command_digest(std::span<const std::string> command) {
   if (command.empty()) return "";
-  const std::string program = std::filesystem::path(command.front()).filename();
+  std::string program = std::filesystem::path(command.front()).filename();
   if (command.size() == 1) return program;
   std::string arguments;
   for (const std::string& word : command.subspan(1)) arguments += word + '\0';

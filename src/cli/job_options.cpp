@@ -83,7 +83,8 @@ void add_cluster_options(CLI::App& command, launch::Cluster& cluster) {
                .add_option("--port", cluster.first_port,
                            "The first of one port for each machine and node. On many: 7100.")
                ->check(CLI::Range(1, 65535)),
-           add_time(command, "--patience", cluster.patience, "For a machine that has not come."),
+           add_time(command, "--patience", cluster.patience, "For a machine that has not come.")
+               ->each([&cluster](const std::string&) { cluster.patience_given = true; }),
        }) {
     option->group("Many machines");
   }

@@ -46,12 +46,15 @@ Gathering::Verdict Gathering::tick() {
   GossipLog& gossip = launcher_.gossip;
   launcher_.own.refused_by.assign(gossip.refused_by().begin(), gossip.refused_by().end());
   gossip.stand(launcher_.own);
+  const Time due_before = give_up_at_;
   Verdict verdict = launcher_.layout.rejoin == RunId::none ? found() : rejoin();
   if (verdict.outcome != Outcome::waiting) return verdict;
   if (is_out_of_patience()) return {Outcome::given_up, verdict.why};
   if (++ticks_ % kReminderTicks == kFirstReminderTick) {
     const auto left = std::chrono::ceil<std::chrono::seconds>(give_up_at_ - Time::clock::now());
-    launcher_.tell(fmt::format("waiting up to {} s more, because {}", left.count(), verdict.why));
+    const std::string limit =
+        give_up_at_ == due_before ? fmt::format(" up to {} s more", left.count()) : "";
+    launcher_.tell(fmt::format("waiting{}, because {}", limit, verdict.why));
   }
   return verdict;
 }
@@ -88,6 +91,8 @@ Gathering::Verdict Gathering::found() {
                         first_few(gone), all_have_come ? "" : "; " + absence())};
   }
   if (!runs.empty()) {
+    // A script that lost its launcher is a job ahead of the other machines'. It must not get two.
+    if (!launcher_.job.cluster.patience_given) begin();
     const auto& [earlier, machine] = *runs.begin();
     return {.why = fmt::format(
                 "the launcher on {0} is of an earlier run, and this command founds a new one. To "

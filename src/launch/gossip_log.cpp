@@ -412,7 +412,9 @@ bool GossipLog::port_is_closed(std::size_t machine) const {
 bool GossipLog::has_gone(std::size_t machine) const {
   const LauncherStatus& founder = launcher_statuses_[machine];
   const auto replaces_it = [&](const auto& peer) {
-    return peer->who && peer->who->machine == machine && !was_there(*peer->who);
+    // The connection to its predecessor may linger.
+    return peer->channel->open() && peer->who && peer->who->machine == machine &&
+           peer->who->run == RunId::none && !was_there(*peer->who);
   };
   return machine != layout_.self && founder.beat > 0 &&
          (founder.left || port_is_closed(machine) || std::ranges::any_of(peers_, replaces_it));

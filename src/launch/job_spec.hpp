@@ -19,6 +19,7 @@ struct Cluster {
   std::filesystem::path wiring;  // Each node's own address, for a grid with real links.
   int first_port = 0;  // 0: any free ports on one machine, and layout.cpp's choice on many.
   Duration patience = std::chrono::seconds(120);  // For a machine that has not come yet.
+  bool patience_given = false;  // If not, it counts from the end of any earlier run on these hosts.
 };
 
 struct JobSpec {

@@ -12,8 +12,9 @@ NEXT_JOB = {"INPUT": "100"}
 
 class ALostMachine(JobTest):
     def on(self, machine: int, *flags: str, **options: object) -> Process:
-        return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), "--state", f"state {machine}",
-                           *flags, "--", "sh", "-c", "exec \"$0\" # it's quoted", self.program("sums_its_input"), **options)
+        return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3),
+                           "--state", f"state {machine}", *flags, "--",
+                           "sh", "-c", "exec \"$0\" # it's quoted", self.program("sums_its_input"), **options)
 
     def setUp(self) -> None:
         super().setUp()
@@ -33,7 +34,8 @@ class ALostMachine(JobTest):
         line = re.compile(rf"run this on {self.network}.3: (.*)\n")
         self.assertTrue(within(PATIENCE, lambda: line.search(self.others[0].output())), self.others[0].output())
         (told,) = line.findall(self.others[0].output())
-        self.assertEqual(line.findall(self.assertEnds(self.spawn(GRIDCAST, "status", "state 1", "--patience", "3s"))), [told])
+        status = self.spawn(GRIDCAST, "status", "state 1", "--patience", "3s")
+        self.assertEqual(line.findall(self.assertEnds(status)), [told])
         self.assertFinishes(self.spawn("sh", "-c", told))
 
     def test_is_kept_out_with_the_plain_command_which_leaves_the_runs_name_in_its_state_folder(self) -> None:
@@ -45,8 +47,20 @@ class ALostMachine(JobTest):
         new.end()
         self.assertFinishes(self.on(2, "--rejoin", run))
 
+    def test_whose_script_has_gone_on_waits_beyond_its_usual_patience_for_the_others_to_follow(self) -> None:
+        """If it gave up, they would found their next job with the one after that."""
+        ahead = self.on(2, variables=NEXT_JOB)
+        ahead.must_say("is of an earlier run")
+        self.assertIsNone(ahead.exit_code(122), ahead.output())
+        (self.folder / "enough").touch()
+        for launcher in self.others:
+            self.assertIn("the sum is 2\n", self.assertEnds(launcher, 1))
+        for launcher in ahead, self.on(0, variables=NEXT_JOB), self.on(1, variables=NEXT_JOB):
+            self.assertIn("the sum is 300\n", self.assertEnds(launcher))
+
     def test_is_refused_if_it_names_another_run_or_none(self) -> None:
-        for name, why in ("0123456789abcdef", "the other machines are of run"), ("latest", "names no run"), ("", "names no run"):
+        for name, why in (("0123456789abcdef", "the other machines are of run"),
+                          ("latest", "names no run"), ("", "names no run")):
             self.assertIn(why, self.assertEnds(self.on(2, "--rejoin", name), 2))
 
     def test_founds_nothing_with_others_that_all_name_a_run_that_is_over(self) -> None:
@@ -65,14 +79,16 @@ class Founders(JobTest):
 
     def test_need_equal_commands_unless_all_say_that_they_differ(self) -> None:
         for differ, code in (("off", "off"), 2), (("on", "off"), 2), (("on", "on"), 0):
-            launchers = [self.launch("--grid", "2x1", *self.cluster(machine, 2), f"--programs-differ={differ[machine]}", "--",
+            launchers = [self.launch("--grid", "2x1", *self.cluster(machine, 2),
+                                     f"--programs-differ={differ[machine]}", "--",
                                      self.program("sums_its_input"), machine) for machine in range(2)]
             for launcher in launchers:
                 self.assertIn("add --programs-differ" if code else "the sum is 2", self.assertEnds(launcher, code))
 
     def test_give_up_if_one_is_killed_and_its_script_goes_on_to_the_next_job(self) -> None:
         def on(machine: int, **options: object) -> Process:
-            return self.launch("--grid", "3x1", *self.cluster(machine, 3), "--", self.program("sums_its_input"), **options)
+            return self.launch("--grid", "3x1", *self.cluster(machine, 3), "--",
+                               self.program("sums_its_input"), **options)
 
         waits, killed = on(0), on(1)
         waits.must_say(f"have not come yet: {self.network}.3.")
@@ -117,8 +133,8 @@ class Founders(JobTest):
         jobs = {}
         for value, task in (1, 0), (100, 1):
             (self.folder / str(value)).mkdir()
-            jobs[value] = self.spawn(*mpirun, "-n", 2, "sh", "-c", late, task, GRIDCAST, "run", "--grid", "2x2", "--key-file", self.key,
-                                     "--", self.program("sums_its_input"),
+            jobs[value] = self.spawn(*mpirun, "-n", 2, "sh", "-c", late, task, GRIDCAST, "run", "--grid", "2x2",
+                                     "--key-file", self.key, "--", self.program("sums_its_input"),
                                      variables={"INPUT": str(value), "TMPDIR": str(self.folder / str(value))})
         for value, job in jobs.items():
             self.assertEqual(self.assertEnds(job).count(f"the sum is {4 * value}\n"), 4, job.output())
@@ -142,7 +158,8 @@ class Stages(JobTest):
     def kill_rank_3(self, job: Process, folder: str, joins: int) -> None:
         wait_until(lambda: job.output().count("] joined") == joins, "the stage")
         os.kill(int((self.folder / folder / "pid-3").read_text()), signal.SIGKILL)
-        wait_until(lambda: job.output().count("] joined") > joins or "is in join() number" in job.output(), "its next program")
+        wait_until(lambda: job.output().count("] joined") > joins or "is in join() number" in job.output(),
+                   "its next program")
         self.assertEqual(job.output().count("] joined"), joins, job.output())
 
     def test_a_ranks_second_program_does_not_enter_the_others_first(self) -> None:
@@ -157,10 +174,12 @@ class Stages(JobTest):
         (self.folder / "1/enough").touch()
         self.kill_rank_3(job, "100", joins=8)
         (self.folder / "100/enough").touch()
-        self.assertEqual(sorted(re.findall(r"the sum is (\d+)", self.assertEnds(job, 137))), ["300"] * 3 + ["4"] * 4)
+        sums = re.findall(r"the sum is (\d+)", self.assertEnds(job, 137))
+        self.assertEqual(sorted(sums), ["300"] * 3 + ["4"] * 4)
 
     def test_a_restarted_rank_may_skip_a_program_if_each_has_its_own_name(self) -> None:
-        job = self.script("[ -e 1/pid-$GRIDCAST_RANK ] || stage 1; export GRIDCAST_JOB_NAME=model; stage 100", "--restarts", 1)
+        job = self.script("[ -e 1/pid-$GRIDCAST_RANK ] || stage 1; export GRIDCAST_JOB_NAME=model; stage 100",
+                          "--restarts", 1)
         (self.folder / "1/enough").touch()
         wait_until(lambda: job.output().count("] joined") == 8, "the second stage")
         os.kill(int((self.folder / "100/pid-3").read_text()), signal.SIGKILL)
@@ -176,7 +195,8 @@ class Stages(JobTest):
 
     def test_a_program_that_is_killed_inside_join_is_not_stood_in_for_by_the_next(self) -> None:
         job = self.script("""touch 1/enough 100/enough
-                             [ $GRIDCAST_RANK = 3 ] || until [ -e killed ]; do sleep 0.05; done; stage 1; touch killed; stage 100""",
+                             [ $GRIDCAST_RANK = 3 ] || until [ -e killed ]; do sleep 0.05; done
+                             stage 1; touch killed; stage 100""",
                           "--start-timeout", "20s")
         wait_until(lambda: list(self.folder.glob("gridcast-*/joining-3")), "rank 3 to call join()")
         os.kill(int((self.folder / "1/pid-3").read_text()), signal.SIGKILL)
