@@ -30,13 +30,15 @@ RunId run_of_lives(const std::vector<LauncherStatus>& founders) {
 
 }  // namespace
 
-// Paths and addresses may differ from machine to machine, so they are left out of the job.
+// Paths and addresses may differ from machine to machine, so they are left out of the job. So may
+// the program's folder, but not from life to life of one machine.
 LauncherStatus first_status(const JobSpec& job, const JobLayout& layout) {
   return {
       .job = digest(fmt::format("{} {} {} {} {}", job.map.shape().describe(),
                                 config::nodes_text(job.map.live_nodes()),
                                 config::links_text(job.map.cuts()), job.ranks_per_node, job.terms)),
-      .command = job.terms.empty() ? digest(bootstrap::command_digest(job.program)) : 0,
+      .command = job.terms.empty() ? digest(fmt::to_string(fmt::join(job.program, "\n"))) : 0,
+      .command_less_folder = job.terms.empty() ? digest(bootstrap::command_digest(job.program)) : 0,
       .programs_differ = layout.programs_differ,
       .port = digest(fmt::format("{} {}", os::machine_identity(),
                                  layout.machines[layout.self].address.text()))};
@@ -131,8 +133,8 @@ std::string Gathering::differences() const {
         "on {}. Run the same command on every machine",
         first_few(other_jobs));
   }
-  const auto others =
-      launcher_.machines_that([&](const auto& it, auto) { return it.command != own.command; });
+  const auto others = launcher_.machines_that(
+      [&](const auto& it, auto) { return it.command_less_folder != own.command_less_folder; });
   if (others.empty() || std::ranges::all_of(launcher_.statuses(), &LauncherStatus::programs_differ))
     return "";
   return fmt::format(

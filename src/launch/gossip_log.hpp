@@ -54,9 +54,10 @@ struct Introduction {
 struct LauncherStatus {
   std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
   std::uint64_t life = 0;
-  std::uint64_t job = 0;         // A fingerprint of what must be the same on every machine.
-  std::uint64_t command = 0;     // Another, of the program and its arguments,
-  bool programs_differ = false;  // which it lets differ from the others'.
+  std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
+  std::uint64_t command = 0;  // Another, of the program and its arguments,
+  std::uint64_t command_less_folder = 0;  // and the one that founders must share,
+  bool programs_differ = false;           // unless all say this.
   std::uint64_t port = 0;  // Another, of its address and the running kernel in which it holds that.
   bool has_met_all = false;  // As a founder.
   bool began = false;        // It has started its ranks.
@@ -74,9 +75,9 @@ struct LauncherStatus {
   std::vector<std::uint32_t> refused_by;
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
   auto fields() {
-    return std::tie(beat, life, job, command, programs_differ, port, has_met_all, began, joining,
-                    joined, left, idle, finishing, stopped, any_ended, census, stranded, order,
-                    refused_by, ended_without);
+    return std::tie(beat, life, job, command, command_less_folder, programs_differ, port,
+                    has_met_all, began, joining, joined, left, idle, finishing, stopped, any_ended,
+                    census, stranded, order, refused_by, ended_without);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

@@ -67,8 +67,8 @@ class Runs(OnThreeMachines):
         *_, lost = self.running()
         lost.end()
         (self.folder / "sums_its_input").symlink_to(self.program("sums_its_input"))
-        stranger = self.launch("--grid", "3x2", *self.cluster(2, 3), "--", self.folder / "sums_its_input")
-        self.assertKeptOut(stranger, "is of an earlier run")
+        stranger = self.launch("--grid", "3x2", *self.cluster(2, 3), *self.rejoin(), "--", self.folder / "sums_its_input")
+        self.assertKeptOut(stranger, "another program or other arguments")
 
     def test_the_same_command_on_all_machines_of_a_live_run_begins_no_job_and_says_so_on_each(self):
         *others, lost = self.running()
