@@ -1,5 +1,6 @@
 // The calls that make communicators, find them again by name, and let go of them.
 #include <algorithm>
+#include <set>
 
 #include "client/post.hpp"
 #include "engine/split_record.hpp"
