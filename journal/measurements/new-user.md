@@ -113,3 +113,25 @@ These remain:
 - An outcome says that a crashed rank "left", which is also the word for a good end. The launcher's line has the signal.
 - On an overloaded host, the benchmark on four machines said both that the CPU set its times and that the cause was not found.
 - `pip install .` compiles for 3 to 5 minutes, and only then finds out that it cannot fetch NumPy.
+
+## An independent check of founding and rejoining
+
+With only the manual, at `ab4e1a0f`: an install under a prefix, a program that checks every sum, and two network
+namespaces. A killed node, a killed launcher with `--rejoin`, `status`, `story` and `stop` worked as written.
+
+| then | result |
+| --- | --- |
+| 96 scripts of three jobs that differ in name or arguments, with a launcher late, killed, paused or stopped as they gather | No wrong sum and no hang. |
+| 48 more whose jobs differ only in their environment. All had `--patience 3s`. | 9 had wrong sums: a machine went on to its next job, and founded that with the others. |
+| 150 folders of the ocean's checkpoints from `82ee616`, with files missing, damaged, old or swapped | 59 ended with the right bits, and 91 were refused and left unchanged. |
+| 12 named jobs at once, and 6 under `mpirun` | All right. |
+
+These remained at `7ee864d2`. The manual now warns of the first four:
+
+- A script that loops over equal commands gets a wrong sum if one rank's member fails before `join()`.
+- After SIGTERM, a rank that saves and exits with 143 kills its node's other ranks in mid-save: 3 of 6 saved.
+- A script that is restarted by hand passes `GRIDCAST_REJOIN` to its next program, which then fails on every rank.
+- A `#!` script in another folder on each machine is refused, since its path is its interpreter's argument.
+- Under MPICH's `mpirun -pmi-port`, each process is a job of one rank, without a word.
+- After a node's restart and then its machine's, a sound link was called cut in 8 of 10 runs, and was back 12 s later.
+  `82ee616` did so in 9 of 10.
