@@ -66,6 +66,7 @@ class Scenario:
     corner: bool = False  # Run client/corners.cpp's program of this name, up to a "+", instead.
     nests: bool = False  # Lasting communicators have brief splits and subgroups of their own.
     all_types: bool = False  # Every type with every operation. Not together with `nuisances`.
+    trades: int = 0  # One call in so many is an exchange or an all-to-all.
     throws: int = 0  # Beside one request in so many, an exception is thrown and caught.
     window: int = 4  # One more than the most requests that stay open on a communicator.
     deadline_ms: int = 100  # Of the calls with a late rank.
@@ -148,6 +149,7 @@ class Scenario:
                 "least_bytes": self.least_bytes, "roots": ",".join(map(str, self.roots)),
                 "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires),
                 "nests": int(self.nests), "all_types": int(self.all_types), "throws": self.throws,
+                "trades": self.trades,
                 "window": self.window, "deadline_ms": self.deadline_ms, "orders": len(self.orders)}
         if self.dies_at_end is not None:
             keys["die_at_end"] = self.dies_at_end

@@ -79,7 +79,7 @@ def _job(
     job.splits = dice.choice(("", "twin", "rows,columns", "odd,rows"))
     job.most_bytes = dice.choice((30_000, 250_000, 1_000_000, 3_000_000))
     job.misuse, job.throws = dice.choice((0, 0, 60, 20)), dice.choice((0, 0, 30))
-    job.window = dice.choice((1, 4, 4, 13))
+    job.window, job.trades = dice.choice((1, 4, 4, 13)), (0, 2, 6)[seed % 3]
     emulate = dice.random() < (0.35 if by_hand else 0.8) or (
         not by_hand and name in ("crawl", "worn")
     )
@@ -237,6 +237,7 @@ QUICK = Scenario(
     splits="twin,rows",
     nests=True,
     all_types=True,
+    trades=4,
     throws=20,
     window=13,
     settings={"suspicion-timeout": "600s"},

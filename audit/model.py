@@ -3,6 +3,8 @@ import functools
 
 import numpy as np
 
+import traffic
+
 BLANK = 0xA5
 MASK = 2**64 - 1
 # The type of a lane, lanes in an element, and the operation.
@@ -119,10 +121,18 @@ class Success:
             output[:] = self.sent[root][self.block(rank)]
         elif op in ("gather", "allgather"):
             np.copyto(output, self.gathered[0], where=self.gathered[1])
+        elif op in traffic.COLLECTIVES:
+            self.deliver_trade(rank, output.reshape(-1, self.element_bytes))
         elif op == "halo":
             self.deliver_halo(rank, output.reshape(4, -1))
         else:
             output[:] = self.combined[self.block(rank) if op == "reduce_scatter" else slice(None)]
+
+    def deliver_trade(self, rank, elements):
+        pattern = self.issue["op"], len(self.world_ranks), self.issue["count"], self.issue["uneven"]
+        for sender, source, target in traffic.arrivals(*pattern, rank):
+            if sender in self.sent:
+                elements[target] = self.sent[sender].reshape(-1, self.element_bytes)[source]
 
     @functools.cached_property
     def member_at(self):

@@ -11,6 +11,7 @@
 #include "holdings.hpp"
 #include "orders.hpp"
 #include "script.hpp"
+#include "traffic.hpp"
 
 namespace audit {
 
@@ -61,7 +62,8 @@ class Arena {
     std::size_t bytes = 0;
   };
 
-  Arena(const AuditStep& step, Rank rank, int size, Dice dice) : step_(step) {
+  Arena(const AuditStep& step, Rank rank, int size, Dice dice)
+      : step_(step), traffic_(step, rank, size) {
     for (Rank each = 0; each < size && step.uneven != 0; ++each)
       counts_.push_back(step.block(each));
     measure(rank, size);
@@ -85,15 +87,18 @@ class Arena {
     // Communicator::broadcast() passes its one buffer as both.
     const bool both = step_.collective == Collective::broadcast && memory_.size() % 2 == 0;
     const std::span<std::byte> vector = in_.bytes != 0 ? input() : output();
-    return {.collective = step_.collective,
-            .input = both ? vector : input(),
-            .output = both ? vector : output(),
-            .type = element.type,
-            .element_size = element.bytes(),
-            .op = element.op,
-            .combine = element.op == Op::custom ? combine : nullptr,
-            .root = step_.has_root() ? step_.root : 0,
-            .counts = step_.has_blocks() ? gridcast::Counts(counts_) : gridcast::Counts()};
+    gridcast::Call call{
+        .collective = step_.collective,
+        .input = both ? vector : input(),
+        .output = both ? vector : output(),
+        .type = element.type,
+        .element_size = element.bytes(),
+        .op = element.op,
+        .combine = element.op == Op::custom ? combine : nullptr,
+        .root = step_.has_root() ? step_.root : 0,
+        .counts = step_.has_blocks() ? gridcast::Counts(counts_) : gridcast::Counts()};
+    traffic_.add_to(call);
+    return call;
   }
 
   Region in() const { return in_; }
@@ -122,6 +127,11 @@ class Arena {
   static constexpr std::byte kBlank{0xa5};
 
   void measure(Rank rank, int size) {
+    if (step_.trades()) {
+      in_.bytes = traffic_.elements_sent() * step_.element->bytes();
+      out_.bytes = traffic_.elements_received() * step_.element->bytes();
+      return;
+    }
     const std::size_t vector = step_.count * step_.element->bytes();
     const std::size_t mine = step_.block(rank) * step_.element->bytes();
     std::size_t whole = 0;
@@ -180,6 +190,7 @@ class Arena {
   }
 
   AuditStep step_;
+  AuditTraffic traffic_;
   std::vector<std::size_t> counts_;
   Region in_;
   Region out_;

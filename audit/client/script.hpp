@@ -86,6 +86,9 @@ inline constexpr std::array kElements = {
     Element{"c128_prod~", Type::c128, Op::prod, 8, 2},
 };
 
+// An exchange has a name if its `uneven` is at most this. A communicator remembers fewer.
+inline constexpr std::uint64_t kNamedPatterns = 40;
+
 struct AuditStep {
   Collective collective = Collective::barrier;
   const Element* element = &kElements[1];
@@ -107,6 +110,10 @@ struct AuditStep {
   bool has_blocks() const {
     return collective == Collective::scatter || collective == Collective::gather ||
            collective == Collective::allgather || collective == Collective::reduce_scatter;
+  }
+  bool trades() const {
+    return collective == Collective::exchange || collective == Collective::alltoall ||
+           collective == Collective::alltoallv;
   }
   bool reduces() const {
     return collective == Collective::reduce || collective == Collective::allreduce ||
@@ -157,6 +164,7 @@ struct AuditScript {
   int size = 0;
   bool halos = false;
   bool all_types = false;
+  std::uint64_t trade_odds = 0;  // Of an exchange or an all-to-all.
   std::uint64_t throw_odds = 0;  // Of an exception that is thrown and caught beside a new request.
   std::uint64_t window = 0;      // One more than the most requests that stay open.
   std::chrono::nanoseconds deadline{};
@@ -207,7 +215,18 @@ struct AuditScript {
                                                                     : 1;
     step.count = dice.one_in(16) ? 0 : 1 + bytes / step.element->bytes() / parts;
     if (step.has_blocks() && dice.one_in(2)) step.uneven = 1 + dice.below(1ULL << 48);
+    if (dice.one_in(trade_odds)) make_it_trade(step, bytes, dice);
     return step;
+  }
+
+  void make_it_trade(AuditStep& step, std::size_t bytes, Dice& dice) const {
+    using enum Collective;
+    step.collective = std::array{exchange, exchange, exchange, alltoall, alltoallv}[dice.below(5)];
+    step.count = 1 + bytes / step.element->bytes() / (step.collective == exchange ? 4 : size);
+    step.uneven = step.collective == alltoall ? 0 : kNamedPatterns + 1 + dice.below(1ULL << 48);
+    if (step.collective != exchange || dice.one_in(4)) return;
+    step.uneven = 1 + dice.below(dice.one_in(2) ? 3 : kNamedPatterns);
+    step.count = 1 + (most_bytes / 64 >> step.uneven % 3 * 5);
   }
 };
 
