@@ -70,6 +70,7 @@ json page_schedules(const workload::Workload& workload, std::span<const Period> 
   std::set<std::string> titles;
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
     const workload::WorkloadStep& step = workload.steps[number];
+    if (step.peers == workload::Peers::all) continue;  // It has too many flows to draw.
     if (has_schedule(step) && titles.insert(step_title(step)).second) steps.push_back(number);
   }
   const std::size_t room =
@@ -93,6 +94,8 @@ json damage_json(const Map& map) { return {{"dead", map.dead_nodes()}, {"cut", m
 std::string step_title(const workload::WorkloadStep& step) {
   std::string title(workload::name_in(workload::kOpNames, step.op));
   if (step.moves_data()) title += " " + observe::short_size(static_cast<double>(step.bytes()));
+  if (step.op == workload::StepOp::exchange)
+    title += fmt::format(" ({})", workload::name_in(workload::kPeersNames, step.peers));
   if (step.over != workload::Over::all)
     title += fmt::format(" over {}", workload::name_in(workload::kOverNames, step.over));
   return title;

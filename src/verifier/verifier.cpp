@@ -15,7 +15,6 @@ using Senders =
 
 void count_way(const ProcessNetwork::Way& way, Traffic::Flow flow, Senders& senders,
                Traffic& traffic) {
-  flow.route = way.path.route;
   flow.relayed = way.path.relayed && way.hops.size() > 1;
   for (const Hop& hop : way.hops) {
     Traffic::Node& tail = traffic.nodes[index(hop.tail)];
@@ -28,7 +27,16 @@ void count_way(const ProcessNetwork::Way& way, Traffic::Flow flow, Senders& send
       traffic.relayed_bytes += flow.bytes;
     }
   }
-  traffic.flows.push_back(std::move(flow));
+  const NodeId last = flow.to;
+  std::size_t hops = 0;
+  for (const Route& stage : way.path.route.stages()) {
+    hops += stage.hops();
+    flow.to = hops < way.hops.size() ? way.hops[hops].tail : last;
+    flow.route = stage;
+    traffic.flows.push_back(flow);
+    flow.from = flow.to;
+    ++flow.stage;
+  }
 }
 
 Traffic count_traffic(const ProcessNetwork& network, const SymbolicRun& run) {

@@ -29,7 +29,8 @@ enum class Flaw : std::uint8_t {
 
 // Payload only.
 struct Traffic {
-  // A channel between two nodes that carries at least a byte, or one path of a split one.
+  // A channel between two nodes that carries at least a byte, or one path of a split one. A route
+  // with stops gives one for each of its stages.
   struct Flow {
     NodeId from{};
     NodeId to{};

@@ -65,6 +65,18 @@ TEST(Route, LongRunsSurviveReversalAndForwarding) {
   EXPECT_EQ(route, Route(Direction::south));
 }
 
+TEST(Route, AStopPartsTwoRunsAndIsNoHop) {
+  Route route(Direction::east, 64);
+  route.append_stop();
+  route.append(Direction::east, 2);
+  EXPECT_EQ(route.stages(), (std::vector{Route(Direction::east, 64), Route(Direction::east, 2)}));
+  EXPECT_EQ(route.reversed(), Route(Direction::west, 66));
+  for (int hop = 0; hop < 64; ++hop) route.pop_front();
+  EXPECT_TRUE(route.is_at_stop());
+  route.leave_stop();
+  EXPECT_EQ(route, Route(Direction::east, 2));
+}
+
 TEST(Paths, StepAroundADeadNode) {
   Map map(Shape{3, 3, false});
   map.set_live(node_id(4), false);

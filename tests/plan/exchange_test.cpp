@@ -220,9 +220,9 @@ TEST(exchange_plans, a_fold_is_spread_over_many_rows) {
 TEST(exchange_plans, express_lanes_relieve_the_ports_of_an_all_to_all) {
   MapRandom random(6);
   for (const auto& [map, share] :
-       {std::pair(Map({16, 16}), 0.56), std::pair(Map({8, 8}), 0.9), std::pair(Map({6, 7}), 1.),
-        std::pair(Map({4, 16}), 1.), std::pair(Map({13, 15}), 1.),
-        std::pair(Map({12, 12, false}), 0.6),
+       {std::pair(Map({16, 16}), 0.56), std::pair(Map({8, 8}), 0.9), std::pair(Map({9, 9}), 1.),
+        std::pair(Map({3, 20, false}), 1.), std::pair(Map({4, 16}), 1.),
+        std::pair(Map({13, 15}), 1.), std::pair(Map({12, 12, false}), 0.6),
         std::pair(proofs::damaged(Map({12, 12}), 2, 2, random), 0.9)}) {
     const CommTopology topology = whole(map);
     const Amounts amounts = everyone(topology);
@@ -256,6 +256,15 @@ TEST(exchange_plans, planning_for_4096_nodes_takes_a_bounded_number_of_steps) {
   EXPECT_LE(budgets(damaged, eight_neighbours(damaged)), 11);
   EXPECT_LE(budgets(damaged, diagonal(damaged)), 11);
   EXPECT_LE(budgets(damaged, at_random(damaged, random)), 11);
+}
+
+TEST(exchange_plans, the_verifier_rejects_an_express_route_that_misses_its_stops) {
+  const CommTopology topology = whole(Shape{8, 8});
+  const Problem problem = problem_of(everyone(topology), false);
+  std::vector<Program> programs = proofs::programs_for(topology, problem);
+  Route& route = programs[0].send_channels[35].route;
+  route = route.reversed().reversed();
+  EXPECT_EQ(verifier::verify(topology, problem, programs).flaw, verifier::Flaw::link_conflict);
 }
 
 TEST(exchange_plans, the_verifier_rejects_a_message_that_lands_in_anothers_place) {

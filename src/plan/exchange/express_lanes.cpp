@@ -14,7 +14,14 @@ namespace {
 using enum Direction;
 
 constexpr std::array kTiling = {east, west, north, south};
-constexpr double kMostShareOfPorts = 0.85;  // Lanes load the ports less evenly than relays do.
+
+// Of the ports that relays would take. Lanes load the ports less evenly, and much less so where a
+// ring does not close on a whole tile (journal/decisions/exchanges.md).
+double most_share_of_ports(const Shape& shape) {
+  const auto tile = static_cast<int>(kTiling.size());
+  if (std::min(shape.rows, shape.columns) < tile) return 0;
+  return shape.wrap && (shape.rows % tile != 0 || shape.columns % tile != 0) ? 0.58 : 0.85;
+}
 
 }  // namespace
 
@@ -82,7 +89,8 @@ bool ExpressLanes::suit(const Map& map) {
     ports += lanes.ports_[index(node)];
     hops += paths.distance(node);
   }
-  return ports < kMostShareOfPorts * hops && lanes.nodes_that_reach(nodes.front()) == nodes.size();
+  return ports < most_share_of_ports(map.shape()) * hops &&
+         lanes.nodes_that_reach(nodes.front()) == nodes.size();
 }
 
 // Where several ways take equally few ports, a hash chooses, which spreads all pairs' loads evenly.
