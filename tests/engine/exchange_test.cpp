@@ -304,6 +304,22 @@ TEST(exchange, cuts_and_lost_packets_at_any_moment_only_delay_a_new_pattern) {
   }
 }
 
+// Nodes that wake late are still passing the findings on when others have their plans.
+TEST(exchange, a_new_pattern_borrows_no_link_that_its_census_is_still_using) {
+  const Shape shape{6, 6, false};
+  const Letters letters = diagonal(shape, 30'000);
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    simulate({.first_map = Map(shape), .seed = seed, .jitter = seed * 100us},
+             [&](Communicator& world) {
+               EXPECT_TRUE(trade(world, letters, "peers"));
+               Values out(4000 * shape.size());
+               Values in(out.size());
+               const std::vector<std::size_t> counts(shape.size(), 4000);
+               EXPECT_EQ(world.alltoallv(out, counts, in, counts).algorithm(), "express");
+             });
+  }
+}
+
 TEST(exchange, a_pattern_that_borrows_links_meets_no_other_communicators_data) {
   const Shape shape{4, 4};
   const Letters across = diagonal(shape, 50'000);
