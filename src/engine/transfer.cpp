@@ -10,6 +10,9 @@ namespace {
 // call may hold it all.
 constexpr std::size_t kMostBytesBeforeGo = plan::kMaxWindowBytes / 2;
 
+// In an all-to-all, each node relays its own bytes many times over: 32 times on 64x64.
+constexpr std::size_t kMostBytesToAllBeforeMatch = 1 << 20;
+
 // Of what all members' programs have in common.
 std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
   const std::uint64_t seed =
@@ -30,7 +33,10 @@ PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const LocalV
 Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& label,
                    const CollectiveArgs& call, Buffers buffers, Resumption* resumption)
     : context_(context), view_(view) {
-  if (!buffers.problem().trades)
+  const plan::Trades* trades = buffers.problem().trades.get();
+  floods_relays_ = trades != nullptr && !trades->is_whole &&
+                   buffers.problem().bytes > kMostBytesToAllBeforeMatch;
+  if (trades == nullptr)
     context.slowdown_reporter.on_call(view.rank_map->planner.topology(), buffers.problem());
   const std::shared_ptr<RankMap>& planned_on = resumption ? resumption->planned_on : view.rank_map;
   PlannedProgram program = planned_on != view.rank_map

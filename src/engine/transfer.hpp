@@ -61,8 +61,11 @@ class Transfer {
     execution_->end_head_start();
   }
   void on_packet(fabric::Packet&& packet) { execution_->on_packet(std::move(packet)); }
-  // Whether it waits for on_matched(), because too many of the node's other calls have not.
-  bool awaits_match() { return may_run_ && !is_matched_ && !execution_->gets_head_start(); }
+  // Whether it waits for on_matched(), because too many of the node's other calls have not, or
+  // because a late node would have to hold too much for others.
+  bool awaits_match() {
+    return may_run_ && !is_matched_ && (floods_relays_ || !execution_->gets_head_start());
+  }
   // Not while it does. Returns whether more could be done at once.
   bool run() { return may_run_ && execution_->run(); }
   bool done() const { return execution_->done(); }
@@ -85,6 +88,7 @@ class Transfer {
   std::unique_ptr<Planning> planning_;
   bool started_afresh_ = false;
   bool waits_for_go_ = false;
+  bool floods_relays_ = false;
   bool may_run_ = false;
   bool is_matched_ = false;
 };

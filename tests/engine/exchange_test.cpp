@@ -428,6 +428,22 @@ TEST(alltoall, every_block_arrives_and_those_of_absent_ranks_are_untouched) {
   }
 }
 
+TEST(alltoall, a_long_one_gives_a_late_node_nothing_to_hold) {
+  const auto program = [](sim::Process& process) {
+    Communicator world = process.join();
+    if (world.rank() == 5) process.sleep(1s);
+    Values out(16 << 14);
+    Values in(out.size());
+    Request request = world.start(Communicator::typed(Collective::alltoall, out, in));
+    process.sleep(500ms);
+    for (const Statistics::Link& link : world.statistics().links)
+      EXPECT_EQ(link.data_bytes > 0, world.rank() == 5);
+    EXPECT_TRUE(request.wait());
+  };
+  sim::Simulation simulation({.first_map = Map({4, 4}), .forwarding = Forwarding::port}, program);
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(alltoall, two_ranks_that_disagree_among_very_many_pairs_are_named) {
   const Letters right = between_all(144, [](Rank, Rank) { return 1; });
   const Letters wrong =
