@@ -21,6 +21,7 @@ Every entry has a line here.
 - [Packet size](decisions/packet-size.md)
 - [Long broadcasts](decisions/long-broadcasts.md)
 - [Long reductions](decisions/long-reductions.md)
+- [Exchanges with any peer, and all-to-alls](decisions/exchanges.md)
 - [Reproducible sums](decisions/reproducible-sums.md)
 - [Shallow trees for a broadcast or a reduce](decisions/shallow-trees.md)
 - [Damaged grids, meshes and odd shapes](decisions/damaged-grids.md)

@@ -28,8 +28,9 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
 }
 
 plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades) {
+  const std::size_t bytes = trades->most_elements * call.element;
   return {.collective = call.collective,
-          .bytes = trades->most_elements * call.element,
+          .bytes = bytes,
           .element = std::gcd(call.element, 8U),
           .trades = std::move(trades),
           .unit = call.element};
