@@ -36,6 +36,7 @@ Lost results are worse than the wrong one of two errors, so the timer stays. `le
 ## Cost
 
 - A split's record holds its whole path, its parent's ranks, and 8 bytes for each ancestor. A chain of splits, each of the last one's child, therefore grows on every node.
-- Two kinds of register news and one control packet are gone. Any node can begin the word that a communicator is closed, and each passes it on once.
+- Two kinds of register news and two control packets are gone. One of those gathered the members' logical clocks, which the register had made needless: the call root has heard of every earlier split.
+  Any node can begin the word that a communicator is closed, and each passes it on once.
 - A communicator that all have given up stays until a member's next split. It takes no time between recoveries.
 - Two splits of one path that run at once, on different threads, have no order that the program can know. Ranks that come back agree on one, but a rank that stayed keeps whichever ended last there.

@@ -55,8 +55,7 @@ std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std:
     return made ? hold(outdated, parent.session) : nullptr;
   if (const auto older = by_path_.extract(path); older && older.mapped().is_unopened) {
     // It may keep the name for other members. If not, the next recovery closes it.
-    CommStatus& status = *older.mapped().status;
-    end_calls(status, engine::GiveUp{status.identity->id});
+    give_up(*older.mapped().status);
   }
   for (const auto& status : std::exchange(given_up_, {})) close(*status);
   // Last, since an exception that destroyed the handle would take the session's lock again.
@@ -96,17 +95,16 @@ void Names::drop(const std::shared_ptr<CommStatus>& status) {
 
 void Names::give_up_dropped() {
   for (auto& status : std::exchange(dropped_, {})) {
-    end_calls(*status, engine::GiveUp{status->identity->id});
+    give_up(*status);
     given_up_.push_back(std::move(status));
   }
 }
 
-void Names::close(CommStatus& status) { end_calls(status, engine::Close{status.identity->id}); }
-
-void Names::end_calls(CommStatus& status, engine::Command word) {
+void Names::give_up(CommStatus& status, bool closes) {
   status.has_left = true;
   if (!standing_.is_current(*status.identity)) return;
-  if (!standing_.halted && !standing_.leaving) endpoint_->post(std::move(word));
+  if (!standing_.halted && !standing_.leaving)
+    endpoint_->post(engine::GiveUp{status.identity->id, closes});
   const auto named = by_path_.find(status.identity->name);
   if (named != by_path_.end() && named->second.status.get() == &status) by_path_.erase(named);
 }

@@ -35,7 +35,7 @@ class Names {
                                        const std::shared_ptr<CommStatus>& made);
   std::shared_ptr<CommHandle> reopen(const CommHandle& from, std::string_view name);
   void drop(const std::shared_ptr<CommStatus>& status);  // A handle from those two has gone.
-  void close(CommStatus& status);
+  void close(CommStatus& status) { give_up(status, /*closes=*/true); }
 
   // The session calls the rest.
   std::shared_ptr<CommStatus> admit(const engine::Admitted& welcome);  // Returns the world.
@@ -51,7 +51,7 @@ class Names {
   };
 
   static std::shared_ptr<CommHandle> hold(Named& named, const std::shared_ptr<Session>& session);
-  void end_calls(CommStatus& status, engine::Command word);
+  void give_up(CommStatus& status, bool closes = false);
   void suggest_path(std::string_view name) const;
 
   Endpoint* endpoint_;

@@ -19,15 +19,6 @@ std::optional<Communicator> communicator_of(std::shared_ptr<CommHandle> handle) 
   return handle ? std::optional(Access::communicator(std::move(handle))) : std::nullopt;
 }
 
-// The split has succeeded everywhere. A rank that threw here would be out of step, so it dies.
-std::optional<Communicator> open_child(CommHandle& parent, std::string_view name,
-                                       const std::optional<engine::Opened>& created) noexcept {
-  const std::string path = engine::path_below(parent.identity().name, name);
-  const auto made = created ? Names::open(*created, parent.identity()) : nullptr;
-  return communicator_of(
-      parent.session->with_names([&](Names& names) { return names.on_split(parent, path, made); }));
-}
-
 Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
                engine::SplitChoice choice = {}) {
   const auto prepare = [&](PendingCall& pending) {
@@ -45,7 +36,13 @@ Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
   Request request = post(handle, {.collective = Collective::split}, prepare);
   Outcome outcome = request.wait();
   if (outcome.peek() != Error::none) return {std::move(outcome)};
-  return {std::move(outcome), open_child(handle, name, Access::pending(request).created)};
+  const std::optional<engine::Opened>& created = Access::pending(request).created;
+  // The split has succeeded everywhere. A rank that threw here would be out of step, so it dies.
+  const auto adopt = [&](Names& names) noexcept {
+    return names.on_split(handle, engine::path_below(handle.identity().name, name),
+                          created ? Names::open(*created, handle.identity()) : nullptr);
+  };
+  return {std::move(outcome), communicator_of(handle.session->with_names(adopt))};
 }
 
 }  // namespace

@@ -59,8 +59,6 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
     // It is in step with the others only once it has had an outcome.
     if (start.is_newcomer) last_changes_[rank_map.world_ranks[rank]] = next_;
   }
-  if (split_record_)
-    context.generation = std::max(context.generation, split_record_->generation + 1);
 }
 
 std::optional<SplitRecord> CommState::split_record() const {
@@ -244,10 +242,7 @@ void CommState::succeed() {
   if (collective == Collective::split) {
     children = keeper_.adopt(offspring().value(), view_.rank_map->map);
   }
-  if (is_pending_subgroup()) {
-    split_record_ = std::make_shared<SplitRecord>(dated(*split_record_));
-    context_.generation = std::max(context_.generation, split_record_->generation + 1);
-  }
+  if (is_pending_subgroup()) split_record_ = std::make_shared<SplitRecord>(dated(*split_record_));
   attempt_.reset();
   resumption_.reset();
   if (outcome.error == Error::none) {

@@ -220,20 +220,15 @@ void CommTable::on_register_news(Direction from, const base::Bytes& bytes) {
   }
 }
 
-void CommTable::give_up(Slot slot, CommunicatorId id) {
-  CommState* comm = find(id);
+void CommTable::give_up(Slot slot, const GiveUp& word) {
+  CommState* comm = find(word.communicator);
   if (!comm) return;
   activate(*comm);
   comm->give_up(slot);
-}
-
-// The register hears at once, so that the word goes ahead of the rank's next call.
-void CommTable::close(Slot slot, CommunicatorId id) {
-  CommState* comm = find(id);
-  if (!comm) return;
-  give_up(slot, id);
+  if (!word.closes) return;
   comm->on_closed();
-  frozen_since_ ? closed_while_frozen_.push_back(id) : register_.close(id);
+  // At once, so that the news goes ahead of the rank's next call.
+  frozen_since_ ? closed_while_frozen_.push_back(comm->id()) : register_.close(comm->id());
 }
 
 // It closes nothing, since the others may go on without this rank.
@@ -309,7 +304,7 @@ CommState& CommTable::open(const CommState::Start& start, const Map& map) {
   CommState& comm = *comms_.emplace_back(std::make_unique<CommState>(context_, keeper, start, map));
   by_id_[start.id] = &comm;
   invitations_.erase(start.id);
-  for (const Slot slot : leavers_) give_up(slot, start.id);
+  for (const Slot slot : leavers_) give_up(slot, {start.id});
   return comm;
 }
 

@@ -5,7 +5,7 @@
 //   Finished  a split has committed, and the node has opened each rank's child
 //   GiveUp    a rank makes no more calls on it. The node calls `leave` in its place, again and
 //             again, so that any other member's call fails with `mismatch` and none hangs.
-//   Close     likewise, and the register unlists it on all nodes (register.hpp)
+//             If the rank also closes it, the register unlists it on all nodes (register.hpp)
 //   Admitted  a map has admitted the node. It opens every communicator of its ranks that is listed
 //             or that a survivor holds, and tells each rank of those that have a name for it.
 //             The others it gives up for them.
@@ -44,8 +44,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   CommTable(NodeContext& context, Register::Send send_register_news);
 
   void issue(Slot slot, CollectiveArgs call);
-  void give_up(Slot slot, CommunicatorId id);
-  void close(Slot slot, CommunicatorId id);
+  void give_up(Slot slot, const GiveUp& word);
   void note_blocked(Slot slot, CommunicatorId id) { blocked_[slot] = {id}; }
   // For good: also those that are opened later, as by an admission that was under way.
   void give_up_all(Slot slot);

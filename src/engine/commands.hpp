@@ -103,16 +103,11 @@ struct CollectiveArgs {
   }
 };
 
-// The rank makes no more calls on it, so the other members' fail with `mismatch`. No name changes.
+// The rank makes no more calls on it, so the other members' fail with `mismatch`.
 struct GiveUp {
   CommunicatorId communicator{};
-  auto fields() { return std::tie(communicator); }
-};
-
-// Likewise, and it loses its name for all its members.
-struct Close {
-  CommunicatorId communicator{};
-  auto fields() { return std::tie(communicator); }
+  bool closes = false;  // It then loses its name too, for all its members.
+  auto fields() { return std::tie(communicator, closes); }
 };
 
 // NodeRequest::leave is answered by Left, NodeRequest::rejoin by Admitted or Refused, and
@@ -126,8 +121,7 @@ struct Blocked {
   auto fields() { return std::tie(subgroup); }
 };
 
-using Command =
-    std::variant<CollectiveArgs, Close, NodeRequest, membership::Bulletin, Blocked, GiveUp>;
+using Command = std::variant<CollectiveArgs, NodeRequest, membership::Bulletin, Blocked, GiveUp>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

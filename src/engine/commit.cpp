@@ -21,8 +21,7 @@ bool makes_communicators(const CollectiveArgs& call) {
 Commit::Commit(const Waves& waves, Listener& listener, std::span<const LocalCall> calls)
     : waves_(waves),
       listener_(listener),
-      awaits_generation_(makes_communicators(*calls.front().issue)),
-      needs_register_((awaits_generation_ && waves.at_call_root()) ||
+      needs_register_((makes_communicators(*calls.front().issue) && waves.at_call_root()) ||
                       calls.front().issue->collective == Collective::leave) {
   differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
     return fingerprint(*call.issue) != waves.label.check;
@@ -46,10 +45,6 @@ void Commit::on_packet(const fabric::Packet& packet) {
   switch (opcode_of(packet)) {
     case Opcode::called:
       return on_called(packet);
-    case Opcode::dated:
-      generation_ = std::max(generation_, packet.label.tag);
-      ++children_dated_;
-      break;
     case Opcode::root_holds:
       return on_root_holds();
     case Opcode::result_is_held:
@@ -84,17 +79,12 @@ void Commit::on_plans_differ(std::string_view who) {
       who, waves_.sequence));
 }
 
-void Commit::send_call_up() {
-  if (!said_called_ && all_called()) {
-    said_called_ = true;
-    const std::uint32_t amount = channels_hash_ | (differ_ ? kDiffer : 0);
-    const bool is_root = !waves_.send_up(call_tree(), Opcode::called, plan_hash_, amount);
-    if (is_root && !differ_ && channels_hash_ != 0) on_plans_differ("some nodes");
-  }
-  if (awaits_generation_ && children_dated_ == call_tree().children.size()) {
-    awaits_generation_ = false;
-    waves_.send_up(call_tree(), Opcode::dated, generation_);
-  }
+void Commit::advance_call() {
+  if (said_called_ || !all_called()) return;
+  said_called_ = true;
+  const std::uint32_t amount = channels_hash_ | (differ_ ? kDiffer : 0);
+  const bool is_root = !waves_.send_up(call_tree(), Opcode::called, plan_hash_, amount);
+  if (is_root && !differ_ && channels_hash_ != 0) on_plans_differ("some nodes");
 }
 
 void Commit::on_delivered() {
@@ -104,7 +94,7 @@ void Commit::on_delivered() {
 }
 
 void Commit::advance_outcome() {
-  if (!matched_ && all_agree() && !awaits_generation_) on_matched(generation_);
+  if (!matched_ && all_agree()) on_matched(waves_.context.generation);
   if (!prepared_ && matched_ && delivered_ && !awaits_root_ && !needs_register_) {
     prepared_ = true;
     waves_.announce(EventKind::prepared);

@@ -13,8 +13,6 @@
 //   root_holds, result_is_held   In a gather or a reduce, up the call tree and back down. If the
 //               root is nearer to the top of the commit tree, the two trees swap this part and the
 //               last two waves, which saves up to one crossing.
-//   dated       In a call that makes communicators, up the call tree with the subtree's highest
-//               generation. `matched` brings back the highest of all.
 //
 // Invariants:
 //
@@ -53,10 +51,8 @@ class Commit {
   void on_planned(PlanHashes hashes);
 
   void on_packet(const fabric::Packet& packet);
-  // The waves up the call tree. They are sent ahead of the data, which would delay them.
-  void advance_call() {
-    if (!said_called_ || awaits_generation_) send_call_up();
-  }
+  // The wave up the call tree. It is sent ahead of the data, which would delay it.
+  void advance_call();
   // This node holds its whole output, and has sent all that it owes.
   void on_delivered();
   // All the other waves.
@@ -80,7 +76,7 @@ class Commit {
   bool delivered() const { return delivered_; }
   bool prepared() const { return prepared_; }
   bool committed() const { return committed_; }
-  // The highest on any member's node, once the calls are matched.
+  // The call root's when it matched the calls. By then it had heard of every member's last split.
   std::uint32_t generation() const { return generation_; }
 
  private:
@@ -92,7 +88,6 @@ class Commit {
     return swaps_trees_ ? call_tree() : waves_.view.commits;
   }
   bool all_called() const { return children_called_ == call_tree().children.size(); }
-  void send_call_up();
   void advance_outcome();
   void on_called(const fabric::Packet& packet);
   void on_plans_differ(std::string_view who);
@@ -106,12 +101,10 @@ class Commit {
 
   std::uint32_t plan_hash_ = 0;
   std::uint32_t channels_hash_ = 0;  // Of this node, and the subtrees that have called.
-  std::uint32_t generation_ = waves_.context.generation;
+  std::uint32_t generation_ = 0;
   std::uint32_t children_called_ = 0;
-  std::uint32_t children_dated_ = 0;
   std::uint32_t children_prepared_ = 0;
 
-  bool awaits_generation_;
   bool needs_register_;
   bool differ_ = false;
   bool plans_differ_ = false;

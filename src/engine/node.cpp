@@ -136,10 +136,7 @@ void Node::Parts::take_events() {
 void Node::Parts::obey(Slot slot, Command command) {
   if (auto* call = std::get_if<CollectiveArgs>(&command))
     return comms_.issue(slot, std::move(*call));
-  if (const auto* close = std::get_if<Close>(&command))
-    return comms_.close(slot, close->communicator);
-  if (const auto* give_up = std::get_if<GiveUp>(&command))
-    return comms_.give_up(slot, give_up->communicator);
+  if (const auto* give_up = std::get_if<GiveUp>(&command)) return comms_.give_up(slot, *give_up);
   if (const auto* bulletin = std::get_if<membership::Bulletin>(&command)) {
     return agreement_.spread(*bulletin, std::nullopt);
   }

@@ -24,8 +24,7 @@ struct NodeContext {
   // Whether the world has ever been split. Until then, no other data can be on the grid.
   bool grid_is_shared = false;
   bool came_back = false;  // To a running job, so it has forgotten how subgroups ended.
-  // Higher than that of any communicator that this node has held or registered. See
-  // SplitRecord::generation.
+  // Higher than that of any split that this node has listed. See SplitRecord::generation.
   std::uint32_t generation = 0;
   std::uint64_t successes = 0;
   std::uint64_t failures = 0;
