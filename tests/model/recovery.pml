@@ -16,7 +16,10 @@
  * started while its old process runs on. Places 0 and 3 are one node, and 1 and 2 the other. A cut then
  * heals at any moment, and each end may find either process of its neighbour.
  *
- * With -DREBOOTS, a crash and a restart at once may count as one fault. */
+ * With -DREBOOTS, a crash and a restart at once may count as one fault.
+ *
+ * With -DSPARES, the last place is a spare, after src/membership/takeover.hpp. Each other place is
+ * the home of the rank of its number. A node without a rank votes, but has no part in the collective. */
 
 #define N (ROWS * COLUMNS)
 #define EPOCHS (2 * FAULTS + 4)
@@ -53,6 +56,17 @@
 #define SOME_BEGUN (1 << 25)
 #define cut_bit(a, b) (1 << (18 + a + b))
 #define across(map, a, b) (adjacent(a, b) && has(live_in(map), b) && !((map) & cut_bit(a, b)))
+#ifdef SPARES
+/* And who holds each rank, as two bits that are 0 for its home. */
+#define each_rank(r) for (r : 0 .. N - 2)
+#define holder_in(decision, r) ((decision) >> (26 + 2 * (r)) & 3 ^ (r))
+#define holders_in(decision) (live_in(decision) & (bit_of(holder_in(decision, 0)) | \
+  bit_of(holder_in(decision, 1)) | bit_of(holder_in(decision, N - 2))))
+#define has_no_rank (!me.ranks)
+#else
+#define holders_in(decision) live_in(decision)
+#define has_no_rank false
+#endif
 /* Findings have the same layout, with members in place of the live, and these flags. */
 #define SOME_AHEAD (1 << 16)
 #define SOME_UNPREPARED (1 << 17)
@@ -67,6 +81,7 @@ typedef Node {
   byte dead_map;  /* One whose members are known to have all ended. */
   mtype outcome; bit begun; bit prepared;
   byte planned_on;  /* The map whose plan it is bound to. Others may have begun by it. */
+  byte ranks;       /* Those that this process acts as. */
   /* These last until the next decision. */
   mtype phase; byte ballot; byte parent; byte awaited; byte children;
   int found; byte found_ballot; int found_vote;
@@ -84,6 +99,9 @@ byte lives = count(FIRST_MAP);
 int decided[EPOCHS];
 byte started_in[EPOCHS];
 byte prepared_in[EPOCHS];
+#ifdef SPARES
+byte acted_as_in[EPOCHS];
+#endif
 mtype fate = open;
 byte plan_in_use;
 bit new_job;  /* The story ends as it begins. */
@@ -158,7 +176,7 @@ inline drain(from, to) {
 
 inline end_life() {
   me.standing = dead; me.links = 0; me.epoch = 0; me.last = 0; me.outcome = missed_it;
-  me.dead_map = 0;
+  me.dead_map = 0; me.ranks = 0;
   me.prepared = 0; me.begun = 0; me.planned_on = 0;
   forget_wave();
   each(i) {
@@ -177,10 +195,45 @@ inline start() {
   started_in[me.epoch] = started_in[me.epoch] | bit_of(self)
 }
 
+#ifdef SPARES
+/* A rank stays with a member that survives. Any other goes to a free node: a live one if there is
+ * one, and its home before the rest. */
+inline give_out_ranks() {
+  reach = 0; voters = 0;  /* The places that are taken, and the ranks that have one. */
+  for (kind : 0 .. 4) {
+    each_rank(j) {
+      each(i) {
+        if
+        :: !has(voters, j) && !has(reach, i) &&
+           (kind == 0 && i == holder_in(me.last, j) && has(old_in(body), i) ||
+            (kind == 1 && i == j || kind == 2) && has(live_in(body), i) ||
+            kind == 3 && i == j || kind == 4) ->
+           reach = reach | bit_of(i); voters = voters | bit_of(j); body = body | (i ^ j) << (26 + 2 * j)
+        :: else
+        fi
+      }
+    }
+  }
+}
+
+inline take_ranks(chosen) {
+  each_rank(j) { me.ranks = me.ranks | (holder_in(chosen, j) == self) << j };
+  assert(count(me.ranks) <= 1);                    /* A process has one rank for life. */
+  assert(!(acted_as_in[me.epoch] & me.ranks));     /* Two processes never hold one rank. */
+  acted_as_in[me.epoch] = acted_as_in[me.epoch] | me.ranks;
+  /* No rank is absent while a node is idle. */
+  assert(me.ranks || count(holders_in(chosen)) == N - 1)
+}
+#else
+#define give_out_ranks() skip
+#define take_ranks(chosen) skip
+#endif
+
 inline settle(chosen, before) {
   if
   :: me.outcome == open && (chosen & SUCCEEDS) -> conclude(success)
-  :: me.outcome == open && !(chosen & SUCCEEDS) && (live_in(chosen) != before || new_in(chosen)) ->
+  :: me.outcome == open && !(chosen & SUCCEEDS) &&
+     (holders_in(chosen) != before || new_in(chosen) & holders_in(chosen)) ->
      conclude(failure)
   :: else ->
      me.prepared = 0;
@@ -201,7 +254,7 @@ inline install(number, chosen, from) {
          2 * count(old_in(chosen)) == count(voters) &&
          !(nodes_of(voters) & ~nodes_of(live_in(chosen))));
   kind = (number == me.epoch + 1 && has(live_in(chosen) & ~new_in(chosen), self));
-  voters = live_in(me.last);
+  voters = holders_in(me.last);
   me.epoch = number; me.last = chosen;
   forget_wave();
   send_to_all(me.links & ~bit_of(from), decision, chosen);
@@ -211,6 +264,7 @@ inline install(number, chosen, from) {
   :: me.standing == joiner && has(lives_in(chosen), me.life) -> me.standing = member
   :: else
   fi;
+  if :: me.standing == member -> take_ranks(chosen) :: else fi;
   /* The decision may be older than what this node has seen of its links. */
   kind = 0;
   each(i) { kind = kind || across(me.last, self, i) && !has(me.links, i) };
@@ -273,6 +327,7 @@ inline receive(from) {
 inline report() {
   if
   :: me.standing == joiner -> body = bit_of(self) << 4 | bit_of(me.life) << 8
+  :: me.standing == member && has_no_rank -> body = bit_of(self)
   :: else -> body = bit_of(self) | (me.outcome != open -> SOME_AHEAD : 0) |
                     (me.prepared -> 0 : SOME_UNPREPARED) | (me.planned_on -> SOME_BEGUN : 0)
   fi;
@@ -288,7 +343,8 @@ inline propose() {
   if
   :: me.found_ballot > 0 -> body = me.found_vote
   :: else -> body = me.found & ~(SOME_AHEAD | SOME_UNPREPARED) | new_in(me.found) |
-                    ((me.found & SOME_AHEAD) || !(me.found & SOME_UNPREPARED) -> SUCCEEDS : 0)
+                    ((me.found & SOME_AHEAD) || !(me.found & SOME_UNPREPARED) -> SUCCEEDS : 0);
+     give_out_ranks()
   fi;
   accept(body)
 }
@@ -307,7 +363,7 @@ inline finish_accepting() {
 #define has_quorum (me.epoch > 0 && (lead_over_half > 0 || lead_over_half == 0 && half_will_do))
 #define all_are_new (me.phase == stalled && new_in(me.found) == bit_of(N) - 1)
 #define at_work (me.standing == member && me.phase == calm && me.outcome == open)
-#define all_of(set) (set[me.epoch] == live_in(me.last))
+#define all_of(set) (set[me.epoch] == holders_in(me.last))
 #ifdef RIVALS
 #define may_cut (faults == self + other - 1)
 #define may_heal (faults == 3 && other == 1)
@@ -397,6 +453,9 @@ init {
          nodes[a].last = FIRST_MAP; nodes[a].outcome = open
       :: else -> nodes[a].standing = dead; nodes[a].outcome = missed_it
       fi;
+#ifdef SPARES
+      if :: a < N - 1 -> nodes[a].ranks = bit_of(a) :: else -> nodes[a].outcome = missed_it fi;
+#endif
       run Life(a);
       each(b) {
         if :: adjacent(a, b) -> run LinkEnd(a, b) :: else fi;
