@@ -207,6 +207,8 @@ Options parse(std::span<char*> words) {
 
 void run_despite_faults(gridcast::Communicator& world, const Options& options) {
   if (world.grid().ranks_per_node != 1) throw std::invalid_argument("it takes one rank a node");
+  if (world.size() != world.grid().rows * world.grid().columns)
+    throw std::invalid_argument("it takes no spares");
   while (true) {
     try {
       return Run(world, options).to_the_end();

@@ -302,7 +302,7 @@ class GRIDCAST_API Communicator {
   void abandon();
   // After `evicted` or `isolated`: returns the world, once every rank of this node has asked and a
   // map has admitted it. Older Communicators go on failing. Several threads may each call this, and
-  // all get the same world. Throws JoinError like join().
+  // all get the same world. Throws JoinError like join(), and always in a job with spares.
   Communicator rejoin();
   // Whether this rank came into a job that was already running.
   bool rejoined() const;
@@ -360,6 +360,9 @@ struct JoinOptions {
   std::function<std::vector<std::string>(const std::string& mine)> exchange;
   // Settings that hold only if they are given nowhere else.
   std::map<std::string, std::string> defaults = {};
+  // If the job ends while this process is a spare, join() calls this, and then exit(0). It may
+  // throw.
+  std::function<void()> if_not_needed = {};
 };
 
 // What a wrapper needs to know of the settings in order to decide whether to join at all.
@@ -373,6 +376,7 @@ struct Preview {
   std::uint64_t this_machine = 0;
   std::optional<std::size_t> threshold;
   bool summary = false;
+  std::size_t spares = 0;
 };
 
 // Reads the settings as join() would, and does nothing else. Throws JoinError.

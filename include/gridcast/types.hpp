@@ -141,6 +141,9 @@ struct Statistics {
   std::uint64_t reruns = 0;        // Collectives that began again from their first byte.
   std::vector<NewMap> maps;        // The latest few, oldest first.
   std::vector<std::array<int, 2>> cut_links;  // Of the latest map, as pairs of nodes.
+  std::vector<int> dead_nodes;                // Likewise.
+  // For ranks that a spare has taken over: the node that they began on, and the one they are on.
+  std::vector<std::array<int, 2>> moves;
 
   // By how much the node's wake-ups came late, beyond a millisecond each.
   std::chrono::nanoseconds late{};

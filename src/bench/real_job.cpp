@@ -52,7 +52,7 @@ RankReport report_of(const launch::ProcessInfo& process, const launch::Exit& exi
   if (exit.signal == SIGKILL) return {.killed = {process.node}};
   const std::string how = exit.signal == 0 ? fmt::format("exited with code {}", exit.code)
                                            : fmt::format("crashed: {}", strsignal(exit.signal));
-  return {.problems = {fmt::format("rank {} {}", process.rank, how)}};
+  return {.problems = {fmt::format("{} {}", process.name(), how)}};
 }
 
 class RealJob final : public launch::LauncherObserver, public JobControls {
@@ -115,7 +115,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
     std::optional<RankReport> report;
     if (stream == launch::OutputStream::out) report = report_from_line(line);
     if (report) return take(std::move(*report));
-    fmt::print(stderr, "[{}] {}\n", process.rank, line);
+    fmt::print(stderr, "[{}] {}\n", process.label(), line);
   }
 
   void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {

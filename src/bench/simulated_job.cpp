@@ -138,6 +138,8 @@ class SimulatedJob::Fiber final : public RankEnvironment {
   RankTable ranks() const override { return workload_.ranks(); }
   ProcessId process() const override { return process_.id(); }
   Communicator join() override { return process_.join(); }
+  void lost_rank() override { has_lost_rank_ = true; }
+  bool has_lost_rank() const { return has_lost_rank_; }
   Outcome run(Communicator& communicator, const Call& call) override {
     return job_.options_.run(communicator, call);
   }
@@ -161,11 +163,15 @@ class SimulatedJob::Fiber final : public RankEnvironment {
   RealStore real_;
   ProvenanceStore provenance_;
   std::multiset<NodeId>::iterator entry_;
+  bool has_lost_rank_ = false;
 };
 
 void SimulatedJob::play(sim::Process& process) {
   Fiber fiber(*this, process);
   run_rank(config_.script, fiber);
+  const NodeId node = process.id().node;
+  if (fiber.has_lost_rank() && running_.count(node) == 1)
+    after({}, [this, node] { simulation_.restart(node); });
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ double algorithm_bandwidth(const workload::WorkloadStep& step, const StepResult&
 // Scaled so that it can be held against a link's bandwidth, as in nccl-tests' PERFORMANCE.md.
 double bus_bandwidth(const workload::Workload& workload, const workload::WorkloadStep& step,
                      const StepResult& result) {
-  const auto nodes = static_cast<double>(workload.map.live_count());
+  const auto nodes = static_cast<double>(workload.working_nodes());
   double factor = 1;
   if (step.has_blocks()) factor = (nodes - 1) / nodes;
   if (step.op == workload::StepOp::allreduce) factor = 2 * (nodes - 1) / nodes;

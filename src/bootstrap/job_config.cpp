@@ -10,6 +10,7 @@
 #include "bootstrap/mailbox.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
+#include "config/spares_text.hpp"
 #include "os/command_line.hpp"
 #include "os/machine.hpp"
 #include "sources.hpp"
@@ -158,6 +159,7 @@ AgreedSettings JobConfig::terms() const {
       {"latency", config::time_text(settings.speed.latency)},
       {"placement", shortened(config::placement_text(settings.placement, settings.shape))},
       {"machine-bandwidth", config::rate_text(settings.placement.bytes_per_second(settings.speed))},
+      {"spares", shortened(config::spares_text(settings.spares, settings.shape))},
       {"dead", shortened(config::nodes_text(std::vector(dead.begin(), dead.end())))},
       {"cut", shortened(config::links_text(map.cuts()))},
       {"algorithms", shortened(algorithms)},

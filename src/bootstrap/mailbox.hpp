@@ -46,7 +46,7 @@ class Mailbox {
   static constexpr std::string_view kSeveralMachines = "several-machines";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-3";  // Before kState.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-4";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 
@@ -91,6 +91,10 @@ class Mailbox {
   static std::string outsider(Rank rank) { return "outsider-" + std::to_string(rank); }
   // The rank has finished leaving, and has not called join() since. It may be saving its results.
   static std::string left(Rank rank) { return "left-" + std::to_string(rank); }
+  // In a job with spares, all these notes go by the process's number. This one holds its rank,
+  static std::string given_rank(int process) { return "given-rank-" + std::to_string(process); }
+  // and this says that a map has left it out. Its node is restarted as a spare once it has ended.
+  static std::string lost_rank(int process) { return "lost-rank-" + std::to_string(process); }
   // Holds the number of the latest map under which one of the rank's calls has failed.
   static std::string told_of(Rank rank) { return "told-of-" + std::to_string(rank); }
 

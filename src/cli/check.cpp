@@ -33,6 +33,7 @@ int run_check(CheckOptions options) {
   }
   const config::Settings settings = config::read_settings(texts);
   options.job.map = settings.first_map();
+  options.job.map.set_holders({});  // Spares are measured like any other node.
 
   check::CheckRun survey = check::take_survey(options.job, options.load_time);
   if (survey.signal != 0) return kBySignal + survey.signal;

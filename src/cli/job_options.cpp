@@ -12,9 +12,10 @@ namespace gridcast::cli {
 namespace {
 
 constexpr std::string_view kOfTheGrid[] = {
-    "grid", "wrap", "ranks-per-node", "ports",     "forwarding",       "bandwidth", "latency",
-    "dead", "cut",  "algorithms",     "placement", "machine-bandwidth"};
-constexpr std::string_view kOfTheLauncher[] = {"rank",  "addresses",    "key-file",
+    "grid",       "wrap",      "ranks-per-node",   "ports", "forwarding",
+    "bandwidth",  "latency",   "spares",           "dead",  "cut",
+    "algorithms", "placement", "machine-bandwidth"};
+constexpr std::string_view kOfTheLauncher[] = {"rank",  "process",      "addresses", "key-file",
                                                "state", "window-table", "mailbox"};
 constexpr std::string_view kOfEveryDay[] = {"emulate",  "encrypt", "log",
                                             "settings", "trace",   "grace-period"};

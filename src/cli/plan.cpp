@@ -96,11 +96,9 @@ int show_plans(const PlanOptions& options) {
   if (!options.file.empty())
     workload = workload::read_workload(options.file, {.scale = options.scale});
   const config::Settings settings = config::read_settings(setting_texts(options, workload));
-  workload.map = settings.first_map();
-  workload.forwarding = settings.forwarding;
+  workload.take_grid(settings);
   workload.speed = settings.speed;
   workload.placement = settings.placement.scaled_down(static_cast<double>(options.scale));
-  workload.ranks_per_node = static_cast<int>(settings.ranks_per_node);
   if (options.file.empty()) workload.steps = {step_from_flags(options, workload)};
   if (std::ranges::none_of(workload.steps, report::has_schedule)) {
     throw std::invalid_argument("there is nothing to plan, since no data moves");

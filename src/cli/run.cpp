@@ -77,12 +77,12 @@ class Run : public launch::LauncherObserver {
 
   void wrote(const launch::ProcessInfo& process, launch::OutputStream stream,
              std::string_view line) override {
-    print(process.rank, stream, line, true);
+    print(process, stream, line, true);
   }
 
   void wrote_part(const launch::ProcessInfo& process, launch::OutputStream stream,
                   std::string_view part) override {
-    print(process.rank, stream, part, false);
+    print(process, stream, part, false);
   }
 
   void wrote_last(const launch::ProcessInfo& process, launch::OutputStream stream,
@@ -90,7 +90,7 @@ class Run : public launch::LauncherObserver {
     // Only if whatever follows there is sure to pass through print().
     const bool is_exact = options_.unlabelled && stream == launch::OutputStream::out &&
                           !launcher_.output_is_joined() && !output_and_errors_are_one_file();
-    print(process.rank, stream, line, !is_exact);
+    print(process, stream, line, !is_exact);
     if (!is_exact) return;
     amid_output_.reset();
     owes_newline_ = true;
@@ -103,13 +103,17 @@ class Run : public launch::LauncherObserver {
 
   void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     log_.ended(process, exit);
+    if (exit.lost_its_rank) {
+      if (!exit.restarting || exit.expected) return;
+      return say(fmt::format("node {} had been left out, and is being restarted as a spare",
+                             index(process.node)));
+    }
     if (exit.status() == 0 && exit.restarting && !exit.expected) {
-      return say(
-          fmt::format("rank {} exited with a call open, and is being restarted", process.rank));
+      return say(fmt::format("{} exited with a call open, and is being restarted", process.name()));
     }
     if (exit.may_restart && exit.status() == 0) {
-      say(fmt::format("rank {} exited without leaving, and will be restarted if the job goes on",
-                      process.rank));
+      say(fmt::format("{} exited without leaving, and will be restarted if the job goes on",
+                      process.name()));
     }
     if (exit.status() != 0) return exit.expected ? void() : failed(process, exit, exit.describe());
     if (options_.job.fail_fast && exit.had_a_call_open && !exit.expected) {
@@ -150,7 +154,7 @@ class Run : public launch::LauncherObserver {
     const bool follows_another = exit.may_restart && exit.status() != 0;
     if (exit.status() == 0) exit.code = 1;
     const std::string story =
-        fmt::format("rank {} on {} {}", process.rank,
+        fmt::format("{} on {} {}", process.name(),
                     observe::describe_node(options_.job.map.shape(), process.node, hosts_), how);
     launcher_.publish(ends_.failed(process, exit, story));
     if (exit.restarting) return say(story + ", and is being restarted");
@@ -168,19 +172,21 @@ class Run : public launch::LauncherObserver {
 
   // Another rank's line cannot wait for a long one's end, which may in turn be waiting for that
   // rank.
-  void print(Rank rank, launch::OutputStream stream, std::string_view text, bool ends_line) {
+  void print(const launch::ProcessInfo& process, launch::OutputStream stream, std::string_view text,
+             bool ends_line) {
     const bool is_out = stream == launch::OutputStream::out;
     std::FILE* out = is_out ? stdout : stderr;
     if (is_out && std::exchange(owes_newline_, false)) fmt::print(out, "\n");
-    const std::optional<Rank> unfinished = std::exchange(
-        is_out ? amid_output_ : amid_errors_, ends_line ? std::nullopt : std::optional(rank));
-    if (unfinished && unfinished != rank) {
+    const std::optional<launch::ProcessInfo> unfinished = std::exchange(
+        is_out ? amid_output_ : amid_errors_, ends_line ? std::nullopt : std::optional(process));
+    const bool goes_on = unfinished && unfinished->number == process.number;
+    if (unfinished && !goes_on) {
       fmt::print(out, "\n");
-      say(fmt::format("rank {}'s line of over 16 MiB is broken here, for one of rank {}'s",
-                      *unfinished, rank));
+      say(fmt::format("{}'s line of over 16 MiB is broken here, for one of {}'s",
+                      unfinished->name(), process.name()));
     }
     const std::string label =
-        options_.unlabelled || unfinished == rank ? "" : fmt::format("[{}] ", rank);
+        options_.unlabelled || goes_on ? "" : fmt::format("[{}] ", process.label());
     fmt::print(out, "{}{}{}", label, text, ends_line ? "\n" : "");
   }
 
@@ -212,6 +218,9 @@ class Run : public launch::LauncherObserver {
     };
     const int code = ending.trouble().empty() ? 0 : fail(1, ending.trouble());
     if (ending.order) return ending.order->code;
+    // Spares have then made good whatever was lost.
+    const RankTable ranks = options_.job.ranks();
+    if (ranks.holders().has_spares() && std::cmp_equal(ends_.finished(), ranks.size())) return 0;
     if (const auto deaths = ends_.deaths();
         !ending.stranded.empty() && !ending.had_finished && !deaths.empty()) {
       return fail(deaths.front().code, "first, " + deaths.front().story);
@@ -233,8 +242,8 @@ class Run : public launch::LauncherObserver {
   launch::RankEnds ends_;
   std::size_t failures_told_ = 0;
   // The rank whose line has been printed only in part.
-  std::optional<Rank> amid_output_;
-  std::optional<Rank> amid_errors_;
+  std::optional<launch::ProcessInfo> amid_output_;
+  std::optional<launch::ProcessInfo> amid_errors_;
   bool owes_newline_ = false;  // To standard output, but only if more follows.
 };
 
@@ -265,6 +274,10 @@ Action define_run(CLI::App& command) {
       ->group("Faults");
   return [options] {
     const config::Settings settings = config::read_settings(options->job.settings);
+    if (options->job.fail_fast && settings.spares.has_spares()) {
+      throw std::invalid_argument(
+          "--fail-fast would end the job before any spare took over: leave out one of the two");
+    }
     options->job.map = settings.first_map();
     options->job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
     if (options->job.state.empty()) options->job.state = settings.state;

@@ -22,6 +22,10 @@ Statistics Communicator::statistics() const {
   for (const auto& [from, to] : counted.cuts) {
     statistics.cut_links.push_back({static_cast<int>(from), static_cast<int>(to)});
   }
+  for (const NodeId node : counted.dead) statistics.dead_nodes.push_back(static_cast<int>(node));
+  for (const auto& [home, holder] : counted.moves) {
+    statistics.moves.push_back({static_cast<int>(home), static_cast<int>(holder)});
+  }
   return statistics;
 }
 

@@ -7,6 +7,7 @@
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
+#include "config/spares_text.hpp"
 #include "plan/algorithm.hpp"
 
 namespace gridcast::config {
@@ -49,13 +50,23 @@ void read_ranks_per_node(Settings& into, Text text) {
   }
 }
 
-void read_rank(Settings& into, Text text) {
+void read_process(Settings& into, Text text) {
+  if (text.empty()) return;
   into.process = static_cast<ProcessNumber>(parse_count(text));
-  if (parse_count(text) >= into.ranks().processes()) {
-    throw std::invalid_argument(fmt::format("the {} has ranks 0 to {}, and no rank {}",
-                                            into.shape.describe(), into.ranks().processes() - 1,
-                                            text));
+  if (parse_count(text) < into.ranks().processes()) return;
+  const bool are_ranks = !into.spares.has_spares();
+  throw std::invalid_argument(fmt::format("the {} has {} 0 to {}, and no {} {}",
+                                          into.shape.describe(), are_ranks ? "ranks" : "processes",
+                                          into.ranks().processes() - 1,
+                                          are_ranks ? "rank" : "process", text));
+}
+
+void read_rank(Settings& into, Text text) {
+  if (!text.empty() && into.spares.has_spares()) {
+    throw std::invalid_argument(
+        "in a job with spares, join() gives a process its rank. Set `process` instead");
   }
+  read_process(into, text);
 }
 
 NodeId read_node(const Shape& shape, Text text) {
@@ -74,9 +85,7 @@ Link read_link(const Shape& shape, Text text, Text between) {
                                           shape.describe(link.first), shape.describe(link.second)));
 }
 
-void read_dead(Settings& into, Text text) {
-  for (const Text node : words(text, ", ")) into.dead.push_back(read_node(into.shape, node));
-}
+void read_dead(Settings& into, Text text) { into.dead = parse_nodes(text, into.shape); }
 
 void read_cut(Settings& into, Text text) {
   for (const Text link : words(text, ", ")) into.cut.push_back(read_link(into.shape, link, "-"));
@@ -185,7 +194,13 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"grid", "1x1", "ROWSxCOLUMNS.", read_grid},
     {"ranks-per-node", "1", "A node's ranks are consecutive, and on one machine.",
      read_ranks_per_node},
-    {"rank", "0", "This process's rank in the world. A launcher sets it.", read_rank},
+    {"spares", "0",
+     "Nodes that take over dead nodes' ranks: the last 3, `column`, or a list, as `5,77` or `5,`.",
+     [](Settings& into, Text text) { into.spares = parse_spares(text, into.shape); }},
+    {"rank", "", "This process's rank in the world, if not 0. A launcher sets it.", read_rank},
+    {"process", "",
+     "With spares, in place of `rank`: the process's number, counted over all nodes.",
+     read_process},
     {"emulate", "true", "Whether to pace links and ports. Turn it off on real wiring.",
      [](Settings& into, Text text) { into.emulate = parse_switch(text); }},
     {"ports", "1", "How many links a node can send on at once. Only 1 is supported so far.",
@@ -301,6 +316,12 @@ constexpr std::array kTable = std::to_array<Setting>({
 });
 
 }  // namespace
+
+std::vector<NodeId> parse_nodes(Text text, const Shape& shape) {
+  std::vector<NodeId> nodes;
+  for (const Text node : words(text, ", ")) nodes.push_back(read_node(shape, node));
+  return nodes;
+}
 
 std::span<const Setting> setting_table() { return kTable; }
 

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "config/quantities.hpp"
+#include "config/spares_text.hpp"
 #include "config/toml.hpp"
 #include "os/read_text.hpp"
 
@@ -87,7 +88,9 @@ void add_file(Givens& givens, const std::string& path) {
     std::string name(key.str());
     std::ranges::replace(name, '_', '-');
     const std::string origin = fmt::format("{}:{}: {}", path, key.source().begin.line, key.str());
-    givens.emplace(find_setting(name, origin).name, Given{flatten(value, ","), origin});
+    std::string text = flatten(value, ",");
+    if (name == "spares" && value.is_array()) text += ',';  // Or [5] would read as a count.
+    givens.emplace(find_setting(name, origin).name, Given{std::move(text), origin});
   }
 }
 
@@ -117,6 +120,11 @@ void check_together(const Settings& settings) {
   if (!map.connected()) {
     throw std::invalid_argument("dead and cut: they leave the grid in pieces that cannot talk");
   }
+  try {
+    check_spares(map);
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(fmt::format("spares: {}", error.what()));
+  }
   if (settings.timeouts.suspicion < 2 * settings.timeouts.heartbeat) {
     throw std::invalid_argument("suspicion-timeout: it must last at least two heartbeats");
   }
@@ -126,6 +134,7 @@ void check_together(const Settings& settings) {
 
 Map Settings::first_map() const {
   Map map(shape);
+  map.set_holders(spares);
   for (const Link& link : cut) map.cut(link);
   for (const NodeId node : dead) map.set_live(node, false);
   return map;
@@ -193,6 +202,7 @@ SettingTexts grid_texts(const Map& map, std::size_t ranks_per_node) {
   return {{"grid", fmt::format("{}x{}", map.shape().rows, map.shape().columns)},
           {"wrap", fmt::to_string(map.shape().wrap)},
           {"ranks-per-node", fmt::to_string(ranks_per_node)},
+          {"spares", spares_text(map.holders(), map.shape())},
           {"dead", nodes_text(map.dead_nodes())},
           {"cut", links_text(map.cuts())}};
 }

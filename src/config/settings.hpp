@@ -40,6 +40,7 @@ struct Settings {
   LinkSpeed speed;
   Placement placement;
   bool placement_given = false;  // If not, a launcher or an exchange fills in what it finds.
+  Holders spares;
   std::vector<NodeId> dead;
   std::vector<Link> cut;
   std::map<Collective, std::string> algorithms;
@@ -75,7 +76,7 @@ struct Settings {
 
   // For warnings: "node 5 at (1,1) of rack2-03".
   std::string describe(NodeId any) const { return observe::describe_node(shape, any, hosts); }
-  RankTable ranks() const { return {shape, ranks_per_node}; }  // As the job begins.
+  RankTable ranks() const { return {shape, ranks_per_node, spares}; }  // As the job begins.
   NodeId node() const { return ranks().process(process).node; }
   Slot slot() const { return ranks().process(process).slot; }
   // For messages, this process or another of its node: "rank 5".
@@ -115,6 +116,7 @@ void check_ports(std::size_t ports);
 SettingTexts grid_texts(const Map& map, std::size_t ranks_per_node);
 
 // Lists as the table reads them: "5,77", "0-1,8-9", and for silent-cut "0>1,1>0".
+std::vector<NodeId> parse_nodes(std::string_view text, const Shape& shape);
 std::string nodes_text(std::span<const NodeId> nodes);
 std::string links_text(std::span<const Link> links, char between = '-');
 std::string impairments_text(std::span<const Impairment> impairments);

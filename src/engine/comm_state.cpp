@@ -18,13 +18,14 @@ LocalView view_on(NodeContext& context, const Map& map, CommunicatorId id, const
 }
 
 std::optional<Failure> change_of_members(const RankMap& before, const Map& map,
-                                         const std::vector<NodeId>& admitted) {
+                                         const std::vector<NodeId>& newcomers) {
   std::vector<Rank> left;
   std::vector<Rank> came;
   for (Rank rank = 0; rank < std::ssize(before.world_ranks); ++rank) {
-    const NodeId node = before.node_of(rank);
-    const bool is_new = std::ranges::binary_search(admitted, node);
-    if (before.map.live(node) && (is_new || !map.live(node))) left.push_back(rank);
+    const NodeId holder = map.holders().holder(before.home_of(rank));
+    const bool is_new = std::ranges::binary_search(newcomers, holder);
+    if (before.map.live(before.node_of(rank)) && (is_new || !map.live(holder)))
+      left.push_back(rank);
     if (is_new) came.push_back(rank);
   }
   if (left.empty() && came.empty()) return std::nullopt;
@@ -208,6 +209,8 @@ bool CommState::try_to_start() {
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
   if (!std::ranges::all_of(callers_, is_ready)) return false;
+  if (context_.unheld_homes > 0 && first_call().issue->collective != Collective::leave)
+    return false;
   for (Caller& caller : callers_)
     patterns_.refuse_if_changed(caller.rank, caller.queue.front().call);
   const std::vector<LocalCall> calls = first_calls();
@@ -404,7 +407,7 @@ void CommState::settle(const CommProgress* verdict) {
   }
 }
 
-void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
+void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
                         const CommProgress* verdict, const Failure* spent) {
   if (ended_) return;
   if (verdict && verdict->next == next_ && verdict->some_begun) {
@@ -415,7 +418,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& admitted,
   early_.clear();
   early_bytes_.give_back();
 
-  std::optional<Failure> failure = change_of_members(*view_.rank_map, map, admitted);
+  std::optional<Failure> failure = change_of_members(*view_.rank_map, map, newcomers);
   said_inviting_ = false;
   if (is_pending_subgroup()) {
     was_named_ = was_named_ || verdict != nullptr;

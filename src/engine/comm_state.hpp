@@ -96,7 +96,7 @@ class CommState {
   CommProgress report(Time surveyed);
   std::optional<SplitRecord> offspring() const;  // Of a split that is prepared.
   void settle(const CommProgress* verdict);
-  void move_to(const Map& map, const std::vector<NodeId>& admitted, const CommProgress* verdict,
+  void move_to(const Map& map, const std::vector<NodeId>& newcomers, const CommProgress* verdict,
                const Failure* spent);
   void evict(Error why);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 #include <ranges>
+#include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -54,6 +55,7 @@ CommTable::CommTable(NodeContext& context, Register::Send send_register_news)
       register_(context.config.first_map.shape(), context.config.ranks_per_node, context.generation,
                 std::move(send_register_news)) {
   context_.router.pass_only(fabric::Label{});
+  if (context_.ranks.holders().has_spares()) share_grid();
 }
 
 // From now on, nodes must pass the data of communicators that they are no members of.
@@ -281,6 +283,8 @@ CommTable::Needs CommTable::advance() {
   // One that has just finished a call may have a `leave` to begin.
   std::erase_if(
       active_, [&](const CommState* comm) { return has_more ? comm->idle() : comm->is_at_rest(); });
+  // An idle spare cannot tell, and must not interrupt the others for what can wait.
+  busy = busy || (comms_.empty() && context_.unheld_homes == 0);
   needs.is_between_collectives = std::exchange(just_finished_, false) || !busy;
   return needs;
 }
@@ -396,18 +400,24 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   if (ending_ != Ending::none) return;
   const RecoveryReport verdicts = RecoveryReport::decode(decision.verdicts, world_size());
   if (interrupted_a_bystander(verdicts)) start_cool_down();
+  tell_of_takeovers(context_, decision, map);
   context_.epoch = decision.epoch;
+  context_.ranks = context_.config.ranks_on(map);
+  context_.unheld_homes = map.unheld_homes().size();
   context_.lender.move_to(map);
   if (verdicts.grid_is_shared) share_grid();
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
   recent_maps_.emplace_back(decision.epoch, context_.now);
   cuts_ = decision.cuts;
+  dead_ = decision.dead;
   context_.slowdown_reporter.on_map(map, context_.now);
   invitations_.clear();
   note_judged(verdicts);
-  comms_.empty() ? admit(decision, map, verdicts) : settle(decision, map, verdicts);
+  if (map.holders().home_held_by(context_.config.node)) {
+    comms_.empty() ? admit(decision, map, verdicts) : settle(decision, map, verdicts);
+  }
   frozen_since_.reset();
-  register_.move_to(map, comms_.front()->call_tree(), verdicts.families);
+  register_.move_to(map, tree_of_all_nodes(map), verdicts.families);
   drop_ended();
   for (const CommunicatorId id : std::exchange(closed_while_frozen_, {})) register_.close(id);
   for (const auto& comm : comms_) {
@@ -416,9 +426,15 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   activate_all();
 }
 
+plan::Branch CommTable::tree_of_all_nodes(const Map& map) const {
+  if (map.idle_nodes().empty()) return comms_.front()->call_tree();
+  return plan::CommitTrees(map, map.live_nodes()).calls(context_.config.node);
+}
+
 void CommTable::settle(const membership::Decision& decision, const Map& map,
                        const RecoveryReport& verdicts) {
   open_pending_subgroups(verdicts);
+  const auto& newcomers = map.holders().has_spares() ? decision.takers : decision.admitted;
 
   // Communicators that a settled split adds have nothing to settle, but do change maps.
   for (std::size_t i = 0, existing = comms_.size(); i < existing; ++i) {
@@ -428,7 +444,7 @@ void CommTable::settle(const membership::Decision& decision, const Map& map,
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     const auto spent = verdicts.spent_subgroups.find(comm->id());
-    comm->move_to(map, decision.admitted, verdict_on(verdicts, comm->id()),
+    comm->move_to(map, newcomers, verdict_on(verdicts, comm->id()),
                   spent == verdicts.spent_subgroups.end() ? nullptr : &spent->second);
   }
 }
@@ -463,8 +479,14 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
   const Shape& shape = map.shape();
   const bool job_was_running = decision.epoch != Epoch{1};
   context_.came_back = job_was_running;
-  std::vector<Admitted> welcomes(
-      slots, {shape.rows, shape.columns, shape.wrap, static_cast<int>(slots), job_was_running});
+  has_held_ranks_ = true;
+  std::vector<Admitted> welcomes(slots, {shape.rows,
+                                         shape.columns,
+                                         shape.wrap,
+                                         static_cast<int>(slots),
+                                         job_was_running,
+                                         {},
+                                         map.holders().spares()});
   for (CommState::Start& start : starts) {
     const bool is_open = !job_was_running || catch_up(start, decision, verdicts);
     if (!is_open && start.split_record) continue;

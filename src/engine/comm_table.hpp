@@ -52,10 +52,13 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Needs advance();
 
   Ending ending() const { return ending_; }
+  bool has_held_ranks() const { return has_held_ranks_; }
+  Error why_out() const { return why_out_; }
   // On the awake clock.
   std::optional<Time> frozen_since() const { return frozen_since_; }
   const std::vector<std::pair<Epoch, Time>>& recent_maps() const { return recent_maps_; }
   const std::vector<Link>& cuts() const { return cuts_; }  // Of the last of those maps.
+  const std::vector<NodeId>& dead() const { return dead_; }
   bool has_call_from(Slot slot) const;
   std::vector<Status::Open> status() const;
   void list_working_set(base::WorkingSet& set) const;
@@ -101,6 +104,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::vector<CommState::Start> own_children(
       const std::shared_ptr<const SplitRecord>& split_record) const;
   void start_cool_down();
+  plan::Branch tree_of_all_nodes(const Map& map) const;
   void settle(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
   void admit(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
   void activate_all();
@@ -129,10 +133,12 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   // Until then, no deadline, mismatch or refusal starts a recovery. Faults of links and nodes do.
   Time cool_down_ends_;
   bool just_finished_ = false;
+  bool has_held_ranks_ = false;
   Ending ending_ = Ending::none;
   Error why_out_ = Error::evicted;  // What calls get, from evict() until the next admission.
   std::vector<std::pair<Epoch, Time>> recent_maps_;
   std::vector<Link> cuts_;
+  std::vector<NodeId> dead_;
 };
 
 }  // namespace gridcast::engine

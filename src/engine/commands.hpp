@@ -156,10 +156,11 @@ struct Admitted {
   }
 };
 
-// No map admitted the node in time.
+// No map admitted the node in time, or gave it ranks.
 struct Refused {
   std::string reason;
-  auto fields() { return std::tie(reason); }
+  bool was_not_needed = false;  // The job has ended well while this node was a spare.
+  auto fields() { return std::tie(reason, was_not_needed); }
 };
 
 // The node will not touch the call's buffers again.
@@ -213,6 +214,8 @@ struct NodeCounters {
   std::uint64_t reruns = 0;
   std::vector<std::pair<Epoch, Time>> maps;
   std::vector<std::pair<NodeId, NodeId>> cuts;
+  std::vector<NodeId> dead;
+  Holders::Moves moves;
   Duration port_time_lost{};
   std::vector<std::string> bulletins;
   // Only a real driver knows these, and the network's counts in `links`. It adds them on the way.
@@ -221,7 +224,7 @@ struct NodeCounters {
   std::vector<std::vector<Span>> stalls;  // By Direction.
 
   auto fields() {
-    return std::tie(links, emulated, relayed_bytes, resent_bytes, reruns, maps, cuts,
+    return std::tie(links, emulated, relayed_bytes, resent_bytes, reruns, maps, cuts, dead, moves,
                     port_time_lost, bulletins, late, pauses, stalls);
   }
 };

@@ -61,6 +61,10 @@ class Node::Parts {
   bool all_asked(NodeRequest ask) const {
     return std::ranges::count(asked_, ask) == std::ssize(asked_);
   }
+  bool has_spares() const { return config_.first_map.holders().has_spares(); }
+  // Its processes are then in join().
+  bool awaits_ranks() const { return has_spares() && !comms_.has_held_ranks(); }
+  void rejoin();
   bool hopeless() const;
   bool needs_majority() const;
   std::string why_not_admitted() const;
@@ -174,10 +178,24 @@ void Node::Parts::see_to_life() {
       context_.awake - joining_since_ >= config_.timeouts.start) {
     return finish(why_not_admitted());
   }
+  if (standing == MemberState::retired && awaits_ranks()) {
+    if (comms_.why_out() == Error::evicted) return rejoin();
+    return finish("this spare has reached no majority of the job's nodes for `isolation-timeout`");
+  }
   if (standing != MemberState::retired ||
       std::ranges::count(asked_, std::optional<NodeRequest>()) > 0)
     return;
   if (!all_asked(NodeRequest::rejoin)) return finish("another rank of this node has left");
+  // It could be given another rank, and go on with the state of its old one.
+  if (has_spares()) {
+    return finish(
+        "in a job with spares, a process that was left out has lost its rank. It must end, and its "
+        "node be restarted as a spare");
+  }
+  rejoin();
+}
+
+void Node::Parts::rejoin() {
   std::ranges::fill(asked_, std::nullopt);
   joining_since_ = context_.awake;
   agreement_.rejoin();
@@ -187,7 +205,7 @@ void Node::Parts::see_to_life() {
 // are told so as usual, and may then leave or try to rejoin.
 void Node::Parts::see_to_end() {
   agreement_.say_farewell();
-  if (agreement_.member_state() != MemberState::joiner &&
+  if (agreement_.member_state() != MemberState::joiner && !awaits_ranks() &&
       std::ranges::count(asked_, std::optional<NodeRequest>()) > 0) {
     return agreement_.retire();
   }
@@ -208,7 +226,7 @@ bool Node::Parts::hopeless() const {
 bool Node::Parts::needs_majority() const {
   if (agreement_.member_state() != MemberState::member)
     return agreement_.member_state() == MemberState::joiner;
-  for (Slot slot = 0; slot < asked_.size(); ++slot) {
+  for (Slot slot = 0; slot < asked_.size() && !awaits_ranks(); ++slot) {
     if (asked_[slot] != NodeRequest::leave && !comms_.has_call_from(slot)) return false;
   }
   return agreement_.lacks_majority();
@@ -227,12 +245,13 @@ std::string Node::Parts::why_not_admitted() const {
 
 void Node::Parts::finish(const std::string& refusal) {
   finished_ = true;
-  const bool joining = agreement_.member_state() == MemberState::joiner;
+  const bool joining = agreement_.member_state() == MemberState::joiner || awaits_ranks();
+  const bool was_not_needed = awaits_ranks() && comms_.ending() == CommTable::Ending::all_left;
   comms_.evict(Error::evicted);
   router_.close();
   for (Slot slot = 0; slot < asked_.size(); ++slot) {
     const bool refused = joining || asked_[slot] == NodeRequest::rejoin;
-    context_.host.notify(slot, refused ? Notice(Refused{refusal}) : Notice(Left{}));
+    context_.host.notify(slot, refused ? Notice(Refused{refusal, was_not_needed}) : Notice(Left{}));
   }
 }
 
@@ -256,6 +275,8 @@ NodeCounters Node::Parts::counted() const {
                        .reruns = context_.reruns,
                        .maps = comms_.recent_maps(),
                        .cuts = comms_.cuts(),
+                       .dead = comms_.dead(),
+                       .moves = context_.ranks.holders().moves(),
                        .port_time_lost = router_.port_time_lost(),
                        .bulletins = agreement_.bulletins()};
   for (const Direction link : kDirections) counted.links.push_back(count_of(link));
@@ -274,6 +295,7 @@ Status Node::Parts::status() const {
                 .leaving = all_asked(NodeRequest::leave),
                 .cuts = map.cuts(),
                 .rates = map.rates(),
+                .moves = map.holders().moves(),
                 .weaknesses = context_.slowdown_reporter.status(),
                 .communicators = comms_.status(),
                 .successes = context_.successes,

@@ -20,8 +20,10 @@ struct NodeContext {
   Time awake;  // See membership::Neighbours::awake().
   Epoch epoch{};
   RankTable ranks = config.ranks_on(config.first_map);  // Of the map that communicators are on.
-  Epoch called_under{};                                 // See Status.
-  // Whether the world has ever been split. Until then, no other data can be on the grid.
+  std::size_t unheld_homes = 0;  // Of that map. While there are any, no call begins.
+  Epoch called_under{};          // See Status.
+  // Whether the world has ever been split, or there are spares. Otherwise every node takes part in
+  // every call, and no other data can be on the grid.
   bool grid_is_shared = false;
   bool came_back = false;  // To a running job, so it has forgotten how subgroups ended.
   // Higher than that of any split that this node has listed. See SplitRecord::generation.

@@ -14,6 +14,7 @@ std::uint64_t hash_of(const Map& map) {
   encoder.put(map.dead_nodes());
   encoder.put(map.cuts());
   encoder.put(map.rates());
+  encoder.put(map.holders().moves());
   const base::Bytes bytes = encoder.take();
   return XXH3_64bits(bytes.data(), bytes.size());
 }

@@ -59,6 +59,7 @@ struct Status {
   std::vector<NodeId> dead;
   std::vector<std::pair<NodeId, NodeId>> cuts;
   Rates rates;
+  Holders::Moves moves;
   std::vector<Weakness> weaknesses;
   std::vector<Neighbour> neighbours;
   std::vector<Open> communicators;
@@ -77,7 +78,7 @@ struct Status {
     return std::tie(node, emulated, epoch, called_under, member, recovering, needs_majority,
                     leaving, dead, cuts, rates, weaknesses, neighbours, communicators, successes,
                     failures, relayed_bytes, resent_bytes, port_time_lost, late, run_queue_wait,
-                    stolen);
+                    stolen, moves);
   }
 };
 

@@ -33,6 +33,16 @@ std::vector<NodeId> Map::idle_nodes() const {
   return idle;
 }
 
+std::vector<NodeId> Map::unheld_homes() const {
+  std::vector<NodeId> homes;
+  if (!holders_.has_spares()) return homes;
+  for (const NodeId node : dead_nodes()) {
+    if (const std::optional<NodeId> home = holders_.home_held_by(node)) homes.push_back(*home);
+  }
+  std::ranges::sort(homes);
+  return homes;
+}
+
 std::size_t Map::live_count() const {
   return std::ranges::count_if(state_, [](std::uint8_t state) { return (state & kDead) == 0; });
 }

@@ -21,6 +21,8 @@ class Map {
   std::size_t live_count() const;
   std::vector<NodeId> dead_nodes() const;
   std::vector<NodeId> idle_nodes() const;  // Live, and holding no ranks. Ascending.
+  // In a job with spares, the homes whose ranks are absent. Ascending.
+  std::vector<NodeId> unheld_homes() const;
 
   // The neighbour, if both ends are live and the link between them works.
   std::optional<NodeId> across(NodeId node, Direction direction) const {

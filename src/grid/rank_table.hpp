@@ -60,6 +60,7 @@ class RankTable {
   }
   // For messages: "rank 5". Where ranks can move, "process 1 of node 2".
   std::string describe(ProcessId process) const;
+  std::string describe_ranks_from(NodeId home) const;  // "rank 5", or "ranks 4 to 7".
 
  private:
   Shape shape_;

@@ -37,19 +37,22 @@ void Checker::read(std::string_view text) {
     expect(!line.find("reruns") || line.number("reruns") == 0, Promise::no_silent_shrinking, line,
            "a collective began again from its first byte");
   } else if (kind == "struck") {
-    for (const int rank : line.list("ranks")) {
-      ++record_.excuses[rank];
-      record_.deaths[rank] += line.find("by") == "death" ? 1 : 0;
+    for (const int process : line.list(line.find("processes") ? "processes" : "ranks")) {
+      ++record_.excuses[process];
+      record_.deaths[process] += line.find("by") == "death" ? 1 : 0;
     }
+  } else if (kind == "joined") {
+    record_.has_spares = true;
+    life(line).process = static_cast<int>(line.number("process"));
   } else if (kind == "lost") {
     for (const int rank : line.list("ranks")) record_.lost.insert(rank);
   }
 }
 
 Checker::Life& Checker::life(const HistoryLine& line) {
-  Life& found = lives_[fmt::format("{} {}", line.word("rank"), line.word("life"))];
-  found.world_rank = static_cast<int>(line.number("rank"));
-  return found;
+  const auto rank = static_cast<int>(line.number("rank"));
+  const std::string name = fmt::format("{} {}", rank, line.word("life"));
+  return lives_.try_emplace(name, Life{rank, rank}).first->second;
 }
 
 Checker::Place& Checker::place(const HistoryLine& line) {
@@ -83,7 +86,7 @@ void Checker::opened(const HistoryLine& line) {
   const Start start{line.number("next"), line.number("successes"), line.list("members")};
   expect(std::ranges::binary_search(start.members, rank), Promise::one_map, line,
          "it was given a communicator of which it is no member");
-  owner.places[std::string(line.word("comm"))] = {rank, start.next, start.next};
+  owner.places[std::string(line.word("comm"))] = {rank, start.next, start.next, start.next};
   shared.starts.insert(start);
 }
 
@@ -102,7 +105,7 @@ void Checker::called(const HistoryLine& line) {
 
   HistoryCollective& collective = communicator(line).collectives[sequence];
   collective.callers.push_back({own.rank, &*collective.calls.insert(std::move(call)).first,
-                                line.find("at") ? line.number("at") : 0});
+                                line.find("at") ? line.number("at") : 0, own.since});
 }
 
 void Checker::returned(const HistoryLine& line) {
@@ -152,6 +155,8 @@ void Checker::check_outcome(const HistoryLine& line, HistoryCollective& collecti
                                line.list("came"),
                                line.list("culprits"),
                                std::string(line.find("reason").value_or(""))};
+  expect(!record_.has_spares || collective.told.insert(place(line).rank).second, Promise::spares,
+         line, "two processes had the outcome as this rank");
   if (!collective.outcome) collective.outcome = outcome;
   if (outcome != *collective.outcome) {
     expect(
@@ -193,8 +198,8 @@ std::vector<Breach> Checker::breaches() const {
   std::map<int, int> cut_short;
   std::map<int, int> evictions;
   for (const auto& [name, one] : lives_) {
-    if (one.evicted || !one.ended) ++cut_short[one.world_rank];
-    if (one.evicted) ++evictions[one.world_rank];
+    if (one.evicted || !one.ended) ++cut_short[one.process];
+    if (one.evicted) ++evictions[one.process];
   }
   for (const auto& [rank, lives] : cut_short) {
     const auto excuses = record_.excuses.find(rank);
@@ -202,8 +207,9 @@ std::vector<Breach> Checker::breaches() const {
         evictions[rank] <= excuses->second - record_.deaths.at(rank)) {
       continue;
     }
-    all.push_back({Promise::no_hangs,
-                   fmt::format("world rank {} hung, crashed or was evicted for no fault", rank)});
+    all.push_back(
+        {Promise::no_hangs, fmt::format("{} {} hung, crashed or was evicted for no fault",
+                                        record_.has_spares ? "process" : "world rank", rank)});
   }
   return all;
 }

@@ -28,11 +28,13 @@ class Checker {
     int rank = 0;
     std::uint64_t next_call = 0;
     std::uint64_t next_outcome = 0;
+    std::uint64_t since = 0;
     bool leaving = false;
     bool is_over = false;  // A call has given `evicted` or `isolated`, and so must all later ones.
   };
   struct Life {
     int world_rank = 0;
+    int process = 0;
     std::map<std::string, Place, std::less<>> places;
     bool evicted = false;
     bool ended = false;

@@ -45,7 +45,9 @@ class Walk {
   }
 
   // A rank's call is that of its latest life. One that is leaving goes on doing so, whatever fails.
+  // A life that was cut off and replaced may still be calling.
   HistoryCollective with_standing_calls(HistoryCollective collective) {
+    std::ranges::stable_sort(collective.callers, {}, &Caller::since);
     std::map<int, Caller> by_rank = leaving_;
     for (const Caller& caller : collective.callers) {
       by_rank[caller.rank] = caller;
@@ -108,6 +110,10 @@ class Walk {
     expect(adds_up, Promise::no_silent_shrinking, "{} less {} with {} is not {}",
            list_text(*members_), list_text(outcome.left), list_text(outcome.came),
            list_text(outcome.members));
+    // Spares vote too, but are too few to go on alone.
+    if (record_.has_spares) {
+      return expect(name_ != "world" || !stayed.empty(), Promise::spares, "no rank stayed");
+    }
     const bool half_came_back = 2 * stayed.size() == members_->size() && !stayed.empty() &&
                                 stayed.front() == members_->front() &&
                                 without(outcome.left, outcome.came).empty();
@@ -116,7 +122,19 @@ class Walk {
            list_text(*members_));
   }
 
+  // A spare may die before it has written which rank it was given, so only the totals can be
+  // compared.
+  void check_total_of_excuses(const Ranks& left) {
+    int unspent = 0;
+    for (const int rank : left) departures_[rank] += leaving_.contains(rank) ? 0 : 1;
+    for (const auto& [process, count] : record_.excuses) unspent += count;
+    for (const auto& [rank, count] : departures_) unspent -= count;
+    expect(unspent >= 0, Promise::no_silent_shrinking, "some of {} were left out for no fault",
+           list_text(left));
+  }
+
   void check_excuses(const Ranks& left) {
+    if (record_.has_spares) return check_total_of_excuses(left);
     for (const int rank : left) {
       const auto excuses = record_.excuses.find(rank);
       const int most = excuses == record_.excuses.end() ? 0 : excuses->second;
@@ -155,6 +173,8 @@ class Walk {
     const Ranks silent = silent_members(collective, outcome);
     expect(silent.empty(), Promise::exactly_once, "it succeeded although {} never called",
            list_text(silent));
+    expect(!record_.has_spares || outcome.members.size() == communicator_.roster.size(),
+           Promise::spares, "it succeeded while a rank had no holder");
     expect(factions(collective, outcome).size() <= 1, Promise::no_hangs,
            "it succeeded although the calls disagreed");
     for (const Caller& caller : collective.callers) {
@@ -232,8 +252,9 @@ class Walk {
 }  // namespace
 
 std::string Breach::describe() const {
-  constexpr std::array kNames = {"one outcome", "nothing partial",     "exactly once", "same bits",
-                                 "order",       "no silent shrinking", "one map",      "no hangs"};
+  constexpr std::array kNames = {
+      "one outcome",         "nothing partial", "exactly once", "same bits", "order",
+      "no silent shrinking", "one map",         "no hangs",     "batches",   "spares"};
   const auto number = static_cast<std::size_t>(promise);
   return fmt::format("promise {} ({}): {}", number, kNames.at(number - 1), what);
 }

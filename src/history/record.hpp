@@ -18,6 +18,7 @@ enum class Promise : std::uint8_t {
   no_silent_shrinking,
   one_map,
   no_hangs,
+  spares = 10,
 };
 
 struct Breach {
@@ -52,7 +53,8 @@ struct HistoryCall {
 struct Caller {
   int rank = 0;
   const HistoryCall* call = nullptr;
-  std::uint64_t at = 0;  // 0 without a common clock.
+  std::uint64_t at = 0;     // 0 without a common clock.
+  std::uint64_t since = 0;  // The number at which its life opened the communicator.
 };
 
 struct HistoryCollective {
@@ -61,6 +63,7 @@ struct HistoryCollective {
   std::optional<HistoryOutcome> outcome;  // The first that anyone reported.
   std::uint64_t first_returned_at = UINT64_MAX;
   std::string bits;
+  std::set<int> told;  // The ranks that have had the outcome.
 };
 
 // Where a rank was told that a communicator stands.
@@ -80,10 +83,12 @@ struct HistoryCommunicator {
 
 struct Record {
   std::map<std::string, HistoryCommunicator, std::less<>> communicators;
-  // By world rank: how many faults might each have put it out of the map.
+  // By process, which without spares is the world rank: how many faults might each have put it out
+  // of the map.
   std::map<int, int> excuses;
   std::map<int, int> deaths;  // Of those. They explain nothing that a running process is told.
   std::set<int> lost;
+  bool has_spares = false;
 };
 
 // The checks that need every rank's lines.

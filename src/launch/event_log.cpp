@@ -8,7 +8,8 @@ namespace gridcast::launch {
 namespace {
 
 std::string fields_of(const ProcessInfo& process) {
-  return fmt::format(R"("rank":{},"node":{},"start":{},"pid":{})", process.rank,
+  return fmt::format(R"("rank":{},"node":{},"start":{},"pid":{})",
+                     process.rank == ProcessInfo::kNoRank ? "null" : std::to_string(process.rank),
                      index(process.node), process.start, process.pid);
 }
 

@@ -57,6 +57,14 @@ bool is_stop(const std::optional<bootstrap::StopOrder>& order) {
 
 }  // namespace
 
+std::string ProcessInfo::name() const {
+  return rank == kNoRank ? fmt::format("process {}", number) : fmt::format("rank {}", rank);
+}
+
+std::string ProcessInfo::label() const {
+  return rank == kNoRank ? fmt::format("spare {}", index(node)) : std::to_string(rank);
+}
+
 int Exit::status() const { return signal == 0 ? code : 128 + signal; }
 
 std::string Exit::describe() const {

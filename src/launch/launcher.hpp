@@ -14,10 +14,16 @@
 namespace gridcast::launch {
 
 struct ProcessInfo {
-  Rank rank = 0;
+  static constexpr Rank kNoRank = -1;
+
+  ProcessNumber number = 0;
   NodeId node{};
-  int start = 0;  // How many times this launcher had started the node before.
+  Rank rank = number;  // With spares, as far as the launcher has heard.
+  int start = 0;       // How many times this launcher had started the node before.
   int pid = 0;
+
+  std::string name() const;   // "rank 5", or "process 7" if it has none.
+  std::string label() const;  // For its lines: "5", or "spare 7" with its node.
 };
 
 struct Exit {
@@ -28,7 +34,8 @@ struct Exit {
   bool had_a_call_open = false;  // That is a death, whatever the code.
   // It had code 0 and had not left, or was killed with such a rank. It restarts if the job goes on.
   bool may_restart = false;
-  bool never_got_in = false;  // The job had begun, and its join() failed or was never called.
+  bool lost_its_rank = false;  // In a job with spares, a map had left it out.
+  bool never_got_in = false;   // The job had begun, and its join() failed or was never called.
   Epoch told_of{};  // On several machines: the latest map under which a call of its had failed.
 
   int status() const;            // As a shell gives it.

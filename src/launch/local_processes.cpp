@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
 #include <csignal>
 #include <random>
 #include <set>
@@ -127,7 +128,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
                      return found != nodes_.end() && found->second.running() &&
                             !found->second.paused();
                    }),
-      ranks_per_node_(job.ranks_per_node),
+      ranks_(job.ranks()),
       fail_fast_(job.fail_fast),
       input_begins_(::lseek(STDIN_FILENO, 0, SEEK_CUR)) {
   config::SettingTexts texts = files;
@@ -189,9 +190,15 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
   for (Slot& slot : node.slots) {
     if (node.starts > 0) {
       bootstrap::Mailbox(scratch_.folder())
-          .remove_all(bootstrap::Mailbox::stages(slot.process.rank));
+          .remove_all(bootstrap::Mailbox::stages(slot.process.number));
     }
-    own["rank"] = std::to_string(slot.process.rank);
+    own["rank"] = std::to_string(slot.process.number);
+    if (ranks_.holders().has_spares()) {
+      own["process"] = std::exchange(own["rank"], "");
+      const std::optional<Rank> first = ranks_.rank_of(ranks_.process(slot.process.number));
+      const bool founds = node.starts == 0 && !job_had_a_map_;
+      slot.process.rank = founds && first ? *first : ProcessInfo::kNoRank;
+    }
     for (auto& [name, value] : config::as_variables(own)) command.variables[name] = value;
     // Only the terminal's foreground group may read it.
     command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
@@ -201,6 +208,7 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
     command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
     command.core = slot.core;
     const auto take = [this, &slot](OutputStream stream, auto text, Child::Break end) {
+      learn_rank(slot);
       if (end == Child::Break::newline) return observer_.wrote(slot.process, stream, text);
       end == Child::Break::exit ? observer_.wrote_last(slot.process, stream, text)
                                 : observer_.wrote_part(slot.process, stream, text);
@@ -257,10 +265,19 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
   node.gives_up_at = kNever;
   node.times_unadmitted = 0;
   node.restart.reset();
+  node.lost_its_ranks = false;
   node.restarts_if_missed = false;
   node.fails_if_missed.reset();
   if (node.paused()) node.signal(SIGSTOP);
   for (const Slot& slot : node.slots) observer_.started(slot.process);
+}
+
+void LocalProcesses::learn_rank(Slot& slot) const {
+  if (slot.process.rank != ProcessInfo::kNoRank) return;
+  const bootstrap::Mailbox mailbox(scratch_.folder());
+  const std::string note =
+      mailbox.read(bootstrap::Mailbox::given_rank(slot.process.number)).value_or("");
+  std::from_chars(note.data(), note.data() + note.size(), slot.process.rank);
 }
 
 void LocalProcesses::kill(Node& node) {
@@ -297,8 +314,14 @@ void LocalProcesses::resume(const Fault& pause) {
   }
 }
 
+// A spare is still in join(), so its program may have no handler yet.
 void LocalProcesses::pass_on(int signal) {
-  for (auto& [number, node] : nodes_) node.signal(signal);
+  for (auto& [number, node] : nodes_) {
+    for (Slot& slot : node.slots) {
+      learn_rank(slot);
+      if (slot.child && slot.process.rank != ProcessInfo::kNoRank) slot.child->signal(signal);
+    }
+  }
 }
 
 void LocalProcesses::end(int signal) {
@@ -317,7 +340,7 @@ std::optional<Exit> LocalProcesses::collect(const Node& node, Slot& slot) const 
   const Time now = std::chrono::steady_clock::now();
   if (!slot.held_until) {
     const std::optional<Exit> exit = slot.child->collect();
-    const bool may_be_asked_for = expects_kills_ && std::ssize(node.slots) < ranks_per_node_;
+    const bool may_be_asked_for = expects_kills_ && node.slots.size() < ranks_.per_node();
     if (!exit || !was_killed(*exit) || !may_be_asked_for) return exit;
     slot.held = *exit;
     slot.held_until = now + kLongestLagOfAStrike;
@@ -383,26 +406,39 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   any_ended_ = true;
   exit.expected = slot.doomed;
   const bootstrap::Mailbox mailbox(scratch_.folder());
-  exit.had_a_call_open = mailbox.take(bootstrap::Mailbox::dying(slot.process.rank)).has_value();
+  exit.had_a_call_open = mailbox.take(bootstrap::Mailbox::dying(slot.process.number)).has_value();
   const bool clean = exit.code == 0 && exit.signal == 0 && !exit.had_a_call_open;
-  if (const auto map = mailbox.take(bootstrap::Mailbox::told_of(slot.process.rank))) {
+  if (const auto map = mailbox.take(bootstrap::Mailbox::told_of(slot.process.number))) {
     exit.told_of = static_cast<Epoch>(std::strtoul(map->c_str(), nullptr, 10));
   }
-  const bool was_a_member = mailbox.take(bootstrap::Mailbox::member(slot.process.rank)).has_value();
+  const bool was_a_member =
+      mailbox.take(bootstrap::Mailbox::member(slot.process.number)).has_value();
   // Such a rank has neither died nor finished the job, which may go on for days.
-  const bool outsider = mailbox.take(bootstrap::Mailbox::outsider(slot.process.rank)).has_value();
+  const bool outsider = mailbox.take(bootstrap::Mailbox::outsider(slot.process.number)).has_value();
   const bool retired = outsider && clean;
   // A rank may leave alone, or join again, so this does not show that the job is over.
-  const bool had_left = mailbox.take(bootstrap::Mailbox::left(slot.process.rank)).has_value();
+  const bool had_left = mailbox.take(bootstrap::Mailbox::left(slot.process.number)).has_value();
   const bool never_got_back =
       node.failed_after_leaving && node.death && !was_a_member && !had_left && !clean;
   // A wrapper may exit with 0 though its rank was killed before it got in, or inside join().
-  const bool was_joining = mailbox.take(bootstrap::Mailbox::joining(slot.process.rank)).has_value();
+  const bool was_joining =
+      mailbox.take(bootstrap::Mailbox::joining(slot.process.number)).has_value();
   const bool stayed_out = !was_a_member && !had_left && !outsider &&
                           (was_joining || job_had_a_map_ || mailbox.any_joined());
   const bool had_not_left = was_a_member || stayed_out;
   finishing_ = finishing_ || (clean && !had_not_left && !retired);
-  if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
+  if (ranks_.holders().has_spares()) {
+    learn_rank(slot);
+    mailbox.take(bootstrap::Mailbox::given_rank(slot.process.number));
+    if (mailbox.take(bootstrap::Mailbox::lost_rank(slot.process.number)))
+      node.lost_its_ranks = true;
+    exit.lost_its_rank = node.lost_its_ranks;
+    // That must not pass for its rank having finished.
+    if (exit.status() == 0 && (had_not_left || outsider)) slot.process.rank = ProcessInfo::kNoRank;
+  }
+  if (exit.lost_its_rank) {
+    if (!exit.expected && !finishing_ && !node.running()) node.restart = Disk::kept;
+  } else if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
     const bool earlier_death_stands = never_got_back || (clean && stayed_out && node.death);
     if (!earlier_death_stands && (!node.restarts_if_missed || !was_killed(exit))) {
       node.death = {slot.process, exit};
@@ -425,7 +461,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   }
   const bool for_good = !exit.expected && !exit.restarting;
   exit.never_got_in = stayed_out && !was_joining;
-  if (for_good && !deserter_) deserter_ = {slot.process.rank, exit, was_joining};
+  if (for_good && !deserter_) deserter_ = {slot.process, exit, was_joining};
   observer_.ended(slot.process, exit);
   if (!node.restart || ending_ || node.running()) return;
   // Only a fault that was asked for restarts a node once any rank has finished.
@@ -447,8 +483,8 @@ void LocalProcesses::clear_for_restart(Node& node) {
   for (Slot& slot : node.slots) {
     slot.doomed = true;
     if (!slot.child) continue;
-    slot.child->signal(mailbox.read(bootstrap::Mailbox::left(slot.process.rank)) ? SIGCONT
-                                                                                 : SIGKILL);
+    slot.child->signal(mailbox.read(bootstrap::Mailbox::left(slot.process.number)) ? SIGCONT
+                                                                                   : SIGKILL);
   }
 }
 
@@ -569,8 +605,8 @@ void LocalProcesses::report_not_made_good(Node& node) {
 bool LocalProcesses::has_joined(const Node& node, const engine::Status& status) const {
   const bootstrap::Mailbox mailbox(scratch_.folder());
   return status.successes > 0 || std::ranges::any_of(node.slots, [&](const Slot& slot) {
-           return mailbox.read(bootstrap::Mailbox::member(slot.process.rank)) ||
-                  mailbox.read(bootstrap::Mailbox::outsider(slot.process.rank));
+           return mailbox.read(bootstrap::Mailbox::member(slot.process.number)) ||
+                  mailbox.read(bootstrap::Mailbox::outsider(slot.process.number));
          });
 }
 

@@ -39,7 +39,7 @@ class LocalProcesses {
   Duration grace_period() const { return grace_period_; }
   // The first rank that ended for good. That matters only while the job has had no map.
   struct Deserter {
-    Rank rank;
+    ProcessInfo process;
     Exit exit;
     bool was_joining;
   };
@@ -51,8 +51,8 @@ class LocalProcesses {
   // Of a pause, this only does the stopping.
   void strike(const Fault& fault);
   void resume(const Fault& pause);
-  void pass_on(int signal);  // To every process.
-  // The same, and starts none again.
+  void pass_on(int signal);  // To every process that has a rank.
+  // To every process, and starts none again.
   void end(int signal);
   // Says that `kill` or `restart` faults may come, here and under the other launchers.
   void expect_kills() { expects_kills_ = true; }
@@ -65,6 +65,7 @@ class LocalProcesses {
   void follow_the_map(bool on);
   // By the latest map that they have given since. False for no nodes.
   bool job_goes_on_without(const std::vector<NodeId>& nodes) const;
+  std::size_t nodes_out_of_the_map() const { return out_of_the_map_.size(); }  // Likewise.
   // A few times a second.
   void tend(bool job_finishing);
 
@@ -84,6 +85,7 @@ class LocalProcesses {
     int restarts_left = 0;
     Time wakes_at{};  // From its longest pause, which a kill ends.
     int times_unadmitted = 0;
+    bool lost_its_ranks = false;
     bool crashed = false;               // Its last death was no fault of the launcher's.
     bool failed_after_leaving = false;  // That is `death`, and no rank has got in since.
     bool restarts_if_missed = false;    // After an exit with 0 of a rank that had not left.
@@ -102,6 +104,7 @@ class LocalProcesses {
   void create_processes(NodeId number, Node& node, Disk disk);
   void postpone_restart(NodeId number, Node& node, Disk disk, std::string_view why);
   void try_again(NodeId number, Node& node, Disk disk);
+  void learn_rank(Slot& slot) const;
   void kill(Node& node);
   std::optional<Exit> collect(const Node& node, Slot& slot) const;
   void ended(NodeId number, Node& node, Slot& slot, Exit exit);
@@ -135,7 +138,7 @@ class LocalProcesses {
   std::set<NodeId> out_of_the_map_;
   bool follows_the_map_ = false;
   bool expects_kills_ = false;
-  int ranks_per_node_;
+  RankTable ranks_;
   bool fail_fast_;
   std::int64_t input_begins_;  // Where standard input stood at first, or -1 if it is no file.
   bool job_had_a_map_ = false;

@@ -65,7 +65,8 @@ std::vector<RankFailure> RankEnds::failures() const {
   std::vector<RankFailure> left = deaths_;
   std::erase_if(left, [this](const RankFailure& it) {
     const auto finished = finished_.find(it.rank);
-    return it.restarting || (finished != finished_.end() && finished->second > it.stamp);
+    return it.restarting || it.rank == ProcessInfo::kNoRank ||
+           (finished != finished_.end() && finished->second > it.stamp);
   });
   return in_order(std::move(left));
 }

@@ -29,7 +29,9 @@ struct RankFailure {
 class RankEnds {
  public:
   void started(Rank rank) { epoch_at_start_[rank] = latest_epoch_; }
-  void succeeded(Rank rank) { succeeded_.insert(rank); }
+  void succeeded(Rank rank) {
+    if (rank != ProcessInfo::kNoRank) succeeded_.insert(rank);
+  }
   // These two give lines to publish. The second is empty if no rank here has exited with 0.
   std::string failed(const ProcessInfo& process, const Exit& exit, std::string story);
   std::string successes();
@@ -37,10 +39,12 @@ class RankEnds {
   // For every machine's lines, this one's too. Returns the failure, if the line tells of one.
   std::optional<RankFailure> hear(std::size_t machine, std::string_view line);
 
-  // Earliest first: all, and those that were neither restarted nor followed by an exit with 0.
+  // Earliest first: all, and those of ranks that were neither restarted nor followed by an exit
+  // with 0.
   std::vector<RankFailure> deaths() const;
   std::vector<RankFailure> failures() const;
   bool any_finished() const { return !finished_.empty(); }
+  std::size_t finished() const { return finished_.size(); }
 
  private:
   struct Successes {

@@ -25,11 +25,11 @@ std::optional<bootstrap::StopOrder> StartWatch::watch_joining() {
   const auto& deserter = launcher_.processes.deserter();
   ticks_in_vain_ = deserter && launcher_.any(&LauncherStatus::joining) ? ticks_in_vain_ + 1 : 0;
   if (!deserter || own.joined) return std::nullopt;
-  const auto [rank, exit, was_joining] = *deserter;
+  const auto [process, exit, was_joining] = *deserter;
   if (ticks_in_vain_ != (was_joining ? kDeadJoinerTicks : kDeserterTicks)) return std::nullopt;
   return bootstrap::StopOrder{
       std::max(exit.status(), 1),
-      fmt::format("rank {} {} before it joined, and the others cannot start without it", rank,
+      fmt::format("{} {} before it joined, and the others cannot start without it", process.name(),
                   exit.describe())};
 }
 

@@ -17,6 +17,7 @@ std::optional<StrandedWatch::Verdict> StrandedWatch::tick() {
   own.any_ended = launcher_.processes.any_ended() || !launcher_.machines_that(is_vacant).empty();
   if (++ticks_ % kCensusTicks == 0 && !own.stopped && launcher_.any(&LauncherStatus::any_ended)) {
     take_census();
+    if (launcher_.job.map.holders().has_spares()) watch_spares();
   }
   own.census = census_.report();
   for (const LauncherStatus& other : launcher_.statuses()) {
@@ -68,6 +69,21 @@ std::size_t StrandedWatch::fewest_to_begin() const {
                           !processes.has_postponed_restart() &&
                           (!processes.finishing() || processes.has_a_first_start_outside());
   return is_settled ? launcher_.job.map.live_count() : 0;
+}
+
+// A job that is out of spares waits for a repair. Where nobody can make one, it waits only as long
+// as it would for a majority, since a node that is paused or cut off may still come back.
+void StrandedWatch::watch_spares() {
+  LocalProcesses& processes = launcher_.processes;
+  processes.follow_the_map(!expects_restarts() && !processes.finishing());
+  const std::size_t spares = launcher_.job.map.holders().spares().size();
+  const std::size_t lost = processes.nodes_out_of_the_map();
+  const Time now = std::chrono::steady_clock::now();
+  out_of_spares_since_ = lost > spares ? std::min(out_of_spares_since_, now) : kNever;
+  if (lost <= spares || now - out_of_spares_since_ < processes.isolation_timeout()) return;
+  launcher_.mailbox.order_stop({1, fmt::format("it had lost {} nodes and has only {}, and nothing "
+                                               "here restarts a node (see --restarts)",
+                                               lost, observe::counted(spares, "spare"))});
 }
 
 void StrandedWatch::take_census() {

@@ -29,12 +29,14 @@ class StrandedWatch {
   bool expects_restarts() const;
   std::size_t fewest_to_begin() const;
   void take_census();
+  void watch_spares();
   Verdict explain(const NodeCount& count) const;
 
   const LauncherContext& launcher_;
   const FaultSchedule& faults_;
   MajorityCheck census_;
   std::size_t ticks_ = 0;
+  Time out_of_spares_since_ = kNever;
   Epoch told_of_half_{};  // The map.
 };
 

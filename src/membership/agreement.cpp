@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "membership/next_map.hpp"
+#include "membership/takeover.hpp"
 
 namespace gridcast::membership {
 namespace {
@@ -44,6 +45,7 @@ Agreement::Agreement(const Map& first_map, const Placement& placement, NodeId se
       router_(router),
       collectives_(collectives),
       event_sink_(event_sink),
+      placement_(placement),
       first_map_(first_map),
       map_(first_map),
       neighbours_(map_, placement, self, timeouts, nonce, router),
@@ -66,7 +68,7 @@ void Agreement::on_arrival(const fabric::Arrival& arrival) {
   } else if (const std::optional<Bytes> bytes = neighbours_.on_message(arrival.from, packet)) {
     take_link_news();
     auto message = base::decode<Message>(*bytes);
-    if (message && fits(*message, map_.shape())) {
+    if (message && fits(*message, map_)) {
       on_message(arrival.from, std::move(*message));
     } else {
       neighbours_.on_change(arrival.from, fabric::LinkChange::broken);
@@ -506,8 +508,10 @@ void Agreement::try_to_propose() {
     decision = findings.highest_vote->decision;
   } else {
     decision = next_map(map_, epoch(), findings);
+    give_out_ranks(decision, map_, placement_);
     decision.origin = wave_->ballot;
-    decision.verdicts = collectives_.judge(findings.collectives, !decision.admitted.empty());
+    decision.verdicts = collectives_.judge(findings.collectives,
+                                           !decision.admitted.empty() || !decision.takers.empty());
   }
   announce(EventKind::proposed);
   accept(decision);
@@ -530,7 +534,7 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
     if (map_.live(node)) left_out_at_[node] = neighbours_.awake();
   }
   last_ = decision;
-  map_ = map_of(decision, map_.shape());
+  map_ = map_of(decision, first_map_);
   begin_epoch();
   event_sink_.observe(
       {EventKind::installed, epoch(), index(decision.origin.leader), map_.live_count()});

@@ -140,6 +140,7 @@ class Agreement {
   fabric::Router& router_;
   OpenCollectives& collectives_;
   EventSink& event_sink_;
+  Placement placement_;
   Map first_map_;
   Map map_;
   Neighbours neighbours_;

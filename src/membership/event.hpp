@@ -37,13 +37,14 @@ enum class EventKind : std::uint8_t {
   isolated,     // It has waited for the isolation timeout, and ends its incarnation.
   leaving,
   waits_for_node,  // `subject` is silent, and may not be left out. Only a leader says so.
+  took_ranks,      // In a job with spares. `subject` is their home.
 };
 
-inline constexpr std::array<std::string_view, 23> kEventNames = {
+inline constexpr std::array<std::string_view, 24> kEventNames = {
     "started",   "resumed",     "matched",  "borrowed",  "delivered",       "prepared",
     "committed", "failed",      "link_up",  "link_down", "link_distrusted", "frozen",
     "reported",  "proposed",    "accepted", "decided",   "installed",       "admitted",
-    "evicted",   "no_majority", "isolated", "leaving",   "waits_for_node"};
+    "evicted",   "no_majority", "isolated", "leaving",   "waits_for_node",  "took_ranks"};
 
 struct Event {
   EventKind kind{};

@@ -31,8 +31,13 @@ struct Decision {
   Rates rates;
   std::vector<NodeId> admitted;  // Ascending. Empty in the first map, which admits all.
   base::Bytes verdicts;
+  // Only in a job with spares. See takeover.hpp.
+  Holders::Moves moves;
+  std::vector<NodeId> takers;  // Ascending: the nodes that begin to hold ranks, admitted or not.
 
-  auto fields() { return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts); }
+  auto fields() {
+    return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts, moves, takers);
+  }
 };
 
 struct Vote {
@@ -168,10 +173,11 @@ struct RegisterNews {
 using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin,
                              RegisterNews, Stranded>;
 
-// Whether every node and link that these name exists.
-bool fits(const Decision& decision, const Shape& shape);
-bool fits(const Message& message, const Shape& shape);
+// Whether every node and link that these name exists. `any` is any map of the job, for its shape
+// and spares.
+bool fits(const Decision& decision, const Map& any);
+bool fits(const Message& message, const Map& any);
 
-Map map_of(const Decision& decision, const Shape& shape);
+Map map_of(const Decision& decision, const Map& any);
 
 }  // namespace gridcast::membership

@@ -26,7 +26,7 @@ bool rest_is_out_of_reach_for_good(const Map& last, const Findings& findings);
 // A node answers twice if it restarts in mid-survey, or if its old process runs beside a new one.
 std::vector<NodeId> those_who_answered_twice(const Shape& shape, const Findings& findings);
 
-// Everything of a decision but its origin and its verdicts.
+// Everything of a decision but its origin, its holders and its verdicts.
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings);
 
 // The share that a map gives a link. One that carries at least half as much as a slow port at

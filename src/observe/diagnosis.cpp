@@ -37,7 +37,7 @@ const Status::Open* find_open(const Answer& answer, const Status::Open& like) {
 class Examination {
  public:
   explicit Examination(const JobStatus& survey)
-      : survey_(survey), found_{.map = survey.first_map} {}
+      : survey_(survey), found_{.map = survey.first_map, .ranks_per_node = survey.ranks_per_node} {}
 
   Diagnosis run() && {
     for (const Answer& answer : survey_.latest) {
@@ -96,6 +96,9 @@ class Examination {
     for (const NodeId node : status.dead) found_.map.set_live(node, false);
     for (const Link& link : status.cuts) found_.map.cut(link);
     found_.map.rates() = status.rates;
+    const Holders& first = survey_.first_map.holders();
+    found_.map.set_holders(
+        first.allows(status.moves, shape()) ? Holders(first.spares(), status.moves) : first);
   }
 
   void count(const Status::Open& open, const Status::Open* earlier) {
@@ -312,7 +315,7 @@ class Examination {
 
   void blame_rank(Culprit::Kind kind, Rank rank, const CollectiveProgress& progress,
                   std::string_view more) {
-    const NodeId node = survey_.ranks().holder(rank);
+    const NodeId node = found_.ranks().holder(rank);
     blame(kind, node,
           fmt::format("rank {} on {} has not called collective {} ({}) of {} after {}{}", rank,
                       describe(node), progress.sequence, name(progress.collective),

@@ -55,6 +55,7 @@ struct Culprit {
 
 struct Diagnosis {
   Map map;  // The newest that any node holds.
+  Slot ranks_per_node = 1;
   Epoch epoch{};
   std::size_t answered = 0;
   std::size_t recovering = 0;
@@ -68,6 +69,8 @@ struct Diagnosis {
   std::map<std::string, std::vector<NodeId>> gone;   // The nodes that seem not to run, by host.
   // Those of the hosts in `gone` that are up, and on which no node is known to have ended.
   std::set<std::string> stalled_hosts;
+
+  RankTable ranks() const { return {map, ranks_per_node}; }
 };
 
 std::vector<Delay> find_delays(const JobStatus& survey);

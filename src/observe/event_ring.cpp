@@ -30,6 +30,7 @@ EventRing::EventRing(Recording blank, std::size_t length)
 }
 
 void EventRing::observe(const membership::Event& event, Time now) {
+  if (event.kind == membership::EventKind::took_ranks) blank_.home = node_id(event.subject);
   (event.kind <= membership::EventKind::failed ? routine_ : incidents_).push_back({event, now});
 }
 

@@ -13,7 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFirstLine = "gridcast flight recording 3\n";
+constexpr std::string_view kFirstLine = "gridcast flight recording 4\n";
+// It lacks the last two fields, and a zero byte stands for each of those when it is empty.
+constexpr std::string_view kFirstLineWithoutSpares = "gridcast flight recording 3\n";
 constexpr std::string_view kExtension = ".flight";
 constexpr std::size_t kMostRanksOnANode = 1024;
 constexpr std::size_t kIncarnationsKept = 4;
@@ -50,8 +52,12 @@ bool makes_sense(const Recording& recording) {
 
 std::optional<Recording> load(const fs::path& file) {
   std::ifstream in(file, std::ios::binary);
-  const std::string text(std::istreambuf_iterator<char>(in), {});
-  if (!text.starts_with(kFirstLine)) return std::nullopt;
+  std::string text(std::istreambuf_iterator<char>(in), {});
+  if (text.starts_with(kFirstLineWithoutSpares)) {
+    text.append(2, '\0');
+  } else if (!text.starts_with(kFirstLine)) {
+    return std::nullopt;
+  }
   auto recording =
       base::decode<Recording>(std::as_bytes(std::span(text)).subspan(kFirstLine.size()));
   return recording && makes_sense(*recording) ? std::move(recording) : std::nullopt;

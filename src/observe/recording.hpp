@@ -50,15 +50,19 @@ struct Recording {
   std::vector<Burst> bursts;
   int ended_by = 0;                // The signal that was about to end its process, if any.
   bool forgets_incidents = false;  // Its loop of them has come round. This is not saved.
+  std::vector<NodeId> spares;
+  std::optional<NodeId> home;  // With spares: that of the node's ranks, once it has any.
 
   Duration since_1970(Time time) const { return time.time_since_epoch() + calendar_offset; }
-  RankTable ranks() const { return {shape, ranks_per_node}; }
-  Rank rank(engine::Slot slot) const { return ranks().rank_from(node, slot); }
+  RankTable ranks() const { return {shape, ranks_per_node, Holders(spares)}; }
+  bool has_ranks() const { return spares.empty() || home; }
+  Rank rank(engine::Slot slot) const { return ranks().rank_from(home.value_or(node), slot); }
   std::string name_of(engine::CommunicatorId communicator) const;
 
   auto fields() {
     return std::tie(shape.rows, shape.columns, shape.wrap, node, ranks_per_node, calendar_offset,
-                    began, taken, communicators, moments, calls, bursts, ended_by, job_name);
+                    began, taken, communicators, moments, calls, bursts, ended_by, job_name, spares,
+                    home);
   }
 };
 

@@ -101,6 +101,52 @@ std::vector<std::string> blame_lines(const Diagnosis& diagnosis) {
   return lines;
 }
 
+std::vector<Rank> ranks_from(const std::vector<NodeId>& homes, const RankTable& table) {
+  std::vector<Rank> ranks;
+  for (const NodeId home : homes) {
+    for (Slot slot = 0; slot < table.per_node(); ++slot)
+      ranks.push_back(table.rank_from(home, slot));
+  }
+  return ranks;
+}
+
+// Absent ranks have moved nowhere.
+Holders::Moves live_moves(const Map& map) {
+  Holders::Moves moves = map.holders().moves();
+  std::erase_if(moves, [&](const auto& move) { return !map.live(move.second); });
+  return moves;
+}
+
+std::string spares_text(const Diagnosis& diagnosis) {
+  const Map& map = diagnosis.map;
+  if (!map.holders().has_spares()) return {};
+  const std::vector<NodeId> idle = map.idle_nodes();
+  std::string left =
+      idle.empty() ? "none left" : fmt::format("{} left: {}", idle.size(), listed_nodes(idle));
+  if (const std::vector<NodeId> unheld = map.unheld_homes(); idle.empty() && !unheld.empty()) {
+    left += fmt::format(", so calls wait for {}: restart {}",
+                        listed("rank", ranks_from(unheld, diagnosis.ranks())),
+                        counted(unheld.size(), "node"));
+  }
+  return fmt::format("{:12}{}\n", "Spares", left) +
+         section("Moved", live_moves(map), [&](const auto& move) {
+           return fmt::format("{} from node {} to {}",
+                              diagnosis.ranks().describe_ranks_from(move.first), index(move.first),
+                              map.shape().describe(move.second));
+         });
+}
+
+ordered_json spares_json(const Diagnosis& diagnosis) {
+  const RankTable table = diagnosis.ranks();
+  auto moved = ordered_json::array();
+  for (const auto& [home, holder] : live_moves(diagnosis.map)) {
+    moved.push_back({{"ranks", ranks_from({home}, table)}, {"home", home}, {"holder", holder}});
+  }
+  return {{"left", diagnosis.map.idle_nodes()},
+          {"moved", moved},
+          {"ranks_without_a_holder", ranks_from(diagnosis.map.unheld_homes(), table)}};
+}
+
 template <class Item>
 std::vector<Item> first_few(const std::vector<Item>& all) {
   return {all.begin(), all.begin() + std::min(all.size(), kSlowestShown)};
@@ -116,6 +162,7 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
   std::string text = to_do(diagnosis, advice);
   if (!advice.run.empty()) text += fmt::format("{:12}{}\n", "Run", advice.run);
   text += fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
+  text += spares_text(diagnosis);
   text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
   if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
   if (!diagnosis.unanswered_but_heard.empty()) {
@@ -156,6 +203,7 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
                       {"delays", ordered_json::array()},
                       {"weak_spots", ordered_json::array()},
                       {"culprits", ordered_json::array()}};
+  if (diagnosis.map.holders().has_spares()) all["spares"] = spares_json(diagnosis);
   if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;
   for (const CollectiveProgress& progress : diagnosis.collectives) {
     all["collectives"].push_back({{"communicator", progress.communicator},

@@ -29,6 +29,7 @@ std::string name_ranks(const Recording& recording, const engine::RankList& list,
   const std::vector<Rank> ranks = list.expand();
   std::string text = listed("rank", ranks);
   if (!in_world) return "its " + text;
+  if (!recording.spares.empty()) return text;  // The lines about takeovers say where they are.
   const auto node = [&](Rank rank) { return recording.ranks().holder(rank); };
   if (ranks.size() == 1) {
     return fmt::format("{} on {}", text,
@@ -92,6 +93,9 @@ class Listener {
         return fmt::format("installed map {}, of {}", epoch, counted(moment.number, "node"));
       case EventKind::admitted:
         return epoch > 1 ? fmt::format("admitted by map {}", epoch) : "";
+      case EventKind::took_ranks:
+        if (epoch == 1 && node_id(moment.subject) == recording_.node) return {};
+        return "took over " + recording_.ranks().describe_ranks_from(node_id(moment.subject));
       case EventKind::evicted:
         return fmt::format("evicted: left out of map {}", epoch);
       case EventKind::no_majority:
@@ -126,7 +130,7 @@ void add_last_reports(const Recording& recording, std::vector<Report>& reports) 
 }
 
 void add_reports(const Recording& recording, const Hosts& hosts, std::vector<Report>& reports) {
-  if (recording.ended_by != 0) add_last_reports(recording, reports);
+  if (recording.ended_by != 0 && recording.has_ranks()) add_last_reports(recording, reports);
   Listener listener(recording, hosts);
   for (const TimedEvent& moment : recording.moments) {
     if (moment.kind == EventKind::leaving) break;

@@ -21,8 +21,6 @@ struct JobStatus {
   std::vector<Answer> earlier;  // By NodeId.
   std::vector<Answer> latest;
   Hosts hosts;
-
-  RankTable ranks() const { return {first_map, ranks_per_node}; }
 };
 
 }  // namespace gridcast::observe

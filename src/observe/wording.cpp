@@ -75,6 +75,8 @@ std::string_view health_name(LinkHealth health) {
 std::string describe_damage(const Map& map) {
   std::string text = map.shape().describe();
   if (const auto dead = map.dead_nodes(); !dead.empty()) text += " without " + listed_nodes(dead);
+  if (map.holders().has_spares())
+    text += ", begun with " + counted(map.holders().spares().size(), "spare");
   std::vector<std::string> cuts;
   for (const auto& [from, to] : map.cuts()) {
     cuts.push_back(fmt::format("{}-{}", index(from), index(to)));

@@ -80,6 +80,15 @@ Map read_map(const json& damage, const Shape& shape) {
     map.cut(link);
   }
   for (const json& node : list_at(damage, "dead")) map.set_live(read_node(node, shape), false);
+  if (!damage.contains("spares")) return map;
+  std::vector<NodeId> spares;
+  for (const json& node : list_at(damage, "spares")) spares.push_back(read_node(node, shape));
+  Holders::Moves moves;
+  for (const json& move : list_at(damage, "moves"))
+    moves[read_node(move.at(0), shape)] = read_node(move.at(1), shape);
+  if (2 * spares.size() >= shape.size()) refuse(damage.at("spares"), "under half of the nodes");
+  if (!Holders(spares).allows(moves, shape)) refuse(damage.at("moves"), "one holder for each home");
+  map.set_holders(Holders(spares, moves));
   return map;
 }
 

@@ -15,8 +15,9 @@ constexpr std::size_t kMostTrades = 1 << 18;
 std::vector<workload::RankGroup> groups(const workload::Workload& workload, workload::Over over) {
   std::map<std::uint32_t, workload::RankGroup> by_id;
   for (const NodeId node : workload.map.live_nodes()) {
-    const auto group =
-        workload::RankGroup::holding(workload.ranks().rank_from(node), workload.ranks(), over);
+    const std::optional<Rank> rank = workload.ranks().rank_of({node});
+    if (!rank) continue;
+    const auto group = workload::RankGroup::holding(*rank, workload.ranks(), over);
     by_id.emplace(group.id(), group);
   }
   std::vector<workload::RankGroup> all;

@@ -74,6 +74,7 @@ double timestep_seconds(const workload::Workload& workload, const Algorithms& al
 std::optional<WorstDeath> worst_death(const workload::Workload& workload,
                                       const Algorithms& algorithms,
                                       const ScheduleSeconds& seconds_of) {
+  if (workload.map.holders().has_spares()) return std::nullopt;  // Such a job never shrinks.
   std::map<NodeId, std::future<double>> trials;
   for (const NodeId node : costly_places(workload)) {
     workload::Workload damaged = workload;

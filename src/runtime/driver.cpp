@@ -9,6 +9,7 @@
 #include <cstring>
 #include <thread>
 
+#include "bootstrap/mailbox.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "observe/wording.hpp"
@@ -37,6 +38,14 @@ std::string map_text(const config::Settings& settings, const engine::Status& sta
       "# The last map that {} held.\nepoch = {}\ndead = \"{}\"\ncut = \"{}\"\nslow = \"{}\"\n",
       settings.shape.describe(status.node), static_cast<std::uint32_t>(status.epoch),
       config::nodes_text(status.dead), config::links_text(status.cuts), status.rates.describe());
+}
+
+std::string name_all(const config::Settings& settings, const std::vector<ProcessNumber>& numbers) {
+  std::string text;
+  for (const ProcessNumber number : numbers) {
+    text += (text.empty() ? "" : " and ") + settings.who(settings.ranks().process(number).slot);
+  }
+  return text;
 }
 
 // A later map is installed while calls wait for every node's CPU. So its files are written once
@@ -136,9 +145,8 @@ bool Driver::gather_ranks() {
   const Time latest = os::clock_now() + settings_.timeouts.start;
   while (!stopping_ && !ranks_.missing().empty()) {
     if (os::clock_now() >= latest) {
-      refuse(fmt::format("{} waited in vain for rank {}",
-                         settings_.shape.describe(settings_.node()),
-                         fmt::join(ranks_.missing(), " and rank ")));
+      refuse(fmt::format("{} waited in vain for {}", settings_.shape.describe(settings_.node()),
+                         name_all(settings_, ranks_.missing())));
       break;
     }
     const Time next_look = woken_ranks_.empty() ? kNever : os::clock_now() + Heartbeat::kPeriod;
@@ -227,6 +235,9 @@ void Driver::enter_run(const membership::Event& event) {
     run_ = config::run_from(std::as_bytes(std::span(&nonce, 1)));
     connector_.name_run(run_);
   }
+  // A machine that comes back may have only spares, whose join() does not return to say this.
+  if (settings_.spares.has_spares())
+    bootstrap::Mailbox(settings_.mailbox).leave(bootstrap::Mailbox::kJoined);
   if (settings_.mailbox.empty()) folder_.write_text("run", run_text(run_) + '\n');
 }
 
@@ -337,8 +348,7 @@ bootstrap::AdminReply Driver::serve(const bootstrap::AdminRequest& request) {
   const auto* const cut = std::get_if<bootstrap::SilentCut>(&request);
   if (cut != nullptr && !links_.apply(*cut)) return {.problem = "it has no such link"};
   if (!node_) {
-    return {.problem =
-                fmt::format("it waits for rank {}", fmt::join(ranks_.missing(), " and rank "))};
+    return {.problem = fmt::format("it waits for {}", name_all(settings_, ranks_.missing()))};
   }
   if (const auto* const impairment = std::get_if<config::Impairment>(&request)) {
     if (impairment->bandwidth == 0 || impairment->bandwidth > config::Impairment::kWhole ||

@@ -116,7 +116,7 @@ void ExitHalt::halt() noexcept {
     // First, since writing to the log takes long, and a Fortran routine may be freeing its arrays.
     const bool has_halted = node_.halt(os::clock_now() + kWaitForHalt);
     launcher_.leave(bootstrap::Mailbox::dying(rank_));
-    log_.warning(fmt::format("rank {} dies, because it exits with a call open", rank_));
+    log_.warning(fmt::format("{} dies, because it exits with a call open", who_));
     if (has_halted) {
       ends_waits_ = os::start_library_thread("gridcast-exit", [this] {
         std::this_thread::sleep_for(kWaitForProcessEnd);
@@ -127,9 +127,9 @@ void ExitHalt::halt() noexcept {
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): ending at once is safe.
   }
   log_.warning(fmt::format(
-      "rank {} runs no more exit handlers or destructors, since its node may still use the call's "
+      "{} runs no more exit handlers or destructors, since its node may still use the call's "
       "buffers",
-      rank_));
+      who_));
   std::cout.flush();
   ::fcloseall();  // Unlike fflush(nullptr), it does not wait for a thread that is reading stdin.
   ::_exit(exit_status);

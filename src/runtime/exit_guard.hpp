@@ -35,6 +35,7 @@ class ExitHalt {
   ExitHalt(const config::Settings& settings, NodeClient& node, Inbox& inbox)
       : log_(settings),
         rank_(settings.process),
+        who_(settings.who()),
         launcher_(settings.mailbox),
         node_(node),
         inbox_(inbox) {}
@@ -48,6 +49,7 @@ class ExitHalt {
  private:
   const config::Log log_;
   const Rank rank_;
+  const std::string who_;
   const bootstrap::Mailbox launcher_;
   NodeClient& node_;
   Inbox& inbox_;

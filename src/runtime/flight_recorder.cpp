@@ -26,14 +26,13 @@ observe::Recording blank_recording(const config::Settings& settings) {
           .node = settings.node(),
           .ranks_per_node = settings.ranks_per_node,
           .calendar_offset = calendar - began.time_since_epoch(),
-          .began = began};
+          .began = began,
+          .spares = settings.spares.spares()};
 }
 
 std::string ranks_of(NodeId node, const RankTable& ranks) {
   if (ranks.holders().has_spares()) return "processes are";
-  const Rank first = ranks.rank_from(node);
-  if (ranks.per_node() == 1) return fmt::format("rank {} is", first);
-  return fmt::format("ranks {} to {} are", first, ranks.rank_from(node, ranks.per_node() - 1));
+  return ranks.describe_ranks_from(node) + (ranks.per_node() == 1 ? " is" : " are");
 }
 
 }  // namespace

@@ -17,6 +17,7 @@
 #include "runtime/node_client.hpp"
 #include "runtime/prefault.hpp"
 #include "runtime/sleeper.hpp"
+#include "runtime/spare_notes.hpp"
 #include "runtime/stage.hpp"
 #include "runtime/termination.hpp"
 
@@ -37,8 +38,9 @@ client::Warn warn_of_unchecked_failures(const config::Settings& settings) {
 
 class RankEndpoint final : public client::Endpoint {
  public:
-  explicit RankEndpoint(bootstrap::JobConfig job)
+  RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes)
       : hosts_node_(job.settings.slot() == 0),
+        spare_notes_(std::move(spare_notes)),
         log_(job.settings),
         launcher_(job.settings.mailbox),
         notes_maps_(launcher_.read(bootstrap::Mailbox::kSeveralMachines).has_value()),
@@ -101,6 +103,7 @@ class RankEndpoint final : public client::Endpoint {
 
   // The program may give up on hearing of another rank's death, and must not be blamed for it.
   std::optional<engine::Notice> noted(std::optional<engine::Notice> notice) {
+    if (spare_notes_ && notice) spare_notes_->hear(*notice);
     const auto* const finished = notice ? std::get_if<engine::Finished>(&*notice) : nullptr;
     if (notes_maps_ && finished != nullptr && finished->error != Error::none &&
         finished->epoch > Epoch{1} && noted_.exchange(finished->epoch) != finished->epoch) {
@@ -115,6 +118,7 @@ class RankEndpoint final : public client::Endpoint {
   }
 
   bool hosts_node_;
+  std::shared_ptr<SpareNotes> spare_notes_;  // Null in a job without spares.
   config::Log log_;
   bootstrap::Mailbox launcher_;
   bool notes_maps_;
@@ -141,6 +145,10 @@ config::Settings settings_to_join_with(const JoinOptions& options) {
         config::given_text(options.settings, "grid").empty()) {
       config::refuse_to_be_one_of_many_lone_jobs(program_invocation_name);
     }
+    if (options.exchange && settings.spares.has_spares()) {
+      throw std::invalid_argument(
+          "spares: a job with an `exchange` can have none, since another launcher fixes its ranks");
+    }
     // Whatever it joins after the run that it returned to, it founds with the others.
     if (Stage::has_joined_before()) settings.rejoin = config::RunId::none;
     return settings;
@@ -162,8 +170,9 @@ bootstrap::JobConfig find_job(const JoinOptions& options, const config::Settings
   throw JoinError(error.what());
 }
 
-std::unique_ptr<client::Endpoint> open_endpoint(bootstrap::JobConfig job) try {
-  return std::make_unique<RankEndpoint>(std::move(job));
+std::unique_ptr<client::Endpoint> open_endpoint(bootstrap::JobConfig job,
+                                                std::shared_ptr<SpareNotes> spare_notes = {}) try {
+  return std::make_unique<RankEndpoint>(std::move(job), std::move(spare_notes));
 } catch (const std::exception& error) {
   throw JoinError(error.what());
 }
@@ -184,8 +193,11 @@ Communicator open_world(const JoinOptions& options) {
     settings.stage = stage.emplace(settings).number();
   launcher.leave(bootstrap::Mailbox::joining(settings.process));
   launcher.take(bootstrap::Mailbox::left(settings.process));
+  const auto spare_notes =
+      settings.spares.has_spares() ? std::make_shared<SpareNotes>(settings) : nullptr;
   try {
-    Communicator world = client::open_world(open_endpoint(find_job(options, settings)));
+    Communicator world =
+        client::open_world(open_endpoint(find_job(options, settings), spare_notes));
     if (stage) stage->note_joined();
     launcher.leave(bootstrap::Mailbox::member(settings.process));
     launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
@@ -193,8 +205,12 @@ Communicator open_world(const JoinOptions& options) {
     return world;
   } catch (const JoinError&) {
     launcher.take(bootstrap::Mailbox::joining(settings.process));
-    throw;
+    if (!spare_notes || !spare_notes->was_not_needed()) throw;
   }
+  if (stage) stage->note_joined();
+  launcher.leave(bootstrap::Mailbox::left(settings.process));
+  if (options.if_not_needed) options.if_not_needed();
+  std::exit(0);
 }
 
 }  // namespace
@@ -206,11 +222,14 @@ void gridcast::abort(int code) {
   std::fflush(stdout);
   const char* folder = std::getenv("GRIDCAST_MAILBOX");
   const char* rank = std::getenv("GRIDCAST_RANK");
+  if (rank == nullptr || *rank == '\0') rank = std::getenv("GRIDCAST_PROCESS");
   if (folder != nullptr && rank != nullptr) {
     const bootstrap::Mailbox launcher(folder);
+    const std::string own =
+        launcher.read(bootstrap::Mailbox::given_rank(std::atoi(rank))).value_or(rank);
     const std::string note =
         launcher.read(bootstrap::Mailbox::told_of(std::atoi(rank))).value_or("");
-    launcher.order_stop({code, fmt::format("rank {} called abort({})", rank, code),
+    launcher.order_stop({code, fmt::format("rank {} called abort({})", own, code),
                          static_cast<std::uint32_t>(std::strtoul(note.c_str(), nullptr, 10))});
   }
   runtime::write_last_lines();
@@ -227,7 +246,8 @@ gridcast::Preview gridcast::preview(const JoinOptions& options) try {
       .bytes_per_second = settings.speed.bytes_per_second,
       .this_machine = os::machine_identity(),
       .threshold = settings.threshold,
-      .summary = settings.summary};
+      .summary = settings.summary,
+      .spares = settings.spares.spares().size()};
   for (std::size_t node = 0; settings.placement_given && node < shape.size(); ++node) {
     preview.placement.push_back(settings.placement.machine(node_id(node)));
   }

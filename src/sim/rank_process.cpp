@@ -20,6 +20,8 @@ class RankProcess::Line final : public client::Endpoint {
     }
     engine::Notice notice = std::move(process_.notices_.front());
     process_.notices_.pop_front();
+    const auto* const refused = std::get_if<engine::Refused>(&notice);
+    if (refused && refused->was_not_needed) process_.was_not_needed_ = true;
     return notice;
   }
   bool hosts_node() const override { return process_.slot_ == 0; }
@@ -42,6 +44,8 @@ void RankProcess::run(const RankProgram& program) {
     program(*this);
   } catch (const Killed&) {
     return;
+  } catch (const NotNeeded&) {
+    // A real one exits with 0.
   } catch (const std::exception& error) {
     exception = error.what();
   }
@@ -57,9 +61,12 @@ void RankProcess::unwind() {
   if (fiber_.under_way()) fiber_.resume();
 }
 
-Communicator RankProcess::join() {
+Communicator RankProcess::join() try {
   home_.attach();
   return client::open_world(std::make_unique<Line>(*this));
+} catch (const JoinError&) {
+  if (was_not_needed_) throw NotNeeded();
+  throw;
 }
 
 void RankProcess::sleep(Duration duration) {

@@ -43,6 +43,7 @@ class RankProcess final : public Process, public std::enable_shared_from_this<Ra
  private:
   class Line;
   struct Killed {};
+  struct NotNeeded {};
 
   void run(const RankProgram& program);
   void wake_at(Time time);
@@ -55,6 +56,7 @@ class RankProcess final : public Process, public std::enable_shared_from_this<Ra
   Fiber fiber_;
   std::deque<engine::Notice> notices_;
   bool awaits_notice_ = false;
+  bool was_not_needed_ = false;
 };
 
 }  // namespace gridcast::sim

@@ -57,7 +57,8 @@ struct Setup {
 };
 
 // What a rank's program has in place of an operating system. Its own code takes no time, so a loop
-// on Request::test() must sleep. A killed rank is unwound by an exception that it must let pass.
+// on Request::test() must sleep. A killed rank is unwound by an exception that it must let pass,
+// and so is a spare that was never needed.
 class Process {
  public:
   virtual ~Process() = default;

@@ -73,7 +73,7 @@ struct Crossings {
 
 // The elements that some one port or link must carry. Damage is left out, since a link or a node
 // may come back in the middle of a step.
-double fullest_in_exchange(const CallParams& call, Forwarding forwarding) {
+double fullest_in_exchange(const CallParams& call, const Holders& holders, Forwarding forwarding) {
   const Shape& shape = call.group.world.shape();
   std::vector<double> sent(shape.size());
   std::vector<double> received(shape.size());
@@ -83,6 +83,8 @@ double fullest_in_exchange(const CallParams& call, Forwarding forwarding) {
     return shape.wrap ? std::min(std::abs(apart), size - std::abs(apart)) : std::abs(apart);
   };
   ExchangePeers(call).for_each_trade(call.members, [&](NodeId from, NodeId to, std::size_t count) {
+    from = holders.holder(from);
+    to = holders.holder(to);
     const auto elements = static_cast<double>(from == to ? 0 : count);
     sent[index(from)] += elements;
     received[index(to)] += elements;
@@ -122,13 +124,15 @@ void Bound::set_map(const Map& map) {
   if (map == map_) return;
   map_ = map;
   diameters_.clear();
+  exchanges_.clear();
 }
 
 double Bound::exchange_bytes(const CallParams& call) {
   auto& [members, bytes] = exchanges_[{call.call_index.step, call.group.id()}];
   if (!std::ranges::equal(members, call.members)) {
     members.assign(call.members.begin(), call.members.end());
-    bytes = fullest_in_exchange(call, forwarding_) * static_cast<double>(call.step().element());
+    bytes = fullest_in_exchange(call, map_.holders(), forwarding_) *
+            static_cast<double>(call.step().element());
   }
   return bytes;
 }
@@ -148,14 +152,15 @@ int Bound::farthest_hops(const std::vector<NodeId>& nodes, std::optional<NodeId>
 
 double Bound::seconds(const CallParams& call) {
   using Seconds = std::chrono::duration<double>;
-  const std::vector<NodeId> nodes = nodes_of(call);
+  std::vector<NodeId> nodes = nodes_of(call);
+  for (NodeId& node : nodes) node = map_.holders().holder(node);
   const double bytes =
       call.step().op == StepOp::exchange ? exchange_bytes(call) : port_bytes(call, nodes.size());
   const double transmission = bytes / speed_.bytes_per_second;
   const double hop = Seconds(speed_.latency).count();
   if (transmission >= hop * static_cast<double>(map_.shape().size())) return transmission;
   std::optional<NodeId> root;
-  if (call.step().rooted()) root = call.group.node(call.root());
+  if (call.step().rooted()) root = map_.holders().holder(call.group.node(call.root()));
   return std::max(transmission, hop * farthest_hops(nodes, root));
 }
 

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include <set>
+#include "config/spares_text.hpp"
 #include "os/read_text.hpp"
 #include "workload/rank_group.hpp"
 #include "workload/toml_table.hpp"
@@ -35,9 +37,19 @@ void check_ports(const TomlTable& grid) {
   }
 }
 
+Holders read_spares(const TomlTable& grid, const Shape& shape) {
+  if (grid.has_list("spares")) return Holders(grid.nodes("spares", shape));
+  constexpr std::array<std::string_view, 1> kWords = {"column"};
+  if (grid.has_text("spares"))
+    return config::parse_spares(kWords.at(grid.choice("spares", kWords)), shape);
+  const auto count = grid.integer("spares", 0, static_cast<std::int64_t>(shape.size()));
+  return config::parse_spares(std::to_string(count), shape);
+}
+
 void read_grid(Workload& into, const TomlTable& file, const Overrides& overrides) {
-  const TomlTable grid = file.section("grid", {"shape", "wrap", "ports", "forwarding", "bandwidth",
-                                               "latency", "ranks_per_node", "dead", "cut"});
+  const TomlTable grid =
+      file.section("grid", {"shape", "wrap", "ports", "forwarding", "bandwidth", "latency",
+                            "ranks_per_node", "dead", "cut", "spares"});
   config::SettingTexts texts = overrides.settings;
   texts.merge(grid_settings(read_shape(grid)));
   config::Settings read = config::read_settings(texts);
@@ -49,13 +61,19 @@ void read_grid(Workload& into, const TomlTable& file, const Overrides& overrides
     read.forwarding = static_cast<Forwarding>(grid.choice("forwarding", kForwardingNames));
   }
   if (from_file("dead", "dead")) read.dead = grid.nodes("dead", read.shape);
+  if (from_file("spares", "spares")) read.spares = read_spares(grid, read.shape);
   if (from_file("cut", "cut")) read.cut = grid.links("cut", read.shape);
   if (from_file("bandwidth", "bandwidth")) read.speed.bytes_per_second = grid.rate("bandwidth");
   if (from_file("latency", "latency")) read.speed.latency = grid.time("latency");
   if (from_file("ranks_per_node", "ranks-per-node")) {
     read.ranks_per_node = grid.integer("ranks_per_node", 1, kMostRanksPerNode);
   }
-  into.take_grid(read);
+  try {
+    config::check_spares(read.first_map());
+    into.take_grid(read);
+  } catch (const std::invalid_argument& error) {
+    grid.refuse("spares", error.what());
+  }
   if (into.map.live_count() == 0) grid.refuse("dead", "leaves no node");
   if (!into.map.connected()) {
     grid.refuse(grid.has("dead") ? "dead" : "cut", "the nodes that are left are not connected");
@@ -139,6 +157,28 @@ Duration read_after(const TomlTable& fault) {
   return fault.has("after") ? fault.time("after") : Duration();
 }
 
+// The job would wait for a restart, whose timestep would then never begin.
+void check_that_spares_suffice(const Workload& workload, const TomlTable& file) {
+  const std::size_t spares = workload.map.holders().spares().size();
+  if (spares == 0) return;
+  std::map<std::uint32_t, std::multimap<Duration, launch::Fault>> in_order;
+  for (const ScheduledFault& due : workload.faults)
+    in_order[due.timestep].emplace(due.after, due.fault);
+  std::set<NodeId> dead;
+  for (const auto& [timestep, faults] : in_order) {
+    for (const auto& [after, fault] : faults) {
+      for (const NodeId node : fault.nodes) {
+        if (fault.kind == FaultKind::kill) dead.insert(node);
+        if (fault.kind == FaultKind::restart) dead.erase(node);
+      }
+    }
+    if (dead.size() <= spares) continue;
+    file.refuse("fault", fmt::format("{} nodes are dead by the end of timestep {}, so the job "
+                                     "would wait for ever. It needs as many spares, and has {}",
+                                     dead.size(), timestep, spares));
+  }
+}
+
 void read_faults(Workload& into, const TomlTable& file) {
   for (const TomlTable& table :
        file.sections("fault", {"kind", "timestep", "after", "nodes", "links", "duration", "disk",
@@ -159,6 +199,11 @@ void read_faults(Workload& into, const TomlTable& file) {
 
 void Workload::take_grid(const config::Settings& settings) {
   map = settings.first_map();
+  if (settings.spares.has_spares() && !settings.dead.empty()) {
+    throw std::invalid_argument(
+        "only `gridcast run` takes `spares` and `dead` together so far. Kill those nodes with a "
+        "fault instead");
+  }
   forwarding = settings.forwarding;
   speed = {settings.speed.bytes_per_second / static_cast<double>(scale), settings.speed.latency};
   placement = settings.placement.scaled_down(static_cast<double>(scale));
@@ -170,7 +215,9 @@ config::SettingTexts grid_settings(const Shape& shape) {
   return {{"grid", fmt::format("{}x{}", shape.rows, shape.columns)},
           {"wrap", shape.wrap ? "true" : "false"},
           {"ranks-per-node", "1"},
-          {"rank", "0"},
+          {"spares", "0"},
+          {"rank", ""},
+          {"process", ""},
           {"dead", ""},
           {"cut", ""}};
 }
@@ -192,6 +239,7 @@ Workload parse_workload(std::string_view text, const std::string& source,
   }
   if (workload.steps.empty()) file.refuse("step", "a workload needs at least one [[step]]");
   read_faults(workload, file);
+  check_that_spares_suffice(workload, file);
   return workload;
 }
 

@@ -37,6 +37,7 @@ struct Workload {
 
   void take_grid(const config::Settings& settings);
   RankTable ranks() const { return {map, static_cast<std::size_t>(ranks_per_node)}; }
+  std::size_t working_nodes() const { return map.live_count() - map.idle_nodes().size(); }
   std::size_t processes() const { return map.live_count() * ranks_per_node; }
 };
 

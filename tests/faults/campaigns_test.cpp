@@ -43,6 +43,21 @@ TEST_P(CommunicatorSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, CommunicatorSchedules, testing::Range<std::uint64_t>(0, 4));
 
+class SpareSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SpareSchedules, KeepEveryPromiseThroughTakeovers) {
+  const std::uint64_t first = kFirstSpareSchedule + GetParam() * 40;
+  std::size_t with_takeovers = 0;
+  for (std::uint64_t seed = first; seed < first + 40; ++seed) {
+    Verdict verdict = run_schedule(seed);
+    EXPECT_THAT(verdict.complaints, IsEmpty()) << "see: fault-schedules " << seed;
+    with_takeovers += verdict.tally["runs.with_a_takeover"];
+  }
+  EXPECT_GE(with_takeovers, 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, SpareSchedules, testing::Range<std::uint64_t>(0, 4));
+
 // A rank comes back between the making of a parent and a subgroup of it.
 TEST(SeededSchedule, HasAllRanksNameTheSameSubgroup) {
   EXPECT_THAT(run_schedule(kFirstCommunicatorSchedule + 500'018).complaints, IsEmpty());

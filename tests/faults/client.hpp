@@ -21,7 +21,8 @@ class ClientEnvironment {
 
   virtual Communicator join() = 0;
   virtual std::chrono::steady_clock::time_point now() = 0;
-  virtual bool shares_clock() const { return false; }  // With all other ranks.
+  virtual bool shares_clock() const { return false; }                  // With all other ranks.
+  virtual std::optional<int> process() const { return std::nullopt; }  // If the job has spares.
   virtual void sleep(std::chrono::nanoseconds duration) = 0;
   virtual void write(const std::string& line) = 0;
   virtual void note(const TrafficDemand& /*demand*/) {}

@@ -23,16 +23,20 @@ std::string time_field(ClientEnvironment& surroundings) {
 
 }  // namespace
 
-Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_place)
+Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_place,
+                         const RanksByPlace& places)
     : on(channel),
       sequence(channel.communicator.next_sequence()),
-      specimen(recipe, channel.communicator, in_place) {}
+      specimen(recipe, channel.communicator, in_place, places) {}
 
 Recorder::Recorder(ClientEnvironment& surroundings, Rank world_rank, int rejoins)
     : surroundings_(surroundings),
       identity_(
           fmt::format("rank={} life={:x}.{}", world_rank, nanoseconds(surroundings), rejoins)),
-      random_(sim::scramble(world_rank, nanoseconds(surroundings))) {}
+      random_(sim::scramble(world_rank, nanoseconds(surroundings))) {
+  if (const auto process = surroundings.process())
+    write("joined", fmt::format("process={}", *process));
+}
 
 void Recorder::write(std::string_view kind, std::string_view fields) {
   surroundings_.write(fmt::format("{} {} {}", kind, identity_, fields));
@@ -45,6 +49,7 @@ Channel Recorder::opened(Communicator communicator) {
   }
   // A subgroup that is reopened counts as the world's child, so its parents' names are left out.
   std::string name = communicator.name().substr(communicator.name().rfind('/') + 1);
+  if (name == "world") places_ = ranks_by_place(communicator);
   if (name != "world") name += fmt::format("@{}", roster.front());
   write("opened", fmt::format("comm={} roster={} members={} next={} successes={}", name,
                               list_text(roster), list_text(communicator.members()),
@@ -75,7 +80,7 @@ void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_v
 
 void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_deadline) {
   const bool blocks = waits && open_.empty();
-  Flight& flight = open_.emplace_back(on, recipe, random_.percent(30));
+  Flight& flight = open_.emplace_back(on, recipe, random_.percent(30), places_);
   called(on, flight.specimen.describe_call() + (has_deadline ? " deadline=1" : ""));
   surroundings_.note({on.name, flight.sequence, recipe.collective, flight.specimen.input_bytes(),
                       flight.specimen.output_bytes()});

@@ -37,7 +37,7 @@ class Recorder {
 
  private:
   struct Flight {
-    Flight(const Channel& channel, const Recipe& recipe, bool in_place);
+    Flight(const Channel& channel, const Recipe& recipe, bool in_place, const RanksByPlace& places);
 
     Channel on;
     Sequence sequence;
@@ -54,6 +54,7 @@ class Recorder {
   ClientEnvironment& surroundings_;
   std::string identity_;
   sim::Random random_;
+  RanksByPlace places_;
   bool evicted_ = false;
   Flights landed_;
   Flights open_;

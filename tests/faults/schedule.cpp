@@ -7,6 +7,7 @@
 
 #include "blight.hpp"
 #include "config/placement_text.hpp"
+#include "config/spares_text.hpp"
 #include "half_restarts.hpp"
 #include "placements.hpp"
 #include "plan/algorithm.hpp"
@@ -226,6 +227,58 @@ Verdict run_slow_port(std::uint64_t seed, std::ostream* story, Duration planning
   return trial.run();
 }
 
+// With other timing. It must give the bits that `trial` did.
+Verdict run_without_faults(Trial& trial, sim::Setup setup, const ClientScript& script,
+                           std::uint64_t seed, std::ostream* story) {
+  setup.seed = seed;
+  Trial twin(setup, script, story);
+  twin.checker().expect_bits_of(trial.checker());
+  twin.run_at_least(trial.phases());
+  return twin.run();
+}
+
+// The last column, the last row, or some anywhere. They are under half of the nodes.
+Holders draw_spares(const Shape& shape, Random& random) {
+  const std::size_t kind = random.below(4);
+  std::vector<NodeId> spares;
+  for (const NodeId node : Map(shape).live_nodes()) {
+    if (kind < 2 && shape.column(node) == shape.columns - 1) spares.push_back(node);
+    if (kind == 2 && shape.rows > 2 && shape.row(node) == shape.rows - 1) spares.push_back(node);
+  }
+  for (std::size_t more = spares.empty() ? 1 + random.below(shape.size() / 3) : 0; more > 0;
+       --more) {
+    spares.push_back(node_id(random.below(shape.size())));
+  }
+  return Holders(spares);
+}
+
+Verdict run_with_spares(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+  Random random(seed);
+  const int longest = random.percent(20) ? 7 : 4;
+  const Shape shape{random.between(1, longest), random.between(3, longest + 1), random.percent(60)};
+  sim::Setup setup = draw_setup(seed, random, shape);
+  setup.planning_step = planning_step;
+  const Holders spares = draw_spares(shape, random);
+  if (setup.first_map.dead_nodes().size() > spares.spares().size()) setup.first_map = Map(shape);
+  setup.first_map.set_holders(spares);
+  if (story) *story << describe(setup) << "spares " << config::spares_text(spares, shape) << '\n';
+  const std::size_t all_bytes = random.pick(std::array{32 << 10, 256 << 10, 2 << 20});
+  const std::size_t most_bytes = std::max<std::size_t>(all_bytes / setup.ranks().size(), 1 << 10);
+  const ClientScript script(seed, most_bytes, Twists::some,
+                            random.percent(30) ? Communicators::many : Communicators::few,
+                            seed % 4 == 0 ? Exchanges::most : Exchanges::none);
+  std::optional<LinkFocus> focus;
+  if (random.percent(20)) focus = {setup.speed.transmission(most_bytes)};
+
+  Trial trial(setup, script, story);
+  const Malice malice = random.percent(85) ? Malice::minority : Malice::unbounded;
+  Saboteur saboteur(trial, setup.first_map, malice, random.next(), focus);
+  Verdict verdict = trial.run();
+  if (verdict.complaints.empty())
+    add(verdict, run_without_faults(trial, setup, script, random.next(), story));
+  return verdict;
+}
+
 Verdict run_sabotage(std::uint64_t seed, std::ostream* story, Duration planning_step,
                      Exchanges exchanges) {
   Random random(seed);
@@ -259,12 +312,7 @@ Verdict run_sabotage(std::uint64_t seed, std::ostream* story, Duration planning_
   if (setup.placement.machines() > 1) verdict.tally["runs.on_several_machines"] = 1;
   if (malice != Malice::harmless || !verdict.complaints.empty()) return verdict;
 
-  sim::Setup other_timing = setup;
-  other_timing.seed = random.next();
-  Trial twin(other_timing, script, story);
-  twin.checker().expect_bits_of(trial.checker());
-  twin.run_at_least(trial.phases());
-  add(verdict, twin.run());
+  add(verdict, run_without_faults(trial, setup, script, random.next(), story));
   return verdict;
 }
 
@@ -275,6 +323,8 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_
   if (const std::uint64_t place = seed - kFirstExchangeSchedule; place < 1'000'000'000)
     return run_sabotage(place % 3 * kFirstLinkSchedule + place, story, planning_step,
                         Exchanges::most);
+  if (seed - kFirstSpareSchedule < 1'000'000'000)
+    return run_with_spares(seed, story, planning_step);
   if (seed >= kFirstHalfSchedule) return run_half_restarts(seed, story, planning_step);
   if (seed >= kFirstPortSchedule) return run_slow_port(seed, story, planning_step);
   if (seed >= kFirstRecurringSchedule) return run_recurring_faults(seed, story, planning_step);

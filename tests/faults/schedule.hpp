@@ -19,6 +19,8 @@ inline constexpr std::uint64_t kFirstBlightSchedule = 6'000'000'000;
 // For a thousand million from this one, most calls are exchanges and all-to-alls. The seeds take
 // turns at the faults and the programs of the first three kinds.
 inline constexpr std::uint64_t kFirstExchangeSchedule = 7'000'000'000;
+// For as many from this one, the job has spares, and must give the bits of a run without faults.
+inline constexpr std::uint64_t kFirstSpareSchedule = 8'000'000'000;
 // From this one on, exactly half of the nodes restart.
 inline constexpr std::uint64_t kFirstHalfSchedule = 9'000'000'000;
 

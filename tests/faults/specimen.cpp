@@ -37,7 +37,18 @@ std::optional<int> step_along(int from, int step, int length, bool wrap) {
 
 }  // namespace
 
-Specimen::Specimen(const Recipe& recipe, const Communicator& on, bool in_place)
+RanksByPlace ranks_by_place(const Communicator& world) {
+  const Grid grid = world.grid();
+  RanksByPlace places(static_cast<std::size_t>(grid.rows) * grid.columns);
+  for (Rank rank = 0; rank < world.size(); rank += grid.ranks_per_node) {
+    const Position at = world.position(rank);
+    places.at(at.row * grid.columns + at.column) = rank;
+  }
+  return places;
+}
+
+Specimen::Specimen(const Recipe& recipe, const Communicator& on, bool in_place,
+                   const RanksByPlace& places)
     : recipe_(recipe),
       rank_(on.rank()),
       size_(on.size()),
@@ -45,7 +56,7 @@ Specimen::Specimen(const Recipe& recipe, const Communicator& on, bool in_place)
       in_place_(in_place) {
   if (!reduces(recipe.collective)) recipe_.op = Op::sum;
   if (recipe.collective == barrier) recipe_.type = Type::byte;
-  if (recipe.collective == halo) find_neighbours(on);
+  if (recipe.collective == halo) find_neighbours(on, places);
   if ((recipe.flaw == CallFlaw::type && recipe.collective == barrier) ||
       (recipe.flaw == CallFlaw::counts && !has_blocks(recipe.collective))) {
     recipe_.flaw = CallFlaw::wrapper;
@@ -95,16 +106,21 @@ void Specimen::place_buffers() {
                  kUnwritten);
 }
 
-void Specimen::find_neighbours(const Communicator& on) {
+void Specimen::find_neighbours(const Communicator& on, const RanksByPlace& places) {
   constexpr std::array<Position, 4> kSteps = {{{0, 1}, {1, 0}, {0, -1}, {-1, 0}}};
   const Grid grid = on.grid();
   const Position here = on.position(rank_);
   for (std::size_t side = 0; side < 4; ++side) {
-    const auto row = step_along(here.row, kSteps.at(side).row, grid.rows, grid.wrap);
-    const auto column = step_along(here.column, kSteps.at(side).column, grid.columns, grid.wrap);
-    if (!row || !column) continue;
-    const Rank world_rank = (*row * grid.columns + *column) * grid.ranks_per_node +
-                            on.world_rank(rank_) % grid.ranks_per_node;
+    std::optional<Rank> first;
+    for (Position at = here; !first;) {
+      const auto row = step_along(at.row, kSteps.at(side).row, grid.rows, grid.wrap);
+      const auto column = step_along(at.column, kSteps.at(side).column, grid.columns, grid.wrap);
+      if (!row || !column) break;
+      at = {*row, *column};
+      first = places.at(at.row * grid.columns + at.column);
+    }
+    if (!first) continue;
+    const Rank world_rank = *first + on.world_rank(rank_) % grid.ranks_per_node;
     for (Rank rank = 0; rank < size_; ++rank) {
       if (on.world_rank(rank) == world_rank) neighbours_.at(side) = rank;
     }

@@ -5,9 +5,13 @@
 
 namespace gridcast::faults {
 
+// By node, the first of the world's ranks that began there. Nothing for a spare.
+using RanksByPlace = std::vector<std::optional<Rank>>;
+RanksByPlace ranks_by_place(const Communicator& world);
+
 class Specimen {
  public:
-  Specimen(const Recipe& recipe, const Communicator& on, bool in_place);
+  Specimen(const Recipe& recipe, const Communicator& on, bool in_place, const RanksByPlace& places);
   Specimen(const Specimen&) = delete;
 
   Call call();
@@ -29,7 +33,7 @@ class Specimen {
 
   void choose_sizes();
   void place_buffers();
-  void find_neighbours(const Communicator& on);
+  void find_neighbours(const Communicator& on, const RanksByPlace& places);
   Part block(Rank rank) const { return {starts_[rank], starts_[rank + 1] - starts_[rank]}; }
   std::string flaw() const;
   bool is_exact(const std::vector<Rank>& members);

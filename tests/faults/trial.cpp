@@ -60,21 +60,27 @@ Duration extension(Duration limit, Duration needed) {
 class Trial::Rank final : public ClientEnvironment {
  public:
   Rank(Trial& trial, sim::Process& process)
-      : trial_(trial),
-        process_(process),
-        node_(node_id(process.rank() / trial.setup_.ranks_per_node)) {}
+      : trial_(trial), process_(process), node_(process.id().node) {}
 
   void run() {
-    if (run_client(trial_.script_, *this) == ClientEnding::refused) trial_.refused(node_);
+    if (run_client(trial_.script_, *this) != ClientEnding::refused) return;
+    has_joined_&& trial_.has_spares() ? trial_.restart_as_spare(node_, is_new_)
+                                      : trial_.refused(node_);
   }
 
   Communicator join() override {
     Communicator world = process_.join();
+    has_joined_ = true;
+    is_new_ = world.rejoined();
     trial_.joined(node_, world.rejoined());
     return world;
   }
   Time now() override { return process_.now(); }
   bool shares_clock() const override { return true; }
+  std::optional<int> process() const override {
+    if (!trial_.has_spares()) return std::nullopt;
+    return trial_.setup_.ranks().number(process_.id());
+  }
   void sleep(Duration duration) override { process_.sleep(duration); }
   void write(const std::string& line) override { trial_.record(line); }
   void note(const TrafficDemand& demand) override {
@@ -86,13 +92,18 @@ class Trial::Rank final : public ClientEnvironment {
     trial_.last_members_ = world.members();
     return trial_.may_stop();
   }
-  void rest() override { sleep(trial_.rest()); }
+  void rest() override {
+    is_new_ = false;
+    sleep(trial_.rest());
+  }
 
  private:
   Trial& trial_;
   sim::Process& process_;
   NodeId node_;
   std::size_t phases_ = 0;
+  bool has_joined_ = false;
+  bool is_new_ = false;  // To a running job, and no vote has succeeded since.
 };
 
 Trial::Trial(const sim::Setup& setup, const ClientScript& script, std::ostream* story)
@@ -133,7 +144,8 @@ void Trial::record(const std::string& line) {
 
 // Nothing on disk is trusted, so a job whose nodes have all been restarted is a new job.
 void Trial::joined(NodeId node, bool job_was_running) {
-  const std::size_t ranks = setup_.first_map.live_count() * setup_.ranks_per_node;
+  const std::size_t ranks =
+      has_spares() ? setup_.ranks().size() : setup_.first_map.live_count() * setup_.ranks_per_node;
   if (++joins_ == ranks && on_start_) on_start_();
   if (!job_was_running && in_job_.empty() && !damage_.majority_survives()) {
     verdict_.add(checker_);
@@ -160,6 +172,9 @@ void Trial::observe(NodeId node, const membership::Event& event) {
   alibis_.observe(node, event);
   if (status) {
     alibis_.judge(status->rates);
+    if (!status->moves.empty()) verdict_.tally["runs.with_a_takeover"] = 1;
+    if (has_spares() && status->dead.size() > setup_.first_map.holders().spares().size())
+      verdict_.tally["runs.out_of_spares"] = 1;
     if (!status->rates.slow_ports().empty()) verdict_.tally["runs.naming_a_port"] = 1;
   }
   if (event.kind == EventKind::started) open_collectives_.emplace(node, event.subject);
@@ -174,7 +189,19 @@ void Trial::observe(NodeId node, const membership::Event& event) {
   if (event.kind == EventKind::link_distrusted) verdict_.tally["runs.lowering_a_share"] = 1;
   if (event.kind == EventKind::frozen) recovering_.insert(node);
   if (event.kind == EventKind::installed) recovering_.erase(node);
-  if (event.kind == EventKind::leaving) agreed_to_stop_ = true;
+  if (event.kind == EventKind::leaving && !std::exchange(agreed_to_stop_, true) && has_spares())
+    check_links_of_spares();
+}
+
+// They have no rank to report their conflicts.
+void Trial::check_links_of_spares() {
+  for (const NodeId node : setup_.first_map.live_nodes()) {
+    const engine::Status status = simulation_.status(node).value_or(engine::Status());
+    for (const engine::Status::Neighbour& link : status.neighbours) {
+      if (link.sent.conflicts > 0)
+        verdict_.complaints.push_back(fmt::format("node {} saw conflicts", index(node)));
+    }
+  }
 }
 
 // A link that damages many packets counts as cut, but may still let a new incarnation in. That one
@@ -215,7 +242,8 @@ void Trial::striking(const std::string& kind, const std::string& where) {
 
 void Trial::excuse(NodeId node) {
   const std::size_t first = index(node) * setup_.ranks_per_node;
-  record(fmt::format("struck ranks={}-{}", first, first + setup_.ranks_per_node - 1));
+  record(fmt::format("struck {}={}-{}", has_spares() ? "processes" : "ranks", first,
+                     first + setup_.ranks_per_node - 1));
 }
 
 // Without a sure majority, nothing says who may be left out until all is repaired. All the other
@@ -407,10 +435,43 @@ void Trial::refused(NodeId node) {
   reassess();
 }
 
+// As a launcher does, for a node whose processes were told that they had lost their ranks.
+void Trial::restart_as_spare(NodeId node, bool came_too_late_to_vote) {
+  // The others have left it behind, as they would a restarted node.
+  if (agreed_to_stop_ && came_too_late_to_vote) excuse(node);
+  if (agreed_to_stop_ || !lost_ranks_.insert(node).second) return;
+  later({}, [this, node] {
+    if (lost_ranks_.erase(node) > 0 && running(node)) restart(node);
+  });
+}
+
+// First one node, which may be enough, and then everything. After that, a job that has no majority
+// is given the time to end.
+void Trial::repair_if_spares_ran_out() {
+  if (agreed_to_stop_ || simulation_.now() - last_fault_ < 6s) return;
+  const Map& map = setup_.first_map;
+  const std::vector<NodeId> nodes = map.live_nodes();
+  const auto in_reach =
+      std::ranges::count_if(nodes, [&](NodeId node) { return damage_.in_main_part(node); });
+  if (in_reach * setup_.ranks_per_node >= setup_.ranks().size()) return;
+  if (repairs_++ == 0 && !dead_.empty()) return restart(*dead_.begin());
+  if (repairs_ > 2 && simulation_.now() - last_fault_ < longest_agony(setup_.timeouts)) return;
+  for (const NodeId node : nodes) {
+    if (!running(node)) restart(node);
+    for (const NodeId other : map.around(node)) {
+      if (damage_.is_cut({node, other})) heal({node, other});
+    }
+  }
+}
+
 bool Trial::may_stop() const {
   if (faults_to_come_ > 0 || phases_ < least_phases_) return false;
   if (!damage_.majority_survives()) return true;
   return std::ranges::all_of(setup_.first_map.live_nodes(), [&](NodeId node) {
+    if (has_spares()) {
+      return !damage_.in_main_part(node) ||
+             simulation_.status(node).value_or(engine::Status()).member;
+    }
     const auto first = static_cast<gridcast::Rank>(index(node) * setup_.ranks_per_node);
     return !damage_.in_main_part(node) || std::ranges::binary_search(last_members_, first);
   });
@@ -449,6 +510,7 @@ void Trial::count_packets() {
 void Trial::watch_for_end() {
   simulation_.after(1s, [this] {
     count_packets();
+    if (has_spares()) repair_if_spares_ran_out();
     if (bottlenecks_.has_slow_links()) note_rings();
     const Duration limit = 3 * setup_.patience / 2;
     const Duration overdue = simulation_.now() - last_fault_ - limit;

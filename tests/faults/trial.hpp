@@ -84,6 +84,10 @@ class Trial {
   void excuse(NodeId node);
   void reassess();
   void refused(NodeId node);
+  bool has_spares() const { return setup_.first_map.holders().has_spares(); }
+  void restart_as_spare(NodeId node, bool came_too_late_to_vote);
+  void check_links_of_spares();
+  void repair_if_spares_ran_out();
   bool may_stop() const;
   Duration rest() const;
   void note_rings();
@@ -106,6 +110,8 @@ class Trial {
 
   std::set<NodeId> dead_;
   std::set<NodeId> in_job_;
+  std::set<NodeId> lost_ranks_;   // And have yet to be restarted as spares.
+  int repairs_ = 0;               // For want of spares.
   std::map<NodeId, Time> wakes_;  // Of the nodes in long pauses.
   // Of the nodes that were admitted over one of the unbearable links.
   std::map<NodeId, Time> excusable_until_;

@@ -85,11 +85,12 @@ void read_message(std::size_t which, std::span<const std::byte> bytes) {
 }
 
 void read_agreement(std::span<const std::byte> bytes) {
-  const Shape shape{3, 4};
+  Map map({3, 4});
+  map.set_holders(Holders({node_id(3), node_id(7)}));
   const auto message = base::decode<membership::Message>(bytes);
-  if (!message || !membership::fits(*message, shape)) return;
+  if (!message || !membership::fits(*message, map)) return;
   if (const auto* decision = std::get_if<membership::Decision>(&*message)) {
-    membership::map_of(*decision, shape);
+    membership::map_of(*decision, map);
   }
 }
 

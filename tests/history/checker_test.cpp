@@ -119,6 +119,40 @@ TEST(Checker, LetsHalfGoOnOnlyWithTheLowestAndIfAllTheRestCameBack) {
   EXPECT_TRUE(breaks_one_map("members=0-3 left=1-3 came=1-3"));
 }
 
+// Process 2 is a spare, and takes over rank 1.
+TEST(Checker, HoldsAJobWithSparesToItsPromise) {
+  const std::string takeover = R"(
+joined rank=0 life=a process=0
+joined rank=1 life=a process=1
+opened rank=0 life=a comm=world roster=0-1 members=0-1 next=0 successes=0
+opened rank=1 life=a comm=world roster=0-1 members=0-1 next=0 successes=0
+struck processes=1
+called rank=0 life=a comm=world seq=0 call=barrier
+returned rank=0 life=a comm=world seq=0 error=membership_changed members=0-1 left=1 came=1
+joined rank=1 life=b process=2
+opened rank=1 life=b comm=world roster=0-1 members=0-1 next=1 successes=0
+called rank=0 life=a comm=world seq=1 call=barrier
+called rank=1 life=b comm=world seq=1 call=barrier
+returned rank=0 life=a comm=world seq=1 error=none members=0-1
+returned rank=1 life=b comm=world seq=1 error=none members=0-1
+ended rank=0 life=a
+)";
+  const auto after = [&](const std::string& more) { return checked(takeover + more).breaches(); };
+  const auto breaks_it = Contains(testing::Field(&Breach::promise, Promise::spares));
+  EXPECT_THAT(after("ended rank=1 life=b"), IsEmpty());
+  EXPECT_THAT(after("struck processes=2"), IsEmpty());
+  EXPECT_THAT(after("struck processes=1"),
+              Contains(testing::Field(&Breach::promise, Promise::no_hangs)));
+  EXPECT_THAT(after("returned rank=1 life=a comm=world seq=1 error=none members=0-1"), breaks_it);
+  EXPECT_THAT(after(R"(
+struck processes=2
+called rank=0 life=a comm=world seq=2 call=barrier
+returned rank=0 life=a comm=world seq=2 error=membership_changed members=0 left=1
+called rank=0 life=a comm=world seq=3 call=barrier
+returned rank=0 life=a comm=world seq=3 error=none members=0)"),
+              breaks_it);
+}
+
 // The second death was of a process that had not been admitted, so no departure has used it up.
 TEST(Checker, DoesNotLetADeathExcuseALaterEviction) {
   const std::string eviction =

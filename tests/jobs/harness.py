@@ -140,10 +140,11 @@ class Ranks:
         if any node knows of one, unless `variables` has an empty GRIDCAST_REJOIN."""
         ranks = range(self.size) if ranks is None else list(ranks)
         rejoin = {"GRIDCAST_REJOIN": self.run()} if self.processes.keys() & set(ranks) else {}
+        number = "GRIDCAST_PROCESS" if "GRIDCAST_SPARES" in self.variables else "GRIDCAST_RANK"
         for rank in ranks:
             self.processes[rank] = self.test.spawn(
                 *self.command, **options,
-                variables={**self.variables, **rejoin, "GRIDCAST_RANK": str(rank), **(variables or {})})
+                variables={**self.variables, **rejoin, number: str(rank), **(variables or {})})
         return self
 
     def run(self):

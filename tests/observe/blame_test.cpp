@@ -112,6 +112,17 @@ TEST(Blame, NamesTheLateRankAndNotTheRowThatItMakesLate) {
       testing::Contains(testing::Field(&CollectiveProgress::waiting_for, testing::SizeIs(12))));
 }
 
+TEST(Blame, NamesTheNodeThatALateRankHasMovedTo) {
+  Scene scene{.program = [](sim::Process& process) {
+    model(process, [](Rank rank) { return rank == 7; });
+  }};
+  scene.setup.first_map.set_holders(Holders({node_id(35)}));
+  scene.setup.first_map.set_live(node_id(7), false);
+  EXPECT_THAT(
+      diagnose(scene.survey()).culprits,
+      ElementsAre(testing::Field(&Culprit::evidence, testing::StartsWith("rank 7 on node 35"))));
+}
+
 TEST(Blame, SparesRanksThatAllCompute) {
   const Scene scene{
       .program = [](sim::Process& process) { model(process, [](Rank) { return true; }); }};

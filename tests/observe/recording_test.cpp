@@ -106,6 +106,15 @@ TEST(Recording, DropsEarlierIncarnationsOnceItsOwnIncidentsComeRound) {
   std::filesystem::remove_all(folder);
 }
 
+TEST(Story, NamesASpareByTheRankThatItTookOver) {
+  EventRing ring({.shape = {2, 2}, .node = node_id(0), .spares = {node_id(0)}}, kLength);
+  ring.observe({EventKind::took_ranks, Epoch{2}, 3}, kBegan);
+  make_call(ring, {.error = Error::mismatch}, kBegan + 1s);
+  const Recording recording = ring.recording(kBegan + 2s);
+  EXPECT_THAT(tell_story({&recording, 1}),
+              ElementsAre(EndsWith("took over rank 2 [node 0]"), EndsWith("[rank 2]")));
+}
+
 TEST(Trace, PutsCallsThatOverlapOnTracksOfTheirOwn) {
   EventRing ring = ring_of(0);
   ring.issued(0, {.sequence = 0}, kBegan);

@@ -26,6 +26,8 @@ void Gauges::read(const Statistics& now, NodeId node, PartTotals& totals, Loads&
   }
   totals.epoch = seen_ = now.maps.back().epoch;
   for (const auto& [from, to] : now.cut_links) totals.cuts.emplace_back(node_id(from), node_id(to));
+  for (const int dead : now.dead_nodes) totals.dead.push_back(node_id(dead));
+  for (const auto& [home, holder] : now.moves) totals.moves[node_id(home)] = node_id(holder);
   last_ = now;
 }
 

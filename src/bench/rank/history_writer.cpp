@@ -21,6 +21,10 @@ std::string HistoryWriter::line(std::string_view kind, const workload::RankGroup
   return fmt::format("{} {} comm={} {}", kind, who_, name, fields);
 }
 
+void HistoryWriter::joined_with_spares(ProcessNumber process) {
+  if (write_) write_(fmt::format("joined {} process={}\n", who_, process));
+}
+
 void HistoryWriter::opened(const workload::RankGroup& group, const Communicator& communicator) {
   if (!write_) return;
   std::vector<Rank> roster = group.all_but({});
@@ -72,8 +76,8 @@ void HistoryWriter::ended() {
 }
 
 std::string struck_line(NodeId node, const RankTable& ranks) {
-  return fmt::format("struck ranks={}-{}\n", ranks.rank_from(node),
-                     ranks.rank_from(node, ranks.per_node() - 1));
+  return fmt::format("struck {}={}-{}\n", ranks.holders().has_spares() ? "processes" : "ranks",
+                     ranks.number({node}), ranks.number({node, ranks.per_node() - 1}));
 }
 
 }  // namespace gridcast::bench

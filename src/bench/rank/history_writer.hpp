@@ -16,6 +16,7 @@ class HistoryWriter {
   // `life` is new for each admission. Without `write`, nothing is kept.
   HistoryWriter(Rank world_rank, Epoch life, Write write);
 
+  void joined_with_spares(ProcessNumber process);
   void opened(const workload::RankGroup& group, const Communicator& communicator);
   void called(const workload::RankGroup& group, Sequence sequence, const Call& call);
   // Gives the outcome's place among those held back.

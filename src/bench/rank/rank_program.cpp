@@ -64,6 +64,8 @@ class Stay {
         gauges_(gauges),
         rank_(world.rank()),
         history_writer_(rank_, gauges.admitted(world.statistics()), history_writer()) {
+    if (const RankTable ranks = environment.ranks(); ranks.holders().has_spares())
+      history_writer_.joined_with_spares(ranks.number(environment.process()));
     add_team(workload::Over::all, std::move(world));
   }
 
@@ -301,7 +303,10 @@ void run_rank(const workload::Script& script, RankEnvironment& environment) {
     warm_up(script, environment);
     Gauges gauges;
     Communicator world = environment.join();
-    while (!Stay(script, environment, gauges, world).play()) world = world.rejoin();
+    while (!Stay(script, environment, gauges, world).play()) {
+      if (environment.ranks().holders().has_spares()) return environment.lost_rank();
+      world = world.rejoin();
+    }
   } catch (const JoinError& error) {
     RankReport report{.notices = {fmt::format("{} could not join: {}", who, error.what())}};
     // A node may hear of the end before its launcher does.

@@ -18,6 +18,8 @@ class RankEnvironment {
   virtual RankTable ranks() const = 0;
   virtual ProcessId process() const = 0;
   virtual Communicator join() = 0;
+  // The process is about to end, and its node is to be restarted as a spare. A launcher knows that.
+  virtual void lost_rank() {}
   // Every collective of a step goes through here, so that a test can spoil one.
   virtual Outcome run(Communicator& communicator, const Call& call) {
     return communicator.run(call);

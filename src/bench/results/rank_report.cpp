@@ -51,7 +51,8 @@ void PartTotals::add(PartTotals more) {
   reruns = std::max(reruns, more.reruns);
   bad_links.merge(more.bad_links);
   delays.add(more.delays);
-  if (more.epoch > epoch) std::tie(epoch, cuts) = std::tie(more.epoch, more.cuts);
+  if (more.epoch > epoch)
+    std::tie(epoch, cuts, dead, moves) = std::tie(more.epoch, more.cuts, more.dead, more.moves);
 }
 
 void Loads::add(const Loads& more) {

@@ -74,14 +74,16 @@ struct PartTotals {
   std::uint32_t closed = 0;   // Those of them that this tally speaks for.
   Epoch epoch{};
   std::vector<Link> cuts;    // Of that epoch's map.
+  std::vector<NodeId> dead;  // Likewise.
+  Holders::Moves moves;
   std::uint64_t reruns = 0;  // The most on any node, since each member counts the same one.
   std::map<std::pair<NodeId, Direction>, LinkHealth> bad_links;  // As the part ended.
   Delays delays;
 
   void add(PartTotals more);
   auto fields() {
-    return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts, reruns,
-                    bad_links, delays);
+    return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts, dead,
+                    moves, reruns, bad_links, delays);
   }
 };
 
@@ -98,7 +100,7 @@ struct MemoryPeak {
 // What matters only at the end of the job.
 struct Loads {
   std::map<std::pair<NodeId, Direction>, LinkLoad> links;
-  std::map<Rank, MemoryPeak> memory;
+  std::map<ProcessNumber, MemoryPeak> memory;
 
   void add(const Loads& more);
   auto fields() { return std::tie(links, memory); }

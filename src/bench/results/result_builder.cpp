@@ -54,6 +54,7 @@ std::map<workload::Over, std::set<std::uint32_t>> groups_present(const PartTotal
 // A call may have run under either map, so its bound must count on whatever worked in one of them.
 Map best_of(const Map& one, const Map& other) {
   Map best(one.shape());
+  best.set_holders(other.holders());
   for (const NodeId node : one.dead_nodes()) best.set_live(node, other.live(node));
   const std::vector<Link> other_cuts = other.cuts();
   for (const Link& link : one.cuts()) {
@@ -133,10 +134,11 @@ void ResultBuilder::settle(workload::PartNumber number, const Entry& entry) {
     step.link_conflicts += totals.counters.link_conflicts;
   }
   enter_delays(totals, timed.to - timed.from, timestep.delays);
+  const Map before = map_;
   enter_map(totals, timestep);
   enter_bad_links(totals, timestep.timestep);
   enter_returns(number, totals, timestep);
-  enter_departures(entry);
+  enter_departures(entry, before);
   progress_(number, timestep);
 }
 
@@ -214,7 +216,16 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
   }
 }
 
-void ResultBuilder::enter_departures(const Entry& entry) {
+void ResultBuilder::enter_departures(const Entry& entry, const Map& before) {
+  // A spare has no rank to be missed, and a rank may have left any of several nodes.
+  if (before.holders().has_spares()) {
+    for (const NodeId node : before.live_nodes()) {
+      const std::optional<NodeId> home = before.holders().home_held_by(node);
+      if (!map_.live(node) || (home && map_.holders().holder(*home) != node))
+        timeline_.left(node, entry.last_heard);
+    }
+    return;
+  }
   for (const auto& [call, returned] : entry.totals.returns) {
     if (call.first != workload::RankGroup().id()) continue;
     for (const Rank rank : returned.left) {
@@ -249,6 +260,10 @@ void ResultBuilder::enter_bad_links(const PartTotals& totals, std::uint32_t time
 void ResultBuilder::enter_map(const PartTotals& totals, TimestepResult& timestep) {
   const Map before = std::exchange(map_, Map(map_.shape()));
   for (const Link& link : totals.cuts) map_.cut(link);
+  if (before.holders().has_spares()) {
+    map_.set_holders(Holders(before.holders().spares(), totals.moves));
+    for (const NodeId node : totals.dead) map_.set_live(node, false);
+  }
   for (const auto& [call, returned] : totals.returns) {
     if (returned.call_index != Return::kClosing || returned.error != Error::none) continue;
     for (const Rank rank : totals.absent.at(returned.members)) {

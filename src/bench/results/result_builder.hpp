@@ -39,7 +39,7 @@ class ResultBuilder {
   Interval place_in_time(const Entry& entry);
   void enter_returns(workload::PartNumber number, const PartTotals& totals,
                      TimestepResult& timestep);
-  void enter_departures(const Entry& entry);
+  void enter_departures(const Entry& entry, const Map& before);
   void enter_bad_links(const PartTotals& totals, std::uint32_t timestep);
   void enter_map(const PartTotals& totals, TimestepResult& timestep);
   void retire_oldest();

@@ -34,12 +34,14 @@ Json links_json(const std::vector<Link>& links) {
   return list(links, [](const Link& link) { return Json::array({link.first, link.second}); });
 }
 
-std::vector<NodeId> dead_nodes(const Map& map) {
-  std::vector<NodeId> dead;
-  for (std::size_t node = 0; node < map.shape().size(); ++node) {
-    if (!map.live(node_id(node))) dead.push_back(node_id(node));
-  }
-  return dead;
+Json with_map(Json json, const Map& map) {
+  json["dead"] = map.dead_nodes();
+  json["cut"] = links_json(map.cuts());
+  if (!map.holders().has_spares()) return json;
+  const Holders::Moves& moves = map.holders().moves();
+  json["spares"] = map.holders().spares();
+  json["moves"] = links_json({moves.begin(), moves.end()});
+  return json;
 }
 
 Json step_json(const workload::WorkloadStep& step) {
@@ -66,23 +68,23 @@ Json workload_json(const workload::Workload& workload, const RunInfo& run_info) 
   for (const auto& [collective, name] : run_info.algorithms) {
     algorithms[std::string(workload::name_in(workload::kOpNames, collective))] = name;
   }
-  return {{"name", workload.name},
-          {"seed", workload.seed},
-          {"window_seconds", workload.window ? Json(seconds(*workload.window)) : Json()},
-          {"grid",
-           {{"rows", shape.rows},
-            {"columns", shape.columns},
-            {"wrap", shape.wrap},
-            {"forwarding", name(workload.forwarding)},
-            {"bytes_per_second", workload.speed.bytes_per_second},
-            {"latency_seconds", seconds(workload.speed.latency)},
-            {"placement", config::placement_text(workload.placement, shape)},
-            {"machine_bytes_per_second", workload.placement.bytes_per_second(workload.speed)},
-            {"ranks_per_node", workload.ranks_per_node},
-            {"dead", dead_nodes(workload.map)},
-            {"cut", links_json(workload.map.cuts())}}},
-          {"algorithms", algorithms},
-          {"steps", list(workload.steps, step_json)}};
+  return {
+      {"name", workload.name},
+      {"seed", workload.seed},
+      {"window_seconds", workload.window ? Json(seconds(*workload.window)) : Json()},
+      {"grid",
+       with_map({{"rows", shape.rows},
+                 {"columns", shape.columns},
+                 {"wrap", shape.wrap},
+                 {"forwarding", name(workload.forwarding)},
+                 {"bytes_per_second", workload.speed.bytes_per_second},
+                 {"latency_seconds", seconds(workload.speed.latency)},
+                 {"placement", config::placement_text(workload.placement, shape)},
+                 {"machine_bytes_per_second", workload.placement.bytes_per_second(workload.speed)},
+                 {"ranks_per_node", workload.ranks_per_node}},
+                workload.map)},
+      {"algorithms", algorithms},
+      {"steps", list(workload.steps, step_json)}};
 }
 
 Json path_json(const std::pair<const MachinePair, PathDelays>& entry) {
@@ -204,10 +206,7 @@ Json bad_link_json(const BadLink& bad) {
 }
 
 Json map_json(const MapInUse& used) {
-  return {{"epoch", used.epoch},
-          {"timestep", used.timestep},
-          {"dead", dead_nodes(used.map)},
-          {"cut", links_json(used.map.cuts())}};
+  return with_map({{"epoch", used.epoch}, {"timestep", used.timestep}}, used.map);
 }
 
 Json loads_json(const Loads& loads, const Shape& shape, const RunInfo& run_info) {
@@ -231,7 +230,7 @@ Json head_json(const workload::Workload& workload, const Result& result, Time or
   return {
       {"nodes", workload.map.shape().size()},
       {"processes", run_info.processes},
-      {"ranks", workload.processes()},
+      {"ranks", workload.working_nodes() * workload.ranks_per_node},
       {"machines", run_info.machines},
       {"machine_names", run_info.machine_names},
       {"cores", run_info.cores},

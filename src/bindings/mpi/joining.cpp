@@ -34,6 +34,8 @@ JoinOptions options_of_job() {
                                    {"evict-silent", "false"},
                                    {"isolation-timeout", kForEver},
                                    {"start-timeout", kForEver}}};
+  if (preview(options).spares > 0)
+    throw JoinError("spares: an MPI job can have none, since MPI fixes its ranks");
   const Grid grid = preview(options).grid;
   const int nodes = grid.rows * grid.columns;
   options.defaults["ranks-per-node"] = std::to_string(std::max(world_size() / nodes, 1));

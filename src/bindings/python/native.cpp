@@ -225,6 +225,12 @@ void await(const std::future<Communicator>& world) {
   });
 }
 
+// Python's own way out, which flushes its files and runs `finally`.
+struct SpareExit : py::builtin_exception {
+  SpareExit() : builtin_exception("the job has ended without needing this spare") {}
+  void set_error() const override { PyErr_SetNone(PyExc_SystemExit); }
+};
+
 // An interrupted join() goes on, and holds the rank's sockets. So the next one takes it up.
 Communicator join_or_resume(const std::map<std::string, std::string>& settings) {
   struct Joining {
@@ -245,7 +251,9 @@ Communicator join_or_resume(const std::map<std::string, std::string>& settings) 
       }
     }
     joining.reset(new Joining{::getpid(), settings, {}});
-    joining->world = begin_joining([settings] { return join({settings}); });
+    joining->world = begin_joining([settings] {
+      return join({.settings = settings, .if_not_needed = [] { throw SpareExit(); }});
+    });
     await(joining->world);
   } catch (const py::error_already_set&) {
     interrupted = joining.release();

@@ -1,0 +1,30 @@
+// Who holds which ranks under the next map, in a job with spares.
+//
+// There are no messages of its own. The leader of a recovery works the holders out from the last
+// map and its survey, and they are part of its Decision (see agreement.hpp).
+//
+// Invariants, which tests/model/recovery.pml checks with -DSPARES:
+//
+// 1. Each map gives a rank one holder, and a process acts as a rank only under maps that say so.
+//    Packets carry their map's epoch, so an old holder that wakes adds nothing to a later result.
+// 2. A member that survives keeps its ranks. So a process has one rank for life, and one that is
+//    left out does not come back (see engine::Node).
+// 3. No rank is absent while a node is idle.
+// 4. Idle nodes vote. They are fewer than the holders, since a job has fewer spares than homes. So
+//    they are never a quorum alone, which could start the job again beside holders that still run.
+#pragma once
+
+#include "grid/placement.hpp"
+#include "membership/messages.hpp"
+
+namespace gridcast::membership {
+
+// Fills in the `moves` and the `takers` of the decision that follows `last`. Ranks that have lost
+// their holder go to the first of these that is idle:
+//
+// 1. Their home, as when it was restarted before anybody missed it.
+// 2. The nearest node on their home's machine, in its row if there is one.
+// 3. The same on any machine.
+void give_out_ranks(Decision& decision, const Map& last, const Placement& placement);
+
+}  // namespace gridcast::membership

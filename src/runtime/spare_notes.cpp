@@ -1,0 +1,22 @@
+#include "runtime/spare_notes.hpp"
+
+#include <utility>
+
+namespace gridcast::runtime {
+
+void SpareNotes::hear(const engine::Notice& notice) try {
+  using bootstrap::Mailbox;
+  if (const auto* const refused = std::get_if<engine::Refused>(&notice)) {
+    was_not_needed_ = refused->was_not_needed;
+  } else if (const auto* const admitted = std::get_if<engine::Admitted>(&notice)) {
+    launcher_.leave(Mailbox::given_rank(process_),
+                    std::to_string(admitted->communicators.front().rank));
+  } else if (const auto* const finished = std::get_if<engine::Finished>(&notice)) {
+    if (finished->error == Error::evicted && !std::exchange(has_lost_rank_, true))
+      launcher_.leave(Mailbox::lost_rank(process_));
+  }
+} catch (const std::bad_alloc&) {
+  // The notice matters more than the note.
+}
+
+}  // namespace gridcast::runtime

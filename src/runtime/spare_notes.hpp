@@ -1,0 +1,26 @@
+// What a process of a job with spares tells its launcher, which cannot know its rank otherwise.
+#pragma once
+
+#include "bootstrap/mailbox.hpp"
+#include "config/settings.hpp"
+#include "engine/commands.hpp"
+
+namespace gridcast::runtime {
+
+class SpareNotes {
+ public:
+  explicit SpareNotes(const config::Settings& settings)
+      : launcher_(settings.mailbox), process_(settings.process) {}
+
+  // Each notice, before the program hears of it.
+  void hear(const engine::Notice& notice);
+  bool was_not_needed() const { return was_not_needed_; }
+
+ private:
+  bootstrap::Mailbox launcher_;
+  ProcessNumber process_;
+  bool has_lost_rank_ = false;
+  bool was_not_needed_ = false;
+};
+
+}  // namespace gridcast::runtime
