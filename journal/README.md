@@ -133,7 +133,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A dead job's map outlived all its processes](bugs/a-dead-jobs-map-outlives-it.md)
 - [Two processes of one node answered one survey, and healthy nodes crashed](bugs/a-node-answers-a-survey-twice.md)
 - [A second process of a node put a link out of step, and the job stalled](bugs/second-process-puts-a-link-out-of-step.md)
-- [Two processes of one node fight for its links](bugs/two-processes-fight-for-links.md) **open**
+- [Two processes of one node fight for its links](bugs/two-processes-fight-for-links.md)
 - [A node whose only way round a cut is through one that is coming back is evicted](bugs/a-node-behind-one-that-is-coming-back-is-evicted.md) **open**
 - [A recovery of over 16 MiB never ended](bugs/a-large-recovery-never-ends.md)
 - [A late rank went unnamed](bugs/a-late-rank-goes-unnamed.md) **open**

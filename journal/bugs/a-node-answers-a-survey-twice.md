@@ -13,7 +13,7 @@ each such process that is not a member keeps its links down for 5 to 10 s. Of tw
 
 **A second look.** Another tester saw no crash and no wrong result in 12 random runs with two processes of a node, and 8 with rapid restarts. But before the first map, the joiner that came back first
 waited for its other links until its twin was back too, and 4 of 7 jobs with several such nodes never began. It no longer waits. `one_of_two_gets_into_the_first_map` allows 55 s and takes 22. Without that fix, it took from 61 s to over 300.
-The tester also found two older bugs: [a stall](second-process-puts-a-link-out-of-step.md), and [a fight for links](two-processes-fight-for-links.md), which is open.
+The tester also found two older bugs: [a stall](second-process-puts-a-link-out-of-step.md), and [a fight for links](two-processes-fight-for-links.md).
 
 **Cost.** A new kind of message. While an old process keeps asking to rejoin, the job has a short recovery every 5 to 10 s at the least.
 

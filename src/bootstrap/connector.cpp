@@ -94,6 +94,7 @@ class Connector::Desk {
     asio::post(context_, [this, run] { gate_.name_run(run); });
   }
 
+  LinkClaims& claims() { return claims_; }
   void stop_taking_ranks() { takes_ranks_ = false; }
 
   void confirm_recent_deaths() {
@@ -336,8 +337,9 @@ class Connector::Desk {
   }
 
   NeighbourGreeting greeting_for(const Side& side) const {
-    return {job_.terms(),   settings_.node(), neighbour(side.direction),
-            side.direction, machine_,         gate_.credentials(side.direction)};
+    return {job_.terms(),       settings_.node(), neighbour(side.direction),
+            side.direction,     machine_,         gate_.credentials(side.direction),
+            claims_.member_of()};
   }
 
   // The caller makes both, since a firewall may let only its calls through.
@@ -410,6 +412,10 @@ class Connector::Desk {
         spawn(call_for_lifelines(side));
       }
       co_await hand_over(side, socket, handshake, welcome.machine);
+    } else if (welcome.left_out_by) {
+      report(side.direction, "another process of this node is in the map, and keeps the link",
+             false);
+      poller_.post([this, by = *welcome.left_out_by] { listener_.was_replaced(by); });
     } else if (welcome.refusal.empty()) {
       report(side.direction, "it is waiting for its ranks", false);
     } else {
@@ -466,7 +472,15 @@ class Connector::Desk {
     const bool belongs = !welcome.astray && passes_gate(side, call.credentials);
     if (welcome.astray || belongs) welcome.refusal = refusal(call);
     welcome.ready = open_ && belongs && welcome.refusal.empty();
-    if (welcome.ready) gate_.note_link(side, call.credentials);
+    if (welcome.ready && sides_.at(side)->line != ConnectionId::none &&
+        claims_.keeps_out(side, call.credentials.process, call.member_of, os::clock_now())) {
+      welcome.ready = false;
+      welcome.left_out_by = claims_.left_out_by(side);
+    }
+    if (welcome.ready) {
+      gate_.note_link(side, call.credentials);
+      claims_.note_line(side, call.credentials.process);
+    }
     co_await handshake.send(base::encode(welcome));
     if (welcome.astray) {
       report_stray(welcome.refusal);
@@ -542,6 +556,7 @@ class Connector::Desk {
   Listener& listener_;
   StandbyLifelines standby_lifelines_;
   RunGate gate_{settings_};
+  LinkClaims claims_{settings_.timeouts.suspicion};
   std::map<Direction, Time> warn_of_gate_at_;
   const std::uint64_t machine_ = os::machine_identity();
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
@@ -562,6 +577,8 @@ Connector::Connector(JobConfig& job, os::Poller& poller, Listener& listener)
     : desk_(std::make_unique<Desk>(job, poller, listener)) {}
 
 Connector::~Connector() = default;
+
+LinkClaims& Connector::claims() { return desk_->claims(); }
 
 void Connector::open_lines() { desk_->open_lines(); }
 

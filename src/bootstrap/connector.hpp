@@ -7,6 +7,7 @@
 
 #include "bootstrap/admin.hpp"
 #include "bootstrap/job_config.hpp"
+#include "bootstrap/link_claims.hpp"
 #include "transport/connection.hpp"
 
 namespace gridcast::bootstrap {
@@ -31,6 +32,9 @@ class Connector {
     virtual void neighbour_reachable(Direction side) = 0;
     // A neighbour has ended with the job, and its line may not have told.
     virtual void neighbour_said_farewell(Direction side, const fabric::Label& hello) = 0;
+    // A neighbour keeps to another process of this node, and says that this map holds no
+    // incarnation from before it.
+    virtual void was_replaced(Epoch by) = 0;
     // Why a side has no line. If `hopeless`, the settings differ and waiting cannot help.
     virtual void line_trouble(Direction side, std::string why, bool hopeless) = 0;
     // A well signed call was of another job, or reached another node than it was meant for. It may
@@ -47,6 +51,7 @@ class Connector {
   Connector(JobConfig& job, os::Poller& poller, Listener& listener);
   ~Connector();
 
+  LinkClaims& claims();
   // From now on, keeps a line to each neighbour, calling again for as long as it takes.
   void open_lines();
   // For a founder, once the first map has admitted it.

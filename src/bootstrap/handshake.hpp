@@ -36,7 +36,8 @@ struct NeighbourGreeting {
   Direction direction{};  // Of `to`, as `from` sees it.
   std::uint64_t machine = 0;
   Credentials credentials;
-  auto fields() { return std::tie(terms, from, to, direction, machine, credentials); }
+  Epoch member_of{};  // See link_claims.hpp.
+  auto fields() { return std::tie(terms, from, to, direction, machine, credentials, member_of); }
 };
 
 struct RankGreeting {
@@ -74,7 +75,9 @@ struct Welcome {
   std::uint64_t machine = 0;
   bool astray = false;  // The call reached another job or node, so the next may fare better.
   Credentials credentials = {};
-  auto fields() { return std::tie(ready, refusal, machine, astray, credentials); }
+  // Set if another process of the caller's node keeps the link. See link_claims.hpp.
+  std::optional<Epoch> left_out_by = {};
+  auto fields() { return std::tie(ready, refusal, machine, astray, credentials, left_out_by); }
 };
 
 // All that a node sends which has ended, and cannot wait for a paused neighbour's nonce. The

@@ -49,6 +49,7 @@ class Node::Parts {
   bool finished() const { return finished_; }
   Status status() const;
   std::uint64_t map_nonce() const { return agreement_.map_nonce(); }
+  Epoch left_out_by(Direction link) const { return agreement_.left_out_by(link); }
   void list_working_set(base::WorkingSet& set) const;
   fabric::Router& router() { return router_; }
 
@@ -343,6 +344,7 @@ Time Node::advance(Time now) { return parts_->advance(now); }
 bool Node::finished() const { return parts_->finished(); }
 Status Node::status() const { return parts_->status(); }
 std::uint64_t Node::map_nonce() const { return parts_->map_nonce(); }
+Epoch Node::left_out_by(Direction link) const { return parts_->left_out_by(link); }
 void Node::list_working_set(base::WorkingSet& set) const { parts_->list_working_set(set); }
 void Node::set_link_share(Direction direction, double share_of_bandwidth) {
   parts_->router().set_link_share(direction, share_of_bandwidth);

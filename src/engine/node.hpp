@@ -98,6 +98,7 @@ class Node {
   Status status() const;
   // Random, and the same on all nodes that hold this map. That of the first map names the run.
   std::uint64_t map_nonce() const;
+  Epoch left_out_by(Direction link) const;  // See membership::Agreement.
   void list_working_set(base::WorkingSet& set) const;
   // Makes an emulated outgoing link slower than the rest, as a faulty one would be.
   void set_link_share(Direction direction, double share_of_bandwidth);

@@ -553,6 +553,7 @@ void Agreement::forget_dead_map() {
   map_ = first_map_;
   ++nonce_;
   left_out_at_.clear();
+  left_out_by_ = {};
   answered_as_joiner_.clear();
   begin_epoch();
   router_.forget_epochs();
@@ -591,6 +592,8 @@ void Agreement::take_member_state(const Decision& decision, bool is_next) {
     if (neighbour && (is_next ? admits(*neighbour) : map_.live(*neighbour))) {
       neighbours_.forgive(link);
     }
+    if (neighbour && (!map_.live(*neighbour) || admits(*neighbour)))
+      left_out_by_[index(link)] = decision.epoch;
   }
   router_.open(decision.epoch);
   if (member_state_ == MemberState::member && (!is_next || !map_.live(self_) || admits(self_))) {
@@ -602,6 +605,7 @@ void Agreement::take_member_state(const Decision& decision, bool is_next) {
     if (!admits(self_) || !answered) return router_.close();
     member_state_ = MemberState::member;
     was_member_ = true;
+    neighbours_.on_admitted();
     announce(EventKind::admitted);
   }
   collectives_.install(decision, map_);

@@ -68,6 +68,8 @@ class Agreement {
   Epoch epoch() const { return last_ ? last_->epoch : Epoch{}; }
   // Random, and the same on all nodes that hold this map.
   std::uint64_t map_nonce() const { return last_ ? last_->origin.nonce : 0; }
+  // The latest map that is known to hold no earlier incarnation of this neighbour.
+  Epoch left_out_by(Direction link) const { return left_out_by_[index(link)]; }
   const Map& map() const { return map_; }
   const Neighbours& neighbours() const { return neighbours_; }
   // Nodes that the latest stalled wave waited for.
@@ -154,6 +156,7 @@ class Agreement {
   std::optional<Decision> last_;
   std::optional<Ballot> dead_map_;  // See Obituary.
   std::map<NodeId, Time> left_out_at_;
+  std::array<Epoch, kDirections.size()> left_out_by_{};
   std::map<std::string, Time> bulletins_;  // With when each is forgotten, on the awake clock.
   bool ended_ = false;
   bool first_map_is_impossible_ = false;

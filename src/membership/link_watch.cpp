@@ -413,6 +413,7 @@ void LinkWatch::note_loss(Time now) {
 
 void LinkWatch::set_retired(bool retired, Time now) {
   retired_ = retired;
+  is_member_ = false;
   new_session(now);
   back_off_ = {};
   hold_ = {};
@@ -502,7 +503,8 @@ void LinkWatch::say_hello(Time now, Duration patience) {
                     .stance = stance(),
                     .is_on_probation = state_ != LinkState::up,
                     .relapses = own_stalls_.relapses(now),
-                    .hears = hears(now)};
+                    .hears = hears(now),
+                    .is_member = is_member_};
   prober_.router().send_control({.kind = fabric::Kind::hello,
                                  .label = std::bit_cast<fabric::Label>(hello),
                                  .route = Route(prober_.link())},

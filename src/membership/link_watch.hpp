@@ -49,7 +49,8 @@ struct Hello {
   Stance stance{};
   std::uint8_t is_on_probation : 1 = 0;
   std::uint8_t relapses : 7 = 0;  // See OwnStalls.
-  Hears hears{};
+  Hears hears : 7 = {};
+  bool is_member : 1 = false;  // For the driver. See bootstrap/link_claims.hpp.
 };
 
 // The tag of each piece of a message but the last. A session loses no piece, and keeps their order.
@@ -99,6 +100,7 @@ class LinkWatch {
 
   // A node whose incarnation has ended keeps its links down, and says that it is gone.
   void set_retired(bool retired, Time now);
+  void on_admitted() { is_member_ = true; }
   // A new incarnation of the neighbour does not answer for the old one.
   void forgive(Time now);
 
@@ -171,6 +173,7 @@ class LinkWatch {
   Time trusted_at_;                    // When probation ends.
   News news_;
   bool retired_ = false;
+  bool is_member_ = false;
   bool has_ended_ = false;
   bool has_heard_farewell_ = false;
   Time farewell_ends_;

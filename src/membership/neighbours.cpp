@@ -218,6 +218,12 @@ Duration Neighbours::silent_for(Direction link) const {
   return watch ? watch->silent_for(awake_) : awake_.time_since_epoch();
 }
 
+void Neighbours::on_admitted() {
+  for (auto& watch : watches_) {
+    if (watch) watch->on_admitted();
+  }
+}
+
 void Neighbours::set_retired(bool retired) {
   changed_ = true;
   for (auto& watch : watches_) {

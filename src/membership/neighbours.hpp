@@ -64,6 +64,7 @@ class Neighbours {
   bool better_left_out(Direction link);
   Duration silent_for(Direction link) const;
   void ask_for_pardon(bool asks) { stalls_.ask_for_pardon(asks); }
+  void on_admitted();
   void set_retired(bool retired);
   void forgive(Direction link);
   void say_farewell();

@@ -117,6 +117,10 @@ void Driver::work() {
   next_work_ = std::min(links_.settle(rounded_), ranks_.next_look());
   in_touch_at_ = std::max(in_touch_at_, now);
   if (save_map_at_ <= now) save_map();
+  if (std::exchange(claims_are_of_, epoch_) != epoch_) {
+    for (const Direction side : kDirections)
+      connector_.claims().note_left_out(side, node_->left_out_by(side));
+  }
   if (epoch_ != Epoch{} && run_ == config::RunId::none) refuse(kRunBeganWithout);
 }
 
@@ -218,8 +222,22 @@ void Driver::observe(const membership::Event& event) {
     if (side) links_.link_changed(*side, up);
   }
   if (event.kind == membership::EventKind::admitted) enter_run(event);
+  update_claims(event);
   recorder_.observe(event);
   strike(event.kind);
+}
+
+void Driver::update_claims(const membership::Event& event) {
+  using enum membership::EventKind;
+  if (event.kind == installed) connector_.claims().note_map(event.epoch);
+  if (event.kind == admitted || event.kind == evicted || event.kind == isolated)
+    connector_.claims().note_membership(event.kind == admitted);
+}
+
+// With no link, it would never hear of that map.
+void Driver::was_replaced(Epoch by) {
+  if (connector_.claims().member_of() != Epoch{} && epoch_ < by)
+    command(0, engine::NodeRequest::retire);
 }
 
 // Invariant 4 of bootstrap/run_gate.hpp. This comes before any rank hears of its admission.

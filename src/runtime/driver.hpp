@@ -35,6 +35,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void look_after_woken_ranks();
   void command(engine::Slot slot, engine::Command command);
   void save_map();
+  void update_claims(const membership::Event& event);
   void enter_run(const membership::Event& event);
   void refuse(const std::string& why);
   std::string troubles() const;
@@ -84,6 +85,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void stray_call(std::string why) override;
   void rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) override;
   void rank_refused(std::string why) override;
+  void was_replaced(Epoch by) override;
   void out_of_descriptors() override;
   bootstrap::AdminReply serve(const bootstrap::AdminRequest& request) override;
 
@@ -112,6 +114,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   Time next_shortage_warning_;
   Time save_map_at_ = kNever;  // No alarm is set for it, since heartbeats wake the node.
   Epoch epoch_{};
+  Epoch claims_are_of_{};
   config::RunId run_ = settings_.run;
   bool admitted_ = false;
   bool map_is_new_ = false;  // Its installing was the last event.

@@ -162,7 +162,11 @@ bool Links::drain(engine::Node& node, Direction direction) {
   if (side.loses_incoming) arrivals_.clear();
   if (side.fill_from != kNever && sound && !arrivals_.empty()) fill_cut_frame(direction);
   for (fabric::Packet& packet : arrivals_) {
-    if (packet.kind == fabric::Kind::hello) side.has_said_farewell = is_farewell(packet.label);
+    if (packet.kind == fabric::Kind::hello) {
+      side.has_said_farewell = is_farewell(packet.label);
+      const bool is_member = std::bit_cast<membership::Hello>(packet.label).is_member;
+      connector_.claims().note_hello(direction, is_member, os::clock_now());
+    }
     if (side.stalled_until == Time()) {
       node.receive(direction, std::move(packet));
     } else {

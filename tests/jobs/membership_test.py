@@ -342,15 +342,30 @@ class TwoAnswersOfOneNode(JobTest):
             self.assertTrue(within(40, lambda: job[0].output().count("still") > before), f"attempt {attempt}:\n{job.output()}")
 
     # journal/bugs/two-processes-fight-for-links.md
-    @known_issue(
-        "lost job or node",
-        trigger="Two processes of one node run, as when a hung one wakes after it was replaced.",
-        effect="The replacement, and nodes behind it, are evicted again and again.",
-        way_round="End one of them.")
-    def test_nor_does_one_that_stays_cost_a_healthy_node_its_place(self):
+    def test_a_second_process_that_stays_takes_no_link_from_the_one_in_the_map(self):
         job = self.line_of_five()
-        job.start([3], self.another_address_for(job, 3))
-        self.assertFalse(job[4].says("rejoining"), job.output())
+        job.must_say(range(5), "still")
+        first = job[3]
+        job.start([3], {**self.another_address_for(job, 3), "GRIDCAST_START_TIMEOUT": "20s"})
+        wait_until(lambda: job[3].exit_code(0) is not None or "rejoining" in job.output(), "the second process to give up")
+        self.assertNotRegex(job.output() + first.output(), "rejoining|[1-4] ranks")
+        self.assertIn("another process of this node is in the map", self.assertEnds(job[3], -signal.SIGABRT))
+
+    def test_a_hung_process_that_wakes_is_told_evicted_and_leaves_its_replacement_be(self):
+        job = self.ranks([self.program("rejoins_when_evicted")], "3x3", wrap="false", transport="tcp", job_name="twins").start()
+        job.must_say(range(9), "9 ranks")
+        old = job[0]
+        old.signal(signal.SIGSTOP)
+        job.must_say(range(1, 9), "8 ranks")
+        job.start([0], self.another_address_for(job, 0)).must_say([0], "still")
+        old.signal(signal.SIGCONT)
+        self.assertTrue(old.says("rejoining"), old.output())
+        goal = job[4].output().count("still") + 8
+        wait_until(lambda: job[4].output().count("still") >= goal or "rejoining" in job.output(), "more sums")
+        self.assertNotIn("rejoining", job.output())
+        self.assertEqual(job[4].output().count(" ranks"), 3, job[4].output())
+        job[0].end()
+        self.assertTrue(old.says("rejoining\nstill"), "it did not get in once its replacement had ended")
 
 
 if __name__ == "__main__":

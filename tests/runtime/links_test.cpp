@@ -34,6 +34,7 @@ struct Bystanders final : engine::Host, bootstrap::Connector::Listener {
   void rank_attached(engine::Slot /*slot*/, pid_t /*process*/, os::Descriptor /*socket*/) override {
   }
   void stray_call(std::string /*why*/) override {}
+  void was_replaced(Epoch /*by*/) override {}
   void rank_refused(std::string /*why*/) override {}
   void out_of_descriptors() override {}
   bootstrap::AdminReply serve(const bootstrap::AdminRequest& /*request*/) override { return {}; }
