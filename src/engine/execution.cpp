@@ -145,7 +145,9 @@ void Execution::wake(Index lane) {
 // A pace follows from `bandwidth`, which is only an estimate of real links and no limit on them.
 bool Execution::is_early(Index lane) {
   if (!context_.config.emulated) return false;
-  const Duration wait = program_->lanes[lane].pace * cursors_[lane].round;
+  const plan::Lane& loop = program_->lanes[lane];
+  Duration wait = loop.pace * cursors_[lane].round;
+  if (loop.paces_steps) wait += loop.pace * cursors_[lane].step / loop.steps.size();
   return wait > Duration{} && (started_ == kNever || !router_.has_come(started_ + wait));
 }
 

@@ -27,6 +27,9 @@ struct Algorithm {
   // Where this holds, only an algorithm that is asked for is chosen instead. It is for costs that
   // rivals cannot see, such as what their relays do to other communicators.
   bool (*is_only_choice)(const PlanContext&) = [](const PlanContext&) { return false; };
+  // Whether it adapts its allreduce to a moved rank where there are no routers. In a job with
+  // spares that makes it the only choice for a long one (see patterns/relayed_rings.hpp).
+  bool follows_moved_ranks = false;
 
   bool serves(Collective collective) const;
 };

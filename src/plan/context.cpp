@@ -43,6 +43,7 @@ PlanContext::PlanContext(CommTopology topology)
 
 PlanContext PlanContext::for_reductions(const CommTopology& topology) {
   CommTopology ideal = topology;
+  if (ideal.spares) ideal.spares->moved.clear();
   ideal.placement = topology.placement.for_sums(topology.map.shape());
   // A map is connected, so members that are all of it need no search to show that they are.
   const bool is_whole = topology.members.size() == topology.map.live_count();

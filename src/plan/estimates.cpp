@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/invariant.hpp"
+#include "plan/patterns/relayed_rings.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -41,7 +42,8 @@ class Contest {
         preferred_(asked_for(context.topology(), problem.collective)) {
     for (const Algorithm& algorithm : algorithms()) {
       if (!algorithm.serves(problem.collective)) continue;
-      entries_.push_back({{&algorithm, Cost()}, algorithm.is_only_choice(context)});
+      const bool suits_spares = algorithm.follows_moved_ranks && is_left_to_rings(context, problem);
+      entries_.push_back({{&algorithm, Cost()}, suits_spares || algorithm.is_only_choice(context)});
     }
     if (is_unopposed(context.topology(), problem))
       preferred_ = entries_.front().estimate.algorithm->name;

@@ -66,15 +66,23 @@ std::optional<Link> Homes::at_homes(Link link) const {
   return next ? std::optional(Link(place, *next)) : std::nullopt;
 }
 
+std::optional<Link> Homes::link_across(NodeId node) const {
+  if (place_at(node)) return std::nullopt;
+  const Direction way = rows_.kept[real_.row(node)] ? Direction::east : Direction::south;
+  const std::optional<NodeId> next = real_.neighbour(node, way);
+  return next ? at_homes(Link(node, *next)) : std::nullopt;
+}
+
 // Algorithms count on a connected map, which the places may not be without the spares. Whatever
 // would part them is then hidden, and left for routing to find a way round.
 CommTopology Homes::at_homes(const CommTopology& real) const {
   CommTopology topology = real;
   topology.map = Map(shape_);
+  SparesSeen& spares = topology.spares.emplace();
   std::vector<NodeId> homes;
   for (std::size_t place = 0; place < shape_.size(); ++place) {
     const NodeId home = homes.emplace_back(home_at(node_id(place)));
-    if (holders_.is_spare(home)) topology.spare_places.push_back(node_id(place));
+    if (holders_.is_spare(home)) spares.places.push_back(node_id(place));
     topology.map.set_live(node_id(place),
                           !holders_.is_spare(home) && real.map.live(holders_.holder(home)));
   }
@@ -82,11 +90,17 @@ CommTopology Homes::at_homes(const CommTopology& real) const {
   topology.placement = real.placement.of_only(homes);
   for (NodeId& member : topology.members) member = place_held_by(member);
   std::ranges::sort(topology.members);
+  for (const auto& [home, holder] : holders_.moves())
+    spares.moved[place_at(home).value()] = link_across(holder);
   topology = as_planned(std::move(topology));
 
   std::vector<Link> cuts;
   for (const Link& link : real.map.cuts()) {
     if (const std::optional<Link> cut = at_homes(link)) cuts.push_back(*cut);
+  }
+  // Where links can be borrowed, routing alone gets round a dead spare at no cost.
+  for (const NodeId dead : real.may_borrow() ? std::vector<NodeId>() : real.map.dead_nodes()) {
+    if (const std::optional<Link> cut = link_across(dead)) cuts.push_back(*cut);
   }
   topology.map = topology.map.sparing(std::move(cuts));
   Rates& rates = topology.map.rates();

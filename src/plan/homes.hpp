@@ -45,6 +45,7 @@ class Homes {
   Homes(const Map& map, const std::array<std::vector<bool>, 2>& has_home);
   NodeId home_at(NodeId place) const;
   std::optional<NodeId> place_at(NodeId node) const;
+  std::optional<Link> link_across(NodeId node) const;
   Route across_spares(NodeId home, const Route& route) const;
 
   Shape real_;

@@ -101,6 +101,11 @@ Plan::LaneWriter& Plan::LaneWriter::with_priority(std::size_t priority) {
   return *this;
 }
 
+Plan::LaneWriter& Plan::LaneWriter::at_pace_of_relays() {
+  if (plan_ != nullptr) plan_->program_.lanes[lane_].paces_steps = true;
+  return *this;
+}
+
 Plan::LaneWriter& Plan::LaneWriter::add(const FlowStep& move) {
   const bool has_bytes = move.range.size > 0 && move.range.offset < move.limit;
   if (plan_ != nullptr && has_bytes) {
@@ -180,6 +185,9 @@ Program Plan::finish(std::string_view algorithm, const Routing& routing) && {
   std::erase_if(program_.lanes, [](const Lane& lane) { return lane.steps.empty(); });
   program_.algorithm = algorithm;
   program_.borrows_links = routing.borrows_links();
+  for (Lane& lane : program_.lanes) {
+    if (lane.paces_steps) lane.pace = routing.time_for_relays() / lane.rounds;
+  }
   program_.flows_hash = hash_of_flows(demand_, routing);
   program_.channels_hash = hash_of_channels(program_, self_);
   return std::move(program_);

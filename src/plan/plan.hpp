@@ -44,6 +44,8 @@ class Plan {
    public:
     explicit operator bool() const { return plan_ != nullptr; }
     LaneWriter& with_priority(std::size_t priority);
+    // Spreads its steps over Routing::time_for_relays(), so that it leaves relays their room.
+    LaneWriter& at_pace_of_relays();
     // A move of nothing is dropped.
     LaneWriter& add(const FlowStep& move);
     LaneWriter& add(const Stripe& stripe, FlowStep move);
@@ -70,6 +72,7 @@ class Plan {
   // For an algorithm whose windows would not fit otherwise. Every node must give the same size,
   // before it declares any flow.
   void limit_packet_bytes(std::size_t most);
+  void allow_split_relays() { demand_.splits_relays = true; }
   Range whole() const { return {0, problem_.bytes}; }
   Range block(NodeId member) const { return problem_.blocks[context_.place(member)]; }
 

@@ -9,14 +9,17 @@
 #include "base/invariant.hpp"
 #include "plan/estimates.hpp"
 #include "plan/exchange/exchange_planner.hpp"
+#include "plan/patterns/relayed_rings.hpp"
 
 namespace gridcast::plan {
 namespace {
 
 constexpr std::size_t kDecisionsKept = 4;
+// About what a broadcast loses by stepping round holes.
+constexpr double kWorthAnotherPlan = 1.1;
 
-std::string reason_for(const PlanContext& context, const std::vector<Estimate>& estimates,
-                       std::string_view asked) {
+std::string reason_for(const PlanContext& context, const Problem& problem,
+                       const std::vector<Estimate>& estimates, std::string_view asked) {
   const Estimate& winner = estimates.front();
   if (winner.algorithm->name == asked) return "it was asked for";
   const std::string preface = asked.empty() ? "" : fmt::format("{} cannot run here, and ", asked);
@@ -27,6 +30,10 @@ std::string reason_for(const PlanContext& context, const std::vector<Estimate>& 
   if (rival == estimates.end()) return preface + "nothing else can run here";
   if (winner.algorithm->is_only_choice(context)) {
     return preface + "it alone allows for the traffic of other rows and columns";
+  }
+  if (winner.algorithm->follows_moved_ranks && !rival->algorithm->follows_moved_ranks &&
+      is_left_to_rings(context, problem)) {
+    return preface + "it loses least when a spare takes over";
   }
   if (rival->score() < winner.score()) {
     return fmt::format("{}it suffers less from a cut than {}, which scores only {:.1f}% lower",
@@ -44,6 +51,7 @@ struct Decision {
   std::shared_ptr<const PlanContext> sparing;
   std::optional<Routing> routing;
   std::optional<std::pair<Map, Routing>> rerouting;  // For the latest other map.
+  std::optional<bool> ignores_homes;                 // Once that has been weighed.
 
   bool borrows_on(const CommTopology& topology) const {
     return estimate.cost && estimate.cost->borrows && topology.may_borrow();
@@ -64,6 +72,11 @@ struct Reductions {
   }
 };
 
+CommTopology as_if_no_spares(CommTopology topology) {
+  topology.map.set_holders({});
+  return topology;
+}
+
 bool are_alike(const PlanContext& one, const PlanContext& other) {
   return one.topology() == other.topology() && one.may_borrow() == other.may_borrow();
 }
@@ -82,6 +95,7 @@ struct Planner::State {
   std::optional<Homes> homes;
   std::optional<CommTopology> on_holders;
   ExchangePlanner exchanges;
+  std::unique_ptr<Planner> without_homes;  // Made when it is first needed.
 
   const CommTopology& topology() const { return on_holders ? *on_holders : real.topology(); }
 
@@ -125,6 +139,22 @@ struct Planner::State {
     decision.routing.emplace(topology, plan.demand(), decision.borrows_on(topology));
     const RoutingCost routed = take_stock(topology, plan.demand(), *decision.routing);
     return plan::predict(decision.estimate.cost.value(), topology, decision.problem, routed);
+  }
+
+  // A broadcast has neither blocks nor an order to keep. So where moved ranks' flows cost it much,
+  // it is also planned on the nodes as they lie. Gives the planner for that, if it is the faster.
+  Planner* faster_planner(const Problem& problem) {
+    if (problem.collective != Collective::broadcast || topology().map.holders().moves().empty())
+      return nullptr;
+    Decision& decision = decide(problem);
+    if (!decision.ignores_homes) {
+      const double score = route(decision).score();
+      const bool is_dear = score > kWorthAnotherPlan * decision.estimate.score();
+      if (is_dear && !without_homes)
+        without_homes = std::make_unique<Planner>(as_if_no_spares(topology()));
+      decision.ignores_homes = is_dear && without_homes->predict(problem).score() < score;
+    }
+    return *decision.ignores_homes ? without_homes.get() : nullptr;
   }
 
   // Where routes alone cannot relieve some slow links, the plan is made again as if those were cut,
@@ -182,6 +212,7 @@ const CommTopology& Planner::topology() const { return state_->topology(); }
 Program Planner::program(const Problem& problem, NodeId member) {
   GRIDCAST_ASSERT(problem.bytes > 0 && std::ranges::binary_search(topology().members, member));
   if (problem.trades) return state_->exchanges.program(topology(), problem, member);
+  if (Planner* faster = state_->faster_planner(problem)) return faster->program(problem, member);
   Decision& decision = state_->decide(problem);
   const Estimate& estimate = decision.estimate;
   Plan plan = state_->write(decision, member, decision.routing ? &*decision.routing : nullptr);
@@ -193,6 +224,8 @@ Program Planner::program(const Problem& problem, NodeId member) {
 }
 
 Program Planner::rerouted(const Problem& problem, NodeId member, const CommTopology& later) {
+  if (Planner* faster = state_->faster_planner(problem))
+    return faster->rerouted(problem, member, as_if_no_spares(later));
   const CommTopology now = as_planned(later);
   GRIDCAST_ASSERT(now.members == topology().members);
   if (problem.trades) return state_->exchanges.program(now, problem, member);
@@ -209,6 +242,7 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const CommTopol
 
 Load Planner::load(const Problem& problem) {
   if (problem.trades) return state_->exchanges.load(topology(), problem);
+  if (Planner* faster = state_->faster_planner(problem)) return faster->load(problem);
   const NodeId anyone = topology().members.front();
   program(problem, anyone);
   const Decision& decision = state_->decide(problem);
@@ -218,14 +252,16 @@ Load Planner::load(const Problem& problem) {
 
 Prediction Planner::predict(const Problem& problem) {
   if (problem.trades) return explain(problem).candidates.front().prediction;
+  if (Planner* faster = state_->faster_planner(problem)) return faster->predict(problem);
   return state_->route(state_->decide(problem));
 }
 
 Choice Planner::explain(const Problem& problem) {
   if (problem.trades) return state_->exchanges.explain(topology(), problem);
+  if (Planner* faster = state_->faster_planner(problem)) return faster->explain(problem);
   const std::vector<Estimate> estimates = all_estimates(
       state_->context(problem), state_->homes ? state_->homes->at_homes(problem) : problem);
-  Choice choice{.reason = reason_for(state_->context(problem), estimates,
+  Choice choice{.reason = reason_for(state_->context(problem), problem, estimates,
                                      asked_for(topology(), problem.collective))};
   if (is_unopposed(topology(), problem))
     choice.reason = "so short a message is not worth a contest";

@@ -23,6 +23,16 @@ struct Range {
   bool operator==(const Range&) const = default;
 };
 
+// What algorithms are told of a job's spares, on its grid of homes (see homes.hpp).
+struct SparesSeen {
+  std::vector<NodeId> places;  // Halos step over these. Ascending.
+  // The places whose ranks have moved, each with the link that its holder lies on, if any. Like
+  // cuts, these are hidden from whatever orders a sum.
+  std::map<NodeId, std::optional<Link>> moved;
+
+  bool operator==(const SparesSeen&) const = default;
+};
+
 // Where a communicator's collectives run.
 struct CommTopology {
   Map map;
@@ -32,8 +42,7 @@ struct CommTopology {
   // Algorithms that the user asked for. One that cannot run here gives way to the cheapest.
   std::map<Collective, std::string> algorithms;
   Placement placement;
-  // Only on a grid of homes (see homes.hpp): the spares' places, which halos step over. Ascending.
-  std::vector<NodeId> spare_places;
+  std::optional<SparesSeen> spares;  // Only on a grid of homes.
 
   // A link belongs to the node at its tail, so plans that send only to neighbours, or relay, can
   // never meet. A plan may borrow other nodes' links only if they have routers, and its members are

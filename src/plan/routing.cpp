@@ -13,6 +13,7 @@
 #include "plan/adjacency_table.hpp"
 #include "plan/congestion.hpp"
 #include "plan/relays.hpp"
+#include "plan/split_relays.hpp"
 #include "plan/steps.hpp"
 
 namespace gridcast::plan {
@@ -108,6 +109,7 @@ class Waiting {
 struct Routes {
   Ways ways;
   std::vector<Link> bottlenecks;
+  Duration time_for_relays{};
 };
 
 struct Rules {
@@ -311,24 +313,13 @@ class Router {
 
   Ways joined_ways() {
     for (const auto& [whole, parts] : parts_) {
-      std::vector<SplitPath> paths;
-      for (const std::size_t part : parts.flows) {
-        const FlowRoute& way = ways_[part];
-        const auto same = std::ranges::find_if(paths, [&](const SplitPath& path) {
-          return path.route == way.route && path.relayed == way.relayed;
-        });
-        if (same == paths.end()) {
-          paths.push_back({way.route, way.relayed});
-        } else {
-          ++same->parts;
-        }
-      }
-      std::ranges::stable_sort(paths, std::greater(), &SplitPath::parts);
+      std::vector<FlowRoute> of_parts;
+      of_parts.reserve(parts.flows.size());
+      for (const std::size_t part : parts.flows) of_parts.push_back(ways_[part]);
+      const FlowRoute joined = joined_way(of_parts);
       const auto follow_paths = [&](std::size_t flow) {
         FlowRoute& way = ways_.own(flow);
-        way.route = paths.front().route;
-        way.relayed = paths.front().relayed;
-        if (paths.size() > 1) way.split = paths;
+        way = {joined.route, joined.relayed, way.goes_on_with, joined.split};
       };
       follow_paths(whole);
       std::ranges::for_each(parts.followers, follow_paths);
@@ -526,7 +517,7 @@ class Router {
 // A flow that takes links from others pays a toll for each, and cannot see what they will all add
 // to a network together. A ring that closes over its own row may so push a whole row of light flows
 // into the next machine. If a network ends up overloaded, routes without fights get a try too.
-Routes route(const CommTopology& topology, const Demand& demand, Rules rules) {
+Routes negotiated(const CommTopology& topology, const Demand& demand, Rules rules) {
   Router router(topology, demand, rules);
   router.negotiate();
   if (!router.may_have_evicted_too_much()) return std::move(router).finish();
@@ -534,6 +525,13 @@ Routes route(const CommTopology& topology, const Demand& demand, Rules rules) {
   Router peaceful(topology, demand, rules);
   peaceful.negotiate();
   return std::move(peaceful.seconds() < router.seconds() ? peaceful : router).finish();
+}
+
+Routes route(const CommTopology& topology, const Demand& demand, Rules rules) {
+  Routes routes = negotiated(topology, demand, rules);
+  if (!rules.borrow && demand.splits_relays)
+    routes.time_for_relays = split_relays(topology, demand, routes.ways);
+  return routes;
 }
 
 // Flows between neighbours have nothing to negotiate. That is most plans, including those made
@@ -565,6 +563,7 @@ Routing::Routing(const CommTopology& topology, const Demand& demand, bool borrow
   Routes routes = route(topology, demand, {.borrow = borrow});
   take_ways(std::move(routes.ways));
   bottlenecks_ = std::move(routes.bottlenecks);
+  time_for_relays_ = routes.time_for_relays;
 }
 
 Routing Routing::moved_to(const CommTopology& topology, Demand demand, bool borrow) const {
@@ -572,12 +571,14 @@ Routing Routing::moved_to(const CommTopology& topology, Demand demand, bool borr
     if (const auto other = ways_[flow].goes_on_with)
       demand.flows[flow].to = demand.flows[*other].from;
   }
-  Ways ways = route(topology, demand, {.borrow = borrow, .may_add_forwarders = false}).ways;
+  Routes routes = route(topology, demand, {.borrow = borrow, .may_add_forwarders = false});
+  Ways& ways = routes.ways;
   for (std::size_t flow = 0; flow < ways_.size(); ++flow) {
     if (const auto other = ways_[flow].goes_on_with) ways.own(flow).goes_on_with = other;
   }
   Routing moved;
   moved.take_ways(std::move(ways));
+  moved.time_for_relays_ = routes.time_for_relays;
   return moved;
 }
 

@@ -25,6 +25,8 @@ struct Demand {
   // By node, the bytes that other communicators are expected to put on its port. Empty if none.
   std::vector<std::size_t> others;
   std::size_t packet_bytes = 1;
+  // Whether the plan has enough in flight to gain by long ways round. See split_relays.hpp.
+  bool splits_relays = false;
 };
 
 // In order of preference, a flow takes: the route that was chosen for it, if that is alive and
@@ -53,6 +55,8 @@ class Routing {
   bool borrows_links() const { return borrows_links_; }
   bool has_forwarders() const { return has_forwarders_; }
   std::size_t relayed_flows() const { return relayed_flows_; }
+  // If relays were split, what the fullest port then takes. Otherwise nothing.
+  Duration time_for_relays() const { return time_for_relays_; }
   // The slow links that were given more than they can carry, if the other ways had no room for the
   // rest. A schedule that leaves these out may then be faster.
   const std::vector<Link>& bottlenecks() const { return bottlenecks_; }
@@ -66,6 +70,7 @@ class Routing {
   bool borrows_links_ = false;
   bool has_forwarders_ = false;
   std::size_t relayed_flows_ = 0;
+  Duration time_for_relays_{};
 };
 
 }  // namespace gridcast::plan

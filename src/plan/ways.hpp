@@ -20,6 +20,9 @@ struct FlowRoute {
   std::vector<SplitPath> split;  // All its ways, if it has several. `route` is then the fullest.
 };
 
+// For a flow whose equal parts take these ways, of which there is at least one.
+FlowRoute joined_way(const std::vector<FlowRoute>& parts);
+
 // Nearly all of a plan's thousands of flows take the one link to a neighbour. Those share four
 // Ways, one for each Direction, and only the few others have a FlowRoute of their own.
 class Ways {

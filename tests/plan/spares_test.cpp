@@ -182,15 +182,78 @@ TEST(Spares, AColumnOfIdleSparesLeavesThePlansOfTheGridWithoutIt) {
     for (const Collective collective : kPlanned) {
       const Problem problem = rooted_at_first_home(with, collective, 2'000'000);
       const Proof spared = prove(with, problem);
-      const Proof plain = prove(without, problem);
       ASSERT_TRUE(spared.verdict) << spared.verdict.complaint;
+      const bool is_left_to_rings =
+          forwarding == Forwarding::port && collective == Collective::allreduce;
+      if (is_left_to_rings) {
+        EXPECT_LE(spared.verdict.traffic.busiest_port(), 2 * problem.bytes + 1000);
+        continue;
+      }
+      const Proof plain = prove(without, problem);
       EXPECT_EQ(spared.first.algorithm, plain.first.algorithm);
       for (std::size_t member = 0; member < with.members.size(); ++member) {
-        ASSERT_EQ(spared.verdict.traffic.nodes[index(with.members[member])].sent,
-                  plain.verdict.traffic.nodes[member].sent)
+        // A sum's columns may own a few elements more or fewer.
+        ASSERT_NEAR(spared.verdict.traffic.nodes[index(with.members[member])].sent,
+                    plain.verdict.traffic.nodes[member].sent, 1000)
             << spared.first.algorithm;
       }
     }
+  }
+}
+
+// The fullest port's bytes in the main job, over the 256 MB that each carries on a healthy grid.
+double load_in_main_job(const Map& map, Collective collective, Forwarding forwarding) {
+  const CommTopology topology = holders_of(all_homes(map), map, forwarding);
+  const std::size_t elements = collective == Collective::allreduce ? 16'000'000 : 32'000'000;
+  Planner planner(topology);
+  return planner.load(rooted_at_first_home(topology, collective, elements)).fullest().bytes / 256e6;
+}
+
+double load_after_takeovers(Collective collective, Forwarding forwarding) {
+  const Shape shape{32, 33};
+  Map map = with_spare_column(shape);
+  map = after_move(map, shape.node(5, 19), shape.node(5, 32));
+  map = after_move(map, shape.node(20, 7), shape.node(20, 32));
+  return load_in_main_job(map, collective, forwarding);
+}
+
+TEST(Spares, RoutersCarryAMovedRanksFlowsAtNextToNoCostToPorts) {
+  EXPECT_LT(load_after_takeovers(Collective::allreduce, Forwarding::router), 1.1);
+  EXPECT_LT(load_after_takeovers(Collective::broadcast, Forwarding::router), 1.1);
+}
+
+TEST(Spares, WithoutRoutersAMovedRanksFlowsAreSpreadOverManyPorts) {
+  EXPECT_LT(load_after_takeovers(Collective::allreduce, Forwarding::port), 1.3);
+  EXPECT_LT(load_after_takeovers(Collective::broadcast, Forwarding::port), 1.15);
+}
+
+TEST(Spares, WithoutRoutersADeadIdleSpareDoesNotDoubleAnothersLoad) {
+  Map map = with_spare_column({32, 33});
+  map.set_live(map.shape().node(4, 32), false);
+  EXPECT_LT(load_in_main_job(map, Collective::allreduce, Forwarding::port), 1.25);
+}
+
+TEST(Spares, RelayedRingsKeepTheirOrderAndTheirWindowsWithElementsOfAnySize) {
+  for (std::uint64_t seed = 0; seed < 120; ++seed) {
+    SCOPED_TRACE(seed);
+    MapRandom random(seed);
+    const Map first =
+        with_spare_column({3 + static_cast<int>(random() % 8), 4 + static_cast<int>(random() % 6)});
+    const Map later = after_blows(first, 1 + seed % 8, random);
+    const std::size_t element =
+        std::array<std::size_t, 4>{1, 24, 20'000, kMaxPacketBytes}.at(seed % 4);
+    const Problem sum{Collective::allreduce, element * (1 + random() % (8'000'000 / element)),
+                      element};
+    const char* algorithm = random() % 2 == 0 ? "" : "row-column-halves";
+    const auto order_on = [&](const Map& map) {
+      CommTopology topology = holders_of(all_homes(map), map, Forwarding::port);
+      topology.speed.bytes_per_second = 1e6;
+      const verifier::Verification verdict =
+          prove(asking_for(topology, sum.collective, algorithm), sum).verdict;
+      EXPECT_TRUE(verdict) << verdict.complaint;
+      return verdict.combining_order;
+    };
+    EXPECT_EQ(order_on(first), order_on(later));
   }
 }
 

@@ -15,7 +15,8 @@ std::optional<Cost> cost(const PlanContext& /*ground*/, const Problem& problem) 
 
 std::optional<NodeId> beside(const PlanContext& context, NodeId member, Direction side) {
   std::optional<NodeId> next = context.shape().beside(member, side);
-  while (next && std::ranges::binary_search(context.topology().spare_places, *next))
+  const std::optional<SparesSeen>& spares = context.topology().spares;
+  while (next && spares && std::ranges::binary_search(spares->places, *next))
     next = context.shape().beside(*next, side);
   return next;
 }

@@ -29,7 +29,8 @@ Algorithm row_column_algorithm() {
           .collectives = {Collective::allreduce, Collective::reduce_scatter, Collective::allgather},
           .summary = "buckets along the rows, overlapped with a lighter phase along the columns",
           .cost = cost,
-          .write = write};
+          .write = write,
+          .follows_moved_ranks = true};
 }
 
 }  // namespace gridcast::plan

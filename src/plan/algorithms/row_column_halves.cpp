@@ -56,7 +56,8 @@ Algorithm row_column_halves_algorithm() {
           .collectives = {Collective::allreduce},
           .summary = "half of the vector along the rows first, and half along the columns first",
           .cost = cost,
-          .write = write};
+          .write = write,
+          .follows_moved_ranks = true};
 }
 
 }  // namespace gridcast::plan

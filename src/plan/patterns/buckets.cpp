@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "plan/patterns/pieces.hpp"
+#include "plan/patterns/relayed_rings.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -50,7 +51,63 @@ Pace ring_pace(const Plan& plan, const Lattice& lattice, std::size_t parts) {
           .lag = window / piece,
           .window = window,
           .column_window = std::min(window, (packets - windows * window) / 2),
-          .staggers_columns = has_long_pieces && plan.context().may_borrow()};
+          .staggers_columns = plan.context().may_borrow()
+                                  ? has_long_pieces
+                                  : plan.context().topology().spares.has_value()};
+}
+
+// See relayed_rings.hpp. A node's row has three lanes, each with a window from its neighbour and a
+// local one, and its column has up to three windows.
+Pace prepare_for_relays(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t parts) {
+  constexpr std::size_t kPacketsOfColumn = 256;
+  constexpr std::size_t kLeastPacketBytes = 8 << 10;
+  constexpr std::size_t kMostPacketBytes = 32 << 10;
+  constexpr std::size_t kPiecePackets = 8;
+  constexpr std::size_t kWindows = 9;
+  // The columns' trees are part of the order of summing, so they stay as they were.
+  const bool staggers_columns = ring_pace(plan, lattice, parts).staggers_columns;
+  if (part == 0) {
+    const std::size_t packet = plan.problem().bytes / (parts * lattice.width() * kPacketsOfColumn);
+    plan.limit_packet_bytes(std::clamp(packet, kLeastPacketBytes, kMostPacketBytes));
+    plan.allow_split_relays();
+  }
+  const std::size_t window = kMaxWindowBytes / (parts * kWindows * plan.packet_bytes());
+  return {.piece_packets = std::min(kPiecePackets, window / 2),
+          .window = window,
+          .column_window = window,
+          .staggers_columns = staggers_columns};
+}
+
+// By column. In a job with spares a column owns one stretch of the vector, so that a sum's bits do
+// not follow from the size of its pieces. That may then change once ranks have moved.
+std::pair<Chunks, std::size_t> pieces_and_rounds(const Plan& plan, Range range, std::size_t columns,
+                                                 std::size_t largest_piece) {
+  const std::size_t element = plan.problem().element;
+  Chunks pieces;
+  if (!plan.context().topology().spares) {
+    const BlockCyclic distribution(range, element, columns, largest_piece);
+    for (std::size_t column = 0; column < columns; ++column)
+      pieces.push_back({distribution.part_index(column)});
+    return {std::move(pieces), distribution.rounds()};
+  }
+  const std::size_t stretch = piece_size(range.size, columns, element);
+  const std::size_t rounds = divide_up(stretch, largest_piece);
+  for (std::size_t column = 0; column < columns; ++column) {
+    Stripe stripe = slices({range.offset + column * stretch, stretch}, rounds, element);
+    stripe.limit = std::min(stripe.limit, range.end());
+    pieces.push_back({stripe});
+  }
+  return {std::move(pieces), rounds};
+}
+
+RowEnds along_rows(Plan& plan, std::span<const Line> rows, Chunks pieces, std::size_t owned,
+                   std::size_t rounds, const Pace& pace) {
+  const LineTraffic cargo{Collective::allreduce, [&](NodeId) { return owned; }};
+  LinePlace row(plan, rows, cargo, rounds + pace.lag, pace.window);
+  RowEnds ends{.position = row.position(), .sums = row.reduce_scatter(pieces)};
+  for (Chunk& piece : pieces) piece.front().lag = pace.lag;
+  ends.totals = row.allgather(pieces);
+  return ends;
 }
 
 struct ColumnTrees {
@@ -294,26 +351,22 @@ Cost bucket_cost(const Lattice& lattice, const PlanContext& context, const Probl
 void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t parts) {
   const Range range = share_of(plan.problem(), part, parts);
   if (range.size == 0) return;
-  const Pace pace = lattice.rows.front().closed() ? ring_pace(plan, lattice, parts) : kOpenPace;
-  const BlockCyclic distribution(range, plan.problem().element, lattice.width(),
-                                 pace.piece_packets * plan.packet_bytes());
-  Chunks pieces;
-  for (std::size_t column = 0; column < lattice.width(); ++column) {
-    pieces.push_back({distribution.part_index(column)});
-  }
+  const bool has_rings = lattice.rows.front().closed();
+  const bool is_relayed = has_rings && has_relayed_rings(plan.actual());
+  Pace pace = has_rings ? ring_pace(plan, lattice, parts) : kOpenPace;
+  if (is_relayed) pace = prepare_for_relays(plan, lattice, part, parts);
+  const auto [pieces, rounds] =
+      pieces_and_rounds(plan, range, lattice.width(), pace.piece_packets * plan.packet_bytes());
   const std::size_t owned = range.size / lattice.width();
-  const LineTraffic cargo{Collective::allreduce, [&](NodeId) { return owned; }};
-  LinePlace row(plan, lattice.rows, cargo, distribution.rounds() + pace.lag, pace.window);
-  Flows row_sum = row.reduce_scatter(pieces);
-  row_sum.push_back(Flow::input);
-  for (Chunk& piece : pieces) piece.front().lag = pace.lag;
-  const Flows totals = row.allgather(pieces);
+  RowEnds row = is_relayed
+                    ? along_relayed_rings(plan, lattice.rows, pieces, owned, rounds, pace.window)
+                    : along_rows(plan, lattice.rows, pieces, owned, rounds, pace);
+  row.sums.push_back(Flow::input);
 
   const ColumnTrees trees = column_trees(plan.actual().map(), lattice, pace);
   const TreeFlows up = flows_up(plan, trees.sums, owned, pace.column_window);
   const TreeFlows down = flows_down(plan, trees.totals, owned, pace.column_window);
-  allreduce_along(plan, up, down, distribution.part_index(row.position()), distribution.rounds(),
-                  row_sum, totals);
+  allreduce_along(plan, up, down, pieces[row.position].front(), rounds, row.sums, row.totals);
 }
 
 void write_buckets(Plan& plan, const Lattice& lattice) {

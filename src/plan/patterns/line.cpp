@@ -5,8 +5,9 @@
 namespace gridcast::plan {
 namespace {
 
-bool is_relayed_cut(const PlanContext& actual, NodeId from, NodeId to) {
-  if (actual.may_borrow()) return false;
+bool is_relayed_cut(const Plan& plan, NodeId from, NodeId to) {
+  const PlanContext& actual = plan.actual();
+  if (actual.may_borrow() || plan.demand().splits_relays) return false;
   const std::optional<Direction> link = actual.shape().direction(from, to);
   return link && actual.map().is_cut(from, *link);
 }
@@ -66,7 +67,7 @@ void LinePlace::join_all(const Line& line, const LineTraffic& cargo) {
     }
     const std::size_t from = line.kind == Line::Kind::forward ? here : next;
     const std::size_t to = line.kind == Line::Kind::forward ? next : here;
-    if (line.routes.empty() && is_relayed_cut(plan_.actual(), line.nodes[from], line.nodes[to])) {
+    if (line.routes.empty() && is_relayed_cut(plan_, line.nodes[from], line.nodes[to])) {
       join_round_cut(line, from, to, cargo);
     } else {
       join(line, from, to, 0, carried(all - owned(from), all - owned(to)));

@@ -56,6 +56,7 @@ class LinePlace {
   std::size_t position() const { return position_; }
   const LinePasses& sweeps() const { return sweeps_; }
   Flows local_flows() const;
+  Plan::LaneWriter lane_of_ring() const { return trunks_.front().lane; }
 
   // Adds this node's part, from `sources` or else its input, to the shares that pass. Returns what
   // the other nodes have added up of its own share.
