@@ -80,7 +80,7 @@ class Job:
 
     def log_rank(self, event: str, rank: int, **fields: object) -> None:
         node, pid = rank // self.per_node, self.running[rank].pid
-        self.log(event, rank=rank, node=node, start=self.starts[node], pid=pid, **fields)
+        self.log(event, process=rank, node=node, start=self.starts[node], pid=pid, **fields)
 
     def ranks_of(self, nodes: list[int]) -> list[int]:
         return [rank for rank in self.running if rank // self.per_node in nodes]
@@ -103,11 +103,12 @@ class Job:
             self.knows_its_run()
         disks.prepare(self.folder, node, disk, self.dice)
         self.starts[node] = self.starts.get(node, -1) + 1
+        numbered_by = "process" if "spares" in self.settings else "rank"
         for place in self.dice.sample(range(self.per_node), self.per_node):
             rank = node * self.per_node + place
             environment = {
                 "GRIDCAST_" + name.upper().replace("-", "_"): value
-                for name, value in {**self.settings, "rank": str(rank)}.items()
+                for name, value in {**self.settings, numbered_by: str(rank)}.items()
             }
             self.running[rank] = subprocess.Popen(
                 DIES_WITH_US + self.program,

@@ -9,6 +9,7 @@ import health_checks
 import life_checks
 import long_checks
 import model
+import spare_checks
 from record import ENDINGS
 
 OUTCOME_FIELDS = ("error", "members", "left", "came", "culprits", "algorithm", "reason")
@@ -78,9 +79,9 @@ def _part(call, split, scenario):
     everyone, name = call.comm["ranks"], call.issue["name"]
     if name in ("rows", "columns", "twin", "idle"):
         def line(rank):
-            row, column = divmod(rank // scenario.ranks_per_node, scenario.columns)
+            row, column = divmod(scenario.home_of(rank), scenario.columns)
             return {"rows": row, "columns": column}.get(name)
-        return tuple(rank for rank in everyone if line(rank) == line(call.life[0]))
+        return tuple(rank for rank in everyone if line(rank) == line(everyone[call.rank]))
     asked = ((split.by_rank[rank].issue, rank) for rank in split.outcome["members"])
     alike = [(issue["key"], rank) for issue, rank in asked
              if issue["colour"] == call.issue["colour"]]
@@ -90,7 +91,7 @@ def _part(call, split, scenario):
 def subgroups_agree(record):
     called, first = {}, {}
     for line in record.lines["subgroup_called"]:
-        called.setdefault((line["name"], line["life"][0]), line["time"])
+        called.setdefault((line["name"], line["me"]), line["time"])
     for line in sorted(record.lines["subgroup_returned"], key=lambda line: line["time"]):
         what = f"subgroup {line['name']} at {line['life']}"
         if line["error"] in ENDINGS:
@@ -107,7 +108,7 @@ def subgroups_agree(record):
                    for rank in line["asked"]):
                 yield f"{what} succeeded before all had called"
         elif line["error"] != "deadline_missed":
-            blamed = {line["asked"][rank] // record.scenario.ranks_per_node
+            blamed = {record.scenario.home_of(line["asked"][rank])
                       for rank in line["left"] + line["came"]}
             dead, _ = excuses.declared_damage(record.scenario)
             if not blamed or not blamed <= record.scenario.exposed | dead:
@@ -265,12 +266,12 @@ def only_delays(record):
     for call in record.returned():
         # With no majority left, anyone may end up isolated, but no map can leave anyone out.
         unexcused = ("evicted",) if scenario.stalls else ENDINGS
-        out = [call.life[0]] if call.error in unexcused else []
+        out = [call.life[0] // scenario.ranks_per_node] if call.error in unexcused else []
         if call.error == "membership_changed":
-            out = [call.comm["ranks"][rank] for rank in call.result["left"]]
-        for rank in out:
-            if rank // scenario.ranks_per_node not in scenario.exposed:
-                yield f"{call}: world rank {rank} was left out for no reason"
+            out = [scenario.home_of(call.comm["ranks"][rank]) for rank in call.result["left"]]
+        for node in out:
+            if node not in scenario.exposed:
+                yield f"{call}: node {node} was left out for no reason"
 
 
 def one_map(record):
@@ -340,13 +341,15 @@ def no_hang(record):
     if record.scenario.stalls and not record.lines["logged_stranding"]:
         yield "the launcher did not say that no majority can form"
     ordered = {(line["pid"], line["code"]) for line in record.lines["abandons"] if "code" in line}
+    if record.scenario.spares:
+        ordered |= {(line["pid"], 1) for line in record.lines["cannot_rejoin"]}
     for event in record.events:
         if event["event"] == "end" and record.ending != "hung":
             killed = event["node"] in record.scenario.exposed and event.get("signal") == 9
             killed = killed or (record.scenario.stalls and event.get("signal") == 15)
             killed = killed or (event.get("pid"), event.get("code")) in ordered
             if not killed and (event.get("code") or event.get("signal")):
-                yield f"world rank {event['rank']} crashed: {event}"
+                yield f"a process of node {event['node']} crashed: {event}"
     if record.ending == record.scenario.exit_code:
         left = {line["life"][0] for line in record.lines["left"]}
         dying = record.scenario.dies_at_end is not None
@@ -370,4 +373,4 @@ CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, subgroups_agre
           late_named, only_delays, excuses.excuses_lapse, one_map,
           no_conflicts, no_reruns, majority_needed, admission, refusal_named, few_maps,
           claims_hold, no_hang, reached_its_aim, *long_checks.CHECKS, *life_checks.CHECKS,
-          *communicator_checks.CHECKS, *health_checks.CHECKS)
+          *communicator_checks.CHECKS, *health_checks.CHECKS, *spare_checks.CHECKS)

@@ -13,12 +13,12 @@ Line = dict[str, Any]
 def places_are_right(record: Record) -> Iterator[str]:
     ranks: dict[str, tuple[int, ...]] = {}
     for line in record.lines["open"]:
-        me, what = line["life"][0], f"{line['comm']} at {line['life']}"
+        me, what = line["me"], f"{line['comm']} at {line['life']}"
         if ranks.setdefault(line["comm"], line["ranks"]) != line["ranks"]:
             yield f"{what} has other ranks than elsewhere"
         if line["ranks"][line["rank"]] != me:
             yield f"{what} has another rank in its own place"
-        node = me // record.scenario.ranks_per_node
+        node = record.scenario.home_of(me)
         if tuple(line["position"]) != divmod(node, record.scenario.columns):
             yield f"{what} has the position {line['position']}"
     for line in record.lines["closed"]:
@@ -71,17 +71,19 @@ def _last_told(record: Record, called: Line) -> int:
 
 def subgroups_fail_for_a_cause(record: Record) -> Iterator[str]:
     absences = list(excuses.absences_of(record))
+    moves = {tuple(move) for call in record.returned() for move in call.result["moves"]}
     dead, _ = excuses.declared_damage(record.scenario)
     for name, calls, (first, *_) in _subgroups(record):
         if first["error"] == "deadline_missed":
             deadline, began = calls[0]["deadline"], min(call["time"] for call in calls)
             if not deadline or first["time"] < began + deadline:
                 yield f"{name} missed a deadline that had not passed"
-            late = set(first["asked"]) - {call["life"][0] for call in calls}
+            late = set(first["asked"]) - {call["me"] for call in calls}
             if not late <= {first["asked"][rank] for rank in first["culprits"]}:
                 yield f"{name} does not name all of {sorted(late)} as late"
         elif first["error"] == "membership_changed":
-            nodes = {rank // record.scenario.ranks_per_node for rank in first["asked"]}
+            nodes = {record.scenario.home_of(rank) for rank in first["asked"]}
+            nodes |= {node for home, node in moves if home in nodes}
             ends = [end for start, end, node in absences if node in nodes and start < first["time"]]
             if not nodes & dead and not (
                 ends and any(_last_told(record, call) < max(ends) + excuses.LAG for call in calls)

@@ -5,6 +5,7 @@ import checks
 import excuses
 import health_forgeries
 import long_checks
+import spare_forgeries
 
 
 def _success(record, op="allreduce", rounded=False):
@@ -125,7 +126,7 @@ def _add(record, event, **fields):
 def _open_a_subgroup(record, *errors, callers=(0, 1), got=(0, 1), left=(1,)):
     """With one rank a node, its second member is struck in the job, and its first never is."""
     for rank in callers:
-        _add(record, "subgroup_called", name="forged", life=(rank, 0, 1))
+        _add(record, "subgroup_called", name="forged", life=(rank, 0, 1), me=rank)
     for error in errors:
         _add(record, "subgroup_returned", name="forged", error=error, asked=(0, 1), got=got,
              left=left, came=())
@@ -213,7 +214,7 @@ def unnoticed(read_record, forgeries):
 
     FORGERIES need a record with a death and a return, and LONG_FORGERIES a run without faults.
     """
-    forged = {check for check, _ in FORGERIES + LONG_FORGERIES}
+    forged = {check for check, _ in FORGERIES + LONG_FORGERIES + spare_forgeries.FORGERIES}
     yield from (check.__name__ for check in set(checks.CHECKS) - forged)
     sound = read_record()
     before = {check: set(check(sound)) for check in checks.CHECKS}

@@ -67,7 +67,7 @@ def _split_and_fail(record: Record) -> None:
 
 def _end_a_subgroup(record: Record, *answers: Line, deadline: int = 0) -> None:
     """Of ranks 0 and 2, which nothing strikes. Only rank 0 calls."""
-    common: Line = {"life": (0, 0, 1), "name": "forged", "asked": (0, 2)}
+    common: Line = {"life": (0, 0, 1), "me": 0, "name": "forged", "asked": (0, 2)}
     called = {"time": 0, "parent": "world@0", "deadline": deadline}
     record.lines["subgroup_called"].append({**common, **called})
     usual = {"time": _last_call(record).result["time"], "left": (), "came": (), "culprits": ()}

@@ -2,6 +2,7 @@
 import collections
 import contextlib
 import dataclasses
+import functools
 import json
 import os
 import pathlib
@@ -35,6 +36,7 @@ class Scenario:
     by_hand: dict = None  # If given, by_hand.py starts the job. These are fields of its Plan.
     nap_seconds: float = 0  # How long a `stop` strike lasts.
     cut_off: tuple = ()  # Nodes that may be evicted although nothing kills them.
+    spares: tuple = ()  # Nodes. Ranks in the other fields are then numbers of processes.
     gone: tuple = ()  # Nodes that are not there at the end.
     expects: tuple = ()  # What must be on record, or else the scenario has missed its aim.
     stalls: bool = False  # No majority is left, for good, so the launcher must end the job.
@@ -83,9 +85,16 @@ class Scenario:
         """No timeout can fire in it, so a busy host cannot fail it."""
         return self.settings.get("suspicion-timeout") == "600s"
 
+    @functools.cached_property
+    def homes(self):
+        return [node for node in range(self.rows * self.columns) if node not in self.spares]
+
+    def home_of(self, rank):
+        return self.homes[rank // self.ranks_per_node]
+
     @property
     def survivors(self):
-        return self.processes - len(self.gone) * self.ranks_per_node
+        return self.processes - (len(self.gone) + len(self.spares)) * self.ranks_per_node
 
     @property
     def restarts(self):
@@ -106,6 +115,7 @@ class Scenario:
     def arithmetic(self):
         steering = [self.settings.get(key) for key in ("bandwidth", "latency", "emulate",
                                                        "forwarding", "algorithms", "placement")]
+        steering.append(self.spares)
         return self.rows, self.columns, self.ranks_per_node, self.wrap, self.machines, *steering
 
     def without_faults(self):
@@ -126,13 +136,16 @@ class Scenario:
         row, column = (at + by for at, by in zip(divmod(node, self.columns), step))
         if not self.wrap and not (0 <= row < self.rows and 0 <= column < self.columns):
             return None
-        return row % self.rows * self.columns + column % self.columns
+        other = row % self.rows * self.columns + column % self.columns
+        return self.beside(other, step) if other in self.spares else other
 
     def command(self, gridcast, clients, folder):
         flags = {"grid": f"{self.rows}x{self.columns}", "ranks-per-node": self.ranks_per_node,
                  "wrap": str(self.wrap).lower(), "state": folder / "state",
                  "isolation-timeout": f"{self.isolation_seconds}s", "event-log": folder / "events",
                  "restarts": self.restarts, **self.settings}
+        if self.spares:
+            flags["spares"] = ",".join(map(str, self.spares)) + "," * (len(self.spares) == 1)
         outside = [fault for fault in self.faults if fault["kind"] in machines.FAULTS]
         if inside := [fault for fault in self.faults if fault not in outside]:
             flags["faults"] = folder / "faults.toml"
@@ -177,10 +190,21 @@ def _events(folder):
     return [json.loads(line) for line in lines if line.endswith("\n")]
 
 
-def _running(events):
-    """The starts of the processes that have not ended, by rank. The others' ids may be strangers'."""
-    last = {event["rank"]: event for event in events if event["event"] in ("start", "end")}
-    return {rank: event for rank, event in last.items() if event["event"] == "start"}
+def _running(scenario, events):
+    """The starts of the processes that have not ended, by number. The others' ids may be strangers'.
+
+    With spares a rank is no such number, but the launcher starts a node's processes in order.
+    """
+    slots, running = collections.Counter(), {}
+    for event in events:
+        if event["event"] == "start":
+            node, per_node = event["node"], scenario.ranks_per_node
+            number = event.get("process", node * per_node + slots[node] % per_node)
+            running[event["pid"]] = number, event
+            slots[node] += 1
+        elif event["event"] == "end":
+            running.pop(event["pid"], None)
+    return dict(running.values())
 
 
 def _note_stop(folder, node, since):
@@ -190,7 +214,7 @@ def _note_stop(folder, node, since):
 
 
 def _wake_sleepers(scenario, events, asleep, folder):
-    for event in _running(events).values():
+    for event in _running(scenario, events).values():
         if event["node"] in scenario.strikes:
             try:
                 stat = pathlib.Path(f"/proc/{event['pid']}/stat").read_text()
@@ -205,7 +229,7 @@ def _wake_sleepers(scenario, events, asleep, folder):
 
 
 def _send_due_signals(scenario, pending, events, folder, launcher):
-    running = {**_running(events), -1: {"pid": launcher.pid}}
+    running = {**_running(scenario, events), -1: {"pid": launcher.pid}}
     while pending and events and time.monotonic() > events[0]["time_ns"] / 1e9 + pending[0][0]:
         due, rank, number = pending.pop(0)
         if isinstance(number, str):
@@ -231,9 +255,9 @@ def _watch(scenario, launcher, folder):
             _wake_sleepers(scenario, events, asleep, folder)
         struck = sum(event["event"] not in ("start", "end") and "lasts" not in event
                      for event in events)
-        starts = collections.Counter(event["rank"] for event in events if event["event"] == "start")
+        starts = collections.Counter(event["node"] for event in events if event["event"] == "start")
         armed = scenario.restarts and any(
-            starts[node * scenario.ranks_per_node] <= "".join(points).count("kill")
+            starts[node] <= "".join(points).count("kill") * scenario.ranks_per_node
             for node, points in scenario.strikes.items())
         if calm_since is None and struck >= len(scenario.faults) and not signals and not armed:
             calm_since = time.monotonic()

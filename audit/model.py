@@ -139,10 +139,12 @@ class Success:
         return {self.world_ranks[rank]: rank for rank in self.sent}
 
     def deliver_halo(self, rank, sides):
-        node, place = divmod(self.world_ranks[rank], self.scenario.ranks_per_node)
+        node = self.scenario.home_of(self.world_ranks[rank])
+        place = self.world_ranks[rank] % self.scenario.ranks_per_node
         for side, step in enumerate(EAST_SOUTH_WEST_NORTH):
             other = self.scenario.beside(node, step)
             if other is not None:
-                peer = self.member_at.get(other * self.scenario.ranks_per_node + place)
+                first = self.scenario.homes.index(other) * self.scenario.ranks_per_node
+                peer = self.member_at.get(first + place)
                 if peer is not None:
                     sides[side] = self.sent[peer].reshape(4, -1)[(side + 2) % 4]

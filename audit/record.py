@@ -24,7 +24,7 @@ def _read(path):
 
 @dataclasses.dataclass(eq=False)
 class Call:
-    life: tuple  # World rank, start of the process, and joins within it.
+    life: tuple  # The process's number (with no spares, its rank), its start, and joins within it.
     comm: dict  # The line that opened its communicator.
     issue: dict
     result: dict = None
@@ -91,11 +91,12 @@ class Record:
 
     def _add_process(self, path):
         rank, start = map(int, path.stem.split("."))
-        joins, comms, calls = 0, {}, {}
+        joins, comms, calls, me = 0, {}, {}, None
         for line in _read(path):
             event, key = line["event"], (line.get("comm"), line.get("seq"))
             joins += event == "joined"
             line["life"] = (rank, start, joins)
+            me = line.setdefault("me", me)  # Its world rank.
             if event == "issue":
                 calls[key] = Call(line["life"], comms[line["comm"]], line)
                 self.calls.append(calls[key])

@@ -353,7 +353,8 @@ class AuditCaller {
     line("slow", std::ranges::count(statistics.links, gridcast::LinkHealth::slow,
                                     &gridcast::Statistics::Link::health));
     line("conflicts", conflicts)("reruns", statistics.reruns)("cuts", statistics.cut_links);
-    line("resent", statistics.resent_bytes);
+    line("resent", statistics.resent_bytes)("moves", statistics.moves)("dead",
+                                                                       statistics.dead_nodes);
     line("epoch", statistics.maps.empty() ? 0 : static_cast<int>(statistics.maps.back().epoch));
   }
 

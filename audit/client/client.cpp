@@ -268,9 +268,14 @@ Communicator come_back(Communicator& old, int file) {
     AuditLine(file, "claim")("what", what)("got", is_over)("due", true);
   };
   claim_that_it_fails("calls fail until rejoin()");
-  Communicator world = old.rejoin();
-  claim_that_it_fails("an older communicator goes on failing");
-  return world;
+  try {
+    Communicator world = old.rejoin();
+    claim_that_it_fails("an older communicator goes on failing");
+    return world;
+  } catch (const gridcast::JoinError&) {  // As it must in a job with spares.
+    AuditLine(file, "cannot_rejoin")("pid", ::getpid());
+    throw;
+  }
 }
 
 int take_part(const Options& options, const std::string& rank) {
@@ -288,11 +293,12 @@ int take_part(const Options& options, const std::string& rank) {
   if (options.number("forks")) forker = std::jthread(keep_forking);
   try {
     for (Communicator world = gridcast::join(join);; world = come_back(world, file)) {
-      AuditLine(file, "joined")("rejoined", world.rejoined());
+      AuditLine(file, "joined")("rejoined", world.rejoined())("me", world.rank());
       if (options.number("nuisances")) begin_nuisances();
       if (options.number("bad_wires")) spoil_wires(file);
       std::jthread obeying;
-      if (options.number("orders")) obeying = obey_orders(world, options.folder, file);
+      if (options.number("orders"))
+        obeying = obey_orders(world, options.folder / ("order." + rank), file);
       if (Incarnation(world, options, file).run()) break;
     }
   } catch (const gridcast::JoinError& error) {
@@ -313,5 +319,6 @@ int main(int argc, char** argv) {
     options.values[argument.substr(0, equals)] = argument.substr(equals + 1);
   }
   ::mallopt(M_MMAP_THRESHOLD, 1 << 20);  // Or freed buffers would count as the library's memory.
-  return audit::take_part(options, std::getenv("GRIDCAST_RANK"));
+  const char* process = std::getenv("GRIDCAST_PROCESS");
+  return audit::take_part(options, process != nullptr ? process : std::getenv("GRIDCAST_RANK"));
 }

@@ -48,11 +48,10 @@ void obey(const std::string& order, gridcast::Communicator& world, int file) {
 
 }  // namespace
 
-std::jthread obey_orders(const gridcast::Communicator& world, const std::filesystem::path& folder,
+std::jthread obey_orders(const gridcast::Communicator& world, const std::filesystem::path& path,
                          int record_file) {
-  return std::jthread([world = world, folder, record_file](const std::stop_token& stop) mutable {
-    const auto path = folder / ("order." + std::to_string(world.rank()));
-    while (!stop.stop_requested() && !std::filesystem::exists(folder / "stop")) {
+  return std::jthread([world = world, path, record_file](const std::stop_token& stop) mutable {
+    while (!stop.stop_requested() && !std::filesystem::exists(path.parent_path() / "stop")) {
       if (std::string order; std::ifstream(path) >> order) {
         std::filesystem::remove(path);
         obey(order, world, record_file);

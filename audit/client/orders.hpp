@@ -1,5 +1,5 @@
 // Ways for a rank to end or dawdle in the middle of its calls. job.py orders one by writing its
-// name into FOLDER/order.RANK. Each ending is put on record first, as an "abandons" line.
+// name into FOLDER/order.PROCESS. Each ending is put on record first, as an "abandons" line.
 //
 //   exit, _exit, exec, abandon    at once, on a thread that makes no calls
 //   fork                          likewise; the child tries a call
@@ -16,7 +16,7 @@
 namespace audit {
 
 // Until the thread is stopped, or FOLDER/stop exists.
-std::jthread obey_orders(const gridcast::Communicator& world, const std::filesystem::path& folder,
+std::jthread obey_orders(const gridcast::Communicator& world, const std::filesystem::path& path,
                          int record_file);
 
 // Whether this order was waiting for a thread to carry it out. The caller then must.
