@@ -29,7 +29,9 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
       trades_(std::move(trades)) {
   waves_.announce(resumption && resumption->execution ? EventKind::resumed : EventKind::started,
                   static_cast<std::uint32_t>(calls.front().issue->collective));
-  if (!commit_.calls_differ()) open(calls);
+  awaits_holders_ =
+      context.unheld_homes > 0 && calls.front().issue->collective != Collective::leave;
+  if (!commit_.calls_differ() && !awaits_holders_) open(calls);
   if (!context.grid_is_shared) context.router.pass_only(waves_.label);
 }
 
@@ -125,6 +127,7 @@ bool Attempt::advance_call() {
   if (transfer_ && transfer_->awaits_plan() && !begin_if_planned(*transfer_)) return false;
   if (commit_.committed()) return false;
   commit_.advance_call();
+  if (awaits_holders_) return false;
   if (!lease_.is_held()) lease_.advance(commit_.all_agree());
 
   bool awaits_match = false;

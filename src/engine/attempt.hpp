@@ -80,6 +80,9 @@ class Attempt final : Commit::Listener {
   std::unique_ptr<Census> census_;
   std::shared_ptr<const plan::Trades> trades_;
   bool awaits_census_ = false;
+  // The job is out of spares, so nothing moves or commits under this map. The calls are still
+  // compared, or a rank that leaves and one that waits would wait for each other.
+  bool awaits_holders_ = false;
   Error error_ = Error::none;
 };
 

@@ -209,8 +209,6 @@ bool CommState::try_to_start() {
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
   if (!std::ranges::all_of(callers_, is_ready)) return false;
-  if (context_.unheld_homes > 0 && first_call().issue->collective != Collective::leave)
-    return false;
   for (Caller& caller : callers_)
     patterns_.refuse_if_changed(caller.rank, caller.queue.front().call);
   const std::vector<LocalCall> calls = first_calls();

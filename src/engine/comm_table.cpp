@@ -284,7 +284,7 @@ CommTable::Needs CommTable::advance() {
   std::erase_if(
       active_, [&](const CommState* comm) { return has_more ? comm->idle() : comm->is_at_rest(); });
   // An idle spare cannot tell, and must not interrupt the others for what can wait.
-  busy = busy || (comms_.empty() && context_.unheld_homes == 0);
+  busy = (busy || comms_.empty()) && context_.unheld_homes == 0;
   needs.is_between_collectives = std::exchange(just_finished_, false) || !busy;
   return needs;
 }

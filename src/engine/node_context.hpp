@@ -20,7 +20,7 @@ struct NodeContext {
   Time awake;  // See membership::Neighbours::awake().
   Epoch epoch{};
   RankTable ranks = config.ranks_on(config.first_map);  // Of the map that communicators are on.
-  std::size_t unheld_homes = 0;  // Of that map. While there are any, no call begins.
+  std::size_t unheld_homes = 0;  // Of that map. While there are any, calls wait.
   Epoch called_under{};          // See Status.
   // Whether the world has ever been split, or there are spares. Otherwise every node takes part in
   // every call, and no other data can be on the grid.

@@ -160,6 +160,21 @@ TEST(Spares, WhenTheyRunOutTheJobSaysSoAndWaitsButHonoursDeadlines) {
   }
 }
 
+TEST(Spares, ARankThatLeavesWhileTheJobWaitsForOneCausesAMismatchAndNoHang) {
+  std::vector<Error> errors;
+  sim::Simulation simulation(grid_with_spares(), [&](sim::Process& process) {
+    Communicator world = process.join();
+    process.sleep(10s);
+    EXPECT_EQ(world.barrier().error(), Error::membership_changed);
+    if (world.rank() != 0) errors.push_back(world.barrier().error());
+  });
+  simulation.after(1s, [&] {
+    for (const std::size_t node : {3, 7, 11, 5}) simulation.kill(node_id(node));
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(errors, std::vector(7, Error::mismatch));
+}
+
 TEST(Spares, StandInForANodeThatIsDeclaredDeadFromTheFirstMapOn) {
   sim::Setup setup = grid_with_spares();
   setup.first_map.set_live(node_id(5), false);

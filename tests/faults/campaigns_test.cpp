@@ -58,6 +58,11 @@ TEST_P(SpareSchedules, KeepEveryPromiseThroughTakeovers) {
 
 INSTANTIATE_TEST_SUITE_P(Share, SpareSchedules, testing::Range<std::uint64_t>(0, 4));
 
+// Spares run out as the job ends, so some ranks leave and the rest wait.
+TEST(SeededSchedule, FindsAMismatchWhileARankHasNoHolder) {
+  EXPECT_THAT(run_schedule(kFirstSpareSchedule + 667).complaints, IsEmpty());
+}
+
 // A rank comes back between the making of a parent and a subgroup of it.
 TEST(SeededSchedule, HasAllRanksNameTheSameSubgroup) {
   EXPECT_THAT(run_schedule(kFirstCommunicatorSchedule + 500'018).complaints, IsEmpty());
@@ -205,6 +210,16 @@ TEST(RealProcesses, KeepEveryPromiseOverTcpWithTwoRanksANode) {
                              .ranks_per_node = 2,
                              .settings = {{"transport", "tcp"}},
                              .mix = {.seed = 2}});
+}
+
+TEST(RealProcesses, KeepEveryPromiseThroughTakeovers) {
+  Verdict verdict = run({.shape = {3, 4},
+                         .ranks_per_node = 2,
+                         .mix = {.seed = 2, .mean_gap = 300ms, .kinds = kOutages},
+                         .faults = 16,
+                         .spares = Holders({node_id(5)})});
+  EXPECT_THAT(verdict.complaints, IsEmpty());
+  EXPECT_GT(verdict.tally["ranks.taken_over"], 0U);
 }
 
 // As when the program is being rebuilt.

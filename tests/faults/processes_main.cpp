@@ -5,6 +5,7 @@
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
+#include "config/spares_text.hpp"
 #include "placements.hpp"
 #include "real_trial.hpp"
 
@@ -13,6 +14,7 @@ int main(int count, char** arguments) {
   faults::RealTrial trial{.faults = 20, .judges_links = true};
   std::string grid = "4x4";
   bool mesh = false;
+  std::string spares;
   int gap = 500;
   std::string kinds = "outages";
   std::vector<std::pair<std::string, std::string>> settings;
@@ -23,6 +25,7 @@ int main(int count, char** arguments) {
   });
   command.add_flag("--mesh", mesh);
   command.add_option("--ranks-per-node", trial.ranks_per_node);
+  command.add_option("--spares", spares);
   command.add_option("--set", settings, "A setting's name and value");
   command.add_option("--most-bytes", trial.most_bytes, "In one call");
   command.add_option("--faults", trial.faults, "Not counting their repairs");
@@ -35,6 +38,7 @@ int main(int count, char** arguments) {
   command.add_option("--history", trial.history, "A file to keep the history in");
   CLI11_PARSE(command, count, arguments);
   trial.shape = Shape::parse(grid, !mesh).value_or(Shape());
+  trial.spares = config::parse_spares(spares, trial.shape);
   trial.settings = {settings.begin(), settings.end()};
   if (!trial.settings.contains("placement")) {
     config::SettingTexts texts = config::grid_texts(Map(trial.shape), trial.ranks_per_node);

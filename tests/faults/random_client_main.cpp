@@ -1,6 +1,7 @@
 // random-client SEED MOST_BYTES WHEN [exchanges]: a rank that prints its history. The job stops
 // after WHEN seconds, or once the file WHEN exists.
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <thread>
 
@@ -16,6 +17,10 @@ class RealProcess final : public gridcast::faults::ClientEnvironment {
 
   gridcast::Communicator join() override { return gridcast::join(); }
   Clock::time_point now() override { return Clock::now(); }
+  std::optional<int> process() const override {
+    const char* number = std::getenv("GRIDCAST_PROCESS");
+    return number != nullptr ? std::optional(std::stoi(number)) : std::nullopt;
+  }
   void sleep(std::chrono::nanoseconds duration) override { std::this_thread::sleep_for(duration); }
   void write(const std::string& line) override {
     std::puts(line.c_str());

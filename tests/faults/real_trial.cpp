@@ -23,16 +23,22 @@ std::map<std::string, std::string> settings_of(const RealTrial& trial) {
   return settings;
 }
 
+Map map_of(const RealTrial& trial) {
+  Map map(trial.shape);
+  map.set_holders(trial.spares);
+  return map;
+}
+
 class Referee final : public launch::LauncherObserver {
  public:
   explicit Referee(const RealTrial& trial)
       : trial_(trial),
-        ranks_(trial.shape.size() * trial.ranks_per_node),
+        ranks_(RankTable(map_of(trial), trial.ranks_per_node).size()),
         stop_file_(std::filesystem::temp_directory_path() /
                    fmt::format("gridcast-stop-{}", getpid())),
         faults_(Map(trial.shape), trial.mix, trial.faults),
         alibis_(Map(trial.shape)),
-        launcher_({.map = Map(trial.shape),
+        launcher_({.map = map_of(trial),
                    .ranks_per_node = trial.ranks_per_node,
                    .program = command(),
                    .settings = settings_of(trial)},
@@ -62,13 +68,15 @@ class Referee final : public launch::LauncherObserver {
     last_lines_[process.rank] = line;
     progressed_ = progressed_ || line.starts_with("returned");
     if (!line.starts_with("opened") || line.find(" comm=world ") == std::string_view::npos) return;
-    if (!dead_.contains(process.node)) admitted_.insert(process.rank);
+    if (!dead_.contains(process.node)) admitted_.insert(process.number);
+    if (process.node != RankTable(map_of(trial_), trial_.ranks_per_node).home(process.rank))
+      ++verdict_.tally["ranks.taken_over"];
     if (admitted_.size() == ranks_ && !std::exchange(striking_, true)) strike_next();
     stop_if_whole();
   }
 
   void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
-    admitted_.erase(process.rank);
+    admitted_.erase(process.number);
     if (exit.expected || (exit.code == 0 && exit.signal == 0)) return;
     verdict_.complaints.push_back(fmt::format("rank {} ended by itself, with code {} and signal {}",
                                               process.rank, exit.code, exit.signal));
@@ -116,8 +124,9 @@ class Referee final : public launch::LauncherObserver {
       const NodeId node = fault.nodes.front();
       const auto first = static_cast<Rank>(index(node) * trial_.ranks_per_node);
       if (dead_.erase(node) == 0) {
-        record(
-            fmt::format("struck ranks={}-{} by=death", first, first + trial_.ranks_per_node - 1));
+        record(fmt::format("struck {}={}-{} by=death",
+                           trial_.spares.has_spares() ? "processes" : "ranks", first,
+                           first + trial_.ranks_per_node - 1));
       } else {
         kind = "restart_of_the_dead";
       }
@@ -153,7 +162,7 @@ class Referee final : public launch::LauncherObserver {
   std::ofstream history_;
   Verdict verdict_;
   std::map<Rank, std::string> last_lines_;
-  std::set<Rank> admitted_;
+  std::set<ProcessNumber> admitted_;
   std::set<NodeId> dead_;
   bool striking_ = false;
   bool faults_over_ = false;
