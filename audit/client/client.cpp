@@ -188,7 +188,8 @@ class Incarnation {
   Sequence finish_brief_splits(AuditCaller& parent) {
     Sequence reopened_subgroup = 0;
     for (Sequence sequence = parent.next() >> 32 << 32; sequence <= parent.next(); ++sequence) {
-      if (const auto subgroup = world_->comm().reopen(subgroup_name(parent, sequence))) {
+      const std::string below = &parent == world_.get() ? "idle/" : "";
+      if (const auto subgroup = parent.comm().reopen(below + subgroup_name(parent, sequence))) {
         reopened_subgroup = sequence;
         use_briefly(subgroup);
       }

@@ -250,7 +250,7 @@ void many_communicators(Communicator world) {
 void find_again(Communicator world) {
   std::vector<Communicator> held;
   if (world.rejoined()) {
-    for (const char* name : {"parent/child", "group"}) {
+    for (const char* name : {"parent/child", "parent/group"}) {
       if (const auto found = world.reopen(name))
         held.push_back(*found), say(name + (" of " + std::to_string(found->size())));
     }

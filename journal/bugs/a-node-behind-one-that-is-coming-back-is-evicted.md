@@ -8,4 +8,4 @@ In 1 of 120,000 general schedules, seed 7826108, the only way led through a node
 
 **What was tried.** No change to the code. Counting such a node as missing would delay other evictions by a timeout, which was too wide a change to make late. Two short scripts did not show it, so the test is the seeds.
 
-**Test.** The first seed stopped showing it when the records of splits grew, which mended nothing. So `jobs.FaultsInTurn.a_node_stays_behind_one_that_is_coming_back` plays both, and is expected to fail.
+**Test.** The first seed stopped showing it when the records of splits grew, which mended nothing. So `jobs.FaultsInTurn.a_node_stays_behind_one_that_is_coming_back` passes only by its timing, and `a_node_stays_behind_one_that_has_restarted_twice` is expected to fail.

@@ -32,6 +32,10 @@ Lost results are worse than the wrong one of two errors, so the timer stays. `le
 - A rank that leaves the job first closed all its communicators, as it used to. But nothing brings a name back now, and the others may go on without that rank. It only gives them up.
 - A split first closed the unopened communicator whose name it took. Other members may still have that name, if their parent was another. `random_names` found it in 4 of its first 100 seeds.
   The rank only gives it up, and the next recovery closes whatever has no name for any member.
+- A `/` was first allowed in a name, and a subgroup stayed the world's child, so that fewer programs would break. An independent check made two parents' children collide in both ways, and got a sum of 1 for 4.
+  The first is now refused, and a subgroup is below its parent.
+- That check also kept an older communicator, made and destroyed a one-rank namesake, and expected the older from `reopen()`. Its events are those of a rank that fails after unwinding the later one, which needs
+  the later. So the rule stands. The other ranks get `mismatch`, and the first call on a communicator without a name is logged, with no fault needed. Refusing such calls would break programs that never reopen.
 
 ## Cost
 

@@ -53,9 +53,10 @@ std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std:
   Named outdated{made};
   if (!standing_.is_current(parent.identity()))
     return made ? hold(outdated, parent.session) : nullptr;
-  if (const auto older = by_path_.extract(path); older && older.mapped().is_unopened) {
+  if (const auto older = by_path_.extract(path)) {
+    older.mapped().status->has_lost_name = true;
     // It may keep the name for other members. If not, the next recovery closes it.
-    give_up(*older.mapped().status);
+    if (older.mapped().is_unopened) give_up(*older.mapped().status);
   }
   for (const auto& status : std::exchange(given_up_, {})) close(*status);
   // Last, since an exception that destroyed the handle would take the session's lock again.
@@ -67,7 +68,7 @@ std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_vi
   if (!standing_.is_current(ancestor)) return nullptr;
   const auto found = by_path_.find(engine::path_below(ancestor.name, name));
   if (found == by_path_.end()) {
-    if (ancestor.id == engine::CommunicatorId::world) suggest_path(name);
+    explain_miss(ancestor, name);
     return nullptr;
   }
   // It may be the child of another communicator that has, or had, this one's name.
@@ -78,7 +79,17 @@ std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_vi
   return handle;
 }
 
-void Names::suggest_path(std::string_view name) const {
+void Names::explain_miss(const CommIdentity& from, std::string_view name) const {
+  for (const auto& status : given_up_) {
+    if (status->has_lost_name || status->identity->name != engine::path_below(from.name, name))
+      continue;
+    return endpoint_->warn(
+        fmt::format("this rank cannot reopen {}, since it destroyed that and went on, but a rank "
+                    "that comes back "
+                    "can: keep the communicator, or close it for all with leave()",
+                    status->identity->name));
+  }
+  if (from.id != engine::CommunicatorId::world) return;
   for (const auto& [path, named] : by_path_) {
     if (!named.is_unopened || !path.ends_with(engine::path_below("", name))) continue;
     endpoint_->warn(fmt::format(R"(reopen("{}") finds nothing, since a name is a path: try "{}")",
@@ -91,6 +102,18 @@ void Names::drop(const std::shared_ptr<CommStatus>& status) {
   dropped_.push_back(status);
   // The call that another thread waits for may not end until the others have heard.
   if (standing_.awaited_calls > 0) give_up_dropped();
+}
+
+void Names::on_call(const CommStatus& status) {
+  status.require_open();
+  give_up_dropped();
+  if (!status.has_lost_name || status.identity->rank != 0 ||
+      std::exchange(has_warned_of_lost_name_, true))
+    return;
+  endpoint_->warn(fmt::format(
+      "{} is still in use, but a later split has taken its name, and is what reopen() would give: "
+      "give each a name of its own",
+      status.identity->name));
 }
 
 void Names::give_up_dropped() {

@@ -41,7 +41,8 @@ class Names {
   std::shared_ptr<CommStatus> admit(const engine::Admitted& welcome);  // Returns the world.
   void forget();                               // rejoin() has asked for the next.
   void on_closing(engine::CommunicatorId id);  // Another member has closed it.
-  void give_up_dropped();                      // The rank calls or waits.
+  void on_call(const CommStatus& status);      // Throws if the rank has left it.
+  void give_up_dropped();                      // The rank waits.
 
  private:
   struct Named {
@@ -52,10 +53,11 @@ class Names {
 
   static std::shared_ptr<CommHandle> hold(Named& named, const std::shared_ptr<Session>& session);
   void give_up(CommStatus& status, bool closes = false);
-  void suggest_path(std::string_view name) const;
+  void explain_miss(const CommIdentity& from, std::string_view name) const;
 
   Endpoint* endpoint_;
   const Standing& standing_;
+  bool has_warned_of_lost_name_ = false;
 
   // All are of the present incarnation.
   std::map<std::string, Named, std::less<>> by_path_;  // Unopened, held or dropped.

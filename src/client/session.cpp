@@ -160,8 +160,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
     if (!standing_.ended) halt();
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
-  pending.status->require_open();
-  names_.give_up_dropped();
+  names_.on_call(*pending.status);
   buffers_.hold(pending, call);
   call.communicator = pending.status->identity->id;
   pending.report.sequence = call.sequence = pending.status->next++;

@@ -19,9 +19,17 @@ std::optional<Communicator> communicator_of(std::shared_ptr<CommHandle> handle) 
   return handle ? std::optional(Access::communicator(std::move(handle))) : std::nullopt;
 }
 
+// Otherwise two communicators of different parents could have one path.
+void check_name(std::string_view name) {
+  if (name.find('/') == std::string_view::npos) return;
+  throw std::invalid_argument(
+      "a communicator's name may not hold '/', which separates a path's names");
+}
+
 Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
                engine::SplitChoice choice = {}) {
   const auto prepare = [&](PendingCall& pending) {
+    check_name(name);
     engine::CollectiveArgs call{
         .collective = Collective::split, .name = std::string(name), .split_by = by};
     if (by == SplitBy::colour) {
@@ -88,6 +96,7 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
     throw std::invalid_argument("subgroup() is not for the world itself: call it on a duplicate");
   }
   handle_->session->snapshot(*handle_->status).require_open();
+  check_name(name);
   const auto own = std::ranges::find(ranks, parent.rank);
   if (own == ranks.end() || std::set(ranks.begin(), ranks.end()).size() != ranks.size()) {
     throw std::invalid_argument("a subgroup's ranks must include the caller, and none twice");
@@ -98,7 +107,8 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
     members.push_back(static_cast<Rank>(roster.size()));
     roster.push_back(world_rank(rank));
   }
-  const auto family = engine::SplitRecord::subgroup(name, engine::RankList(roster));
+  const auto family = engine::SplitRecord::subgroup(
+      parent.ancestors, parent.id, engine::path_below(parent.name, name), engine::RankList(roster));
   const engine::Opened opened{.id = family.child(0),
                               .ancestors = family.ancestors,
                               .path = family.path,

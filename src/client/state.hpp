@@ -37,7 +37,8 @@ struct CommStatus {
   MemberList members;
   Sequence next = 0;
   std::uint64_t successes = 0;
-  int handles = 0;        // See names.hpp.
+  int handles = 0;  // See names.hpp.
+  bool has_lost_name = false;
   bool has_left = false;  // The node takes no more calls on it from this rank.
 
   void require_open() const {

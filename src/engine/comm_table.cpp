@@ -111,8 +111,9 @@ std::optional<Failure> CommTable::open_subgroup(Slot slot, const CollectiveArgs&
   if (!subgroups_.note_call(id, slot))
     return subgroups_.answer_to(id, slot).value_or(name_is_spent(roster.size()));
   if (is_new_here) {
-    const auto split_record =
-        std::make_shared<SplitRecord>(SplitRecord::subgroup(call.name, call.subgroup));
+    const Opened above = parent->opened().at(slot);
+    const auto split_record = std::make_shared<SplitRecord>(SplitRecord::subgroup(
+        above.ancestors, above.id, path_below(above.path, call.name), call.subgroup));
     comm = &open({id, call.subgroup, split_record}, parent->map());
     replay_for_unborn();
   }
@@ -468,8 +469,7 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
   std::map<CommunicatorId, SplitRecord> split_records = verdicts.split_records;
   for (const auto& [id, family] : verdicts.families) split_records.emplace(id, family.split_record);
   for (const auto& [id, split_record] : split_records) {
-    // Only a child of the world can be a subgroup.
-    if (split_record.ancestors.size() > 1) subgroups_.note_admission(split_record.ancestors[1]);
+    for (const CommunicatorId above : split_record.ancestors) subgroups_.note_admission(above);
     std::ranges::move(own_children(std::make_shared<SplitRecord>(split_record)),
                       std::back_inserter(starts));
   }

@@ -48,15 +48,13 @@ std::string path_below(std::string_view parent, std::string_view name) {
   return std::string(parent).append("/").append(name);
 }
 
-SplitRecord SplitRecord::subgroup(std::string_view name, const RankList& roster) {
+SplitRecord SplitRecord::subgroup(std::vector<CommunicatorId> parents_ancestors,
+                                  CommunicatorId parent, std::string path, const RankList& roster) {
   const std::vector<Rank> ranks = roster.expand();
   const std::uint64_t hash = XXH3_64bits_withSeed(ranks.data(), ranks.size() * sizeof(Rank),
-                                                  XXH3_64bits(name.data(), name.size()));
-  return {{CommunicatorId::world},
-          kSubgroupMark | hash,
-          path_below(kWorldPath, name),
-          roster,
-          {roster}};
+                                                  XXH3_64bits(path.data(), path.size()));
+  parents_ancestors.push_back(parent);
+  return {std::move(parents_ancestors), kSubgroupMark | hash, std::move(path), roster, {roster}};
 }
 
 bool SplitRecord::is_subgroup() const { return sequence >= kSubgroupMark; }

@@ -6,8 +6,9 @@
 namespace gridcast::engine {
 
 struct SplitRecord {
-  // A communicator that its own members opened. It counts as the world's child.
-  static SplitRecord subgroup(std::string_view name, const RankList& roster);
+  // A communicator that its own members opened.
+  static SplitRecord subgroup(std::vector<CommunicatorId> parents_ancestors, CommunicatorId parent,
+                              std::string path, const RankList& roster);
   bool is_subgroup() const;
 
   std::vector<CommunicatorId> ancestors;  // From the world down to the parent.

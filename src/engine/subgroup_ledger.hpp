@@ -20,7 +20,8 @@
 //    rank, its node asks for a decision. This fails those that wait, rank by rank, for a circle.
 //    The word of step 1 may never reach that node. So a blocked rank's node also asks for a
 //    decision if none has named the rank's own subgroup, and step 3 then tells all its members.
-// 7. Its id comes of its name and ranks alone, and its splits' ids of that and their numbers. So it
+// 7. Its id comes of its parent, name and ranks, and its splits' ids of that and their numbers. So
+// it
 //    must not open again while any descendant is open, even if all its members have restarted.
 //    Each descendant's record names it, and a node that is admitted counts those names as spent.
 #pragma once

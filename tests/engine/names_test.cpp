@@ -65,6 +65,33 @@ TEST(Names, ASplitThatFailsTakesNoName) {
       [](Communicator& world, Held&) { EXPECT_EQ(world.reopen("part").value().size(), 4); });
 }
 
+TEST(Names, ANameWithASlashIsRefused) {
+  around_a_restart(
+      [](Communicator& world, Held& held) {
+        Communicator io = world.split_rows("io").communicator.value();
+        held.push_back(io.duplicate("all").communicator);
+        EXPECT_EQ(world.duplicate("io/all").outcome.error(), Error::refused);
+        EXPECT_THROW((void)io.subgroup("a/b", std::array{0, 1}), std::invalid_argument);
+      },
+      [](Communicator& world, Held&) { EXPECT_EQ(world.reopen("io/all").value().size(), 2); });
+}
+
+TEST(Names, ASubgroupIsBelowItsParentAndTakesNoOtherParentsName) {
+  around_a_restart(
+      [](Communicator& world, Held& held) {
+        held.push_back(world.duplicate("io").communicator);
+        for (const char* const name : {"sea", "ice"}) {
+          Communicator model = world.duplicate(name).communicator.value();
+          held.push_back(model.subgroup("io", std::array{world.rank()}).communicator);
+        }
+      },
+      [](Communicator& world, Held&) {
+        EXPECT_EQ(world.reopen("io").value().size(), 4);
+        EXPECT_EQ(world.reopen("sea/io").value().size(), 1);
+        EXPECT_EQ(world.reopen("ice/io").value().name(), "world/ice/io");
+      });
+}
+
 TEST(Names, EachRowHasItsOwnChildOfOnePath) {
   around_a_restart(
       [](Communicator& world, Held& held) {

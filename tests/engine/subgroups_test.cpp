@@ -102,7 +102,7 @@ TEST(Subgroups, ARestartedMemberThatOpensOneAgainIsToldThatItWasAbsent) {
     if (world.rejoined()) {
       EXPECT_EQ(split.outcome.error(), Error::membership_changed);
       EXPECT_THAT(split.outcome.left(), ElementsAre(2));
-      split.communicator = world.reopen("part");
+      split.communicator = all.reopen("part");
     }
     Communicator part = split.communicator.value();
     process.sleep(world.rejoined() ? 0s : 5s);
@@ -402,7 +402,7 @@ TEST(Subgroups, ANameStaysSpentThroughRestartsWhileADescendantIsOpen) {
       await_all(all, process);
       if (world.rank() < 2) {
         refusals += all.subgroup("team", kRanks).outcome.error() == Error::refused ? 1 : 0;
-        std::string path = "team";
+        std::string path = "all/team";
         for (int level = 1; level <= depth; ++level) path += "/work";
         if (world.rank() == 0) kept = world.reopen(path);
         if (kept) expect_sum_of_ones(*kept);
@@ -427,7 +427,7 @@ TEST(Subgroups, ReopeningGivesTheLatestOfAName) {
     for (int number = 0; number < kNames; ++number) {
       const std::string name = "pair" + std::to_string(number);
       if (world.rejoined()) {
-        EXPECT_EQ(held.emplace_back(world.reopen(name).value()).world_rank(1), 2) << name;
+        EXPECT_EQ(held.emplace_back(world.reopen("all/" + name).value()).world_rank(1), 2) << name;
         continue;
       }
       for (int more = 0; more < 3 && world.rank() == 0; ++more) {

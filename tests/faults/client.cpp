@@ -191,7 +191,7 @@ class Life {
         throw std::logic_error(fmt::format("subgroup {} gave {}", step.name, name(error)));
       if (result.communicator) channels_.at(step.creates) = recorder_.opened(*result.communicator);
     }
-    if (came_back) reopen(step, world());
+    if (came_back) reopen(step, parent);
   }
 
   void reopen(const ClientStep& step, Channel& parent) {

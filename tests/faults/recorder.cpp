@@ -47,7 +47,7 @@ Channel Recorder::opened(Communicator communicator) {
   for (Rank rank = 0; rank < communicator.size(); ++rank) {
     roster[rank] = communicator.world_rank(rank);
   }
-  // A subgroup that is reopened counts as the world's child, so its parents' names are left out.
+  // The script uses no name twice, so the parents' names are left out.
   std::string name = communicator.name().substr(communicator.name().rfind('/') + 1);
   if (name == "world") places_ = ranks_by_place(communicator);
   if (name != "world") name += fmt::format("@{}", roster.front());

@@ -106,9 +106,11 @@ class FaultsInTurn(JobTest):
             raise CannotRun(job.output())
         self.assertNotIn("though it had long been in reach", job.output())
 
-    @evicted_behind_a_returning_node
     def test_a_node_stays_behind_one_that_is_coming_back(self):
         self.check_that_nobody_in_reach_is_left_out(1_007_721_590)
+
+    @evicted_behind_a_returning_node
+    def test_a_node_stays_behind_one_that_has_restarted_twice(self):
         self.check_that_nobody_in_reach_is_left_out(7_826_108)
 
     # journal/bugs/recurring-faults-freeze-the-job.md

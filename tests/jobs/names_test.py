@@ -20,8 +20,20 @@ class Names(JobTest):
         for scene in scenes:
             self.assertEnds(self.spawn(self.program("never_reopened"), scene))
 
-    def test_reopen_agrees_with_a_model_amid_random_splits_and_faults(self) -> None:
-        self.assertEnds(self.spawn(self.program("random_names"), 0, 100))
+    def test_reopen_agrees_with_a_model_amid_random_faults_from_seed_0(self) -> None:
+        self.assertEnds(self.spawn(self.program("random_names"), 0, 20))
+
+    def test_reopen_agrees_with_a_model_amid_random_faults_from_seed_20(self) -> None:
+        self.assertEnds(self.spawn(self.program("random_names"), 20, 20))
+
+    def test_reopen_agrees_with_a_model_amid_random_faults_from_seed_40(self) -> None:
+        self.assertEnds(self.spawn(self.program("random_names"), 40, 20))
+
+    def test_reopen_agrees_with_a_model_amid_random_faults_from_seed_60(self) -> None:
+        self.assertEnds(self.spawn(self.program("random_names"), 60, 20))
+
+    def test_reopen_agrees_with_a_model_amid_random_faults_from_seed_80(self) -> None:
+        self.assertEnds(self.spawn(self.program("random_names"), 80, 20))
 
     def test_a_child_is_reopened_by_its_path_once_its_parent_is_destroyed(self) -> None:
         self.assertIn("found", self.play("finding_communicators", "closed_parent", "--grid", "2x2", "--restarts", 1))
@@ -83,6 +95,11 @@ class Names(JobTest):
             job = self.launch("--grid", "3x3", "--", self.program("unwound_namesake"), scene)
             job.must_say("[8] caught")
             self.assertIn("mismatch", self.assertEnds(job, seconds=5))
+
+    def test_the_log_says_what_to_write_where_names_would_not_outlive_a_restart(self) -> None:
+        output = self.assertEnds(self.launch("--grid", "2x2", "--", self.program("misuses_names")))
+        hints = "world/part is still in use", "cannot reopen world/rows", 'try "part/child"'
+        self.assertEqual([output.count(hint) for hint in hints], [1, 4, 1], output)
 
     def test_communicators_that_lost_ranks_had_destroyed_do_not_pile_up(self) -> None:
         self.assertIn("kept 2\n", self.after_unwinding("pile"))

@@ -23,19 +23,18 @@ void make(const std::string& file) { std::ofstream{file}; }
 // Rank 1 calls only once one of rank 0's two threads has its answer, so the other is still waiting.
 void two_threads(Communicator& world) {
   static constexpr std::array kRanks = {0, 1};
-  std::array parents = {world.duplicate("one").communicator.value(),
-                        world.duplicate("other").communicator.value()};
+  const Communicator all = world.duplicate("all").communicator.value();
   const auto open = [](Communicator parent) {
     const gridcast::Split split = parent.subgroup("part", kRanks);
     make("answered");
     std::cout << "got " + std::string(name(split.outcome.error())) + "\n" << std::flush;
   };
   if (world.rank() == 0) {
-    const std::jthread first(open, parents[0]);
-    const std::jthread second(open, parents[1]);
+    const std::jthread first(open, all);
+    const std::jthread second(open, all);
   } else if (world.rank() == 1) {
     await("answered");
-    open(parents[0]);
+    open(all);
   }
 }
 

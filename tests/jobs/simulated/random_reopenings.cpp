@@ -173,7 +173,8 @@ class Trial {
     for (int number = 0; number < kParts; ++number) {
       const Part& part = parts_.at(number);
       if (std::ranges::count(part.ranks, world.rank()) == 0) continue;
-      const std::optional<Communicator> found = world.reopen(std::to_string(number));
+      const std::optional<Communicator> found =
+          world.reopen((number < kSplits ? "" : "all/") + std::to_string(number));
       if (found) held.emplace(number, *found);
       if (!found && part.was_given && !part.was_let_go)
         throw std::logic_error(fmt::format("{} was lost", number));
