@@ -8,4 +8,5 @@ In 1 of 120,000 general schedules, seed 7826108, the only way led through a node
 
 **What was tried.** No change to the code. Counting such a node as missing would delay other evictions by a timeout, which was too wide a change to make late. Two short scripts did not show it, so the test is the seeds.
 
-**Test.** The first seed stopped showing it when the records of splits grew, which mended nothing. So `jobs.FaultsInTurn.a_node_stays_behind_one_that_is_coming_back` passes only by its timing, and `a_node_stays_behind_one_that_has_restarted_twice` is expected to fail.
+**Tests.** Both seeds stopped showing it when other changes moved their timing, which mended nothing. They stay as ordinary tests.
+`jobs.FaultsInTurn.a_cut_evicts_no_node_whose_other_links_have_fallen_in_two_restarts` is expected to fail. It scripts a like story, in which the links that fell are the evicted node's own, and shows in 13 of 20 timings.

@@ -48,8 +48,8 @@ class FlappingLinks(JobTest):
 # journal/bugs/a-node-behind-one-that-is-coming-back-is-evicted.md
 evicted_behind_a_returning_node = known_issue(
     "lost job or node",
-    trigger="A node's link is cut while its only other way is through a node that has just asked "
-            "to rejoin, over links that had kept failing.",
+    trigger="A node's link is cut while its other ways lead over links that had just kept failing, "
+            "as when a node restarts twice in 10 s.",
     effect="The healthy node is evicted.",
     way_round="It can rejoin.")
 
@@ -110,6 +110,12 @@ class FaultsInTurn(JobTest):
         self.check_that_nobody_in_reach_is_left_out(1_007_721_590)
 
     @evicted_behind_a_returning_node
+    def test_a_cut_evicts_no_node_whose_other_links_have_fallen_in_two_restarts(self):
+        job = self.spawn(self.program("cut_after_restarts"))
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertNotIn("was evicted", job.output())
+
     def test_a_node_stays_behind_one_that_has_restarted_twice(self):
         self.check_that_nobody_in_reach_is_left_out(7_826_108)
 
