@@ -14,34 +14,34 @@ using testing::IsEmpty;
 class SeededSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(SeededSchedules, KeepEveryPromise) {
-  for (std::uint64_t seed = GetParam() * 250; seed < (GetParam() + 1) * 250; ++seed) {
+  for (std::uint64_t seed = GetParam() * 50; seed < (GetParam() + 1) * 50; ++seed) {
     EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Share, SeededSchedules, testing::Range<std::uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(Share, SeededSchedules, testing::Range<std::uint64_t>(0, 20));
 
 class LinkSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(LinkSchedules, KeepEveryPromise) {
-  const std::uint64_t first = kFirstLinkSchedule + GetParam() * 125;
-  for (std::uint64_t seed = first; seed < first + 125; ++seed) {
-    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
-  }
-}
-
-INSTANTIATE_TEST_SUITE_P(Share, LinkSchedules, testing::Range<std::uint64_t>(0, 4));
-
-class CommunicatorSchedules : public testing::TestWithParam<std::uint64_t> {};
-
-TEST_P(CommunicatorSchedules, KeepEveryPromise) {
-  const std::uint64_t first = kFirstCommunicatorSchedule + GetParam() * 10;
+  const std::uint64_t first = kFirstLinkSchedule + GetParam() * 10;
   for (std::uint64_t seed = first; seed < first + 10; ++seed) {
     EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Share, CommunicatorSchedules, testing::Range<std::uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(Share, LinkSchedules, testing::Range<std::uint64_t>(0, 50));
+
+class CommunicatorSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(CommunicatorSchedules, KeepEveryPromise) {
+  const std::uint64_t first = kFirstCommunicatorSchedule + GetParam() * 2;
+  for (std::uint64_t seed = first; seed < first + 2; ++seed) {
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, CommunicatorSchedules, testing::Range<std::uint64_t>(0, 20));
 
 class SpareSchedules : public testing::TestWithParam<std::uint64_t> {};
 
