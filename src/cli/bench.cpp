@@ -75,7 +75,10 @@ class Bench {
     std::optional<bench::Result> own = options_.simulate ? simulate() : launch();
     if (!own) return 0;
     bench::Result& result = *own;
-    if (result.interrupted != 0 && result.timesteps.empty()) return result.interrupted;
+    if (result.interrupted != 0 && result.timesteps.empty()) {
+      bench::print_verdict(result);
+      return result.interrupted;
+    }
     result.run_info.transport = transport_name(settings_, result.run_info);
     if (sweeping()) {
       options_.sweep.print_foot(production_.workload, result);

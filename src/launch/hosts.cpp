@@ -8,6 +8,7 @@
 #include <asio/ip/tcp.hpp>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <sstream>
 
 #include "config/quantities.hpp"
@@ -57,6 +58,40 @@ void expand_list(std::string_view list, std::vector<std::string>& hosts) {
   }
 }
 
+// Schedulers count a host's processes, which the grid decides here: Open MPI by `slots=4`, MPICH by
+// `host:4`, LSF and Grid Engine by `host 4`, and PBS by repeating it. Grid Engine adds a queue.
+std::vector<std::string> read_host_file(const std::string& file) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  std::string text = os::read_text(file, "host file");
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  std::vector<std::string> hosts;
+  std::istringstream in(text);
+  const char newline = text.find('\n') == std::string::npos ? '\r' : '\n';
+  std::string line;
+  for (int number = 1; std::getline(in, line, newline); ++number) {
+    line = line.substr(0, line.find('#'));
+    if (std::ranges::any_of(line, [](unsigned char it) { return it == 0 || it > '~'; })) {
+      throw std::invalid_argument(fmt::format(
+          "line {} of the host file {} is not plain ASCII; save it as that", number, file));
+    }
+    bool follows_a_count = false;
+    for (std::string_view word : words(line, " \t\r")) {
+      const std::size_t at = word.find('@');
+      if (word.find('=') != std::string_view::npos || word == "slots" ||
+          (follows_a_count && at != std::string_view::npos))
+        break;
+      follows_a_count = word.find_first_not_of("0123456789") == std::string_view::npos;
+      if (!follows_a_count) expand_list(word.substr(at + 1), hosts);  // Less any `user@`.
+    }
+  }
+  for (std::string& host : hosts) {
+    if (std::ranges::count(host, ':') == 1) host.erase(host.find(':'));
+  }
+  std::set<std::string> seen;
+  std::erase_if(hosts, [&](const std::string& host) { return !seen.insert(host).second; });
+  return hosts;
+}
+
 std::optional<asio::ip::address> look_up(const std::string& host) {
   asio::io_context io;
   asio::error_code error;
@@ -76,15 +111,7 @@ std::vector<std::string> expand_hosts(const std::string& list) {
   std::vector<std::string> hosts;
   std::error_code ignored;
   if (list.find('/') != std::string::npos || std::filesystem::is_regular_file(list, ignored)) {
-    std::istringstream in(os::read_text(list, "host file"));
-    for (std::string line; std::getline(in, line);) {
-      // Open MPI's `slots=4` and MPICH's `host:4` count processes, which the grid decides here.
-      for (std::string_view word :
-           words(std::string_view(line).substr(0, line.find('#')), " \t\r")) {
-        if (std::ranges::count(word, ':') == 1) word = word.substr(0, word.find(':'));
-        if (word.find('=') == std::string_view::npos) expand_list(word, hosts);
-      }
-    }
+    hosts = read_host_file(list);
   } else {
     expand_list(list, hosts);
   }

@@ -16,6 +16,28 @@ TEST(Hosts, ExpandAsSlurmWritesThem) {
   }
 }
 
+TEST_F(Machines, AHostFileMayBeAsASchedulerOrAnEditorWroteIt) {
+  const auto with = [&](const std::string& text) {
+    return run(fmt::format(R"(printf "{}" > hosts; for m in 0 1; do
+        gridcast run --grid 2x1 {} --machine $m --patience 20s -- echo up 2>&1 & done | sort)",
+                           text, among("hosts")))
+        .output;
+  };
+  for (const char* text :
+       {R"($A 4\n$B 4\n)", R"($A\n$A\n$B\n$B\n$A\n)", "$A 4 $B 4",
+        R"($A 4 all.q@$A UNDEFINED\n$B 4 all.q@$B 0,0:0,1\n)", R"($A slots = 4\nme@$B slots= 4\n)",
+        R"(\357\273\277$A\r\n$B\r\n)", R"(# ours\r$A\r$B\r)", "$A:4,$B:4"}) {
+    EXPECT_EQ(with(text), "[0] up\n[1] up\n") << text;
+  }
+  EXPECT_THAT(with(R"(\377\376a\000)"), HasSubstr("line 1"));
+}
+
+TEST_F(Machines, ABenchmarkThatCannotStartSaysWhy) {
+  const Result result = run(R"(echo '[ $GRIDCAST_RANK = 1 ] && exit 0; exec "$@"' > wrap
+      gridcast bench --grid 1x2 --op barrier --wrapper 'sh wrap' 2>&1)");
+  EXPECT_THAT(result.output, HasSubstr("before it joined"));
+}
+
 TEST_F(Machines, EachStartsItsOwnShareInAnyOrder) {
   EXPECT_EQ(run(fmt::format(R"(for m in $C $A $B; do
           gridcast run --grid 3x2 {} --machine $m --event-log $m.log -- true & sleep 0.3
