@@ -20,5 +20,5 @@ Ending such ranks by their notes was considered, and not written. One that is in
 another launcher's. A fix seems possible, with a new note that launchers pass on.
 
 An independent tester found two more such waits, where a wrapper starts a program after one that was killed, or evicted. The earlier one's note is still there, so the rank passes for one that is in the job, or was evicted.
-`jobs.ProgramsInTurn.one_that_its_wrapper_runs_again_does_not_wait_for_a_finished_job` shows the first, and is expected to fail. Taking those notes as `join()` begins might mend both. It was not tried:
-they also decide how a rank's end is judged, and whether it is restarted.
+A process's first `join()` now takes those notes. `jobs.AKilledRanksScript.does_not_keep_the_finished_job_waiting_by_trying_for_ever` covers the kill, and the eviction has no test.
+A loop such as `until ./model` is turned away for ever, so the launcher ends it once that has gone on for five looks after a rank has finished.

@@ -45,14 +45,46 @@ By calculation, two named jobs of 64 ports each overlap in 0.8% of pairs. One th
 The main job ran on 1,024 processes under 32 launchers on one busy machine (`benchmarks/machine-returns build/gridcast 32 32 --scale 200`). One launcher was
 killed and came back with `--rejoin`: the maps had 1,024, 992 and 1,024 nodes, with no wrong result and no conflict.
 
+## Members of an ensemble
+
+At first only arguments were compared, on the wrong guess that folders and variables differ too much between the machines of right jobs. An independent check then ran
+three jobs in turn that differed in one variable, and struck a launcher as they gathered: 9 of 48 scripts summed two jobs. A rank's script that skipped a member gave 103 for 4.
+
+| option | verdict |
+| --- | --- |
+| A job on several machines must be named. | Rejected. A loop gives every member the same name. |
+| A name founds only once, by a file on each machine. | Rejected. It refuses the commonest right use, the same command tomorrow. And a machine that skipped the member has no such file. |
+| A rank's script may not repeat a command under one name. | Built. Alone it still gives 103, since the rank that skipped repeats nothing. But such a script now fails in every run, with or without a fault, so it gets its names. |
+| Founders compare their folders and variables. | Built (`src/config/variables.hpp`). Where a launcher, `srun` or `mpirun` gave the variables, only a script's changes count, so machines may differ. Elsewhere all count but a login's. |
+| A `job-name` switches that comparison off. | Rejected. Users would answer the refusal with one name for all members. `may-differ` gives up only the variables that it lists. |
+
+The same 48 scripts then summed no two jobs. The list of a login's variables is no guess at what a user meant: one that it lacks costs a refusal, which prints the flag to add.
+Unlike machines, or launchers started by `pbsdsh` or in containers, will need that flag. No real cluster was tried.
+
+**What cannot be told.** Machine B's launcher dies before its first message. B's input file changes, and the same command runs there again. Either an operator has mended B's input
+and wants to join A, or B's script has gone on to its next member. Every message and file is the same in both stories, and inputs differ between the machines of right jobs.
+Only a name can say which is meant. That is the known issue. The same holds for whatever a user lets differ, and for the first run of a rank's script that repeats a command.
+
+## A script's later programs, by hand
+
+They inherit `GRIDCAST_REJOIN`, and with no launcher nothing counts them. Letting a named process found whenever it meets founders would be a guess from timing.
+So the run's name holds 16 bits of its program, and 8 that tell a mistyped name from another program's.
+
+## Other starters' variables
+
+Starters nest, so Slurm's count of one says nothing of a `PMIX_RANK` unless the namespace is Slurm's. MPICH's `-pmi-port` was run, and gives `PMI_ID` and no count.
+`WORLD_SIZE` is in torchrun's manual, and `FLUX_JOB_SIZE` in Flux's. Those of PALS, ALPS, `jsrun` and `blaunch`, Slurm's namespace, and a PBS script's `PBS_TASKNUM=1` were found only in
+other projects' code and logs. Nothing confirmed what `pbsdsh` gives its tasks.
+
 ## What is left
 
-- Equal commands that meet as founders are one job. If members of an ensemble differ only in their environment, and a machine or rank skips one without
-  having met anybody, only a `job-name` tells them apart. Folders and variables differ between the machines of right jobs too.
-- The variables of torchrun, Flux, PALS, PBS and LSF are from memory, and were tried only by setting them.
 - The guesses' code went, but founding by hand, stages, and the printed command are new, and the launcher's parts each have a header. So the source grew.
 
 ## Signals
 
 SIGUSR1 killed the launcher, and so its ranks, and SIGTERM left them 2 s. Slurm leaves 30 s by default, so the grace period is 25 s. A second SIGTERM used to kill at
 once. But a scheduler and `mpirun` may each send one, so now only a second Ctrl-C does.
+
+A rank that saved and exited with 143 still had its node's others killed: 3 of 6 saved. Treating any exit as leaving would miss a rank that raises the signal again. Only delaying the kill would
+hold a rank in its call until the grace period was over. So while the launcher's note says that the period runs, the node dies and its ranks get `evicted`.
+A scheduler signals ranks and launcher at once, so a rank waits 40 ms for that note. Under a launcher, that is added to the time until a local rank's death is noticed.

@@ -2,7 +2,9 @@
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <set>
 
 #include "base/checksum.hpp"
@@ -11,6 +13,8 @@
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "config/spares_text.hpp"
+#include "config/starters.hpp"
+#include "config/variables.hpp"
 #include "os/command_line.hpp"
 #include "os/machine.hpp"
 #include "sources.hpp"
@@ -18,8 +22,17 @@
 namespace gridcast::bootstrap {
 namespace {
 
-// The one term that is no setting. It sorts after `programs-differ`, which is the better complaint.
+// The terms that are no settings. They sort after `programs-differ`, which is the better complaint.
 constexpr const char* kCommand = "the command";
+constexpr const char* kVariables = "the variables";
+
+bool is_executable_script(const std::string& path) {
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(path, ignored) || ::access(path.c_str(), X_OK) != 0)
+    return false;
+  std::ifstream in(path);
+  return in.get() == '#' && in.get() == '!';
+}
 
 config::Key read_key(const config::Settings& settings) {
   if (!settings.key_file.empty()) return config::Key::read(settings.key_file);
@@ -64,14 +77,29 @@ config::Settings with_run(config::Settings settings) {
 
 }  // namespace
 
-std::string command_digest(std::span<const std::string> command) {
+std::string own_command_digest() {
+  std::vector<std::string> command = os::command_line();
   if (command.empty()) return "";
   std::string program = std::filesystem::path(command.front()).filename();
   if (command.size() == 1) return program;
+  const std::span words = std::span(command).subspan(1);
+  const auto script = std::ranges::find_if(words, [](auto& it) { return !it.starts_with('-'); });
+  if (script != words.end() && is_executable_script(*script)) {
+    *script = std::filesystem::path(*script).filename();
+  }
   std::string arguments;
-  for (const std::string& word : command.subspan(1)) arguments += word + '\0';
+  for (const std::string& word : words) arguments += word + '\0';
   return fmt::format("{} (arguments with checksum {:x})", program,
                      base::checksum(std::as_bytes(std::span(arguments))));
+}
+
+std::string own_variables_digest(const config::Settings& settings, const config::Key& key) {
+  const Mailbox launcher(settings.mailbox);
+  const os::Environment inherited =
+      launcher.run() == config::RunId::none
+          ? config::environment_of_task()
+          : os::read_environment(launcher.place_of(Mailbox::kEnvironment));
+  return config::variables_digest(os::first_environment(), inherited, settings.may_differ, key);
 }
 
 std::vector<config::HostPort> listening_places(const config::Settings& settings,
@@ -95,7 +123,8 @@ std::vector<config::HostPort> listening_places(const config::Settings& settings,
 JobConfig JobConfig::from_files(const config::Settings& given) {
   const config::Settings settings = with_run(given);
   JobConfig job{.settings = settings, .key = read_key(settings)};
-  if (!settings.programs_differ) job.command = command_digest(os::command_line());
+  if (!settings.programs_differ) job.command = own_command_digest();
+  job.variables = own_variables_digest(settings, job.key);
   if (settings.addresses.empty()) {
     if (settings.shape.size() > 1) {
       throw std::invalid_argument(fmt::format(
@@ -112,6 +141,9 @@ JobConfig JobConfig::from_files(const config::Settings& given) {
   }
   if (settings.job_name.empty())
     job.settings.job_name = config::job_name_from(config::addresses_text(addresses));
+  if (config::is_of_another_program(settings.rejoin, job.program())) {
+    job.settings.run = job.settings.rejoin = config::RunId::none;
+  }
   job.settings.hosts = config::host_names(addresses);
   const config::NodeAddress& own = addresses[index(settings.node())];
   const Map map = settings.first_map();
@@ -167,6 +199,7 @@ AgreedSettings JobConfig::terms() const {
       {"job-name", shortened(settings.job_name)},
       {"programs-differ", settings.programs_differ ? "true" : "false"},
       {kCommand, command},
+      {kVariables, variables},
       {"heartbeat", config::time_text(settings.timeouts.heartbeat)},
       {"evict-silent", settings.timeouts.evicts_silent_nodes ? "true" : "false"},
       {"suspicion-timeout", config::time_text(settings.timeouts.suspicion)}};
@@ -182,6 +215,10 @@ std::optional<std::string> JobConfig::disagreement(const AgreedSettings& theirs,
           "{} runs {}, and {} runs {}. If they are one job all the same, give all of it "
           "--programs-differ, or GRIDCAST_PROGRAMS_DIFFER=true",
           settings.who(), mine, who, found->second);
+    }
+    if (setting == kVariables && found != theirs.end()) {
+      return fmt::format("{} and {} {}", settings.who(), who,
+                         config::explain_variables(mine, found->second));
     }
     return fmt::format("`{}` must be the same everywhere, but {} has {} and {} has {}", setting,
                        settings.who(), mine, who, found == theirs.end() ? "none" : found->second);

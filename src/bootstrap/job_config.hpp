@@ -32,7 +32,10 @@ struct JobConfig {
   // A process handle for each local rank that its leader has woken from standby. It may be empty.
   std::map<Rank, os::Descriptor> woken_ranks = {};
 
-  std::string command = {};  // Its digest, if all processes must have the same.
+  std::string command = {};    // Its digest, if all processes must have the same.
+  std::string variables = {};  // Their digest (config/variables.hpp).
+  // What tells the programs of one script apart, alike on every rank.
+  std::string program() const { return settings.job_name + '\n' + command; }
 
   // From the address file and the key file. A job of one process needs neither.
   static JobConfig from_files(const config::Settings& given);
@@ -56,8 +59,10 @@ struct JobConfig {
   void open_local_socket();
 };
 
-// A program's name and a checksum of its arguments. Its folder may differ from machine to machine.
-std::string command_digest(std::span<const std::string> command);
+// This program's name and a checksum of its arguments. Its folder may differ from machine to
+// machine, and so may that of the `#!` script which it interprets.
+std::string own_command_digest();
+std::string own_variables_digest(const config::Settings& settings, const config::Key& key);
 
 // The numeric addresses on which a node listens.
 std::vector<config::HostPort> listening_places(const config::Settings& settings,

@@ -42,11 +42,14 @@ class Mailbox {
   static constexpr std::string_view kKey = "key";
   static constexpr std::string_view kWaysBack = "ways-back";
   static constexpr std::string_view kGracePeriod = "grace-period";
+  static constexpr std::string_view kEnvironment = "environment";  // That ranks are started with.
+  // It has signalled its ranks, and their grace period runs. They may be saving.
+  static constexpr std::string_view kWarned = "warned";
   // The launcher's too. Ranks then keep a note told_of(), by which their failures are put in order.
   static constexpr std::string_view kSeveralMachines = "several-machines";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-4";  // Before kState.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-5";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 
@@ -78,6 +81,8 @@ class Mailbox {
   config::RunId run() const { return config::parse_run(read(kRun).value_or("")); }
   // How the names of the notes begin by which a rank counts its joins (runtime/stage.hpp).
   static std::string stages(Rank rank) { return "stage-" + std::to_string(rank) + "-"; }
+  // Its script has called join() again, in a way that can never get in.
+  static std::string turned_away(Rank rank) { return stages(rank) + "turned-away"; }
   void remove_all(std::string_view prefix) const;
 
   static std::string joining(Rank rank) { return std::string(kJoining) + std::to_string(rank); }

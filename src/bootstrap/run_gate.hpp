@@ -11,8 +11,7 @@
 // 2. A founder links to a node of a run only if the two had linked as founders. The first map may
 //    still be on its way to it.
 // 3. Founding is all or nothing. A founder keeps to the first process that it links to on each
-// side,
-//    and gives up if another founder takes that one's place, since that may be of the next job.
+//    side, and gives up if another founder takes that one's place: that may be of the next job.
 //
 // A neighbour that has yet to hear of the first map still looks like a founder. So the driver adds:
 //

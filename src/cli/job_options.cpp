@@ -19,7 +19,7 @@ constexpr std::string_view kOfTheLauncher[] = {"rank",  "process",      "address
                                                "state", "window-table", "mailbox"};
 constexpr std::string_view kOfEveryDay[] = {"emulate",  "encrypt", "log",
                                             "settings", "trace",   "grace-period"};
-constexpr std::string_view kOfTheRun[] = {"rejoin", "job-name", "programs-differ"};
+constexpr std::string_view kOfTheRun[] = {"rejoin", "job-name", "programs-differ", "may-differ"};
 // Options in a group whose name ends so are shown only by --help-all.
 constexpr std::string_view kRare = "(rarely needed)";
 constexpr const char* kSwitchType = "[on|off]";

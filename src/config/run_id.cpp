@@ -8,6 +8,32 @@
 #include "config/quantities.hpp"
 
 namespace gridcast::config {
+namespace {
+
+// From the top, a program's run has 8 bits that check the rest, 16 of the program, and 40 of
+// chance.
+constexpr std::uint64_t kCheckBits = 0xffULL << 56;
+constexpr std::uint64_t kProgramBits = 0xffffULL << 40;
+
+RunId with_bits(RunId run, std::uint64_t mask, std::uint64_t bits) {
+  return static_cast<RunId>((static_cast<std::uint64_t>(run) & ~mask) | (bits & mask));
+}
+
+RunId with_check(RunId run) {
+  const std::string rest = run_text(with_bits(run, kCheckBits, 0));
+  return with_bits(run, kCheckBits, base::checksum(std::as_bytes(std::span(rest))));
+}
+
+}  // namespace
+
+RunId run_of_program(RunId run, std::string_view program) {
+  return with_check(
+      with_bits(run, kProgramBits, base::checksum(std::as_bytes(std::span(program)))));
+}
+
+bool is_of_another_program(RunId run, std::string_view program) {
+  return run == with_check(run) && run != run_of_program(run, program);
+}
 
 RunId run_from(std::span<const std::byte> nonces) {
   return static_cast<RunId>(base::checksum(nonces) | 1);

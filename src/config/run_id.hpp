@@ -14,6 +14,12 @@ enum class RunId : std::uint64_t { none };
 // From the founders' random numbers. It is never RunId::none.
 RunId run_from(std::span<const std::byte> nonces);
 
+// The name of a run that was started by hand also says of which program it is. A script's other
+// programs inherit GRIDCAST_REJOIN, and so can tell that it is not meant for them.
+RunId run_of_program(RunId run, std::string_view program);
+// False for a name that is no program's, such as a mistyped one.
+bool is_of_another_program(RunId run, std::string_view program);
+
 std::string run_text(RunId run);  // 16 hexadecimal digits.
 // Throws std::invalid_argument. An empty text is RunId::none.
 RunId parse_run(std::string_view text);

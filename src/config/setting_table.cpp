@@ -278,6 +278,8 @@ constexpr std::array kTable = std::to_array<Setting>({
     // taken for one. Turn it on if they differ on purpose. See journal/decisions/runs-never-mix.md.
     {"programs-differ", "false", "Whether ranks may have different programs or arguments.",
      [](Settings& into, Text text) { into.programs_differ = parse_switch(text); }},
+    {"may-differ", "", "Variables that may differ between machines or ranks, such as `PWD,CUDA_*`.",
+     [](Settings& into, Text text) { into.may_differ = text; }},
     {"listen", "", "A numeric address to listen on, instead of the node's own.", read_listen},
     {"state", "", "A folder in which node N keeps `node-N/`, for people to read.",
      [](Settings& into, Text text) { into.state = text; }},

@@ -57,6 +57,7 @@ struct Settings {
   std::string job_name;
   RunId rejoin = RunId::none;
   bool programs_differ = false;
+  std::string may_differ;
   Duration grace_period{};
   std::string listen;
   std::filesystem::path state;

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "config/quantities.hpp"
-#include "os/command_line.hpp"
 
 namespace gridcast::config {
 namespace {
@@ -64,21 +63,32 @@ constexpr TaskVariables kTaskVariables[] = {
 // How many processes torchrun, Flux, LSF's jsrun, MVAPICH and PALS have started.
 constexpr const char* kOtherCounts[] = {"WORLD_SIZE", "FLUX_JOB_SIZE", "JSM_NAMESPACE_SIZE",
                                         "MV2_COMM_WORLD_SIZE", "PALS_LOCAL_SIZE"};
-// PMIx, PALS, ALPS and LSF's blaunch give a process its number, and do not say of how many.
-constexpr const char* kNumbersWithoutACount[] = {"PMIX_RANK", "PALS_RANKID", "ALPS_APP_PE",
-                                                 "LSF_PM_TASKID"};
 
 // The variable that shows this process to be one of several, or perhaps so. Null if none does.
 const char* sign_of_company() {
   const auto is_set = [](const char* name) { return !variable(name).empty(); };
+  const auto is_one = [](const char* count) { return number_in(count) == 1; };
   for (const char* count : kOtherCounts) {
     if (number_in(count) > 1) return count;
   }
-  for (const TaskVariables& task : kTaskVariables) {
-    if (is_set(task.count)) return number_in(task.count) > 1 ? task.count : nullptr;
+  for (const char* count : {"OMPI_COMM_WORLD_SIZE", "PMI_SIZE"}) {
+    if (number_in(count) > 1) return count;
   }
-  for (const char* number : kNumbersWithoutACount) {
-    if (is_set(number)) return number;
+  // Under mpirun, Slurm counts its daemons.
+  const bool is_mpiruns_only = is_one("OMPI_COMM_WORLD_SIZE") || is_one("PMI_SIZE");
+  if (!is_mpiruns_only && number_in("SLURM_STEP_NUM_TASKS") > 1) return "SLURM_STEP_NUM_TASKS";
+  // These give a process its number, and do not say of how many. Starters nest, so a count of one
+  // settles that only if it is the same starter's.
+  const bool is_sruns_only =
+      is_one("SLURM_STEP_NUM_TASKS") && variable("PMIX_NAMESPACE").starts_with("slurm.pmix.");
+  const std::pair<const char*, bool> numbers[] = {{"PMIX_RANK", is_mpiruns_only || is_sruns_only},
+                                                  {"PMI_RANK", is_one("PMI_SIZE")},
+                                                  {"PALS_RANKID", is_one("PMI_SIZE")},
+                                                  {"PMI_ID", false},
+                                                  {"ALPS_APP_PE", false},
+                                                  {"LSF_PM_TASKID", false}};
+  for (const auto& [number, is_alone] : numbers) {
+    if (is_set(number) && (!is_alone || number_in(number) > 0)) return number;
   }
   // A PBS job's own script is its task 1, and those of pbsdsh come after.
   return number_in("PBS_TASKNUM", 16) > 1 ? "PBS_TASKNUM" : nullptr;
@@ -99,6 +109,26 @@ std::optional<SchedulerTask> this_task() {
                          .job = task.job()};
   }
   return std::nullopt;
+}
+
+os::Environment environment_of_task() {
+  for (const TaskVariables& task : kTaskVariables) {
+    if (number_in(task.count) < 2) continue;
+    os::Environment eldest;
+    for (std::string process = "self";; process = os::parent_of(process)) {
+      os::Environment its = os::first_environment(process);
+      if (its[task.count] != variable(task.count)) return eldest;
+      eldest = std::move(its);
+    }
+  }
+  return {};
+}
+
+void refuse_tasks_without_a_count() {
+  if (variable("PMI_ID").empty()) return;
+  throw std::invalid_argument(
+      "with -pmi-port, mpirun does not say how many tasks it started, so each would run the whole "
+      "grid. Leave that flag out");
 }
 
 void refuse_to_be_one_of_many_lone_jobs(const std::string& program) {

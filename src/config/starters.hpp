@@ -4,6 +4,8 @@
 #include <optional>
 #include <string>
 
+#include "os/command_line.hpp"
+
 namespace gridcast::config {
 
 struct SchedulerTask {
@@ -17,6 +19,10 @@ struct SchedulerTask {
 
 // Nothing, unless this process is one of several that srun or mpirun started together.
 std::optional<SchedulerTask> this_task();
+// The variables of such a task's first process, which may be this one's script. Otherwise none.
+os::Environment environment_of_task();
+// For a launcher that found no others. Throws std::invalid_argument if mpirun may have made some.
+void refuse_tasks_without_a_count();
 
 // For a job of one rank that was given no grid. Throws std::invalid_argument if a starter may have
 // made several such processes, each of which would give a wrong sum without a word.

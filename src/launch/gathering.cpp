@@ -2,8 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
 #include "base/checksum.hpp"
-#include "bootstrap/job_config.hpp"
+#include "config/starters.hpp"
+#include "config/variables.hpp"
+#include "launch/child.hpp"
 #include "os/machine.hpp"
 
 namespace gridcast::launch {
@@ -15,6 +19,16 @@ constexpr std::size_t kReminderTicks = 400;
 
 std::uint64_t digest(const std::string& text) {
   return base::checksum(std::as_bytes(std::span(text)));
+}
+
+// The program counts by its name and its bytes, wherever it lies.
+std::uint64_t digest_less_folder(std::vector<std::string> command) {
+  std::ifstream in(find_program(command.front()), std::ios::binary);
+  command.front() = std::filesystem::path(command.front()).filename();
+  for (std::string block(1 << 20, '\0'); in; command.push_back(std::to_string(digest(block)))) {
+    block.resize(in.read(block.data(), std::ssize(block)).gcount());
+  }
+  return digest(fmt::to_string(fmt::join(command, "\n")));
 }
 
 bool has_not_come(const LauncherStatus& status, std::size_t /*machine*/) {
@@ -38,14 +52,23 @@ LauncherStatus first_status(const JobSpec& job, const JobLayout& layout) {
                                 config::nodes_text(job.map.live_nodes()),
                                 config::links_text(job.map.cuts()), job.ranks_per_node, job.terms)),
       .command = job.terms.empty() ? digest(fmt::to_string(fmt::join(job.program, "\n"))) : 0,
-      .command_less_folder = job.terms.empty() ? digest(bootstrap::command_digest(job.program)) : 0,
+      .command_less_folder =
+          job.terms.empty() && layout.machines.size() > 1 ? digest_less_folder(job.program) : 0,
       .programs_differ = layout.programs_differ,
       .port = digest(fmt::format("{} {}", os::machine_identity(),
                                  layout.machines[layout.self].address.text()))};
 }
 
+std::string launchers_variables(const JobLayout& layout, const config::Key& key) {
+  os::Environment own = os::first_environment();
+  const os::Environment inherited = config::environment_of_task();
+  if (inherited.empty()) own["PWD"] = os::current_folder();
+  return config::variables_digest(own, inherited, layout.may_differ, key);
+}
+
 Gathering::Verdict Gathering::tick() {
   GossipLog& gossip = launcher_.gossip;
+  launcher_.own.variables = digest(gossip.variables());
   launcher_.own.refused_by.assign(gossip.refused_by().begin(), gossip.refused_by().end());
   gossip.stand(launcher_.own);
   const Time due_before = give_up_at_;
@@ -133,14 +156,24 @@ std::string Gathering::differences() const {
         "on {}. Run the same command on every machine",
         first_few(other_jobs));
   }
-  const auto others = launcher_.machines_that(
-      [&](const auto& it, auto) { return it.command_less_folder != own.command_less_folder; });
-  if (others.empty() || std::ranges::all_of(launcher_.statuses(), &LauncherStatus::programs_differ))
-    return "";
-  return fmt::format(
-      "the program or its arguments differ on {}. If they are one job all the same, add "
-      "--programs-differ on every machine. If not, give each job its own --job-name",
-      first_few(others));
+  const auto differ_in = [&](std::uint64_t LauncherStatus::*field) {
+    return launcher_.machines_that([&](const auto& it, auto) { return it.*field != own.*field; });
+  };
+  // One path may hold a build for each kind of machine. Different paths must hold the same bytes.
+  if (const auto others = differ_in(&LauncherStatus::command_less_folder);
+      !others.empty() && !differ_in(&LauncherStatus::command).empty() &&
+      !std::ranges::all_of(launcher_.statuses(), &LauncherStatus::programs_differ)) {
+    return fmt::format(
+        "the program or its arguments differ on {}. If they are one job all the same, add "
+        "--programs-differ on every machine. If not, give each job its own --job-name",
+        first_few(others));
+  }
+  const auto others = differ_in(&LauncherStatus::variables);
+  if (others.empty()) return "";
+  const std::optional<std::string>& theirs = launcher_.gossip.other_variables();
+  return fmt::format("this machine and {} {}", first_few(others),
+                     theirs ? config::explain_variables(launcher_.gossip.variables(), *theirs)
+                            : "differ in their folders or variables, which other launchers name");
 }
 
 std::string Gathering::absence() const {

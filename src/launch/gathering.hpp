@@ -4,10 +4,10 @@
 //
 // 1. A founder keeps to the first life that it hears of on each machine, and takes nothing from one
 //    that has heard of another (GossipLog::is_of_this_gathering).
-// 2. Once it has heard of every machine, and all have its job and command, it says `has_met_all`.
+// 2. Once it has heard of every machine, and all have its job, command and variables
+//    (config/variables.hpp), it says `has_met_all`.
 // 3. Once all have said so, or a peer shows that it has heard so, the run has begun. Its name is
-// made
-//    from the lives, so every founder works out the same one and no machine is special.
+//    made from the lives, so every founder works out the same one and no machine is special.
 // 4. Until then, a founder gives up if any that it has heard of gives up, ends or is replaced.
 //
 // A launcher with --rejoin gossips with no founder. Its Introduction names the run, and any
@@ -19,8 +19,7 @@
 // - A founder enters no run but the one that its own life went into. One that rejoins enters no run
 //   but the one that it named. So neither timing, nor a file, nor a missed stop can mix two jobs.
 // - Every founder of a run had heard of all the others. So one that gave up is never stood in for
-// by
-//   its script's next command, in the eyes of any that had met it.
+//   by its script's next command, in the eyes of any that had met it.
 #pragma once
 
 #include "launch/launcher_context.hpp"
@@ -29,6 +28,8 @@ namespace gridcast::launch {
 
 // The status with which a launcher introduces itself.
 LauncherStatus first_status(const JobSpec& job, const JobLayout& layout);
+
+std::string launchers_variables(const JobLayout& layout, const config::Key& key);
 
 class Gathering {
  public:

@@ -34,11 +34,12 @@ bool same_but_for_beat(LauncherStatus one, const LauncherStatus& other) {
 }  // namespace
 
 GossipLog::GossipLog(asio::io_context& io, const JobLayout& layout, const config::Key& key,
-                     Listener listener)
+                     Listener listener, std::string variables)
     : io_(io),
       layout_(layout),
       key_(key),
       listener_(std::move(listener)),
+      variables_(std::move(variables)),
       acceptor_(io),
       life_(random_life()),
       launcher_statuses_(layout.machines.size()),
@@ -216,6 +217,7 @@ std::map<RunId, std::size_t> GossipLog::runs_of_peers() const {
 void GossipLog::take(Peer& from, const Introduction& who) {
   if (who.machine >= launcher_statuses_.size()) return from.channel->close();
   from.who = who;
+  if (of_this_run(from) && who.variables != variables_) other_variables_ = who.variables;
   start_afresh(from);
 }
 
@@ -240,8 +242,9 @@ void GossipLog::take(Peer& from, Farewell farewell) {
 std::optional<GossipLog::Message> GossipLog::next_for(Peer& peer) {
   if (std::exchange(peer.introduction_due, false)) {
     const LauncherStatus& mine = launcher_statuses_[layout_.self];
-    return Introduction{layout_.self,           life_,    run_,         layout_.rejoin,
-                        layout_.schedulers_job, mine.job, mine.command, mine.port};
+    return Introduction{
+        layout_.self, life_,        run_,      layout_.rejoin, layout_.schedulers_job,
+        mine.job,     mine.command, mine.port, variables_};
   }
   // One that has just come back itself may not have heard yet what that machine had run.
   if (run_ != RunId::none && peer.who && peer.who->run == RunId::none && peer.who->rejoin == run_ &&

@@ -48,7 +48,10 @@ struct Introduction {
   std::uint64_t job = 0;  // and the rest as in its LauncherStatus.
   std::uint64_t command = 0;
   std::uint64_t port = 0;
-  auto fields() { return std::tie(machine, life, run, rejoin, schedulers_job, job, command, port); }
+  std::string variables;  // Too long for a status, which every machine passes on for all.
+  auto fields() {
+    return std::tie(machine, life, run, rejoin, schedulers_job, job, command, port, variables);
+  }
 };
 
 struct LauncherStatus {
@@ -58,6 +61,7 @@ struct LauncherStatus {
   std::uint64_t command = 0;  // Another, of the program and its arguments,
   std::uint64_t command_less_folder = 0;  // and the one that founders must share,
   bool programs_differ = false;           // unless all say this.
+  std::uint64_t variables = 0;            // They must share this one too.
   std::uint64_t port = 0;  // Another, of its address and the running kernel in which it holds that.
   bool has_met_all = false;  // As a founder.
   bool began = false;        // It has started its ranks.
@@ -67,6 +71,7 @@ struct LauncherStatus {
   bool idle = false;
   bool finishing = false;
   bool stopped = false;
+  bool cut_short = false;  // It had an order before it was idle.
   bool any_ended = false;  // Of its processes, so that the others take a census.
   MajorityReport census;
   std::optional<NodeCount> stranded;          // Why it has stopped, if that is why.
@@ -75,9 +80,9 @@ struct LauncherStatus {
   std::vector<std::uint32_t> refused_by;
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
   auto fields() {
-    return std::tie(beat, life, job, command, command_less_folder, programs_differ, port,
-                    has_met_all, began, joining, joined, left, idle, finishing, stopped, any_ended,
-                    census, stranded, order, refused_by, ended_without);
+    return std::tie(beat, life, job, command, command_less_folder, programs_differ, variables, port,
+                    has_met_all, began, joining, joined, left, idle, finishing, stopped, cut_short,
+                    any_ended, census, stranded, order, refused_by, ended_without);
   }
   bool operator==(const LauncherStatus&) const = default;
 };
@@ -90,7 +95,7 @@ class GossipLog {
 
   // Throws runtime::PortTaken if this machine's port cannot be had.
   GossipLog(asio::io_context& io, const JobLayout& layout, const config::Key& key,
-            Listener listener);
+            Listener listener, std::string variables = "");
 
   void publish(std::string line);
   // Another machine sees a standing only after all lines that were published before it.
@@ -107,6 +112,9 @@ class GossipLog {
   bool port_is_closed(std::size_t machine) const;
   // For a founder: whether the one that it has heard of there has given up, ended or been replaced.
   bool has_gone(std::size_t machine) const;
+  // Their digest (config/variables.hpp), and that of a peer that has another, if there is one.
+  const std::string& variables() const { return variables_; }
+  const std::optional<std::string>& other_variables() const { return other_variables_; }
   bool has_another_schedulers_job(std::size_t machine) const;
   // Whether this launcher was frozen for long enough to be lost, and has not been heard since by
   // any that still waited for it.
@@ -218,6 +226,8 @@ class GossipLog {
   const JobLayout& layout_;
   config::Key key_;
   Listener listener_;
+  std::string variables_;
+  std::optional<std::string> other_variables_;
   asio::ip::tcp::acceptor acceptor_;
   std::list<std::shared_ptr<Peer>> peers_;
   std::uint64_t life_;

@@ -1,7 +1,10 @@
 #include "launch/job_files.hpp"
 
+#include <unistd.h>
+
 #include "bootstrap/mailbox.hpp"
 #include "config/key.hpp"
+#include "os/command_line.hpp"
 
 namespace gridcast::launch {
 
@@ -19,6 +22,11 @@ config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout
   } else {
     config::Key::read(given);
     std::filesystem::copy_file(given, key);
+  }
+  std::string variables = "PWD=" + os::current_folder() + '\0';  // The first of a name counts.
+  for (char** entry = environ; *entry != nullptr; ++entry) variables.append(*entry) += '\0';
+  if (!bootstrap::Mailbox(folder).leave(bootstrap::Mailbox::kEnvironment, variables)) {
+    throw std::runtime_error("cannot write in " + folder.string());
   }
   const std::filesystem::path addresses = folder / "addresses";
   config::write_addresses(addresses, layout.addresses);

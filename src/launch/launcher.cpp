@@ -94,7 +94,8 @@ class Launcher::Parts {
         scratch_(std::make_shared<ScratchFolder>(checked_size(layout_))),
         files_(write_job_files(job_, layout_, scratch_->folder())),
         share_(io_, job_, layout_, *scratch_, files_, observer),
-        gossip_log_(io_, layout_, launchers_key(files_), std::bind_front(&Parts::hear, this)),
+        gossip_log_(io_, layout_, launchers_key(files_), std::bind_front(&Parts::hear, this),
+                    launchers_variables(layout_, launchers_key(files_))),
         own_(first_status(job_, layout_)) {
     note_run(layout_.rejoin);
     if (layout_.machines.size() > 1) {
@@ -134,7 +135,7 @@ class Launcher::Parts {
     io_.run();
     signals_.stop_listening();
     ending_.signal = signals_.interruption();
-    if (is_stop(ending_.order) || is_stop(mailbox_.stop_order()) || is_interrupted()) {
+    if (is_stop(own_.order) || is_stop(mailbox_.stop_order()) || is_interrupted()) {
       give_up_on_stalled_readers();
     } else if (job_.spools_output) {
       stay_within_reach_of_stop();
@@ -230,6 +231,7 @@ class Launcher::Parts {
       if (order && (!own_.order || order->precedes(*own_.order))) own_.order = order;
     }
     ending_.order = own_.order;
+    own_.cut_short = own_.cut_short || (own_.order && !own_.idle);
     if (own_.order) stop();
     if (is_interrupted()) return;
     if (!came_back_in_vain()) {
@@ -309,6 +311,9 @@ class Launcher::Parts {
 
   void end_run() {
     ending_.lost = context_.machines_that([](const LauncherStatus& it, auto) { return !it.idle; });
+    // An order that found every machine idle ended nothing, and some may never hear of it.
+    if (is_stop(ending_.order) && ending_.lost.empty() && !context_.any(&LauncherStatus::cut_short))
+      ending_.order.reset();
     ending_.too_late = rejoins_ && !layout_.ranks.empty() && !ending_.order &&
                        (ending_.stranded.empty() || share_.finishing()) && !mailbox_.any_joined();
     for (std::uint32_t machine = 0; machine < layout_.machines.size(); ++machine) {

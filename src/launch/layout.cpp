@@ -210,6 +210,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   const config::Settings given = given_settings(job);
   rejoin = given.rejoin;
   programs_differ = given.programs_differ;
+  may_differ = job.terms.empty() ? given.may_differ : "*";
   if (tasks && rejoin != RunId::none) {
     throw std::invalid_argument("the tasks of srun or mpirun found a run, and cannot --rejoin one");
   }
@@ -219,6 +220,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
       config::given_text(job.settings, "grid").empty()) {
     config::refuse_to_be_one_of_many_lone_jobs(job.program.at(0));
   }
+  if (alone) config::refuse_tasks_without_a_count();
   if (alone) hosts = {"127.0.0.1"};
   if (alone && job.cluster.first_port == 0) {
     addresses = given.listen.empty() ? config::loopback_addresses(nodes)

@@ -34,8 +34,9 @@ struct JobLayout {
   Placement placement;
   std::string job_name;
   std::string schedulers_job;  // Empty unless srun or mpirun started this launcher among others.
-  RunId rejoin = RunId::none;  // These two are the settings.
+  RunId rejoin = RunId::none;  // These three are the settings.
   bool programs_differ = false;
+  std::string may_differ;
   // Debian gives a machine's own name a loopback address, which the others cannot reach.
   bool listen_everywhere = false;
 };

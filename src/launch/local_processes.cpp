@@ -16,6 +16,7 @@
 #include "config/placement_text.hpp"
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
+#include "os/command_line.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -73,6 +74,7 @@ config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout
   texts["placement"] = config::placement_text(layout.placement, job.map.shape());
   texts["rejoin"] = "";  // That was for the launcher, and not for any job that a rank may start.
   if (!job.terms.empty()) texts["programs-differ"] = "true";
+  if (!job.terms.empty()) texts["may-differ"] = layout.may_differ;
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   if (layout.listen_everywhere && config::given_text(job.settings, "listen").empty()) {
     texts.emplace("listen", "0.0.0.0");
@@ -143,6 +145,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   reserved_ports_ = reserve_ports(layout, settings);
   const auto cores = choose_cores(layout.ranks.size(), settings);
   command_ = {find_program(job.program.at(0)), job.program, config::as_variables(texts)};
+  command_.variables["PWD"] = os::current_folder();
   command_.terminal_output = job.terminal_output;
   command_.fixed_addresses = job.fixed_addresses && settings.listen.empty() &&
                              layout.addresses.front().main.host.starts_with("127.");
@@ -477,14 +480,16 @@ void LocalProcesses::restart_after_death(Node& node) {
   clear_for_restart(node);
 }
 
-// The restart waits for a rank that has left, unless that calls join() again.
+// The restart waits for a rank that has left, unless that calls join() again. It waits for all
+// while they may be saving.
 void LocalProcesses::clear_for_restart(Node& node) {
   const bootstrap::Mailbox mailbox(scratch_.folder());
   for (Slot& slot : node.slots) {
     slot.doomed = true;
     if (!slot.child) continue;
-    slot.child->signal(mailbox.read(bootstrap::Mailbox::left(slot.process.number)) ? SIGCONT
-                                                                                   : SIGKILL);
+    const bool is_awaited = mailbox.read(bootstrap::Mailbox::left(slot.process.number)) ||
+                            mailbox.read(bootstrap::Mailbox::kWarned);
+    slot.child->signal(is_awaited ? SIGCONT : SIGKILL);
   }
 }
 
@@ -508,6 +513,26 @@ void LocalProcesses::tend(bool job_finishing) {
     ask_witnesses();
   }
   if (finishing_ && !seeking_latecomers_) end_latecomers();
+  if (finishing_ && !ending_ && times_tended_ % 10 == 0) end_futile_loops();
+}
+
+// Such as `until ./model; do ...`. A script that has only a few programs left is let run to its
+// end.
+void LocalProcesses::end_futile_loops() {
+  constexpr int kMostTimes = 5;
+  const bootstrap::Mailbox mailbox(scratch_.folder());
+  for (auto& [number, node] : nodes_) {
+    for (Slot& slot : node.slots) {
+      if (!slot.child || !mailbox.take(bootstrap::Mailbox::turned_away(slot.process.number)))
+        continue;
+      if (++slot.times_turned_away < kMostTimes) continue;
+      fmt::print(stderr,
+                 "gridcast: ending a script on node {}, which keeps calling join() in a job that "
+                 "has finished\n",
+                 index(number));
+      slot.child->signal(slot.times_turned_away == kMostTimes ? SIGTERM : SIGKILL);
+    }
+  }
 }
 
 void LocalProcesses::follow_the_map(bool on) {

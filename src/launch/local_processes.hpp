@@ -78,6 +78,7 @@ class LocalProcesses {
     bool doomed = false;
     std::optional<Time> held_until = {};  // It has been killed, and that has not been reported yet.
     Exit held = {};                       // How it ended then.
+    int times_turned_away = 0;            // Since the job began to finish.
   };
   struct Node {
     std::vector<Slot> slots;
@@ -114,6 +115,7 @@ class LocalProcesses {
   bool may_yet_fail() const;
   void ask_witnesses();
   void end_latecomers();
+  void end_futile_loops();
   bool has_joined(const Node& node, const engine::Status& status) const;
 
   asio::io_context& io_;

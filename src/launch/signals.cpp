@@ -31,7 +31,10 @@ void Signals::take(int signal) {
   children_ended_ = true;
   if (signal == SIGCHLD) return;
   if (signal == SIGUSR1 || signal == SIGUSR2) {
-    if (launcher_.own.began) return launcher_.processes.pass_on(signal);
+    if (launcher_.own.began) {
+      begin_grace_period();
+      return launcher_.processes.pass_on(signal);
+    }
     return launcher_.tell(observe::signal_name(signal) +
                           " came before any rank had started, and is dropped");
   }
@@ -44,8 +47,17 @@ void Signals::take(int signal) {
   insists ? launcher_.processes.end(SIGKILL) : end_processes(signal);
 }
 
+void Signals::begin_grace_period() {
+  launcher_.mailbox.leave(bootstrap::Mailbox::kWarned);
+  launcher_.at(Time::clock::now() + launcher_.processes.grace_period(),
+               [this, number = ++warnings_] {
+                 if (number == warnings_) launcher_.mailbox.take(bootstrap::Mailbox::kWarned);
+               });
+}
+
 void Signals::end_processes(int signal) {
   if (!sent_.insert(signal).second) return;
+  begin_grace_period();
   launcher_.processes.end(signal);
   if (sent_.size() > 1) return;
   const Time now = Time::clock::now();

@@ -3,6 +3,8 @@
 // SIGUSR1 and SIGUSR2, a scheduler's warnings, are only passed on. SIGTERM, SIGINT and SIGHUP are
 // passed on too, and begin the grace period, after which the processes are killed. A scheduler and
 // mpirun may each send SIGTERM, so only a person's second Ctrl-C cuts that time short.
+//
+// For a grace period after any of these, a rank's end does not kill its node's other ranks.
 #pragma once
 
 #include <asio/signal_set.hpp>
@@ -28,12 +30,14 @@ class Signals {
 
  private:
   void await_next();
+  void begin_grace_period();
   void say_if_any_run(const std::string& news) const;
 
   const LauncherContext& launcher_;
   asio::signal_set set_;
   std::set<int> sent_;
   int interruption_ = 0;
+  int warnings_ = 0;
   bool children_ended_ = false;
 };
 

@@ -61,6 +61,7 @@ Duration delay_to_save(Epoch epoch, NodeId node) {
 Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& commands,
                Inbox& inbox)
     : settings_(job.settings),
+      program_(job.program()),
       own_wires_(job.own_wires),
       woken_ranks_(std::exchange(job.woken_ranks, {})),
       poller_(poller),
@@ -250,7 +251,7 @@ void Driver::enter_run(const membership::Event& event) {
   if (run_ == config::RunId::none) {
     if (!is_first_map) return refuse(kRunBeganWithout);
     const std::uint64_t nonce = node_->map_nonce();
-    run_ = config::run_from(std::as_bytes(std::span(&nonce, 1)));
+    run_ = config::run_of_program(config::run_from(std::as_bytes(std::span(&nonce, 1))), program_);
     connector_.name_run(run_);
   }
   // A machine that comes back may have only spares, whose join() does not return to say this.

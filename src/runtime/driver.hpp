@@ -90,6 +90,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   bootstrap::AdminReply serve(const bootstrap::AdminRequest& request) override;
 
   const config::Settings& settings_;
+  std::string program_;
   const std::set<Direction>& own_wires_;
   std::map<Rank, os::Descriptor> woken_ranks_;  // Those that have yet to attach.
   os::Poller& poller_;

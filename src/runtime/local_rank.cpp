@@ -253,7 +253,10 @@ class LocalRank final : public NodeClient {
   }
 
   void lose_leader() {
-    if (!closing_) die_with_node(settings_, "its node's leader has ended");
+    if (!closing_ && listening_) {
+      operations_.notify(die_unless_warned(settings_, "its node's leader has ended"));
+      halted_ = true;
+    }
     listening_ = false;
   }
 

@@ -5,10 +5,13 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstring>
+#include <thread>
 
+#include "bootstrap/mailbox.hpp"
 #include "config/log.hpp"
 #include "os/forks.hpp"
 #include "os/move_all.hpp"
@@ -152,6 +155,17 @@ std::optional<base::Bytes> LocalRankSocket::receive_bytes() {
 bool is_last(const engine::Notice& notice) {
   return std::holds_alternative<engine::Left>(notice) ||
          std::holds_alternative<engine::Refused>(notice);
+}
+
+engine::Refused die_unless_warned(const config::Settings& settings, const std::string& why) {
+  // A scheduler signals all processes at once, so a rank may end before its launcher has run.
+  constexpr Duration kLaunchersLag = std::chrono::milliseconds(40);
+  const std::filesystem::path note =
+      bootstrap::Mailbox(settings.mailbox).place_of(bootstrap::Mailbox::kWarned);
+  const auto is_warned = [&] { return ::access(note.c_str(), F_OK) == 0; };
+  if (!note.empty() && !is_warned()) std::this_thread::sleep_for(kLaunchersLag);
+  if (!is_warned()) die_with_node(settings, why);
+  return {why};
 }
 
 void die_with_node(const config::Settings& settings, const std::string& why) {

@@ -112,5 +112,8 @@ bool is_last(const engine::Notice& notice);
 
 // A fault hits all of a node's ranks: when one has died, the others follow.
 [[noreturn]] void die_with_node(const config::Settings& settings, const std::string& why);
+// Likewise, but it returns while the launcher's grace period runs, since the rank may be saving.
+// The caller must then give up the node for good, and tell its rank with this notice.
+engine::Refused die_unless_warned(const config::Settings& settings, const std::string& why);
 
 }  // namespace gridcast::runtime

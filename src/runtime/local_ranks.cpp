@@ -171,7 +171,7 @@ void LocalRanks::take_result(Slot slot, const OperationResult& result) {
 }
 
 void LocalRanks::lose_rank(Slot slot) const {
-  die_with_node(settings_, fmt::format("{} has ended", settings_.who(slot)));
+  throw die_unless_warned(settings_, fmt::format("{} has ended", settings_.who(slot)));
 }
 
 // The rank's process should end first, so that the launcher blames it and lets it finish its exit.
@@ -190,12 +190,13 @@ void LocalRanks::halt_for(Slot slot) {
     if (files[1].revents != 0) break;
     line.receive<ToNode>();
   }
-  die_with_node(settings_, fmt::format("{} has exited with a call open", settings_.who(slot)));
+  throw die_unless_warned(settings_,
+                          fmt::format("{} has exited with a call open", settings_.who(slot)));
 }
 
 void LocalRanks::lose_buffer(Slot slot) const {
-  die_with_node(settings_, fmt::format("a buffer of {} is out of reach: {}", settings_.who(slot),
-                                       std::strerror(errno)));
+  throw die_unless_warned(settings_, fmt::format("a buffer of {} is out of reach: {}",
+                                                 settings_.who(slot), std::strerror(errno)));
 }
 
 Payload LocalRanks::read(Slot slot, Address address, std::size_t size) {

@@ -63,22 +63,33 @@ class NodeLeader final : public NodeClient {
   enum class Stop : std::uint8_t { done, for_a_signal };
 
   bool is_halted() const { return halted_ || silenced_in == process_; }
-  bool running() const { return !is_halted() && driver_ && driver_->running(); }
+  bool running() const { return !is_halted() && !lost_ && driver_ && driver_->running(); }
 
   // An exception in these two may leave the node half changed. It must end the process before the
   // progress lock is let go, or the progress thread would drive that node for a moment more.
-  void work() noexcept {
+  void work() noexcept try {
     const os::StandardArithmetic arithmetic;
     poller_.run_tasks();
     driver_->work();
     driver_->set_timer();
+  } catch (engine::Refused& loss) {
+    lose_node(std::move(loss));
   }
 
-  void wait_and_work(Time latest) noexcept {
+  void wait_and_work(Time latest) noexcept try {
     base::WorkingSet set;
     set.add(inbox_);
     set.add(poller_, driver_);
     driver_->wait_and_work(latest, set);
+  } catch (engine::Refused& loss) {
+    lose_node(std::move(loss));
+  }
+
+  // A local rank has ended, and this one is spared (die_unless_warned). The node is never driven
+  // again, and to its neighbours it dies.
+  void lose_node(engine::Refused loss) {
+    lost_ = std::move(loss);
+    poller_.post([] {});
   }
 
   Stop drive_until(Time latest) {
@@ -108,7 +119,11 @@ class NodeLeader final : public NodeClient {
   void keep_driving() {
     const os::ShortSlices short_slices;
     std::unique_lock progress_lock(progress_lock_);
-    driver_->start();
+    try {
+      driver_->start();
+    } catch (engine::Refused& loss) {
+      lose_node(std::move(loss));
+    }
     has_started_ = true;
     while (running()) {
       driver_->set_timer();
@@ -118,8 +133,9 @@ class NodeLeader final : public NodeClient {
       if (running()) wait_and_work(Time());
     }
     if (is_halted()) return;
-    driver_->finish();
+    if (!lost_) driver_->finish();
     driver_.reset();
+    if (lost_) inbox_.put(*lost_);  // Only now are the buffers and operations out of use.
   }
 
   const pid_t process_ = ::getpid();
@@ -135,6 +151,7 @@ class NodeLeader final : public NodeClient {
   std::mutex progress_lock_;
   std::atomic<bool> has_started_ = false;
   std::atomic<bool> halted_ = false;
+  std::optional<engine::Refused> lost_;  // Under the progress lock.
   std::unique_ptr<Driver> driver_;
   std::thread thread_;
 };

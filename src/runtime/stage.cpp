@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "bootstrap/job_config.hpp"
 #include "config/addresses.hpp"
 #include "gridcast/gridcast.hpp"
 
@@ -45,12 +46,26 @@ Stage::Stage(const config::Settings& settings)
   OwnNotes& own = OwnNotes::all();
   while (own.has(note("joined")) || launcher_.read(note("joined"))) ++number_;
   if (own.has(note("begun")) || launcher_.run() == config::RunId::none) return;
-  if (launcher_.read(note("begun"))) {
+  if (!has_joined_before()) {  // An earlier program that was killed or evicted left these behind.
+    launcher_.take(bootstrap::Mailbox::member(settings.process));
+    launcher_.take(bootstrap::Mailbox::outsider(settings.process));
+  }
+  const auto turn_away = [&](const std::string& why) {
+    launcher_.leave(bootstrap::Mailbox::turned_away(settings.process));
     throw JoinError(fmt::format(
-        "an earlier program of {} began its join() number {} and never got in, so this one "
-        "cannot tell which of the others' programs it belongs with. Give each program its own "
-        "GRIDCAST_JOB_NAME, and use --restarts to try one again",
-        settings.who(), number_ + 1));
+        "an earlier program of {} {}, so this one cannot tell which of the others' programs it "
+        "belongs with. Give each program its own GRIDCAST_JOB_NAME, and use --restarts to try one "
+        "again",
+        settings.who(), why));
+  };
+  if (launcher_.read(note("begun"))) {
+    turn_away(fmt::format("began its join() number {} and never got in", number_ + 1));
+  }
+  const config::Key any_key(std::as_bytes(std::span(name_)));
+  command_note_ = name_ + config::job_name_from(bootstrap::own_command_digest() +
+                                                bootstrap::own_variables_digest(settings, any_key));
+  if (!own.has(command_note_) && launcher_.read(command_note_)) {
+    turn_away("has joined with this very command before");
   }
   if (!launcher_.leave(note("begun"))) {
     throw JoinError(fmt::format("cannot make a file in {}, where the launcher counts each join()",
@@ -64,6 +79,8 @@ bool Stage::has_joined_before() { return OwnNotes::all().has(kAnyJoined); }
 // If the note cannot be left, the next program is refused, which is safe.
 void Stage::note_joined() const {
   launcher_.leave(note("joined"));
+  if (!command_note_.empty()) launcher_.leave(command_note_);
+  OwnNotes::all().add(command_note_);
   OwnNotes::all().add(note("joined"));
   OwnNotes::all().add(kAnyJoined);
 }

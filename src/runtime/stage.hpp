@@ -7,6 +7,9 @@
 //
 // A program that began a stage and never got in leaves the count in doubt: the next may be its
 // second try, or the one after it. So no other process begins a stage after that.
+//
+// A program that fails before join() is not counted, and only its command tells it from the next.
+// So a script may not repeat a command, with the same variables, under one `job-name`.
 #pragma once
 
 #include "bootstrap/mailbox.hpp"
@@ -29,6 +32,7 @@ class Stage {
 
   bootstrap::Mailbox launcher_;
   std::string name_;
+  std::string command_note_;
   std::uint32_t number_ = 0;
 };
 

@@ -30,6 +30,10 @@ add_library(fork_fails MODULE libraries/fork_fails.cpp)
 set_target_properties(fork_fails PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(fork_fails PRIVATE ${CMAKE_DL_LIBS})
 
+add_library(fork_kills MODULE libraries/fork_kills.cpp)
+set_target_properties(fork_kills PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(fork_kills PRIVATE ${CMAKE_DL_LIBS})
+
 # Programs and a library that carry libstdc++, or the unwinder too.
 execute_process(COMMAND ${CMAKE_CXX_COMPILER} -print-file-name=libstdc++.a
                 OUTPUT_VARIABLE static_cpp_library OUTPUT_STRIP_TRAILING_WHITESPACE)

@@ -312,8 +312,6 @@ class HalfUnderALauncher(JobTest):
     def test_nor_if_the_cut_itself_began_with_resets(self):
         self.assertNotIn("this machine rejoins", self.next_job_after_resets(heals=False))
 
-    @unsanitized
-
     def test_nor_does_a_majority_that_missed_a_stop_take_in_the_next_job(self):
         def on(machine, *flags, **options):
             return self.launch("--grid", "3x1", "--evict-silent=false", *self.cluster(machine, 3), *flags, f"--event-log=events-{machine}",

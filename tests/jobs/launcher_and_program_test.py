@@ -99,7 +99,7 @@ class ProgramsInTurn(JobTest):
     def test_the_second_may_do_without_a_node_that_has_finished(self):
         # The cut holds up each first map for `suspicion-timeout`.
         (self.folder / "enough").touch()
-        script = f'"$0"; {self.until_all_are_out(9)}; [ $GRIDCAST_RANK = 8 ] || GRIDCAST_DEAD=8 exec "$0"'
+        script = f'"$0"; {self.until_all_are_out(9)}; [ $GRIDCAST_RANK = 8 ] || GRIDCAST_DEAD=8 TURN=2 exec "$0"'
         job = self.launch("--grid", "3x3", "--silent-cut", "0-1", "--suspicion-timeout", "8s", "--",
                           "sh", "-c", script, self.program("sums_its_input"))
         self.assertIn("the sum is 8\n", self.assertEnds(job))
@@ -120,20 +120,13 @@ class ProgramsInTurn(JobTest):
     def test_a_crash_that_was_made_good_is_not_blamed_if_the_second_cannot_begin(self):
         job = self.with_rank_2_crashed("exit 9", f"""
             "$0"; {self.until_all_are_out(3)}; [ $GRIDCAST_RANK = 2 ] && exit 0
-            [ $GRIDCAST_RANK = 0 ] && exec "$0"; until [ -e fail ]; do sleep 0.05; done; exit 7""", "--restarts", 1)
+            [ $GRIDCAST_RANK = 0 ] && TURN=2 exec "$0"; until [ -e fail ]; do sleep 0.05; done; exit 7""", "--restarts", 1)
         wait_until(lambda: job.output().count("[2] joined") == 2, "the restart")
         (self.folder / "enough").touch()
         self.wait_for_ends(2)
         (self.folder / "fail").touch()
         self.assertIn("some ranks have finished", self.assertEnds(job, 7))
 
-    # journal/bugs/finished-job-waits-for-a-join.md
-    @known_issue(
-        "delay",
-        trigger="A wrapper starts a killed or evicted program again after the other ranks have "
-                "finished.",
-        effect="The job waits for `start-timeout` before it fails.",
-        way_round="`gridcast stop`.")
     def test_one_that_its_wrapper_runs_again_does_not_wait_for_a_finished_job(self):
         job = self.with_rank_2_crashed("echo killed; until [ -e again ]; do sleep 0.05; done", 'exec "$0"')
         job.must_say("[2] killed")

@@ -449,7 +449,7 @@ class WaitingToJoinAFinishedJob(JobTest):
 
     def with_a_second_program_that_one_rank_skips(self, rank, ranks_per_node):
         script = f""""$0" return; touch out-$GRIDCAST_RANK; until [ $(ls -d out-* | wc -l) = {3 * ranks_per_node} ]; do sleep 0.05; done
-                     [ $GRIDCAST_RANK = {rank} ] && exec echo skips; exec "$0" return"""
+                     [ $GRIDCAST_RANK = {rank} ] && exec echo skips; TURN=2 exec "$0" return"""
         job = self.launch("--grid", "3x1", "--ranks-per-node", ranks_per_node, *self.flags, "--", "sh", "-c", script, self.program("ends_with_zero"))
         job.must_say("skips")
         return job

@@ -206,7 +206,7 @@ class Stages(JobTest):
 
 class StartedByHand(JobTest):
     def without_node_2(self, **settings: object) -> Ranks:
-        job = self.ranks([self.program("sums_its_input")], "1x3", state="state", **settings).start()
+        job = self.ranks([self.program("sums_its_input")], "1x3", state="state", may_differ="INPUT", **settings).start()
         job.must_say(range(job.size), "joined")
         for rank in range(job.size * 2 // 3, job.size):
             job[rank].end()
@@ -237,7 +237,7 @@ class StartedByHand(JobTest):
 
     def test_a_founder_gives_up_if_its_neighbour_is_replaced(self) -> None:
         (self.folder / "enough").touch()
-        job = self.ranks([self.program("sums_its_input")], "1x3", log="debug").start([0, 1])
+        job = self.ranks([self.program("sums_its_input")], "1x3", log="debug", may_differ="INPUT").start([0, 1])
         job.must_say([0], "a line to the east")
         job[1].end()
         job.start([1, 2], NEXT_JOB)

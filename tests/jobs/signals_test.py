@@ -50,5 +50,35 @@ class ASignalToTheLauncher(JobTest):
         self.assertEqual(self.assertEnds(job, 143).count("] saved"), 4)
 
 
+class ARankThatIsStillSaving(JobTest):
+    """Each node has three ranks. One saves at once and ends, and the others only once `saved` exists."""
+
+    def check_that_all_save(self, warning: signal.Signals, ending: str, *flags: object, others: str = "idle") -> None:
+        for first in 0, 2:
+            (self.folder / "saved").unlink(missing_ok=True)
+            job = self.launch("--grid", "1x3", "--ranks-per-node", 3, "--grace-period", "3600s", *flags,
+                              "--event-log=events", "--", self.program("saves_when_warned"), first, ending, others)
+            wait_until(lambda: job.output().count("] joined") == 9, "the job")
+            job.signal(warning)
+            wait_until(lambda: (self.folder / "events").read_text().count('"end"') >= 3, "the first to end")
+            job.exit_code(0.5)
+            (self.folder / "saved").touch()
+            self.assertIsNotNone(job.exit_code(), job.output())
+            self.assertEqual(job.output().count("] saved"), 9, job.output())
+
+    def test_outlives_its_nodes_others_after_sigterm_however_they_end(self) -> None:
+        for ending in "exit", "raise":
+            self.check_that_all_save(signal.SIGTERM, ending)
+
+    def test_outlives_its_nodes_others_after_sigusr1(self) -> None:
+        self.check_that_all_save(signal.SIGUSR1, "exit")
+
+    def test_is_awaited_by_a_restart_after_sigusr1(self) -> None:
+        self.check_that_all_save(signal.SIGUSR1, "exit", "--restarts", 1)
+
+    def test_is_let_out_of_its_call_with_evicted(self) -> None:
+        self.check_that_all_save(signal.SIGTERM, "exit", others="calling")
+
+
 if __name__ == "__main__":
     main()

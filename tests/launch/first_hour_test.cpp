@@ -27,14 +27,29 @@ TEST_F(FirstHour, ProcessesOfMpirunOrSrunAreToldHowToBeOneJob) {
 }
 
 TEST_F(FirstHour, AProcessThatIsNotToldHowManyWereStartedDoesNotRunAlone) {
-  for (const std::string sign :
-       {"PMIX_RANK=0", "PALS_RANKID=0", "LSF_PM_TASKID=1", "PBS_TASKNUM=0000000A"}) {
-    for (const char* command : {" $rank p", " gridcast run -- $rank p"}) {
+  for (const std::string sign : {"PMIX_RANK=0", "PMIX_RANK=3", "PALS_RANKID=0", "PMI_ID=0",
+                                 "PMI_RANK=3", "LSF_PM_TASKID=1", "PBS_TASKNUM=0000000A"}) {
+    for (const char* command :
+         {" $rank p", " gridcast run -- $rank p", " SLURM_STEP_NUM_TASKS=1 $rank p"}) {
       EXPECT_THAT(with_rank(sign + command).output, AllOf(HasSubstr(sign), Not(HasSubstr("done"))));
     }
     EXPECT_EQ(with_rank(sign + " GRIDCAST_GRID=1x1 $rank p").output, "done\n");
   }
   EXPECT_EQ(with_rank("PBS_TASKNUM=1 $rank p").output, "done\n");
+}
+
+TEST_F(FirstHour, OnlyTheStarterThatGaveANumberCanSayThatItIsAlone) {
+  for (const std::string alone :
+       {"PMIX_RANK=0 OMPI_COMM_WORLD_SIZE=1", "PMI_RANK=0 PMI_SIZE=1",
+        "PMIX_RANK=0 PMIX_NAMESPACE=slurm.pmix.7.0 SLURM_STEP_NUM_TASKS=1"}) {
+    EXPECT_EQ(with_rank(alone + " $rank p").output, "done\n");
+    EXPECT_THAT(with_rank(alone + " PMIX_RANK=1 $rank p").output, HasSubstr("PMIX_RANK=1"));
+  }
+}
+
+TEST_F(FirstHour, LaunchersThatAreNotToldHowManyWereStartedDoNotEachRunTheWholeGrid) {
+  EXPECT_THAT(with_rank("PMI_ID=0 PMI_PORT=host:1 gridcast run --grid 1x2 -- $rank p").output,
+              AllOf(HasSubstr("-pmi-port"), Not(HasSubstr("done"))));
 }
 
 TEST_F(FirstHour, APlainMpiProgramIsToldThatItsCopiesAreNotOneJob) {
