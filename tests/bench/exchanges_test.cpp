@@ -52,6 +52,19 @@ TEST(exchange_step, a_restarted_node_goes_on_with_the_digests_of_a_run_without_f
             digests(rehearse(workload_text("shape = '3x4'", steps, "", 4)).timesteps.at(3)));
 }
 
+TEST(exchange_step, patterns_outlive_takeovers_with_the_digests_of_a_run_without_faults) {
+  const char* faults = R"({kind = 'kill', nodes = [1], timestep = 1, after = '1ms'},
+                          {kind = 'kill', nodes = [8], timestep = 2})";
+  for (const char* grid : {"shape = '3x4', spares = 'column', ranks_per_node = 2",
+                           "shape = '4x4', spares = [2, 5]", "shape = '4x3', spares = 3"}) {
+    const Result calm = rehearse(workload_text(grid, kEveryExchange, "", 4));
+    const Result struck = rehearse(workload_text(grid, kEveryExchange, faults, 4));
+    EXPECT_TRUE(struck.promises_held()) << grid;
+    EXPECT_EQ(struck.maps.back().map.holders().moves().size(), 2U) << grid;
+    EXPECT_EQ(digests(struck.timesteps.at(3)), digests(calm.timesteps.at(3))) << grid;
+  }
+}
+
 TEST(exchange_step, a_flipped_bit_in_the_last_message_is_a_wrong_result) {
   const auto run = [](Communicator& on, const Call& call) {
     Outcome outcome = on.run(call);
