@@ -83,6 +83,7 @@ class Record:
         output = (folder / "output").read_text(errors="replace").splitlines()
         self.lines["logged"] = output
         self.lines["logged_wait"] = [line for line in output if "wait for a majority" in line]
+        self.lines["logged_no_spare"] = [line for line in output if "no spare is left" in line]
         self.lines["logged_stranding"] = [line for line in output if "no majority can ever form again" in line]
         everything = collections.defaultdict(Collective)
         for call in self.calls:

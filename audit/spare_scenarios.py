@@ -118,7 +118,7 @@ SMALL = [
         spares=(11,),
         settings=SLOW,
         splits="rows,columns,odd",
-        expects=CHANGES,
+        expects=(*CHANGES, "logged_no_spare"),
         faults=kill(2, 0) + kill(4, 5) + kill(6, 6) + restart(9, 0, disk="stale") + restart(11, 6),
     ),
     Scenario(

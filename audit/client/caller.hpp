@@ -185,11 +185,8 @@ class AuditCaller {
     return ranks;
   }
 
-  // A rank that comes back finds a subgroup under the world, and not under its true parent.
   static std::string id_of(const Communicator& comm) {
-    std::string name = comm.name();
-    if (const auto leaf = name.find("/sub"); leaf != name.npos) name = "world" + name.substr(leaf);
-    return name + "@" + std::to_string(comm.world_rank(0));
+    return comm.name() + "@" + std::to_string(comm.world_rank(0));
   }
 
   // Most requests make no copies, since those would hide a write that came too early or too late.
