@@ -1,0 +1,28 @@
+// Gridcast, as the library under test of collectives.cpp.
+#pragma once
+
+#include <cstdio>
+#include <cstdlib>
+#include <span>
+
+#include "gridcast/gridcast.hpp"
+
+class World {
+ public:
+  int rank() const { return all_.rank(); }
+  int size() const { return all_.size(); }
+  void barrier() { demand(all_.barrier()); }
+  void broadcast(std::span<double> data) { demand(all_.broadcast(data, 0)); }
+  void allreduce(std::span<double> mine, std::span<double> total) {
+    demand(all_.allreduce(mine, total, gridcast::Op::sum));
+  }
+
+ private:
+  static void demand(const gridcast::Outcome& outcome) {
+    if (outcome) return;
+    std::fprintf(stderr, "%s\n", outcome.message().c_str());
+    std::_Exit(EXIT_FAILURE);
+  }
+
+  gridcast::Communicator all_ = gridcast::join();
+};
