@@ -256,6 +256,9 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start_with(gridcast_comm* comm,
                                                        const gridcast_call* call,
                                                        size_t context_bytes, unsigned flags,
                                                        gridcast_request** request);
+/* Likewise for gridcast_run(), which refuses such operations in a program with several threads. */
+GRIDCAST_NODISCARD gridcast_status gridcast_run_with(gridcast_comm* comm, const gridcast_call* call,
+                                                     size_t context_bytes, unsigned flags);
 
 /* For a wrapper with checks of its own: makes `call` fail on every rank with GRIDCAST_REFUSED.
  * Leave out its buffers unless both are real memory. With a `request` it only starts. */

@@ -7,15 +7,20 @@
 //   custom<double>([](double a, double b, const auto& w) { ... }, weights)     owns a copy
 //   custom<double>([&](double a, double b) { ... }).borrowing()                says that it borrows
 //
-// Any other is `refused`. A blocking call takes them all. What an operation borrows, globals
-// included, must stay unchanged until the outcome, as in MPI.
+// Any other is `refused`. So it is by a blocking call, if the program has other threads that run
+// on. What an operation borrows, globals included, must stay unchanged until the outcome, as in
+// MPI.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <concepts>
 #include <memory>
+#include <optional>
 #include <ranges>
 #include <span>
 #include <string>
+#include <tuple>
 #include <type_traits>
 #include <typeinfo>
 
@@ -37,16 +42,29 @@ constexpr bool kCapturesNothing =
     std::is_empty_v<Operation> ||
     std::is_function_v<std::remove_pointer_t<std::decay_t<std::unwrap_reference_t<Operation>>>>;
 
-// Whether a copy is seen to refer to the original's memory. The members of a struct cannot be seen.
+// A bit_cast is no constant expression if any member is a pointer, a reference or a union.
 template <class T>
-constexpr bool refers_elsewhere() {
-  if constexpr (std::ranges::range<T>) {
-    return std::ranges::view<T> || refers_elsewhere<std::ranges::range_value_t<T>>();
-  } else {
-    return (std::is_pointer_v<T> && !kCapturesNothing<T>) || std::input_iterator<T> ||
-           !std::is_same_v<std::unwrap_reference_t<T>, T>;
-  }
-}
+concept MadeOfNumbers = std::is_trivially_copyable_v<T> && requires {
+  typename std::bool_constant<(static_cast<void>(std::bit_cast<T>(std::array<char, sizeof(T)>{})),
+                               true)>;
+};
+
+// Whether a copy is known to share no memory with its original.
+template <class T>
+constexpr bool kOwnsItsValues = std::is_arithmetic_v<T> || kCapturesNothing<T> || MadeOfNumbers<T>;
+template <class... Parts>
+constexpr bool kAllOwn = (kOwnsItsValues<std::remove_cv_t<Parts>> && ...);
+template <std::ranges::range Container>
+requires requires { typename Container::allocator_type; }
+constexpr bool kOwnsItsValues<Container> = kAllOwn<std::ranges::range_value_t<Container>>;
+template <class Element, std::size_t kSize>
+constexpr bool kOwnsItsValues<std::array<Element, kSize>> = kAllOwn<Element>;
+template <class First, class Second>
+constexpr bool kOwnsItsValues<std::pair<First, Second>> = kAllOwn<First, Second>;
+template <class... Parts>
+constexpr bool kOwnsItsValues<std::tuple<Parts...>> = kAllOwn<Parts...>;
+template <class Value>
+constexpr bool kOwnsItsValues<std::optional<Value>> = kAllOwn<Value>;
 
 template <class T>
 constexpr bool kIsInteger =
@@ -122,19 +140,13 @@ void combine_each(void* into, const void* from, std::size_t count, const Operati
   }
 }
 
-// Such a range does not own its elements, or cannot be copied as a whole.
-template <class Table>
-concept CopiedByElement = std::ranges::view<Table> || std::is_array_v<Table> ||
-    std::is_same_v<Table, std::initializer_list<typename Table::value_type>>;
-
 template <class Table>
 auto copy_of_table(const Table& table) {
-  if constexpr (CopiedByElement<Table>) {
+  if constexpr (std::ranges::common_range<const Table> && !kOwnsItsValues<Table>) {
     using Element = std::ranges::range_value_t<Table>;
-    static_assert(!refers_elsewhere<Element>(), "give custom() the values, not pointers to them");
-    return std::make_shared<const std::vector<Element>>(std::begin(table), std::end(table));
+    return std::make_shared<const std::vector<Element>>(std::ranges::begin(table),
+                                                        std::ranges::end(table));
   } else {
-    static_assert(!refers_elsewhere<Table>(), "give custom() the values, not pointers to them");
     return std::make_shared<const Table>(table);
   }
 }
@@ -142,6 +154,9 @@ auto copy_of_table(const Table& table) {
 // The result's type is its signature, so it must not depend on the form in which the table came.
 template <class T, class Operation, class Table>
 auto with_table(const Operation& operation, std::shared_ptr<const Table> table) {
+  static_assert(kOwnsItsValues<Table>,
+                "give custom() the values, not pointers to them: numbers, structs of numbers, or "
+                "containers, pairs and tuples of those");
   return [operation, table = std::move(table)](void* into, const void* from, std::size_t count) {
     combine_each<T>(into, from, count, operation, *table);
   };
@@ -234,8 +249,9 @@ Reduction<T> custom(Operation operation, std::string signature = {}) {
 }
 
 // Likewise for `T operation(T, T, const Table&)`, which is given a copy of `table` that is made
-// now. The table is a number, a struct or a container. A std::span or a plain array is copied into
-// a std::vector. What a struct's members point to is borrowed. Tables are not compared either.
+// now. The table is made of numbers, structs of numbers, containers, pairs, tuples and optionals.
+// Any other range, such as a std::span, is copied into a std::vector. Tables are not compared
+// either.
 template <class T, class Operation, class Table>
 requires(!std::convertible_to<const Table&, std::string> ||
          !std::invocable<Operation, T&, T&>) Reduction<T> custom(Operation operation,

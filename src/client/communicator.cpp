@@ -33,34 +33,42 @@ CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Cal
           session.hosts_node()};
 }
 
+// The drop-in keeps the rules of MPI: its operations borrow, and take no turns.
+enum class Caller : std::uint8_t { goes_on, waits, drop_in };
+
+// The program runs on beside a request, and its other threads beside a blocking call. Either may
+// destroy what the operation refers to.
+void check_ownership(const Call& call, Caller caller, const client::Session& session) {
+  if (!call.runs_combine() || call.combine.suits_requests()) return;
+  if (caller == Caller::goes_on) {
+    throw std::invalid_argument(
+        "a request's operation must own what it uses: give a function or lambda that captures "
+        "nothing, or have a table copied by custom<T>(f, table), or write custom<T>(f).borrowing() "
+        "if all that it uses outlives the request");
+  }
+  if (caller == Caller::waits && session.has_other_threads()) {
+    throw std::invalid_argument(
+        "in a program with several threads, an operation must own what it uses: capture nothing, "
+        "or write custom<T>(f, table), or custom<T>(f).borrowing() if all that it uses outlives "
+        "the call. In C, see gridcast_run_with()");
+  }
+}
+
 Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be_packed,
-              bool takes_turns = true) {
+              Caller caller) {
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
+    check_ownership(call, caller, *handle.session);
     pending.buffers = buffers_for(checked, may_be_packed, style, *handle.session);
     pending.combine = call.combine.function();
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();
     checked.issue.output = address_of(pending.buffers.node_output().data());
     checked.issue.combine = address_of(&pending.combine);
-    checked.issue.takes_turns = takes_turns;
+    checked.issue.takes_turns = caller != Caller::drop_in;
     return std::move(checked.issue);
   };
   return post(handle, call, prepare, style, may_be_packed);
-}
-
-// The program runs on beside a request, and may destroy what its operation refers to.
-Request begin_request(CommHandle& handle, const Call& call, CallStyle style, bool may_be_packed) {
-  if (!call.runs_combine() || call.combine.suits_requests() || !call.refusal.empty()) {
-    return begin(handle, call, style, may_be_packed);
-  }
-  const auto refuse = [](PendingCall& /*pending*/) -> engine::CollectiveArgs {
-    throw std::invalid_argument(
-        "a request's operation must own what it uses: give a function or lambda that captures "
-        "nothing, or have a table copied by custom<T>(f, table), or write custom<T>(f).borrowing() "
-        "if all that it uses outlives the request");
-  };
-  return post(handle, call, refuse, style, may_be_packed);
 }
 
 }  // namespace
@@ -101,15 +109,13 @@ Outcome Communicator::run(const Call& call) { return run_with(call, false); }
 Request Communicator::start_with(const Call& call, bool may_be_packed) {
   const bool copies =
       !call.zero_copy && !handle_->zero_copy && handle_->session->can_copy_buffers();
-  return begin_request(*handle_, call,
-                       copies ? CallStyle::copying_request : CallStyle::zero_copy_request,
-                       may_be_packed);
+  return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::zero_copy_request,
+               may_be_packed, Caller::goes_on);
 }
 
-// To the program this is a blocking call, so it takes any operation.
 Request Communicator::start_out_of_turn(const Call& call) {
   return begin(*handle_, call, CallStyle::zero_copy_request, /*may_be_packed=*/false,
-               /*takes_turns=*/false);
+               Caller::drop_in);
 }
 
 // The buffers may belong to another thread, where an exception may destroy them in mid-call. So
@@ -119,7 +125,7 @@ Outcome Communicator::run_with(const Call& call, bool may_be_packed) {
   const bool copies = bytes > 0 && !call.zero_copy && !handle_->zero_copy &&
                       handle_->session->buffers_may_be_another_threads(bytes);
   return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking,
-               may_be_packed)
+               may_be_packed, Caller::waits)
       .wait();
 }
 

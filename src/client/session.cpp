@@ -144,6 +144,12 @@ bool Session::buffers_may_be_another_threads(std::size_t bytes) const {
   return can_copy_buffers() && !out_of_reach() && !is_alone() && endpoint_->may_lend_buffers();
 }
 
+bool Session::has_other_threads() const {
+  if (!endpoint_->may_have_threads() || out_of_reach()) return false;
+  return std::this_thread::get_id() != joining_thread_ ||
+         (os::program_has_another_thread() && !os::other_threads_are_an_idle_team());
+}
+
 ScratchBuffer Session::take_spare(std::size_t largest) {
   if (ProcessMutex::interrupted()) return {};
   const Lock lock(mutex_);

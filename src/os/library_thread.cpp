@@ -3,10 +3,14 @@
 #include <link.h>
 #include <pthread.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <climits>
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
 #include <span>
 #include <string>
 #include <system_error>
@@ -61,6 +65,7 @@ std::thread start_library_thread(const char* name, std::function<void()> body) t
     body();
     --library_threads;
   });
+  pthread_setname_np(thread.native_handle(), name);  // It may not have run yet.
   ++library_threads;
   return thread;
 } catch (const std::system_error& error) {
@@ -77,6 +82,22 @@ int count_program_threads() {
   struct stat tasks {};
   if (::stat("/proc/self/task", &tasks) != 0) return INT_MAX;
   return static_cast<int>(tasks.st_nlink) - 2 - std::min<int>(before, library_threads);
+}
+
+bool program_has_another_thread() {
+  if (count_program_threads() <= 1) return false;
+  std::error_code error;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task", error)) {
+    if (task.path().filename() == std::to_string(::gettid())) continue;
+    std::string stat;  // See proc(5). It is empty if the thread has gone.
+    std::getline(std::ifstream(task.path() / "stat"), stat, '\0');
+    if (stat.empty() || stat.find(" (gridcast-") != std::string::npos) continue;
+    constexpr unsigned kExiting = 4;  // PF_EXITING
+    unsigned flags = 0;
+    std::sscanf(&stat[stat.rfind(')')], ") %*c %*d %*d %*d %*d %*d %u", &flags);
+    if ((flags & kExiting) == 0) return true;
+  }
+  return static_cast<bool>(error);
 }
 
 }  // namespace gridcast::os

@@ -34,5 +34,8 @@ class CountedThread {
 
 // Never too few. A thread of the library's that is just starting or ending may be counted too.
 int count_program_threads();
+// Whether the program has another thread than the caller. It is slower, but takes no thread for one
+// that the library is just starting, or that has been joined.
+bool program_has_another_thread();
 
 }  // namespace gridcast::os

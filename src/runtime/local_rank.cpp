@@ -29,6 +29,9 @@ struct Leader {
   os::Descriptor memory;
 };
 
+// GCC 12 inlines the allocator of the coroutine's frame but not its deleter, and sees a mismatch.
+#pragma GCC diagnostic ignored "-Wmismatched-new-delete"
+
 // It always gives one, but Asio needs a result that can be made of nothing.
 bootstrap::Coroutine<std::optional<Leader>> call_node(const bootstrap::JobConfig& job) {
   const config::Settings& settings = job.settings;

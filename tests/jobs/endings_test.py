@@ -98,12 +98,9 @@ class Unwinding(JobTest):
         for mode in "table_and_later_wait", "table_and_rethrow":
             self.assertSurvivesItsTable(mode)
 
-    def test_a_helper_threads_blocking_call_survives_the_table_that_its_operation_has_copied(self):
-        self.assertEqual(self.sums("helper_uses_table"), {"is right"})
-
-    @destroys_what_it_has_lent
-    def test_a_helper_threads_blocking_call_survives_the_table_that_its_operation_has_captured(self):
-        self.assertNotIn("is WRONG", self.sums("helper_uses_table", operation="captures"))
+    def test_a_blocking_call_does_not_use_a_table_that_another_threads_exception_has_destroyed(self):
+        for mode in "helper_uses_table", "helpers_table":
+            self.assertSurvivesItsTable(mode)
 
     @destroys_what_it_has_lent
     def test_a_request_survives_the_table_that_its_operation_is_said_to_borrow(self):
@@ -122,7 +119,7 @@ class Unwinding(JobTest):
             self.built(f"tests/jobs/{program}")
             for mode in "table_and_wait", "table_and_rethrow":
                 self.assertSurvivesItsTable(mode, program=program)
-            self.assertEqual(self.sums("helper_uses_table", program=program), {"is right"}, program)
+            self.assertSurvivesItsTable("helper_uses_table", program=program)
             self.assertGoesOn("waits_in_destructor", program=program)
 
     @unsanitized

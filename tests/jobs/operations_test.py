@@ -23,6 +23,13 @@ class OwnedOperations(JobTest):
     def test_a_communicator_can_decline_the_copies_of_all_its_requests(self) -> None:
         self.play("owned_operations", "declined_copies")
 
+    @unsanitized  # They may have a thread of their own.
+    def test_a_blocking_call_that_captures_is_refused_only_beside_other_threads(self) -> None:
+        self.play("owned_operations", "threads")
+
+    def test_in_c_a_blocking_call_beside_another_thread_needs_its_contexts_size(self) -> None:
+        self.play("owned_contexts", "threads")
+
     def test_in_c_a_context_is_copied_or_borrowed(self) -> None:
         self.play("owned_contexts", "accepted")
 
@@ -38,12 +45,18 @@ class OperationTypes(JobTest):
     def errors(self, sums: list[tuple[str, str]], *flags: str) -> list[str]:
         """What the compiler says of sums of these elements with these operations."""
         source = """
+            #include <any>
+            #include <valarray>
+            #include <variant>
             #include "sums_without_rtti.hpp"
             using namespace gridcast;
             struct Depth { double metres; };
             Reduction<Depth> sum_of_depths();
             const auto with_table = [](double a, double b, const auto&) { return a + b; };
             std::vector<double> table;
+            struct View { const double* values; int size; };
+            struct Hidden { std::vector<double> own; const double* others; };
+            struct Numbers { Depth depths[4096]; bool flag; long double scale; Op op; };
         """
         for number, (element, operation) in enumerate(sums):
             source += f"""
@@ -68,6 +81,12 @@ class OperationTypes(JobTest):
             ("Velocity", "librarys_sum_of_velocities()"),
             ("long", "custom<unsigned long long>(std::plus())"),
             ("double", "custom<double>(with_table, table)"),
+            ("double", "custom<double>(with_table, Numbers{})"),
+            ("double", "custom<double>(with_table, std::valarray<double>())"),
+            ("double", "custom<double>(with_table, table | std::views::reverse)"),
+            ("double", "custom<double>(with_table, std::tuple(table, std::optional(1)))"),
+            ("double", "custom<double>(with_table, std::map<std::string, double (*)()>())"),
+            ("double", "custom<double>(with_table, std::pair(std::complex(1.0), [] {}))"),
         ]
         self.assertEqual(self.errors(sums, "-fno-rtti", "-fno-exceptions"), [])
 
@@ -87,7 +106,23 @@ class OperationTypes(JobTest):
             self.assert_each_fails(sums, "must be the buffers' element type", flag)
 
     def test_a_table_that_only_points_to_its_values_does_not_compile(self) -> None:
-        tables = "table.data()", "table.begin()", "std::ref(table)", "std::array{std::span(table)}"
+        tables = [
+            "table.data()",
+            "table.begin()",
+            "std::ref(table)",
+            "std::array{std::span(table)}",
+            "std::tie(table, table)",
+            "std::pair(std::span(table), 1)",
+            "std::optional(std::span(table))",
+            "std::variant<int, double*>()",
+            "std::map<int, double*>()",
+            "std::make_shared<double>()",
+            "std::function<double()>()",
+            "View{table.data(), 1}",
+            "Hidden{table, table.data()}",
+            "std::any(table.data())",
+            "[&field] { return field[0]; }",
+        ]
         sums = [("double", f"custom<double>(with_table, {table})") for table in tables]
         self.assert_each_fails(sums, "the values, not pointers to them")
 

@@ -80,8 +80,8 @@ Call translated(const Communicator& communicator, const gridcast_call* call) {
       {}, [&](Call& result) { translate(communicator, *required(call, "the call"), result); });
 }
 
-Call translated_request(const Communicator& communicator, const gridcast_call* call,
-                        std::size_t context_bytes, unsigned flags) {
+Call translated_with(const Communicator& communicator, const gridcast_call* call,
+                     std::size_t context_bytes, unsigned flags) {
   return filled({}, [&](Call& result) {
     result.zero_copy = (flags & GRIDCAST_ZERO_COPY) != 0;
     translate(communicator, *required(call, "the call"), result);
@@ -89,7 +89,7 @@ Call translated_request(const Communicator& communicator, const gridcast_call* c
       throw std::invalid_argument("the flags are GRIDCAST_ZERO_COPY and GRIDCAST_BORROWS");
     }
     if (!result.runs_combine()) return;
-    result.combine = operation_for_request(*call, context_bytes, (flags & GRIDCAST_BORROWS) != 0);
+    result.combine = owning_operation(*call, context_bytes, (flags & GRIDCAST_BORROWS) != 0);
   });
 }
 
@@ -204,6 +204,12 @@ gridcast_status gridcast_run(gridcast_comm* comm, const gridcast_call* call) {
   return guarded([&] { return unwrap(comm).run(translated(unwrap(comm), call)); });
 }
 
+gridcast_status gridcast_run_with(gridcast_comm* comm, const gridcast_call* call,
+                                  size_t context_bytes, unsigned flags) {
+  return guarded(
+      [&] { return unwrap(comm).run(translated_with(unwrap(comm), call, context_bytes, flags)); });
+}
+
 gridcast_status gridcast_start(gridcast_comm* comm, const gridcast_call* call,
                                gridcast_request** request) {
   return gridcast_start_with(comm, call, 0, 0, request);
@@ -219,8 +225,7 @@ gridcast_status gridcast_start_with(gridcast_comm* comm, const gridcast_call* ca
                                     gridcast_request** request) {
   if (request != nullptr) *request = nullptr;
   return attempted([&] {
-    return start(unwrap(comm), translated_request(unwrap(comm), call, context_bytes, flags),
-                 request);
+    return start(unwrap(comm), translated_with(unwrap(comm), call, context_bytes, flags), request);
   });
 }
 

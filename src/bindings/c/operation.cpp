@@ -24,23 +24,24 @@ bool is_closure(gridcast_combine function) {
 }  // namespace
 
 Combine operation_of(const gridcast_call& call) {
-  return [function = call.combine, context = call.context](void* into, const void* from,
-                                                           std::size_t count) {
+  const Combine operation = [function = call.combine, context = call.context](
+                                void* into, const void* from, std::size_t count) {
     function(into, from, count, context);
   };
+  return call.context == nullptr && !is_closure(call.combine) ? operation.borrowing() : operation;
 }
 
-Combine operation_for_request(const gridcast_call& call, std::size_t context_bytes, bool borrows) {
+Combine owning_operation(const gridcast_call& call, std::size_t context_bytes, bool borrows) {
   if (!borrows && is_closure(call.combine)) {
     throw std::invalid_argument(
-        "a request's operation must own what it uses, and a nested function or a callback does "
+        "the operation must own what it uses, and a nested function or a callback does "
         "not: give gridcast_start_with() a plain function and the size of its context, or "
         "GRIDCAST_BORROWS if it outlives the request");
   }
   if (context_bytes == 0) {
     if (borrows || call.context == nullptr) return operation_of(call).borrowing();
     throw std::invalid_argument(
-        "a request's operation must own what it uses: give gridcast_start_with() the size of the "
+        "the operation must own what it uses: give gridcast_start_with() the size of the "
         "context, which is then copied, or GRIDCAST_BORROWS if the context outlives the request");
   }
   if (context_bytes > PTRDIFF_MAX)

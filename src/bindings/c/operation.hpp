@@ -9,8 +9,8 @@ namespace gridcast::c {
 // It uses the context where that lies.
 Combine operation_of(const gridcast_call& call);
 
-// For a request, as gridcast_start_with() describes. Throws std::invalid_argument for an operation
+// As gridcast_start_with() describes. Throws std::invalid_argument for an operation
 // that borrows without the program's word.
-Combine operation_for_request(const gridcast_call& call, std::size_t context_bytes, bool borrows);
+Combine owning_operation(const gridcast_call& call, std::size_t context_bytes, bool borrows);
 
 }  // namespace gridcast::c

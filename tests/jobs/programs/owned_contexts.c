@@ -1,5 +1,6 @@
 /* usage: owned_contexts SCENE. Each scene is a function below, and prints what is wrong. */
 #include <gridcast/gridcast.h>
+#include <pthread.h>
 #include <stdalign.h>
 #include <stdio.h>
 #include <string.h>
@@ -85,6 +86,23 @@ static void refused(void) {
   EXPECT(is_sum(start(sum_with(NULL), 0, 0, NULL)));
 }
 
+static void* on_a_thread(void* nothing) {
+  alignas(64) int64_t weight = 1;
+  gridcast_call call = sum_with(&weight);
+  EXPECT(is_refusal(gridcast_run(world, &call), "gridcast_run_with()"));
+  EXPECT(is_sum(gridcast_run_with(world, &call, sizeof weight, 0)));
+  call = sum_with(&weight);
+  EXPECT(is_sum(gridcast_run_with(world, &call, 0, GRIDCAST_BORROWS)));
+  call = sum_with(NULL);
+  EXPECT(is_sum(gridcast_run(world, &call)));
+  return nothing;
+}
+
+static void threads(void) {
+  pthread_t thread = 0;
+  EXPECT(pthread_create(&thread, NULL, on_a_thread, NULL) == 0 && pthread_join(thread, NULL) == 0);
+}
+
 /* Only a request that has not copied its input can see it change, which no real program should do.
  */
 static void declined_copies(void) {
@@ -105,6 +123,8 @@ int main(int count, char** arguments) {
     accepted();
   } else if (strcmp(arguments[1], "refused") == 0) {
     refused();
+  } else if (strcmp(arguments[1], "threads") == 0) {
+    threads();
   } else {
     declined_copies();
   }

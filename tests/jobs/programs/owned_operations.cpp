@@ -1,11 +1,13 @@
 // usage: owned_operations SCENE. Each scene is a function below, and prints what is wrong.
 #include <algorithm>
 #include <array>
+#include <future>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
 #include <list>
 #include <map>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -139,9 +141,34 @@ void captures(Job& job) {
       expect(job.has(0) && job.mine[0] == 1, "the buffers after a refusal");
     }
     expect(job.start(job.call(operation.borrowing())) && job.has(job.world.size()), "borrowing");
-    expect(job.world.run(job.call(forgets ? operation : operation.borrowing())) &&
-               job.has(job.world.size()),
+    expect(job.world.run(job.call(operation.borrowing())) && job.has(job.world.size()),
            "a blocking call");
+  }
+}
+
+void threads(Job& job) {
+  const Field ones(1, 1);
+  const Sum sum = custom<long>([&](long left, long right) { return ones[0] * (left + right); });
+  const auto is_summed = [&](const Sum& operation) {
+    return job.world.run(job.call(operation)) && job.has(job.world.size());
+  };
+  const auto expect_refusal = [&] {
+    const Outcome outcome = job.world.run(job.call(sum));
+    expect(outcome.error() == gridcast::Error::refused &&
+               outcome.reason().ends_with("gridcast_run_with()"),
+           "a refusal");
+    expect(is_summed(sum.borrowing()), "borrowing");
+  };
+  std::jthread(expect_refusal).join();
+  std::promise<void> may_end;
+  std::jthread idle([&] { may_end.get_future().wait(); });
+  expect_refusal();
+  may_end.set_value();
+  idle.join();
+  // The kernel lists a thread for a moment after it has been joined.
+  for (int round = 0; round < 1000; ++round) {
+    std::jthread([] {}).join();
+    expect(is_summed(job.world.rank() == 0 ? sum.borrowing() : sum), "a call with no other thread");
   }
 }
 
@@ -162,6 +189,7 @@ void declined_copies(Job& job) {
 int main(int /*count*/, char** arguments) {
   const std::map<std::string, void (*)(Job&)> scenes = {{"captureless", captureless},
                                                         {"tables", tables},
+                                                        {"threads", threads},
                                                         {"captures", captures},
                                                         {"declined_copies", declined_copies}};
   Job job;

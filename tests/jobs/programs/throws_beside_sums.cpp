@@ -17,11 +17,12 @@ int main() {
     throw std::runtime_error("another is missing");
   } catch (const std::exception&) {
     for (long round = 0; round < 300; ++round) {
-      const auto add = [offset = std::vector(1, round)](long left, long right) {
+      const auto add = [](long left, long right, const std::vector<long>& offset) {
         return left + right + offset.front();
       };
       std::vector<long> field(1, 1);
-      const gridcast::Outcome sum = world.allreduce(field, field, gridcast::custom<long>(add));
+      const gridcast::Outcome sum =
+          world.allreduce(field, field, gridcast::custom<long>(add, std::vector(1, round)));
       if (!sum || field.front() != 2 + round) gridcast::abort();
     }
   }

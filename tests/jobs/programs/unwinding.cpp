@@ -92,7 +92,7 @@ gridcast::Request start_sum(Communicator& world, const Ones& table) {
 void block_on_sum(Communicator& world, const Ones& mine) {
   static const Ones table;
   std::vector<double> total(kCount);
-  (void)world.allreduce(mine.values, total, weighted_sum(table)).error();
+  (void)world.allreduce(mine.values, total, weighted_sum(table).borrowing()).error();
 }
 
 void slow_clean_up() {
@@ -242,6 +242,22 @@ void helper_uses_table(Communicator& world) {
   throw std::runtime_error("the model has failed");
 }
 
+void helpers_table(Communicator& world) {
+  std::promise<gridcast::Reduction<double>> lent;
+  const std::jthread helper([&, before = world.next_sequence()] {
+    try {
+      const AtEnd go{let_the_others_call};
+      const Ones table;
+      lent.set_value(chosen_sum(table));
+      while (world.next_sequence() == before) std::this_thread::yield();
+      throw std::runtime_error("a file is missing");
+    } catch (const std::exception&) {
+    }
+  });
+  std::vector<double> mine(kCount, 1);
+  (void)world.allreduce(mine, mine, lent.get_future().get()).error();
+}
+
 void helpers_buffer(Communicator& world) {
   std::promise<std::span<double>> lent;
   const std::jthread helper([&, before = world.next_sequence()] {
@@ -257,7 +273,7 @@ void helpers_buffer(Communicator& world) {
   static const Ones table;
   std::vector<double> total(kCount);
   const std::span<double> mine = lent.get_future().get();
-  (void)world.allreduce(mine, total, weighted_sum(table)).error();
+  (void)world.allreduce(mine, total, weighted_sum(table).borrowing()).error();
 }
 
 void open_buffer(Communicator& world) {
@@ -281,8 +297,8 @@ void queued_buffer(Communicator& world, bool zero_copy) {
     helper = std::jthread([&world, zero_copy, values = mine.values] {
       static const Ones table;
       std::vector<double> total(kCount);
-      gridcast::Call call =
-          world.typed(gridcast::Collective::allreduce, values, total, 0, {}, weighted_sum(table));
+      gridcast::Call call = world.typed(gridcast::Collective::allreduce, values, total, 0, {},
+                                        weighted_sum(table).borrowing());
       call.zero_copy = zero_copy;
       has_no_memory_for_copies = !zero_copy;
       const bool is_refused = world.run(call).error() == gridcast::Error::refused;
@@ -323,7 +339,7 @@ void buffer_before_the_call(Communicator& world) {
     await("go", kForEver);
     static const Ones table;
     std::vector<double> total(kCount);
-    (void)world.allreduce(values, total, weighted_sum(table)).error();
+    (void)world.allreduce(values, total, weighted_sum(table).borrowing()).error();
   });
   throw std::runtime_error("the model has failed");
 }
@@ -339,7 +355,7 @@ void zeros_before_the_call(Communicator& world) {
     std::ranges::fill(values, 0.0);
     static const Ones table;
     std::vector<double> total(kCount);
-    (void)world.allreduce(values, total, weighted_sum(table)).error();
+    (void)world.allreduce(values, total, weighted_sum(table).borrowing()).error();
   });
   throw std::runtime_error("the model has failed");
 }
@@ -633,6 +649,7 @@ int main(int /*count*/, char** arguments) try {
       {"throw_within_a_library", [](Communicator& on) { table_within_a_library(on, false); }},
       {"unwinds_without_a_throw", unwinds_without_a_throw},
       {"helper_uses_table", helper_uses_table},
+      {"helpers_table", helpers_table},
       {"helpers_buffer", helpers_buffer},
       {"lock_and_later_wait", [](Communicator& on) { with_a_locking_operation(on, false); }},
       {"lock_and_wait", [](Communicator& on) { with_a_locking_operation(on, true); }},
