@@ -185,6 +185,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A subgroup that was opened again gave its children the ids of the old one's](bugs/subgroup-child-id-reused.md)
 - [One of two threads that opened the same subgroup hung](bugs/subgroup-from-two-threads.md)
 - [`subgroup()` hung on other arguments or a leaver](bugs/subgroup-hung.md) **open**
+- [A rank that had left failed a split communicator's calls for ever](bugs/leaver-fails-a-child-for-ever.md)
 - [Two ranks that waited for each other in `subgroup()` hung if the members between them did not call](bugs/subgroup-circle-goes-unseen.md)
 - [No subgroup opened with a node that had once restarted](bugs/subgroup-never-opened-after-a-restart.md)
 - [Members of a subgroup had different failures](bugs/subgroup-outcomes-differed.md)

@@ -298,9 +298,13 @@ void CommTable::drop_ended() {
 
 void CommTable::on_outcome(const CommState& comm, Collective collective, Error error) {
   just_finished_ = true;
-  if (comm.id() != CommunicatorId::world || collective != Collective::leave) return;
-  if (error == Error::none) ending_ = Ending::all_left;
-  if (error == Error::mismatch) ending_ = Ending::others_go_on;
+  if (collective != Collective::leave) return;
+  if (error == Error::none && comm.id() == CommunicatorId::world) ending_ = Ending::all_left;
+  // The others may never call on the world again, and would repeat this failure for ever.
+  const auto is_member = [&](Slot leaver) { return comm.opened().contains(leaver); };
+  if (error == Error::mismatch && std::ranges::any_of(leavers_, is_member)) {
+    ending_ = Ending::others_go_on;
+  }
 }
 
 CommState& CommTable::open(const CommState::Start& start, const Map& map) {

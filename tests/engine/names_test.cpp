@@ -154,6 +154,25 @@ TEST(Names, ARankThatHasLeftACommunicatorCannotCallOnACopyOfIt) {
                    });
 }
 
+TEST(Names, LeavingEndsOnlyThatNameAndLeavingTheWorldEndsAll) {
+  int finishers = 0;
+  sim::Simulation simulation({.first_map = Map({2, 2})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    const Communicator halo = row.duplicate("halo").communicator.value();
+    row.leave();
+    EXPECT_FALSE(world.reopen("rows"));
+    EXPECT_TRUE(row.reopen("halo").value().barrier());
+    EXPECT_TRUE(world.reopen("rows/halo").value().barrier());
+    world.leave();
+    EXPECT_FALSE(world.reopen("rows/halo"));
+    EXPECT_FALSE(row.reopen("halo"));
+    ++finishers;
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(finishers, 4);
+}
+
 TEST(Names, ARankThatLeavesTheJobEarlyClosesNothing) {
   int finishers = 0;
   sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
