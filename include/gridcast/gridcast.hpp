@@ -307,9 +307,9 @@ class GRIDCAST_API Communicator {
   // Whether this rank came into a job that was already running.
   bool rejoined() const;
   // This rank's communicator from the latest split of that name, and never an older one's. `name`
-  // is a path below this communicator, such as "rows" or "rows/halo", and a subgroup is below the
-  // world. It gives nothing if that split left this rank out, was not of this communicator or its
-  // descendants, or is closed.
+  // is a path below this communicator, such as "rows" or "rows/halo", and a subgroup counts as a
+  // split. It gives nothing if that split left this rank out, was not of this communicator or its
+  // descendants, or was closed before this rank opened it. Nor does it after this rank's leave().
   //
   // Destroying a communicator changes no name. But a rank that goes on to a call or a wait without
   // it has given it up: the others' calls on it fail with `mismatch`, and only the rank's next

@@ -63,7 +63,21 @@ Unlike machines, or launchers started by `pbsdsh` or in containers, will need th
 
 **What cannot be told.** Machine B's launcher dies before its first message. B's input file changes, and the same command runs there again. Either an operator has mended B's input
 and wants to join A, or B's script has gone on to its next member. Every message and file is the same in both stories, and inputs differ between the machines of right jobs.
-Only a name can say which is meant. That is the known issue. The same holds for whatever a user lets differ, and for the first run of a rank's script that repeats a command.
+Only a name can say which is meant. The same holds for whatever a user lets differ, and for the first run of a rank's script that repeats a command.
+
+### Can another interface tell?
+
+Take the hardest story: B's script skips a member without running anything of ours. B's next launcher is then in the very state of one that came late to that member. So the two can
+differ only by something that reaches the command from outside, anew for each member. Either the user writes it, or we make it. None of these was built.
+
+| design | what it stops | what is left, and the cost |
+| --- | --- | --- |
+| **The user writes it.** A job on several machines needs a `job-name`, and each machine records it, so that a name founds only once. | The loop that gives all members one name is refused at its second member, in any run with no fault. | In the run with the fault, B has no record, and the sums still mix. Every job on several machines needs a new name each time, even after a typing error, and a record that outlives reboots. All such commands of `82ee616` stop working. |
+| **We make it.** One machine draws a ticket for each job, and every launcher must bring it. | All of it, if the ticket and the member's input travel together. | That takes one place which starts each member on all machines. `srun` and `mpirun` are that place, and their job is already the ticket. Scripts that run apart would read it from a shared file, where B finds the ticket of the others' member and still has its own next input. |
+| **We count.** Each machine numbers its launchers, and founders need equal numbers. | A launcher that began, and was then killed. | Not the skipped member. And the operator's second try on B is refused too, until all the counts are reset. To count within one script only would be a guess from the process tree, which `timeout` and `ssh` both defeat. |
+
+So no interface tells the two apart in the run that matters, unless the members have their own names or one starter, and both of those work today. Giving two jobs one name is
+therefore a program's own error, like giving two calls one buffer. It is listed under that heading, and keeps its test.
 
 ## A script's later programs, by hand
 

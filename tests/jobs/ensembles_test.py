@@ -62,9 +62,9 @@ class MachinesAtDifferentMembers(Members):
                            2, "--may-differ INPUT")
 
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="Each machine's script starts several jobs with one name, command, folder and environment, "
-                         "which differ only in what they read. One machine misses a job before it has met the others.",
+    @known_issue("program's error",
+                 trigger="Each machine's script gives several jobs one name, command, folder and environment, so that "
+                         "they differ only in what they read. One machine misses a job before it has met the others.",
                  effect="It founds its next job with the others' last, and their inputs are summed together.",
                  way_round="Give each job its own `job-name`, or its own `srun` or `mpirun`.")
     def test_start_nothing_if_only_a_file_that_they_read_differs(self) -> None:

@@ -27,6 +27,12 @@ REQUESTS = {
 RIGHT, REFUSED, CRASHED = "right", "refused", "a crash of the compiler"
 NAME = "character(8)"
 
+loses_the_spacing = known_issue(
+    "compiler's bug",
+    trigger="gfortran passes a pointer such as `field => cells%salt` to your own dummy argument `x(:)`, or "
+            "`cells%salt` to one of `class(*)`.",
+    effect="It loses the spacing, so a call on `x` moves other parts of `cells`.",
+    way_round="Pass `cells%salt` itself, to a dummy argument of its own type.")
 deferred_length = known_issue(
     "compiler's bug",
     trigger="gfortran passes a section of a deferred-length character array, such as `names(2:3)`, or a component "
@@ -78,10 +84,11 @@ class FortranArguments(FortranTest):
     def expect_of_request(self, argument: Argument, verdict: str = RIGHT) -> None:
         self.assertEqual(self.verdict(REQUESTS, argument), verdict, argument)
 
-    def expect_a_broadcast(self, argument: Argument, call: str = "call world%broadcast(@, 0, outcome)") -> None:
+    def expect_a_broadcast(self, argument: Argument, call: str = "call world%broadcast(@, 0, outcome)",
+                           imitation: str = "call imitate(@)") -> None:
         """If that is wrong, it counts as the compiler's bug only if it is wrong with no library too."""
         verdict = self.verdict({call: "first"}, argument)
-        if "wrong" in verdict and "wrong" not in self.verdict({"call imitate(@)": "first"}, argument):
+        if "wrong" in verdict and "wrong" not in self.verdict({imitation: "first"}, argument):
             raise CannotRun(f"only the library gets {argument} wrong")
         self.assertIn(verdict, (RIGHT, REFUSED))
 
@@ -165,12 +172,14 @@ class FortranArguments(FortranTest):
         self.assertEqual(verdict, RIGHT)
 
     @shows_only_with("gfortran")
-    @known_issue("compiler's bug",
-                 trigger="gfortran passes a pointer such as `field => cells%salt` to your own dummy argument `x(:)`.",
-                 effect="It loses the spacing, so a call on `x` moves other parts of `cells`.",
-                 way_round="Pass `cells%salt` itself.")
+    @loses_the_spacing
     def test_a_pointer_to_a_part_may_pass_through_a_dummy_argument(self) -> None:
         self.expect_a_broadcast(Argument("view%salts", target="cells%salt"), "call share(@)")
+
+    @shows_only_with("gfortran")
+    @loses_the_spacing
+    def test_a_part_may_pass_through_a_polymorphic_dummy_argument(self) -> None:
+        self.expect_a_broadcast(Argument("cells%salt"), "call share_any(@)", "call imitate_any(@)")
 
     @shows_only_with("gfortran")
     @deferred_length

@@ -75,6 +75,16 @@ class Fortran(FortranTest):
     def test_a_routine_may_return_with_a_request_open_on_an_argument_of_assumed_shape(self) -> None:
         self.check("buffers", "started_by_a_wrapper")
 
+    @known_issue("program's error",
+                 trigger="A Fortran routine returns with a request open on its argument, which the caller passed as a "
+                         "copy, such as `field(1, :)` for `x(n)`.",
+                 effect="The request succeeds, and writes its result into the freed copy, which can crash the rank.",
+                 way_round="Declare it `target :: x(:)`, and pass no part or expression.")
+    def test_a_request_that_outlives_its_callers_copy_is_refused(self) -> None:
+        for job in self.jobs(PROGRAMS / "buffers.f90", "started_on_a_copy"):
+            job.must_say("the routine has returned")
+            self.assertEnds(job)  # A damaged heap may end it first.
+
     def test_an_array_that_reshape_has_allocated_is_moved(self) -> None:
         self.check("buffers", "reshaped")
 

@@ -25,6 +25,7 @@ program buffers
   case ("calls_without_a_copy"); call calls_without_a_copy()
   case ("declined_copies"); call declined_copies()
   case ("started_by_a_wrapper"); call started_by_a_wrapper()
+  case ("started_on_a_copy"); call started_on_a_copy()
   case ("kinds_in_request"); call kinds_in_request()
   case ("reshaped"); call reshaped()
   case ("derived_types"); call derived_types()
@@ -317,6 +318,23 @@ contains
 
   subroutine start_sum(field, request)
     real(8), target :: field(:)
+    type(gridcast_request), intent(out) :: request
+    call world%start(gridcast_allreduce, request, gridcast_buffer(field), gridcast_buffer(field))
+  end subroutine
+
+  subroutine started_on_a_copy()
+    real(8), target :: field(2, 1000)
+    type(gridcast_request) :: request
+    field = rank + 1
+    call start_sum_of_explicit_shape(field(1, :), request)
+    print "(a)", "the routine has returned"
+    flush (6)
+    call request%wait(outcome)
+    call expect(.not. outcome%ok() .or. all(field(1, :) == 3), "the sum in the caller's own array")
+  end subroutine
+
+  subroutine start_sum_of_explicit_shape(field, request)
+    real(8), target :: field(1000)
     type(gridcast_request), intent(out) :: request
     call world%start(gridcast_allreduce, request, gridcast_buffer(field), gridcast_buffer(field))
   end subroutine
