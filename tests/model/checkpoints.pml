@@ -1,0 +1,175 @@
+// Checkpoints in memory: src/engine/era.hpp and src/client/checkpoints.cpp.
+//
+// recovery.pml shows that a collective has one outcome and a rank one holder. So here a collective
+// commits in one step, and so does a decision. But each rank hears of either when it pleases, and
+// any rank may repeat a failed call instead of restoring.
+//
+// Each timestep is a sum of ranks 0 and 1, on a communicator of their own, and then a save.
+// It checks that:
+//
+// 1. No sum holds two timesteps, and none succeeds while a rank lacks its state.
+// 2. A restore gives each rank its own state, from the newest save that committed.
+// 3. After a restore, each rank's copy is on another.
+// 4. A restore finds nothing only if nothing was saved, or two ranks died since it was last whole.
+// 5. Calls that meet are the same call, and nobody waits for ever.
+#define RANKS 3
+#define STEPS 2
+#define ALL(test) (test(0) && test(1) && test(2))
+#define NOTHING 0
+#define IMAGE(rank, timestep) (1 + (timestep) * RANKS + (rank))
+#define OWNER(image) (((image) - 1) % RANKS)
+#define TIMESTEP(image) (((image) - 1) / RANKS)
+// A takeover moves a rank, so each era has other partners.
+#define PARTNER(rank) (((rank) + 1 + era % 2) % RANKS)
+
+mtype = { none, sum, save, survey, fetch, remake, success, restore_needed, no_checkpoint };
+
+byte era;  // Of the nodes.
+mtype call[RANKS] = none, outcome[RANKS] = none;
+byte stamp[RANKS], restored[RANKS], restoring[RANKS];
+byte step[RANKS], own[RANKS], copy[RANKS], draft[RANKS], received[RANKS];
+bool is_new[RANKS];  // Another process has taken the rank, and begins at the top.
+// Only the checks read these.
+byte confirmed, deaths_since_whole;
+bool any_confirmed, lacks_state[RANKS];
+
+inline collective(kind, in_era) {
+  atomic { call[self] = kind; stamp[self] = in_era; outcome[self] = none }
+  outcome[self] != none
+}
+
+active [RANKS] proctype program() {
+  byte self = _pid;
+  goto saving;
+again:
+  {
+    is_new[self] == false;
+failed:
+    if
+    :: goto timestep
+    :: skip
+    fi;
+restore:
+    restoring[self] = era;
+    collective(survey, restoring[self]);
+    if
+    :: outcome[self] == restore_needed -> goto restore
+    :: outcome[self] == no_checkpoint -> goto end_of_program
+    :: else
+    fi;
+    collective(fetch, restoring[self]);
+    if
+    :: outcome[self] == restore_needed -> goto restore
+    :: else -> own[self] = (own[self] == NOTHING -> received[self] : own[self])
+    fi;
+    collective(remake, restoring[self]);
+    if
+    :: outcome[self] == restore_needed -> goto restore
+    :: else
+    fi;
+    d_step {
+      copy[self] = received[self];
+      assert(own[self] == IMAGE(self, confirmed));
+      step[self] = TIMESTEP(own[self]);
+      restored[self] = restoring[self]
+    }
+timestep:
+    if
+    :: self < 2 ->
+       collective(sum, restored[self]);
+       if
+       :: outcome[self] != success -> goto failed
+       :: else
+       fi
+    :: else
+    fi;
+    step[self] = (step[self] + 1) % (STEPS + 1);
+saving:
+    draft[self] = IMAGE(self, step[self]);
+    collective(save, restored[self]);
+    if
+    :: outcome[self] != success -> goto failed
+    :: else -> d_step { own[self] = draft[self]; copy[self] = received[self] }
+    fi;
+    goto timestep;
+end_of_program:
+    false
+  } unless {
+    d_step {
+      is_new[self];
+      is_new[self] = false
+    }
+    goto again
+  }
+}
+
+#define CALLS(rank, kind) (call[rank] == kind && stamp[rank] == era)
+#define ON_WORLD(rank) (call[rank] != none && call[rank] != sum && stamp[rank] == era)
+#define HAS_COPY(keeper, rank) (copy[keeper] != NOTHING && OWNER(copy[keeper]) == rank)
+#define IS_HELD(rank) (own[rank] != NOTHING || HAS_COPY(0, rank) || HAS_COPY(1, rank) || HAS_COPY(2, rank))
+#define HAS_STATE(rank) !lacks_state[rank]
+#define WAITS(rank) (call[rank] != none)
+
+inline answer(rank, how) { call[rank] = none; outcome[rank] = how }
+
+active proctype nodes() {
+  byte r, k, faults;
+end_of_job:
+  do
+  :: d_step {
+       (WAITS(0) && stamp[0] != era) || (WAITS(1) && stamp[1] != era) || (WAITS(2) && stamp[2] != era);
+       for (r : 0 .. RANKS - 1) {
+         if
+         :: WAITS(r) && stamp[r] != era -> answer(r, restore_needed)
+         :: else
+         fi
+       }
+       r = 0
+     }
+  :: d_step {
+       CALLS(0, sum) && CALLS(1, sum);
+       assert(step[0] == step[1] && ALL(HAS_STATE));
+       answer(0, success); answer(1, success)
+     }
+  :: d_step {
+       ALL(ON_WORLD);
+       assert(call[0] == call[1] && call[1] == call[2]);
+       if
+       :: call[0] == survey && !ALL(IS_HELD) ->
+          assert(!any_confirmed || deaths_since_whole > 1);
+          k = no_checkpoint
+       :: else ->
+          for (r : 0 .. RANKS - 1) {
+            if
+            :: call[0] == save -> assert(step[r] == step[0]); received[PARTNER(r)] = draft[r]
+            :: call[0] == fetch && copy[r] != NOTHING -> received[OWNER(copy[r])] = copy[r]
+            :: call[0] == remake -> received[PARTNER(r)] = own[r]; lacks_state[r] = false
+            :: else
+            fi
+          }
+          if
+          :: call[0] == save -> confirmed = step[0]; any_confirmed = true; deaths_since_whole = 0
+          :: call[0] == remake -> deaths_since_whole = 0
+          :: else
+          fi;
+          k = success
+       fi;
+       answer(0, k); answer(1, k); answer(2, k);
+       r = 0; k = 0
+     }
+  :: atomic {
+       faults < FAULTS;
+       select(r : 0 .. 2);
+       faults++; deaths_since_whole++;
+       era++;
+       call[r] = none; outcome[r] = none; stamp[r] = 0; restored[r] = 0; restoring[r] = 0;
+       step[r] = 0; own[r] = NOTHING; copy[r] = NOTHING; draft[r] = NOTHING; received[r] = NOTHING;
+       is_new[r] = true; lacks_state[r] = true;
+       r = 0
+     }
+  // Only a program that has given up may leave the others waiting.
+  :: timeout ->
+     assert(outcome[0] == no_checkpoint || outcome[1] == no_checkpoint || outcome[2] == no_checkpoint);
+     do :: r = 1 - r od  // So Spin does not call that a deadlock.
+  od
+}
