@@ -48,7 +48,10 @@ typedef enum gridcast_status {
   GRIDCAST_JOIN_FAILED = 9,
   GRIDCAST_SYSTEM_ERROR = 10,
   /* An outcome too: the call of the `culprits` was wrong by itself. It took its number. */
-  GRIDCAST_REFUSED = 11
+  GRIDCAST_REFUSED = 11,
+  /* Outcomes in a job that keeps checkpoints. See gridcast_restore. */
+  GRIDCAST_RESTORE_NEEDED = 12,
+  GRIDCAST_NO_CHECKPOINT = 13
 } gridcast_status;
 
 typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
@@ -64,7 +67,9 @@ typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
   GRIDCAST_SPLIT = 9, /* Only in outcomes. */
   GRIDCAST_EXCHANGE = 11,
   GRIDCAST_ALLTOALL = 12,
-  GRIDCAST_ALLTOALLV = 13
+  GRIDCAST_ALLTOALLV = 13,
+  GRIDCAST_SAVE = 14, /* These two are only in outcomes. */
+  GRIDCAST_RESTORE = 15
 } gridcast_collective;
 
 typedef enum gridcast_type GRIDCAST_ANY_NUMBER {
@@ -279,6 +284,32 @@ GRIDCAST_NODISCARD gridcast_status gridcast_test(gridcast_request** request);
 /* For an error path: takes the buffers back at once, and sets the request to NULL. If it is still
  * open, that is logged and ends the node's incarnation, so later calls give GRIDCAST_EVICTED. */
 void gridcast_request_free(gridcast_request** request);
+
+/* One named buffer of a rank's state. */
+typedef struct gridcast_state_part {
+  const char* name;
+  void* data;
+  size_t bytes;
+} gridcast_state_part;
+
+/* Collectives of the world, in a job with the setting `checkpoints`: see docs/checkpoints.md.
+ * This makes every rank's state the job's checkpoint. After a failure the last one stands. */
+GRIDCAST_NODISCARD gridcast_status gridcast_save(gridcast_comm* world,
+                                                 const gridcast_state_part* state, size_t parts);
+/* Likewise, but the state is read before this returns, and may then change. It is refused unless
+ * there is a checkpoint already, in which this rank's state had the same size. */
+GRIDCAST_NODISCARD gridcast_status gridcast_start_save(gridcast_comm* world,
+                                                       const gridcast_state_part* state,
+                                                       size_t parts, gridcast_request** request);
+/* Writes the newest checkpoint into the state, which must have the parts that were saved, and ends
+ * GRIDCAST_RESTORE_NEEDED. A failure leaves the state as it was. */
+GRIDCAST_NODISCARD gridcast_status gridcast_restore(gridcast_comm* world,
+                                                    const gridcast_state_part* state, size_t parts);
+/* After GRIDCAST_NO_CHECKPOINT: ends GRIDCAST_RESTORE_NEEDED with a state that all ranks have made
+ * afresh, and saves that. */
+GRIDCAST_NODISCARD gridcast_status gridcast_start_over(gridcast_comm* world,
+                                                       const gridcast_state_part* state,
+                                                       size_t parts);
 
 /* These are collectives too. `name` is the same on all ranks. `part` becomes NULL after a failure,
  * and for a negative colour. */

@@ -21,6 +21,7 @@
 #include <type_traits>
 
 #include "gridcast/reduction.hpp"
+#include "gridcast/state.hpp"
 #include "gridcast/types.hpp"
 
 namespace gridcast {
@@ -49,7 +50,7 @@ class [[nodiscard]] GRIDCAST_API Outcome {
   // For membership_changed. A rank that was restarted is in both.
   const std::vector<Rank>& left() const;
   const std::vector<Rank>& came() const;
-  // For mismatch, deadline_missed and refused.
+  // For mismatch, deadline_missed, refused and no_checkpoint.
   const std::vector<Rank>& culprits() const;
   // For refused: what was wrong with the call of the first of culprits(). For mismatch: what
   // differed, with the values of the two most common calls.
@@ -290,6 +291,22 @@ class GRIDCAST_API Communicator {
   // for ranks that lack the caller, and on the world itself: only a split tells all nodes to expect
   // other communicators, so use a duplicate.
   Split subgroup(std::string_view name, std::span<const Rank> ranks);
+
+  // Collectives of the world, in a job with the setting `checkpoints`: see docs/checkpoints.md.
+  //
+  // Makes every rank's state the job's checkpoint. Ranks' states may differ in any way, and from
+  // one save to the next. After a failure the last checkpoint stands.
+  Outcome save(const State& state);
+  // Likewise, but the state is read before this returns, and may then change. It is `refused`
+  // unless there is a checkpoint already, in which this rank's state had the same size.
+  Request start_save(const State& state);
+  // Writes the newest checkpoint into `state`, which must have the parts that were saved, and ends
+  // `restore_needed`. It waits until every rank has a holder, and outlasts further deaths. A
+  // failure leaves the state as it was.
+  Outcome restore(const State& state);
+  // After restore() has given `no_checkpoint`: ends `restore_needed` with a state that all ranks
+  // have made afresh, and saves that.
+  Outcome start_over(const State& state);
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);

@@ -38,6 +38,8 @@ enum class Collective : std::uint8_t {
   exchange,
   alltoall,
   alltoallv,
+  save,
+  restore,  // Also Communicator::start_over().
 };
 
 // So many elements, to or from one rank.
@@ -85,6 +87,8 @@ enum class Error : std::uint8_t {
   evicted,          // A map left this node out. What became of the call is unknown here.
   isolated,         // Likewise, but the node left by itself: it was too long without a majority.
   refused,          // The call of Outcome::culprits() was wrong by itself: see Outcome::reason().
+  restore_needed,   // Some rank has lost its state. All calls fail until Communicator::restore().
+  no_checkpoint,    // Nobody holds the saved state of Outcome::culprits(), or none was saved.
 };
 
 // `evicted` and `isolated` end the node's incarnation. All its calls then fail alike, until

@@ -8,6 +8,16 @@
 #include "client/checked_call.hpp"
 
 namespace gridcast::client {
+namespace {
+
+std::invalid_argument overlap_with(const PendingCall& holder) {
+  return std::invalid_argument(
+      fmt::format("a buffer overlaps the output of the request of collective {} of {}: wait "
+                  "for that first",
+                  holder.report.sequence, holder.report.identity->name));
+}
+
+}  // namespace
 
 void HeldBuffers::hold(PendingCall& pending, engine::CollectiveArgs& call) {
   refuse_if_held(pending, call);
@@ -37,12 +47,12 @@ void HeldBuffers::refuse_if_held(PendingCall& pending, engine::CollectiveArgs& c
   if (holder == nullptr) return;
   pending.buffers = {};  // They are not this call's to zero.
   const std::optional<Duration> deadline = call.deadline;
-  call = refusal(call.collective,
-                 std::invalid_argument(fmt::format(
-                     "a buffer overlaps the output of the request of collective {} of {}: wait "
-                     "for that first",
-                     holder->report.sequence, holder->report.identity->name)));
+  call = refusal(call.collective, overlap_with(*holder));
   call.deadline = deadline;
+}
+
+void HeldBuffers::require_unheld(std::span<const std::byte> bytes) const {
+  if (const PendingCall* const holder = request_that_writes(bytes)) throw overlap_with(*holder);
 }
 
 // Only a program that asks for a request's outcome shows that the buffers still exist.

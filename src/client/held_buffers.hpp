@@ -22,6 +22,8 @@ class HeldBuffers {
   // Lets go of a request's buffers without touching them.
   void release(PendingCall& pending);
   bool has_output_to_write() const;
+  // Throws std::invalid_argument if they overlap the output of an open request.
+  void require_unheld(std::span<const std::byte> bytes) const;
 
   // The memory that an earlier call's copies used, unless it is larger than this.
   ScratchBuffer take_spare(std::size_t largest);

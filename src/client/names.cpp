@@ -32,9 +32,10 @@ std::shared_ptr<CommStatus> Names::open(const engine::Opened& opened,
   identity.size = static_cast<int>(identity.roster.size());
   if (opened.id == engine::CommunicatorId::world) identity.roster = std::vector<Rank>();
   identity.holds_whole_nodes = holds_whole_nodes(identity.roster, identity.homes);
-  return std::make_shared<CommStatus>(CommStatus{
-      std::make_shared<CommIdentity>(std::move(identity)),
-      std::make_shared<std::vector<Rank>>(opened.members.expand()), opened.next, opened.successes});
+  return std::make_shared<CommStatus>(
+      CommStatus{std::make_shared<CommIdentity>(std::move(identity)),
+                 std::make_shared<std::vector<Rank>>(opened.members.expand()), opened.next,
+                 opened.successes, opened.era});
 }
 
 // Another thread's handle may have expired, with its drop() yet to come. So handles are counted.

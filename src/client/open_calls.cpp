@@ -102,6 +102,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
 
   if (report.error == Error::none) {
     ++status.successes;
+    if (pending.notes_success_in) *pending.notes_success_in = true;
     pending.created = std::move(finished.created);
   }
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.

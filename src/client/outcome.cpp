@@ -45,6 +45,13 @@ std::string explain(const client::OutcomeData& report) {
     case Error::refused:
       return fmt::format("failed: it was refused on {}{}: {}", named(report.culprits),
                          report.culprits.size() > 1 ? "; on the first" : "", report.reason);
+    case Error::restore_needed:
+      return "failed: a rank has lost its state, so all must restore() on the world";
+    case Error::no_checkpoint:
+      if (std::ssize(report.culprits) == report.identity->size)
+        return "failed: no rank holds a checkpoint";
+      return fmt::format("failed: the checkpoint of {} was lost together with its copy",
+                         named(report.culprits));
     case Error::evicted:
       return "has no outcome here: this node is no longer in the map; rejoin() or exit";
     case Error::isolated:

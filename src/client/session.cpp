@@ -64,6 +64,9 @@ void Session::on_notice(engine::Notice notice) noexcept {
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     world_ = names_.admit(*admitted);
     admitted_ = std::move(*admitted);
+    numbering_ = {};
+  } else if (auto* era = std::get_if<engine::NewEra>(&notice)) {
+    latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
   } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {
@@ -131,7 +134,9 @@ bool Session::rejoined() {
 CommStatus Session::snapshot(const CommStatus& status) {
   if (out_of_reach()) return status;
   const Lock lock(mutex_);
-  return status;
+  CommStatus copy = status;
+  numbering_.bring_up_to_date(copy);
+  return copy;
 }
 
 bool Session::buffers_may_be_another_threads(std::size_t bytes) const {
@@ -157,7 +162,8 @@ ScratchBuffer Session::take_spare(std::size_t largest) {
 }
 
 void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
-  pending.report = {pending.status->identity, call.collective, 0, call.root};
+  call.part_of = pending.part_of;
+  pending.report = {pending.status->identity, call.part_of.value_or(call.collective), 0, call.root};
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
@@ -169,7 +175,9 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   names_.on_call(*pending.status);
   buffers_.hold(pending, call);
   call.communicator = pending.status->identity->id;
-  pending.report.sequence = call.sequence = pending.status->next++;
+  const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;
+  numbering_.number(*pending.status, call, is_restoring);
+  pending.report.sequence = call.sequence;
   if (!calls_.add(pending) || standing_.halted) return;
   if (call.refusal.empty()) endpoint_->check_access(pending.node_input(), pending.node_output());
   endpoint_->post(std::move(call));
@@ -292,6 +300,33 @@ void Session::post_bulletin(std::string_view text) {
   const Lock lock(mutex_);
   if (!standing_.ended && !standing_.halted && !standing_.leaving)
     endpoint_->post(membership::Bulletin{std::string(text)});
+}
+
+std::shared_ptr<const engine::NewEra> Session::latest_era() {
+  const Lock lock(mutex_);
+  return latest_era_;
+}
+
+void Session::require_unheld(std::span<const std::byte> bytes) {
+  const Lock lock(mutex_);
+  buffers_.require_unheld(bytes);
+}
+
+bool Session::begin_restore(const CommIdentity& communicator) {
+  if (ProcessMutex::interrupted()) return false;
+  const Lock lock(mutex_);
+  if (!latest_era_ || !world_ || world_->identity.get() != &communicator) return false;
+  numbering_.begin_restore(latest_era_->number);
+  return true;
+}
+
+bool Session::finish_restore(CommStatus& world, const std::function<void()>& write_state) {
+  const Lock lock(mutex_);
+  if (!standing_.ended && !endpoint_->may_lend_buffers()) halt();
+  if (standing_.halted) return false;
+  write_state();
+  if (&world == world_.get()) numbering_.finish_restore(world);
+  return true;
 }
 
 engine::NodeCounters Session::counters() {

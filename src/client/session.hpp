@@ -5,9 +5,11 @@
 #include <mutex>
 #include <thread>
 
+#include "client/checkpoint_store.hpp"
 #include "client/comm_handle.hpp"
 #include "client/names.hpp"
 #include "client/notice_reader.hpp"
+#include "client/numbering.hpp"
 #include "client/open_calls.hpp"
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
@@ -75,6 +77,16 @@ class Session : public std::enable_shared_from_this<Session> {
   engine::NodeCounters counters();
   void post_bulletin(std::string_view text);
 
+  // The rest are for checkpoints.cpp.
+  CheckpointStore& checkpoints() { return checkpoints_; }
+  std::shared_ptr<const engine::NewEra> latest_era();  // Null if the job keeps no checkpoints.
+  void require_unheld(std::span<const std::byte> bytes);
+  // Returns false unless this is the present incarnation's world.
+  bool begin_restore(const CommIdentity& communicator);
+  // Has the state written, and only then lets other calls through. Returns false if exit() may have
+  // destroyed it.
+  bool finish_restore(CommStatus& world, const std::function<void()>& write_state);
+
  private:
   using Lock = ProcessMutex::Lock;
 
@@ -85,12 +97,14 @@ class Session : public std::enable_shared_from_this<Session> {
   void give_up_on_leader();
   std::shared_ptr<CommHandle> admission(Lock& lock);
 
+  CheckpointStore checkpoints_;  // It outlives the node, which may use its memory.
   std::unique_ptr<Endpoint> endpoint_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   ProcessMutex mutex_;
 
   Standing standing_;
   Endings endings_;
+  Numbering numbering_;
   NoticeReader reader_{*endpoint_, standing_,
                        [this](engine::Notice notice) { on_notice(std::move(notice)); }};
   Names names_{*endpoint_, standing_};
@@ -107,6 +121,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool has_left_ = false;
   std::string refusal_;
   std::optional<engine::Admitted> admitted_;
+  std::shared_ptr<const engine::NewEra> latest_era_;
 };
 
 }  // namespace gridcast::client

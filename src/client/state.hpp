@@ -37,7 +37,8 @@ struct CommStatus {
   MemberList members;
   Sequence next = 0;
   std::uint64_t successes = 0;
-  int handles = 0;  // See names.hpp.
+  engine::Era era = 0;  // To which `next` belongs.
+  int handles = 0;      // See names.hpp.
   bool has_lost_name = false;
   bool has_left = false;  // The node takes no more calls on it from this rank.
 
@@ -88,6 +89,9 @@ struct PendingCall {
   bool holds_buffers = false;
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
   CombineFunction combine;
+  // Of a step of a save or a restore. The flag belongs to the session.
+  std::optional<Collective> part_of;
+  std::atomic<bool>* notes_success_in = nullptr;
 
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;
@@ -113,6 +117,9 @@ struct Access {
   static Request request(std::shared_ptr<PendingCall> pending);
   static Communicator communicator(std::shared_ptr<CommHandle> handle);
   static PendingCall& pending(const Request& request) { return *request.pending_; }
+  static std::shared_ptr<PendingCall> shared_pending(const Request& request) {
+    return request.pending_;
+  }
   static const CommHandle& handle(const Communicator& communicator) {
     return *communicator.handle_;
   }

@@ -197,6 +197,11 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"spares", "0",
      "Nodes that take over dead nodes' ranks: the last 3, `column`, or a list, as `5,77` or `5,`.",
      [](Settings& into, Text text) { into.spares = parse_spares(text, into.shape); }},
+    {"checkpoints", "none",
+     "Where saved state is kept: `none` or `memory`. A job that keeps it needs every rank.",
+     [](Settings& into, Text text) {
+       into.keeps_checkpoints = choose(text, std::to_array<Text>({"none", "memory"})) != 0;
+     }},
     {"rank", "", "This process's rank in the world, if not 0. A launcher sets it.", read_rank},
     {"process", "",
      "With spares, in place of `rank`: the process's number, counted over all nodes.",

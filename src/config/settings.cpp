@@ -125,6 +125,10 @@ void check_together(const Settings& settings) {
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("spares: {}", error.what()));
   }
+  if (settings.keeps_checkpoints && !settings.dead.empty() && !settings.spares.has_spares()) {
+    throw std::invalid_argument(
+        "checkpoints: such a job needs every rank, so a node that is declared dead needs a spare");
+  }
   if (settings.timeouts.suspicion < 2 * settings.timeouts.heartbeat) {
     throw std::invalid_argument("suspicion-timeout: it must last at least two heartbeats");
   }

@@ -41,6 +41,7 @@ struct Settings {
   Placement placement;
   bool placement_given = false;  // If not, a launcher or an exchange fills in what it finds.
   Holders spares;
+  bool keeps_checkpoints = false;
   std::vector<NodeId> dead;
   std::vector<Link> cut;
   std::map<Collective, std::string> algorithms;

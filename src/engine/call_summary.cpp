@@ -38,6 +38,7 @@ std::string ranks_text(const RankList& list) {
 }  // namespace
 
 CallSummary CallSummary::of(const CollectiveArgs& call) {
+  if (call.part_of) return {*call.part_of};
   return {call.collective,
           call.type,
           call.element,
@@ -61,6 +62,8 @@ std::string describe_difference(const CallSummary& one, const RankList& its_rank
   if (one.uneven) what = "list of counts, or else the signature,";
   if (one.collective == Collective::exchange) what = "pattern's name, or else the signature,";
   if (one.collective == Collective::split) what = "split's name or kind";
+  if (one.collective == Collective::save) what = "choice of save() or start_save()";
+  if (one.collective == Collective::restore) what = "choice of restore() or start_over()";
   return fmt::format("the {} on {} is not that on {}", what, ranks_text(its_ranks),
                      ranks_text(other_ranks));
 }

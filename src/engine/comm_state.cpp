@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/invariant.hpp"
 
@@ -107,6 +108,12 @@ std::vector<Rank> CommState::untold_changes(Slot slot, const std::vector<Rank>& 
 }
 
 std::map<Slot, Opened> CommState::opened() const {
+  RankList members = view_.rank_map->members;
+  if (context_.config.keeps_checkpoints) {  // No call succeeds without all, so they never change.
+    std::vector<Rank> everyone(view_.rank_map->world_ranks.size());
+    std::iota(everyone.begin(), everyone.end(), 0);
+    members = RankList(everyone);
+  }
   std::map<Slot, Opened> all;
   for (const Caller& caller : callers_) {
     all[caller.slot] = {
@@ -114,10 +121,11 @@ std::map<Slot, Opened> CommState::opened() const {
         .ancestors = split_record_ ? split_record_->ancestors : std::vector<CommunicatorId>(),
         .path = path(),
         .roster = view_.rank_map->roster,
-        .members = view_.rank_map->members,
+        .members = members,
         .rank = caller.rank,
         .next = next_,
-        .successes = successes_};
+        .successes = successes_,
+        .era = context_.era};
   }
   return all;
 }
@@ -254,6 +262,8 @@ void CommState::succeed() {
     context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(outcome.error));
   }
   ++next_;
+  // A restore's steps prove nothing, since a rank's other calls go on bearing the old era.
+  may_get_stale_calls_ = may_get_stale_calls_ && first_call().issue->part_of == Collective::restore;
   ended_ = collective == Collective::leave;
   for (Caller& caller : callers_) {
     Finished own = outcome;
@@ -303,7 +313,7 @@ void CommState::hand_out_failures() {
     }
     all_issued = std::min(all_issued, caller.issued);
   }
-  failures_.forget_before(all_issued);
+  if (!may_get_stale_calls_) failures_.forget_before(all_issued);
 }
 
 void CommState::finish(Caller& caller, Finished outcome) {
@@ -467,6 +477,33 @@ std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>&
   return spent ? std::optional(name_is_spent(rank_map.world_ranks.size())) : std::nullopt;
 }
 
+void CommState::end_era(const Map& map) {
+  if (ended_) return;
+  attempt_.reset();
+  resumption_.reset();
+  early_.clear();
+  early_bytes_.give_back();
+  patterns_.on_change_of_members();
+  last_changes_.clear();
+  if (map != view_.rank_map->map) view_ = view_on(context_, map, id(), view_.rank_map->roster);
+  ++context_.failures;
+  context_.announce(EventKind::failed, id(), next_,
+                    static_cast<std::uint32_t>(Error::restore_needed));
+  ended_ = is_pending_subgroup();
+  may_get_stale_calls_ = true;
+  next_ = first_number_of(context_.era);
+  for (Caller& caller : callers_) {
+    while (!caller.queue.empty()) finish(caller, {.error = Error::restore_needed});
+    caller.issued = next_;
+  }
+  hand_out_failures();
+}
+
+// A number that had failed before its era ended keeps that failure, which others have been given.
+Failure CommState::stale_failure(Sequence sequence) const {
+  return failures_.has(sequence) ? failures_.at(sequence) : Failure{Error::restore_needed};
+}
+
 void CommState::evict(Error why) {
   attempt_.reset();
   resumption_.reset();
@@ -484,7 +521,8 @@ Status::Open CommState::status() const {
       open.not_called.push_back(rank);
     } else {
       open.called.push_back(rank);
-      open.collective = caller.queue.front().call.collective;
+      const CollectiveArgs& call = caller.queue.front().call;
+      open.collective = call.part_of.value_or(call.collective);
     }
     if (const std::optional<Time> began = context_.host.operation_began(caller.slot, id())) {
       open.in_operation = rank;

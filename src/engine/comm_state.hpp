@@ -98,6 +98,10 @@ class CommState {
   void settle(const CommProgress* verdict);
   void move_to(const Map& map, const std::vector<NodeId>& newcomers, const CommProgress* verdict,
                const Failure* spent);
+  // In place of move_to(), for a decision that has begun an era (see era.hpp).
+  void end_era(const Map& map);
+  // What a call of an earlier era gets.
+  Failure stale_failure(Sequence sequence) const;
   void evict(Error why);
 
   Status::Open status() const;
@@ -156,6 +160,8 @@ class CommState {
   std::vector<fabric::Packet> early_;        // At most a window from each channel.
   Quota::Share early_bytes_{context_.early_bytes};
   MissedFailures failures_;
+  // No call has succeeded in this era, so a rank may yet ask for the failures of earlier ones.
+  bool may_get_stale_calls_ = false;
   KnownPatterns patterns_;
   // By world rank: the last number that failed because it left or came.
   std::map<Rank, Sequence> last_changes_;

@@ -82,7 +82,7 @@ void CommTable::activate_all() {
 
 void CommTable::issue(Slot slot, CollectiveArgs call) {
   context_.called_under = context_.epoch;
-  if (const std::optional<Failure> failure = open_subgroup(slot, call)) {
+  if (const std::optional<Failure> failure = failure_at_once(slot, call)) {
     return context_.host.notify(slot, Finished{.communicator = call.communicator,
                                                .sequence = call.sequence,
                                                .error = failure->error,
@@ -96,6 +96,12 @@ void CommTable::issue(Slot slot, CollectiveArgs call) {
     return context_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
   activate(*comm);
   comm->issue(slot, std::move(call));
+}
+
+std::optional<Failure> CommTable::failure_at_once(Slot slot, const CollectiveArgs& call) {
+  if (call.era == context_.era || comms_.empty()) return open_subgroup(slot, call);
+  const CommState* const comm = call.subgroup.empty() ? find(call.communicator) : nullptr;
+  return comm ? comm->stale_failure(call.sequence) : Failure{Error::restore_needed};
 }
 
 // See subgroup_ledger.hpp. Returns the call's outcome if it fails at once.
@@ -355,7 +361,8 @@ void CommTable::freeze() {
 base::Bytes CommTable::report() {
   survey_.answered = context_.now;
   RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared,
-                          .families = register_.families()};
+                          .families = register_.families(),
+                          .era = context_.era};
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     recovery.communicators[comm->id()] = comm->report(survey_.came);
@@ -406,9 +413,14 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   const RecoveryReport verdicts = RecoveryReport::decode(decision.verdicts, world_size());
   if (interrupted_a_bystander(verdicts)) start_cool_down();
   tell_of_takeovers(context_, decision, map);
+  const auto& newcomers = map.holders().has_spares() ? decision.takers : decision.admitted;
+  const std::size_t unheld_homes = awaited_homes(context_.config, map).size();
+  const bool ends_era = context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
+                        (!newcomers.empty() || unheld_homes > context_.unheld_homes);
+  const Era era = verdicts.era + (ends_era ? 1 : 0);
   context_.epoch = decision.epoch;
   context_.ranks = context_.config.ranks_on(map);
-  context_.unheld_homes = map.unheld_homes().size();
+  context_.unheld_homes = unheld_homes;
   context_.lender.move_to(map);
   if (verdicts.grid_is_shared) share_grid();
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
@@ -419,8 +431,13 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   invitations_.clear();
   note_judged(verdicts);
   if (map.holders().home_held_by(context_.config.node)) {
-    comms_.empty() ? admit(decision, map, verdicts) : settle(decision, map, verdicts);
+    const bool is_newcomer = comms_.empty();
+    if (ends_era || is_newcomer) tell_ranks_of_era(context_, era);
+    is_newcomer ? admit(decision, map, verdicts) : settle(verdicts);
+    if (!is_newcomer && !ends_era) move_to(map, newcomers, verdicts);
   }
+  context_.era = era;
+  if (ends_era) end_era(map);
   frozen_since_.reset();
   register_.move_to(map, tree_of_all_nodes(map), verdicts.families);
   drop_ended();
@@ -436,16 +453,25 @@ plan::Branch CommTable::tree_of_all_nodes(const Map& map) const {
   return plan::CommitTrees(map, map.live_nodes()).calls(context_.config.node);
 }
 
-void CommTable::settle(const membership::Decision& decision, const Map& map,
-                       const RecoveryReport& verdicts) {
+void CommTable::settle(const RecoveryReport& verdicts) {
   open_pending_subgroups(verdicts);
-  const auto& newcomers = map.holders().has_spares() ? decision.takers : decision.admitted;
-
   // Communicators that a settled split adds have nothing to settle, but do change maps.
   for (std::size_t i = 0, existing = comms_.size(); i < existing; ++i) {
     context_.host.keep_in_touch();
     comms_[i]->settle(verdict_on(verdicts, comms_[i]->id()));
   }
+}
+
+void CommTable::end_era(const Map& map) {
+  for (const auto& comm : comms_) {
+    context_.host.keep_in_touch();
+    if (comm->is_pending_subgroup()) subgroups_.forget(comm->id());
+    comm->end_era(map);
+  }
+}
+
+void CommTable::move_to(const Map& map, const std::vector<NodeId>& newcomers,
+                        const RecoveryReport& verdicts) {
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     const auto spent = verdicts.spent_subgroups.find(comm->id());
@@ -512,6 +538,7 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
 
 void CommTable::evict(Error why) {
   why_out_ = why;
+  context_.era = 0;
   for (const auto& comm : comms_) comm->evict(why);
   active_.clear();
   by_id_.clear();

@@ -91,6 +91,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void share_grid();
   CommState* find(CommunicatorId id);
   void activate(CommState& comm);
+  std::optional<Failure> failure_at_once(Slot slot, const CollectiveArgs& call);
   std::optional<Failure> open_subgroup(Slot slot, const CollectiveArgs& call);
   void open_pending_subgroups(const RecoveryReport& verdicts);
   bool must_decline(CommunicatorId invitation) const;
@@ -105,7 +106,10 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
       const std::shared_ptr<const SplitRecord>& split_record) const;
   void start_cool_down();
   plan::Branch tree_of_all_nodes(const Map& map) const;
-  void settle(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
+  void settle(const RecoveryReport& verdicts);
+  void move_to(const Map& map, const std::vector<NodeId>& newcomers,
+               const RecoveryReport& verdicts);
+  void end_era(const Map& map);
   void admit(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
   void activate_all();
   void drop_ended();

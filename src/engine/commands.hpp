@@ -9,6 +9,7 @@
 
 #include "base/codec.hpp"
 #include "base/time.hpp"
+#include "engine/era.hpp"
 #include "grid/rank_table.hpp"
 #include "membership/messages.hpp"
 
@@ -92,6 +93,8 @@ struct CollectiveArgs {
   // Of an exchange or an alltoallv. They are this rank's own, and so no part of its fingerprint.
   Messages sends;
   Messages receives;
+  Era era = 0;
+  std::optional<Collective> part_of;  // The save or restore of which this is a step.
   // Set if `input` is a copy that is still to be made. Only a rank in the node's own process may
   // set it, so it is never encoded.
   InputCopy* input_copy = nullptr;
@@ -99,7 +102,7 @@ struct CollectiveArgs {
   auto fields() {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
-                    subgroup, parent, split_by, refusal, sends, receives);
+                    subgroup, parent, split_by, refusal, sends, receives, era, part_of);
   }
 };
 
@@ -133,11 +136,23 @@ struct Opened {
   Rank rank = 0;
   Sequence next = 0;
   std::uint64_t successes = 0;
+  Era era = 0;  // To which `next` belongs.
 
-  auto fields() { return std::tie(id, ancestors, path, roster, members, rank, next, successes); }
+  auto fields() {
+    return std::tie(id, ancestors, path, roster, members, rank, next, successes, era);
+  }
 };
 
-// The first thing that a rank hears. The world comes first, and then all that have a name for it.
+// Only in a job that keeps checkpoints, and before Admitted too. See era.hpp. No call succeeds in
+// this era with the ranks anywhere else.
+struct NewEra {
+  Era number = 0;
+  Holders::Moves moves;
+  std::vector<std::uint16_t> machines;  // By node.
+  auto fields() { return std::tie(number, moves, machines); }
+};
+
+// A rank's join() waits for this. The world comes first, and then all that have a name for it.
 struct Admitted {
   int rows = 1;
   int columns = 1;
@@ -241,6 +256,6 @@ struct LeaderIsSilent {
 };
 
 using Notice =
-    std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left, LeaderIsSilent>;
+    std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left, LeaderIsSilent, NewEra>;
 
 }  // namespace gridcast::engine

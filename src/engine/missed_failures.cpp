@@ -19,6 +19,13 @@ void MissedFailures::add(Sequence sequence, const Failure& failure) {
   page.runs.back().end = static_cast<std::uint32_t>(sequence + 1 - first);
 }
 
+bool MissedFailures::has(Sequence sequence) const {
+  const auto beyond = pages_.upper_bound(sequence);
+  if (beyond == pages_.begin()) return false;
+  const auto& [first, page] = *std::prev(beyond);
+  return sequence - first < page.runs.back().end;
+}
+
 const Failure& MissedFailures::at(Sequence sequence) const {
   GRIDCAST_ASSERT(!pages_.empty() && pages_.begin()->first <= sequence);
   const auto& [first, page] = *std::prev(pages_.upper_bound(sequence));

@@ -8,8 +8,10 @@ namespace gridcast::engine {
 
 class MissedFailures {
  public:
-  // Numbers follow each other, since no call succeeds without every rank.
+  // Numbers follow each other, since no call succeeds without every rank. Only an era's end leaves
+  // a gap.
   void add(Sequence sequence, const Failure& failure);
+  bool has(Sequence sequence) const;
   const Failure& at(Sequence sequence) const;
   void forget_before(Sequence sequence);
 

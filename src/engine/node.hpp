@@ -33,6 +33,7 @@ struct NodeConfig {
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;
+  bool keeps_checkpoints = false;  // See era.hpp.
   // For warnings, by a driver that knows the names of hosts.
   std::function<std::string(NodeId)> describe_node;
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.

@@ -19,6 +19,7 @@ struct NodeContext {
   Time now;
   Time awake;  // See membership::Neighbours::awake().
   Epoch epoch{};
+  Era era = 0;
   RankTable ranks = config.ranks_on(config.first_map);  // Of the map that communicators are on.
   std::size_t unheld_homes = 0;  // Of that map. While there are any, calls wait.
   Epoch called_under{};          // See Status.

@@ -142,6 +142,7 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
 }
 
 void RecoveryReport::add(RecoveryReport other) {
+  era = std::max(era, other.era);
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);
   intersect(families, other.families);

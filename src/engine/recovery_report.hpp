@@ -92,6 +92,7 @@ struct RecoveryReport {
   // Those to which some node was invited that will never open them again, with how each ended.
   // The error of one that was opened is `none`.
   std::map<CommunicatorId, Failure> spent_subgroups;
+  Era era = 0;  // Before the decision.
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static RecoveryReport decode(const base::Bytes& bytes, int world_size);
@@ -102,7 +103,7 @@ struct RecoveryReport {
 
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, pending_subgroups,
-                    spent_subgroups);
+                    spent_subgroups, era);
   }
 };
 

@@ -43,6 +43,8 @@ class SubgroupLedger {
   }
   // It or a descendant was open at the admission, so it was opened before these ranks were there.
   void note_admission(CommunicatorId id) { admitted_to_.insert(id); }
+  // It was pending when an era ended, so every node forgets it, and it may be called for again.
+  void forget(CommunicatorId id);
 
   std::optional<Failure> failure_of(CommunicatorId id) const;
   std::optional<Failure> answer_to(CommunicatorId id, Slot slot) const;

@@ -6,6 +6,20 @@
 
 namespace gridcast::engine {
 
+std::vector<NodeId> awaited_homes(const NodeConfig& config, const Map& map) {
+  if (config.keeps_checkpoints && !map.holders().has_spares()) return map.dead_nodes();
+  return map.unheld_homes();
+}
+
+void tell_ranks_of_era(const NodeContext& context, Era era) {
+  const NodeConfig& config = context.config;
+  if (!config.keeps_checkpoints) return;
+  NewEra news{era, context.ranks.holders().moves()};
+  for (std::size_t node = 0; node < config.first_map.shape().size(); ++node)
+    news.machines.push_back(static_cast<std::uint16_t>(config.placement.machine(node_id(node))));
+  for (Slot slot = 0; slot < config.ranks_per_node; ++slot) context.host.notify(slot, news);
+}
+
 void tell_of_takeovers(const NodeContext& context, const membership::Decision& decision,
                        const Map& map) {
   const NodeId self = context.config.node;
@@ -18,7 +32,7 @@ void tell_of_takeovers(const NodeContext& context, const membership::Decision& d
         "takes over {} from node {}; spares left: {}", context.ranks.describe_ranks_from(*home),
         index(context.ranks.holders().holder(*home)), map.idle_nodes().size()));
   }
-  const std::vector<NodeId> unheld = map.unheld_homes();
+  const std::vector<NodeId> unheld = awaited_homes(context.config, map);
   if (unheld.size() <= context.unheld_homes || self != map.live_nodes().front()) return;
   const std::size_t more = (unheld.size() - 1) * context.ranks.per_node();
   context.host.warn(

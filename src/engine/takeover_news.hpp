@@ -10,4 +10,10 @@ namespace gridcast::engine {
 void tell_of_takeovers(const NodeContext& context, const membership::Decision& decision,
                        const Map& map);
 
+// The homes whose ranks have no holder, in a job that needs every rank.
+std::vector<NodeId> awaited_homes(const NodeConfig& config, const Map& map);
+
+// Once `context.ranks` is of the era's first map. See era.hpp.
+void tell_ranks_of_era(const NodeContext& context, Era era);
+
 }  // namespace gridcast::engine

@@ -12,16 +12,17 @@ std::string_view look_up(const std::array<std::string_view, N>& names, Enum valu
 }  // namespace
 
 std::string_view name(Error error) {
-  constexpr std::array<std::string_view, 8> kNames = {
-      "none",    "membership_changed", "root_gone", "mismatch", "deadline_missed",
-      "evicted", "isolated",           "refused"};
+  constexpr std::array<std::string_view, 10> kNames = {
+      "none",    "membership_changed", "root_gone", "mismatch",       "deadline_missed",
+      "evicted", "isolated",           "refused",   "restore_needed", "no_checkpoint"};
   return look_up(kNames, error);
 }
 
 std::string_view name(Collective collective) {
-  constexpr std::array<std::string_view, 14> kNames = {
-      "broadcast", "scatter", "gather", "allgather", "reduce",   "allreduce", "reduce_scatter",
-      "barrier",   "halo",    "split",  "leave",     "exchange", "alltoall",  "alltoallv"};
+  constexpr std::array<std::string_view, 16> kNames = {
+      "broadcast",      "scatter",   "gather", "allgather", "reduce", "allreduce",
+      "reduce_scatter", "barrier",   "halo",   "split",     "leave",  "exchange",
+      "alltoall",       "alltoallv", "save",   "restore"};
   return look_up(kNames, collective);
 }
 

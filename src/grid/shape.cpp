@@ -38,6 +38,14 @@ std::optional<Shape> Shape::parse(std::string_view text, bool wrap) {
   return Shape{*rows, *columns, wrap};
 }
 
+std::pair<int, int> Shape::apart(NodeId one, NodeId other) const {
+  const auto shorter = [](int offset, int length, bool is_ring) {
+    return is_ring ? std::min(std::abs(offset), length - std::abs(offset)) : std::abs(offset);
+  };
+  return {shorter(row(one) - row(other), rows, columns_are_rings()),
+          shorter(column(one) - column(other), columns, rows_are_rings())};
+}
+
 std::string Shape::describe() const {
   return fmt::format("{}x{} {}", rows, columns, wrap ? "torus" : "mesh");
 }

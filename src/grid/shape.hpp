@@ -49,6 +49,8 @@ struct Shape {
 
   std::optional<NodeId> neighbour(NodeId node, Direction direction) const;
   std::optional<Direction> direction(NodeId from, NodeId to) const;
+  // How many rows and columns lie between two nodes, the shorter way round.
+  std::pair<int, int> apart(NodeId one, NodeId other) const;
   // Who lies behind a halo's side. On a torus somebody always does, even with no wrap link: in a
   // dimension of 2 the one neighbour lies on both sides, and in a dimension of 1 the node itself.
   std::optional<NodeId> beside(NodeId node, Direction side) const;

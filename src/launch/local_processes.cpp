@@ -140,6 +140,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   // Read here too, so that a bad one is said once, and not by every process.
   const config::Settings settings = config::read_settings(texts);
   isolation_timeout_ = settings.timeouts.isolation;
+  keeps_checkpoints_ = settings.keeps_checkpoints;
   start_timeout_ = settings.timeouts.start;
   grace_period_ = settings.grace_period;
   reserved_ports_ = reserve_ports(layout, settings);

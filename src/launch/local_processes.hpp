@@ -36,6 +36,7 @@ class LocalProcesses {
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   Duration isolation_timeout() const { return isolation_timeout_; }
+  bool keeps_checkpoints() const { return keeps_checkpoints_; }
   Duration grace_period() const { return grace_period_; }
   // The first rank that ended for good. That matters only while the job has had no map.
   struct Deserter {
@@ -133,6 +134,7 @@ class LocalProcesses {
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;
   Duration isolation_timeout_{};
+  bool keeps_checkpoints_ = false;
   Duration start_timeout_{};
   Duration grace_period_{};
   Time ask_witnesses_at_{};

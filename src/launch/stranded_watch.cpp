@@ -17,7 +17,8 @@ std::optional<StrandedWatch::Verdict> StrandedWatch::tick() {
   own.any_ended = launcher_.processes.any_ended() || !launcher_.machines_that(is_vacant).empty();
   if (++ticks_ % kCensusTicks == 0 && !own.stopped && launcher_.any(&LauncherStatus::any_ended)) {
     take_census();
-    if (launcher_.job.map.holders().has_spares()) watch_spares();
+    if (launcher_.job.map.holders().has_spares() || launcher_.processes.keeps_checkpoints())
+      watch_spares();
   }
   own.census = census_.report();
   for (const LauncherStatus& other : launcher_.statuses()) {

@@ -1,7 +1,6 @@
 #include "membership/takeover.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 #include <set>
 
 namespace gridcast::membership {
@@ -10,12 +9,7 @@ namespace {
 // Long collectives move nearly all their bytes along rows, so a node in the same row is cheaper
 // than any other, however far.
 auto cost_of_moving(const Shape& shape, NodeId home, NodeId node) {
-  const auto apart = [](int offset, int length, bool is_ring) {
-    return is_ring ? std::min(std::abs(offset), length - std::abs(offset)) : std::abs(offset);
-  };
-  return std::pair(
-      apart(shape.row(node) - shape.row(home), shape.rows, shape.columns_are_rings()),
-      apart(shape.column(node) - shape.column(home), shape.columns, shape.rows_are_rings()));
+  return shape.apart(home, node);
 }
 
 }  // namespace

@@ -36,7 +36,7 @@ bool makes_sense(const Recording& recording) {
   };
   const auto known_call = [&](const RecordedCall& call) {
     return call.slot < recording.ranks_per_node && call.collective <= Collective::alltoallv &&
-           call.outcome.error <= Error::refused;
+           call.outcome.error <= Error::restore_needed;
   };
   const auto known_link = [&](const Burst& burst) {
     return index(burst.direction) < kDirections.size() &&

@@ -315,7 +315,8 @@ class LocalRank final : public NodeClient {
       halted_ = true;
     } else {
       auto& notice = std::get<engine::Notice>(message);
-      if (!std::holds_alternative<engine::Closing>(notice)) {
+      if (!std::holds_alternative<engine::Closing>(notice) &&
+          !std::holds_alternative<engine::NewEra>(notice)) {
         --answers_owed_;
         answers_forgone_ = std::max(0, answers_forgone_ - 1);
       }

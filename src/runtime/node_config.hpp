@@ -15,7 +15,8 @@ inline engine::NodeConfig config_of(const config::Settings& settings) {
           .speed = settings.speed,
           .timeouts = settings.timeouts,
           .algorithms = settings.algorithms,
-          .placement = settings.placement};
+          .placement = settings.placement,
+          .keeps_checkpoints = settings.keeps_checkpoints};
 }
 
 }  // namespace gridcast::runtime

@@ -162,6 +162,7 @@ void Incarnation::attach() {
                                    .timeouts = setup.timeouts,
                                    .algorithms = setup.algorithms,
                                    .placement = setup.placement,
+                                   .keeps_checkpoints = setup.keeps_checkpoints,
                                    .merges_wake_ups = setup.merges_wake_ups,
                                    .nonce = context_.random.next(),
                                    .rank_maps = setup.shares_plans ? context_.rank_maps

@@ -31,6 +31,7 @@ struct Setup {
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;
+  bool keeps_checkpoints = false;
   // One cache of plans for all nodes saves most of a large grid's planning. But it hides the bugs
   // by which real nodes, with a cache each, would come to different plans.
   bool shares_plans = true;

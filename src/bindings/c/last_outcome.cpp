@@ -44,13 +44,19 @@ Last& last_to_fill() {
   return last;
 }
 
+gridcast_status status_of(Error error) {
+  if (error == Error::refused) return GRIDCAST_REFUSED;
+  if (error == Error::restore_needed) return GRIDCAST_RESTORE_NEEDED;
+  if (error == Error::no_checkpoint) return GRIDCAST_NO_CHECKPOINT;
+  return gridcast_status(error);
+}
+
 gridcast_ranks view_of(const std::vector<Rank>& ranks) { return {ranks.data(), ranks.size()}; }
 
 }  // namespace
 
 gridcast_status remember(const Outcome& outcome) {
-  const Error error = outcome.peek();
-  const auto status = error == Error::refused ? GRIDCAST_REFUSED : gridcast_status(error);
+  const gridcast_status status = status_of(outcome.peek());
   last_to_fill() = {.status = status, .outcome = outcome};
   return status;
 }

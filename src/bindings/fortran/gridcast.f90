@@ -16,6 +16,7 @@ module gridcast
   use gridcast_calls
   use gridcast_outcomes
   use gridcast_patterns
+  use gridcast_states
   implicit none
   private
   public :: gridcast_join, gridcast_outcome, gridcast_grid, gridcast_place, gridcast_buffer, &
@@ -26,6 +27,8 @@ module gridcast
   public :: gridcast_broadcast, gridcast_scatter, gridcast_gather, gridcast_allgather, &
     gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
     gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
+  public :: gridcast_state, gridcast_save, gridcast_restore, gridcast_restore_needed, &
+    gridcast_no_checkpoint
   public :: gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
   ! The last index of a halo's buffers.
@@ -51,6 +54,7 @@ module gridcast
     procedure :: barrier, start
     include "names_of_collectives.inc"
     procedure :: split, split_rows, split_columns, duplicate, leave
+    procedure :: save => save_state, start_save, restore, start_over
     procedure :: set_deadline, set_zero_copy, rejoin, rejoined, reopen, next_sequence, successes
   end type
 
@@ -197,6 +201,37 @@ contains
     status = poll(request%handle)
     if (.not. c_associated(request%handle)) call void_ticket(request%ticket, handle)
     call report(status, outcome)
+  end subroutine
+
+  ! See docs/checkpoints.md. The state has no intent, since a restore writes where it points.
+  subroutine save_state(comm, state, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_state), target :: state
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call issue_with_state(held(comm), saving, state, outcome)
+  end subroutine
+
+  subroutine restore(comm, state, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_state), target :: state
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call issue_with_state(held(comm), restoring, state, outcome)
+  end subroutine
+
+  subroutine start_over(comm, state, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_state), target :: state
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call issue_with_state(held(comm), starting_over, state, outcome)
+  end subroutine
+
+  subroutine start_save(comm, state, request, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_state), target :: state
+    type(gridcast_request), intent(out) :: request
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call issue_with_state(held(comm), saving, state, outcome, request%handle)
+    request%ticket = ticket_for(request%handle)
   end subroutine
 
   subroutine split(comm, name, colour, key, part, outcome)

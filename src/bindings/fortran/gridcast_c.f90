@@ -7,12 +7,13 @@ module gridcast_c
     enumerator :: gridcast_ok = 0, gridcast_membership_changed, gridcast_root_gone, &
       gridcast_mismatch, gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, &
       gridcast_pending, gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error, &
-      gridcast_refused
+      gridcast_refused, gridcast_restore_needed, gridcast_no_checkpoint
   end enum
   enum, bind(c)
     enumerator :: gridcast_broadcast = 0, gridcast_scatter, gridcast_gather, gridcast_allgather, &
       gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
-      gridcast_halo, gridcast_split, gridcast_exchange = 11, gridcast_alltoall, gridcast_alltoallv
+      gridcast_halo, gridcast_split, gridcast_exchange = 11, gridcast_alltoall, &
+      gridcast_alltoallv, gridcast_save, gridcast_restore
   end enum
   enum, bind(c)
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max

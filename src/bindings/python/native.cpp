@@ -142,7 +142,7 @@ Outcome wait_or_abandon(Held& held) {
 
 void define_words(py::module_& module) {
   py::enum_<Collective> collectives(module, "Collective");
-  for (int i = 0; i <= int(Collective::alltoallv); ++i) {
+  for (int i = 0; i <= int(Collective::restore); ++i) {
     collectives.value(std::string(name(Collective(i))).c_str(), Collective(i));
   }
   py::enum_<Op>(module, "Op")
@@ -179,9 +179,9 @@ void define_words(py::module_& module) {
       .def("__repr__", &Outcome::message);
 }
 
-// A split has no request. So it runs on a thread of its own, while this one watches for signals. If
-// no thread is to be had, it is deferred, and runs here in get().
-Split split_or_abandon(Communicator& communicator, const std::function<Split()>& split) {
+// A split has no request, nor has a restore. So it runs on a thread of its own, while this one
+// watches for signals. If no thread is to be had, it is deferred, and runs here in get().
+Split run_or_abandon(Communicator& communicator, const std::function<Split()>& split) {
   std::future<Split> made = std::async(std::launch::async | std::launch::deferred, split);
   try {
     return wait_in_slices([&](auto slice) {
@@ -200,9 +200,39 @@ template <class... Arguments>
 auto as_pair(Split (Communicator::*method)(Arguments...)) {
   return [method](Communicator& communicator, Arguments... arguments) {
     Split split =
-        split_or_abandon(communicator, [&] { return (communicator.*method)(arguments...); });
+        run_or_abandon(communicator, [&] { return (communicator.*method)(arguments...); });
     return std::pair(std::move(split.outcome), std::move(split.communicator));
   };
+}
+
+using NamedArrays = std::vector<std::pair<std::string, py::object>>;
+
+struct BorrowedState {
+  BorrowedState(const NamedArrays& arrays, const std::string& refusal) {
+    state.refusal = refusal;
+    for (const auto& [name, array] : arrays)
+      state.parts.emplace_back(name, borrowed.emplace_back(array, PyBUF_SIMPLE).bytes());
+  }
+
+  std::vector<BorrowedBytes> borrowed;
+  State state;
+};
+
+auto with_state(Outcome (Communicator::*method)(const State&)) {
+  return [method](Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
+    const BorrowedState held(arrays, refusal);
+    return run_or_abandon(world, [&] { return Split{(world.*method)(held.state)}; }).outcome;
+  };
+}
+
+Held start_save(Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
+  const BorrowedState read(arrays, refusal);
+  Held held{{py::bytes(), PyBUF_SIMPLE}, {py::bytes(), PyBUF_SIMPLE}, nullptr};
+  {
+    const GilReleased release;
+    held.request.reset(new Request(world.start_save(read.state)));
+  }
+  return held;
 }
 
 // Nothing can cancel join() or rejoin(). So each runs on a thread that outlives an interrupted
@@ -310,6 +340,10 @@ void define_communicator(py::module_& module) {
       .def("split_rows", as_pair(&Communicator::split_rows))
       .def("split_columns", as_pair(&Communicator::split_columns))
       .def("duplicate", as_pair(&Communicator::duplicate))
+      .def("save", with_state(&Communicator::save))
+      .def("start_save", start_save)
+      .def("restore", with_state(&Communicator::restore))
+      .def("start_over", with_state(&Communicator::start_over))
       .def("set_deadline", &Communicator::set_deadline)
       .def("abandon", &Communicator::abandon, WithoutGil())
       .def("rejoin", rejoin)

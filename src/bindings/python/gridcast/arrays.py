@@ -29,7 +29,7 @@ def is_empty(buffer):
         return False
 
 
-def _view(buffer, role):
+def view(buffer, role):
     if not isinstance(buffer, numpy.ndarray):
         try:
             buffer = numpy.asarray(memoryview(buffer))
@@ -57,8 +57,8 @@ def pair(source, target):
         raise TypeError("the input and the output cannot both be None")
     if is_number(source):
         source = numpy.array(source)
-    source = None if source is None else _view(source, "input")
-    target = numpy.empty(0, source.dtype) if target is None else _view(target, "output")
+    source = None if source is None else view(source, "input")
+    target = numpy.empty(0, source.dtype) if target is None else view(target, "output")
     if source is None:
         source = numpy.empty(0, target.dtype)
     if not target.flags.writeable:

@@ -5,7 +5,7 @@ import os
 import sys
 from typing import Any, Iterable
 
-from . import _native, arrays
+from . import _native, arrays, states
 from .calls import Call, int32, split_name
 from .failures import Failure, successful
 from .patterns import Pattern
@@ -229,6 +229,27 @@ class Communicator:
     @_split
     def duplicate(self, name):
         return (split_name(name),)
+
+    @_in_step
+    def save(self, state: states.State, *, wait: bool = True) -> Any:
+        """Makes every rank's state, a dict of arrays, the job's checkpoint: see docs/checkpoints.md.
+
+        With wait=False it is the C++ start_save(), and the arrays may change once this has returned.
+        """
+        arguments = states.spelled(state, is_written=False)
+        if wait:
+            return successful(self._handle().save(*arguments))
+        return Request(self._handle().start_save(*arguments), Call("save"))
+
+    @_in_step
+    def restore(self, state: states.State) -> Any:
+        """Writes the newest checkpoint into the arrays, and ends RestoreNeeded."""
+        return successful(self._handle().restore(*states.spelled(state, is_written=True)))
+
+    @_in_step
+    def start_over(self, state: states.State) -> Any:
+        """After NoCheckpoint: ends RestoreNeeded with a state that all ranks have made afresh."""
+        return successful(self._handle().start_over(*states.spelled(state, is_written=False)))
 
     def reopen(self, name):
         """This rank's part of the latest split of a path, such as "rows/halo", or else None."""

@@ -29,6 +29,14 @@ class Refused(Failure):
     """The call of outcome.culprits was wrong by itself: see outcome.reason."""
 
 
+class RestoreNeeded(Failure):
+    """Some rank has lost its state. All calls fail until Communicator.restore() has succeeded."""
+
+
+class NoCheckpoint(Failure):
+    """Nobody holds the saved state of outcome.culprits. See Communicator.start_over()."""
+
+
 class Evicted(Failure):
     """A map left this node out. Communicator.rejoin() asks to come back."""
 
@@ -43,6 +51,8 @@ _BY_ERROR = {
     "mismatch": Mismatch,
     "deadline_missed": DeadlineMissed,
     "refused": Refused,
+    "restore_needed": RestoreNeeded,
+    "no_checkpoint": NoCheckpoint,
     "evicted": Evicted,
     "isolated": Isolated,
 }

@@ -1,0 +1,63 @@
+#include "boundary.hpp"
+
+namespace gridcast::c {
+namespace {
+
+static_assert(GRIDCAST_SAVE == int(Collective::save) &&
+              GRIDCAST_RESTORE == int(Collective::restore));
+
+// A state that is wrong is marked as refused, since its call must take its number all the same.
+State translated(const gridcast_state_part* parts, std::size_t count) noexcept {
+  State state;
+  try {
+    state.parts.reserve(count);
+    for (const auto& part : std::span(count == 0 ? parts : required(parts, "the state"), count)) {
+      const std::string name = required(part.name, "a part's name");
+      if (part.data == nullptr && part.bytes > 0)
+        throw std::invalid_argument("`" + name + "` is NULL, unallocated or not contiguous");
+      if (part.bytes > PTRDIFF_MAX)
+        throw std::invalid_argument("`" + name + "` is too large: is its size negative?");
+      state.parts.emplace_back(name, std::span(static_cast<std::byte*>(part.data), part.bytes));
+    }
+  } catch (const std::exception& error) {
+    state.refusal = error.what();
+  }
+  return state;
+}
+
+}  // namespace
+}  // namespace gridcast::c
+
+using namespace gridcast::c;
+
+gridcast_status gridcast_save(gridcast_comm* world, const gridcast_state_part* state,
+                              size_t parts) {
+  return guarded([&] { return unwrap(world).save(translated(state, parts)); });
+}
+
+// With nowhere to keep a request, the call is refused, and its outcome is returned at once.
+gridcast_status gridcast_start_save(gridcast_comm* world, const gridcast_state_part* state,
+                                    size_t parts, gridcast_request** request) {
+  if (request != nullptr) *request = nullptr;
+  return attempted([&] {
+    gridcast::State given = translated(state, parts);
+    std::unique_ptr<gridcast_request> made(new (std::nothrow) gridcast_request);
+    if (request == nullptr || !made) {
+      given.refusal = made ? "the place for the request is NULL" : "out of memory";
+      return remember(unwrap(world).start_save(given).wait());
+    }
+    made->request = unwrap(world).start_save(given);
+    *request = made.release();
+    return remember(GRIDCAST_OK);
+  });
+}
+
+gridcast_status gridcast_restore(gridcast_comm* world, const gridcast_state_part* state,
+                                 size_t parts) {
+  return guarded([&] { return unwrap(world).restore(translated(state, parts)); });
+}
+
+gridcast_status gridcast_start_over(gridcast_comm* world, const gridcast_state_part* state,
+                                    size_t parts) {
+  return guarded([&] { return unwrap(world).start_over(translated(state, parts)); });
+}

@@ -1,0 +1,33 @@
+"""Turns the state of a save or a restore into the native one, or into a refusal."""
+from collections.abc import Mapping
+from typing import Any
+
+from . import arrays
+from .calls import Call
+
+State = Mapping[str, Any]
+
+
+def spelled(state: State, is_written: bool) -> tuple[list[tuple[bytes, Any]], str]:
+    """The named arrays, and why the call is refused if it is."""
+    try:
+        if not isinstance(state, Mapping) or not all(isinstance(name, str) for name in state):
+            raise TypeError("a state is a dict of arrays, by name")
+        return [(name.encode(), _part(name, part, is_written)) for name, part in state.items()], ""
+    except Exception as error:
+        call = Call("save")
+        call.refuse(error)
+        return [], call.refusal
+
+
+def _part(name: str, buffer: Any, is_written: bool) -> Any:
+    role = f"state's `{name}`"
+    if arrays.is_number(buffer):
+        raise TypeError(f"the {role} is a number, which no restore could change: use numpy.array(x)")
+    array = arrays.view(buffer.T if arrays.in_fortran_order(buffer) else buffer, role)
+    if arrays.packed(array.dtype).itemsize != array.dtype.itemsize:
+        raise ValueError(f"the {role} has gaps between its fields: give the whole array's .view('u1')")
+    if is_written and not array.flags.writeable:
+        raise ValueError(f"the {role} is read-only")
+    Call("save").fill(array, None)  # It raises if a request has yet to write there.
+    return array

@@ -1,0 +1,43 @@
+#include "client/checkpoint_store.hpp"
+
+#include "client/session.hpp"
+#include "grid/partners.hpp"
+
+namespace gridcast::client {
+
+void Images::make_room_for(std::vector<PeerCount> images) {
+  list_.clear();
+  size_ = 0;
+  std::size_t size = 0;
+  for (const PeerCount& image : images) size += image.count;
+  if (room_.size < size || room_.size / 2 > size) {
+    room_ = {};
+    room_ = {std::make_unique_for_overwrite<std::byte[]>(size), size};
+  }
+  list_ = std::move(images);
+  size_ = size;
+}
+
+void CheckpointStore::catch_up(int incarnation) {
+  if (const std::shared_ptr<PendingCall> request = std::exchange(request_, {}).lock())
+    request->session->await(*request, std::nullopt);
+  if (is_draft_confirmed_.exchange(false)) std::swap(confirmed, draft);
+  if (incarnation <= incarnation_) return;
+  incarnation_ = incarnation;
+  confirmed = {};
+  sizes.clear();
+  partners_.clear();
+}
+
+const std::vector<Rank>& CheckpointStore::partners(const engine::NewEra& era,
+                                                   const RankTable& homes) {
+  if (partners_.empty() || partners_era_ != era.number) {
+    const RankTable ranks(homes.shape(), homes.per_node(),
+                          Holders(homes.holders().spares(), era.moves));
+    partners_ = choose_partners(ranks, Placement(era.machines));
+    partners_era_ = era.number;
+  }
+  return partners_;
+}
+
+}  // namespace gridcast::client

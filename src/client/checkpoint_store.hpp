@@ -1,0 +1,54 @@
+// What one rank holds of the job's checkpoints. It belongs to the session, so it outlives every
+// call that uses its memory. Only the thread that is in a call on the world touches it.
+#pragma once
+
+#include <atomic>
+
+#include "client/state.hpp"
+
+namespace gridcast::client {
+
+// The images (see state_image.hpp) of some ranks, end to end, as an exchange receives them.
+class Images {
+ public:
+  // Forgets what it held. The memory is used again, since fresh pages are slow.
+  void make_room_for(std::vector<PeerCount> images);
+  const std::vector<PeerCount>& list() const { return list_; }  // Ascending by rank.
+  std::span<std::byte> bytes() const { return {room_.bytes.get(), size_}; }
+
+ private:
+  std::vector<PeerCount> list_;
+  ScratchBuffer room_;
+  std::size_t size_ = 0;
+};
+
+// A rank's share of one checkpoint.
+struct Share {
+  Images own;
+  Images copies;  // Of the ranks whose partner it is.
+};
+
+class CheckpointStore {
+ public:
+  // First in every save and restore. It waits for a save that is open as a request. A new
+  // incarnation holds nothing, since it cannot know what was confirmed while it was out.
+  void catch_up(int incarnation);
+  // The draft becomes the checkpoint if this call succeeds.
+  void confirm_by(PendingCall& call) { call.notes_success_in = &is_draft_confirmed_; }
+  void note_request(std::weak_ptr<PendingCall> request) { request_ = std::move(request); }
+  // By rank. See grid/partners.hpp.
+  const std::vector<Rank>& partners(const engine::NewEra& era, const RankTable& homes);
+
+  Share confirmed;
+  Share draft;
+  std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
+
+ private:
+  int incarnation_ = 0;
+  std::atomic<bool> is_draft_confirmed_ = false;
+  std::weak_ptr<PendingCall> request_;
+  std::vector<Rank> partners_;
+  engine::Era partners_era_ = 0;
+};
+
+}  // namespace gridcast::client

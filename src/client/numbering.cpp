@@ -1,0 +1,35 @@
+#include "client/numbering.hpp"
+
+namespace gridcast::client {
+
+void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore) {
+  if (restoring_ != restored_ && is_step_of_restore) {
+    call.era = restoring_;
+    call.sequence = next_step_++;
+    return;
+  }
+  if (!call.subgroup.empty()) status.era = restored_;  // This call opens it, and is number 0.
+  bring_up_to_date(status);
+  call.era = status.era;
+  call.sequence = status.next++;
+}
+
+void Numbering::bring_up_to_date(CommStatus& status) const {
+  if (status.era >= restored_) return;
+  status.era = restored_;
+  status.next = engine::first_number_of(restored_);
+}
+
+void Numbering::begin_restore(engine::Era era) {
+  if (era == restoring_) return;
+  restoring_ = era;
+  next_step_ = engine::first_number_of(era);
+}
+
+void Numbering::finish_restore(CommStatus& world) {
+  if (restored_ == restoring_) return;
+  world.era = restored_ = restoring_;
+  world.next = next_step_;
+}
+
+}  // namespace gridcast::client

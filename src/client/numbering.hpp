@@ -1,0 +1,24 @@
+// Gives each call its number and its era (see engine/era.hpp). It is guarded by the session's lock.
+#pragma once
+
+#include "client/state.hpp"
+
+namespace gridcast::client {
+
+class Numbering {
+ public:
+  void number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore);
+  // Moves a communicator on to the era of the last restore, if it has not been used since.
+  void bring_up_to_date(CommStatus& status) const;
+
+  // From here until the restore has succeeded, only its own steps bear the new era.
+  void begin_restore(engine::Era era);
+  void finish_restore(CommStatus& world);
+
+ private:
+  engine::Era restored_ = 0;
+  engine::Era restoring_ = 0;
+  Sequence next_step_ = 0;  // Of the world, while those two differ.
+};
+
+}  // namespace gridcast::client

@@ -1,0 +1,79 @@
+#include "client/state_image.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <set>
+#include <stdexcept>
+
+#include "fabric/payload.hpp"
+
+namespace gridcast::client {
+namespace {
+
+using Contents = std::vector<std::pair<std::string, std::size_t>>;
+
+// An image begins with the length of its encoded Contents.
+constexpr std::size_t kLengthBytes = sizeof(std::size_t);
+
+Contents contents_of(const State& state) {
+  Contents contents;
+  for (const State::Part& part : state.parts) contents.emplace_back(part.name, part.bytes.size());
+  return contents;
+}
+
+std::string describe(Contents::const_iterator part, const Contents& contents) {
+  if (part == contents.end()) return "nothing more";
+  return fmt::format("`{}` of {} bytes", part->first, part->second);
+}
+
+}  // namespace
+
+StateImage::StateImage(const State& state)
+    : state_(state),
+      contents_(base::encode(contents_of(state))),
+      size_(kLengthBytes + contents_.size()) {
+  if (!state.refusal.empty()) throw std::invalid_argument(state.refusal);
+  std::set<std::string_view> names;
+  for (const State::Part& part : state.parts) {
+    if (!names.insert(part.name).second)
+      throw std::invalid_argument(fmt::format("the state has two parts named `{}`", part.name));
+    if (part.bytes.size() > PTRDIFF_MAX - size_)
+      throw std::invalid_argument(fmt::format("`{}` is too large for any memory", part.name));
+    size_ += part.bytes.size();
+  }
+}
+
+void StateImage::pack(std::span<std::byte> image) const {
+  const std::size_t length = contents_.size();
+  std::memcpy(image.data(), &length, kLengthBytes);
+  std::memcpy(image.data() + kLengthBytes, contents_.data(), length);
+  std::byte* next = image.data() + kLengthBytes + length;
+  for (const State::Part& part : state_.parts) {
+    fabric::copy_bytes(part.bytes, next);
+    next += part.bytes.size();
+  }
+}
+
+void StateImage::require_fit(std::span<const std::byte> image) const {
+  std::size_t length = 0;
+  std::memcpy(&length, image.data(), kLengthBytes);
+  const std::span encoded = image.subspan(kLengthBytes, length);
+  const Contents saved = base::decode<Contents>(encoded).value();
+  const Contents given = contents_of(state_);
+  if (given == saved) return;
+  const auto [mine, its] = std::ranges::mismatch(given, saved);
+  throw std::invalid_argument(fmt::format("the state has {} where the checkpoint has {}",
+                                          describe(mine, given), describe(its, saved)));
+}
+
+void StateImage::unpack(std::span<const std::byte> image) const {
+  std::size_t next = kLengthBytes + contents_.size();
+  for (const State::Part& part : state_.parts) {
+    fabric::copy_bytes(image.subspan(next, part.bytes.size()), part.bytes.data());
+    next += part.bytes.size();
+  }
+}
+
+}  // namespace gridcast::client

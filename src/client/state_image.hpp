@@ -1,0 +1,27 @@
+// One rank's state as one run of bytes: the names and sizes of its parts, and then their contents.
+// It lives only in the memory of one job, whose processes are all of one version.
+#pragma once
+
+#include "base/codec.hpp"
+#include "gridcast/state.hpp"
+
+namespace gridcast::client {
+
+class StateImage {
+ public:
+  // Throws std::invalid_argument for a state that is wrong by itself. It must outlive this.
+  explicit StateImage(const State& state);
+
+  std::size_t size() const { return size_; }
+  void pack(std::span<std::byte> image) const;
+  // Throws std::invalid_argument, naming the first part that is not as it was saved.
+  void require_fit(std::span<const std::byte> image) const;
+  void unpack(std::span<const std::byte> image) const;
+
+ private:
+  const State& state_;
+  base::Bytes contents_;  // The list of parts, encoded.
+  std::size_t size_ = 0;
+};
+
+}  // namespace gridcast::client

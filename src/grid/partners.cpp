@@ -1,0 +1,191 @@
+#include "grid/partners.hpp"
+
+#include <algorithm>
+#include <climits>
+#include <cstdlib>
+#include <map>
+#include <set>
+
+namespace gridcast {
+namespace {
+
+// Homes go by their numbers here.
+using Home = std::size_t;
+constexpr Home kNobody = SIZE_MAX;
+
+// The rows or the columns that have homes in them.
+struct Axis {
+  std::vector<int> places;
+  bool is_ring = false;
+
+  int length() const { return static_cast<int>(places.size()); }
+  // A line is cut into short cycles, of which the last takes what is left over.
+  int after(int place, int stride) const {
+    const auto at = static_cast<int>(std::ranges::lower_bound(places, place) - places.begin());
+    const int last_cycle = is_ring ? 0 : std::max(length() / (2 * stride) - 1, 0);
+    const int cycle = std::min(at / (2 * stride), last_cycle);
+    const int first = cycle * 2 * stride;
+    const int size = cycle == last_cycle ? length() - first : 2 * stride;
+    return places[first + (at - first + stride) % size];
+  }
+};
+
+class Matching {
+ public:
+  Matching(const RankTable& ranks, const Placement& placement);
+  std::vector<Home> complete();
+
+ private:
+  int shared(Home one, Home other) const;
+  int hops(Home one, Home other) const;
+  bool suits(Home home, Home partner) const { return shared(home, partner) == least_shared_[home]; }
+  std::vector<Home> shifted(int rows, int columns) const;
+  std::vector<Home> best_shift() const;
+  std::vector<Home> nearest_first(Home home) const;
+  bool augment(Home home);
+
+  const Shape& shape_;
+  const Holders& holders_;
+  const Placement& placement_;
+  std::vector<NodeId> nodes_;  // Each home's holder.
+  std::vector<std::size_t> nodes_on_machine_;
+  std::vector<int> least_shared_;
+  Axis rows_, columns_;
+  std::vector<Home> partner_of_, kept_by_;
+};
+
+Matching::Matching(const RankTable& ranks, const Placement& placement)
+    : shape_(ranks.shape()),
+      holders_(ranks.holders()),
+      placement_(placement),
+      nodes_on_machine_(placement.machines()) {
+  std::set<int> rows;
+  std::set<int> columns;
+  for (std::size_t number = 0; number < shape_.size(); ++number) {
+    const NodeId node = node_id(number);
+    ++nodes_on_machine_[placement.machine(node)];
+    if (holders_.is_spare(node)) continue;
+    nodes_.push_back(holders_.holder(node));
+    rows.insert(shape_.row(node));
+    columns.insert(shape_.column(node));
+  }
+  rows_ = {{rows.begin(), rows.end()}, shape_.columns_are_rings()};
+  columns_ = {{columns.begin(), columns.end()}, shape_.rows_are_rings()};
+  least_shared_.assign(nodes_.size(), INT_MAX);
+  for (Home home = 0; home < nodes_.size(); ++home) {
+    int& least = least_shared_[home];
+    // From the far side of the grid, where the search usually ends at once.
+    for (std::size_t tried = 0; tried < nodes_.size() && least > 0; ++tried) {
+      least = std::min(least, shared(home, (home + nodes_.size() / 2 + tried) % nodes_.size()));
+    }
+  }
+}
+
+// How bad it would be, where 0 is not at all. No job outlives a machine that has most of its nodes,
+// so to avoid that one would only pile copies on the few others.
+int Matching::shared(Home one, Home other) const {
+  const NodeId here = nodes_[one];
+  const NodeId there = nodes_[other];
+  const bool is_on_one_machine = !placement_.separates(here, there) &&
+                                 2 * nodes_on_machine_[placement_.machine(here)] <= shape_.size();
+  return (one == other ? 8 : 0) + (is_on_one_machine ? 4 : 0) +
+         (shape_.row(here) == shape_.row(there) ? 2 : 0) +
+         (shape_.column(here) == shape_.column(there) ? 1 : 0);
+}
+
+int Matching::hops(Home one, Home other) const {
+  const auto [rows, columns] = shape_.apart(nodes_[one], nodes_[other]);
+  return rows + columns;
+}
+
+std::vector<Home> Matching::shifted(int rows, int columns) const {
+  std::vector<Home> partners(nodes_.size(), kNobody);
+  for (Home home = 0; home < nodes_.size(); ++home) {
+    const NodeId from = holders_.home_numbered(home);
+    const NodeId to = shape_.node(rows_.after(shape_.row(from), rows),
+                                  columns_.after(shape_.column(from), columns));
+    if (!holders_.is_spare(to) && suits(home, holders_.number_of(to)))
+      partners[home] = holders_.number_of(to);
+  }
+  return partners;
+}
+
+// A longer stride loads every link more, so it is not worth taking for a few moved ranks.
+std::vector<Home> Matching::best_shift() const {
+  const auto left_over = [](const std::vector<Home>& partners) {
+    return static_cast<std::size_t>(std::ranges::count(partners, kNobody));
+  };
+  std::vector<Home> best = shifted(1, 1);
+  const int longest = std::max(rows_.length(), columns_.length()) / 2;
+  for (int stride = 2; stride <= longest && 8 * left_over(best) > nodes_.size(); ++stride) {
+    for (const std::vector<Home>& other : {shifted(stride, 1), shifted(1, stride)}) {
+      if (left_over(other) < left_over(best)) best = other;
+    }
+  }
+  return best;
+}
+
+std::vector<Home> Matching::nearest_first(Home home) const {
+  std::vector<std::vector<Home>> by_hops(shape_.rows + shape_.columns);
+  for (Home other = 0; other < nodes_.size(); ++other) {
+    if (suits(home, other)) by_hops[hops(home, other)].push_back(other);
+  }
+  std::vector<Home> partners;
+  for (const std::vector<Home>& some : by_hops)
+    partners.insert(partners.end(), some.begin(), some.end());
+  return partners;
+}
+
+bool Matching::augment(Home home) {
+  std::vector<Home> wanted_by(nodes_.size(), kNobody);
+  std::vector<Home> seekers = {home};
+  for (std::size_t next = 0; next < seekers.size(); ++next) {
+    for (Home partner : nearest_first(seekers[next])) {
+      if (wanted_by[partner] != kNobody) continue;
+      wanted_by[partner] = seekers[next];
+      if (kept_by_[partner] != kNobody) {
+        seekers.push_back(kept_by_[partner]);
+        continue;
+      }
+      while (partner != kNobody) {
+        const Home seeker = kept_by_[partner] = wanted_by[partner];
+        std::swap(partner, partner_of_[seeker]);
+      }
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<Home> Matching::complete() {
+  partner_of_ = best_shift();
+  kept_by_.assign(nodes_.size(), kNobody);
+  std::vector<Home> left_over;
+  for (Home home = 0; home < nodes_.size(); ++home) {
+    if (partner_of_[home] != kNobody) kept_by_[partner_of_[home]] = home;
+  }
+  for (Home home = 0; home < nodes_.size(); ++home) {
+    if (partner_of_[home] == kNobody && !augment(home)) left_over.push_back(home);
+  }
+  std::vector<int> extra_copies(nodes_.size());
+  for (const Home home : left_over) {
+    partner_of_[home] =
+        std::ranges::min(nearest_first(home), {}, [&](Home other) { return extra_copies[other]; });
+    ++extra_copies[partner_of_[home]];
+  }
+  return partner_of_;
+}
+
+}  // namespace
+
+std::vector<Rank> choose_partners(const RankTable& ranks, const Placement& placement) {
+  std::vector<Rank> partners;
+  partners.reserve(ranks.size());
+  for (const Home partner : Matching(ranks, placement).complete()) {
+    for (Slot slot = 0; slot < ranks.per_node(); ++slot)
+      partners.push_back(ranks.rank_from(ranks.holders().home_numbered(partner), slot));
+  }
+  return partners;
+}
+
+}  // namespace gridcast

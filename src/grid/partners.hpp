@@ -1,0 +1,25 @@
+// Who keeps the copy of whose checkpoint.
+//
+// A node's *partner* is in another row, in another column and on another machine, so no one of
+// those takes a checkpoint and its copy together. Where the grid has no such node, it shares as
+// little as can be. Each node is the partner of one other, so that all ports carry the same load.
+//
+// 1. Each home takes the home diagonally after it, or as many rows or columns on as it takes to
+//    leave its machine. On a ring that is a shift, and on a line neighbours trade places:
+//
+//        ring: 0 > 1 > 2 > 3 > 4 > 0        line: 0 <> 1,  2 > 3 > 4 > 2
+//
+// 2. A choice is dropped if the nodes that now hold the two ranks share too much.
+// 3. Those left over get the nearest partner, by the shortest chain of others that give way: an
+//    augmenting path, as in any bipartite matching. If there is none, one node keeps two copies.
+#pragma once
+
+#include "grid/placement.hpp"
+#include "grid/rank_table.hpp"
+
+namespace gridcast {
+
+// By rank. A rank's partner is in the same slot. With only one node, it is the rank itself.
+std::vector<Rank> choose_partners(const RankTable& ranks, const Placement& placement);
+
+}  // namespace gridcast

@@ -1,0 +1,285 @@
+// Seeded schedules of deaths, against a model that keeps checkpoints. CHECKPOINT_SEEDS=FIRST-END in
+// the environment runs other seeds than the suite's.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numeric>
+#include <set>
+
+#include "sim/random.hpp"
+#include "simulated_job.hpp"
+
+namespace gridcast {
+namespace {
+
+using namespace std::chrono_literals;
+using membership::EventKind;
+
+constexpr int kSteps = 18;
+
+// Each timestep uses the world, rows, columns and sometimes a new subgroup. Every third is saved,
+// in turn by a blocking call and by a request that stays open through the next timestep.
+struct Model {
+  explicit Model(Rank rank) : field(2000 + 37 * rank) {
+    std::iota(field.begin(), field.end(), std::sqrt(rank + 2.0));
+  }
+  State state() { return {{"step", step}, {"field", field}}; }
+  void mix(double value) {
+    for (double& cell : field) cell = 0.75 * cell + std::sqrt(std::abs(value - cell));
+  }
+
+  int step = 0;
+  std::vector<double> field;
+};
+
+// What the ranks have been told, which must all fit one history.
+struct Witness {
+  std::map<std::tuple<std::string, Rank, Sequence>, Error> outcomes;
+  std::map<std::pair<int, Rank>, std::vector<double>> saved;  // By step.
+  std::map<Sequence, int> confirmed;  // The step, by the number of the call that saved or gave it.
+  std::map<Sequence, int> restored;
+  std::map<Rank, std::vector<double>> results;
+};
+
+class Trial {
+ public:
+  Trial(std::uint64_t seed, int faults)
+      : random_(seed),
+        setup_(drawn_setup(seed)),
+        faults_left_(faults),
+        simulation_(setup_, [this](sim::Process& process) { play(process); }) {
+    simulation_.observe([this](NodeId node, const membership::Event& event) { on(node, event); });
+    arm();
+  }
+
+  std::map<Rank, std::vector<double>> results() {
+    EXPECT_EQ(simulation_.run(), std::nullopt);
+    EXPECT_EQ(std::ssize(witness_.results), setup_.ranks().size());
+    for (const auto& [number, step] : witness_.restored) {
+      const auto later = witness_.confirmed.upper_bound(number);
+      EXPECT_TRUE(later != witness_.confirmed.begin() && std::prev(later)->second == step);
+    }
+    return witness_.results;
+  }
+  std::size_t restores() const { return witness_.restored.size(); }
+
+ private:
+  sim::Setup drawn_setup(std::uint64_t seed) {
+    const Shape shape{random_.between(4, 5), random_.between(4, 5)};
+    sim::Setup setup{.first_map = Map(shape),
+                     .ranks_per_node = static_cast<Slot>(random_.between(1, 2)),
+                     .forwarding = random_.percent(30) ? Forwarding::port : Forwarding::router,
+                     .keeps_checkpoints = true,
+                     .shares_plans = random_.percent(80),
+                     .seed = seed,
+                     .jitter = random_.up_to(300us)};
+    std::vector<NodeId> spares(shape.rows);
+    for (int row = 0; row < shape.rows; ++row) spares[row] = shape.node(row, shape.columns - 1);
+    if (random_.percent(70)) setup.first_map.set_holders(Holders(spares));
+    setup.placement = Placement::blocks(shape, 1, 1);
+    if (random_.percent(50)) setup.placement = Placement::blocks(shape, 2, 2);
+    return setup;
+  }
+
+  void arm() {
+    const bool is_in_recovery = faults_since_whole_ > 0 && random_.percent(40);
+    trigger_ = is_in_recovery
+                   ? random_.pick(std::array{EventKind::frozen, EventKind::accepted,
+                                             EventKind::installed, EventKind::took_ranks})
+                   : random_.pick(std::array{EventKind::started, EventKind::delivered,
+                                             EventKind::prepared, EventKind::committed});
+    countdown_ = random_.between(1, is_in_recovery ? 4 : random_.pick(std::array{45, 400}));
+  }
+
+  void on(NodeId node, const membership::Event& event) {
+    if (event.kind != trigger_ || --countdown_ != 0) return;
+    // A rank that dies once others have finished cannot be restored.
+    if (faults_left_ == 0 || furthest_step_ >= kSteps - 2) return;
+    const Shape& shape = setup_.first_map.shape();
+    const std::vector<NodeId> all = setup_.first_map.live_nodes();
+    const auto away = std::ranges::count_if(all, [&](NodeId other) {
+      const auto status = simulation_.status(other);
+      return !status || !status->member || struck_.contains(other);
+    });
+    if (away < 3) {
+      const std::size_t extent = away == 0 ? random_.below(8) : 7;
+      for (const NodeId other : all) {
+        if (other == node || (extent == 0 && shape.row(other) == shape.row(node)) ||
+            (extent == 1 && shape.column(other) == shape.column(node)) ||
+            (extent == 2 && !setup_.placement.separates(other, node)))
+          strike(other, extent == 3 || extent == 4 ? extent : 0);
+      }
+      --faults_left_;
+      ++faults_since_whole_;
+      last_faults_.push_back(simulation_.now());
+    }
+    arm();
+  }
+
+  void strike(NodeId node, std::size_t how) {
+    struck_.insert(node);
+    if (how == 3) simulation_.pause(node, 9s);
+    if (how == 4) simulation_.kill_after(node, random_.below(3));
+    if (how == 0) simulation_.kill(node);
+    simulation_.after(how == 3 ? 10s : 1ms + random_.up_to(3s), [=, this] {
+      struck_.erase(node);
+      if (how != 3) restart(node);
+    });
+  }
+
+  void restart(NodeId node) {
+    if (witness_.results.empty()) simulation_.restart(node);
+  }
+
+  Outcome noted(const Communicator& comm, const Outcome& outcome) {
+    const Error error = outcome.error();
+    if (needs_rejoin(error)) return outcome;
+    EXPECT_TRUE(outcome || error == Error::restore_needed || error == Error::no_checkpoint)
+        << outcome;
+    EXPECT_EQ(std::ssize(outcome.members()), comm.size());
+    const std::tuple call(comm.name(), comm.world_rank(0), outcome.sequence());
+    EXPECT_EQ(witness_.outcomes.try_emplace(call, error).first->second, error) << outcome;
+    return outcome;
+  }
+
+  // Some ranks first repeat a sum that has failed, which must go on failing.
+  Outcome sum_over(Communicator& comm, Model& model) {
+    const std::array mine{model.field.back(), static_cast<double>(model.step)};
+    std::array<double, 2> total{};
+    Outcome outcome = noted(comm, comm.allreduce(mine, total, Op::sum));
+    if (outcome) {
+      EXPECT_EQ(total[1], model.step * comm.size());
+    }
+    while (!outcome && random_.percent(30))
+      EXPECT_FALSE(noted(comm, comm.allreduce(mine, total, Op::sum)));
+    model.mix(total[0]);
+    return outcome;
+  }
+
+  using Parts = std::map<std::string, Communicator>;
+
+  Outcome sum_over(Communicator& world, Parts& parts, const std::string& name, Model& model,
+                   const std::function<Split()>& make) {
+    std::optional<Communicator> part = world.reopen(name);
+    if (!part) {
+      Split made = make();
+      if (!made.communicator) return made.outcome;
+      part = made.communicator;
+    }
+    return sum_over(parts.insert_or_assign(name, *part).first->second, model);
+  }
+
+  Outcome timestep(Communicator& world, Parts& parts, Model& model) {
+    Outcome outcome = sum_over(world, parts, "rows", model, [&] { return world.split_rows(); });
+    if (outcome)
+      outcome = sum_over(world, parts, "columns", model, [&] { return world.split_columns(); });
+    if (outcome && model.step % 4 == 1 && parts.at("rows").rank() < 3) {
+      const std::string name = "three at " + std::to_string(model.step);
+      outcome = sum_over(world, parts, "rows/" + name, model, [&] {
+        return parts.at("rows").subgroup(name, std::array{0, 1, 2});
+      });
+    }
+    if (outcome) outcome = sum_over(world, model);
+    furthest_step_ = std::max(furthest_step_, ++model.step);
+    return outcome;
+  }
+
+  Outcome noted_save(const Communicator& world, int step, const Outcome& outcome) {
+    if (outcome && witness_.confirmed.emplace(outcome.sequence(), step).second) note_whole();
+    return noted(world, outcome);
+  }
+
+  // A fault just before may not have been noticed yet.
+  void note_whole() {
+    faults_since_whole_ = static_cast<int>(
+        std::ranges::count_if(last_faults_, [&](Time at) { return at >= last_began_; }));
+  }
+
+  Outcome recover(Communicator& world, Model& model) {
+    last_began_ = simulation_.now();
+    Outcome outcome = noted(world, world.restore(model.state()));
+    if (outcome) {
+      EXPECT_EQ(model.field, witness_.saved.at({model.step, world.rank()}));
+      const auto [first, is_new] = witness_.restored.emplace(outcome.sequence(), model.step);
+      EXPECT_EQ(first->second, model.step);
+      if (is_new) note_whole();
+    }
+    if (outcome.error() != Error::no_checkpoint) return outcome;
+    EXPECT_TRUE(witness_.confirmed.empty() || faults_since_whole_ > 1) << outcome;
+    model = Model(world.rank());
+    witness_.saved[{0, world.rank()}] = model.field;
+    return noted_save(world, 0, world.start_over(model.state()));
+  }
+
+  // Until the end or a failure.
+  Outcome compute(sim::Process& process, Communicator& world, Parts& parts, Model& model) {
+    Outcome outcome = recover(world, model);
+    while (outcome && model.step < kSteps) {
+      const int step = model.step;
+      std::optional<Request> saving;
+      if (step % 3 == 2) {
+        witness_.saved[{step, world.rank()}] = model.field;
+        last_began_ = simulation_.now();
+        if (step % 2 == 0) outcome = noted_save(world, step, world.save(model.state()));
+        if (step % 2 == 1) saving = world.start_save(model.state());
+      }
+      if (outcome) outcome = timestep(world, parts, model);
+      if (saving) {
+        EXPECT_TRUE(noted_save(world, step, saving->wait()) || !outcome);
+      }
+      process.sleep(random_.up_to(500ms));
+    }
+    return outcome;
+  }
+
+  void play(sim::Process& process) try {
+    Communicator world = process.join();
+    Model model(world.rank());
+    Parts parts;
+    for (;;) {
+      const Outcome outcome = compute(process, world, parts, model);
+      if (outcome) break;
+      if (needs_rejoin(outcome.error())) {
+        world = world.rejoin();
+      } else {
+        ASSERT_EQ(outcome.error(), Error::restore_needed) << outcome;
+      }
+    }
+    witness_.results[world.rank()] = model.field;
+    expect_no_conflict(world);
+  } catch (const JoinError&) {
+    if (process.id().slot == 0)
+      simulation_.after(0s, [this, node = process.id().node] { restart(node); });
+  }
+
+  sim::Random random_;
+  sim::Setup setup_;
+  int faults_left_;
+  int faults_since_whole_ = 0;
+  std::vector<Time> last_faults_;
+  Time last_began_;  // A save or a restore, on any rank.
+  int furthest_step_ = 0;
+  EventKind trigger_{};
+  int countdown_ = 0;
+  std::set<NodeId> struck_;
+  Witness witness_;
+  sim::Simulation simulation_;
+};
+
+TEST(CheckpointSchedules, EndWithTheBitsOfAnUndisturbedRun) {
+  const char* const given = std::getenv("CHECKPOINT_SEEDS");
+  const std::string seeds = given != nullptr ? given : "0-25";
+  const std::uint64_t end = std::stoull(seeds.substr(seeds.find('-') + 1));
+  std::size_t restores = 0;
+  for (std::uint64_t seed = std::stoull(seeds); seed < end; ++seed) {
+    SCOPED_TRACE("seed " + std::to_string(seed));
+    Trial disturbed(seed, 8);
+    EXPECT_TRUE(disturbed.results() == Trial(seed, 0).results());
+    restores += disturbed.restores();
+  }
+  std::cout << restores << " restores\n";
+  EXPECT_GT(restores, 0U);
+}
+
+}  // namespace
+}  // namespace gridcast

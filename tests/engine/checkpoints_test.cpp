@@ -1,0 +1,209 @@
+#include <gmock/gmock.h>
+
+#include "simulated_job.hpp"
+
+namespace gridcast {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+sim::Setup keeping_checkpoints(Shape shape = {3, 3}) {
+  return {.first_map = Map(shape), .keeps_checkpoints = true};
+}
+
+// Each rank saves its number plus 100, and changes that to -1. A second later these nodes are
+// restarted, and after another every rank goes on to `then`.
+void after_restarting(const std::vector<std::size_t>& nodes,
+                      const std::function<void(Communicator&, int& value)>& then) {
+  int finished = 0;
+  sim::Simulation simulation(keeping_checkpoints(), [&](sim::Process& process) {
+    Communicator world = process.join();
+    int value = world.rank() + 100;
+    const auto rows = world.rejoined() ? world.reopen("rows") : world.split_rows().communicator;
+    EXPECT_TRUE(world.rejoined() || world.save({{"value", value}}));
+    value = -1;
+    process.sleep(2s);
+    then(world, value);
+    ++finished;
+  });
+  for (const std::size_t node : nodes)
+    simulation.after(1s, [&, node] { simulation.restart(node_id(node)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(finished, 9);
+}
+
+TEST(Checkpoints, EveryCallFailsUntilARestoreHoweverOftenEachRankRetries) {
+  after_restarting({4}, [](Communicator& world, int& value) {
+    Communicator rows = world.reopen("rows").value();
+    for (int tries = 0; tries <= world.rank(); ++tries) {
+      EXPECT_EQ(rows.barrier().error(), Error::restore_needed);
+      EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+      EXPECT_EQ(world.save({{"value", value}}).error(), Error::restore_needed);
+      EXPECT_EQ(world.start_over({{"value", value}}).error(), Error::restore_needed);
+      EXPECT_EQ(world.duplicate("copy").outcome.error(), Error::restore_needed);
+      EXPECT_EQ(rows.subgroup("all", std::array{0, 1, 2}).outcome.error(), Error::restore_needed);
+    }
+    EXPECT_TRUE(world.restore({{"value", value}}));
+    EXPECT_EQ(value, world.rank() + 100);
+    EXPECT_EQ(rows.next_sequence(), 1'000'000'000'000U);
+    EXPECT_TRUE(rows.barrier());
+    EXPECT_TRUE(rows.subgroup("all", std::array{0, 1, 2}).outcome);
+    EXPECT_TRUE(world.barrier());
+  });
+}
+
+TEST(Checkpoints, ARankAndItsCopyBothLostFailAllAlikeUntilTheJobStartsOver) {
+  after_restarting({0, 4}, [](Communicator& world, int& value) {
+    const Outcome lost = world.restore({{"value", value}});
+    EXPECT_EQ(lost.error(), Error::no_checkpoint);
+    EXPECT_THAT(lost.culprits(), ElementsAre(0));
+    EXPECT_EQ(value, -1);
+    for (int tries = 0; tries < world.rank(); ++tries)
+      EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+    value = 7;
+    EXPECT_TRUE(world.start_over({{"value", value}}));
+    value = 8;
+    EXPECT_TRUE(world.barrier());
+    EXPECT_TRUE(world.restore({{"value", value}}));
+    EXPECT_EQ(value, 7);
+  });
+}
+
+TEST(Checkpoints, ARestoreIntoOtherPartsIsRefusedOnAllAndWritesNothing) {
+  after_restarting({4}, [](Communicator& world, int& value) {
+    const Outcome wrong = world.restore({{world.rank() == 4 ? "other" : "value", value}});
+    EXPECT_THAT(wrong.culprits(), ElementsAre(4));
+    EXPECT_EQ(wrong.reason(),
+              "the state has `other` of 4 bytes where the checkpoint has `value` of 4 bytes");
+    EXPECT_EQ(value, -1);
+    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+    EXPECT_TRUE(world.restore({{"value", value}}));
+    EXPECT_EQ(value, world.rank() + 100);
+  });
+}
+
+TEST(Checkpoints, ARestoreRemakesTheCopiesSoTheNextDeathNeedsNoSave) {
+  int restores = 0;
+  sim::Simulation simulation(keeping_checkpoints(), [&](sim::Process& process) {
+    Communicator world = process.join();
+    int value = world.rejoined() ? -1 : world.rank();
+    EXPECT_TRUE(world.rejoined() || world.save({{"value", value}}));
+    for (std::array<int, 1> is_over{}; is_over[0] == 0; process.sleep(100ms)) {
+      const std::array<int, 1> is_late{process.now() > sim::kStart + 5s};
+      if (world.allreduce(is_late, is_over, Op::max)) continue;
+      value = -1;
+      restores += world.restore({{"value", value}}) && value == world.rank() ? 1 : 0;
+    }
+  });
+  simulation.after(1s, [&] { simulation.restart(node_id(4)); });
+  simulation.after(3s, [&] { simulation.restart(node_id(0)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(restores, 18);
+}
+
+TEST(Checkpoints, ARestoreWaitsForARankWithNoHolderSaysWhyAndHonoursDeadlines) {
+  std::vector<std::string> log;
+  int deadlines_missed = 0;
+  sim::Setup setup = keeping_checkpoints();
+  setup.warn = [&](std::string_view text) { log.emplace_back(text); };
+  sim::Simulation simulation(setup, [&](sim::Process& process) {
+    Communicator world = process.join();
+    EXPECT_TRUE(world.rejoined() || world.save({}));
+    process.sleep(2s);
+    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+    world.set_deadline(8s);
+    while (world.restore({}).error() == Error::deadline_missed) ++deadlines_missed;
+    EXPECT_GT(process.now(), sim::kStart + 20s);
+    EXPECT_TRUE(world.barrier());
+  });
+  simulation.after(1s, [&] { simulation.kill(node_id(4)); });
+  simulation.after(20s, [&] { simulation.restart(node_id(4)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(deadlines_missed, 2 * 8);
+  EXPECT_THAT(log, Contains(HasSubstr("rank 4, so calls wait")));
+}
+
+TEST(Checkpoints, ACallThatFailedBeforeADeathKeepsItsFailureForALateRank) {
+  sim::Simulation simulation(keeping_checkpoints(), [&](sim::Process& process) {
+    Communicator world = process.join();
+    if (!world.rejoined()) {
+      EXPECT_TRUE(world.save({}));
+      if (world.rank() == 1) process.sleep(9s);
+      world.set_deadline(1s);
+      EXPECT_EQ(world.barrier().error(), Error::deadline_missed);
+      world.set_deadline(std::nullopt);
+    }
+    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+    EXPECT_TRUE(world.restore({}));
+  });
+  simulation.after(3s, [&] { simulation.restart(node_id(4)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(Checkpoints, ARequestSavesTheStateAsItWasAtItsStart) {
+  for (const Shape shape : {Shape{1, 1}, {1, 2}, {3, 1}, {3, 3, false}}) {
+    simulate(keeping_checkpoints(shape), [](Communicator& world) {
+      std::vector<int> field(50'000 + world.rank(), 1);
+      const State state{{"field", field}};
+      EXPECT_THAT(world.start_save(state).wait().reason(), HasSubstr("use save() for the first"));
+      EXPECT_TRUE(world.save(state));
+      std::ranges::fill(field, 2);
+      Request saving = world.start_save(state);
+      std::ranges::fill(field, 3);
+      EXPECT_TRUE(world.restore(state));
+      EXPECT_THAT(field, Each(2));
+      EXPECT_EQ(saving.wait().collective(), Collective::save);
+    });
+  }
+}
+
+TEST(Checkpoints, MistakesFailAlikeOnAllAndTheLastCheckpointStands) {
+  simulate({.first_map = Map({2, 2})}, [](Communicator& world) {
+    EXPECT_THAT(world.save({}).reason(), HasSubstr("--checkpoints memory"));
+    EXPECT_THAT(world.restore({}).reason(), HasSubstr("--checkpoints memory"));
+  });
+  simulate(keeping_checkpoints(), [](Communicator& world) {
+    std::array value{1};
+    State state{{"value", value}};
+    EXPECT_TRUE(world.save(state));
+    value[0] = 2;
+    Communicator rows = world.split_rows().communicator.value();
+    EXPECT_THAT(rows.save(state).reason(), HasSubstr("call this on the world"));
+    EXPECT_THAT(rows.restore(state).reason(), HasSubstr("call this on the world"));
+    EXPECT_THAT((world.rank() == 2 ? world.restore(state) : world.save(state)).reason(),
+                HasSubstr("but restore on rank 2"));
+    Request open = world.start(Communicator::typed(Collective::allreduce, value, value));
+    EXPECT_THAT(world.restore(state).reason(), HasSubstr("overlaps the output"));
+    EXPECT_TRUE(open.wait());
+    if (world.rank() == 5) state.parts.emplace_back("value", value);
+    EXPECT_THAT(world.save(state).culprits(), ElementsAre(5));
+    EXPECT_TRUE(world.restore({{"value", value}}));
+    EXPECT_EQ(value[0], 1);
+  });
+}
+
+// In simulated time, which is the schedule's and no machine's.
+TEST(Checkpoints, ASaveTakesLittleMoreThanTheStateOverALinksRate) {
+  for (const auto& [forwarding, most] :
+       {std::pair(Forwarding::router, 1.1), {Forwarding::port, 2.2}}) {
+    sim::Setup setup = keeping_checkpoints({3, 4});
+    setup.first_map.set_holders(Holders({node_id(3), node_id(7), node_id(11)}));
+    setup.forwarding = forwarding;
+    sim::Simulation simulation(setup, [&, most = most](sim::Process& process) {
+      Communicator world = process.join();
+      std::vector<char> field(8 << 20);
+      const Time began = process.now();
+      EXPECT_TRUE(world.save({{"field", field}}));
+      EXPECT_LE(process.now() - began, most * setup.speed.transmission(field.size()));
+      expect_no_conflict(world);
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace gridcast

@@ -1,0 +1,60 @@
+#include "grid/partners.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+namespace gridcast {
+namespace {
+
+// The last column is spare, and so many ranks have moved to any node that was free.
+RankTable after_takeovers(const Shape& shape, int takeovers, std::mt19937& random) {
+  std::vector<NodeId> spares(shape.rows);
+  for (int row = 0; row < shape.rows; ++row) spares[row] = shape.node(row, shape.columns - 1);
+  std::vector<NodeId> idle = spares;
+  Holders::Moves moves;
+  for (; takeovers > 0; --takeovers) {
+    const NodeId home = Holders(spares).home_numbered(random() % (shape.size() - spares.size()));
+    std::swap(moves.try_emplace(home, home).first->second, idle[random() % idle.size()]);
+    if (moves[home] == home) moves.erase(home);
+  }
+  return {shape, 2, Holders(spares, moves)};
+}
+
+TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHaveMoved) {
+  std::mt19937 random(1);
+  for (const Shape shape : {Shape{4, 5}, {5, 6, false}, {8, 9}, {7, 7, false}, {64, 65}}) {
+    for (const Placement& placement :
+         {Placement::row_on_each_machine(shape), Placement::blocks(shape, 2, 2),
+          Placement::blocks(shape, shape.rows, 1), Placement::spread(shape, 4)}) {
+      for (const int takeovers : {0, 1, 3, 300}) {
+        const RankTable ranks = after_takeovers(shape, takeovers, random);
+        const std::vector<Rank> partners = choose_partners(ranks, placement);
+        EXPECT_EQ(std::ssize(std::set(partners.begin(), partners.end())), ranks.size());
+        for (Rank rank = 0; rank < ranks.size(); ++rank) {
+          const NodeId here = ranks.holder(rank);
+          const NodeId there = ranks.holder(partners[rank]);
+          ASSERT_TRUE(shape.row(here) != shape.row(there) &&
+                      shape.column(here) != shape.column(there) && placement.separates(here, there))
+              << shape.describe() << ", rank " << rank;
+        }
+      }
+    }
+  }
+}
+
+TEST(Partners, OnAGridWithOneRowAreStillOtherNodes) {
+  EXPECT_EQ(choose_partners({Shape{1, 5, false}, 1}, {}), (std::vector{1, 0, 3, 4, 2}));
+  EXPECT_EQ(choose_partners({Shape{1, 1}, 2}, {}), (std::vector{0, 1}));
+}
+
+TEST(Partners, KeepTwoCopiesRatherThanOneFromTheirOwnRow) {
+  const RankTable ranks(Shape{2, 3}, 1, Holders({node_id(5)}));
+  const std::vector<Rank> partners = choose_partners(ranks, {});
+  for (Rank rank = 0; rank < 5; ++rank) EXPECT_NE(rank / 3, partners[rank] / 3);
+}
+
+}  // namespace
+}  // namespace gridcast
