@@ -15,6 +15,9 @@ target_link_libraries(sum_cpp PRIVATE gridcast::gridcast)
 add_executable(survive survive.cpp)
 target_link_libraries(survive PRIVATE gridcast::gridcast)
 
+add_executable(checkpoints checkpoints.cpp)
+target_link_libraries(checkpoints PRIVATE gridcast::gridcast)
+
 add_executable(sum_c sum.c)
 target_link_libraries(sum_c PRIVATE gridcast::gridcast)
 

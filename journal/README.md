@@ -37,6 +37,7 @@ Every entry has a line here.
 - [Commit and agreement](decisions/commit-and-agreement.md)
 - [One table says which node holds each rank](decisions/table-of-ranks.md)
 - [Spares take over the ranks of dead nodes](decisions/spares.md)
+- [Checkpoints in memory](decisions/checkpoints.md)
 - [Going on after a link fails](decisions/going-on.md)
 - [Waiting without a majority](decisions/isolation.md)
 - [Telling a bad link from a slow node](decisions/judging-links.md)

@@ -296,17 +296,17 @@ class GRIDCAST_API Communicator {
   //
   // Makes every rank's state the job's checkpoint. Ranks' states may differ in any way, and from
   // one save to the next. After a failure the last checkpoint stands.
-  Outcome save(const State& state);
+  Outcome save(const RankState& state);
   // Likewise, but the state is read before this returns, and may then change. It is `refused`
   // unless there is a checkpoint already, in which this rank's state had the same size.
-  Request start_save(const State& state);
+  Request start_save(const RankState& state);
   // Writes the newest checkpoint into `state`, which must have the parts that were saved, and ends
   // `restore_needed`. It waits until every rank has a holder, and outlasts further deaths. A
   // failure leaves the state as it was.
-  Outcome restore(const State& state);
+  Outcome restore(const RankState& state);
   // After restore() has given `no_checkpoint`: ends `restore_needed` with a state that all ranks
   // have made afresh, and saves that.
-  Outcome start_over(const State& state);
+  Outcome start_over(const RankState& state);
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);

@@ -17,7 +17,7 @@ namespace gridcast {
 //   world.save({{"step", step}, {"height", height}});
 //
 // It only says where they lie, as spans do. So make it anew after swapping or resizing a vector.
-struct State {
+struct RankState {
   struct Part {
     // A span, a vector, an array or the like.
     template <std::ranges::contiguous_range Range>
@@ -36,8 +36,8 @@ struct State {
     std::span<std::byte> bytes;
   };
 
-  State() = default;
-  State(std::initializer_list<Part> list) : parts(list) {}
+  RankState() = default;
+  RankState(std::initializer_list<Part> list) : parts(list) {}
 
   std::vector<Part> parts;
   // For a wrapper with checks of its own. If this is set, the call is `refused` for this reason.

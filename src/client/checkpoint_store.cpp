@@ -2,6 +2,7 @@
 
 #include "client/session.hpp"
 #include "grid/partners.hpp"
+#include "os/huge_pages.hpp"
 
 namespace gridcast::client {
 
@@ -13,6 +14,7 @@ void Images::make_room_for(std::vector<PeerCount> images) {
   if (room_.size < size || room_.size / 2 > size) {
     room_ = {};
     room_ = {std::make_unique_for_overwrite<std::byte[]>(size), size};
+    os::prefer_huge_pages({room_.bytes.get(), size});
   }
   list_ = std::move(images);
   size_ = size;

@@ -23,7 +23,7 @@ class Images {
 };
 
 // A rank's share of one checkpoint.
-struct Share {
+struct CheckpointShare {
   Images own;
   Images copies;  // Of the ranks whose partner it is.
 };
@@ -39,8 +39,8 @@ class CheckpointStore {
   // By rank. See grid/partners.hpp.
   const std::vector<Rank>& partners(const engine::NewEra& era, const RankTable& homes);
 
-  Share confirmed;
-  Share draft;
+  CheckpointShare confirmed;
+  CheckpointShare draft;
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
 
  private:

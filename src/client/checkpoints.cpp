@@ -54,7 +54,7 @@ std::string pattern_name(const char* step, const std::vector<T>& agreed) {
 // One save or restore, on one rank.
 class Steps {
  public:
-  Steps(CommHandle& handle, const State& state, Collective whole)
+  Steps(CommHandle& handle, const RankState& state, Collective whole)
       : handle_(handle),
         session_(*handle.session),
         store_(session_.checkpoints()),
@@ -87,7 +87,7 @@ class Steps {
   CommHandle& handle_;
   Session& session_;
   CheckpointStore& store_;
-  const State& state_;
+  const RankState& state_;
   const Collective whole_;
   const Rank self_;
   const int ranks_;
@@ -128,7 +128,7 @@ void Steps::check_call() {
 
 const StateImage& Steps::image() {
   if (image_) return *image_;
-  for (const State::Part& part : state_.parts) session_.require_unheld(part.bytes);
+  for (const RankState::Part& part : state_.parts) session_.require_unheld(part.bytes);
   return image_.emplace(state_);
 }
 
@@ -173,7 +173,7 @@ Request Steps::start_save() {
 }
 
 Call Steps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes) {
-  Share& draft = store_.draft;
+  CheckpointShare& draft = store_.draft;
   draft.own.make_room_for({{self_, sizes[self_]}});
   draft.copies.make_room_for(copies_to_keep(sizes));
   image().pack(draft.own.bytes());
@@ -289,17 +289,17 @@ Outcome Steps::remake() {
 }  // namespace
 }  // namespace client
 
-Outcome Communicator::save(const State& state) {
+Outcome Communicator::save(const RankState& state) {
   return client::Steps(*handle_, state, Collective::save).save();
 }
 
-Request Communicator::start_save(const State& state) {
+Request Communicator::start_save(const RankState& state) {
   return client::Steps(*handle_, state, Collective::save).start_save();
 }
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have
 // one outcome only if none returns those.
-Outcome Communicator::restore(const State& state) {
+Outcome Communicator::restore(const RankState& state) {
   for (;;) {
     const bool may_succeed = handle_->session->begin_restore(handle_->identity());
     Outcome outcome = client::Steps(*handle_, state, Collective::restore).restore();
@@ -310,7 +310,7 @@ Outcome Communicator::restore(const State& state) {
 
 // It stays in the era of the restore that failed. After a further death it must fail in turn, since
 // the newcomer begins with restore().
-Outcome Communicator::start_over(const State& state) {
+Outcome Communicator::start_over(const RankState& state) {
   Outcome outcome = client::Steps(*handle_, state, Collective::restore).save();
   if (outcome.peek() == Error::none) handle_->session->finish_restore(*handle_->status, [] {});
   return outcome;

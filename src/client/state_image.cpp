@@ -17,9 +17,10 @@ using Contents = std::vector<std::pair<std::string, std::size_t>>;
 // An image begins with the length of its encoded Contents.
 constexpr std::size_t kLengthBytes = sizeof(std::size_t);
 
-Contents contents_of(const State& state) {
+Contents contents_of(const RankState& state) {
   Contents contents;
-  for (const State::Part& part : state.parts) contents.emplace_back(part.name, part.bytes.size());
+  for (const RankState::Part& part : state.parts)
+    contents.emplace_back(part.name, part.bytes.size());
   return contents;
 }
 
@@ -30,13 +31,13 @@ std::string describe(Contents::const_iterator part, const Contents& contents) {
 
 }  // namespace
 
-StateImage::StateImage(const State& state)
+StateImage::StateImage(const RankState& state)
     : state_(state),
       contents_(base::encode(contents_of(state))),
       size_(kLengthBytes + contents_.size()) {
   if (!state.refusal.empty()) throw std::invalid_argument(state.refusal);
   std::set<std::string_view> names;
-  for (const State::Part& part : state.parts) {
+  for (const RankState::Part& part : state.parts) {
     if (!names.insert(part.name).second)
       throw std::invalid_argument(fmt::format("the state has two parts named `{}`", part.name));
     if (part.bytes.size() > PTRDIFF_MAX - size_)
@@ -50,7 +51,7 @@ void StateImage::pack(std::span<std::byte> image) const {
   std::memcpy(image.data(), &length, kLengthBytes);
   std::memcpy(image.data() + kLengthBytes, contents_.data(), length);
   std::byte* next = image.data() + kLengthBytes + length;
-  for (const State::Part& part : state_.parts) {
+  for (const RankState::Part& part : state_.parts) {
     fabric::copy_bytes(part.bytes, next);
     next += part.bytes.size();
   }
@@ -70,7 +71,7 @@ void StateImage::require_fit(std::span<const std::byte> image) const {
 
 void StateImage::unpack(std::span<const std::byte> image) const {
   std::size_t next = kLengthBytes + contents_.size();
-  for (const State::Part& part : state_.parts) {
+  for (const RankState::Part& part : state_.parts) {
     fabric::copy_bytes(image.subspan(next, part.bytes.size()), part.bytes.data());
     next += part.bytes.size();
   }

@@ -10,7 +10,7 @@ namespace gridcast::client {
 class StateImage {
  public:
   // Throws std::invalid_argument for a state that is wrong by itself. It must outlive this.
-  explicit StateImage(const State& state);
+  explicit StateImage(const RankState& state);
 
   std::size_t size() const { return size_; }
   void pack(std::span<std::byte> image) const;
@@ -19,7 +19,7 @@ class StateImage {
   void unpack(std::span<const std::byte> image) const;
 
  private:
-  const State& state_;
+  const RankState& state_;
   base::Bytes contents_;  // The list of parts, encoded.
   std::size_t size_ = 0;
 };

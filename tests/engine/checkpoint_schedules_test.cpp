@@ -17,13 +17,15 @@ using membership::EventKind;
 
 constexpr int kSteps = 18;
 
+Sequence era_of(Sequence of_the_world) { return of_the_world / engine::first_number_of(1); }
+
 // Each timestep uses the world, rows, columns and sometimes a new subgroup. Every third is saved,
 // in turn by a blocking call and by a request that stays open through the next timestep.
 struct Model {
   explicit Model(Rank rank) : field(2000 + 37 * rank) {
     std::iota(field.begin(), field.end(), std::sqrt(rank + 2.0));
   }
-  State state() { return {{"step", step}, {"field", field}}; }
+  RankState state() { return {{"step", step}, {"field", field}}; }
   void mix(double value) {
     for (double& cell : field) cell = 0.75 * cell + std::sqrt(std::abs(value - cell));
   }
@@ -82,7 +84,7 @@ class Trial {
   }
 
   void arm() {
-    const bool is_in_recovery = faults_since_whole_ > 0 && random_.percent(40);
+    const bool is_in_recovery = is_damaged_ && random_.percent(40);
     trigger_ = is_in_recovery
                    ? random_.pick(std::array{EventKind::frozen, EventKind::accepted,
                                              EventKind::installed, EventKind::took_ranks})
@@ -110,14 +112,16 @@ class Trial {
           strike(other, extent == 3 || extent == 4 ? extent : 0);
       }
       --faults_left_;
-      ++faults_since_whole_;
-      last_faults_.push_back(simulation_.now());
+      is_damaged_ = true;
+      last_fault_ = simulation_.now();
     }
     arm();
   }
 
   void strike(NodeId node, std::size_t how) {
     struck_.insert(node);
+    if (const auto status = simulation_.status(node); status && !status->communicators.empty())
+      losses_.emplace(era_of(status->communicators.front().sequence), faults_left_);
     if (how == 3) simulation_.pause(node, 9s);
     if (how == 4) simulation_.kill_after(node, random_.below(3));
     if (how == 0) simulation_.kill(node);
@@ -190,9 +194,22 @@ class Trial {
   }
 
   // A fault just before may not have been noticed yet.
-  void note_whole() {
-    faults_since_whole_ = static_cast<int>(
-        std::ranges::count_if(last_faults_, [&](Time at) { return at >= last_began_; }));
+  void note_whole() { is_damaged_ = last_fault_ >= last_began_; }
+
+  // Whether the restore of this number may find nothing: only if two faults have taken ranks since
+  // all copies were last made. Numbers decide, since a rank may hear of an outcome much later.
+  bool may_be_lost(Sequence number) const {
+    std::optional<Sequence> whole;
+    for (const auto* successes : {&witness_.confirmed, &witness_.restored}) {
+      const auto later = successes->lower_bound(number);
+      if (later != successes->begin()) whole = std::max(whole, {std::prev(later)->first});
+    }
+    if (!whole) return true;
+    std::set<int> faults;
+    for (const auto& [era, fault] : losses_) {
+      if (era >= era_of(*whole) && era < era_of(number)) faults.insert(fault);
+    }
+    return faults.size() > 1;
   }
 
   Outcome recover(Communicator& world, Model& model) {
@@ -205,7 +222,7 @@ class Trial {
       if (is_new) note_whole();
     }
     if (outcome.error() != Error::no_checkpoint) return outcome;
-    EXPECT_TRUE(witness_.confirmed.empty() || faults_since_whole_ > 1) << outcome;
+    EXPECT_TRUE(may_be_lost(outcome.sequence())) << outcome;
     model = Model(world.rank());
     witness_.saved[{0, world.rank()}] = model.field;
     return noted_save(world, 0, world.start_over(model.state()));
@@ -255,8 +272,10 @@ class Trial {
   sim::Random random_;
   sim::Setup setup_;
   int faults_left_;
-  int faults_since_whole_ = 0;
-  std::vector<Time> last_faults_;
+  std::set<std::pair<Sequence, int>> losses_;  // The era in which a fault took a node's ranks.
+  // These three only aim faults at recoveries.
+  bool is_damaged_ = false;
+  Time last_fault_;
   Time last_began_;  // A save or a restore, on any rank.
   int furthest_step_ = 0;
   EventKind trigger_{};

@@ -148,7 +148,7 @@ TEST(Checkpoints, ARequestSavesTheStateAsItWasAtItsStart) {
   for (const Shape shape : {Shape{1, 1}, {1, 2}, {3, 1}, {3, 3, false}}) {
     simulate(keeping_checkpoints(shape), [](Communicator& world) {
       std::vector<int> field(50'000 + world.rank(), 1);
-      const State state{{"field", field}};
+      const RankState state{{"field", field}};
       EXPECT_THAT(world.start_save(state).wait().reason(), HasSubstr("use save() for the first"));
       EXPECT_TRUE(world.save(state));
       std::ranges::fill(field, 2);
@@ -168,7 +168,7 @@ TEST(Checkpoints, MistakesFailAlikeOnAllAndTheLastCheckpointStands) {
   });
   simulate(keeping_checkpoints(), [](Communicator& world) {
     std::array value{1};
-    State state{{"value", value}};
+    RankState state{{"value", value}};
     EXPECT_TRUE(world.save(state));
     value[0] = 2;
     Communicator rows = world.split_rows().communicator.value();

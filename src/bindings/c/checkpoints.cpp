@@ -7,8 +7,8 @@ static_assert(GRIDCAST_SAVE == int(Collective::save) &&
               GRIDCAST_RESTORE == int(Collective::restore));
 
 // A state that is wrong is marked as refused, since its call must take its number all the same.
-State translated(const gridcast_state_part* parts, std::size_t count) noexcept {
-  State state;
+RankState translated(const gridcast_state_part* parts, std::size_t count) noexcept {
+  RankState state;
   try {
     state.parts.reserve(count);
     for (const auto& part : std::span(count == 0 ? parts : required(parts, "the state"), count)) {
@@ -40,7 +40,7 @@ gridcast_status gridcast_start_save(gridcast_comm* world, const gridcast_state_p
                                     size_t parts, gridcast_request** request) {
   if (request != nullptr) *request = nullptr;
   return attempted([&] {
-    gridcast::State given = translated(state, parts);
+    gridcast::RankState given = translated(state, parts);
     std::unique_ptr<gridcast_request> made(new (std::nothrow) gridcast_request);
     if (request == nullptr || !made) {
       given.refusal = made ? "the place for the request is NULL" : "out of memory";

@@ -1,4 +1,4 @@
-! What a checkpoint holds: named buffers. It is a plain value, like gridcast::State.
+! What a checkpoint holds: named buffers. It is a plain value, like gridcast::RankState.
 module gridcast_states
   use gridcast_buffers
   use gridcast_c

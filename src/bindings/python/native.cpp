@@ -215,10 +215,10 @@ struct BorrowedState {
   }
 
   std::vector<BorrowedBytes> borrowed;
-  State state;
+  RankState state;
 };
 
-auto with_state(Outcome (Communicator::*method)(const State&)) {
+auto with_state(Outcome (Communicator::*method)(const RankState&)) {
   return [method](Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
     const BorrowedState held(arrays, refusal);
     return run_or_abandon(world, [&] { return Split{(world.*method)(held.state)}; }).outcome;

@@ -14,7 +14,7 @@ using gridcast::Error;
 using gridcast::Outcome;
 
 struct Model {
-  gridcast::State state() { return {{"step", step}, {"field", field}}; }
+  gridcast::RankState state() { return {{"step", step}, {"field", field}}; }
 
   std::vector<double> field;
   int step = 0;

@@ -1,0 +1,42 @@
+// A model that ends with the same bits whichever nodes die. docs/checkpoints.md explains it.
+#include <array>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+#include <vector>
+
+using gridcast::Error;
+
+struct Model {
+  explicit Model(int rank) : height(1000, rank + 1.0) {}
+  gridcast::RankState state() { return {{"step", step}, {"height", height}}; }
+
+  gridcast::Outcome timestep(gridcast::Communicator& world) {
+    std::array total{height.front()};
+    gridcast::Outcome outcome = world.allreduce(total, total, gridcast::Op::sum);
+    for (double& cell : height) cell = 0.99 * cell + 0.01 * total[0] / world.size();
+    ++step;
+    return outcome;
+  }
+
+  int step = 0;
+  std::vector<double> height;
+};
+
+int main() {
+  gridcast::Communicator world = gridcast::join();
+  Model model(world.rank());
+  for (;;) {
+    gridcast::Outcome outcome = world.restore(model.state());
+    if (outcome.error() == Error::no_checkpoint) {
+      model = Model(world.rank());
+      outcome = world.start_over(model.state());
+    }
+    while (outcome && model.step < 100) {
+      outcome = model.timestep(world);
+      if (outcome && model.step % 10 == 0) outcome = world.save(model.state());
+    }
+    if (outcome) break;
+    if (outcome.error() != Error::restore_needed) return std::cerr << outcome << '\n', 1;
+  }
+  if (world.rank() == 0) std::cout << "the height is " << model.height.front() << '\n';
+}
