@@ -62,7 +62,7 @@ class Steps {
         whole_(whole),
         self_(handle.identity().rank),
         ranks_(handle.identity().size) {
-    if (!session_.out_of_reach()) store_.catch_up(handle.identity().incarnation);
+    if (is_world() && !session_.out_of_reach()) store_.catch_up(handle.identity().incarnation);
   }
 
   Outcome save();
@@ -72,6 +72,7 @@ class Steps {
  private:
   template <class Spell>
   Request step(const char* name, Spell spell);
+  bool is_world() const { return handle_.identity().id == engine::CommunicatorId::world; }
   void check_call();
   const StateImage& image();
   Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
@@ -118,7 +119,7 @@ Request Steps::step(const char* name, Spell spell) {
 }
 
 void Steps::check_call() {
-  if (handle_.identity().id != engine::CommunicatorId::world)
+  if (!is_world())
     throw std::invalid_argument("a checkpoint is of the whole job: call this on the world");
   // It may be newer than the era that the step bears, but then the step fails.
   era_ = session_.latest_era();
@@ -168,7 +169,7 @@ Request Steps::start_save() {
     }
     return copy(pending, store_.sizes);
   });
-  store_.note_request(Access::shared_pending(request));
+  if (is_world()) store_.note_request(Access::shared_pending(request));
   return request;
 }
 
