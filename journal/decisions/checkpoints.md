@@ -1,0 +1,15 @@
+# Checkpoints in memory
+
+**The problem.** A spare took a dead node's ranks, but not their data, and a program that merely retried added two timesteps together.
+[The manual](../../docs/checkpoints.md) has the behaviour. `client/checkpoints.cpp` and `engine/era.hpp` have the invariants.
+
+**The design.** Each rank keeps its own image, and a partner keeps a copy. A save is an ordinary exchange into a second pair of buffers, and
+its one outcome is the confirmation. So there is no new agreement, and an image needs no version.
+
+| question | chosen | not taken |
+| --- | --- | --- |
+| A copy, or parity? | A copy on a partner. | Both send the state once. Parity along a column needs about a third of the extra memory, but fails on a row and any other node. |
+| Who keeps a rank from running ahead? | The node. Each call bears the era of its rank's last restore, and one of an older era fails. | One failure for each change, as without checkpoints, lets a program that retries go on. The model catches that as `retry-without-a-restore`. |
+| Ranks make different numbers of failing calls | Each era has its own range of numbers. | Agreeing on the next number needs a round for every communicator. |
+| Where is the state named? | In each call. | Buffers that are registered once dangle when a model swaps its vectors. |
+| A node that was left out, and rejoins | It forgets its images. | It cannot know what was confirmed while it was out. |
