@@ -32,6 +32,7 @@ launch::JobSpec complete(launch::JobSpec job, const BenchConfig& config) {
   job.map = workload.map;
   job.ranks_per_node = workload.ranks_per_node;
   job.settings["forwarding"] = name(workload.forwarding);
+  job.settings["ports"] = std::to_string(ports_of(workload.forwarding));
   job.settings["bandwidth"] = config::rate_text(workload.speed.bytes_per_second);
   job.settings["latency"] = config::time_text(workload.speed.latency);
   job.settings["machine-bandwidth"] =

@@ -186,6 +186,7 @@ AgreedSettings JobConfig::terms() const {
       {"grid", settings.shape.describe()},
       {"ranks-per-node", std::to_string(settings.ranks_per_node)},
       {"emulate", settings.emulate ? "true" : "false"},
+      {"ports", std::to_string(ports_of(settings.forwarding))},
       {"forwarding", std::string(name(settings.forwarding))},
       {"bandwidth", config::rate_text(settings.speed.bytes_per_second)},
       {"latency", config::time_text(settings.speed.latency)},

@@ -67,6 +67,7 @@ config::SettingTexts setting_texts(const PlanOptions& options,
   }
   texts.merge(config::grid_texts(from_file.map, from_file.ranks_per_node));
   texts.emplace("forwarding", name(from_file.forwarding));
+  texts.emplace("ports", fmt::to_string(ports_of(from_file.forwarding)));
   texts.emplace("bandwidth", config::rate_text(from_file.speed.bytes_per_second));
   texts.emplace("latency", config::time_text(from_file.speed.latency));
   return texts;

@@ -170,6 +170,12 @@ void read_forwarding(Settings& into, Text text) {
                                    : static_cast<Forwarding>(choose(text, kForwardingNames));
 }
 
+void read_ports(Settings& into, Text text) {
+  const std::size_t ports = parse_count(text);
+  check_ports(ports);
+  if (ports > 1) into.forwarding = Forwarding::links;
+}
+
 void read_placement(Settings& into, Text text) {
   into.placement_given = text != "auto";
   if (into.placement_given) into.placement = parse_placement(text, into.shape);
@@ -208,11 +214,11 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_process},
     {"emulate", "true", "Whether to pace links and ports. Turn it off on real wiring.",
      [](Settings& into, Text text) { into.emulate = parse_switch(text); }},
-    {"ports", "1", "How many links a node can send on at once. Only 1 is supported so far.",
-     [](Settings&, Text text) { check_ports(parse_count(text)); }},
     {"forwarding", "auto",
      "What passes packets on: a `router`, or the node's `port`. `auto`: `router` if emulated.",
      read_forwarding},
+    {"ports", "1", "1, or 4 if each link has a card of its own. `forwarding` then has no effect.",
+     read_ports},
     {"bandwidth", "1Gbit/s",
      "Of a link and a port. With emulation off, it guides plans and is no limit.",
      [](Settings& into, Text text) { into.speed.bytes_per_second = parse_rate(text); }},

@@ -198,8 +198,8 @@ std::map<std::string, std::string> as_variables(const SettingTexts& texts) {
 }
 
 void check_ports(std::size_t ports) {
-  if (ports == 4) throw std::invalid_argument("nodes with 4 ports are not supported yet; use 1");
-  if (ports != 1) throw std::invalid_argument(fmt::format("a node has 1 port, and not {}", ports));
+  if (ports != 1 && ports != 4)
+    throw std::invalid_argument(fmt::format("a node has 1 port or 4, and not {}", ports));
 }
 
 SettingTexts grid_texts(const Map& map, std::size_t ranks_per_node) {

@@ -162,6 +162,9 @@ void Execution::enqueue(Index lane) {
   ready_for_port_.insert(place, lane);
 }
 
+// With one port, a lane has its turn only when the port can take its packet. With four, a link that
+// is busy must not hold up the lanes of the others. So every lane goes on as far as its credit
+// reaches, and the packets wait in the outboxes.
 bool Execution::run() {
   work_ = 0;
   started_ = std::min(started_, router_.now());
@@ -171,7 +174,7 @@ bool Execution::run() {
     return !cursors_[lane].combined || cursors_[lane].queued;
   });
   while (work_ < kWorkPerRun) {
-    if (empty_outboxes() && !ready_for_port_.empty()) {
+    if ((empty_outboxes() || router_.ports() > 1) && !ready_for_port_.empty()) {
       take_turn(ready_for_port_.pop_front());
     } else if (!ready_otherwise_.empty()) {
       take_turn(ready_otherwise_.pop_front());

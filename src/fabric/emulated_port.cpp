@@ -11,26 +11,41 @@ constexpr Duration kLeastInHand = std::chrono::microseconds(2500);
 
 }  // namespace
 
-EmulatedPort::EmulatedPort(NodeId self, LinkSpeed speed, LinkEnds& links)
-    : speed_(speed), links_(links), self_(self), receiving_(speed) {
+EmulatedPort::EmulatedPort(NodeId self, LinkSpeed speed, std::size_t ports, LinkEnds& links)
+    : speed_(speed), links_(links), self_(self), cards_(ports, Card(speed)) {
   for (LinkQueue& queue : queues_) queue.set_speed(speed);
 }
 
 Time EmulatedPort::next_turn(Direction link, Time now) {
-  const bool was_full = std::exchange(was_full_, false);
+  auto& [is_full, sending, receiving] = card(link);
+  const bool was_full = std::exchange(is_full, false);
   const LinkQueue& queue = queues_[index(link)];
   if (queue.holds_data()) drain(link, now);
   if (queue.holds_data() && queue.holds_data_from(self_)) return kNever;
-  if (was_full && now > sending_.free_at()) time_lost_ += now - sending_.free_at();
-  if (sending_.has_room(now)) return now;
-  was_full_ = true;
-  return sending_.needs_more_at();
+  if (was_full && now > sending.free_at()) time_lost_ += now - sending.free_at();
+  if (sending.has_room(now)) return now;
+  is_full = true;
+  return sending.needs_more_at();
+}
+
+void EmulatedPort::on_data_withheld() {
+  for (Card& card : cards_) card.was_full = false;
+}
+
+std::size_t EmulatedPort::next_to_receive() const {
+  const auto arrival = [](const Card& card) { return card.receiving.wake_at(); };
+  return std::ranges::min_element(cards_, {}, arrival) - cards_.begin();
+}
+
+std::optional<Packet> EmulatedPort::next_data(Time now) {
+  return cards_[next_to_receive()].receiving.pop(now);
 }
 
 void EmulatedPort::send_data(Direction link, Packet&& packet, std::size_t bytes, Time now) {
-  packet.head = std::max(now, sending_.free_at());
+  Transmitter& sending = card(link).sending;
+  packet.head = std::max(now, sending.free_at());
   packet.tail = packet.head + speed_.transmission(bytes);
-  sending_.occupy_until(packet.tail);
+  sending.occupy_until(packet.tail);
   pass_data(link, std::move(packet), now);
 }
 
@@ -88,11 +103,14 @@ Time EmulatedPort::wake_at(Time /*now*/) const {
 // the wake-up that the port will need anyway, but no longer than the receiving port can make up
 // for.
 Time EmulatedPort::wake_for_data() const {
-  const Time arrives = receiving_.wake_at();
+  const ReceivingPort& receiving = cards_[next_to_receive()].receiving;
+  const Time arrives = receiving.wake_at();
   if (!merges_wake_ups_ || arrives == kNever) return arrives;
-  const Duration one_packet = speed_.transmission(wire_size(receiving_.waiting().front()));
-  return std::max(arrives, std::min({arrives + one_packet, sending_.needs_more_at(),
-                                     sending_.free_at() - kLeastInHand}));
+  Time latest = arrives + speed_.transmission(wire_size(receiving.waiting().front()));
+  for (const Card& card : cards_)
+    latest =
+        std::min({latest, card.sending.needs_more_at(), card.sending.free_at() - kLeastInHand});
+  return std::max(arrives, latest);
 }
 
 Time EmulatedPort::quiet_at() const {
@@ -102,9 +120,9 @@ Time EmulatedPort::quiet_at() const {
 }
 
 void EmulatedPort::drop_data(Time now) {
-  was_full_ = false;
+  on_data_withheld();
   for (LinkQueue& queue : queues_) queue.drop_data(now);
-  receiving_.drop_all();
+  for (Card& card : cards_) card.receiving.drop_all();
 }
 
 void EmulatedPort::set_link_share(Direction link, double share_of_bandwidth) {
@@ -112,13 +130,13 @@ void EmulatedPort::set_link_share(Direction link, double share_of_bandwidth) {
 }
 
 std::span<const Packet> EmulatedPort::expected_data() const {
-  const base::Fifo<Packet>& waiting = receiving_.waiting();
+  const base::Fifo<Packet>& waiting = cards_[next_to_receive()].receiving.waiting();
   return {waiting.begin(), std::min<std::size_t>(waiting.size(), kSlackPackets)};
 }
 
 void EmulatedPort::list_working_set(base::WorkingSet& set) const {
   set.add(*this);
-  receiving_.waiting().list_working_set(set);
+  for (const Card& card : cards_) card.receiving.waiting().list_working_set(set);
   for (const Packet& packet : expected_data()) {
     if (packet.payload.block) set.add_bytes(packet.payload.block.get(), base::kCacheLine);
   }

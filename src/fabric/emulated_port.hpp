@@ -1,7 +1,10 @@
-// The main job's machine: one send and one receive at a time, each at link bandwidth, and a queue
-// with a bandwidth and a latency for each link. A packet leaves for the next process as soon as its
-// transmission is scheduled, and bears the times at which it counts as arriving.
+// A port sends one packet and receives one at a time, each at link bandwidth. A node has one for
+// all its links, or one for each. Every link is a queue with a bandwidth and a latency. A packet
+// leaves for the next process as soon as its transmission is scheduled, and bears the times at
+// which it counts as arriving.
 #pragma once
+
+#include <boost/container/small_vector.hpp>
 
 #include "fabric/port.hpp"
 #include "fabric/receiving_port.hpp"
@@ -10,10 +13,13 @@ namespace gridcast::fabric {
 
 class EmulatedPort final : public Port {
  public:
-  EmulatedPort(NodeId self, LinkSpeed speed, LinkEnds& links);
+  EmulatedPort(NodeId self, LinkSpeed speed, std::size_t ports, LinkEnds& links);
 
   Time next_turn(Direction link, Time now) override;
-  void on_data_withheld() override { was_full_ = false; }
+  void on_data_withheld() override;
+  LinkSet links_beside(Direction link) const override {
+    return cards_.size() == 1 ? kAllLinks : only(link);
+  }
   void send_data(Direction link, Packet&& packet, std::size_t bytes, Time now) override;
   void pass_data(Direction link, Packet&& packet, Time now) override;
   void send_control(Direction link, Packet&& packet, Duration patience, Time now) override;
@@ -22,8 +28,10 @@ class EmulatedPort final : public Port {
   void time_arrival(Direction from, Packet& packet, Time /*now*/) override {
     crossed_at_[index(from)] = packet.tail;
   }
-  void take_in(Packet&& packet) override { receiving_.push(std::move(packet)); }
-  std::optional<Packet> next_data(Time now) override { return receiving_.pop(now); }
+  void take_in(Direction from, Packet&& packet) override {
+    card(from).receiving.push(std::move(packet));
+  }
+  std::optional<Packet> next_data(Time now) override;
   std::span<const Packet> expected_data() const override;
 
   void drain(Time now) override;
@@ -39,10 +47,20 @@ class EmulatedPort final : public Port {
   }
   LinkQueue::Work transmitted(Direction link) const override { return queues_[index(link)].work(); }
   Time crossed_at(Direction from) const override { return crossed_at_[index(from)]; }
-  Duration time_lost() const override { return time_lost_; }
+  Duration time_lost() const override { return time_lost_ / cards_.size(); }
   void set_link_share(Direction link, double share_of_bandwidth) override;
 
  private:
+  struct Card {  // One port.
+    explicit Card(LinkSpeed speed) : receiving(speed) {}
+
+    bool was_full = false;  // When it was last asked.
+    Transmitter sending;
+    ReceivingPort receiving;
+  };
+
+  Card& card(Direction link) { return cards_[cards_.size() == 1 ? 0 : index(link)]; }
+  std::size_t next_to_receive() const;
   bool loses(Direction link, const Packet& control, Time now) const;
   void drain(Direction link, Time now);
   Time wake_for_data() const;
@@ -51,10 +69,8 @@ class EmulatedPort final : public Port {
   LinkEnds& links_;
   NodeId self_;
   bool merges_wake_ups_ = false;
-  bool was_full_ = false;  // When it was last asked.
   Duration time_lost_{};
-  Transmitter sending_;
-  ReceivingPort receiving_;
+  boost::container::small_vector<Card, 1> cards_;
   std::array<Time, kDirections.size()> crossed_at_;
   std::array<LinkQueue, kDirections.size()> queues_;
 };

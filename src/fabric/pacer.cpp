@@ -11,13 +11,16 @@ constexpr Duration kBatch = Pacer::kLead / 4;
 // So many may have left the port and still count: TCP acknowledges only every second packet of a
 // connection, and a node has four.
 constexpr std::size_t kPacketsAwaitingAck = 6;
+constexpr std::size_t kPacketsAwaitingAckOnOneLink = 2;
 
 }  // namespace
 
 Time Pacer::next_turn(Time now, const Wire& wire) {
   if (free_at_ < now + kLead) return now;
-  const std::size_t held = wire.unacknowledged_bytes();
-  const std::size_t queued = held - std::min(held, kPacketsAwaitingAck * packet_bytes_);
+  const std::size_t held =
+      link_ ? wire.unacknowledged_bytes_on(*link_) : wire.unacknowledged_bytes();
+  const std::size_t awaiting = link_ ? kPacketsAwaitingAckOnOneLink : kPacketsAwaitingAck;
+  const std::size_t queued = held - std::min(held, awaiting * packet_bytes_);
   const Time by_transport = now + speed_.transmission(queued);
   if (by_transport < free_at_) gained_ += std::exchange(free_at_, by_transport) - by_transport;
   if (free_at_ < now + kLead) return now;

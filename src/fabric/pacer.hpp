@@ -14,6 +14,8 @@
 //   setting is not held back to it.
 #pragma once
 
+#include <optional>
+
 #include "fabric/packet.hpp"
 
 namespace gridcast::fabric {
@@ -25,7 +27,9 @@ class Pacer {
   // It keeps up with a port that is so many times faster than its rate.
   static constexpr int kHighestSpeedFactor = 32;
 
-  explicit Pacer(LinkSpeed speed) : speed_(speed) {}
+  // For the port that all four links share, or for one `link`'s own.
+  explicit Pacer(LinkSpeed speed, std::optional<Direction> link = {})
+      : speed_(speed), link_(link) {}
 
   const LinkSpeed& speed() const { return speed_; }
   void set_rate(double bytes_per_second) { speed_.bytes_per_second = bytes_per_second; }
@@ -35,6 +39,7 @@ class Pacer {
 
  private:
   LinkSpeed speed_;
+  std::optional<Direction> link_;
   Time free_at_;                  // When the port will have sent all that it has taken.
   Time ask_again_at_;             // After the last refusal.
   Duration gained_{};             // On the clock since then, by acknowledgements.

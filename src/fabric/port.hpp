@@ -1,6 +1,6 @@
 // When packets move. The router decides where each one goes, and leaves all timing to this.
 //
-//   EmulatedPort   The node's one port and its links are queues with clocks, all of them here.
+//   EmulatedPort   The node's ports and its links are queues with clocks, all of them here.
 //   RealPort       The queues are the kernel's and the network's, out of sight.
 //
 // Invariants:
@@ -38,7 +38,7 @@ class Port {
   virtual void pass_data(Direction link, Packet&& packet, Time now) = 0;
   virtual void send_control(Direction link, Packet&& packet, Duration patience, Time now) = 0;
   // This node is about to load one of its own links, to test it.
-  virtual void on_own_padding(std::size_t /*bytes*/, Time /*now*/) {}
+  virtual void on_own_padding(Direction /*link*/, std::size_t /*bytes*/, Time /*now*/) {}
   // Times a packet that is to be sent again, and keeps its place among the link's numbered ones.
   // False if the link would lose it.
   virtual bool time_resent(Direction /*link*/, Packet& /*packet*/, Time /*now*/) { return true; }
@@ -48,7 +48,7 @@ class Port {
   // Of every packet that a link brings, before anything else looks at its times.
   virtual void time_arrival(Direction from, Packet& packet, Time now) = 0;
   // Data that this node is to read or relay.
-  virtual void take_in(Packet&& packet) = 0;
+  virtual void take_in(Direction from, Packet&& packet) = 0;
   // The next of those that has wholly arrived.
   virtual std::optional<Packet> next_data(Time now) = 0;
   // What next_data() is likely to give at the next wake-up.

@@ -9,16 +9,25 @@ constexpr double kMostSecondsOnLink = 0.03;
 
 }  // namespace
 
+RealPort::RealPort(LinkSpeed setting, Forwarding forwarding, LinkEnds& links)
+    : setting_(setting), forwarding_(forwarding), links_(links) {
+  if (forwarding == Forwarding::links) {
+    for (const Direction link : kDirections) pacers_.emplace_back(setting, link);
+  } else {
+    pacers_.emplace_back(setting);
+  }
+}
+
 Time RealPort::next_turn(Direction link, Time now) {
   if (holds_too_much(link)) return now + Pacer::kLead;
   // A real machine with routers has a card for each link, and so no one queue to keep short.
-  return forwarding_ == Forwarding::router ? now : pacer_.next_turn(now, links_.wire());
+  return forwarding_ == Forwarding::router ? now : pacer(link).next_turn(now, links_.wire());
 }
 
 // Windows are sized by the `bandwidth` setting, so one that is too high makes them too long. A link
 // that then turns slow would hold a whole window, and the next map would wait behind it.
 bool RealPort::holds_too_much(Direction link) const {
-  const double rate = pacer_.speed().bytes_per_second;
+  const double rate = pacers_.front().speed().bytes_per_second;
   if (rate >= setting_.bytes_per_second) return false;
   const auto most = static_cast<std::size_t>(rate * kMostSecondsOnLink);
   // The session hears of acknowledgements late, but costs no system call.
@@ -28,7 +37,7 @@ bool RealPort::holds_too_much(Direction link) const {
 
 void RealPort::send_data(Direction link, Packet&& packet, std::size_t bytes, Time now) {
   packet.head = packet.tail = now;
-  pacer_.sent(bytes, now);
+  pacer(link).sent(bytes, now);
   pass_data(link, std::move(packet), now);
 }
 

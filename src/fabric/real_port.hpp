@@ -10,20 +10,26 @@ namespace gridcast::fabric {
 
 class RealPort final : public Port {
  public:
-  RealPort(LinkSpeed setting, Forwarding forwarding, LinkEnds& links)
-      : setting_(setting), forwarding_(forwarding), links_(links), pacer_(setting) {}
+  RealPort(LinkSpeed setting, Forwarding forwarding, LinkEnds& links);
 
   Time next_turn(Direction link, Time now) override;
+  LinkSet links_beside(Direction link) const override {
+    return pacers_.size() == 1 ? kAllLinks : only(link);
+  }
   void send_data(Direction link, Packet&& packet, std::size_t bytes, Time now) override;
   void pass_data(Direction link, Packet&& packet, Time now) override;
   void send_control(Direction link, Packet&& packet, Duration patience, Time now) override;
   // If data did not make room for it, the port's queue would grow, and the link would be blamed.
-  void on_own_padding(std::size_t bytes, Time now) override { pacer_.sent(bytes, now); }
+  void on_own_padding(Direction link, std::size_t bytes, Time now) override {
+    pacer(link).sent(bytes, now);
+  }
 
   void time_arrival(Direction /*from*/, Packet& packet, Time now) override {
     packet.head = packet.tail = now;
   }
-  void take_in(Packet&& packet) override { arrived_.push_back(std::move(packet)); }
+  void take_in(Direction /*from*/, Packet&& packet) override {
+    arrived_.push_back(std::move(packet));
+  }
   std::optional<Packet> next_data(Time now) override;
 
   Time wake_at(Time now) const override { return arrived_.empty() ? kNever : now; }
@@ -38,9 +44,11 @@ class RealPort final : public Port {
   bool holds_padding(Direction link) const override;
   bool is_backed_up(Direction link, Time now) override;
   Duration time_until_received(std::size_t bytes) const override {
-    return pacer_.speed().transmission(bytes);
+    return pacers_.front().speed().transmission(bytes);
   }
-  void set_real_rate(double bytes_per_second) override { pacer_.set_rate(bytes_per_second); }
+  void set_real_rate(double bytes_per_second) override {
+    for (Pacer& pacer : pacers_) pacer.set_rate(bytes_per_second);
+  }
 
  private:
   // Bytes are counted as LinkEnds::bytes_given() does.
@@ -51,13 +59,14 @@ class RealPort final : public Port {
     Time timed_since;
   };
 
+  Pacer& pacer(Direction link) { return pacers_[pacers_.size() == 1 ? 0 : index(link)]; }
   bool holds_too_much(Direction link) const;
   bool still_holds(Direction link, std::uint64_t byte) const;
 
   LinkSpeed setting_;
   Forwarding forwarding_;
   LinkEnds& links_;
-  Pacer pacer_;
+  std::vector<Pacer> pacers_;  // One for each port.
   base::Fifo<Packet> arrived_;
   std::array<Marks, kDirections.size()> marks_;
 };

@@ -1,4 +1,4 @@
-// The half of a node's single port that takes data in: one packet at a time, at link bandwidth.
+// The half of a port that takes data in: one packet at a time, at link bandwidth.
 #pragma once
 
 #include <optional>

@@ -40,7 +40,7 @@ Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forward
                Wire& wire)
     : shape_(shape), self_(self), speed_(speed), forwarding_(forwarding), links_(wire) {
   if (emulated) {
-    port_ = std::make_unique<EmulatedPort>(self, speed, links_);
+    port_ = std::make_unique<EmulatedPort>(self, speed, ports_of(forwarding), links_);
   } else {
     port_ = std::make_unique<RealPort>(speed, forwarding, links_);
   }
@@ -150,7 +150,7 @@ void Router::route(Direction from, Packet&& packet) {
     return port_->pass_data(hop, std::move(packet), now_);
   }
   if (packet.kind == Kind::padding) return;
-  if (is_data) return port_->take_in(std::move(packet));
+  if (is_data) return port_->take_in(from, std::move(packet));
   const Time due = packet.tail;
   inlets_[index(from)].due.push_back({due, std::move(packet)});
 }
@@ -205,7 +205,7 @@ void Router::send_control(Packet packet, Duration patience) {
   packet.source = packet.port = self_;
   packet.head = packet.tail = now_;
   if (packet.kind == Kind::padding && packet.route.hops() == 1)
-    port_->on_own_padding(wire_size(packet), now_);
+    port_->on_own_padding(packet.route.front(), wire_size(packet), now_);
   pass_control(std::move(packet), patience);
 }
 
@@ -227,7 +227,7 @@ void Router::send_data(Packet packet) {
   packet.epoch = epoch_;
   packet.source = self_;
   // The machine decides what passing a packet on costs, whatever a plan may have hoped.
-  if (forwarding_ == Forwarding::port && packet.route.hops() > 1) packet.kind = Kind::relayed;
+  if (forwarding_ != Forwarding::router && packet.route.hops() > 1) packet.kind = Kind::relayed;
   through_port(std::move(packet));
 }
 
@@ -264,7 +264,7 @@ void Router::close() {
 
 // Without routers, a link only ever carries what its own node's port has sent.
 void Router::pass_only(const std::optional<Label>& call) {
-  if (forwarding_ == Forwarding::port) return;
+  if (forwarding_ != Forwarding::router) return;
   passes_only_ = call;
   for (auto& [from, packet] : std::exchange(held_back_, {})) route(from, std::move(packet));
 }

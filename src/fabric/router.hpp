@@ -73,6 +73,7 @@ class Router {
   LinkSession& session(Direction link) { return links_.session(link); }
   Wire& wire() const { return links_.wire(); }
   bool emulated() const { return port_->is_emulated(); }
+  std::size_t ports() const { return ports_of(forwarding_); }
   const LinkSpeed& speed() const { return speed_; }
   const Statistics::Link& counters(Direction link) const { return port_->counters(link); }
 

@@ -33,8 +33,10 @@ void BacklogTest::Traffic::add(const Traffic& more) {
            deliveries + more.deliveries};
 }
 
+// `rate` is that of all four links, so with four ports all must be full.
 bool BacklogTest::is_port_full(double rate, Share port) const {
-  return rate >= kNearlyAll * fraction(port) * port_.full_rate();
+  const auto ports = static_cast<double>(prober_.router().ports());
+  return rate >= kNearlyAll * fraction(port) * ports * port_.full_rate();
 }
 
 void BacklogTest::on_tick(Time now) {

@@ -52,7 +52,7 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   const bool has_backlog = rate_out < IntakeTest::kSlow * expected &&
                            rate_of(own_backlog(), timeouts_.late_answer()) > rate;
   const bool is_pressed = quiet_for_ < timeouts_.late_hello() && links.size() > 1 &&
-                          (was_loaded || has_backlog) &&
+                          router_.ports() == 1 && (was_loaded || has_backlog) &&
                           std::ranges::none_of(links, shares_network);
   const IntakeTest::Beat beat{rate, expected, is_pressed, time};
   const auto result =
@@ -104,6 +104,7 @@ double PortWatch::sample_intake(Duration time) {
         in_kilo(rate_of(bytes - std::exchange(bytes_in_[index(link)], bytes), time));
     latest_ = {std::max(latest_.link, rate), latest_.port + rate};
   }
+  if (router_.ports() > 1) latest_.port = latest_.link;
   const Peaks lasting{std::min(before.link, latest_.link), std::min(before.port, latest_.port)};
   hear(own_ = higher(own_, lasting));
   return kKilo * lasting.port;
@@ -126,7 +127,7 @@ void PortWatch::pace_port() {
 
 void PortWatch::note_loaded(double link, double port) {
   has_been_loaded_ = true;
-  hear(own_ = higher(own_, {in_kilo(link), in_kilo(port)}));
+  hear(own_ = higher(own_, {in_kilo(link), in_kilo(router_.ports() > 1 ? link : port)}));
 }
 
 bool PortWatch::bears_out_setting() const {

@@ -8,6 +8,9 @@
 //
 // The port is put to an IntakeTest while what it sends is long in being acknowledged. A PortLoad
 // supplies the padding.
+//
+// Where each link has a port of its own, a port's rate is a link's. A slow one then shows as a slow
+// link, and no IntakeTest is made.
 #pragma once
 
 #include "fabric/router.hpp"

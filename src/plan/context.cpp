@@ -45,6 +45,7 @@ PlanContext PlanContext::for_reductions(const CommTopology& topology) {
   CommTopology ideal = topology;
   if (ideal.spares) ideal.spares->moved.clear();
   ideal.placement = topology.placement.for_sums(topology.map.shape());
+  if (topology.has_four_ports() && ideal.placement != topology.placement) ideal.placement = {};
   // A map is connected, so members that are all of it need no search to show that they are.
   const bool is_whole = topology.members.size() == topology.map.live_count();
   ideal.map = is_whole ? topology.map.without_cuts().at_full_rates()

@@ -22,9 +22,10 @@ class PlanContext {
 
   // What a reduction's algorithm sees in place of `site`. It follows from the members and the
   // settings alone, so nothing else can change the order of combining. No link is cut or slow,
-  // and the placement is Placement::for_sums(). Only the members are live, unless that would part
-  // them, and then every node is. Whether other nodes are really live is not to be known, so it
-  // counts on borrowing only if the members are most of the grid, as as_planned() does.
+  // and the placement is Placement::for_sums(), or with four ports none unless the user gave one.
+  // Only the members are live, unless that would part them, and then every node is. Whether other
+  // nodes are really live is not to be known, so it counts on borrowing only if the members are
+  // most of the grid, as as_planned() does.
   static PlanContext for_reductions(const CommTopology& topology);
   // What a reduction may expect to find once this link is cut. Nothing if it is no link, or the
   // only way between two nodes.

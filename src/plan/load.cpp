@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 
 namespace gridcast::plan {
@@ -11,10 +12,14 @@ using Kind = Resource::Kind;
 
 double capacity(const CommTopology& topology, Resource resource) {
   const auto [kind, number] = resource;
-  if (kind == Kind::machine_out || kind == Kind::machine_in)
+  if (kind == Kind::machine_out || kind == Kind::machine_in) {
+    // Links that have a card each share no network.
+    if (topology.has_four_ports()) return std::numeric_limits<double>::max();
     return Placement::kUsableShare * topology.placement.bytes_per_second(topology.speed);
+  }
   const Rates& rates = topology.map.rates();
-  const double nominal = topology.speed.bytes_per_second;
+  const auto cards = static_cast<double>(kind == Kind::link ? 1 : ports_of(topology.forwarding));
+  const double nominal = cards * topology.speed.bytes_per_second;
   if (rates.all_full()) return nominal;
   if (kind != Kind::link) return nominal * fraction(rates.of(node_id(number)));
   const NodeId tail = tail_of(number);
@@ -92,7 +97,8 @@ ResourceLoad Load::burden(Resource resource, double more) const {
   ResourceLoad burden{resource, bytes(resource) + more, capacity(*topology_, resource)};
   const double stall =
       topology_->speed.bytes_per_second / burden.bytes_per_second - 1 - kPacketsMadeUp;
-  if (resource.kind != Kind::link || stall <= 0 || burden.bytes < 1) return burden;
+  if (resource.kind != Kind::link || stall <= 0 || burden.bytes < 1 || topology_->has_four_ports())
+    return burden;
   const NodeId head = topology_->map.shape()
                           .neighbour(tail_of(resource.number), direction_of(resource.number))
                           .value();

@@ -10,7 +10,8 @@
 
 namespace gridcast::plan {
 
-// Something that carries bytes one after another.
+// Something that carries bytes one after another. A node's four ports count as one that is four
+// times as fast, which is never fuller than its links.
 struct Resource {
   enum class Kind : std::uint8_t { port_out, port_in, link, machine_out, machine_in };
   static constexpr std::array kKinds = {Kind::port_out, Kind::port_in, Kind::link,

@@ -52,6 +52,7 @@ struct CommTopology {
     return forwarding == Forwarding::router &&
            members.size() + map.idle_nodes().size() == map.live_count();
   }
+  bool has_four_ports() const { return forwarding == Forwarding::links; }
   bool operator==(const CommTopology&) const = default;
 };
 

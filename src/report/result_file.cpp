@@ -108,6 +108,8 @@ workload::Workload read_workload(const json& workload) {
   if (grid.contains("forwarding")) {
     read.forwarding = static_cast<Forwarding>(choice(grid.at("forwarding"), kForwardingNames));
   }
+  if (grid.contains("ports") && whole_number(grid.at("ports"), 1, kDirections.size()) > 1)
+    read.forwarding = Forwarding::links;
   if (grid.contains("placement")) {
     read.placement = config::parse_placement(grid.at("placement").get<std::string>(), shape)
                          .at_rate(number(grid.at("machine_bytes_per_second"), 1e-3, 1e19));

@@ -107,6 +107,7 @@ Schedule rehearse(const workload::Workload& workload, workload::CallIndex cue,
   workload::Bound bound(workload.map, workload.speed, workload.forwarding);
   Schedule schedule{
       .map = workload.map, .placement = workload.placement, .step = workload.steps[cue.step]};
+  schedule.ports = ports_of(workload.forwarding);
   schedule.verdict.traffic.nodes.resize(workload.map.shape().size());
   const engine::NodeConfig config{
       .first_map = workload.map,

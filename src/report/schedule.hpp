@@ -18,6 +18,7 @@ struct Schedule {
   std::optional<NodeId> root;
   plan::Choice choice;
   verifier::Verification verdict;
+  std::size_t ports = 1;  // Of each node.
   double bound_seconds = 0;
   double planning_seconds = 0;  // Of one node's CPU, the first time on this map.
 

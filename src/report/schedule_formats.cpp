@@ -112,12 +112,12 @@ std::string flows_text(const Flows& flows) {
   return flows.empty() ? "  No flow begins in that stage.\n" : text;
 }
 
-std::string traffic_text(const verifier::Traffic& traffic) {
+std::string traffic_text(const verifier::Traffic& traffic, std::size_t ports) {
   const auto [bytes, flows] = traffic.busiest_link();
   return fmt::format(
       "Traffic   {}; at most {} through a port and {} over a link; at most {} on "
       "a link; {} relayed\n",
-      counted(traffic.flows.size(), "flow"), size(traffic.busiest_port()), size(bytes),
+      counted(traffic.flows.size(), "flow"), size(traffic.busiest_port(ports)), size(bytes),
       counted(flows, "sender"), size(traffic.relayed_bytes));
 }
 
@@ -151,7 +151,7 @@ std::string schedule_text(const Schedule& schedule, const ScheduleView& view) {
   const Flows flows = shown_flows(schedule, view);
   return fmt::format("{}\n{}\n{}\n{}\n{}{}{}", heading(schedule), draw(schedule, flows),
                      view.stage ? flows_text(flows) : stages_text(flows), choice_text(schedule),
-                     traffic_text(schedule.verdict.traffic),
+                     traffic_text(schedule.verdict.traffic, schedule.ports),
                      schedule.placement.machines() > 1 ? crossing_text(schedule) : "",
                      verdict_text(schedule.verdict));
 }
@@ -168,7 +168,7 @@ ordered_json schedule_json(const Schedule& schedule, const ScheduleView& view) {
                       {"verified", static_cast<bool>(schedule.verdict)},
                       {"complaint", schedule.verdict.complaint},
                       {"combining_order", fmt::format("{:016x}", schedule.verdict.combining_order)},
-                      {"max_port_bytes", traffic.busiest_port()},
+                      {"max_port_bytes", traffic.busiest_port(schedule.ports)},
                       {"max_link_bytes", traffic.busiest_link().bytes},
                       {"max_senders_per_link", traffic.busiest_link().flows},
                       {"relayed_bytes", traffic.relayed_bytes}};

@@ -39,12 +39,14 @@ bool keeps(Duration window, double forecast_seconds) {
 }
 
 double planned_seconds(const Schedule& schedule, const LinkSpeed& speed) {
-  const auto busiest_port = static_cast<double>(schedule.verdict.traffic.busiest_port());
+  const auto busiest_port =
+      static_cast<double>(schedule.verdict.traffic.busiest_port(schedule.ports));
   return std::max({schedule.chosen().prediction.seconds_without_networks(), schedule.bound_seconds,
                    busiest_port / speed.bytes_per_second});
 }
 
 double nominal_seconds(const Schedule& schedule, const LinkSpeed& speed) {
+  if (schedule.ports > 1) return planned_seconds(schedule, speed);  // No network is shared.
   std::uint64_t most = 0;
   for (const auto& [in, out] : crossings(schedule)) most = std::max({most, in, out});
   const Placement& placement = schedule.placement;

@@ -27,7 +27,7 @@ void RealLinks::set_port_shares(NodeId node, double inward, double outward) {
 }
 
 Duration RealLinks::time_in_port(double share, std::size_t bytes) const {
-  if (forwarding_ == Forwarding::router) return {};
+  if (forwarding_ != Forwarding::port) return {};
   return LinkSpeed{speed_.bytes_per_second * share}.transmission(bytes);
 }
 

@@ -5,7 +5,7 @@
 // The sender's port serves its four sockets in turn, as Linux does, so a packet to one neighbour
 // may overtake a backlog to another. The other two queues are first in, first out, and drop
 // nothing. A packet cuts through all three, so it takes as long as the slowest. Nodes with routers
-// have a card for each link, and no ports.
+// or with four ports have a card for each link, so their packets wait only for the link.
 #pragma once
 
 #include <deque>

@@ -89,7 +89,8 @@ void check_borrowing(const plan::CommTopology& topology, const ProcessNetwork& n
 
 }  // namespace
 
-std::uint64_t Traffic::busiest_port() const {
+std::uint64_t Traffic::busiest_port(std::size_t ports) const {
+  if (ports > 1) return busiest_link().bytes;
   std::uint64_t most = 0;
   for (const Node& node : nodes) most = std::max({most, node.sent, node.received});
   return most;

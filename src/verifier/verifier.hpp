@@ -45,7 +45,7 @@ struct Traffic {
     std::uint32_t flows = 0;  // Ports that send over it, whether at once or in turn.
   };
   struct Node {
-    std::uint64_t sent = 0;  // Through its port, so with all that it relays.
+    std::uint64_t sent = 0;  // Through its ports, so with all that it relays.
     std::uint64_t received = 0;
     std::array<Link, 4> links;  // Outgoing, by Direction.
   };
@@ -55,7 +55,8 @@ struct Traffic {
   std::uint64_t relayed_bytes = 0;  // Counted at each node that relays them.
   std::uint64_t fragments = 0;      // Given to a flow, so about the number of packets.
 
-  std::uint64_t busiest_port() const;
+  // On nodes with so many ports each. With four, a port carries what its link does.
+  std::uint64_t busiest_port(std::size_t ports = 1) const;
   Link busiest_link() const;  // The most bytes and the most flows, perhaps of different links.
 };
 

@@ -57,6 +57,58 @@ double port_bytes(const CallParams& call, std::size_t nodes) {
   }
 }
 
+// The links by which the node's own bytes can come and go. Those of a row are its own two.
+double links_of(const Map& map, NodeId node, Over over) {
+  // A node may have come back since the map was set, and a rank that has moved has left its row.
+  const bool is_anywhere = over == Over::all || map.holders().home_held_by(node) != node;
+  const auto links = std::ranges::count_if(kDirections, [&](Direction way) {
+    const bool is_along_row = way == Direction::east || way == Direction::west;
+    return (is_anywhere || is_along_row == (over == Over::rows)) &&
+           (!map.live(node) || map.across(node, way));
+  });
+  return std::max(static_cast<double>(links), 1.0);
+}
+
+// By node: the bytes that it must send or receive, whichever are more.
+std::map<NodeId, double> own_bytes(const CallParams& call) {
+  const WorkloadStep& step = call.step();
+  const auto whole = static_cast<double>(step.bytes());
+  const bool has_blocks = step.op == StepOp::scatter || step.op == StepOp::gather ||
+                          step.op == StepOp::allgather || step.op == StepOp::reduce_scatter;
+  const std::vector<std::size_t> counts = has_blocks ? call.counts() : std::vector<std::size_t>();
+  std::map<NodeId, double> bytes;
+  for (const Rank rank : call.members) {
+    double& own = bytes[call.group.node(rank)];
+    if (step.op == StepOp::halo) {
+      for (const Direction side : kDirections)
+        own += call.partner(rank, side).value_or(rank) != rank ? whole : 0;
+    } else {
+      own = has_blocks ? own + static_cast<double>(counts[rank] * step.element()) : whole;
+    }
+  }
+  if (step.op == StepOp::allgather || step.op == StepOp::reduce_scatter) {
+    for (auto& [node, own] : bytes) own = std::max(own, whole - own);
+  } else if (has_blocks) {
+    double& root = bytes[call.group.node(call.root())];
+    root = whole - root;
+  }
+  return bytes;
+}
+
+// Through the busiest link, with four ports.
+double link_bytes(const CallParams& call, const Map& map, std::size_t nodes) {
+  if (nodes == 1) return 0;
+  double most = 0;
+  double all_links = 0;
+  for (const auto& [home, bytes] : own_bytes(call)) {
+    const double links = links_of(map, map.holders().holder(home), call.group.over);
+    most = std::max(most, bytes / links);
+    all_links += links;
+  }
+  if (call.step().op != StepOp::allreduce) return most;
+  return std::max(most, port_bytes(call, nodes) * static_cast<double>(nodes) / all_links);
+}
+
 // What crosses the middle of the grid, by the Direction in which it leaves its half.
 struct Crossings {
   void add(const Shape& shape, NodeId from, NodeId to, double amount) {
@@ -72,8 +124,9 @@ struct Crossings {
 };
 
 // The elements that some one port or link must carry. Damage is left out, since a link or a node
-// may come back in the middle of a step.
-double fullest_in_exchange(const CallParams& call, const Holders& holders, Forwarding forwarding) {
+// may come back in the middle of a step. Only a node's own links go by the map, with four ports.
+double fullest_in_exchange(const CallParams& call, const Map& map, Forwarding forwarding) {
+  const Holders& holders = map.holders();
   const Shape& shape = call.group.world.shape();
   std::vector<double> sent(shape.size());
   std::vector<double> received(shape.size());
@@ -95,6 +148,11 @@ double fullest_in_exchange(const CallParams& call, const Holders& holders, Forwa
   Crossings middle;
   double links = 0;
   for (std::size_t node = 0; node < shape.size(); ++node) {
+    if (forwarding == Forwarding::links) {
+      const double ports = links_of(map, node_id(node), call.group.over);
+      sent[node] /= ports;
+      received[node] /= ports;
+    }
     for (const Direction hop : kDirections) {
       const std::optional<NodeId> next = shape.neighbour(node_id(node), hop);
       if (!next) continue;
@@ -131,8 +189,8 @@ double Bound::exchange_bytes(const CallParams& call) {
   auto& [members, bytes] = exchanges_[{call.call_index.step, call.group.id()}];
   if (!std::ranges::equal(members, call.members)) {
     members.assign(call.members.begin(), call.members.end());
-    bytes = fullest_in_exchange(call, map_.holders(), forwarding_) *
-            static_cast<double>(call.step().element());
+    bytes =
+        fullest_in_exchange(call, map_, forwarding_) * static_cast<double>(call.step().element());
   }
   return bytes;
 }
@@ -154,8 +212,9 @@ double Bound::seconds(const CallParams& call) {
   using Seconds = std::chrono::duration<double>;
   std::vector<NodeId> nodes = nodes_of(call);
   for (NodeId& node : nodes) node = map_.holders().holder(node);
-  const double bytes =
-      call.step().op == StepOp::exchange ? exchange_bytes(call) : port_bytes(call, nodes.size());
+  const double bytes = call.step().op == StepOp::exchange ? exchange_bytes(call)
+                       : forwarding_ == Forwarding::links ? link_bytes(call, map_, nodes.size())
+                                                          : port_bytes(call, nodes.size());
   const double transmission = bytes / speed_.bytes_per_second;
   const double hop = Seconds(speed_.latency).count();
   if (transmission >= hop * static_cast<double>(map_.shape().size())) return transmission;

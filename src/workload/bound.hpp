@@ -1,4 +1,4 @@
-// The time that no schedule can beat on single-ported nodes, as workloads/FORMAT.md defines it.
+// The time that no schedule can beat on the machine, as workloads/FORMAT.md defines it.
 #pragma once
 
 #include <map>

@@ -28,13 +28,14 @@ Shape read_shape(const TomlTable& grid) {
                                    grid.text("shape"), Shape::kMaxNodes));
 }
 
-void check_ports(const TomlTable& grid) {
+std::size_t read_ports(const TomlTable& grid) {
   const std::int64_t ports = grid.integer("ports", 1, kDirections.size());
   try {
     config::check_ports(ports);
   } catch (const std::invalid_argument& error) {
     grid.refuse("ports", error.what());
   }
+  return ports;
 }
 
 Holders read_spares(const TomlTable& grid, const Shape& shape) {
@@ -56,10 +57,12 @@ void read_grid(Workload& into, const TomlTable& file, const Overrides& overrides
   const auto from_file = [&](const char* key, const char* setting) {
     return grid.has(key) && !overrides.settings.contains(setting);
   };
-  if (from_file("ports", "ports")) check_ports(grid);
+  const std::size_t ports =
+      from_file("ports", "ports") ? read_ports(grid) : ports_of(read.forwarding);
   if (from_file("forwarding", "forwarding")) {
     read.forwarding = static_cast<Forwarding>(grid.choice("forwarding", kForwardingNames));
   }
+  if (ports > 1) read.forwarding = Forwarding::links;
   if (from_file("dead", "dead")) read.dead = grid.nodes("dead", read.shape);
   if (from_file("spares", "spares")) read.spares = read_spares(grid, read.shape);
   if (from_file("cut", "cut")) read.cut = grid.links("cut", read.shape);

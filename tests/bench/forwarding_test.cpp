@@ -34,10 +34,22 @@ TEST(Forwarding, OfAFlagOutranksTheFile) {
       Forwarding::router);
 }
 
-TEST(Ports, AreRefusedUnlessThereIsOne) {
+TEST(Ports, AreOneOrFour) {
   produce(workload_text("shape = '2x2', ports = 1", "{op = 'barrier'}"));
-  EXPECT_THAT([] { produce(workload_text("shape = '2x2', ports = 4", "{op = 'barrier'}")); },
-              testing::ThrowsMessage<std::invalid_argument>(HasSubstr("not supported yet")));
+  produce(workload_text("shape = '2x2', ports = 4", "{op = 'barrier'}"));
+  EXPECT_THAT([] { produce(workload_text("shape = '2x2', ports = 2", "{op = 'barrier'}")); },
+              testing::ThrowsMessage<std::invalid_argument>(HasSubstr("1 port or 4")));
+}
+
+TEST(Ports, OutrankForwardingAndGiveWayToAFlag) {
+  const auto machine = [](const char* grid, config::SettingTexts flags) {
+    const std::string text = workload_text(grid, "{op = 'barrier'}");
+    return workload::parse_workload(text, "w", {.settings = std::move(flags)}).forwarding;
+  };
+  EXPECT_EQ(machine("shape = '2x2', ports = 4", {{"forwarding", "router"}}), Forwarding::links);
+  EXPECT_EQ(machine("shape = '2x2', forwarding = 'port'", {{"ports", "4"}}), Forwarding::links);
+  EXPECT_EQ(machine("shape = '2x2', ports = 4, forwarding = 'port'", {{"ports", "1"}}),
+            Forwarding::port);
 }
 
 }  // namespace

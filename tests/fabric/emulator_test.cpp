@@ -103,6 +103,22 @@ TEST(Emulator, OneFlowTakesItsSizeOverTheBandwidthPlusTheLatency) {
   EXPECT_EQ(fabric.east_of(0).conflicts, 0U);
 }
 
+TEST(Emulator, FourPortsSendAndReceiveOnAllLinksAtOnce) {
+  std::vector<Fabric::Flow> flows;
+  for (int node = 0; node < 9; ++node) {
+    for (const Direction link : kDirections) flows.push_back({node, Route(link)});
+  }
+  expect_takes(Fabric({3, 3}, Forwarding::links).run(flows), 100 * kPacket + 20us);
+}
+
+TEST(Emulator, WithFourPortsARelaySpendsOnlyItsLinks) {
+  Fabric apart({1, 3, false}, Forwarding::links);
+  expect_takes(apart.run({{0, east(2)}, {1, Route(Direction::west)}}), 101 * kPacket + 40us);
+  Fabric together({1, 3, false}, Forwarding::links);
+  expect_takes(together.run({{0, east(2)}, {1, east(1)}}), 200 * kPacket + 20us);
+  EXPECT_EQ(together.east_of(1).conflicts, 0U);
+}
+
 // One router of a ring at 10 MB/s, where a packet takes 4 ms.
 class SlowRouter : public testing::Test, private Wire {
  protected:

@@ -71,6 +71,7 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random, std::optional<Shape> s
   if (Random(~seed).percent(25)) {
     setup.forwarding = setup.emulated ? Forwarding::port : Forwarding::router;
   }
+  if (std::getenv("FOUR_PORTS") != nullptr) setup.forwarding = Forwarding::links;
   setup.placement = draw_placement(seed, setup.first_map.shape(), setup.speed);
   setup.shares_plans = setup.first_map.live_count() > 16;
   if (setup.first_map.live_count() > 64) setup.ranks_per_node = 1;

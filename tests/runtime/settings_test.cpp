@@ -97,7 +97,7 @@ TEST(Settings, ForwardingFollowsEmulationUnlessItIsGiven) {
   EXPECT_EQ(config::read_settings({{"emulate", "false"}, {"forwarding", "router"}}).forwarding,
             Forwarding::router);
   EXPECT_THAT(reading({{"forwarding", "switch"}}), complains("router, port"));
-  EXPECT_THAT(reading({{"ports", "4"}}), complains("not supported yet"));
+  EXPECT_THAT(reading({{"ports", "2"}}), complains("1 port or 4"));
 }
 
 TEST(Settings, DocumentListsTheWholeTable) {

@@ -76,6 +76,7 @@ Json workload_json(const workload::Workload& workload, const RunInfo& run_info) 
        with_map({{"rows", shape.rows},
                  {"columns", shape.columns},
                  {"wrap", shape.wrap},
+                 {"ports", ports_of(workload.forwarding)},
                  {"forwarding", name(workload.forwarding)},
                  {"bytes_per_second", workload.speed.bytes_per_second},
                  {"latency_seconds", seconds(workload.speed.latency)},

@@ -132,11 +132,12 @@ void print_host(const workload::Workload& workload, const Result& result, const 
 }  // namespace
 
 void print_heading(const workload::Workload& workload, bool simulated, std::string_view prefix) {
+  constexpr std::array kMachines = {"", ", no routers", ", four ports"};
   fmt::print("{}{}: {}, {} {}, {} at scale {} ({}/s links{})\n", prefix, workload.name,
              observe::describe_damage(workload.map), workload.processes(),
              simulated ? "simulated ranks" : "processes", counted(workload.timesteps, "timestep"),
              workload.scale, short_size(workload.speed.bytes_per_second),
-             workload.forwarding == Forwarding::port ? ", no routers" : "");
+             kMachines.at(static_cast<std::size_t>(workload.forwarding)));
   if (const Placement& placement = workload.placement; placement.machines() > 1) {
     fmt::print("{}Planned for {} machines of {}/s: --placement {:.60}\n", prefix,
                placement.machines(), short_size(placement.bytes_per_second(workload.speed)),

@@ -30,7 +30,7 @@ struct Halves {
 };
 
 std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
-  if (context.topology().forwarding != Forwarding::port) return std::nullopt;
+  if (context.topology().forwarding == Forwarding::router) return std::nullopt;
   // Packets are rounded up to whole elements, which may add nearly one.
   if (static_cast<double>(problem.element) > kLargestPacket / 4) return std::nullopt;
   const std::vector<Lattice>& lattices = context.layout<Halves>().lattices;

@@ -69,6 +69,7 @@ RowEnds along_relayed_rings(Plan& plan, std::span<const Line> rings, const Chunk
 
 bool is_left_to_rings(const PlanContext& context, const Problem& problem) {
   const CommTopology& topology = context.topology();
+  if (topology.has_four_ports()) return false;
   if (!topology.spares || context.may_borrow() || problem.collective != Collective::allreduce ||
       topology.speed.transmission(problem.bytes) < kLongSum) {
     return false;

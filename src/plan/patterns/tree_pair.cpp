@@ -15,7 +15,7 @@ constexpr std::size_t lead_in_rounds(std::size_t hops) { return hops * 7 / 4; }
 // tens of milliseconds, and wide windows let the rest of the grid work meanwhile, so that stalls in
 // different places overlap. A node has two inlets.
 std::size_t broadcast_window(const Plan& plan) {
-  return plan.context().topology().forwarding == Forwarding::port
+  return plan.context().topology().forwarding != Forwarding::router
              ? kMaxWindowBytes / (2 * kMaxPacketBytes)
              : Plan::kWindowPackets;
 }
@@ -26,7 +26,7 @@ std::size_t flows_per_edge(const Plan& plan) {
   constexpr Duration kLongCall = std::chrono::milliseconds(200);
   const CommTopology& topology = plan.context().topology();
   const bool is_long = topology.speed.transmission(plan.problem().bytes) >= kLongCall;
-  return topology.forwarding == Forwarding::port && is_long ? LinePlace::kWaysRoundCut : 1;
+  return topology.forwarding != Forwarding::router && is_long ? LinePlace::kWaysRoundCut : 1;
 }
 
 void broadcast(Plan& plan, const std::array<Edges, 2>& trees) {

@@ -144,7 +144,7 @@ class Writer {
   // `bandwidth` is only an estimate, and must not hold real links back.
   Duration pace() const {
     const CommTopology& topology = plan_.context().topology();
-    if (topology.forwarding == Forwarding::port) return {};
+    if (topology.forwarding != Forwarding::router) return {};
     const bool meets_totals = problem_.collective == Collective::allreduce && !holds_totals_back();
     const std::size_t shares = snake_layout_.shares();
     const std::size_t packets = meets_totals ? shares * kPercentPaceBesideTotals / 100 : shares + 1;
