@@ -40,6 +40,13 @@ class WorkingSet {
     add_bytes(items.data(), std::min(items.size() + 1, items.capacity()) * sizeof(items[0]));
   }
 
+  void clear() { count_ = 0; }
+
+  // For a list that has itself gone cold, some time before prefetch().
+  void prefetch_list() const {
+    for (std::size_t at = 0; at < kUsualRanges; at += kCacheLine / sizeof(ranges_[0]))
+      __builtin_prefetch(&ranges_[at]);
+  }
   void prefetch() const {
     for (const std::uintptr_t range : std::span(ranges_).first(count_)) {
       for (std::size_t line = 0; line <= range % kCacheLine; ++line) {
@@ -50,6 +57,8 @@ class WorkingSet {
   }
 
  private:
+  static constexpr std::size_t kUsualRanges = 56;
+
   std::size_t count_ = 0;
   // The address of a range's first line, plus the number of lines that follow it.
   std::array<std::uintptr_t, 96> ranges_;

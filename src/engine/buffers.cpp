@@ -39,23 +39,18 @@ void extend(std::vector<Extent>& mapping, const Extent& more) {
   }
 }
 
-// Where each rank's block starts in a caller's whole vector, and where the last ends.
-std::vector<std::size_t> block_offsets(const CollectiveArgs& call, std::size_t ranks) {
-  std::vector<std::size_t> offsets(ranks + 1);
-  for (std::size_t rank = 0; rank < ranks; ++rank) {
-    offsets[rank + 1] = offsets[rank] + block_bytes(call, static_cast<Rank>(rank));
-  }
-  return offsets;
-}
-
 }  // namespace
 
 Buffers::Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memory& memory)
-    : memory_(memory), first_(calls.front()), problem_(problem_of(*first_.issue, rank_map)) {
+    : memory_(memory), first_(calls.front()) {
   note_input_copies(calls);
-  if (has_blocks(problem_.collective)) {
+  const Collective collective = first_.issue->collective;
+  if (has_blocks(collective) || collective == Collective::split) {
     map_blocks(rank_map, calls);
-  } else if (problem_.collective == Collective::halo) {
+    return;
+  }
+  problem_ = std::make_shared<plan::Problem>(problem_of(*first_.issue, rank_map));
+  if (collective == Collective::halo) {
     map_sides(calls);
   } else {
     map_vectors(calls);
@@ -66,12 +61,12 @@ Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades
                  std::span<const LocalCall> calls, Memory& memory)
     : memory_(memory),
       first_(calls.front()),
-      problem_(problem_of(*first_.issue, std::move(trades))) {
+      problem_(std::make_shared<plan::Problem>(problem_of(*first_.issue, std::move(trades)))) {
   note_input_copies(calls);
   const auto map = [&](Mapping& mapping, const std::vector<MessageLayout::Part>& parts) {
     Range range;
     for (const MessageLayout::Part& part : parts) {
-      range = {range.end(), part.elements * problem_.unit};
+      range = {range.end(), part.elements * problem_->unit};
       extend(mapping, {range, part.slot, part.address});
     }
   };
@@ -91,7 +86,7 @@ void Buffers::note_input_copies(std::span<const LocalCall> calls) {
 }
 
 void Buffers::map_vectors(std::span<const LocalCall> calls) {
-  const Range all{0, problem_.bytes};
+  const Range all{0, problem_->bytes};
   for (const auto& [slot, rank, call] : calls) {
     const Role role = role_of(call->collective, rank == call->root);
     if (role.input != Holds::nothing) inputs_.push_back({{all, slot, call->input}});
@@ -100,16 +95,11 @@ void Buffers::map_vectors(std::span<const LocalCall> calls) {
 }
 
 void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls) {
-  const std::vector<std::size_t> offsets =
-      block_offsets(*first_.issue, rank_map.world_ranks.size());
+  const std::shared_ptr<const CallLayout> layout = layout_of(*first_.issue, rank_map);
+  problem_ = {layout, &layout->problem};
+  const std::vector<std::size_t>& offsets = layout->offsets;
+  const std::vector<std::size_t>& places = layout->places;
   const auto size_of = [&](Rank rank) { return offsets[rank + 1] - offsets[rank]; };
-
-  std::vector<std::size_t> places(offsets.size());
-  std::size_t place = 0;
-  for (const Rank rank : rank_map.by_node) {
-    places[rank] = place;
-    place += size_of(rank);
-  }
 
   const auto add = [&](std::vector<Mapping>& mappings, Holds holds, const LocalCall& call,
                        Address address) {
@@ -124,7 +114,7 @@ void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> cal
     }
   };
   for (const LocalCall& call : calls) {
-    const Role role = role_of(problem_.collective, call.rank == call.issue->root);
+    const Role role = role_of(problem_->collective, call.rank == call.issue->root);
     add(inputs_, role.input, call, call.issue->input);
     add(outputs_, role.output, call, call.issue->output);
   }

@@ -24,7 +24,9 @@ class Buffers {
   // Bytes of the node's own, which are both the input and the output.
   Buffers(std::span<std::byte> bytes, LocalMemory& memory);
 
-  const plan::Problem& problem() const { return problem_; }
+  // Not for bytes of the node's own.
+  const plan::Problem& problem() const { return *problem_; }
+  const std::shared_ptr<const plan::Problem>& shared_problem() const { return problem_; }
 
   // For a reduction, the inputs of the node's ranks, combined in rank order.
   Payload read_input(plan::Range range);
@@ -55,7 +57,7 @@ class Buffers {
 
   Memory& memory_;
   LocalCall first_;
-  plan::Problem problem_;
+  std::shared_ptr<const plan::Problem> problem_;
   std::vector<Mapping> inputs_;
   std::vector<Mapping> outputs_;
   std::vector<std::pair<Slot, InputCopy*>> input_copies_;

@@ -67,6 +67,8 @@ void CommTable::share_grid() {
 int CommTable::world_size() const { return context_.ranks.size(); }
 
 CommState* CommTable::find(CommunicatorId id) {
+  // Every packet asks, and the table's lines would be cold.
+  if (!active_.empty() && active_.front()->id() == id) return active_.front();
   const auto found = by_id_.find(id);
   return found == by_id_.end() ? nullptr : found->second;
 }

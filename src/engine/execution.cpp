@@ -506,6 +506,8 @@ void Execution::list_working_set(base::WorkingSet& set) const {
   buffers_.list_working_set(set);
   set.add_bytes(std::to_address(recv_channel_by_name_.begin()),
                 recv_channels_.size() * sizeof(ByName::value_type));
+  set.add_bytes(std::to_address(send_channel_by_name_.begin()),
+                send_channels_.size() * sizeof(ByName::value_type));
   set.add_items(first_uses_);
   set.add_items(unflushed_);
   ready_for_port_.list_working_set(set);

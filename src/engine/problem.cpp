@@ -1,10 +1,43 @@
 #include "engine/problem.hpp"
 
+#include <algorithm>
 #include <numeric>
 
 #include "engine/roles.hpp"
 
 namespace gridcast::engine {
+namespace {
+
+constexpr std::size_t kLayoutsKept = 4;
+
+bool has_same_blocks(const CollectiveArgs& one, const CollectiveArgs& other) {
+  const auto key = [](const CollectiveArgs& call) {
+    return std::tie(call.collective, call.element, call.root, call.count, call.counts);
+  };
+  return key(one) == key(other);
+}
+
+CallLayout lay_out(const CollectiveArgs& call, const RankMap& rank_map) {
+  const std::size_t ranks = rank_map.world_ranks.size();
+  CallLayout layout{.call = {.collective = call.collective,
+                             .element = call.element,
+                             .root = call.root,
+                             .count = call.count,
+                             .counts = call.counts},
+                    .problem = problem_of(call, rank_map),
+                    .offsets = std::vector<std::size_t>(ranks + 1),
+                    .places = std::vector<std::size_t>(ranks)};
+  for (std::size_t rank = 0; rank < ranks; ++rank)
+    layout.offsets[rank + 1] = layout.offsets[rank] + block_bytes(call, static_cast<Rank>(rank));
+  std::size_t place = 0;
+  for (const Rank rank : rank_map.by_node) {
+    layout.places[rank] = place;
+    place += block_bytes(call, rank);
+  }
+  return layout;
+}
+
+}  // namespace
 
 plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
   plan::Problem problem{
@@ -25,6 +58,18 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
     problem.bytes = problem.blocks.back().end();
   }
   return problem;
+}
+
+std::shared_ptr<const CallLayout> layout_of(const CollectiveArgs& call, const RankMap& rank_map) {
+  auto& recent = rank_map.recent_layouts;
+  auto found = std::ranges::find_if(
+      recent, [&](const auto& layout) { return has_same_blocks(layout->call, call); });
+  if (found == recent.end()) {
+    if (recent.size() == kLayoutsKept) recent.pop_back();
+    found = recent.insert(recent.end(), std::make_shared<CallLayout>(lay_out(call, rank_map)));
+  }
+  std::rotate(recent.begin(), found, found + 1);
+  return recent.front();
 }
 
 plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades) {

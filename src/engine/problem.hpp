@@ -9,6 +9,18 @@ namespace gridcast::engine {
 // Blocks lie in the order of RankMap::by_node, so a node's ranks share one, and absent ranks have
 // none. The call's root is live.
 plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map);
+
+// The problem of a call that has blocks, and where each rank's block lies.
+struct CallLayout {
+  CollectiveArgs call;  // Only what the rest follows from.
+  plan::Problem problem;
+  std::vector<std::size_t> offsets;  // In a caller's whole vector, by rank. Then where it ends.
+  std::vector<std::size_t> places;   // In the plan's vector, by rank.
+};
+// These take time and memory for every rank. So the latest few are kept with the RankMap, where a
+// call that is repeated finds its own, as do all the nodes of a simulation.
+std::shared_ptr<const CallLayout> layout_of(const CollectiveArgs& call, const RankMap& rank_map);
+
 // For an exchange or an all-to-all.
 plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades);
 

@@ -14,7 +14,10 @@ RankList::RankList(const std::vector<Rank>& ranks) {
 }
 
 std::vector<Rank> RankList::expand() const {
+  std::size_t count = 0;
+  for (const Run& run : runs_) count += run.count;
   std::vector<Rank> ranks;
+  ranks.reserve(count);
   for (const Run& run : runs_) {
     for (int i = 0; i < run.count; ++i) ranks.push_back(run.first + i * run.step);
   }

@@ -48,7 +48,8 @@ RankMap::RankMap(const NodeConfig& config, const Map& map, const RankList& roste
       by_node(live_ranks(*this, map)),
       members(by_node),
       planner(topology_of(*this, config, map), earlier),
-      trees(map, nodes()) {
+      trees(map, nodes()),
+      topology(std::make_shared<const plan::CommTopology>(planner.topology())) {
   std::ranges::stable_sort(by_node, {}, [this](Rank rank) { return home_of(rank); });
 }
 

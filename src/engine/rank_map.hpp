@@ -7,6 +7,8 @@
 
 namespace gridcast::engine {
 
+struct CallLayout;
+
 struct RankMap {
   RankMap(const NodeConfig& config, const Map& map, const RankList& roster,
           const plan::Planner* earlier = nullptr);
@@ -27,6 +29,9 @@ struct RankMap {
   RankList members;               // The same, ascending.
   plan::Planner planner;
   plan::CommitTrees trees;
+  // A copy of the planner's, for whoever keeps it longer than the planner is needed.
+  std::shared_ptr<const plan::CommTopology> topology;
+  mutable std::vector<std::shared_ptr<const CallLayout>> recent_layouts;  // See layout_of().
 };
 
 class RankMapCache {

@@ -29,11 +29,12 @@ Duration duration_of(double seconds) {
 }  // namespace
 
 // Only a call that is twice as large takes another's place, so a program's calls soon settle.
-void SlowdownReporter::on_call(const plan::CommTopology& topology, const plan::Problem& problem) {
-  const auto known = largest_.find(problem.collective);
-  if (known != largest_.end() && problem.bytes < 2 * known->second.problem.bytes) return;
-  largest_.insert_or_assign(problem.collective, Call{topology, problem});
-  for (Appraisal& appraisal : appraisals_) appraisal.seconds.erase(problem.collective);
+void SlowdownReporter::on_call(const std::shared_ptr<const plan::CommTopology>& topology,
+                               const std::shared_ptr<const plan::Problem>& problem) {
+  const auto known = largest_.find(problem->collective);
+  if (known != largest_.end() && problem->bytes < 2 * known->second.problem->bytes) return;
+  largest_.insert_or_assign(problem->collective, Call{topology, problem});
+  for (Appraisal& appraisal : appraisals_) appraisal.seconds.erase(problem->collective);
 }
 
 void SlowdownReporter::on_map(const Map& map, Time now) {
@@ -76,7 +77,7 @@ void SlowdownReporter::advance(const Measured& measured, Time now) {
 Planned<SlowdownReporter::Seconds> SlowdownReporter::predict(const WeakSpot& spot,
                                                              const Call& call) const {
   const auto topology_on = [&](Map map, double network_rate) {
-    plan::CommTopology topology = call.topology;
+    plan::CommTopology topology = *call.topology;
     topology.map = std::move(map);
     topology.speed = speed_;
     // A plan's machines are alike, so it takes as long as if all were as slow as the slowest.
@@ -87,7 +88,7 @@ Planned<SlowdownReporter::Seconds> SlowdownReporter::predict(const WeakSpot& spo
     return topology;
   };
   return start_planning(host_, [with = topology_on(spot.inflicted_on(sound_), spot.network_rate),
-                                without = topology_on(sound_, 0), problem = call.problem] {
+                                without = topology_on(sound_, 0), problem = *call.problem] {
     return Seconds{plan::Planner(with).predict(problem).seconds(),
                    plan::Planner(without).predict(problem).seconds()};
   });

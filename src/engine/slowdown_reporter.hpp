@@ -21,7 +21,8 @@ class SlowdownReporter {
 
   SlowdownReporter(const NodeConfig& config, Host& host) : config_(config), host_(host) {}
 
-  void on_call(const plan::CommTopology& topology, const plan::Problem& problem);
+  void on_call(const std::shared_ptr<const plan::CommTopology>& topology,
+               const std::shared_ptr<const plan::Problem>& problem);
   void on_map(const Map& map, Time now);
   // Asks for one prediction at a time, so that a call's plan never waits behind more.
   void advance(const Measured& measured, Time now);
@@ -29,8 +30,8 @@ class SlowdownReporter {
 
  private:
   struct Call {
-    plan::CommTopology topology;
-    plan::Problem problem;
+    std::shared_ptr<const plan::CommTopology> topology;
+    std::shared_ptr<const plan::Problem> problem;
   };
   struct Seconds {
     double with = 0;

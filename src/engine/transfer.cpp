@@ -37,7 +37,7 @@ Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& l
   floods_relays_ = trades != nullptr && !trades->is_whole &&
                    buffers.problem().bytes > kMostBytesToAllBeforeMatch;
   if (trades == nullptr)
-    context.slowdown_reporter.on_call(view.rank_map->planner.topology(), buffers.problem());
+    context.slowdown_reporter.on_call(view.rank_map->topology, buffers.shared_problem());
   const std::shared_ptr<RankMap>& planned_on = resumption ? resumption->planned_on : view.rank_map;
   PlannedProgram program = planned_on != view.rank_map
                                ? rerouted(planned_on, view, buffers.problem(), context.host)

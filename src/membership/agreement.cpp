@@ -149,7 +149,7 @@ void Agreement::on_slowness() {
 }
 
 bool Agreement::has_healed(Direction link) const {
-  if (map_.is_cut(self_, link)) return neighbours_.share_by_both_ends(link) > Share{};
+  if (is_cut_[index(link)]) return neighbours_.share_by_both_ends(link) > Share{};
   if (map_.rates().all_full()) return false;
   const std::optional<NodeId> neighbour = map_.across(self_, link);
   return neighbour &&
@@ -561,6 +561,7 @@ void Agreement::forget_dead_map() {
 }
 
 void Agreement::begin_epoch() {
+  for (const Direction link : kDirections) is_cut_[index(link)] = map_.is_cut(self_, link);
   wave_.reset();
   vote_.reset();
   highest_round_ = 0;
@@ -655,8 +656,9 @@ void Agreement::announce(EventKind kind) {
 
 void Agreement::list_working_set(base::WorkingSet& set) const {
   set.add(map_);
+  roll_call_.list_working_set(set);
   neighbours_.list_working_set(set);
-  set.add(member_state_, return_waits_since_);
+  set.add(member_state_, is_cut_);
 }
 
 }  // namespace gridcast::membership

@@ -178,6 +178,8 @@ class Agreement {
   std::optional<Time> return_waits_since_;
   PlanningDebt planning_debt_;
   bool slowness_waits_ = false;
+  // As `map_` has it. Every wake-up asks, and the map's own line would be cold.
+  std::array<bool, kDirections.size()> is_cut_{};
 };
 
 }  // namespace gridcast::membership

@@ -16,6 +16,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/working_set.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
 #include "membership/timeouts.hpp"
@@ -36,6 +37,7 @@ class RollCall {
   bool concerns_self() const { return concerns_self_; }
   // When it ended, or when it will if nobody else answers.
   Time end() const;
+  void list_working_set(base::WorkingSet& set) const { set.add(news_); }
 
  private:
   const Map& first_map_;

@@ -35,6 +35,11 @@ Time Clock::next() const {
                   alarms_.empty() ? kNever : alarms_.front().time);
 }
 
+std::array<NodeId, 2> Clock::upcoming() const {
+  if (alarms_.size() <= kFanOut) return {};
+  return {alarms_[0].node, std::min_element(&alarms_[1], &alarms_[1] + kFanOut)->node};
+}
+
 std::optional<NodeId> Clock::step() {
   now_ = next();
   if (!actions_.empty() && actions_.begin()->first == now_) {

@@ -1,6 +1,7 @@
 // Virtual time, and all that is due in it.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <vector>
@@ -27,6 +28,8 @@ class Clock {
   Time held_until(NodeId node) const { return held_until_[index(node)]; }
 
   Time next() const;
+  // The two nodes that are likely to wake next, for prefetching. Any, if fewer have an alarm.
+  std::array<NodeId, 2> upcoming() const;
   // Moves on to next(), and runs the action or returns the node that was due.
   std::optional<NodeId> step();
 

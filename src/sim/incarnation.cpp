@@ -49,7 +49,15 @@ void Incarnation::wake() {
     context_.network.set_presence(node_, Presence::refusing);
   } else {
     context_.clock.set_alarm(node_, std::min(next_arrival, next_work));
+    if (!context_.working_sets.empty()) list_working_set(context_.working_sets[index(node_)]);
   }
+}
+
+void Incarnation::list_working_set(base::WorkingSet& set) const {
+  set.clear();
+  set.add_bytes(this, reinterpret_cast<const char*>(&ranks_) - reinterpret_cast<const char*>(this));
+  context_.network.list_working_set(node_, set);
+  core_->list_working_set(set);
 }
 
 void Incarnation::kill(Presence afterwards) {

@@ -20,6 +20,8 @@ struct SimContext {
   engine::LocalMemory real_bytes;
   std::shared_ptr<engine::RankMapCache> rank_maps = engine::make_rank_map_cache();
   std::vector<Observer> observers;
+  // By node. Empty on a grid that fits in the cache.
+  std::vector<base::WorkingSet> working_sets;
 
   std::size_t running_ranks = 0;
   Time last_progress = kStart;
@@ -65,6 +67,7 @@ class Incarnation final : public engine::Host,
  private:
   Duration planning_since(std::uint64_t steps) const;
   void plan_next();
+  void list_working_set(base::WorkingSet& set) const;
 
   SimContext& context_;
   NodeId node_;

@@ -205,6 +205,12 @@ Time Network::deliver(NodeId to, engine::Node& node) {
   return next;
 }
 
+void Network::list_working_set(NodeId node, base::WorkingSet& set) const {
+  const Station& station = stations_[index(node)];
+  set.add(station);
+  set.add_bytes(station.inbox.data(), 2 * sizeof(Arrival));
+}
+
 void Network::hand_over(NodeId to, Arrival& arrival, engine::Node& node) {
   if (presence(to) != Presence::listening) return;
   switch (arrival.news) {

@@ -47,6 +47,7 @@ class Network {
   bool shares_network(NodeId node) const;
   // Gives the node all that has come, and returns when it needs the next thing that has not.
   Time deliver(NodeId to, engine::Node& node);
+  void list_working_set(NodeId node, base::WorkingSet& set) const;
   std::uint64_t packets_carried() const { return carried_; }
 
  private:

@@ -63,12 +63,14 @@ Run combined(const Run& left, const Run& right) {
 
 }  // namespace
 
-// Its runs cover it exactly.
+// Its runs cover it exactly. Finding one's place among them takes several cache misses, so writes
+// are put off until there are enough to share those.
 class Provenance::Buffer {
  public:
-  Buffer(Address start, std::size_t size) : placed_{{start, {.size = size}}} {}
+  Buffer(Address start, std::size_t size) : placed_{{start, {.size = size}}}, end_(start + size) {}
 
   void read(Address address, std::size_t size, Runs& into) {
+    settle();
     for (auto at = find(address); size > 0; ++at) {
       GRIDCAST_ASSERT(at != placed_.end() && address < at->end());
       const std::size_t taken = std::min(size, at->end() - address);
@@ -80,8 +82,27 @@ class Provenance::Buffer {
 
   void write(Address address, const Run& run) {
     if (run.size == 0) return;
+    GRIDCAST_ASSERT(address + run.size <= end_);
+    put_off_.push_back({address, run});
+    if (put_off_.size() == kMostPutOff) settle();
+  }
+
+ private:
+  static constexpr std::size_t kMostPutOff = 128;
+
+  struct Placed {
+    Address start = 0;
+    Run run;
+    Address end() const { return start + run.size; }
+  };
+
+  void settle() {
+    for (const Placed& written : put_off_) place(written.start, written.run);
+    put_off_.clear();
+  }
+
+  void place(Address address, const Run& run) {
     const Address end = address + run.size;
-    GRIDCAST_ASSERT(end <= placed_.back().end());
     const auto first = find(address);
     // The usual case, in which a run grows into the bytes after it, moves nothing.
     if (first->start == address && first->end() > end && first != placed_.begin() &&
@@ -97,13 +118,6 @@ class Provenance::Buffer {
     merge_with_previous(at + 1);
     merge_with_previous(at);
   }
-
- private:
-  struct Placed {
-    Address start = 0;
-    Run run;
-    Address end() const { return start + run.size; }
-  };
 
   std::vector<Placed>::iterator find(Address address) {
     return std::ranges::upper_bound(placed_, address, {}, &Placed::start) - 1;
@@ -128,6 +142,8 @@ class Provenance::Buffer {
   }
 
   std::vector<Placed> placed_;
+  std::vector<Placed> put_off_;
+  Address end_;
 };
 
 std::uint64_t mark(std::uint64_t name) { return scramble(name) | 1U; }

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "base/invariant.hpp"
+#include "sim/huge_heap.hpp"
 #include "sim/incarnation.hpp"
 
 namespace gridcast::sim {
@@ -12,6 +13,8 @@ namespace {
 // Far more than any real burst: a job that takes this many steps in no time is spinning.
 constexpr std::uint64_t kMostStepsAtOnce = 100'000;
 constexpr std::size_t kMostNodesDescribed = 64;
+// Fewer stay in the cache, and lose more than they gain by what is done for those that do not.
+constexpr std::size_t kLeastColdNodes = 200;
 
 std::string describe(const engine::Status& status) {
   std::string text = fmt::format(
@@ -36,9 +39,20 @@ class Simulation::World {
   World(Setup setup, RankProgram program)
       : context(std::move(setup), std::move(program)),
         nodes(context.setup.first_map.shape().size()) {
+    if (nodes.size() >= kLeastColdNodes) context.working_sets.resize(nodes.size());
     for (const NodeId node : context.setup.first_map.live_nodes()) {
       nodes[index(node)] = std::make_shared<Incarnation>(context, node, 0);
     }
+  }
+
+  // Asks for what the next node will need, so that it comes while this one works.
+  void wake(NodeId node) {
+    if (!context.working_sets.empty()) {
+      const auto [next, after_next] = context.clock.upcoming();
+      context.working_sets[index(after_next)].prefetch_list();
+      context.working_sets[index(next)].prefetch();
+    }
+    nodes[index(node)]->wake();
   }
 
   void kill(NodeId node, Presence afterwards) {
@@ -87,8 +101,8 @@ std::optional<std::string> Simulation::run() {
     steps_at_once = next == now() ? steps_at_once + 1 : 0;
     if (steps_at_once > kMostStepsAtOnce + 1000 * world_->nodes.size())
       return world_->describe_hang("spinning");
-    if (const std::optional<NodeId> node = context.clock.step())
-      world_->nodes[index(*node)]->wake();
+    if (!context.working_sets.empty()) keep_heap_in_huge_pages();
+    if (const std::optional<NodeId> node = context.clock.step()) world_->wake(*node);
     world_->replaced.clear();
   }
   return context.complaint;

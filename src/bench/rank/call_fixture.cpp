@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "bench/rank/shared_table.hpp"
 #include "workload/exchange_peers.hpp"
 
 namespace gridcast::bench {
@@ -60,12 +61,11 @@ void CallFixture::cast() {
   if (step_->op == workload::StepOp::compute) compute_time_ = params().compute_time(rank_);
   std::size_t block = 0;
   if (step_->has_blocks()) {
-    counts_ = params().counts();
-    block = counts_[rank_] * step_->element();
-    block_offset_ = std::reduce(counts_.begin(), counts_.begin() + rank_) * step_->element();
-    if (std::ranges::adjacent_find(counts_, std::not_equal_to()) == counts_.end()) {
-      counts_ = std::vector<std::size_t>();
-    }
+    std::vector<std::size_t> counts = params().counts();
+    block = counts[rank_] * step_->element();
+    block_offset_ = std::reduce(counts.begin(), counts.begin() + rank_) * step_->element();
+    const bool is_even = std::ranges::adjacent_find(counts, std::not_equal_to()) == counts.end();
+    counts_ = is_even ? nullptr : shared_table(std::move(counts));
   }
   std::tie(input_size_, output_size_) = extents(*step_, rank_ == root_, block);
 }
@@ -84,7 +84,9 @@ void CallFixture::cast_exchange() {
     }
     return elements * step_->element();
   };
-  input_size_ = bytes_of(pattern.sends, counts_);
+  std::vector<std::size_t> counts;
+  input_size_ = bytes_of(pattern.sends, counts);
+  counts_ = shared_table(std::move(counts));
   output_size_ = bytes_of(pattern.receives, receive_counts_);
   if (step_->collective() == Collective::exchange) pattern_ = std::move(pattern);
 }
@@ -150,7 +152,7 @@ Call CallFixture::call() const {
           .type = step_->type,
           .op = step_->combines() ? step_->reduce : Op::sum,
           .root = root_,
-          .counts = counts_,
+          .counts = counts_ ? Counts(*counts_) : Counts(),
           .pattern_name = pattern_.name,
           .sends = pattern_.sends,
           .receives = pattern_.receives,
@@ -170,7 +172,7 @@ bool CallFixture::holds_blocks() const {
   ByteSpan rest = output_;
   return std::ranges::all_of(*members_, [&](Rank member) {
     const std::size_t size =
-        counts_.empty() ? output_.size() / group_.size() : counts_[member] * step_->element();
+        counts_ ? (*counts_)[member] * step_->element() : output_.size() / group_.size();
     return holds(std::exchange(rest, rest.subspan(size)).first(size), member, 0);
   });
 }

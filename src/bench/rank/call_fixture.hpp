@@ -61,7 +61,7 @@ class CallFixture {
 
   Rank root_ = 0;
   Duration compute_time_{};
-  std::vector<std::size_t> counts_;  // Empty if the blocks are even.
+  std::shared_ptr<const std::vector<std::size_t>> counts_;  // Null if the blocks are even.
   std::vector<std::size_t> receive_counts_;
   Pattern pattern_;
   std::size_t block_offset_ = 0;

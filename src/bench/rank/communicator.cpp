@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "bench/rank/shared_table.hpp"
+
 namespace gridcast::bench {
 
 BenchCommunicator::BenchCommunicator(Communicator communicator, workload::RankGroup group,
@@ -17,7 +19,7 @@ BenchCommunicator::BenchCommunicator(Communicator communicator, workload::RankGr
 }
 
 void BenchCommunicator::set_members(const std::vector<Rank>& members) {
-  members_ = std::make_shared<const std::vector<Rank>>(members);
+  members_ = shared_table(members);
   absent_ = group_.all_but(members);
   members_key_ = std::accumulate(absent_.begin(), absent_.end(), workload::mix(0, group_.size()),
                                  workload::mix);
