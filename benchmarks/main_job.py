@@ -11,9 +11,9 @@ MAIN_JOB = REPOSITORY / "workloads/stratus-forge.toml"
 PROGRAM = REPOSITORY / "build/gridcast"
 
 
-def simulate(program, timesteps, faults, flags):
+def simulate(program, timesteps, faults, flags, first_steps=""):
     """Each fault is a dictionary with the keys of workloads/FORMAT.md. Gives the result's JSON."""
-    text = MAIN_JOB.read_text()
+    text = MAIN_JOB.read_text().replace("[[step]]", first_steps + "[[step]]", 1)
     for fault in faults:
         text += "\n[[fault]]\n" + "".join(f"{k} = {json.dumps(v)}\n" for k, v in fault.items())
     with tempfile.TemporaryDirectory() as folder:
