@@ -16,6 +16,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model stream 3 2 2)
   add_test(NAME model.RestoresTheNewestCheckpointThroughTwoDeaths
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model checkpoints 2)
+  add_test(NAME model.KeepsTheCheckpointThroughAMoveAndADeath
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model moves 1)
   get_directory_property(models TESTS)
   set_tests_properties(${models} PROPERTIES COST 60)  # They are long, so they start first.
 endif()

@@ -1,11 +1,11 @@
-// Checkpoints in memory: src/engine/era.hpp and src/client/checkpoints.cpp.
+// Checkpoints in memory: src/engine/era.hpp, src/client/checkpoints.cpp and hand_over.cpp.
 //
 // recovery.pml shows that a collective has one outcome and a rank one holder. So here a collective
 // commits in one step, and so does a decision. But each rank hears of either when it pleases, and
 // any rank may repeat a failed call instead of restoring.
 //
 // Each timestep is a sum of ranks 0 and 1, on a communicator of their own, and then a save.
-// It checks that:
+// One save may move a living rank, whose node may yet decline. That is no death. It checks that:
 //
 // 1. No sum holds two timesteps, and none succeeds while a rank lacks its state.
 // 2. A restore gives each rank its own state, from the newest save that committed.
@@ -22,12 +22,14 @@
 // A takeover moves a rank, so each era has other partners.
 #define PARTNER(rank) (((rank) + 1 + era % 2) % RANKS)
 
-mtype = { none, sum, save, survey, fetch, remake, success, restore_needed, no_checkpoint };
+mtype = { none, sum, save, survey, fetch, remake, entrust, move, success, restore_needed, no_checkpoint };
 
 byte era;  // Of the nodes.
 mtype call[RANKS] = none, outcome[RANKS] = none;
 byte stamp[RANKS], restored[RANKS], restoring[RANKS];
 byte step[RANKS], own[RANKS], copy[RANKS], draft[RANKS], received[RANKS];
+byte escrow[RANKS], mover[RANKS] = RANKS;  // That the last save named, or RANKS.
+bool has_moved;
 bool is_new[RANKS];  // Another process has taken the rank, and begins at the top.
 // Only the checks read these.
 byte confirmed, deaths_since_whole;
@@ -36,6 +38,14 @@ bool any_confirmed, lacks_state[RANKS];
 inline collective(kind, in_era) {
   atomic { call[self] = kind; stamp[self] = in_era; outcome[self] = none }
   outcome[self] != none
+}
+
+inline replace(rank) {
+  era++;
+  call[rank] = none; outcome[rank] = none; stamp[rank] = 0; restored[rank] = 0; restoring[rank] = 0;
+  step[rank] = 0; own[rank] = NOTHING; copy[rank] = NOTHING; draft[rank] = NOTHING;
+  received[rank] = NOTHING; escrow[rank] = NOTHING; mover[rank] = RANKS;
+  is_new[rank] = true; lacks_state[rank] = true
 }
 
 active [RANKS] proctype program() {
@@ -68,7 +78,7 @@ restore:
     :: else
     fi;
     d_step {
-      copy[self] = received[self];
+      copy[self] = received[self]; escrow[self] = NOTHING;
       assert(own[self] == IMAGE(self, confirmed));
       step[self] = TIMESTEP(own[self]);
       restored[self] = restoring[self]
@@ -89,7 +99,24 @@ saving:
     collective(save, restored[self]);
     if
     :: outcome[self] != success -> goto failed
-    :: else -> d_step { own[self] = draft[self]; copy[self] = received[self] }
+    :: else -> d_step { own[self] = draft[self]; copy[self] = received[self]; escrow[self] = NOTHING }
+    fi;
+    if
+    :: mover[self] == RANKS -> goto timestep
+    :: else -> collective(entrust, restored[self])
+    fi;
+    if
+    :: outcome[self] != success -> goto timestep
+    :: else -> escrow[self] = received[self]
+    fi;
+    if
+    :: mover[self] == self -> d_step { replace(self) }
+    :: skip
+    fi;
+    collective(move, restored[self]);
+    if
+    :: outcome[self] != success -> goto failed
+    :: else
     fi;
     goto timestep;
 end_of_program:
@@ -105,15 +132,17 @@ end_of_program:
 
 #define CALLS(rank, kind) (call[rank] == kind && stamp[rank] == era)
 #define ON_WORLD(rank) (call[rank] != none && call[rank] != sum && stamp[rank] == era)
-#define HAS_COPY(keeper, rank) (copy[keeper] != NOTHING && OWNER(copy[keeper]) == rank)
+#define IS_OF(image, rank) (image != NOTHING && OWNER(image) == rank)
+#define HAS_COPY(keeper, rank) (IS_OF(copy[keeper], rank) || IS_OF(escrow[keeper], rank))
 #define IS_HELD(rank) (own[rank] != NOTHING || HAS_COPY(0, rank) || HAS_COPY(1, rank) || HAS_COPY(2, rank))
 #define HAS_STATE(rank) !lacks_state[rank]
 #define WAITS(rank) (call[rank] != none)
+#define IS_SAVING(rank) CALLS(rank, save)
 
 inline answer(rank, how) { call[rank] = none; outcome[rank] = how }
 
 active proctype nodes() {
-  byte r, k, faults;
+  byte r, k, faults, wishes = RANKS;
 end_of_job:
   do
   :: d_step {
@@ -141,14 +170,25 @@ end_of_job:
        :: else ->
           for (r : 0 .. RANKS - 1) {
             if
-            :: call[0] == save -> assert(step[r] == step[0]); received[PARTNER(r)] = draft[r]
+            :: call[0] == fetch && escrow[r] != NOTHING -> received[OWNER(escrow[r])] = escrow[r]
+            :: call[0] == entrust -> received[r] = NOTHING
+            :: else
+            fi
+          }
+          for (r : 0 .. RANKS - 1) {
+            if
+            :: call[0] == save ->
+               assert(step[r] == step[0]); received[PARTNER(r)] = draft[r]; mover[r] = wishes
+            // Of three ranks, the stand-in is the one that holds neither of an image's two copies.
+            :: call[0] == entrust && PARTNER(r) == mover[r] -> received[3 - r - mover[r]] = own[r]
+            :: call[0] == entrust && r == PARTNER(mover[r]) -> received[3 - r - mover[r]] = copy[r]
             :: call[0] == fetch && copy[r] != NOTHING -> received[OWNER(copy[r])] = copy[r]
             :: call[0] == remake -> received[PARTNER(r)] = own[r]; lacks_state[r] = false
             :: else
             fi
           }
           if
-          :: call[0] == save -> confirmed = step[0]; any_confirmed = true; deaths_since_whole = 0
+          :: call[0] == save -> confirmed = step[0]; any_confirmed = true; deaths_since_whole = 0; wishes = RANKS
           :: call[0] == remake -> deaths_since_whole = 0
           :: else
           fi;
@@ -161,12 +201,10 @@ end_of_job:
        faults < FAULTS;
        select(r : 0 .. 2);
        faults++; deaths_since_whole++;
-       era++;
-       call[r] = none; outcome[r] = none; stamp[r] = 0; restored[r] = 0; restoring[r] = 0;
-       step[r] = 0; own[r] = NOTHING; copy[r] = NOTHING; draft[r] = NOTHING; received[r] = NOTHING;
-       is_new[r] = true; lacks_state[r] = true;
+       replace(r);
        r = 0
      }
+  :: atomic { MOVES && !has_moved && ALL(IS_SAVING); has_moved = true; select(wishes : 0 .. 2) }
   // Only a program that has given up may leave the others waiting.
   :: timeout ->
      assert(outcome[0] == no_checkpoint || outcome[1] == no_checkpoint || outcome[2] == no_checkpoint);
