@@ -51,7 +51,9 @@ typedef enum gridcast_status {
   GRIDCAST_REFUSED = 11,
   /* Outcomes in a job that keeps checkpoints. See gridcast_restore. */
   GRIDCAST_RESTORE_NEEDED = 12,
-  GRIDCAST_NO_CHECKPOINT = 13
+  GRIDCAST_NO_CHECKPOINT = 13,
+  /* In a save, this process's rank went to another node. All its calls fail so: let it end. */
+  GRIDCAST_MOVED = 14
 } gridcast_status;
 
 typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {

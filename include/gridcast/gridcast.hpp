@@ -295,7 +295,8 @@ class GRIDCAST_API Communicator {
   // Collectives of the world, in a job with the setting `checkpoints`: see docs/checkpoints.md.
   //
   // Makes every rank's state the job's checkpoint. Ranks' states may differ in any way, and from
-  // one save to the next. After a failure the last checkpoint stands.
+  // one save to the next. After a failure the last checkpoint stands. But a save that moves ranks
+  // is confirmed, and then gives `restore_needed` with those in left(): see docs/spares.md.
   Outcome save(const RankState& state);
   // Likewise, but the state is read before this returns, and may then change. It is `refused`
   // unless there is a checkpoint already, in which this rank's state had the same size.

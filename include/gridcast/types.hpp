@@ -89,12 +89,13 @@ enum class Error : std::uint8_t {
   refused,          // The call of Outcome::culprits() was wrong by itself: see Outcome::reason().
   restore_needed,   // Some rank has lost its state. All calls fail until Communicator::restore().
   no_checkpoint,    // Nobody holds the saved state of Outcome::culprits(), or none was saved.
+  moved,            // In a save, this process's rank went to another node. The process should end.
 };
 
-// `evicted` and `isolated` end the node's incarnation. All its calls then fail alike, until
-// Communicator::rejoin().
+// `evicted`, `isolated` and `moved` end the node's incarnation. All its calls then fail alike,
+// until Communicator::rejoin(), which in a job with spares throws.
 constexpr bool needs_rejoin(Error error) {
-  return error == Error::evicted || error == Error::isolated;
+  return error == Error::evicted || error == Error::isolated || error == Error::moved;
 }
 
 GRIDCAST_API std::string_view name(Error error);

@@ -40,8 +40,14 @@ struct LeaveNow {
   auto fields() { return std::tie(); }
 };
 
-using AdminRequest =
-    std::variant<AskStatus, SilentCut, config::Impairment, ResetLink, CorruptPacket, LeaveNow>;
+// The node gives up its ranks in the next blocking save, and then stays out. An idle one goes at
+// once.
+struct Retire {
+  auto fields() { return std::tie(); }
+};
+
+using AdminRequest = std::variant<AskStatus, SilentCut, config::Impairment, ResetLink,
+                                  CorruptPacket, LeaveNow, Retire>;
 
 struct AdminQuestion {
   NodeId node{};

@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "config/run_id.hpp"
+#include "grid/shape.hpp"
 #include "gridcast/types.hpp"
 #include "os/descriptor.hpp"
 
@@ -49,7 +50,7 @@ class Mailbox {
   static constexpr std::string_view kSeveralMachines = "several-machines";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-5";  // Before kState.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-6";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 
@@ -100,6 +101,11 @@ class Mailbox {
   static std::string given_rank(int process) { return "given-rank-" + std::to_string(process); }
   // and this says that a map has left it out. Its node is restarted as a spare once it has ended.
   static std::string lost_rank(int process) { return "lost-rank-" + std::to_string(process); }
+  // The node has given up its ranks in a save: to their home, or to stay out.
+  static std::string moved(NodeId node) { return "moved-" + std::to_string(index(node)); }
+  static std::string retired(NodeId node) { return "retired-" + std::to_string(index(node)); }
+  // From `gridcast restart`. The launcher takes it if the node is its own, once that has ended.
+  static std::string restart(NodeId node) { return "restart-" + std::to_string(index(node)); }
   // Holds the number of the latest map under which one of the rank's calls has failed.
   static std::string told_of(Rank rank) { return "told-of-" + std::to_string(rank); }
 

@@ -22,6 +22,8 @@ Action define_check_probe(CLI::App& command);
 Action define_plan(CLI::App& command);
 Action define_report(CLI::App& command);
 Action define_status(CLI::App& command);
+Action define_retire(CLI::App& command);
+Action define_restart(CLI::App& command);
 Action define_stop(CLI::App& command);
 Action define_story(CLI::App& command);
 Action define_trace(CLI::App& command);

@@ -30,6 +30,8 @@ constexpr Command kCommands[] = {
     {"plan", "Draw and verify a schedule, and say why it was chosen", define_plan},
     {"report", "Make a web page of one benchmark result, or of two side by side", define_report},
     {"status", "Ask a running job what it is doing, and who is holding it up", define_status},
+    {"retire", "Take nodes out of a running job, in its next save", define_retire},
+    {"restart", "Start nodes of a running job again, after a repair", define_restart},
     {"stop", "End a running job, on all its machines", define_stop},
     {"story", "Tell what failed, where and when, from a job's flight recordings", define_story},
     {"trace", "Turn a job's flight recordings into a trace for Perfetto", define_trace},

@@ -104,9 +104,14 @@ class Run : public launch::LauncherObserver {
   void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     log_.ended(process, exit);
     if (exit.lost_its_rank) {
+      if (exit.wish == Wish::retire && options_.job.ranks().process(process.number).slot == 0) {
+        return say(fmt::format("node {0} has retired. `gridcast restart {0}` brings it back",
+                               index(process.node)));
+      }
       if (!exit.restarting || exit.expected) return;
-      return say(fmt::format("node {} had been left out, and is being restarted as a spare",
-                             index(process.node)));
+      return say(
+          fmt::format("node {} {}, and is being restarted as a spare", index(process.node),
+                      exit.wish == Wish::stay ? "had been left out" : "has given its ranks back"));
     }
     if (exit.status() == 0 && exit.restarting && !exit.expected) {
       return say(fmt::format("{} exited with a call open, and is being restarted", process.name()));
@@ -274,6 +279,14 @@ Action define_run(CLI::App& command) {
       ->group("Faults");
   return [options] {
     const config::Settings settings = config::read_settings(options->job.settings);
+    const bool moves_ranks = settings.keeps_checkpoints && settings.spares.has_spares();
+    if (settings.timeouts.retire_below > 0 && !moves_ranks) {
+      throw std::invalid_argument(
+          "retire-below: a node retires in a save, so the job needs `checkpoints` and `spares`");
+    }
+    if (settings.timeouts.checkpoint_window && !settings.keeps_checkpoints) {
+      throw std::invalid_argument("checkpoint-window: the job needs `checkpoints` too");
+    }
     if (options->job.fail_fast && settings.spares.has_spares()) {
       throw std::invalid_argument(
           "--fail-fast would end the job before any spare took over: leave out one of the two");

@@ -1,4 +1,4 @@
-// The two subcommands that find a running job.
+// The subcommands that ask a running job how it is, and stop it.
 #include <fmt/format.h>
 
 #include <asio/ip/host_name.hpp>
@@ -10,6 +10,7 @@
 #include "bootstrap/mailbox.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "cli/running_job.hpp"
 #include "config/quantities.hpp"
 #include "launch/job_locator.hpp"
 #include "launch/scratch.hpp"
@@ -20,77 +21,17 @@ namespace gridcast::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using Replies = std::vector<bootstrap::AdminReply>;
 
-struct StatusOptions {
-  fs::path folder;
-  fs::path addresses;
-  fs::path key_file;
-  bootstrap::Addressee job;
-  Duration patience = std::chrono::seconds(1);
+struct StatusOptions : RunningJob {
   bool only_run = false;
   bool json = false;
   bool prometheus = false;
 };
 
-void add_job_folder(CLI::App& command, fs::path& folder) {
-  command.add_option("state", folder, "The job's --state folder, unless it is your only job.")
-      ->check(CLI::ExistingDirectory);
-}
-
-void locate(StatusOptions& options) {
-  if (options.folder.empty() && options.addresses.empty()) {
-    options.folder =
-        launch::launchers_of_only_job("Name its folder, or --addresses and --key-file").front();
-  }
-  if (options.folder.empty()) options.folder = options.addresses.parent_path();
-  if (options.addresses.empty()) {
-    // A job that was started by hand has no directions.
-    const fs::path file = launch::directions_in(options.folder);
-    options.addresses = fs::exists(file) ? file : options.folder / "addresses";
-    launch::refuse_if_planted(options.addresses);
-  }
-  const launch::JobLocator directions = launch::read_directions(options.addresses);
-  if (directions.run != config::RunId::none) options.job = {directions.run};
-  // The launcher's own copy is still right if the user's file has been replaced.
-  if (options.key_file.empty())
-    options.key_file =
-        directions.mailbox.empty() ? directions.key_file : directions.mailbox / "key";
-  if (options.key_file.empty()) options.key_file = options.folder / "key";
-}
-
 std::vector<observe::Answer> answers(Replies replies) {
   std::vector<observe::Answer> all;
   for (auto& reply : replies) all.push_back({std::move(reply.status), std::move(reply.problem)});
   return all;
-}
-
-Replies ask_all(const StatusOptions& options, std::span<const config::NodeAddress> addresses) {
-  std::vector<bootstrap::AdminQuestion> questions;
-  for (std::size_t node = 0; node < addresses.size(); ++node) questions.push_back({node_id(node)});
-  return bootstrap::ask_nodes(addresses, config::Key::read(options.key_file), questions,
-                              options.patience, options.job);
-}
-
-// Its `rejoin` is the run, if that has begun.
-config::Settings settings_told(const StatusOptions& options, const Replies& replies) {
-  const launch::JobLocator directions = launch::read_directions(options.addresses);
-  const auto told = std::ranges::max_element(replies, {}, [](auto& it) {
-    return std::pair(it.status && it.status->member, it.job.size());
-  });
-  // Whatever answers for a launcher that has no run yet is another job.
-  const bool is_founding = !directions.mailbox.empty() && directions.run == config::RunId::none;
-  if (told != replies.end() && !told->job.empty() && !is_founding) {
-    config::SettingTexts texts = told->job;
-    texts.emplace("rejoin", "");
-    return config::read_settings(texts);
-  }
-  const auto absent = bootstrap::Mailbox(directions.mailbox).read(bootstrap::Mailbox::kAbsent);
-  if (absent && !absent->empty()) {
-    throw std::runtime_error("no node answers. The launcher here waits for " + *absent);
-  }
-  throw std::runtime_error(fmt::format("no node answers ({}). Is the job running, with this key?",
-                                       replies.empty() ? "none is listed" : replies[0].problem));
 }
 
 observe::RunAdvice advice_for(const launch::JobLocator& directions, config::RunId run) {
@@ -197,16 +138,7 @@ Action define_stop(CLI::App& command) {
 
 Action define_status(CLI::App& command) {
   const auto options = std::make_shared<StatusOptions>();
-  add_job_folder(command, options->folder);
-  command.add_option("--addresses", options->addresses, "The file that says where nodes listen.")
-      ->envname("GRIDCAST_ADDRESSES");
-  command
-      .add_option("--key-file", options->key_file,
-                  "The job's key, if that folder does not lead to it.")
-      ->envname("GRIDCAST_KEY_FILE");
-  command
-      .add_option("--job-name", options->job.job_name, "That of a job which was started by hand.")
-      ->envname("GRIDCAST_JOB_NAME");
+  add_running_job(command, *options);
   add_time(command, "--patience", options->patience, "For an answer, and between the two rounds.");
   // These two gain a form that programs can read. Off because people read the usual output. Turn
   // them on for scripts and for monitoring. Nothing was measured, and they have no journal entry.

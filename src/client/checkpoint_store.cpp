@@ -2,28 +2,39 @@
 
 #include "client/session.hpp"
 #include "grid/partners.hpp"
-#include "os/huge_pages.hpp"
 
 namespace gridcast::client {
 
-void Images::make_room_for(std::vector<PeerCount> images) {
+void Images::make_room_for(std::vector<PeerCount> images, ImageMemory& memory) {
   list_.clear();
   size_ = 0;
   std::size_t size = 0;
   for (const PeerCount& image : images) size += image.count;
-  if (room_.size < size || room_.size / 2 > size) {
-    room_ = {};
-    room_ = {std::make_unique_for_overwrite<std::byte[]>(size), size};
-    os::prefer_huge_pages({room_.bytes.get(), size});
+  if (room_ < size || room_ / 2 > size) {
+    *this = {};
+    bytes_ = memory.allocate(size);
+    room_ = size;
   }
   list_ = std::move(images);
   size_ = size;
 }
 
+std::span<std::byte> Images::of(Rank rank) const {
+  std::size_t offset = 0;
+  for (const auto& [owner, size] : list_) {
+    if (owner == rank) return bytes().subspan(offset, size);
+    offset += size;
+  }
+  return {};
+}
+
 void CheckpointStore::catch_up(int incarnation) {
   if (const std::shared_ptr<PendingCall> request = std::exchange(request_, {}).lock())
     request->session->await(*request, std::nullopt);
-  if (is_draft_confirmed_.exchange(false)) std::swap(confirmed, draft);
+  if (is_draft_confirmed_.exchange(false)) {
+    std::swap(confirmed, draft);
+    draft.escrow = {};
+  }
   if (incarnation <= incarnation_) return;
   incarnation_ = incarnation;
   confirmed = {};

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "client/image_memory.hpp"
 #include "client/state.hpp"
 
 namespace gridcast::client {
@@ -12,13 +13,15 @@ namespace gridcast::client {
 class Images {
  public:
   // Forgets what it held. The memory is used again, since fresh pages are slow.
-  void make_room_for(std::vector<PeerCount> images);
+  void make_room_for(std::vector<PeerCount> images, ImageMemory& memory);
   const std::vector<PeerCount>& list() const { return list_; }  // Ascending by rank.
-  std::span<std::byte> bytes() const { return {room_.bytes.get(), size_}; }
+  std::span<std::byte> bytes() const { return {bytes_.get(), size_}; }
+  std::span<std::byte> of(Rank rank) const;
 
  private:
   std::vector<PeerCount> list_;
-  ScratchBuffer room_;
+  std::shared_ptr<std::byte[]> bytes_;
+  std::size_t room_ = 0;
   std::size_t size_ = 0;
 };
 
@@ -26,6 +29,7 @@ class Images {
 struct CheckpointShare {
   Images own;
   Images copies;  // Of the ranks whose partner it is.
+  Images escrow;  // Third copies, while ranks move. See hand_over.cpp.
 };
 
 class CheckpointStore {

@@ -21,102 +21,13 @@
 //
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
-#include "client/post.hpp"
-#include "client/state_image.hpp"
+#include "client/checkpoint_steps.hpp"
 
 namespace gridcast {
 namespace client {
-namespace {
-
-// The survey's result is each field's maximum over all ranks.
-struct Holding {
-  std::uint64_t size = 0;  // Of this rank's image, or 0 if nobody has it.
-  std::uint64_t has_own = 0;
-  std::uint64_t copy_on = 0;  // 1 + the rank that has its copy.
-
-  Rank keeper() const { return static_cast<Rank>(copy_on) - 1; }
-};
-
-bool failed(const Outcome& outcome) { return outcome.peek() != Error::none; }
-
-// Only a pattern with a name is planned at full speed, and a name stands for one set of messages.
-// Nodes forget names when an era ends, and within one, a step's messages follow from `agreed`.
-template <class T>
-std::string pattern_name(const char* step, const std::vector<T>& agreed) {
-  const std::span bytes = std::as_bytes(std::span(agreed));
-  return fmt::format("gridcast {} {}", step, XXH3_64bits(bytes.data(), bytes.size()));
-}
-
-// One save or restore, on one rank.
-class Steps {
- public:
-  Steps(CommHandle& handle, const RankState& state, Collective whole)
-      : handle_(handle),
-        session_(*handle.session),
-        store_(session_.checkpoints()),
-        state_(state),
-        whole_(whole),
-        self_(handle.identity().rank),
-        ranks_(handle.identity().size) {
-    if (is_world() && !session_.out_of_reach()) store_.catch_up(handle.identity().incarnation);
-  }
-
-  Outcome save();
-  Request start_save();
-  Outcome restore();
-
- private:
-  template <class Spell>
-  Request step(const char* name, Spell spell);
-  bool is_world() const { return handle_.identity().id == engine::CommunicatorId::world; }
-  void check_call();
-  const StateImage& image();
-  Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
-  std::vector<PeerCount> copies_to_keep(const std::vector<std::size_t>& sizes);
-  const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }
-
-  Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes);
-  Outcome survey();
-  Outcome fetch();
-  Outcome remake();
-  Outcome no_checkpoint(const OutcomeData& survey) const noexcept;
-
-  CommHandle& handle_;
-  Session& session_;
-  CheckpointStore& store_;
-  const RankState& state_;
-  const Collective whole_;
-  const Rank self_;
-  const int ranks_;
-
-  std::shared_ptr<const engine::NewEra> era_;
-  std::optional<StateImage> image_;
-  Pattern pattern_;
-  std::vector<std::size_t> sizes_;
-  std::vector<Holding> holdings_;
-};
-
-// Issues the Call that `spell(pending)` returns. If that throws, the step is refused on all ranks.
-// Its buffers are the library's own, so the node uses them where they lie.
-template <class Spell>
-Request Steps::step(const char* name, Spell spell) {
-  return post(handle_, {}, [&](PendingCall& pending) {
-    pending.part_of = whole_;
-    check_call();
-    pattern_ = {};
-    Call call = spell(pending);
-    call.signature = fmt::format("gridcast {} {}", gridcast::name(whole_), name);
-    CheckedCall checked = check(call, handle_.identity());
-    pending.buffers = CallBuffers(checked.input, checked.output);
-    checked.issue.input = address_of(checked.input.data());
-    checked.issue.output = address_of(checked.output.data());
-    return std::move(checked.issue);
-  });
-}
 
 void Steps::check_call() {
   if (!is_world())
@@ -130,7 +41,7 @@ void Steps::check_call() {
 const StateImage& Steps::image() {
   if (image_) return *image_;
   for (const RankState::Part& part : state_.parts) session_.require_unheld(part.bytes);
-  return image_.emplace(state_);
+  return image_.emplace(state_, memory_);
 }
 
 Call Steps::exchange(std::span<const std::byte> input, std::span<std::byte> output) const {
@@ -146,17 +57,27 @@ std::vector<PeerCount> Steps::copies_to_keep(const std::vector<std::size_t>& siz
 }
 
 Outcome Steps::save() {
-  std::size_t own_size = 0;
+  // A rank's word is its image's size, and in the top byte its node's wish.
+  constexpr unsigned kSizeBits = 56;
+  std::size_t word = 0;
+  std::vector<Wish> wishes;
   Outcome outcome =
       step("sizes", [&](PendingCall& /*pending*/) {
-        own_size = image().size();
+        if (image().size() >> kSizeBits != 0) throw std::bad_alloc();
+        word = image().size() | static_cast<std::size_t>(own_wish()) << kSizeBits;
         sizes_.resize(ranks_);
-        return Communicator::typed(Collective::allgather, std::span(&own_size, 1), sizes_);
+        wishes.reserve(ranks_);
+        return Communicator::typed(Collective::allgather, std::span(&word, 1), sizes_);
       }).wait();
   if (failed(outcome)) return outcome;
+  for (std::size_t& size : sizes_) {
+    wishes.push_back(static_cast<Wish>(size >> kSizeBits));
+    size &= (std::size_t{1} << kSizeBits) - 1;
+  }
   outcome = step("copy", [&](PendingCall& pending) { return copy(pending, sizes_); }).wait();
-  if (!failed(outcome)) store_.sizes = std::move(sizes_);
-  return outcome;
+  if (failed(outcome)) return outcome;
+  store_.sizes = std::move(sizes_);
+  return hand_over(wishes, std::move(outcome));
 }
 
 // A request is one collective, so each partner must know already how much will come.
@@ -175,8 +96,8 @@ Request Steps::start_save() {
 
 Call Steps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes) {
   CheckpointShare& draft = store_.draft;
-  draft.own.make_room_for({{self_, sizes[self_]}});
-  draft.copies.make_room_for(copies_to_keep(sizes));
+  draft.own.make_room_for({{self_, sizes[self_]}}, memory_);
+  draft.copies.make_room_for(copies_to_keep(sizes), memory_);
   image().pack(draft.own.bytes());
   pattern_ = {.name = pattern_name("copy", sizes),
               .sends = {{partners()[self_], sizes[self_]}},
@@ -187,8 +108,12 @@ Call Steps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes) {
 
 Outcome Steps::restore() {
   Outcome outcome = survey();
-  const auto lacks_own = [](const Holding& holding) { return holding.has_own == 0; };
-  if (!failed(outcome) && std::ranges::any_of(holdings_, lacks_own)) outcome = fetch();
+  for (const auto& [kept, kept_on] : {std::pair(&CheckpointShare::copies, &Holding::copy_on),
+                                      std::pair(&CheckpointShare::escrow, &Holding::escrow_on)}) {
+    const auto is_found = [on = kept_on](const Holding& it) { return it.is_to_fetch(on); };
+    if (!failed(outcome) && std::ranges::any_of(holdings_, is_found))
+      outcome = fetch(kept, kept_on);
+  }
   return failed(outcome) ? outcome : remake();
 }
 
@@ -200,6 +125,10 @@ Outcome Steps::survey() {
     holdings_.resize(ranks_);
     for (const auto& [rank, size] : store_.confirmed.copies.list())
       held[rank] = {.size = size, .copy_on = static_cast<std::uint64_t>(self_) + 1};
+    for (const auto& [rank, size] : store_.confirmed.escrow.list()) {
+      held[rank].size = size;
+      held[rank].escrow_on = static_cast<std::uint64_t>(self_) + 1;
+    }
     for (const auto& [rank, size] : store_.confirmed.own.list()) {
       held[rank].size = size;
       held[rank].has_own = 1;
@@ -227,29 +156,31 @@ Outcome Steps::no_checkpoint(const OutcomeData& survey) const noexcept {
 }
 
 // A rank's copies lie end to end, so one that has several sends them all or none.
-Outcome Steps::fetch() {
+Outcome Steps::fetch(Images CheckpointShare::*kept, std::uint64_t Holding::*kept_on) {
   const Holding& own = holdings_[self_];
   const auto spell = [&](PendingCall& /*pending*/) {
     std::vector<bool> sends(ranks_);
     for (const Holding& holding : holdings_) {
-      if (holding.has_own == 0) sends[holding.keeper()] = true;
+      if (holding.is_to_fetch(kept_on)) sends[holding.*kept_on - 1] = true;
     }
     std::span<std::byte> input;
     std::span<std::byte> output;
     if (sends[self_]) {
-      pattern_.sends = store_.confirmed.copies.list();
-      input = store_.confirmed.copies.bytes();
+      pattern_.sends = (store_.confirmed.*kept).list();
+      input = (store_.confirmed.*kept).bytes();
     }
-    if (own.copy_on != 0 && sends[own.keeper()]) {
-      store_.draft.own.make_room_for({{self_, own.size}});
-      pattern_.receives = {{own.keeper(), own.size}};
+    if (const Rank keeper = static_cast<Rank>(own.*kept_on) - 1; keeper >= 0 && sends[keeper]) {
+      store_.draft.own.make_room_for({{self_, own.size}}, memory_);
+      pattern_.receives = {{keeper, own.size}};
       output = store_.draft.own.bytes();
     }
     pattern_.name = pattern_name("fetch", holdings_);
     return exchange(input, output);
   };
   Outcome outcome = step("fetch", spell).wait();
-  if (!failed(outcome) && own.has_own == 0) std::swap(store_.confirmed.own, store_.draft.own);
+  if (failed(outcome)) return outcome;
+  if (own.is_to_fetch(kept_on)) std::swap(store_.confirmed.own, store_.draft.own);
+  for (Holding& holding : holdings_) holding.has_own |= holding.is_to_fetch(kept_on) ? 1 : 0;
   return outcome;
 }
 
@@ -271,7 +202,7 @@ Outcome Steps::remake() {
     std::span<std::byte> output;
     if (receives[self_]) {
       pattern_.receives = copies_to_keep(sizes_);
-      store_.draft.copies.make_room_for(pattern_.receives);
+      store_.draft.copies.make_room_for(pattern_.receives, memory_);
       output = store_.draft.copies.bytes();
     }
     pattern_.name = pattern_name("remake", holdings_);
@@ -280,6 +211,7 @@ Outcome Steps::remake() {
   Outcome outcome = request.wait();
   if (failed(outcome)) return outcome;
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
+  store_.confirmed.escrow = {};
   store_.sizes = std::move(sizes_);
   if (session_.finish_restore(*handle_.status,
                               [this] { image().unpack(store_.confirmed.own.bytes()); }))
@@ -287,7 +219,6 @@ Outcome Steps::remake() {
   return Access::outcome(evicted_outcome(Access::pending(request).report));
 }
 
-}  // namespace
 }  // namespace client
 
 Outcome Communicator::save(const RankState& state) {

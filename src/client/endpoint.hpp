@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "client/image_memory.hpp"
 #include "client/unchecked_failure.hpp"
 #include "client/zero.hpp"
 #include "engine/commands.hpp"
@@ -58,6 +59,7 @@ class Endpoint {
   virtual Warn unchecked_failure_log() { return {}; }
   // Clears the output of a call that failed.
   virtual void zero(std::span<std::byte> bytes) { zero_bytes(bytes); }
+  virtual ImageMemory& image_memory() { return ImageMemory::real(); }
   // True once the rank's process counts as dead, so that its destructors must not wait for
   // anything.
   virtual bool abandoned() const { return false; }

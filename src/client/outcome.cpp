@@ -46,12 +46,17 @@ std::string explain(const client::OutcomeData& report) {
       return fmt::format("failed: it was refused on {}{}: {}", named(report.culprits),
                          report.culprits.size() > 1 ? "; on the first" : "", report.reason);
     case Error::restore_needed:
+      if (!report.left.empty())
+        return fmt::format("saved, and {} moved: all must restore() on the world",
+                           named(report.left));
       return "failed: a rank has lost its state, so all must restore() on the world";
     case Error::no_checkpoint:
       if (std::ssize(report.culprits) == report.identity->size)
         return "failed: no rank holds a checkpoint";
       return fmt::format("failed: the checkpoint of {} was lost together with its copy",
                          named(report.culprits));
+    case Error::moved:
+      return "has no outcome here: this rank has moved to another node, so this process should end";
     case Error::evicted:
       return "has no outcome here: this node is no longer in the map; rejoin() or exit";
     case Error::isolated:

@@ -163,6 +163,7 @@ ScratchBuffer Session::take_spare(std::size_t largest) {
 
 void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   call.part_of = pending.part_of;
+  call.confirms_checkpoint = pending.notes_success_in != nullptr;
   pending.report = {pending.status->identity, call.part_of.value_or(call.collective), 0, call.root};
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
@@ -310,6 +311,12 @@ std::shared_ptr<const engine::NewEra> Session::latest_era() {
 void Session::require_unheld(std::span<const std::byte> bytes) {
   const Lock lock(mutex_);
   buffers_.require_unheld(bytes);
+}
+
+void Session::hand_over() {
+  const Lock lock(mutex_);
+  if (!standing_.ended && !standing_.halted && !standing_.leaving)
+    endpoint_->post(NodeRequest::hand_over);
 }
 
 bool Session::begin_restore(const CommIdentity& communicator) {

@@ -3,11 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstring>
 #include <set>
 #include <stdexcept>
-
-#include "fabric/payload.hpp"
 
 namespace gridcast::client {
 namespace {
@@ -31,8 +28,9 @@ std::string describe(Contents::const_iterator part, const Contents& contents) {
 
 }  // namespace
 
-StateImage::StateImage(const RankState& state)
+StateImage::StateImage(const RankState& state, ImageMemory& memory)
     : state_(state),
+      memory_(memory),
       contents_(base::encode(contents_of(state))),
       size_(kLengthBytes + contents_.size()) {
   if (!state.refusal.empty()) throw std::invalid_argument(state.refusal);
@@ -48,19 +46,20 @@ StateImage::StateImage(const RankState& state)
 
 void StateImage::pack(std::span<std::byte> image) const {
   const std::size_t length = contents_.size();
-  std::memcpy(image.data(), &length, kLengthBytes);
-  std::memcpy(image.data() + kLengthBytes, contents_.data(), length);
+  memory_.copy(std::as_bytes(std::span(&length, 1)), image.data());
+  memory_.copy(contents_, image.data() + kLengthBytes);
   std::byte* next = image.data() + kLengthBytes + length;
   for (const RankState::Part& part : state_.parts) {
-    fabric::copy_bytes(part.bytes, next);
+    memory_.copy(part.bytes, next);
     next += part.bytes.size();
   }
 }
 
 void StateImage::require_fit(std::span<const std::byte> image) const {
   std::size_t length = 0;
-  std::memcpy(&length, image.data(), kLengthBytes);
-  const std::span encoded = image.subspan(kLengthBytes, length);
+  memory_.copy(image.first(kLengthBytes), reinterpret_cast<std::byte*>(&length));
+  base::Bytes encoded(length);
+  memory_.copy(image.subspan(kLengthBytes, length), encoded.data());
   const Contents saved = base::decode<Contents>(encoded).value();
   const Contents given = contents_of(state_);
   if (given == saved) return;
@@ -72,7 +71,7 @@ void StateImage::require_fit(std::span<const std::byte> image) const {
 void StateImage::unpack(std::span<const std::byte> image) const {
   std::size_t next = kLengthBytes + contents_.size();
   for (const RankState::Part& part : state_.parts) {
-    fabric::copy_bytes(image.subspan(next, part.bytes.size()), part.bytes.data());
+    memory_.copy(image.subspan(next, part.bytes.size()), part.bytes.data());
     next += part.bytes.size();
   }
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/codec.hpp"
+#include "client/image_memory.hpp"
 #include "gridcast/state.hpp"
 
 namespace gridcast::client {
@@ -10,7 +11,7 @@ namespace gridcast::client {
 class StateImage {
  public:
   // Throws std::invalid_argument for a state that is wrong by itself. It must outlive this.
-  explicit StateImage(const RankState& state);
+  StateImage(const RankState& state, ImageMemory& memory);
 
   std::size_t size() const { return size_; }
   void pack(std::span<std::byte> image) const;
@@ -20,6 +21,7 @@ class StateImage {
 
  private:
   const RankState& state_;
+  ImageMemory& memory_;
   base::Bytes contents_;  // The list of parts, encoded.
   std::size_t size_ = 0;
 };

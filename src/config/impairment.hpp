@@ -17,6 +17,10 @@ struct Impairment {
   Duration stall{};                  // From now, for this long, all that comes is held back.
   Duration flap{};                   // Unless zero, the connection is reset this often.
 
+  // A node's port, of which only the bandwidth is impaired, stands as a link to itself.
+  static Link port_of(NodeId node) { return {node, node}; }
+  bool is_of_port() const { return link.first == link.second; }
+
   auto fields() { return std::tie(link, damaged, bandwidth, stall, flap); }
 };
 

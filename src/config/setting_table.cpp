@@ -2,6 +2,7 @@
 #include <netdb.h>
 
 #include <algorithm>
+#include <charconv>
 #include <csignal>
 
 #include "config/placement_text.hpp"
@@ -105,7 +106,9 @@ void read_impairments(Settings& into, Text text) {
         parse_count(parts[2]) == 0 || parse_count(parts[2]) > Impairment::kWhole) {
       throw std::invalid_argument(fmt::format("\"{}\" is not like 0-1:10000:1000000:2s:0s", item));
     }
-    into.impairments.push_back({read_link(into.shape, parts[0], "-"),
+    const bool is_port = parts[0].find('-') == Text::npos;
+    into.impairments.push_back({is_port ? Impairment::port_of(read_node(into.shape, parts[0]))
+                                        : read_link(into.shape, parts[0], "-"),
                                 static_cast<std::uint32_t>(parse_count(parts[1])),
                                 static_cast<std::uint32_t>(parse_count(parts[2])),
                                 parse_time(parts[3]), parse_time(parts[4])});
@@ -147,6 +150,25 @@ void read_timeout(Settings& into, Text text) {
   if (into.timeouts.*kTimeout < std::chrono::milliseconds(1)) {
     throw std::invalid_argument(fmt::format("\"{}\" is under 1ms", text));
   }
+}
+
+template <std::optional<Duration> membership::Timeouts::*kTime>
+void read_time_or_off(Settings& into, Text text) {
+  if (text == "off") return;
+  if ((into.timeouts.*kTime = parse_time(text)) < std::chrono::milliseconds(1)) {
+    throw std::invalid_argument(fmt::format("\"{}\" is under 1ms. For none, say `off`", text));
+  }
+}
+
+void read_retire_below(Settings& into, Text text) {
+  if (text == "off") return;
+  int percent = 0;
+  const char* const end = std::from_chars(text.data(), text.data() + text.size(), percent).ptr;
+  if (text.substr(end - text.data()) != "%" || percent < 1 || percent > 90) {
+    throw std::invalid_argument(
+        fmt::format("\"{}\" is not `off`, or a whole share from 1% to 90%, such as 50%", text));
+  }
+  into.timeouts.retire_below = percent / 100.0;
 }
 
 void read_transport(Settings& into, Text text) {
@@ -208,6 +230,14 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) {
        into.keeps_checkpoints = choose(text, std::to_array<Text>({"none", "memory"})) != 0;
      }},
+    {"checkpoint-window", "off",
+     "The time allowed from one save to the next. `status` says how far behind that the job is.",
+     read_time_or_off<&Timeouts::checkpoint_window>},
+    {"retire-below", "off",
+     "A node that holds the job below this share of its speed, as 50%, retires in the next save.",
+     read_retire_below},
+    {"rank-timeout", "off", "How long all may wait for a rank to call, before its node is ended.",
+     read_time_or_off<&Timeouts::hang>},
     {"rank", "", "This process's rank in the world, if not 0. A launcher sets it.", read_rank},
     {"process", "",
      "With spares, in place of `rank`: the process's number, counted over all nodes.",

@@ -220,8 +220,10 @@ std::string nodes_text(std::span<const NodeId> nodes) {
 std::string impairments_text(std::span<const Impairment> impairments) {
   std::vector<std::string> items;
   for (const Impairment& one : impairments) {
-    items.push_back(fmt::format("{}:{}:{}:{}:{}", links_text({&one.link, 1}), one.damaged,
-                                one.bandwidth, time_text(one.stall), time_text(one.flap)));
+    const std::string place =
+        one.is_of_port() ? nodes_text({&one.link.first, 1}) : links_text({&one.link, 1});
+    items.push_back(fmt::format("{}:{}:{}:{}:{}", place, one.damaged, one.bandwidth,
+                                time_text(one.stall), time_text(one.flap)));
   }
   return fmt::format("{}", fmt::join(items, ","));
 }

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/invariant.hpp"
+#include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -257,6 +258,7 @@ void CommState::succeed() {
   if (outcome.error == Error::none) {
     ++successes_;
     ++context_.successes;
+    if (first_call().issue->confirms_checkpoint) note_checkpoint(context_, map());
   } else {
     ++context_.failures;
     context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(outcome.error));

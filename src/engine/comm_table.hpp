@@ -71,6 +71,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void install(const membership::Decision& decision, const Map& map) override;
   void evict(Error why) override;
   void on_register_news(Direction from, const base::Bytes& bytes) override;
+  void on_waiting(Direction from, const membership::Waiting& word) override {
+    context_.stragglers.hear(from, word, context_.now);
+  }
   void job_ended() override { ending_ = Ending::all_left; }
 
  private:

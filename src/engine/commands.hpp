@@ -10,6 +10,7 @@
 #include "base/codec.hpp"
 #include "base/time.hpp"
 #include "engine/era.hpp"
+#include "grid/movers.hpp"
 #include "grid/rank_table.hpp"
 #include "membership/messages.hpp"
 
@@ -95,6 +96,7 @@ struct CollectiveArgs {
   Messages receives;
   Era era = 0;
   std::optional<Collective> part_of;  // The save or restore of which this is a step.
+  bool confirms_checkpoint = false;
   // Set if `input` is a copy that is still to be made. Only a rank in the node's own process may
   // set it, so it is never encoded.
   InputCopy* input_copy = nullptr;
@@ -102,7 +104,8 @@ struct CollectiveArgs {
   auto fields() {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
-                    subgroup, parent, split_by, refusal, sends, receives, era, part_of);
+                    subgroup, parent, split_by, refusal, sends, receives, era, part_of,
+                    confirms_checkpoint);
   }
 };
 
@@ -115,8 +118,16 @@ struct GiveUp {
 
 // NodeRequest::leave is answered by Left, NodeRequest::rejoin by Admitted or Refused, and
 // NodeRequest::statistics by NodeCounters. NodeRequest::retire ends the incarnation, and with it
-// every open call.
-enum class NodeRequest : std::uint8_t { statistics, retire, rejoin, leave };
+// every open call. So does NodeRequest::hand_over, with `moved`, unless the job cannot do without
+// the node (client/hand_over.cpp).
+enum class NodeRequest : std::uint8_t {
+  statistics,
+  retire,
+  rejoin,
+  leave,
+  hand_over,
+  retire_in_next_save
+};
 
 // The rank waits for this subgroup to open, and can make no other call until it has an outcome.
 struct Blocked {
@@ -233,6 +244,7 @@ struct NodeCounters {
   Holders::Moves moves;
   Duration port_time_lost{};
   std::vector<std::string> bulletins;
+  Wish wish = Wish::stay;
   // Only a real driver knows these, and the network's counts in `links`. It adds them on the way.
   Duration late{};
   std::vector<Span> pauses;
@@ -240,7 +252,7 @@ struct NodeCounters {
 
   auto fields() {
     return std::tie(links, emulated, relayed_bytes, resent_bytes, reruns, maps, cuts, dead, moves,
-                    port_time_lost, bulletins, late, pauses, stalls);
+                    port_time_lost, bulletins, wish, late, pauses, stalls);
   }
 };
 

@@ -45,7 +45,7 @@ class Node::Parts {
 
   void arrive(fabric::Arrival arrival) { inbox_.push_back(std::move(arrival)); }
   void command(Slot slot, Command command) { commands_.emplace_back(slot, std::move(command)); }
-  Time advance(Time now);
+  Time advance(Time now) { return wakes_at_ = work(now); }
   bool finished() const { return finished_; }
   Status status() const;
   std::uint64_t map_nonce() const { return agreement_.map_nonce(); }
@@ -54,9 +54,13 @@ class Node::Parts {
   fabric::Router& router() { return router_; }
 
  private:
+  Time work(Time now);
   void take_events();
   void obey(Slot slot, Command command);
   void on_ask(Slot slot, NodeRequest ask);
+  void watch_stragglers();
+  Wish wish() const;
+  void hand_over();
   void see_to_life();
   void see_to_end();
   bool all_asked(NodeRequest ask) const {
@@ -84,14 +88,17 @@ class Node::Parts {
   std::vector<std::pair<Slot, Command>> commands_;
   std::vector<std::optional<NodeRequest>> asked_;  // To leave or to rejoin, by slot.
   Time joining_since_;
+  Time wakes_at_ = kNever;
+  bool is_told_to_retire_ = false;
   bool finished_ = false;
 };
 
-Time Node::Parts::advance(Time now) {
+Time Node::Parts::work(Time now) {
   context_.now = now;
   router_.set_time(now);
   agreement_.set_time(now);
   context_.awake = agreement_.neighbours().awake();
+  watch_stragglers();
   take_events();
   if (finished_) return kNever;
 
@@ -110,6 +117,59 @@ Time Node::Parts::advance(Time now) {
   const bool watch_waits =
       config_.merges_wake_ups && work_wake - watch_wake < config_.timeouts.tick() / 4;
   return std::max(now, watch_waits ? work_wake : std::min(work_wake, watch_wake));
+}
+
+void Node::Parts::watch_stragglers() {
+  // A driver's timers are a little late by themselves, and its work takes time.
+  constexpr Duration kUsualLateness = std::chrono::milliseconds(5);
+  StragglerWatch& watch = context_.stragglers;
+  if (context_.now - kUsualLateness > wakes_at_) watch.on_late_wake(context_.now - wakes_at_);
+  if (!watch.is_due(context_.now) || agreement_.member_state() != MemberState::member) return;
+  const auto doing = [this](Slot slot) {
+    using enum StragglerWatch::Doing;
+    if (asked_[slot] == NodeRequest::leave) return leaving;
+    return comms_.has_call_from(slot) ? calling : computing;
+  };
+  const auto word =
+      watch.sample({agreement_.map(), context_.epoch, context_.successes, context_.failures, doing},
+                   context_.now);
+  if (word && !agreement_.recovering()) agreement_.tell_neighbours(*word);
+}
+
+// A rank that computes slowly away from home may be slow by its own work. It would use up every
+// spare, so it is left where it is.
+Wish Node::Parts::wish() const {
+  const Map& map = agreement_.map();
+  const std::optional<NodeId> home = map.holders().home_held_by(config_.node);
+  const auto is_too_slow = [&](double speed) { return speed < config_.timeouts.retire_below; };
+  if (is_told_to_retire_ || is_too_slow(fraction(map.rates().of(config_.node))))
+    return Wish::retire;
+  if (home == config_.node)
+    return is_too_slow(context_.stragglers.speed()) ? Wish::retire : Wish::stay;
+  const bool is_home_ready = config_.keeps_checkpoints && home && map.live(*home) &&
+                             !map.holders().home_held_by(*home) &&
+                             map.rates().of(*home) >= map.rates().of(config_.node);
+  return is_home_ready ? Wish::go_home : Wish::stay;
+}
+
+void Node::Parts::hand_over() {
+  const Wish why = wish();
+  const Map& map = agreement_.map();
+  if (agreement_.member_state() != MemberState::member || why == Wish::stay ||
+      !can_do_without(map, config_.node)) {
+    return;
+  }
+  const std::optional<NodeId> home = map.holders().home_held_by(config_.node);
+  const std::string ranks = home ? context_.ranks.describe_ranks_from(*home) : "no rank";
+  context_.host.warn(why == Wish::go_home
+                         ? fmt::format("gives {} back to node {}", ranks, index(home.value()))
+                         : fmt::format("retires {}, and gives up {}",
+                                       is_told_to_retire_ ? "as it was told" : "by `retire-below`",
+                                       ranks));
+  context_.host.observe({membership::EventKind::moved, context_.epoch,
+                         index(home.value_or(config_.node)), home.has_value(),
+                         static_cast<std::uint32_t>(why)});
+  agreement_.retire(Error::moved);
 }
 
 void Node::Parts::take_events() {
@@ -153,6 +213,11 @@ void Node::Parts::obey(Slot slot, Command command) {
 
 void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
   if (ask == NodeRequest::statistics) return context_.host.notify(slot, counted());
+  if (ask == NodeRequest::hand_over) return hand_over();
+  if (ask == NodeRequest::retire_in_next_save) {
+    is_told_to_retire_ = true;
+    return;
+  }
   if (ask == NodeRequest::retire) {
     if (agreement_.member_state() == MemberState::member) agreement_.retire();
     return;
@@ -170,6 +235,7 @@ void Node::Parts::see_to_life() {
     agreement_.retire();
     return finish("");
   }
+  if (is_told_to_retire_ && awaits_ranks() && !agreement_.recovering()) hand_over();
   const MemberState standing = agreement_.member_state();
   if (standing == MemberState::joiner && agreement_.first_map_is_impossible()) {
     return finish(fmt::format("every way to {} refuses calls, after a death or for a firewall",
@@ -181,6 +247,7 @@ void Node::Parts::see_to_life() {
   }
   if (standing == MemberState::retired && awaits_ranks()) {
     if (comms_.why_out() == Error::evicted) return rejoin();
+    if (comms_.why_out() == Error::moved) return finish("this spare has been retired");
     return finish("this spare has reached no majority of the job's nodes for `isolation-timeout`");
   }
   if (standing != MemberState::retired ||
@@ -190,7 +257,8 @@ void Node::Parts::see_to_life() {
   // It could be given another rank, and go on with the state of its old one.
   if (has_spares()) {
     return finish(
-        "in a job with spares, a process that was left out has lost its rank. It must end, and its "
+        "in a job with spares, a process that was left out or moved has lost its rank. It must "
+        "end, and its "
         "node be restarted as a spare");
   }
   rejoin();
@@ -247,7 +315,8 @@ std::string Node::Parts::why_not_admitted() const {
 void Node::Parts::finish(const std::string& refusal) {
   finished_ = true;
   const bool joining = agreement_.member_state() == MemberState::joiner || awaits_ranks();
-  const bool was_not_needed = awaits_ranks() && comms_.ending() == CommTable::Ending::all_left;
+  const bool was_not_needed = awaits_ranks() && (comms_.ending() == CommTable::Ending::all_left ||
+                                                 comms_.why_out() == Error::moved);
   comms_.evict(Error::evicted);
   router_.close();
   for (Slot slot = 0; slot < asked_.size(); ++slot) {
@@ -279,7 +348,8 @@ NodeCounters Node::Parts::counted() const {
                        .dead = comms_.dead(),
                        .moves = context_.ranks.holders().moves(),
                        .port_time_lost = router_.port_time_lost(),
-                       .bulletins = agreement_.bulletins()};
+                       .bulletins = agreement_.bulletins(),
+                       .wish = wish()};
   for (const Direction link : kDirections) counted.links.push_back(count_of(link));
   return counted;
 }
@@ -297,6 +367,10 @@ Status Node::Parts::status() const {
                 .cuts = map.cuts(),
                 .rates = map.rates(),
                 .moves = map.holders().moves(),
+                .wish = wish(),
+                .slow_rank = context_.stragglers.slow_rank(),
+                .checkpoint_age = context_.checkpoint_clock.age(context_.now),
+                .behind = context_.checkpoint_clock.most_behind(context_.now),
                 .weaknesses = context_.slowdown_reporter.status(),
                 .communicators = comms_.status(),
                 .successes = context_.successes,
@@ -346,6 +420,9 @@ Status Node::status() const { return parts_->status(); }
 std::uint64_t Node::map_nonce() const { return parts_->map_nonce(); }
 Epoch Node::left_out_by(Direction link) const { return parts_->left_out_by(link); }
 void Node::list_working_set(base::WorkingSet& set) const { parts_->list_working_set(set); }
+void Node::set_port_share(double share_of_bandwidth) {
+  parts_->router().set_port_share(share_of_bandwidth);
+}
 void Node::set_link_share(Direction direction, double share_of_bandwidth) {
   parts_->router().set_link_share(direction, share_of_bandwidth);
 }

@@ -59,6 +59,8 @@ class Host : public fabric::Wire, public membership::EventSink {
   }
   virtual Memory& memory() = 0;
   virtual void warn(std::string_view text) = 0;  // For the job's log.
+  // Ends all the node's processes, as a crash would.
+  virtual void end_node(const std::string& /*why*/) {}
 
   // Where CPU is scarce, one advance can outlast the suspicion timeout. So each loop of it that
   // grows with the job calls this, and a driver with a real clock tells the neighbours that the
@@ -103,6 +105,7 @@ class Node {
   void list_working_set(base::WorkingSet& set) const;
   // Makes an emulated outgoing link slower than the rest, as a faulty one would be.
   void set_link_share(Direction direction, double share_of_bandwidth);
+  void set_port_share(double share_of_bandwidth);  // Likewise.
 
  private:
   class Parts;

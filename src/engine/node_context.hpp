@@ -3,10 +3,12 @@
 
 #include <set>
 
+#include "engine/checkpoint_clock.hpp"
 #include "engine/lender.hpp"
 #include "engine/node.hpp"
 #include "engine/quota.hpp"
 #include "engine/slowdown_reporter.hpp"
+#include "engine/straggler_watch.hpp"
 #include "fabric/router.hpp"
 
 namespace gridcast::engine {
@@ -40,6 +42,8 @@ struct NodeContext {
   Quota early_bytes{64 << 20};  // Kept for calls that this node has not begun.
   Lender lender{config.node, router};
   SlowdownReporter slowdown_reporter{config, host};
+  StragglerWatch stragglers{config, host};
+  CheckpointClock checkpoint_clock{config.timeouts.checkpoint_window};
 
   void announce(membership::EventKind kind, CommunicatorId communicator, Sequence sequence,
                 std::uint32_t detail = 0) const {

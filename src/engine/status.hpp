@@ -46,6 +46,14 @@ struct Status {
     auto fields() { return std::tie(kind, node, with, without, text); }
   };
 
+  // See straggler_watch.hpp.
+  struct SlowRank {
+    Rank rank = 0;
+    std::uint8_t percent_lost = 0;  // Of the job's recent time.
+    double share_lost() const { return percent_lost / 100.0; }
+    auto fields() { return std::tie(rank, percent_lost); }
+  };
+
   NodeId node{};
   bool emulated = false;  // Otherwise its links count no conflicts.
   Epoch epoch{};
@@ -60,6 +68,10 @@ struct Status {
   std::vector<std::pair<NodeId, NodeId>> cuts;
   Rates rates;
   Holders::Moves moves;
+  Wish wish = Wish::stay;
+  std::optional<SlowRank> slow_rank;
+  std::optional<Duration> checkpoint_age;
+  std::optional<Duration> behind;  // See checkpoint_clock.hpp.
   std::vector<Weakness> weaknesses;
   std::vector<Neighbour> neighbours;
   std::vector<Open> communicators;
@@ -78,7 +90,7 @@ struct Status {
     return std::tie(node, emulated, epoch, called_under, member, recovering, needs_majority,
                     leaving, dead, cuts, rates, weaknesses, neighbours, communicators, successes,
                     failures, relayed_bytes, resent_bytes, port_time_lost, late, run_queue_wait,
-                    stolen, moves);
+                    stolen, moves, wish, slow_rank, checkpoint_age, behind);
   }
 };
 

@@ -20,6 +20,18 @@ void tell_ranks_of_era(const NodeContext& context, Era era) {
   for (Slot slot = 0; slot < config.ranks_per_node; ++slot) context.host.notify(slot, news);
 }
 
+void note_checkpoint(NodeContext& context, const Map& map) {
+  if (!context.checkpoint_clock.on_checkpoint(context.now)) return;
+  // A newcomer knows only of the time since it came.
+  const auto founder = [&](NodeId node) { return map.holders().home_held_by(node) == node; };
+  const std::vector<NodeId> nodes = map.live_nodes();
+  const auto speaker = std::ranges::find_if(nodes, founder);
+  if (speaker == nodes.end() || *speaker != context.config.node) return;
+  const Duration behind = context.checkpoint_clock.most_behind(context.now).value_or(Duration());
+  context.host.observe({membership::EventKind::behind, context.epoch, 0,
+                        static_cast<std::uint64_t>(behind / std::chrono::milliseconds(1))});
+}
+
 void tell_of_takeovers(const NodeContext& context, const membership::Decision& decision,
                        const Map& map) {
   const NodeId self = context.config.node;

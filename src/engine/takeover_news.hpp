@@ -10,6 +10,8 @@ namespace gridcast::engine {
 void tell_of_takeovers(const NodeContext& context, const membership::Decision& decision,
                        const Map& map);
 
+void note_checkpoint(NodeContext& context, const Map& map);
+
 // The homes whose ranks have no holder, in a job that needs every rank.
 std::vector<NodeId> awaited_homes(const NodeConfig& config, const Map& map);
 

@@ -44,7 +44,8 @@ std::optional<Packet> EmulatedPort::next_data(Time now) {
 void EmulatedPort::send_data(Direction link, Packet&& packet, std::size_t bytes, Time now) {
   Transmitter& sending = card(link).sending;
   packet.head = std::max(now, sending.free_at());
-  packet.tail = packet.head + speed_.transmission(bytes);
+  packet.tail = packet.head + own_speed_.transmission(bytes);
+  sent_ = {sent_.bytes + bytes, sent_.busy + (packet.tail - packet.head)};
   sending.occupy_until(packet.tail);
   pass_data(link, std::move(packet), now);
 }
@@ -127,6 +128,11 @@ void EmulatedPort::drop_data(Time now) {
 
 void EmulatedPort::set_link_share(Direction link, double share_of_bandwidth) {
   queues_[index(link)].set_speed({speed_.bytes_per_second * share_of_bandwidth, speed_.latency});
+}
+
+void EmulatedPort::set_share(double of_bandwidth) {
+  own_speed_.bytes_per_second = speed_.bytes_per_second * of_bandwidth;
+  for (Card& one : cards_) one.receiving.set_speed(own_speed_);
 }
 
 std::span<const Packet> EmulatedPort::expected_data() const {

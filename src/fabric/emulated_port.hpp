@@ -49,6 +49,8 @@ class EmulatedPort final : public Port {
   Time crossed_at(Direction from) const override { return crossed_at_[index(from)]; }
   Duration time_lost() const override { return time_lost_ / cards_.size(); }
   void set_link_share(Direction link, double share_of_bandwidth) override;
+  LinkQueue::Work sent() const override { return sent_; }
+  void set_share(double of_bandwidth) override;
 
  private:
   struct Card {  // One port.
@@ -66,6 +68,8 @@ class EmulatedPort final : public Port {
   Time wake_for_data() const;
 
   LinkSpeed speed_;
+  LinkSpeed own_speed_ = speed_;  // Of the port, which a fault may have slowed.
+  LinkQueue::Work sent_;
   LinkEnds& links_;
   NodeId self_;
   bool merges_wake_ups_ = false;

@@ -77,6 +77,8 @@ class Port {
   virtual Time crossed_at(Direction /*from*/) const { return {}; }
   virtual Duration time_lost() const { return {}; }
   virtual void set_link_share(Direction /*link*/, double /*share_of_bandwidth*/) {}
+  virtual LinkQueue::Work sent() const { return {}; }
+  virtual void set_share(double /*of_bandwidth*/) {}
 
   virtual std::size_t bytes_out_of_sight() const { return 0; }
   virtual bool holds_padding(Direction /*link*/) const { return false; }

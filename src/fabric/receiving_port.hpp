@@ -12,6 +12,7 @@ class ReceivingPort {
  public:
   explicit ReceivingPort(LinkSpeed speed) : speed_(speed) {}
 
+  void set_speed(LinkSpeed speed) { speed_ = speed; }
   void push(Packet&& packet);
   // The next packet that has wholly arrived.
   std::optional<Packet> pop(Time now);

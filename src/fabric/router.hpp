@@ -105,6 +105,9 @@ class Router {
   void set_link_share(Direction link, double share_of_bandwidth) {
     port_->set_link_share(link, share_of_bandwidth);
   }
+  // The same two, of an emulated port.
+  LinkQueue::Work sent_by_port() const { return port_->sent(); }
+  void set_port_share(double of_bandwidth) { port_->set_share(of_bandwidth); }
   // What a real port and its links have been seen to carry, in place of the setting.
   void set_real_rate(double bytes_per_second) { port_->set_real_rate(bytes_per_second); }
   void list_working_set(base::WorkingSet& set) const;

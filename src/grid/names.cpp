@@ -12,9 +12,10 @@ std::string_view look_up(const std::array<std::string_view, N>& names, Enum valu
 }  // namespace
 
 std::string_view name(Error error) {
-  constexpr std::array<std::string_view, 10> kNames = {
+  constexpr std::array<std::string_view, 11> kNames = {
       "none",    "membership_changed", "root_gone", "mismatch",       "deadline_missed",
-      "evicted", "isolated",           "refused",   "restore_needed", "no_checkpoint"};
+      "evicted", "isolated",           "refused",   "restore_needed", "no_checkpoint",
+      "moved"};
   return look_up(kNames, error);
 }
 

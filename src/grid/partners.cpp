@@ -34,7 +34,7 @@ class Matching {
   std::vector<Home> complete();
 
  private:
-  int shared(Home one, Home other) const;
+  int shared(Home one, Home other) const { return overlap_(nodes_[one], nodes_[other]); }
   int hops(Home one, Home other) const;
   bool suits(Home home, Home partner) const { return shared(home, partner) == least_shared_[home]; }
   std::vector<Home> shifted(int rows, int columns) const;
@@ -44,24 +44,19 @@ class Matching {
 
   const Shape& shape_;
   const Holders& holders_;
-  const Placement& placement_;
+  Overlap overlap_;
   std::vector<NodeId> nodes_;  // Each home's holder.
-  std::vector<std::size_t> nodes_on_machine_;
   std::vector<int> least_shared_;
   Axis rows_, columns_;
   std::vector<Home> partner_of_, kept_by_;
 };
 
 Matching::Matching(const RankTable& ranks, const Placement& placement)
-    : shape_(ranks.shape()),
-      holders_(ranks.holders()),
-      placement_(placement),
-      nodes_on_machine_(placement.machines()) {
+    : shape_(ranks.shape()), holders_(ranks.holders()), overlap_(shape_, placement) {
   std::set<int> rows;
   std::set<int> columns;
   for (std::size_t number = 0; number < shape_.size(); ++number) {
     const NodeId node = node_id(number);
-    ++nodes_on_machine_[placement.machine(node)];
     if (holders_.is_spare(node)) continue;
     nodes_.push_back(holders_.holder(node));
     rows.insert(shape_.row(node));
@@ -77,18 +72,6 @@ Matching::Matching(const RankTable& ranks, const Placement& placement)
       least = std::min(least, shared(home, (home + nodes_.size() / 2 + tried) % nodes_.size()));
     }
   }
-}
-
-// How bad it would be, where 0 is not at all. No job outlives a machine that has most of its nodes,
-// so to avoid that one would only pile copies on the few others.
-int Matching::shared(Home one, Home other) const {
-  const NodeId here = nodes_[one];
-  const NodeId there = nodes_[other];
-  const bool is_on_one_machine = !placement_.separates(here, there) &&
-                                 2 * nodes_on_machine_[placement_.machine(here)] <= shape_.size();
-  return (one == other ? 8 : 0) + (is_on_one_machine ? 4 : 0) +
-         (shape_.row(here) == shape_.row(there) ? 2 : 0) +
-         (shape_.column(here) == shape_.column(there) ? 1 : 0);
 }
 
 int Matching::hops(Home one, Home other) const {
@@ -175,6 +158,22 @@ std::vector<Home> Matching::complete() {
 }
 
 }  // namespace
+
+Overlap::Overlap(const Shape& shape, const Placement& placement)
+    : shape_(shape), placement_(placement), nodes_on_machine_(placement.machines()) {
+  for (std::size_t node = 0; node < shape.size(); ++node)
+    ++nodes_on_machine_[placement.machine(node_id(node))];
+}
+
+// No job outlives a machine that has most of its nodes, so to avoid that one would only pile copies
+// on the few others.
+int Overlap::operator()(NodeId one, NodeId other) const {
+  const bool is_on_one_machine = !placement_.separates(one, other) &&
+                                 2 * nodes_on_machine_[placement_.machine(one)] <= shape_.size();
+  return (one == other ? 8 : 0) + (is_on_one_machine ? 4 : 0) +
+         (shape_.row(one) == shape_.row(other) ? 2 : 0) +
+         (shape_.column(one) == shape_.column(other) ? 1 : 0);
+}
 
 std::vector<Rank> choose_partners(const RankTable& ranks, const Placement& placement) {
   std::vector<Rank> partners;

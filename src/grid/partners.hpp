@@ -19,6 +19,18 @@
 
 namespace gridcast {
 
+// How bad it would be for two nodes to hold the only copies of an image, where 0 is not at all.
+class Overlap {
+ public:
+  Overlap(const Shape& shape, const Placement& placement);
+  int operator()(NodeId one, NodeId other) const;
+
+ private:
+  const Shape& shape_;
+  const Placement& placement_;
+  std::vector<std::size_t> nodes_on_machine_;
+};
+
 // By rank. A rank's partner is in the same slot. With only one node, it is the rank itself.
 std::vector<Rank> choose_partners(const RankTable& ranks, const Placement& placement);
 

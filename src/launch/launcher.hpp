@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "bootstrap/mailbox.hpp"
+#include "grid/movers.hpp"
 #include "grid/placement.hpp"
 #include "launch/job_spec.hpp"
 #include "launch/random_faults.hpp"
@@ -35,6 +36,7 @@ struct Exit {
   // It had code 0 and had not left, or was killed with such a rank. It restarts if the job goes on.
   bool may_restart = false;
   bool lost_its_rank = false;  // In a job with spares, a map had left it out.
+  Wish wish = Wish::stay;      // Or its node had gone for this reason.
   bool never_got_in = false;   // The job had begun, and its join() failed or was never called.
   Epoch told_of{};  // On several machines: the latest map under which a call of its had failed.
 

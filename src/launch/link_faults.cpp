@@ -12,6 +12,7 @@ LinkFaults::LinkFaults(AdminClient& errands, std::function<bool(NodeId)> awake)
 
 void LinkFaults::apply(const Fault& fault) {
   const bool cut = fault.kind == FaultKind::cut;
+  for (const NodeId node : fault.nodes) impair(Impairment::port_of(node), fault);
   for (const auto& [from, to] : fault.links) {
     if (cut || fault.kind == FaultKind::heal) {
       set_cut({from, to}, cut);

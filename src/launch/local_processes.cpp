@@ -270,6 +270,7 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
   node.times_unadmitted = 0;
   node.restart.reset();
   node.lost_its_ranks = false;
+  node.wish = Wish::stay;
   node.restarts_if_missed = false;
   node.fails_if_missed.reset();
   if (node.paused()) node.signal(SIGSTOP);
@@ -292,7 +293,7 @@ void LocalProcesses::kill(Node& node) {
 
 void LocalProcesses::strike(const Fault& fault) {
   if (ending_) return;
-  if (!fault.links.empty()) link_faults_.apply(fault);
+  if (strikes_links(fault.kind)) return link_faults_.apply(fault);
   for (const NodeId number : fault.nodes) {
     if (!nodes_.contains(number)) continue;
     Node& node = nodes_.at(number);
@@ -436,12 +437,16 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     mailbox.take(bootstrap::Mailbox::given_rank(slot.process.number));
     if (mailbox.take(bootstrap::Mailbox::lost_rank(slot.process.number)))
       node.lost_its_ranks = true;
-    exit.lost_its_rank = node.lost_its_ranks;
+    if (mailbox.take(bootstrap::Mailbox::moved(number))) node.wish = Wish::go_home;
+    if (mailbox.take(bootstrap::Mailbox::retired(number))) node.wish = Wish::retire;
+    exit.lost_its_rank = node.lost_its_ranks || node.wish != Wish::stay;
+    exit.wish = node.wish;
     // That must not pass for its rank having finished.
     if (exit.status() == 0 && (had_not_left || outsider)) slot.process.rank = ProcessInfo::kNoRank;
   }
   if (exit.lost_its_rank) {
-    if (!exit.expected && !finishing_ && !node.running()) node.restart = Disk::kept;
+    if (!exit.expected && !finishing_ && !node.running() && node.wish != Wish::retire)
+      node.restart = Disk::kept;
   } else if (!exit.expected && !finishing_ && !retired && node.restarts_left > 0) {
     const bool earlier_death_stands = never_got_back || (clean && stayed_out && node.death);
     if (!earlier_death_stands && (!node.restarts_if_missed || !was_killed(exit))) {
@@ -501,6 +506,10 @@ void LocalProcesses::tend(bool job_finishing) {
   for (auto& [number, node] : nodes_) {
     if (node.failed_after_leaving && !node.restart && has_joined(node, {})) {
       node.failed_after_leaving = false;
+    }
+    if (!node.running() && !finishing_ && node.starts > 0 &&
+        bootstrap::Mailbox(scratch_.folder()).take(bootstrap::Mailbox::restart(number))) {
+      node.restart = Disk::kept;
     }
     if (!node.restart || ending_) continue;
     if (!node.running()) {

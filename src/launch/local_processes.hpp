@@ -88,6 +88,7 @@ class LocalProcesses {
     Time wakes_at{};  // From its longest pause, which a kill ends.
     int times_unadmitted = 0;
     bool lost_its_ranks = false;
+    Wish wish = Wish::stay;             // For which it has given them up.
     bool crashed = false;               // Its last death was no fault of the launcher's.
     bool failed_after_leaving = false;  // That is `death`, and no rank has got in since.
     bool restarts_if_missed = false;    // After an exit with 0 of a rank that had not left.

@@ -230,6 +230,8 @@ void Agreement::on_message(Direction from, Message message) {
     if (answers->last_map == epoch()) roll_call_.hear(answers->nodes, neighbours_.awake());
   } else if (const auto* stranded = std::get_if<Stranded>(&message)) {
     if (stranded->last_map == epoch()) on_stranded(from, *stranded);
+  } else if (const auto* waiting = std::get_if<Waiting>(&message)) {
+    collectives_.on_waiting(from, *waiting);
   } else if (const auto* news = std::get_if<RegisterNews>(&message)) {
     if (news->last_map == epoch() && member_state_ == MemberState::member)
       collectives_.on_register_news(from, news->bytes);
@@ -618,7 +620,8 @@ void Agreement::retire(Error why) {
   aside_until_.reset();
   wave_.reset();
   router_.close();
-  announce(why == Error::isolated ? EventKind::isolated : EventKind::evicted);
+  if (why != Error::moved)
+    announce(why == Error::isolated ? EventKind::isolated : EventKind::evicted);
   neighbours_.set_retired(true);
   collectives_.evict(why);
 }

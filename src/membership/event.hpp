@@ -38,13 +38,18 @@ enum class EventKind : std::uint8_t {
   leaving,
   waits_for_node,  // `subject` is silent, and may not be left out. Only a leader says so.
   took_ranks,      // In a job with spares. `subject` is their home.
+  moved,           // It gives up its ranks in a save, or retires while idle. `detail` is the Wish.
+  slow_rank,       // `subject` is a rank here, for which the others wait `number`% of the time.
+  hung_rank,       // `subject` has made no call for `number` ms while they waited. The node ends.
+  behind,          // At a checkpoint, by `number` ms, or no longer. Only the lowest node says so.
 };
 
-inline constexpr std::array<std::string_view, 24> kEventNames = {
-    "started",   "resumed",     "matched",  "borrowed",  "delivered",       "prepared",
-    "committed", "failed",      "link_up",  "link_down", "link_distrusted", "frozen",
-    "reported",  "proposed",    "accepted", "decided",   "installed",       "admitted",
-    "evicted",   "no_majority", "isolated", "leaving",   "waits_for_node",  "took_ranks"};
+inline constexpr std::array<std::string_view, 28> kEventNames = {
+    "started",   "resumed",     "matched",   "borrowed",  "delivered",       "prepared",
+    "committed", "failed",      "link_up",   "link_down", "link_distrusted", "frozen",
+    "reported",  "proposed",    "accepted",  "decided",   "installed",       "admitted",
+    "evicted",   "no_majority", "isolated",  "leaving",   "waits_for_node",  "took_ranks",
+    "moved",     "slow_rank",   "hung_rank", "behind"};
 
 struct Event {
   EventKind kind{};

@@ -170,8 +170,16 @@ struct RegisterNews {
   auto fields() { return std::tie(last_map, bytes); }
 };
 
+// To the neighbours, from a node whose ranks are mostly inside calls. See
+// engine/straggler_watch.hpp.
+struct Waiting {
+  std::uint8_t percent_away = 0;  // Of the recent time, for the rank that was away least.
+  Duration stuck_for{};           // In one call.
+  auto fields() { return std::tie(percent_away, stuck_for); }
+};
+
 using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin,
-                             RegisterNews, Stranded>;
+                             RegisterNews, Stranded, Waiting>;
 
 // Whether every node and link that these name exists. `any` is any map of the job, for its shape
 // and spares.

@@ -28,6 +28,7 @@ std::uint32_t in_kilo(double rate) {
 bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   const Duration time = router_.now() - std::exchange(sampled_at_, router_.now());
   const double lasting_rate = sample_intake(time);
+  if (router_.emulated()) return read_transmitter(now);
   if (lasting_rate > share_to_show(share_) * full_rate() &&
       now >= back_off_.since() + back_off_.wait()) {
     share_ = Share::full;
@@ -69,6 +70,21 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   if (!result->is_slow || share >= IntakeTest::kSlow * fraction(share_)) return false;
   back_off_.relapse(Timeouts::kMemory, now);
   share_ = step_below(share);
+  return true;
+}
+
+bool PortWatch::read_transmitter(Time now) {
+  const fabric::LinkQueue::Work work = router_.sent_by_port();
+  const Duration busy = work.busy - sent_.busy;
+  if (busy < std::chrono::microseconds(100)) return false;
+  const double share = rate_of(work.bytes - std::exchange(sent_, work).bytes, busy) /
+                       router_.speed().bytes_per_second;
+  if (share > share_to_show(share_) && now >= back_off_.since() + back_off_.wait())
+    share_ = Share::full;
+  shortfall_.add(share, busy, share_);
+  if (!shortfall_.is_worth_a_map()) return false;
+  back_off_.relapse(Timeouts::kMemory, now);
+  share_ = step_below(std::exchange(shortfall_, {}).share());
   return true;
 }
 

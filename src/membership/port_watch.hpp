@@ -7,7 +7,7 @@
 // Plans go by the setting, but pacing, timeouts and warnings go by what is measured here.
 //
 // The port is put to an IntakeTest while what it sends is long in being acknowledged. A PortLoad
-// supplies the padding.
+// supplies the padding. An emulated port needs neither: its transmitter shows its rate.
 //
 // Where each link has a port of its own, a port's rate is a link's. A slow one then shows as a slow
 // link, and no IntakeTest is made.
@@ -15,6 +15,7 @@
 
 #include "fabric/router.hpp"
 #include "membership/back_off.hpp"
+#include "membership/evidence.hpp"
 #include "membership/port_load.hpp"
 
 namespace gridcast::membership {
@@ -49,6 +50,7 @@ class PortWatch {
   static Peaks higher(const Peaks& one, const Peaks& other) {
     return {std::max(one.link, other.link), std::max(one.port, other.port)};
   }
+  bool read_transmitter(Time now);
   double sample_intake(Duration time);
   std::size_t own_backlog() const;  // In bytes.
   void pace_port();
@@ -69,6 +71,8 @@ class PortWatch {
   int full_beats_ = 0;  // In a row.
   bool has_been_full_ = false;
 
+  fabric::LinkQueue::Work sent_;
+  Shortfall shortfall_;
   IntakeTest test_;
   PortLoad load_;
   Share share_ = Share::full;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "grid/shape.hpp"
 
@@ -28,6 +29,16 @@ struct Timeouts {
   bool deaths_are_final = false;
   // For a map that admits the node.
   Duration start = std::chrono::seconds(120);
+  // A node ends if one of its ranks makes no call for this long while the others wait for it. That
+  // gains a job which goes on, where it would hang. Off because a long step looks the same. Turn it
+  // on, well above the longest, where nobody is on call. See journal/decisions/retiring.md.
+  std::optional<Duration> hang;
+  // A node retires if it holds the job below this share of its speed. That gains the job's speed
+  // back, for a spare. Off because the node then stays out until somebody restarts it. Turn it on
+  // where nobody is on call. See the same entry.
+  double retire_below = 0;
+  // What the program allows itself from one checkpoint to the next.
+  std::optional<Duration> checkpoint_window;
 
   bool isolation_is_endless() const { return isolation >= std::chrono::days(365); }
   // A neighbour on standby that refuses calls for this long counts as gone.

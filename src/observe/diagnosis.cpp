@@ -46,6 +46,9 @@ class Examination {
     for (const NodeId node : survey_.first_map.live_nodes()) examine_node(node);
     find_stalled_hosts();
     blame_ranks();
+    for (const Answer& answer : survey_.latest) {
+      if (answer.status && answer.status->member) blame_slow_rank(*answer.status);
+    }
     found_.delays = find_delays(survey_);
     std::ranges::stable_sort(found_.links, {}, &LinkRate::bytes_per_second);
     for (const LinkRate& rate : found_.links) blame_if_slow(rate);
@@ -84,6 +87,10 @@ class Examination {
     if (!status.member) return;
     std::ranges::copy(status.weaknesses, std::back_inserter(found_.weaknesses));
     found_.recovering += status.recovering ? 1 : 0;
+    if (status.wish != Wish::stay) found_.wishes[status.node] = status.wish;
+    // A node that came later has missed some of the past.
+    found_.checkpoint_age = std::max(found_.checkpoint_age, status.checkpoint_age);
+    found_.behind = std::max(found_.behind, status.behind);
     if (status.epoch > found_.epoch) adopt_map(status);
     for (const Status::Open& open : status.communicators) {
       count(open, find_open(survey_.earlier[index(status.node)], open));
@@ -296,6 +303,15 @@ class Examination {
     }
   }
 
+  void blame_slow_rank(const Status& status) {
+    const std::optional<Status::SlowRank>& slow = status.slow_rank;
+    if (!slow || std::ranges::count(found_.culprits, slow->rank, &Culprit::rank) > 0) return;
+    blame(Culprit::Kind::slow_rank, status.node,
+          fmt::format("rank {} on {} is slow: the others have lately waited for it {}% of the time",
+                      slow->rank, describe(status.node), slow->percent_lost));
+    found_.culprits.back().rank = slow->rank;
+  }
+
   std::string describe(NodeId node) const { return describe_node(shape(), node, survey_.hosts); }
 
   void blame(Culprit::Kind kind, NodeId node, std::string evidence) {
@@ -334,9 +350,9 @@ class Examination {
 Diagnosis diagnose(const JobStatus& survey) { return Examination(survey).run(); }
 
 std::string_view name(Culprit::Kind kind) {
-  constexpr std::array kNames = {"silent_node", "left_out",       "no_vote",
-                                 "late_rank",   "slow_operation", "crossed_calls",
-                                 "dead_link",   "slow_link",      "lossy_link"};
+  constexpr std::array kNames = {"silent_node",    "left_out",      "no_vote",   "late_rank",
+                                 "slow_operation", "crossed_calls", "dead_link", "slow_link",
+                                 "lossy_link",     "slow_rank"};
   return kNames[static_cast<std::size_t>(kind)];
 }
 

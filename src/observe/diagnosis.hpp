@@ -43,7 +43,8 @@ struct Culprit {
     crossed_calls,
     dead_link,
     slow_link,
-    lossy_link
+    lossy_link,
+    slow_rank
   };
 
   Kind kind{};
@@ -69,6 +70,9 @@ struct Diagnosis {
   std::map<std::string, std::vector<NodeId>> gone;   // The nodes that seem not to run, by host.
   // Those of the hosts in `gone` that are up, and on which no node is known to have ended.
   std::set<std::string> stalled_hosts;
+  std::map<NodeId, Wish> wishes;  // Of the nodes that are to give up their ranks.
+  std::optional<Duration> checkpoint_age;
+  std::optional<Duration> behind;
 
   RankTable ranks() const { return {map, ranks_per_node}; }
 };

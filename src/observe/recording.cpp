@@ -35,8 +35,8 @@ bool makes_sense(const Recording& recording) {
     return static_cast<std::size_t>(moment.kind) < membership::kEventNames.size();
   };
   const auto known_call = [&](const RecordedCall& call) {
-    return call.slot < recording.ranks_per_node && call.collective <= Collective::alltoallv &&
-           call.outcome.error <= Error::restore_needed;
+    return call.slot < recording.ranks_per_node && call.collective <= Collective::restore &&
+           call.outcome.error <= Error::moved;
   };
   const auto known_link = [&](const Burst& burst) {
     return index(burst.direction) < kDirections.size() &&

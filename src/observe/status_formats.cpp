@@ -129,11 +129,32 @@ std::string spares_text(const Diagnosis& diagnosis) {
                         counted(unheld.size(), "node"));
   }
   return fmt::format("{:12}{}\n", "Spares", left) +
-         section("Moved", live_moves(map), [&](const auto& move) {
-           return fmt::format("{} from node {} to {}",
-                              diagnosis.ranks().describe_ranks_from(move.first), index(move.first),
-                              map.shape().describe(move.second));
-         });
+         section("Moved", live_moves(map),
+                 [&](const auto& move) {
+                   return fmt::format("{} from node {} to {}",
+                                      diagnosis.ranks().describe_ranks_from(move.first),
+                                      index(move.first), map.shape().describe(move.second));
+                 }) +
+         (diagnosis.wishes.empty()
+              ? ""
+              : section("Next save", diagnosis.wishes, [&](const auto& wish) {
+                  return fmt::format("{} {}", map.shape().describe(wish.first),
+                                     wish.second == Wish::go_home
+                                         ? "gives its ranks back to their home"
+                                     : can_do_without(map, wish.first)
+                                         ? "retires"
+                                         : "would retire, but the job cannot do without it");
+                }));
+}
+
+std::string checkpoint_text(const Diagnosis& diagnosis) {
+  if (!diagnosis.checkpoint_age) return {};
+  std::string text =
+      fmt::format("{:12}saved {} ago", "Checkpoint", short_time(*diagnosis.checkpoint_age));
+  if (diagnosis.behind == Duration()) text += ", and the job is on time";
+  if (diagnosis.behind > Duration())
+    text += fmt::format(", and the job is {} behind its clock", short_time(*diagnosis.behind));
+  return text + '\n';
 }
 
 ordered_json spares_json(const Diagnosis& diagnosis) {
@@ -142,8 +163,17 @@ ordered_json spares_json(const Diagnosis& diagnosis) {
   for (const auto& [home, holder] : live_moves(diagnosis.map)) {
     moved.push_back({{"ranks", ranks_from({home}, table)}, {"home", home}, {"holder", holder}});
   }
+  const auto wishing = [&](Wish wish) {
+    std::vector<NodeId> nodes;
+    for (const auto& [node, its] : diagnosis.wishes) {
+      if (its == wish) nodes.push_back(node);
+    }
+    return nodes;
+  };
   return {{"left", diagnosis.map.idle_nodes()},
           {"moved", moved},
+          {"retiring", wishing(Wish::retire)},
+          {"giving_ranks_back", wishing(Wish::go_home)},
           {"ranks_without_a_holder", ranks_from(diagnosis.map.unheld_homes(), table)}};
 }
 
@@ -162,7 +192,7 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
   std::string text = to_do(diagnosis, advice);
   if (!advice.run.empty()) text += fmt::format("{:12}{}\n", "Run", advice.run);
   text += fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
-  text += spares_text(diagnosis);
+  text += spares_text(diagnosis) + checkpoint_text(diagnosis);
   text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
   if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
   if (!diagnosis.unanswered_but_heard.empty()) {
@@ -204,6 +234,9 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
                       {"weak_spots", ordered_json::array()},
                       {"culprits", ordered_json::array()}};
   if (diagnosis.map.holders().has_spares()) all["spares"] = spares_json(diagnosis);
+  if (diagnosis.checkpoint_age)
+    all["seconds_since_checkpoint"] = seconds(*diagnosis.checkpoint_age);
+  if (diagnosis.behind) all["seconds_behind"] = seconds(*diagnosis.behind);
   if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;
   for (const CollectiveProgress& progress : diagnosis.collectives) {
     all["collectives"].push_back({{"communicator", progress.communicator},

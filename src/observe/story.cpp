@@ -95,7 +95,22 @@ class Listener {
         return epoch > 1 ? fmt::format("admitted by map {}", epoch) : "";
       case EventKind::took_ranks:
         if (epoch == 1 && node_id(moment.subject) == recording_.node) return {};
-        return "took over " + recording_.ranks().describe_ranks_from(node_id(moment.subject));
+        return "took over " + ranks_from(moment);
+      case EventKind::moved:
+        if (static_cast<Wish>(moment.detail) == Wish::go_home)
+          return fmt::format("gave {} back to {}, in a save", ranks_from(moment), subject);
+        if (moment.number == 0) return "retired, as an idle spare";
+        return fmt::format("retired, and gave up {} in a save", ranks_from(moment));
+      case EventKind::slow_rank:
+        return fmt::format("found rank {} slow: the others waited for it {}% of the time",
+                           moment.subject, moment.number);
+      case EventKind::hung_rank:
+        return fmt::format("ended, since rank {} had made no call for {}", moment.subject,
+                           short_time(std::chrono::milliseconds(moment.number)));
+      case EventKind::behind:
+        if (moment.number == 0) return "saved, and had caught up with the clock";
+        return fmt::format("saved, {} behind the clock",
+                           short_time(std::chrono::milliseconds(moment.number)));
       case EventKind::evicted:
         return fmt::format("evicted: left out of map {}", epoch);
       case EventKind::no_majority:
@@ -108,6 +123,10 @@ class Listener {
   }
 
  private:
+  std::string ranks_from(const TimedEvent& moment) const {
+    return recording_.ranks().describe_ranks_from(node_id(moment.subject));
+  }
+
   const Recording& recording_;
   const Hosts& hosts_;
   std::set<std::uint64_t> lost_;

@@ -16,6 +16,7 @@
 #include "os/error_output.hpp"
 #include "os/kernel_counters.hpp"
 #include "runtime/node_config.hpp"
+#include "runtime/spare_notes.hpp"
 #include "runtime/termination.hpp"
 
 namespace gridcast::runtime {
@@ -223,6 +224,8 @@ void Driver::observe(const membership::Event& event) {
     if (side) links_.link_changed(*side, up);
   }
   if (event.kind == membership::EventKind::admitted) enter_run(event);
+  if (event.kind == membership::EventKind::moved)
+    note_move(settings_, static_cast<Wish>(event.detail));
   update_claims(event);
   recorder_.observe(event);
   strike(event.kind);
@@ -231,7 +234,8 @@ void Driver::observe(const membership::Event& event) {
 void Driver::update_claims(const membership::Event& event) {
   using enum membership::EventKind;
   if (event.kind == installed) connector_.claims().note_map(event.epoch);
-  if (event.kind == admitted || event.kind == evicted || event.kind == isolated)
+  if (event.kind == admitted || event.kind == evicted || event.kind == isolated ||
+      event.kind == moved)
     connector_.claims().note_membership(event.kind == admitted);
 }
 
@@ -385,11 +389,14 @@ bootstrap::AdminReply Driver::serve(const bootstrap::AdminRequest& request) {
   if (std::holds_alternative<bootstrap::LeaveNow>(request) && node_->status().leaving) {
     command(0, engine::NodeRequest::retire);
   }
+  if (std::holds_alternative<bootstrap::Retire>(request))
+    command(0, engine::NodeRequest::retire_in_next_save);
   config::SettingTexts job = config::grid_texts(settings_.first_map(), settings_.ranks_per_node);
   job["bandwidth"] = config::rate_text(settings_.speed.bytes_per_second);
   job["heartbeat"] = config::time_text(settings_.timeouts.heartbeat);
   job["suspicion-timeout"] = config::time_text(settings_.timeouts.suspicion);
   job["isolation-timeout"] = config::time_text(settings_.timeouts.isolation);
+  job["checkpoints"] = settings_.keeps_checkpoints ? "memory" : "none";
   if (run_ != config::RunId::none) job["rejoin"] = run_text(run_);
   return {.status = status(), .job = std::move(job)};
 }

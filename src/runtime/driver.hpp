@@ -65,6 +65,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   }
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
+  void end_node(const std::string& why) override { die_with_node(settings_, why); }
   void keep_in_touch() override;
   void plan_aside(std::function<void()> work, std::function<void()> hand_over) override {
     planning_.post(std::move(work), std::move(hand_over));

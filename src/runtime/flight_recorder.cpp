@@ -60,8 +60,12 @@ void FlightRecorder::observe(const membership::Event& event) {
   // A lost link may be all that this node ever sees of a fault that ends the job.
   const bool lost_link = event.kind == EventKind::link_down && event.epoch > Epoch{0};
   if (!leaving_ && (lost_link || event.kind == EventKind::link_distrusted)) save();
-  if (event.kind == EventKind::no_majority) save();
-  if (event.kind == EventKind::evicted || event.kind == EventKind::isolated) save_and_wait();
+  if (event.kind == EventKind::no_majority || event.kind == EventKind::slow_rank ||
+      event.kind == EventKind::behind)
+    save();
+  if (event.kind == EventKind::evicted || event.kind == EventKind::isolated ||
+      event.kind == EventKind::moved || event.kind == EventKind::hung_rank)
+    save_and_wait();
 }
 
 void FlightRecorder::save_new_map() {

@@ -212,6 +212,7 @@ void Links::impair(engine::Node& node, Direction direction) {
 }
 
 void Links::deliver(engine::Node& node) {
+  if (const auto share = std::exchange(new_port_share_, std::nullopt)) node.set_port_share(*share);
   for (const Direction direction : kDirections) {
     Side& side = sides_[index(direction)];
     impair(node, direction);
@@ -319,6 +320,10 @@ bool Links::apply(const bootstrap::SilentCut& cut) {
 }
 
 bool Links::apply(const config::Impairment& impairment) {
+  if (impairment.link == config::Impairment::port_of(settings_.node())) {
+    new_port_share_ = impairment.bandwidth / double{config::Impairment::kWhole};
+    return true;
+  }
   Side* const side = side_of(impairment.link);
   if (side == nullptr) return false;
   side->impairment = impairment;

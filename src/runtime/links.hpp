@@ -92,6 +92,7 @@ class Links {
   bootstrap::Connector& connector_;
   std::optional<transport::WindowTable> window_table_;
   std::array<Side, 4> sides_;
+  std::optional<double> new_port_share_;  // That the emulator has yet to be set to.
   std::vector<fabric::Packet> arrivals_;
   Time last_arrival_;  // Of anything sent.
   Time next_sample_;

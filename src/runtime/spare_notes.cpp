@@ -4,6 +4,13 @@
 
 namespace gridcast::runtime {
 
+void note_move(const config::Settings& settings, Wish why) {
+  using bootstrap::Mailbox;
+  Mailbox(settings.mailbox)
+      .leave(why == Wish::retire ? Mailbox::retired(settings.node())
+                                 : Mailbox::moved(settings.node()));
+}
+
 void SpareNotes::hear(const engine::Notice& notice) try {
   using bootstrap::Mailbox;
   if (const auto* const refused = std::get_if<engine::Refused>(&notice)) {

@@ -7,6 +7,9 @@
 
 namespace gridcast::runtime {
 
+// By the node, before any of its ranks hears of it.
+void note_move(const config::Settings& settings, Wish why);
+
 class SpareNotes {
  public:
   explicit SpareNotes(const config::Settings& settings)

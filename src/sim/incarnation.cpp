@@ -72,6 +72,8 @@ void Incarnation::set_link_speeds() {
   for (const Direction direction : kDirections) {
     core_->set_link_share(direction, context_.network.bandwidth_share(node_, direction));
   }
+  if (const auto slowed = context_.port_shares.find(node_); slowed != context_.port_shares.end())
+    core_->set_port_share(slowed->second);
 }
 
 std::optional<engine::Status> Incarnation::status() const {
@@ -191,6 +193,15 @@ void Incarnation::zero(std::span<std::byte> bytes) {
   auto* provenance = dynamic_cast<Provenance*>(context_.setup.memory);
   if (provenance && provenance->reserved(bytes.data())) return provenance->clear(bytes);
   std::ranges::fill(bytes, std::byte{});
+}
+
+client::ImageMemory& Incarnation::image_memory() {
+  return context_.setup.image_memory ? *context_.setup.image_memory : client::ImageMemory::real();
+}
+
+void Incarnation::end_node(const std::string& why) {
+  warn(why);
+  kill(Presence::refusing);
 }
 
 void Incarnation::exited(Rank rank, const std::optional<std::string>& exception) {

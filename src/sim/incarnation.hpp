@@ -22,6 +22,7 @@ struct SimContext {
   std::vector<Observer> observers;
   // By node. Empty on a grid that fits in the cache.
   std::vector<base::WorkingSet> working_sets;
+  std::map<NodeId, double> port_shares;  // Of emulated ports that have been slowed.
 
   std::size_t running_ranks = 0;
   Time last_progress = kStart;
@@ -54,6 +55,7 @@ class Incarnation final : public engine::Host,
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override;
   void warn(std::string_view text) override;
+  void end_node(const std::string& why) override;
   void plan_aside(std::function<void()> work, std::function<void()> hand_over) override;
 
   NodeId node() const override { return node_; }
@@ -62,6 +64,7 @@ class Incarnation final : public engine::Host,
   void attach() override;
   void command(engine::Slot slot, engine::Command command) override;
   void zero(std::span<std::byte> bytes) override;
+  client::ImageMemory& image_memory() override;
   void exited(Rank rank, const std::optional<std::string>& exception) override;
 
  private:

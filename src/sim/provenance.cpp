@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/invariant.hpp"
 #include "sim/random.hpp"
@@ -15,6 +16,8 @@ using fabric::Payload;
 
 constexpr std::size_t kArenaBytes = std::size_t{1} << 45U;
 constexpr std::size_t kGranuleBytes = 16 << 20;
+// As Run::inputs: the run is real bytes, which Run::order holds. No mark() is even.
+constexpr std::uint64_t kLiteral = 2;
 
 struct Story final : fabric::Block {
   Runs runs;
@@ -208,6 +211,27 @@ std::uint64_t Provenance::digest(std::span<const std::byte> bytes) const {
     digest = scramble(digest, run.size, run.inputs, run.offset, run.order);
   }
   return digest;
+}
+
+std::shared_ptr<std::byte[]> Provenance::allocate(std::size_t size) {
+  return {reserve(size).data(), [](std::byte* /*bytes*/) {}};
+}
+
+void Provenance::copy(std::span<const std::byte> from, std::byte* to) {
+  Runs copied = reserved(from.data()) ? runs(from) : Runs();
+  for (std::size_t at = 0; !reserved(from.data()) && at < from.size(); at += sizeof(Run::order)) {
+    Run& run = copied.emplace_back(Run{std::min(sizeof(Run::order), from.size() - at), kLiteral});
+    std::memcpy(&run.order, from.data() + at, run.size);
+  }
+  for (const Run& run : copied) {
+    if (reserved(to)) {
+      buffer(address_of(to)).write(address_of(to), run);
+    } else {
+      GRIDCAST_ASSERT(run.inputs == kLiteral);
+      std::memcpy(to, reinterpret_cast<const std::byte*>(&run.order) + run.offset, run.size);
+    }
+    to += run.size;
+  }
 }
 
 Payload Provenance::read(engine::Slot slot, Address address, std::size_t size) {

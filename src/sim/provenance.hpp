@@ -3,6 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "client/image_memory.hpp"
 #include "engine/memory.hpp"
 
 namespace gridcast::sim {
@@ -27,8 +28,8 @@ using Runs = boost::container::small_vector<Run, 1>;
 std::uint64_t mark(std::uint64_t name);
 
 // Buffers from anywhere but reserve() hold real bytes, as in LocalMemory. One call's buffers must
-// be of one kind, and reserved ones must not overlap, since nothing can copy them.
-class Provenance final : public engine::LocalMemory {
+// be of one kind, and reserved ones must not overlap, since the engine cannot copy them.
+class Provenance final : public engine::LocalMemory, public client::ImageMemory {
  public:
   Provenance();
   Provenance(const Provenance&) = delete;
@@ -46,6 +47,10 @@ class Provenance final : public engine::LocalMemory {
   bool holds(std::span<const std::byte> bytes, std::uint64_t inputs, std::size_t offset) const;
   // Equal for two stretches that would hold the same bits.
   std::uint64_t digest(std::span<const std::byte> bytes) const;
+
+  // Saved state is reserved. The few real bytes that are copied into it can be copied out again.
+  std::shared_ptr<std::byte[]> allocate(std::size_t size) override;
+  void copy(std::span<const std::byte> from, std::byte* to) override;
 
   fabric::Payload read(engine::Slot slot, engine::Address address, std::size_t size) override;
   void write(engine::Slot slot, engine::Address address, const fabric::Payload& payload) override;

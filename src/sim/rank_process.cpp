@@ -26,6 +26,7 @@ class RankProcess::Line final : public client::Endpoint {
   }
   bool hosts_node() const override { return process_.slot_ == 0; }
   void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
+  client::ImageMemory& image_memory() override { return process_.home_.image_memory(); }
   bool abandoned() const override { return process_.home_.killed(); }
 
  private:

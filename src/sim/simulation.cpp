@@ -191,7 +191,16 @@ void Simulation::slow(Link link, double share) {
 
 void Simulation::slow_port(NodeId node, double inward, double outward) {
   GRIDCAST_ASSERT(inward > 0 && outward > 0);
-  world_->context.network.set_port_shares(node, inward, outward);
+  if (!world_->context.setup.emulated)
+    return world_->context.network.set_port_shares(node, inward, outward);
+  GRIDCAST_ASSERT(inward == outward);
+  world_->context.port_shares[node] = inward;
+  if (const auto& slowed = world_->nodes[index(node)]) slowed->set_link_speeds();
+}
+
+void Simulation::retire(NodeId node) {
+  if (const auto& present = world_->nodes[index(node)])
+    present->command(0, engine::NodeRequest::retire_in_next_save);
 }
 
 void Simulation::stall(Link link, Duration duration) {

@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 
+#include "client/image_memory.hpp"
 #include "engine/node.hpp"
 #include "gridcast/gridcast.hpp"
 #include "sim/noise.hpp"
@@ -51,6 +52,7 @@ struct Setup {
   // The job counts as hung once no call has finished on any rank for this long.
   Duration patience = std::chrono::seconds(200);
   engine::Memory* memory = nullptr;             // Real bytes unless given.
+  client::ImageMemory* image_memory = nullptr;  // Likewise, for saved state.
   std::function<void(fabric::Packet&)> tamper;  // May change each packet as it is sent.
   std::function<void(std::string_view)> warn;   // Takes the warnings for the job's log.
 
@@ -119,9 +121,11 @@ class Simulation {
   void corrupt(Link link, double share);
   // Leaves a link this share of its bandwidth, both ways.
   void slow(Link link, double share);
-  // Does so to a node's port, in and out. Only with emulation off.
+  // Does so to a node's port, in and out. Only with emulation off can those differ.
   void slow_port(NodeId node, double share) { slow_port(node, share, share); }
   void slow_port(NodeId node, double inward, double outward);
+  // As `gridcast retire` does.
+  void retire(NodeId node);
   // Holds back all that the link carries until the time is over, and loses nothing, as TCP may.
   void stall(Link link, Duration duration);
   // Does so only to the present connection, and only from the first node to the second.

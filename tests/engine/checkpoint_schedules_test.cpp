@@ -1,5 +1,5 @@
-// Seeded schedules of deaths, against a model that keeps checkpoints. CHECKPOINT_SEEDS=FIRST-END in
-// the environment runs other seeds than the suite's.
+// Seeded schedules of deaths, repairs and retirements, against a model that keeps checkpoints.
+// CHECKPOINT_SEEDS=FIRST-END in the environment runs other seeds than the suite's.
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -64,6 +64,7 @@ class Trial {
     return witness_.results;
   }
   std::size_t restores() const { return witness_.restored.size(); }
+  std::size_t moves() const { return moves_; }
 
  private:
   sim::Setup drawn_setup(std::uint64_t seed) {
@@ -94,7 +95,10 @@ class Trial {
   }
 
   void on(NodeId node, const membership::Event& event) {
-    if (event.kind != trigger_ || --countdown_ != 0) return;
+    if (event.kind == EventKind::moved) ++moves_;
+    const bool is_aimed_at_a_move = event.kind == EventKind::moved && random_.percent(40);
+    if (is_aimed_at_a_move) node = random_.pick(setup_.first_map.live_nodes());
+    if (!is_aimed_at_a_move && (event.kind != trigger_ || --countdown_ != 0)) return;
     // A rank that dies once others have finished cannot be restored.
     if (faults_left_ == 0 || furthest_step_ >= kSteps - 2) return;
     const Shape& shape = setup_.first_map.shape();
@@ -111,6 +115,8 @@ class Trial {
             (extent == 2 && !setup_.placement.separates(other, node)))
           strike(other, extent == 3 || extent == 4 ? extent : 0);
       }
+      if (setup_.first_map.holders().has_spares() && random_.percent(30))
+        simulation_.after(random_.up_to(3s), [this, due = random_.pick(all)] { retire(due); });
       --faults_left_;
       is_damaged_ = true;
       last_fault_ = simulation_.now();
@@ -129,6 +135,12 @@ class Trial {
       struck_.erase(node);
       if (how != 3) restart(node);
     });
+  }
+
+  // An idle spare would go at once, with no process to ask for its repair.
+  void retire(NodeId node) {
+    const auto status = simulation_.status(node);
+    if (status && !status->communicators.empty()) simulation_.retire(node);
   }
 
   void restart(NodeId node) {
@@ -189,7 +201,10 @@ class Trial {
   }
 
   Outcome noted_save(const Communicator& world, int step, const Outcome& outcome) {
-    if (outcome && witness_.confirmed.emplace(outcome.sequence(), step).second) note_whole();
+    const bool has_moved_ranks =
+        outcome.error() == Error::restore_needed && !outcome.left().empty();
+    if ((outcome || has_moved_ranks) && witness_.confirmed.emplace(outcome.sequence(), step).second)
+      note_whole();
     return noted(world, outcome);
   }
 
@@ -280,6 +295,7 @@ class Trial {
   int furthest_step_ = 0;
   EventKind trigger_{};
   int countdown_ = 0;
+  std::size_t moves_ = 0;
   std::set<NodeId> struck_;
   Witness witness_;
   sim::Simulation simulation_;
@@ -290,13 +306,16 @@ TEST(CheckpointSchedules, EndWithTheBitsOfAnUndisturbedRun) {
   const std::string seeds = given != nullptr ? given : "0-25";
   const std::uint64_t end = std::stoull(seeds.substr(seeds.find('-') + 1));
   std::size_t restores = 0;
+  std::size_t moves = 0;
   for (std::uint64_t seed = std::stoull(seeds); seed < end; ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
     Trial disturbed(seed, 8);
     EXPECT_TRUE(disturbed.results() == Trial(seed, 0).results());
     restores += disturbed.restores();
+    moves += disturbed.moves();
   }
-  std::cout << restores << " restores\n";
+  std::cout << restores << " restores, " << moves << " moves\n";
+  EXPECT_GT(moves, 0U);
   EXPECT_GT(restores, 0U);
 }
 

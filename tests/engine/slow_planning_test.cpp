@@ -28,7 +28,7 @@ struct SlowPlanning : testing::Test {
         EXPECT_EQ(std::ranges::count(ones, 16.0), std::ssize(ones));
       }
       if (world.rank() == 0) summed_after = process.now() - sim::kStart;
-      process.sleep(summed_after);  // For predictions.
+      process.sleep(process.now() - sim::kStart);  // For predictions.
       EXPECT_TRUE(world.barrier());
       expect_no_conflict(world);
       if (world.rank() == 0) counted = world.statistics();

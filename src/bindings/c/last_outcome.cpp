@@ -48,6 +48,7 @@ gridcast_status status_of(Error error) {
   if (error == Error::refused) return GRIDCAST_REFUSED;
   if (error == Error::restore_needed) return GRIDCAST_RESTORE_NEEDED;
   if (error == Error::no_checkpoint) return GRIDCAST_NO_CHECKPOINT;
+  if (error == Error::moved) return GRIDCAST_MOVED;
   return gridcast_status(error);
 }
 

@@ -28,7 +28,7 @@ module gridcast
     gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
     gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
   public :: gridcast_state, gridcast_save, gridcast_restore, gridcast_restore_needed, &
-    gridcast_no_checkpoint
+    gridcast_no_checkpoint, gridcast_moved
   public :: gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
   ! The last index of a halo's buffers.

@@ -7,7 +7,7 @@ module gridcast_c
     enumerator :: gridcast_ok = 0, gridcast_membership_changed, gridcast_root_gone, &
       gridcast_mismatch, gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, &
       gridcast_pending, gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error, &
-      gridcast_refused, gridcast_restore_needed, gridcast_no_checkpoint
+      gridcast_refused, gridcast_restore_needed, gridcast_no_checkpoint, gridcast_moved
   end enum
   enum, bind(c)
     enumerator :: gridcast_broadcast = 0, gridcast_scatter, gridcast_gather, gridcast_allgather, &

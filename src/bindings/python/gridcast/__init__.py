@@ -11,11 +11,11 @@ docs/api.md is the guide.
 from ._native import Grid, JoinError, Outcome
 from .communicator import EAST, NORTH, SOUTH, WEST, Communicator, Request, abort, join
 from .failures import (DeadlineMissed, Evicted, Failure, Isolated, MembershipChanged, Mismatch,
-                       NoCheckpoint, Refused, RestoreNeeded, RootGone)
+                       Moved, NoCheckpoint, Refused, RestoreNeeded, RootGone)
 from .patterns import Pattern
 
 __all__ = [
     "join", "abort", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
     "JoinError", "Failure", "MembershipChanged", "RootGone", "Mismatch", "DeadlineMissed",
-    "Refused", "Evicted", "Isolated", "Pattern", "RestoreNeeded", "NoCheckpoint",
+    "Refused", "Evicted", "Isolated", "Pattern", "RestoreNeeded", "NoCheckpoint", "Moved",
 ]

@@ -45,6 +45,10 @@ class Isolated(Evicted):
     """This node left the map by itself, after `isolation_timeout` without a majority."""
 
 
+class Moved(Evicted):
+    """In a save, this process's rank went to another node. The process should end."""
+
+
 _BY_ERROR = {
     "membership_changed": MembershipChanged,
     "root_gone": RootGone,
@@ -55,6 +59,7 @@ _BY_ERROR = {
     "no_checkpoint": NoCheckpoint,
     "evicted": Evicted,
     "isolated": Isolated,
+    "moved": Moved,
 }
 
 

@@ -1,0 +1,188 @@
+// The subcommands that take a node out of a running job, and bring it back.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "bootstrap/mailbox.hpp"
+#include "cli/commands.hpp"
+#include "cli/running_job.hpp"
+#include "launch/job_locator.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct RepairOptions : RunningJob {
+  std::string nodes;
+  bool waits = false;
+};
+
+// The job as it is now, and the nodes that the command line names.
+struct Survey {
+  explicit Survey(RepairOptions& given) : options(given) {
+    locate(given);
+    addresses = config::read_addresses(options.addresses);
+    replies = ask_all(options, addresses);
+    job = settings_told(options, replies);
+    const std::vector<std::string> hosts = config::host_names(addresses);
+    for (std::size_t node = 0; node < hosts.size(); ++node) {
+      if (hosts[node] == options.nodes) nodes.push_back(node_id(node));
+    }
+    if (nodes.empty()) nodes = config::parse_nodes(options.nodes, job.shape);
+    if (nodes.empty() || addresses.size() != job.shape.size())
+      throw std::invalid_argument(
+          "name some of the job's nodes, such as 5,77, or one of its hosts");
+  }
+
+  const bootstrap::AdminReply& reply(NodeId node) const { return replies.at(index(node)); }
+  Replies ask(const std::vector<NodeId>& whom, const bootstrap::AdminRequest& request) const {
+    std::vector<bootstrap::AdminQuestion> questions;
+    for (const NodeId node : whom) questions.push_back({node, request});
+    return bootstrap::ask_nodes(addresses, config::Key::read(options.key_file), questions,
+                                options.patience, options.job);
+  }
+
+  const RepairOptions& options;
+  std::vector<config::NodeAddress> addresses;
+  Replies replies;
+  config::Settings job;
+  std::vector<NodeId> nodes;
+};
+
+bool is_member(const bootstrap::AdminReply& reply) { return reply.status && reply.status->member; }
+
+bool has_ended(const bootstrap::AdminReply& reply) {
+  return reply.problem == std::make_error_code(std::errc::connection_refused).message();
+}
+
+Map map_of(const engine::Status& status, Map first) {
+  for (const NodeId node : first.dead_nodes()) first.set_live(node, true);
+  for (const NodeId node : status.dead) first.set_live(node, false);
+  for (const Link& link : status.cuts) first.cut(link);
+  first.set_holders(Holders(first.holders().spares(), status.moves));
+  return first;
+}
+
+// Throws unless all of them can go. Returns what will happen.
+std::string plan_retirement(const Survey& survey) {
+  if (!survey.job.spares.has_spares())
+    throw std::invalid_argument("this job has no `spares`, so no node can take another's ranks");
+  for (const NodeId node : survey.nodes) {
+    if (is_member(survey.reply(node))) continue;
+    throw std::runtime_error(
+        fmt::format("node {} is not in the job ({}), so none was retired", index(node),
+                    survey.reply(node).status ? "it has no vote" : survey.reply(node).problem));
+  }
+  Map map = map_of(*survey.reply(survey.nodes.front()).status, survey.job.first_map());
+  const RankTable ranks(map, survey.job.ranks_per_node);
+  // Each takes a spare, or is one. So does each that was told before.
+  std::set<NodeId> going(survey.nodes.begin(), survey.nodes.end());
+  for (const bootstrap::AdminReply& reply : survey.replies) {
+    if (is_member(reply) && reply.status->wish == Wish::retire) going.insert(reply.status->node);
+  }
+  if (const std::size_t left = map.idle_nodes().size(); going.size() > left) {
+    throw std::runtime_error(
+        fmt::format("{} would retire, but the job has {} left, so none was told to",
+                    observe::counted(going.size(), "node"), observe::counted(left, "spare")));
+  }
+  std::string news;
+  for (const NodeId node : survey.nodes) {
+    const std::optional<NodeId> home = map.holders().home_held_by(node);
+    if (home && !survey.job.keeps_checkpoints) {
+      throw std::invalid_argument(fmt::format(
+          "node {} can give up its ranks only in a save, and this job keeps no `checkpoints`",
+          index(node)));
+    }
+    news += home ? fmt::format("Node {} gives up {} in the next blocking save.\n", index(node),
+                               ranks.describe_ranks_from(*home))
+                 : fmt::format("Node {} is an idle spare, and goes at once.\n", index(node));
+  }
+  for (const NodeId node : going) map.set_live(node, false);
+  if (!map.connected() || map.live_count() < 2) {
+    throw std::runtime_error(
+        "the nodes that are left would not be a connected majority, so none was retired");
+  }
+  return news;
+}
+
+int retire(RepairOptions& options) {
+  const Survey survey(options);
+  const std::string news = plan_retirement(survey);
+  const Replies told = survey.ask(survey.nodes, bootstrap::Retire{});
+  for (std::size_t at = 0; at < told.size(); ++at) {
+    if (told[at].status) continue;
+    throw std::runtime_error(fmt::format("node {} may not have heard ({}): try again",
+                                         index(survey.nodes[at]), told[at].problem));
+  }
+  fmt::print("{}", news);
+  std::fflush(stdout);
+  if (!options.waits) return 0;
+  for (std::vector<NodeId> left = survey.nodes; !left.empty(); std::this_thread::sleep_for(200ms)) {
+    const Replies replies = survey.ask(left, bootstrap::AskStatus{});
+    std::vector<NodeId> still_in;
+    for (std::size_t at = 0; at < left.size(); ++at) {
+      const bootstrap::AdminReply& reply = replies[at];
+      // One that has crashed and been restarted has forgotten.
+      if (is_member(reply) && reply.status->wish != Wish::retire)
+        survey.ask({left[at]}, bootstrap::Retire{});
+      if (!has_ended(reply)) still_in.push_back(left[at]);
+    }
+    left = std::move(still_in);
+  }
+  fmt::print("No process of {} runs any longer.\n", observe::listed_nodes(survey.nodes));
+  return 0;
+}
+
+int restart(RepairOptions& options) {
+  const Survey survey(options);
+  const bootstrap::Mailbox launcher(launch::read_directions(options.addresses).mailbox);
+  if (launcher.run() == config::RunId::none)
+    throw std::invalid_argument("no launcher of this job runs here, so start the node as before");
+  for (const NodeId node : survey.nodes) {
+    if (!has_ended(survey.reply(node)))
+      throw std::runtime_error(
+          fmt::format("node {} has not ended, so none was restarted", index(node)));
+  }
+  for (const NodeId node : survey.nodes) launcher.leave(bootstrap::Mailbox::restart(node));
+  const auto is_unheard = [&](NodeId node) {
+    return launcher.read(bootstrap::Mailbox::restart(node)).has_value();
+  };
+  const Time latest = std::chrono::steady_clock::now() + 5s + options.patience;
+  while (std::ranges::any_of(survey.nodes, is_unheard) && std::chrono::steady_clock::now() < latest)
+    std::this_thread::sleep_for(50ms);
+  std::vector<NodeId> unheard;
+  for (const NodeId node : survey.nodes) {
+    if (launcher.take(bootstrap::Mailbox::restart(node))) unheard.push_back(node);
+  }
+  if (!unheard.empty()) {
+    throw std::runtime_error(fmt::format(
+        "the launcher here has not restarted {}: it is another machine's, or the job is ending",
+        observe::listed_nodes(unheard)));
+  }
+  fmt::print("Restarted {}.\n", observe::listed_nodes(survey.nodes));
+  return 0;
+}
+
+std::shared_ptr<RepairOptions> add_repair_options(CLI::App& command) {
+  const auto options = std::make_shared<RepairOptions>();
+  command.add_option("nodes", options->nodes, "Such as 5,77, or a host for all its nodes.")
+      ->required();
+  add_running_job(command, *options);
+  return options;
+}
+
+}  // namespace
+
+Action define_retire(CLI::App& command) {
+  const auto options = add_repair_options(command);
+  command.add_flag("--wait", options->waits, "Return only once the nodes have ended.");
+  return [options] { return retire(*options); };
+}
+
+Action define_restart(CLI::App& command) {
+  return [options = add_repair_options(command)] { return restart(*options); };
+}
+
+}  // namespace gridcast::cli

@@ -1,0 +1,115 @@
+// How a blocking save moves living ranks: home to a repaired node, or off one that retires.
+//
+// A move is a departure. The node ends its incarnation, and its ranks are taken over and restored
+// as after a death. So agreement has no part of its own, and a process keeps one rank for life.
+// Once the checkpoint is confirmed, and only if a node has wished to go, the save goes on:
+//
+//   movers   broadcast  rank 0 chooses the nodes that go, by its map (grid/movers.hpp)
+//   entrust  exchange   each image that a mover holds is copied to a stand-in, by its other holder
+//   move     barrier    the movers' nodes leave instead, so this fails with `restore_needed`.
+//                       It succeeds if all of them have declined.
+//
+// Invariants, which tests/model/checkpoints.pml checks with -DMOVES:
+//
+// 1. A node goes only once `entrust` has succeeded. So every image is still on two nodes, and the
+//    checkpoint outlives a death during the move.
+// 2. A third copy is dropped with its checkpoint, or once a restore has remade the second.
+// 3. Every rank goes on from restore(), as the newcomer must. None returns from the save to a place
+//    in its program that the newcomer will not pass.
+#include <algorithm>
+
+#include "client/checkpoint_steps.hpp"
+
+namespace gridcast::client {
+
+RankTable Steps::present_ranks() const {
+  const RankTable& homes = handle_.identity().homes;
+  return {homes.shape(), homes.per_node(), Holders(homes.holders().spares(), era_->moves)};
+}
+
+Wish Steps::own_wish() {
+  const RankTable& homes = handle_.identity().homes;
+  const bool speaks = whole_ == Collective::save && homes.holders().has_spares() &&
+                      homes.slot(self_) == 0 && !session_.out_of_reach();
+  return speaks ? session_.counters().wish : Wish::stay;
+}
+
+// The checkpoint is confirmed, so a step that fails only puts the move off until the next save.
+Outcome Steps::hand_over(const std::vector<Wish>& wishes, Outcome saved) {
+  if (std::ranges::count(wishes, Wish::stay) == ranks_) return saved;
+  store_.catch_up(handle_.identity().incarnation);
+  std::vector<NodeId> movers;
+  if (!choose_movers(wishes, movers) || movers.empty() || !entrust(movers)) return saved;
+
+  const RankTable ranks = present_ranks();
+  const auto moves = [&](Rank rank) {
+    return std::ranges::binary_search(movers, ranks.holder(rank));
+  };
+  if (moves(self_) && ranks.slot(self_) == 0) session_.hand_over();
+  Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
+  Outcome outcome = request.wait();
+  if (needs_rejoin(outcome.peek())) return outcome;
+  if (outcome.error() != Error::restore_needed) return saved;
+  const auto report = std::make_shared<OutcomeData>(Access::pending(request).report);
+  for (Rank rank = 0; rank < ranks_; ++rank) {
+    if (moves(rank)) report->left.push_back(rank);
+  }
+  return Access::outcome(report);
+}
+
+Outcome Steps::choose_movers(const std::vector<Wish>& wishes, std::vector<NodeId>& movers) {
+  std::vector<std::byte> goes;  // By node.
+  Outcome outcome =
+      step("movers", [&](PendingCall& /*pending*/) {
+        const RankTable ranks = present_ranks();
+        goes.resize(ranks.shape().size());
+        movers.reserve(goes.size());
+        if (self_ == 0) {
+          const engine::NodeCounters known = session_.counters();
+          Map map(ranks.shape());
+          map.set_holders(ranks.holders());
+          for (const NodeId node : known.dead) map.set_live(node, false);
+          for (const Link& link : known.cuts) map.cut(link);
+          for (const NodeId node : gridcast::choose_movers(map, ranks, wishes, partners()))
+            goes[index(node)] = std::byte{1};
+        }
+        return Call{.collective = Collective::broadcast, .input = goes, .output = goes};
+      }).wait();
+  for (std::size_t node = 0; node < goes.size(); ++node) {
+    if (goes[node] != std::byte{}) movers.push_back(node_id(node));
+  }
+  return outcome;
+}
+
+// The draft is not in use, so this needs no memory beyond a save's.
+Outcome Steps::entrust(const std::vector<NodeId>& movers) {
+  CheckpointShare& draft = store_.draft;
+  const auto spell = [&](PendingCall& /*pending*/) {
+    std::vector<ThirdCopy> copies =
+        choose_stand_ins(present_ranks(), Placement(era_->machines), partners(), movers);
+    pattern_.name = pattern_name(pattern_name("entrust", copies).c_str(), store_.sizes);
+    std::vector<PeerCount> coming;
+    std::vector<PeerCount> going;
+    std::ranges::sort(copies, {}, [](const ThirdCopy& it) { return std::pair(it.to, it.of); });
+    for (const ThirdCopy& copy : copies) {
+      const std::size_t size = store_.sizes[copy.of];
+      if (copy.to == self_) pattern_.receives.push_back({copy.from, size});
+      if (copy.to == self_) coming.push_back({copy.of, size});
+      if (copy.from == self_) pattern_.sends.push_back({copy.to, size});
+      if (copy.from == self_) going.push_back({copy.of, size});
+    }
+    if (!coming.empty()) draft.own.make_room_for(coming, memory_);
+    if (!going.empty()) draft.copies.make_room_for(going, memory_);
+    for (const auto& [rank, size] : going) {
+      const Images& held = rank == self_ ? store_.confirmed.own : store_.confirmed.copies;
+      memory_.copy(held.of(rank), draft.copies.of(rank).data());
+    }
+    return exchange(going.empty() ? std::span<std::byte>() : draft.copies.bytes(),
+                    coming.empty() ? std::span<std::byte>() : draft.own.bytes());
+  };
+  Outcome outcome = step("entrust", spell).wait();
+  if (!failed(outcome) && !pattern_.receives.empty()) std::swap(store_.confirmed.escrow, draft.own);
+  return outcome;
+}
+
+}  // namespace gridcast::client

@@ -1,0 +1,23 @@
+#include "client/image_memory.hpp"
+
+#include "fabric/payload.hpp"
+#include "os/huge_pages.hpp"
+
+namespace gridcast::client {
+
+ImageMemory& ImageMemory::real() {
+  static auto* const memory = new ImageMemory;  // A rank may save while it exits.
+  return *memory;
+}
+
+std::shared_ptr<std::byte[]> ImageMemory::allocate(std::size_t size) {
+  std::shared_ptr<std::byte[]> bytes = std::make_unique_for_overwrite<std::byte[]>(size);
+  os::prefer_huge_pages({bytes.get(), size});
+  return bytes;
+}
+
+void ImageMemory::copy(std::span<const std::byte> from, std::byte* to) {
+  fabric::copy_bytes(from, to);
+}
+
+}  // namespace gridcast::client

@@ -1,0 +1,18 @@
+// Where saved state lies. A simulation may put provenance in place of real bytes.
+#pragma once
+
+#include <memory>
+#include <span>
+
+namespace gridcast::client {
+
+class ImageMemory {
+ public:
+  static ImageMemory& real();
+
+  virtual ~ImageMemory() = default;
+  virtual std::shared_ptr<std::byte[]> allocate(std::size_t size);
+  virtual void copy(std::span<const std::byte> from, std::byte* to);
+};
+
+}  // namespace gridcast::client

@@ -1,0 +1,133 @@
+#include "engine/straggler_watch.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace gridcast::engine {
+namespace {
+
+using membership::EventKind;
+using membership::Timeouts;
+using membership::Waiting;
+using namespace std::chrono_literals;
+
+constexpr double kMemory = 8;  // In seconds. So one pause within the suspicion timeout is forgiven.
+constexpr double kLeastObserved = 4;
+constexpr Duration kBetweenWords = 1s;
+constexpr Duration kBetweenWarnings = 10min;
+constexpr std::uint8_t kSlowPercent = 50;
+
+double seconds(std::chrono::duration<double> time) { return time.count(); }
+
+// What half of the peers reach.
+template <class Order>
+Waiting middle(std::vector<Waiting> peers, Order order) {
+  std::ranges::sort(peers, order);
+  return peers[(peers.size() - 1) / 2];
+}
+
+}  // namespace
+
+std::optional<Waiting> StragglerWatch::sample(const Sample& sample, Time now) {
+  const Duration passed = now - std::exchange(sampled_at_, now);
+  const Duration stalled = std::min(std::exchange(stalled_, {}), passed);
+  if (!sample.map.holders().home_held_by(config_.node)) return std::nullopt;
+  if (habits_.empty()) {
+    habits_.assign(config_.ranks_per_node, {.seen_calling = now, .seen_away = now});
+    return std::nullopt;
+  }
+  const bool has_failed = std::exchange(failures_, sample.failures) != sample.failures;
+  if (std::exchange(successes_, sample.successes) != sample.successes || has_failed)
+    outcome_at_ = now;
+  // A program may take any time to set itself up before its first call.
+  const double weight = successes_ == 0 ? 0 : seconds(std::min<Duration>(passed, 1s));
+  // Members may have changed, and a newcomer is not to blame for the waits before it came.
+  const double kept = has_failed ? 0 : std::exp(-weight / kMemory);
+  observed_ = kept * observed_ + weight;
+  for (Slot slot = 0; slot < habits_.size(); ++slot) {
+    Habit& habit = habits_[slot];
+    const Doing doing = sample.doing(slot);
+    const bool is_away = doing == Doing::computing;
+    habit.away = kept * habit.away + weight * (is_away ? 1 : seconds(stalled) / seconds(passed));
+    (is_away ? habit.seen_away : habit.seen_calling) = now;
+    habit.is_leaving = doing == Doing::leaving;
+    // It cannot have hung for the time in which it was stopped with its node.
+    if (is_away && stalled > kBetweenWords) habit.seen_calling += stalled;
+  }
+  if (now - judged_at_ < kBetweenWords) return std::nullopt;
+  judged_at_ = now;
+  judge(sample, now);
+  return own_word(std::nullopt, now);
+}
+
+std::optional<Waiting> StragglerWatch::own_word(std::optional<Slot> but, Time now) const {
+  Waiting word{.percent_away = 100};
+  for (Slot slot = 0; slot < habits_.size(); ++slot) {
+    const Habit& habit = habits_[slot];
+    if (slot == but || habit.is_leaving) continue;
+    if (observed_ >= kLeastObserved) {
+      word.percent_away = std::min(
+          word.percent_away, static_cast<std::uint8_t>(std::lround(100 * habit.away / observed_)));
+    }
+    word.stuck_for = std::max(word.stuck_for, now - std::max(habit.seen_away, outcome_at_));
+  }
+  const Timeouts& timeouts = config_.timeouts;
+  const double least_lost = std::min(kSlowPercent / 100.0, 1 - timeouts.retire_below);
+  const bool may_blame = word.percent_away <= 100 * (1 - least_lost) ||
+                         (timeouts.hang && word.stuck_for >= *timeouts.hang);
+  return may_blame ? std::optional(word) : std::nullopt;
+}
+
+void StragglerWatch::judge(const Sample& sample, Time now) {
+  constexpr Waiting kBusy{.percent_away = 100};
+  std::vector<Waiting> neighbours;
+  for (const Direction side : kDirections) {
+    const std::optional<NodeId> node = sample.map.across(config_.node, side);
+    if (!node || !sample.map.holders().home_held_by(*node)) continue;
+    const std::optional<Heard>& heard = heard_[index(side)];
+    neighbours.push_back(heard && now - heard->at < 3 * kBetweenWords ? heard->word : kBusy);
+  }
+  const RankTable ranks = config_.ranks_on(sample.map);
+  slowest_.reset();
+  for (Slot slot = 0; slot < habits_.size(); ++slot) {
+    std::vector<Waiting> peers = neighbours;
+    if (habits_.size() > 1) peers.push_back(own_word(slot, now).value_or(kBusy));
+    if (peers.empty() || habits_[slot].is_leaving) continue;
+    const Rank rank = ranks.rank_of({config_.node, slot}).value();
+    const auto by_stuck = [](auto& one, auto& other) { return one.stuck_for > other.stuck_for; };
+    const Duration hung_for =
+        std::min(now - habits_[slot].seen_calling, middle(peers, by_stuck).stuck_for);
+    if (config_.timeouts.hang && hung_for >= *config_.timeouts.hang) {
+      host_.observe({EventKind::hung_rank, sample.epoch, static_cast<std::uint64_t>(rank),
+                     static_cast<std::uint64_t>(hung_for / 1ms)});
+      return host_.end_node(fmt::format(
+          "rank {} has made no call for {:.3g} s while the others waited, which is over "
+          "`rank-timeout`",
+          rank, seconds(hung_for)));
+    }
+    if (observed_ < kLeastObserved) continue;
+    const auto by_away = [](auto& one, auto& other) {
+      return one.percent_away < other.percent_away;
+    };
+    const long lost =
+        std::lround(100 * habits_[slot].away / observed_) - middle(peers, by_away).percent_away;
+    if (lost > (slowest_ ? slowest_->percent_lost : 0))
+      slowest_ = {rank, static_cast<std::uint8_t>(lost)};
+  }
+  const std::optional<Status::SlowRank> slow = slow_rank();
+  if (!slow || (warned_at_ && now - *warned_at_ < kBetweenWarnings)) return;
+  warned_at_ = now;
+  host_.observe({EventKind::slow_rank, sample.epoch, static_cast<std::uint64_t>(slow->rank),
+                 slow->percent_lost});
+  host_.warn(
+      fmt::format("rank {} is slow or hung: the others have lately waited for it {}% of the time",
+                  slow->rank, slow->percent_lost));
+}
+
+std::optional<Status::SlowRank> StragglerWatch::slow_rank() const {
+  return slowest_ && slowest_->percent_lost >= kSlowPercent ? slowest_ : std::nullopt;
+}
+
+}  // namespace gridcast::engine

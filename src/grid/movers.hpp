@@ -1,0 +1,43 @@
+// Which nodes give up their ranks in a save, and who keeps what they held of the checkpoint
+// meanwhile. client/hand_over.cpp has the steps.
+#pragma once
+
+#include <span>
+
+#include "grid/placement.hpp"
+#include "grid/rank_table.hpp"
+
+namespace gridcast {
+
+enum class Wish : std::uint8_t {
+  stay,
+  go_home,  // Its ranks' home is idle. The node is then restarted as a spare.
+  retire,   // It then stays out until somebody restarts it.
+};
+
+// Whether the job goes on without this node: the rest are connected and a majority, and an idle one
+// is there for any ranks that it holds.
+bool can_do_without(const Map& map, NodeId node);
+
+// Ascending. `wishes` and `partners` are by rank, and a node's wish is that of its first. Those
+// that retire come first. The rest wait for a later save if they would
+//
+// - find no spare, or their home taken,
+// - part the map, or make the movers over a quarter of it, or
+// - take both copies of an image away.
+std::vector<NodeId> choose_movers(Map map, const RankTable& ranks, std::span<const Wish> wishes,
+                                  std::span<const Rank> partners);
+
+struct ThirdCopy {
+  Rank of = 0;
+  Rank from = 0;  // Of the image's two holders, the one that stays.
+  Rank to = 0;
+};
+
+// One for each image that a mover holds. Its stand-in is the nearest node that stays and shares no
+// row, column or machine with the sender, or else shares least. Ascending by ThirdCopy::of.
+std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const Placement& placement,
+                                        std::span<const Rank> partners,
+                                        std::span<const NodeId> movers);
+
+}  // namespace gridcast

@@ -1,0 +1,241 @@
+// Ranks that go home, nodes that retire, and ranks that are slow or hung.
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <set>
+
+#include "simulated_job.hpp"
+
+namespace gridcast {
+namespace {
+
+using namespace std::chrono_literals;
+using membership::EventKind;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+sim::Setup with_spares(Shape shape = {4, 4}, std::optional<std::size_t> only = {}) {
+  sim::Setup setup{.first_map = Map(shape), .keeps_checkpoints = true};
+  std::vector<NodeId> spares(only ? 1 : 0, node_id(only.value_or(0)));
+  for (int row = 0; row < shape.rows && !only; ++row)
+    spares.push_back(shape.node(row, shape.columns - 1));
+  setup.first_map.set_holders(Holders(spares));
+  return setup;
+}
+
+// Forty timesteps of a second, of which every fourth is saved. It restarts nodes as a launcher
+// does.
+class Job {
+ public:
+  explicit Job(sim::Setup setup = with_spares())
+      : simulation(logged(std::move(setup)), [this](sim::Process& process) { play(process); }) {
+    simulation.observe([this](NodeId node, const membership::Event& event) {
+      if (event.kind == EventKind::moved) moves.emplace_back(index(node), Wish(event.detail));
+    });
+  }
+
+  Job& run() {
+    EXPECT_EQ(simulation.run(), std::nullopt);
+    return *this;
+  }
+
+  std::function<Duration(NodeId, Rank, int step)> work = [](auto...) { return 1s; };
+  std::size_t doubles = 1000;
+  std::vector<std::string> log;
+  std::vector<std::pair<std::size_t, Wish>> moves;
+  std::map<Rank, std::size_t> last_holder;
+  std::map<Rank, double> results;
+  std::vector<int> restored;  // On rank 0.
+  int timesteps = 0;          // Likewise, with those that were computed again.
+  std::set<std::string> failures;
+  sim::Simulation simulation;
+
+ private:
+  sim::Setup logged(sim::Setup setup) {
+    setup.warn = [this](std::string_view line) { log.emplace_back(line); };
+    return setup;
+  }
+
+  void play(sim::Process& process) {
+    const NodeId node = process.id().node;
+    Communicator world = process.join();
+    int step = 0;
+    std::vector<double> field(doubles, std::sqrt(world.rank() + 2.0));
+    std::vector<double> sum(doubles);
+    const RankState state{{"step", step}, {"field", field}};
+    Outcome outcome = world.rejoined() ? world.restore(state) : world.save(state);
+    for (;;) {
+      if (outcome && outcome.collective() == Collective::restore && world.rank() == 0)
+        restored.push_back(step);
+      while (outcome && step < 40) {
+        process.sleep(work(node, world.rank(), step));
+        timesteps += world.rank() == 0 ? 1 : 0;
+        outcome = world.allreduce(field, sum, Op::sum);
+        field.back() = std::sqrt(sum.back() + field.back());
+        if (outcome && ++step % 4 == 0) outcome = world.save(state);
+      }
+      if (!outcome && process.id().slot == 0) failures.insert(outcome.message());
+      if (outcome.error() != Error::restore_needed) break;
+      outcome = world.restore(state);
+    }
+    if (outcome) {
+      results[world.rank()] = field.back();
+      last_holder[world.rank()] = index(node);
+      return expect_no_conflict(world);
+    }
+    EXPECT_EQ(outcome.error(), Error::moved) << outcome;
+    EXPECT_EQ(world.barrier().error(), Error::moved);
+    EXPECT_THROW(world.rejoin(), JoinError);
+    if (process.id().slot == 0 &&
+        std::ranges::count(moves, std::pair(index(node), Wish::retire)) == 0)
+      simulation.after(1ms, [this, node] { simulation.restart(node); });
+  }
+};
+
+TEST(Moves, ARepairedNodeGetsItsRanksBackInTheNextSaveAndNothingIsComputedTwice) {
+  sim::Setup setup = with_spares();
+  setup.ranks_per_node = 2;
+  Job job(setup);
+  job.simulation.after(5500ms, [&] { job.simulation.kill(node_id(5)); });
+  job.simulation.after(11s, [&] { job.simulation.restart(node_id(5)); });
+  job.simulation.after(30s, [&] { EXPECT_TRUE(job.simulation.status(node_id(7))->member); });
+  EXPECT_EQ(job.run().results, Job(setup).run().results);
+  EXPECT_THAT(job.moves, ElementsAre(Pair(7, Wish::go_home)));
+  EXPECT_EQ(job.last_holder[8], 5U);
+  EXPECT_THAT(job.restored, ElementsAre(4, 12));
+  EXPECT_EQ(job.timesteps, 42);  // The death cost two.
+  EXPECT_THAT(job.log, Contains("gives ranks 8 to 9 back to node 5"));
+  EXPECT_THAT(job.failures, Contains(HasSubstr("moved: all must restore()")));
+}
+
+TEST(Moves, NodesThatAreToldToRetireGoInASaveAndAnIdleOneAtOnce) {
+  Job job;
+  job.simulation.after(1500ms, [&] {
+    for (const std::size_t node : {0, 6, 15}) job.simulation.retire(node_id(node));
+  });
+  EXPECT_EQ(job.run().results, Job().run().results);
+  ASSERT_THAT(job.moves, testing::SizeIs(3));
+  EXPECT_THAT(job.moves.front(), Pair(15, Wish::retire));
+  EXPECT_EQ(job.last_holder[0], 3U);
+  EXPECT_EQ(job.last_holder[5], 7U);
+  EXPECT_EQ(job.timesteps, 40);
+}
+
+TEST(Moves, ANodeStaysIfNoSpareIsLeftOrTheGridWouldFallApart) {
+  Job spent(with_spares({3, 3}, 8));
+  spent.simulation.after(500ms, [&] { spent.simulation.kill(node_id(8)); });
+  Job line(with_spares({1, 5, false}, 4));
+  for (Job* job : {&spent, &line}) {
+    job->simulation.after(1500ms, [job] { job->simulation.retire(node_id(2)); });
+    EXPECT_THAT(job->run().moves, IsEmpty());
+    EXPECT_THAT(job->failures, IsEmpty());
+  }
+}
+
+// The mover's partner, the rank whose partner it is, its spare and the stand-ins are among them.
+TEST(Moves, TheCheckpointOutlivesAnyRowOrNodeThatDiesAsARankMoves) {
+  const auto undisturbed = Job(with_spares({5, 4})).run().results;
+  for (std::size_t victim = 0; victim < 25; ++victim) {
+    SCOPED_TRACE(victim);
+    Job job(with_spares({5, 4}));
+    job.simulation.after(1500ms, [&] { job.simulation.retire(node_id(5)); });
+    job.simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
+      if (event.kind != EventKind::moved || job.moves.size() > 1) return;
+      for (std::size_t node = 0; node < 20; ++node) {
+        if (node != 5 && (node == victim || 20 + node / 4 == victim))
+          job.simulation.kill(node_id(node));
+      }
+    });
+    EXPECT_EQ(job.run().results, undisturbed);
+    EXPECT_THAT(job.restored, ElementsAre(4));
+  }
+}
+
+sim::Setup retiring_below_half() {
+  sim::Setup setup = with_spares();
+  setup.timeouts.retire_below = 0.5;
+  return setup;
+}
+
+TEST(Moves, ANodeWithASlowPortRetiresOnlyByTheSetting) {
+  for (const bool is_set : {false, true}) {
+    Job job(is_set ? retiring_below_half() : with_spares());
+    job.doubles = 500'000;
+    job.simulation.slow_port(node_id(9), 0.3);
+    job.simulation.slow_port(node_id(2), 0.7);
+    job.run();
+    EXPECT_EQ(job.moves, decltype(job.moves)(is_set ? 1 : 0, {9, Wish::retire}));
+  }
+}
+
+TEST(SlowRanks, OneThatRunsATenthOfTheTimeIsNamedAndItsNodeRetires) {
+  Job job(retiring_below_half());
+  job.work = [](NodeId node, Rank, int) { return index(node) == 6 ? 10s : 1s; };
+  job.simulation.after(30s, [&] {
+    const auto slow = job.simulation.status(node_id(6))->slow_rank;
+    EXPECT_TRUE(slow && slow->rank == 5 && slow->percent_lost > 80);
+  });
+  EXPECT_EQ(job.run().results, Job().run().results);
+  EXPECT_THAT(job.moves, ElementsAre(Pair(6, Wish::retire)));
+  EXPECT_EQ(std::ranges::count_if(job.log, [](auto& it) { return it.starts_with("rank "); }), 1);
+  EXPECT_THAT(job.log, Contains(HasSubstr("rank 5 is slow or hung")));
+}
+
+TEST(SlowRanks, ANodeThatIsStoppedInItsCallsIsNamed) {
+  Job job;
+  job.doubles = 500'000;
+  job.work = [](auto...) { return 0s; };
+  for (int beat = 1; beat < 100; ++beat)
+    job.simulation.after(beat * 500ms, [&] { job.simulation.pause(node_id(6), 450ms); });
+  EXPECT_THAT(job.run().log, ElementsAre(HasSubstr("rank 5 is slow or hung")));
+}
+
+TEST(SlowRanks, OneThatIsSlowWhereverItRunsCostsOneSpare) {
+  Job job(retiring_below_half());
+  job.work = [](NodeId, Rank rank, int) { return rank == 5 ? 10s : 1s; };
+  EXPECT_THAT(job.run().moves, ElementsAre(Pair(6, Wish::retire)));
+}
+
+TEST(SlowRanks, NoneIsBlamedWhileAllComputeForLongOrTakeTurnsToBeLast) {
+  sim::Setup setup = retiring_below_half();
+  setup.timeouts.hang = 5s;
+  Job even(setup);
+  even.work = [](NodeId, Rank rank, int) { return 20s + rank * 100ms; };
+  EXPECT_THAT(even.run().log, IsEmpty());
+  Job in_turn(setup);
+  in_turn.work = [](NodeId, Rank rank, int step) { return step % 12 == rank ? 2s : 0s; };
+  EXPECT_THAT(in_turn.run().log, IsEmpty());
+}
+
+TEST(SlowRanks, AHungOneIsReplacedAfterTheTimeout) {
+  sim::Setup setup = with_spares();
+  setup.ranks_per_node = 2;
+  setup.timeouts.hang = 20s;
+  Job job(setup);
+  job.work = [](NodeId node, Rank rank, int step) {
+    return index(node) == 6 && rank == 11 && step == 9 ? 100'000s : 1s;
+  };
+  EXPECT_EQ(job.run().results, Job(setup).run().results);
+  EXPECT_THAT(job.log, Contains(HasSubstr("rank 11 has made no call for 2")));
+  EXPECT_EQ(job.last_holder[11], 7U);
+}
+
+TEST(CheckpointClock, CountsLostTimeUntilItIsMadeUp) {
+  sim::Setup setup = with_spares();
+  setup.timeouts.checkpoint_window = 5s;
+  Job job(setup);
+  job.work = [](NodeId, Rank, int step) { return step == 5 ? 5s : 1s; };
+  std::vector<long> behind;
+  for (const auto when : {3s, 13s, 17s, 21s, 25s}) {
+    job.simulation.after(
+        when, [&] { behind.push_back(job.simulation.status(node_id(1))->behind.value() / 1s); });
+  }
+  job.run();
+  EXPECT_THAT(behind, ElementsAre(0, 3, 2, 1, 0));
+}
+
+}  // namespace
+}  // namespace gridcast
