@@ -24,11 +24,10 @@ ScratchBuffer at_least(std::size_t size, ScratchBuffer spare) {
   return {std::make_unique_for_overwrite<std::byte[]>(size), size};
 }
 
-// The node does not write an absent rank's block or message, or a side with no neighbour.
-bool may_leave_gaps(Collective collective) {
-  return collective == Collective::gather || collective == Collective::allgather ||
-         collective == Collective::halo || engine::has_trades(collective);
-}
+// A custom operation may count on its operands being as well aligned as the caller's.
+constexpr std::size_t kAlignment = 64;
+
+std::size_t aligned(std::size_t size) { return (size + kAlignment - 1) / kAlignment * kAlignment; }
 
 }  // namespace
 
@@ -47,7 +46,7 @@ CallBuffers::CallBuffers(std::span<const std::byte> input, std::span<std::byte> 
 
 CallBuffers::CallBuffers(Collective collective, std::span<const std::byte> input,
                          std::span<std::byte> output,
-                         const std::function<ScratchBuffer()>& take_spare, bool hosts_node)
+                         const std::function<ScratchBuffer()>& take_spare, bool copies_lazily)
     : CallBuffers(input, output) {
   if (shared_.empty()) return;
   const std::size_t size = std::min(input.size(), output.size());
@@ -55,13 +54,13 @@ CallBuffers::CallBuffers(Collective collective, std::span<const std::byte> input
   const std::span stand_in(scratch_.bytes.get(), size);
   if (output.size() < input.size()) {
     node_output_ = stand_in;
-    if (may_leave_gaps(collective)) fabric::copy_bytes(output, stand_in.data());
+    if (engine::may_leave_gaps(collective)) fabric::copy_bytes(output, stand_in.data());
     return;
   }
   node_input_ = stand_in;
   copy_ = std::make_unique<engine::InputCopy>(input, stand_in.data());
-  copy_is_lazy_ = hosts_node;
-  if (!hosts_node) copy_->before_access(reinterpret_cast<engine::Address>(input.data()), size);
+  copy_is_lazy_ = copies_lazily;
+  if (!copies_lazily) copy_->before_access(reinterpret_cast<engine::Address>(input.data()), size);
 }
 
 CallBuffers CallBuffers::copied(Collective collective, std::span<const std::byte> input,
@@ -69,17 +68,20 @@ CallBuffers CallBuffers::copied(Collective collective, std::span<const std::byte
                                 ScratchBuffer spare) {
   CallBuffers buffers(input, output);
   if (keeps_output) buffers.to_restore_.emplace();
-  // A custom operation may count on its operands being as well aligned as the caller's.
-  constexpr std::size_t kAlignment = 64;
-  const std::size_t input_room = (input.size() + kAlignment - 1) / kAlignment * kAlignment;
-  buffers.scratch_ = at_least(kAlignment + input_room + output.size(), std::move(spare));
+  const std::size_t input_room = aligned(input.size());
+  buffers.scratch_ = at_least(room_to_copy(input, output), std::move(spare));
   std::byte* start = buffers.scratch_.bytes.get();
   start += kAlignment - reinterpret_cast<engine::Address>(start) % kAlignment;
   buffers.node_input_ = {start, input.size()};
   buffers.node_output_ = {start + input_room, output.size()};
   fabric::copy_bytes(input, start);
-  if (may_leave_gaps(collective)) fabric::copy_bytes(output, buffers.node_output_.data());
+  if (engine::may_leave_gaps(collective)) fabric::copy_bytes(output, buffers.node_output_.data());
   return buffers;
+}
+
+std::size_t CallBuffers::room_to_copy(std::span<const std::byte> input,
+                                      std::span<std::byte> output) {
+  return kAlignment + aligned(input.size()) + output.size();
 }
 
 CallBuffers CallBuffers::restoring(std::span<const std::byte> input, std::span<std::byte> output,
@@ -109,7 +111,10 @@ ScratchBuffer CallBuffers::settle(bool success, Endpoint& endpoint) {
     endpoint.zero({shared_.data() + shared_.size(), output_.data() + output_.size()});
     if (copy_) copy_->restore(shared_);
   }
-  return std::move(scratch_);
+  // A node that was stopped may still have it.
+  ScratchBuffer used = std::exchange(scratch_, {});
+  used.is_shared = false;
+  return used.bytes.use_count() == 1 ? std::move(used) : ScratchBuffer();
 }
 
 }  // namespace gridcast::client

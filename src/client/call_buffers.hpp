@@ -7,12 +7,6 @@
 
 namespace gridcast::client {
 
-// Memory that is touched for the first time is slow, so a rank hands this from call to call.
-struct ScratchBuffer {
-  std::unique_ptr<std::byte[]> bytes;
-  std::size_t size = 0;
-};
-
 // Whether a failure's zeroing might change the output. It spares the bytes that are also input.
 bool zeroing_would_change(std::span<const std::byte> input, std::span<std::byte> output);
 
@@ -22,14 +16,15 @@ class CallBuffers {
   CallBuffers() = default;
   // For a refused call, whose buffers the node never sees. It needs no stand-in.
   CallBuffers(std::span<const std::byte> input, std::span<std::byte> output);
-  // A node in this rank's own process is left to fill the input's stand-in, as it goes.
+  // If `copies_lazily`, the driver is left to fill the input's stand-in, as the data moves.
   CallBuffers(Collective collective, std::span<const std::byte> input, std::span<std::byte> output,
-              const std::function<ScratchBuffer()>& take_spare, bool hosts_node);
+              const std::function<ScratchBuffer()>& take_spare, bool copies_lazily);
 
   // For a request: both get stand-ins, so that only this and settle() touch the caller's. Its
   // program runs on meanwhile, and an exception or a return may free them before the request.
   static CallBuffers copied(Collective collective, std::span<const std::byte> input,
                             std::span<std::byte> output, bool keeps_output, ScratchBuffer spare);
+  static std::size_t room_to_copy(std::span<const std::byte> input, std::span<std::byte> output);
 
   // The node writes the caller's output, and a failure puts back a copy of what it held.
   static CallBuffers restoring(std::span<const std::byte> input, std::span<std::byte> output,
@@ -40,6 +35,9 @@ class CallBuffers {
   std::span<std::byte> output() const { return output_; }
   std::span<const std::byte> node_input() const { return node_input_; }
   std::span<std::byte> node_output() const { return node_output_; }
+  std::shared_ptr<std::byte[]> shared_copies() const {
+    return scratch_.is_shared ? scratch_.bytes : nullptr;
+  }
   engine::InputCopy* unfinished_copy() const { return copy_is_lazy_ ? copy_.get() : nullptr; }
 
   // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.

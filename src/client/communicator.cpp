@@ -12,8 +12,11 @@ using client::CallStyle;
 using client::CommHandle;
 using client::PendingCall;
 
+// The drop-in keeps the rules of MPI: its operations borrow, and take no turns.
+enum class Caller : std::uint8_t { goes_on, waits, drop_in };
+
 CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, CallStyle style,
-                        client::Session& session) {
+                        Caller caller, client::Session& session) {
   if (call.input.empty() && call.output.empty()) return {};
   // A request may stay open for long, and the next large call would then need a second spare.
   constexpr std::size_t kSmall = 4096;
@@ -22,19 +25,19 @@ CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Cal
                                         : session.take_spare(2 * needed + kSmall);
   };
   if (style == CallStyle::copying_request) {
+    const std::size_t room = CallBuffers::room_to_copy(call.input, call.output);
+    client::ScratchBuffer spare = take_spare(room);
+    if (caller == Caller::goes_on) spare = session.share(room, std::move(spare));
     return CallBuffers::copied(call.issue.collective, call.input, call.output, may_be_packed,
-                               take_spare(call.input.size() + call.output.size()));
+                               std::move(spare));
   }
   if (may_be_packed && client::zeroing_would_change(call.input, call.output)) {
     return CallBuffers::restoring(call.input, call.output, take_spare);
   }
   const std::size_t smaller = std::min(call.input.size(), call.output.size());
   return {call.issue.collective, call.input, call.output, [&] { return take_spare(smaller); },
-          session.hosts_node()};
+          session.follows_input_copies()};
 }
-
-// The drop-in keeps the rules of MPI: its operations borrow, and take no turns.
-enum class Caller : std::uint8_t { goes_on, waits, drop_in };
 
 // The program runs on beside a request, and its other threads beside a blocking call. Either may
 // destroy what the operation refers to.
@@ -59,7 +62,7 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
     check_ownership(call, caller, *handle.session);
-    pending.buffers = buffers_for(checked, may_be_packed, style, *handle.session);
+    pending.buffers = buffers_for(checked, may_be_packed, style, caller, *handle.session);
     pending.combine = call.combine.function();
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();

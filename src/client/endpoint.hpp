@@ -11,15 +11,26 @@
 
 namespace gridcast::client {
 
+// Memory that is touched for the first time is slow, so a rank hands this from call to call.
+struct ScratchBuffer {
+  std::shared_ptr<std::byte[]> bytes;
+  std::size_t size = 0;
+  bool is_shared = false;  // See Endpoint::share().
+};
+
+// All of a rank's memory that a call reads and writes.
+struct Loan {
+  std::span<const std::byte> input;
+  std::span<std::byte> output;
+  std::shared_ptr<std::byte[]> shared;  // Set if both lie in what Endpoint::share() gave.
+};
+
 class Endpoint {
  public:
   virtual ~Endpoint() = default;
 
   // Never blocks for long. It may be called while another thread is in receive().
   virtual void post(engine::Command command) = 0;
-  // Waits until the node would get all commands even if this process stopped. It is for a thread
-  // that holds no lock, since the node may be stopped.
-  virtual void finish_posting() {}
   // For a node that has not answered NodeRequest::retire. If this is true, it never touches the
   // buffers of an open call again, and all their outcomes come without it.
   virtual bool take_calls_back() { return false; }
@@ -40,17 +51,18 @@ class Endpoint {
 
   // False if exit() may have destroyed the buffers of a call that this thread begins now.
   virtual bool may_lend_buffers() { return true; }
-  // Ends the rank if its node could use these, though the program itself could not. They are all
-  // that take_calls_back() knows of the call that is posted next.
-  virtual void check_access(std::span<const std::byte> /*input*/, std::span<std::byte> /*output*/) {
-  }
+  // For the call that is posted next, unless that is a refusal.
+  virtual void lend(Loan /*loan*/) {}
+  // Room for a request's copies, where the node can reach them even while this rank is stopped. If
+  // there is no need or no such room, it gives `spare` back.
+  virtual ScratchBuffer share(std::size_t /*size*/, ScratchBuffer spare) { return spare; }
   // During exit(): returns once the node has stopped for good. Its last notice comes a little
   // later.
   virtual void halt() {}
   virtual void warn(std::string_view /*text*/) {}
 
-  // Whether the node runs in this rank's process, and so can follow a pointer in a command.
-  virtual bool hosts_node() const { return false; }
+  // Whether CollectiveArgs::input_copy may be set.
+  virtual bool follows_input_copies() const { return false; }
   // False in a simulation, where a buffer may be no more than a range of addresses.
   virtual bool can_copy_buffers() const { return false; }
   // False in a simulation, where a rank is one fiber.

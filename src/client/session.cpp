@@ -161,6 +161,10 @@ ScratchBuffer Session::take_spare(std::size_t largest) {
   return buffers_.take_spare(largest);
 }
 
+ScratchBuffer Session::share(std::size_t size, ScratchBuffer spare) {
+  return out_of_reach() ? std::move(spare) : endpoint_->share(size, std::move(spare));
+}
+
 void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   call.part_of = pending.part_of;
   call.confirms_checkpoint = pending.notes_success_in != nullptr;
@@ -180,10 +184,9 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   numbering_.number(*pending.status, call, is_restoring);
   pending.report.sequence = call.sequence;
   if (!calls_.add(pending) || standing_.halted) return;
-  if (call.refusal.empty()) endpoint_->check_access(pending.node_input(), pending.node_output());
+  if (call.refusal.empty())
+    endpoint_->lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies()});
   endpoint_->post(std::move(call));
-  lock.unlock();
-  endpoint_->finish_posting();
 }
 
 std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,

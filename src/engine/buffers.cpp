@@ -43,7 +43,7 @@ void extend(std::vector<Extent>& mapping, const Extent& more) {
 
 Buffers::Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memory& memory)
     : memory_(memory), first_(calls.front()) {
-  note_input_copies(calls);
+  note_calls(calls);
   const Collective collective = first_.issue->collective;
   if (has_blocks(collective) || collective == Collective::split) {
     map_blocks(rank_map, calls);
@@ -62,7 +62,7 @@ Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades
     : memory_(memory),
       first_(calls.front()),
       problem_(std::make_shared<plan::Problem>(problem_of(*first_.issue, std::move(trades)))) {
-  note_input_copies(calls);
+  note_calls(calls);
   const auto map = [&](Mapping& mapping, const std::vector<MessageLayout::Part>& parts) {
     Range range;
     for (const MessageLayout::Part& part : parts) {
@@ -79,9 +79,10 @@ Buffers::Buffers(std::span<std::byte> bytes, LocalMemory& memory)
       inputs_{{Extent{{0, bytes.size()}, 0, reinterpret_cast<Address>(bytes.data())}}},
       outputs_(inputs_) {}
 
-void Buffers::note_input_copies(std::span<const LocalCall> calls) {
+void Buffers::note_calls(std::span<const LocalCall> calls) {
   for (const auto& [slot, rank, call] : calls) {
     if (call->input_copy != nullptr) input_copies_.emplace_back(slot, call->input_copy);
+    if (call->loan != 0 && staged_calls_.empty()) staged_calls_.assign(calls.begin(), calls.end());
   }
 }
 
@@ -167,10 +168,12 @@ Payload Buffers::read_input(Range range) {
 // A later step may overwrite these bytes while they are still queued, so they are copied. The root
 // of a broadcast may have no output but its input.
 Payload Buffers::read_output(Range range) {
-  return outputs_.empty() ? read_input(range) : read(outputs_.front(), range).owned();
+  return outputs_.empty() ? read_input(range)
+                          : read(outputs_[readable_output_.value()], range).owned();
 }
 
 void Buffers::write_output(std::size_t offset, const Payload& payload) {
+  if (staging_) return staging_->deliver(pieces_of(outputs_, {offset, payload.size}), payload);
   for (const Mapping& mapping : outputs_) {
     for_each_piece(mapping, {offset, payload.size}, [&](Slot slot, Address address, Range piece) {
       before_access(slot, address, piece.size);
@@ -201,6 +204,64 @@ Combined Buffers::start_combining(const Operands& operands) {
 
 Payload Buffers::join(std::span<const Payload> parts) {
   return parts.size() == 1 ? parts.front() : memory_.join(parts);
+}
+
+bool Buffers::open_staging() {
+  if (staged_calls_.empty()) return false;
+  const auto is_in_reach = [&](const Mapping& mapping) {
+    return std::ranges::none_of(mapping, [&](const Extent& part) { return is_staged(part.slot); });
+  };
+  const auto found = std::ranges::find_if(outputs_, is_in_reach);
+  readable_output_.reset();
+  if (found != outputs_.end()) readable_output_ = found - outputs_.begin();
+  std::size_t output_size = 0;
+  for (const Extent& extent : outputs_.empty() ? Mapping() : outputs_.front())
+    output_size += extent.range.size;
+  const bool combines = inputs_.size() > 1 && first_.issue->op != Op::custom;
+  staging_ = memory_.open_staging(staged_calls_, combines, output_size);
+  GRIDCAST_ASSERT(staging_);
+  return true;
+}
+
+bool Buffers::is_staged(Slot slot) const {
+  return std::ranges::find(staged_calls_, slot, &LocalCall::slot)->issue->loan != 0;
+}
+
+std::vector<RankBytes> Buffers::pieces_of(std::span<const Mapping> mappings, Range range) {
+  std::vector<RankBytes> pieces;
+  pieces.reserve(mappings.size());
+  for (const Mapping& mapping : mappings) {
+    for_each_piece(mapping, range, [&](Slot slot, Address address, Range piece) {
+      before_access(slot, address, piece.size);
+      pieces.push_back({slot, address, piece.offset - range.offset, piece.size});
+    });
+  }
+  return pieces;
+}
+
+Combined Buffers::fetch(std::span<const Mapping> mappings, Range range, Staging::Source source) {
+  const std::vector<RankBytes> pieces = pieces_of(mappings, range);
+  if (pieces.size() == 1 && source == Staging::Source::input && !is_staged(pieces[0].slot))
+    return std::make_shared<std::optional<Payload>>(read(mappings.front(), range));
+  return staging_->fetch(pieces, range.size, source);
+}
+
+std::size_t Buffers::fetches_of_input() const {
+  return first_.issue->op == Op::custom ? inputs_.size() : 1;
+}
+
+std::vector<Combined> Buffers::fetch_input(Range range) {
+  if (fetches_of_input() == 1) return {fetch(inputs_, range, Staging::Source::input)};
+  std::vector<Combined> each;
+  each.reserve(inputs_.size());
+  for (const Mapping& mapping : inputs_)
+    each.push_back(fetch({&mapping, 1}, range, Staging::Source::input));
+  return each;
+}
+
+Combined Buffers::fetch_output(Range range) {
+  return outputs_.empty() ? fetch_input(range).front()
+                          : fetch({outputs_.data(), 1}, range, Staging::Source::output);
 }
 
 void Buffers::list_working_set(base::WorkingSet& set) const {

@@ -5,12 +5,6 @@
 
 namespace gridcast::engine {
 
-struct LocalCall {
-  Slot slot = 0;
-  Rank rank = 0;
-  const CollectiveArgs* issue = nullptr;
-};
-
 struct MessageLayout;
 
 // In the plan's vector, blocks lie in the order of their nodes, and absent ranks have none.
@@ -38,6 +32,17 @@ class Buffers {
   std::vector<Payload> read_each_input(plan::Range range);
   Combined start_combining(const Operands& operands);
   Payload join(std::span<const Payload> parts);
+
+  // If some ranks move their own bytes, the input can only be fetched, and write_output() only
+  // begins the writing. open_staging() returns whether that is so.
+  bool open_staging();
+  Staging* staging() const { return staging_.get(); }
+  bool can_read_output() const { return readable_output_.has_value(); }
+  // With a custom operation it gives each rank's input, and otherwise what read_input() would.
+  std::vector<Combined> fetch_input(plan::Range range);
+  std::size_t fetches_of_input() const;
+  Combined fetch_output(plan::Range range);
+
   void list_working_set(base::WorkingSet& set) const;
 
  private:
@@ -48,11 +53,14 @@ class Buffers {
   };
   using Mapping = std::vector<Extent>;  // Ascending, and never overlapping.
 
-  void note_input_copies(std::span<const LocalCall> calls);
+  void note_calls(std::span<const LocalCall> calls);
   void map_vectors(std::span<const LocalCall> calls);
   void map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls);
   void map_sides(std::span<const LocalCall> calls);
   Payload read(const Mapping& mapping, plan::Range range);
+  Combined fetch(std::span<const Mapping> mappings, plan::Range range, Staging::Source source);
+  std::vector<RankBytes> pieces_of(std::span<const Mapping> mappings, plan::Range range);
+  bool is_staged(Slot slot) const;
   void before_access(Slot slot, Address address, std::size_t size);
 
   Memory& memory_;
@@ -61,6 +69,9 @@ class Buffers {
   std::vector<Mapping> inputs_;
   std::vector<Mapping> outputs_;
   std::vector<std::pair<Slot, InputCopy*>> input_copies_;
+  std::vector<LocalCall> staged_calls_;  // All the calls, if any has a loan.
+  std::unique_ptr<Staging> staging_;
+  std::optional<std::size_t> readable_output_ = 0;
 };
 
 }  // namespace gridcast::engine

@@ -17,7 +17,7 @@
 namespace gridcast::engine {
 
 using gridcast::Slot;
-// In the memory of the rank that made the call.
+// In the memory of the rank that made the call, or of the node if that can reach the buffer.
 using Address = std::uintptr_t;
 
 enum class CommunicatorId : std::uint64_t { world };
@@ -97,15 +97,17 @@ struct CollectiveArgs {
   Era era = 0;
   std::optional<Collective> part_of;  // The save or restore of which this is a step.
   bool confirms_checkpoint = false;
-  // Set if `input` is a copy that is still to be made. Only a rank in the node's own process may
-  // set it, so it is never encoded.
+  // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
+  std::uint64_t loan = 0;
+  // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
+  // never encoded.
   InputCopy* input_copy = nullptr;
 
   auto fields() {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
-                    confirms_checkpoint);
+                    confirms_checkpoint, loan);
   }
 };
 

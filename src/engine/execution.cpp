@@ -36,6 +36,8 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
       send_channels_(program_->send_channels.size()),
       cursors_(program_->lanes.size()),
       unfinished_lanes_(cursors_.size()) {
+  if (buffers_.open_staging())
+    read_ahead_ = std::make_unique<ReadAhead>(program_, buffers_, context.host);
   for (Index i = 0; i < recv_channels_.size(); ++i) {
     recv_channel_by_name_[channel_name(program_->recv_channels[i].peer,
                                        program_->recv_channels[i].tag)] = i;
@@ -133,7 +135,26 @@ bool Execution::can_fire(Index lane) {
            allowance(program_->send_channels[sink]);
   };
   const plan::Step& step = step_of(lane);
-  return std::ranges::all_of(step.sources, has_bytes) && std::ranges::all_of(step.sinks, has_room);
+  return std::ranges::all_of(step.sources, has_bytes) &&
+         std::ranges::all_of(step.sinks, has_room) && (!read_ahead_ || ranks_are_ready(lane, size));
+}
+
+bool Execution::ranks_are_ready(Index lane, std::size_t size) {
+  Cursor& cursor = cursors_[lane];
+  if (read_ahead_->is_ready(lane, step_of(lane), {cursor.rest.offset, size})) return true;
+  if (!std::exchange(cursor.awaits_ranks, true)) awaiting_ranks_.push_back(lane);
+  return false;
+}
+
+// Returns whether to run again at once.
+bool Execution::hear_ranks() {
+  read_ahead_->start();
+  const bool has_changed = buffers_.staging()->advance(unfinished_lanes_ == 0);
+  for (const Index lane : std::exchange(awaiting_ranks_, {})) {
+    cursors_[lane].awaits_ranks = false;
+    wake(lane);
+  }
+  return has_changed;
 }
 
 void Execution::wake(Index lane) {
@@ -173,13 +194,14 @@ bool Execution::run() {
     wake(lane);
     return !cursors_[lane].combined || cursors_[lane].queued;
   });
+  if (read_ahead_) hear_ranks();
   while (work_ < kWorkPerRun) {
     if ((empty_outboxes() || router_.ports() > 1) && !ready_for_port_.empty()) {
       take_turn(ready_for_port_.pop_front());
     } else if (!ready_otherwise_.empty()) {
       take_turn(ready_otherwise_.pop_front());
     } else {
-      return false;
+      return read_ahead_ && hear_ranks();
     }
   }
   return true;
@@ -275,7 +297,9 @@ void Execution::fire(Index lane) {
 
   if (step.keep) write_output(lane, range, *value);
   // A view of the input costs nothing to hold.
-  const auto output_offset = step.keep && value->block ? std::optional(range.offset) : std::nullopt;
+  const auto output_offset = step.keep && value->block && buffers_.can_read_output()
+                                 ? std::optional(range.offset)
+                                 : std::nullopt;
   for (const Index sink : step.sinks)
     write(sink, *value, output_offset, ends_step && step.await_delivery);
   work_ += std::max(range.size, std::min(kWorkPerFragment, program_->packet_bytes / 64));
@@ -290,9 +314,9 @@ void Execution::fire(Index lane) {
 std::optional<Payload> Execution::value_of(Index lane, plan::Range range) {
   const plan::Step& step = step_of(lane);
   if (!buffers_.runs_custom_operation(step)) {
-    Payload value = read(step.sources.front(), range);
+    Payload value = read(lane, step.sources.front(), range);
     for (std::size_t i = 1; i < step.sources.size(); ++i) {
-      value = buffers_.combine(std::move(value), read(step.sources[i], range));
+      value = buffers_.combine(std::move(value), read(lane, step.sources[i], range));
     }
     return value;
   }
@@ -300,17 +324,20 @@ std::optional<Payload> Execution::value_of(Index lane, plan::Range range) {
   if (!combined) {
     Operands operands;
     for (const plan::Source source : step.sources) {
-      operands.push_back(source == plan::kInput ? buffers_.read_each_input(range)
-                                                : std::vector{read(source, range)});
+      operands.push_back(source != plan::kInput ? std::vector{read(lane, source, range)}
+                         : read_ahead_          ? read_ahead_->take_input(lane)
+                                                : buffers_.read_each_input(range));
     }
     combined = buffers_.start_combining(operands);
   }
   return combined->has_value() ? *std::exchange(combined, nullptr) : std::nullopt;
 }
 
-Payload Execution::read(plan::Source source, plan::Range range) {
-  if (source == plan::kInput) return buffers_.read_input(range);
-  if (source == plan::kOutput) return buffers_.read_output(range);
+Payload Execution::read(Index lane, plan::Source source, plan::Range range) {
+  if (source == plan::kInput)
+    return read_ahead_ ? std::move(read_ahead_->take_input(lane)[0]) : buffers_.read_input(range);
+  if (source == plan::kOutput)
+    return read_ahead_ ? read_ahead_->take_output(lane, range) : buffers_.read_output(range);
   return take(source, range.size);
 }
 

@@ -28,6 +28,7 @@
 
 #include "engine/buffers.hpp"
 #include "engine/node_context.hpp"
+#include "engine/read_ahead.hpp"
 
 namespace gridcast::engine {
 
@@ -53,7 +54,10 @@ class Execution {
   void on_packet(fabric::Packet&& packet);
   // Does a bounded amount of work, and returns whether more could be done at once.
   bool run();
-  bool done() const { return unfinished_lanes_ == 0 && outboxes_.empty(); }
+  bool done() const {
+    return unfinished_lanes_ == 0 && outboxes_.empty() &&
+           (!read_ahead_ || buffers_.staging()->has_delivered_all());
+  }
   const plan::Program& program() const { return *program_; }
   void list_working_set(base::WorkingSet& set) const;
 
@@ -113,6 +117,7 @@ class Execution {
     boost::container::small_vector<Index, 4> send_channels;  // All that the lane writes to.
     Combined combined;  // The next fragment, once its sources have been read.
     bool queued = false;
+    bool awaits_ranks = false;
     bool finished = false;
   };
 
@@ -121,13 +126,15 @@ class Execution {
   void seek(Index lane);
   const plan::Step& step_of(Index lane) const;
   bool can_fire(Index lane);
+  bool ranks_are_ready(Index lane, std::size_t size);
+  bool hear_ranks();
   void wake(Index lane);
   bool is_early(Index lane);
   void enqueue(Index lane);
   void take_turn(Index lane);
   void fire(Index lane);
   std::optional<Payload> value_of(Index lane, plan::Range range);
-  Payload read(plan::Source source, plan::Range range);
+  Payload read(Index lane, plan::Source source, plan::Range range);
   Payload take(Index recv_channel, std::size_t size);
   void return_credit(Index recv_channel);
   void send_credit(Index recv_channel, Duration patience);
@@ -149,6 +156,7 @@ class Execution {
 
   std::shared_ptr<const plan::Program> program_;
   Buffers buffers_;
+  std::unique_ptr<ReadAhead> read_ahead_;  // Null unless the buffers are staged.
   fabric::Label label_;
   NodeContext& context_;
   NodeId self_;
@@ -168,6 +176,7 @@ class Execution {
   Time started_ = kNever;
   boost::container::small_vector<Index, 4> early_;  // Ready, but ahead of their pace.
   std::vector<Index> combining_;                    // Waiting for a custom operation.
+  std::vector<Index> awaiting_ranks_;
   base::Fifo<Index> ready_for_port_;
   base::Fifo<Index> ready_otherwise_;
   std::vector<Index> unflushed_;

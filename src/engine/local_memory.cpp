@@ -10,23 +10,24 @@ namespace gridcast::engine {
 namespace {
 
 struct Vectors {
-  std::byte* left;  // Becomes the result.
+  std::byte* result;
+  const std::byte* left;  // It is the result, or does not overlap it.
   const std::byte* right;
   std::size_t size;
 };
 
 template <class T, class Operation>
 void apply(const Vectors& operands, Operation operation) {
-  std::byte* __restrict left = operands.left;
-  const std::byte* __restrict right = operands.right;
-  const std::size_t count = operands.size / sizeof(T);
+  const auto [result, left, right, size] = operands;
+  const std::size_t count = size / sizeof(T);
+#pragma GCC ivdep
   for (std::size_t i = 0; i < count; ++i) {
     T a;
     T b;
     std::memcpy(&a, left + i * sizeof(T), sizeof(T));
     std::memcpy(&b, right + i * sizeof(T), sizeof(T));
     const T value = operation(a, b);
-    std::memcpy(left + i * sizeof(T), &value, sizeof(T));
+    std::memcpy(result + i * sizeof(T), &value, sizeof(T));
   }
 }
 
@@ -53,7 +54,7 @@ void combine_complex(Op op, const Vectors& operands) {
                 : apply<std::complex<T>>(operands, std::multiplies());
 }
 
-void combine_built_in(Type type, Op op, const Vectors& operands) {
+void combine_as_type(Type type, Op op, const Vectors& operands) {
   switch (type) {
     case Type::i32:
       return combine_as<std::int32_t, std::uint32_t>(op, operands);
@@ -78,6 +79,10 @@ void combine_built_in(Type type, Op op, const Vectors& operands) {
 
 }  // namespace
 
+void combine_built_in(Type type, Op op, std::span<std::byte> left, const std::byte* right) {
+  combine_as_type(type, op, {left.data(), left.data(), right, left.size()});
+}
+
 Payload LocalMemory::read(Slot /*slot*/, Address address, std::size_t size) {
   return Payload::view({reinterpret_cast<const std::byte*>(address), size});
 }
@@ -89,17 +94,19 @@ void LocalMemory::write(Slot /*slot*/, Address address, const Payload& payload) 
 Payload LocalMemory::combine(Slot /*slot*/, const CollectiveArgs& call, Payload left,
                              const Payload& right) {
   GRIDCAST_ASSERT(left.size == right.size && left.size % call.element == 0);
-  // Mostly `left` has just come over a link, and is in the cache, which a new buffer would not be.
-  // The program's own operation may count on the alignment of a new one.
-  if (call.op == Op::custom || left.reuse().empty()) left = Payload::copy(left.bytes());
-  const std::span<std::byte> result = left.reuse();
   if (call.op == Op::custom) {
+    // The program's own operation may count on the alignment of a new buffer.
+    left = Payload::copy(left.bytes());
     const auto& operation = *reinterpret_cast<const CombineFunction*>(call.combine);
-    operation(result.data(), right.bytes().data(), left.size / call.element);
-  } else {
-    combine_built_in(call.type, call.op, {result.data(), right.bytes().data(), left.size});
+    operation(left.reuse().data(), right.bytes().data(), left.size / call.element);
+    return left;
   }
-  return left;
+  // Mostly `left` has just come over a link, and is in the cache, which a new buffer would not be.
+  std::span<std::byte> room = left.reuse();
+  Payload result = room.empty() ? Payload::allocate(left.size, room) : left;
+  combine_as_type(call.type, call.op,
+                  {room.data(), left.bytes().data(), right.bytes().data(), left.size});
+  return result;
 }
 
 Combined LocalMemory::start_combining(Slot slot, const CollectiveArgs& call,

@@ -4,8 +4,7 @@
 
 #include <numeric>
 
-#include "engine/commands.hpp"
-#include "fabric/payload.hpp"
+#include "engine/staging.hpp"
 
 namespace gridcast::engine {
 
@@ -13,8 +12,6 @@ using fabric::Payload;
 
 // Each inner list is combined from left to right, and then their results are, likewise.
 using Operands = std::vector<std::vector<Payload>>;
-// Empty until the driver has the result. It then advances the node.
-using Combined = std::shared_ptr<std::optional<Payload>>;
 
 template <class T, class Operation>
 T fold(const std::vector<std::vector<T>>& operands, Operation operation) {
@@ -25,6 +22,9 @@ T fold(const std::vector<std::vector<T>>& operands, Operation operation) {
   }
   return std::accumulate(results.begin() + 1, results.end(), results.front(), operation);
 }
+
+// Each element of `left` becomes itself (op) that of `right`, which does not overlap it.
+void combine_built_in(Type type, Op op, std::span<std::byte> left, const std::byte* right);
 
 class Memory {
  public:
@@ -41,6 +41,11 @@ class Memory {
   virtual Combined start_combining(Slot slot, const CollectiveArgs& call,
                                    const Operands& operands) = 0;
   virtual Payload join(std::span<const Payload> parts) = 0;
+  // For calls of which some have a loan, whose buffers read() and write() cannot reach.
+  virtual std::unique_ptr<Staging> open_staging(std::span<const LocalCall> /*calls*/,
+                                                bool /*combines*/, std::size_t /*output_size*/) {
+    return nullptr;
+  }
 };
 
 // Real bytes, with every rank in this process.

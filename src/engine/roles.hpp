@@ -62,6 +62,12 @@ constexpr bool has_trades(Collective collective) {
   return has_messages(collective) || collective == Collective::alltoall;
 }
 
+// The node does not write an absent rank's block or message, or a side with no neighbour.
+constexpr bool may_leave_gaps(Collective collective) {
+  return collective == Collective::gather || collective == Collective::allgather ||
+         collective == Collective::halo || has_trades(collective);
+}
+
 constexpr bool reduces(Collective collective) {
   return collective == Collective::reduce || collective == Collective::allreduce ||
          collective == Collective::reduce_scatter;

@@ -195,7 +195,10 @@ bool nodes_share_cores(const CommTopology& topology) {
 std::size_t best_packet_bytes(const Cost& cost, const CommTopology& topology,
                               const Problem& problem) {
   const double toll = toll_bytes(topology);
-  const double best = std::sqrt(cost.port_bytes * toll / whole_depth(cost));
+  // On one node a packet is only the piece in which its ranks' bytes are copied and combined.
+  const double best = topology.members.size() == 1
+                          ? double{kMaxPacketBytes}
+                          : std::sqrt(cost.port_bytes * toll / whole_depth(cost));
   const double least =
       std::max(std::clamp(toll, kLeastSplitBytes, 2 * kLeastSplitBytes), cost.least_packet);
   const double largest =

@@ -144,7 +144,6 @@ void Driver::finish() {
   if (save_map_at_ != kNever) save_map();
   ranks_.dismiss();
   links_.hang_up();
-  ranks_.finish_seeing_off();
 }
 
 bool Driver::gather_ranks() {
@@ -155,7 +154,7 @@ bool Driver::gather_ranks() {
                          name_all(settings_, ranks_.missing())));
       break;
     }
-    const Time next_look = woken_ranks_.empty() ? kNever : os::clock_now() + Heartbeat::kPeriod;
+    const Time next_look = woken_ranks_.empty() ? kNever : os::clock_now() + kRankHeartbeat;
     poller_.wait(std::min({latest, next_look, ranks_.next_look()}));
     poller_.run_tasks();
     ranks_.take_orders(os::clock_now());

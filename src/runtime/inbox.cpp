@@ -13,6 +13,7 @@ void Inbox::put(engine::Notice notice) {
     ++count_;
   }
   ::sem_post(&waiting_);
+  if (os::Bell* const bell = bell_) bell->ring();
 }
 
 bool Inbox::claim_one(Time latest) {

@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "engine/commands.hpp"
+#include "os/bell.hpp"
 
 namespace gridcast::runtime {
 
@@ -24,6 +25,9 @@ class Inbox {
   void put(engine::Notice notice);
   std::optional<engine::Notice> take(Time latest);
 
+  // For a thread that waits for other things too. Null for none.
+  void also_ring(os::Bell* bell) { bell_ = bell; }
+
   bool empty() const { return empty_; }
   std::uint64_t count() const { return count_; }  // Of all that were ever put in.
 
@@ -35,6 +39,7 @@ class Inbox {
   std::deque<engine::Notice> notices_;
   std::atomic<bool> empty_ = true;  // So that the question at every wake-up takes no lock.
   std::atomic<std::uint64_t> count_ = 0;
+  std::atomic<os::Bell*> bell_ = nullptr;
 };
 
 }  // namespace gridcast::runtime

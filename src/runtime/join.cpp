@@ -39,8 +39,7 @@ client::Warn warn_of_unchecked_failures(const config::Settings& settings) {
 class RankEndpoint final : public client::Endpoint {
  public:
   RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes)
-      : hosts_node_(job.settings.slot() == 0),
-        spare_notes_(std::move(spare_notes)),
+      : spare_notes_(std::move(spare_notes)),
         log_(job.settings),
         launcher_(job.settings.mailbox),
         notes_maps_(launcher_.read(bootstrap::Mailbox::kSeveralMachines).has_value()),
@@ -49,7 +48,7 @@ class RankEndpoint final : public client::Endpoint {
         outsiders_note_(launcher_.place_of(bootstrap::Mailbox::outsider(rank_))),
         left_note_(launcher_.place_of(bootstrap::Mailbox::left(rank_))),
         warn_(warn_of_unchecked_failures(job.settings)) {
-    const auto start = hosts_node_ ? host_node : attach_to_node;
+    const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
     if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
@@ -63,12 +62,9 @@ class RankEndpoint final : public client::Endpoint {
     return noted(inbox_.take(Time()));
   }
   std::optional<engine::Notice> receive_within(Duration timeout) override {
-    node_->collect_notices();
     return receive_by(os::clock_now() + timeout);
   }
   std::optional<std::uint64_t> count_notices() override {
-    // In this order, since a backlog that has ended is then in the socket.
-    if (!node_->collect_backlog()) return std::nullopt;
     node_->collect_notices();
     return inbox_.count();
   }
@@ -78,21 +74,21 @@ class RankEndpoint final : public client::Endpoint {
     if (is_outsider) std::filesystem::rename(membership_note_, outsiders_note_, ignored);
     std::filesystem::remove(membership_note_, ignored);
   }
-  void finish_posting() override { node_->finish_posting(); }
   bool take_calls_back() override { return node_->take_calls_back(); }
   void hang_up() override {
     if (!left_note_.empty()) ::mknod(left_note_.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
     node_->hang_up();
   }
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
-  void check_access(std::span<const std::byte> input, std::span<std::byte> output) override {
-    node_->check_access(input, output);
+  void lend(client::Loan loan) override { node_->lend(std::move(loan)); }
+  client::ScratchBuffer share(std::size_t size, client::ScratchBuffer spare) override {
+    return node_->share(size, std::move(spare));
   }
   void halt() override { exit_halt_->halt(); }
   void warn(std::string_view text) override { log_.warning(text); }
   bool can_copy_buffers() const override { return true; }
   bool may_have_threads() const override { return true; }
-  bool hosts_node() const override { return hosts_node_; }
+  bool follows_input_copies() const override { return true; }
   client::Warn unchecked_failure_log() override { return warn_; }
 
  private:
@@ -117,7 +113,6 @@ class RankEndpoint final : public client::Endpoint {
     return notice;
   }
 
-  bool hosts_node_;
   std::shared_ptr<SpareNotes> spare_notes_;  // Null in a job without spares.
   config::Log log_;
   bootstrap::Mailbox launcher_;

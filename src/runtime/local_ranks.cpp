@@ -3,92 +3,104 @@
 #include <fmt/format.h>
 #include <poll.h>
 
-#include <cstring>
-
 #include "base/invariant.hpp"
 #include "config/log.hpp"
 #include "os/process_handle.hpp"
-#include "os/process_memory.hpp"
-#include "runtime/lent_memory.hpp"
 
 namespace gridcast::runtime {
 
-using engine::Address;
 using engine::Slot;
 using fabric::Payload;
 
-void LocalRanks::attach(Slot slot, pid_t process, os::Descriptor socket) {
-  ranks_.try_emplace(slot, process, std::move(socket), poller_).first->second.send(heartbeat_);
+LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller, Inbox& inbox)
+    : settings_(settings), poller_(poller), first_ranks_operations_(inbox) {
+  first_ranks_operations_.reserve_thread();
+  if (settings.ranks_per_node > 1) shared_.emplace(settings.ranks_per_node, poller);
 }
 
-LocalRanks::Attached::Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller)
+LocalRanks::Shared::Shared(Slot slots, os::Poller& poller)
+    : first_block(heap->allocate(NodeBoard::bytes_for(slots))),
+      board(*new (first_block->bytes.data()) NodeBoard{.clock = os::clock_identity()}),
+      wake_watch(poller, wake_fd, os::Poller::Watch::kEachSignal),
+      stages(*heap, board, slots) {
+  std::uninitialized_default_construct_n(&board.seat(0), slots);
+}
+
+void LocalRanks::attach(Slot slot, pid_t process, os::Descriptor socket) {
+  ranks_.try_emplace(slot, process, std::move(socket), poller_, shared_.value(), slot);
+}
+
+LocalRanks::Attached::Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller,
+                               Shared& shared, Slot slot)
     : process(os::open_process_handle(its_process)),
-      line(std::move(socket), LocalRankSocket::Mode::nonblocking),
+      line(std::move(socket)),
+      seat(shared.board.seat(slot)),
+      outgoing(*shared.heap),
       watch(std::in_place, poller, line.socket(), EPOLLIN) {
   if (process) end_watch.emplace(poller, process, EPOLLIN);
+  seat.messages = outgoing.start();
+  line.send_file(shared.heap->file());
+  line.send_file(shared.wake_fd);
 }
 
 std::vector<Rank> LocalRanks::missing() const {
   std::vector<Rank> ranks;
   for (Slot slot = 1; slot < settings_.ranks_per_node; ++slot) {
     const auto rank = ranks_.find(slot);
-    if (rank != ranks_.end() && rank->second.memory) continue;
+    if (rank != ranks_.end() && rank->second.heap) continue;
     ranks.push_back(settings_.ranks().number({settings_.node(), slot}));
   }
   return ranks;
 }
 
+// An outcome is of no use to a rank until its program asks for it.
 void LocalRanks::Attached::send(const ToRank& message) {
-  line.send(message);
-  flush();
-  if (!line.holds_any_back() || !std::holds_alternative<engine::Notice>(message)) return;
-  const bool is_spilled = backlog != Backlog::not_spilled && spill && line.spill(*spill);
-  flag_backlog(is_spilled ? Backlog::spilled : Backlog::not_spilled);
-}
-
-void LocalRanks::Attached::flush() {
-  const bool all_has_gone = line.flush();
-  watch->change(all_has_gone ? EPOLLIN : EPOLLIN | EPOLLOUT);
-  if (!all_has_gone) return;
-  flag_backlog(Backlog::none);
-  if (spill) spill->clear();
-}
-
-// If that fails the rank has ended, which is noticed elsewhere.
-void LocalRanks::Attached::flag_backlog(Backlog state) {
-  if (addresses.backlog == 0 || std::exchange(backlog, state) == state) return;
-  os::write_memory(memory, addresses.backlog, std::as_bytes(std::span(&state, 1)));
+  outgoing.push(base::encode(message));
+  seat.bell.ring();
+  const auto* const notice = std::get_if<engine::Notice>(&message);
+  const bool can_wait = notice != nullptr && std::holds_alternative<engine::Finished>(*notice);
+  if (!can_wait && !seat.is_attended) line.nudge();
 }
 
 std::vector<LocalRanks::Order> LocalRanks::take_orders(Time now) {
-  // After a pause, the poller's word may be older than what a recovery has brought meanwhile, and a
-  // call that was left in its socket would count as not made.
-  constexpr Duration kPause = std::chrono::milliseconds(10);
   constexpr int kMostAtOnce = 1024;
-  const bool reads_all = now - last_read_all_ >= kPause;
-  if (reads_all) last_read_all_ = now;
-  const bool looks = now >= next_look_;
-  if (looks) next_look_ = now + Heartbeat::kPeriod;
   std::vector<Order> orders;
+  if (!shared_) return orders;
+  shared_->board.bell.arm();
+  shared_->stages.tidy();
+  const bool looks = now >= next_look_;
+  if (looks) next_look_ = now + kRankHeartbeat;
   for (auto& [slot, rank] : ranks_) {
     if (rank.end_watch && rank.end_watch->take_fired()) lose_rank(slot);
+    if (rank.watch->take_fired()) read_socket(slot);
     if (looks) look_after(slot);
-    if (!rank.watch->take_fired() && !reads_all) continue;
-    rank.flush();
-    for (int left = reads_all ? kMostAtOnce : 1; left > 0 && hear(slot, orders);) --left;
+    int left = kMostAtOnce;
+    while (left > 0 && hear(slot, rank, orders)) --left;
+    if (left == 0) poller_.wake();
   }
   return orders;
 }
 
-// Only its memory tells of an exec() whose socket a child keeps open. That goes early in a death
+void LocalRanks::read_socket(Slot slot) {
+  Attached& rank = ranks_.at(slot);
+  if (rank.heap) {
+    rank.line.take_nudges();
+  } else if (std::optional<os::Descriptor> file = rank.line.receive_file()) {
+    lacks_descriptors_ = lacks_descriptors_ || !*file;
+    if (*file) rank.incoming.emplace(rank.heap.emplace(std::move(*file)), 0);
+  }
+  if (rank.line.closed()) lose_rank(slot);
+}
+
+// Only its life sign tells of an exec() whose socket a child keeps open. That goes early in a death
 // too, and the launcher should see the rank end first. So it counts at the second look.
 void LocalRanks::look_after(Slot slot) {
   Attached& rank = ranks_.at(slot);
-  if (rank.memory_had_gone) lose_rank(slot);
-  rank.memory_had_gone = rank.memory && os::memory_has_gone(rank.memory);
+  if (rank.had_gone) lose_rank(slot);
+  rank.had_gone = rank.seat.life.has_gone_out();
   if (!rank.line.all_is_read()) return note_silence(slot);
   rank.silence = {};
-  rank.send(heartbeat_);
+  rank.line.nudge();
 }
 
 // A thread of the library reads the rank's line, whatever its program does. Silence is counted in
@@ -96,7 +108,7 @@ void LocalRanks::look_after(Slot slot) {
 void LocalRanks::note_silence(Slot slot) {
   const membership::Timeouts& timeouts = settings_.timeouts;
   Duration& silence = ranks_.at(slot).silence;
-  const Duration before = std::exchange(silence, silence + Heartbeat::kPeriod);
+  const Duration before = std::exchange(silence, silence + kRankHeartbeat);
   if (timeouts.evicts_silent_nodes || before > timeouts.suspicion ||
       silence <= timeouts.suspicion) {
     return;
@@ -129,34 +141,23 @@ void LocalRanks::notify(Slot slot, engine::Notice notice) {
   seen_off_.insert(ranks_.extract(rank));
 }
 
-void LocalRanks::finish_seeing_off() {
-  for (auto& [slot, rank] : seen_off_) rank.line.finish();
-}
-
-bool LocalRanks::hear(Slot slot, std::vector<Order>& orders) {
-  Attached& rank = ranks_.at(slot);
-  std::optional<ToNode> message;
-  if (rank.memory) {
-    message = rank.line.receive<ToNode>();
-  } else if (std::optional<os::Descriptor> file = rank.line.receive_file()) {
-    lacks_descriptors_ = lacks_descriptors_ || !*file;
-    if (rank.spill) {
-      rank.memory = std::move(*file);
-    } else {
-      rank.spill.emplace(std::move(*file));
-    }
-  }
-  if (rank.line.closed()) lose_rank(slot);
-  if (!message) return false;
+bool LocalRanks::hear(Slot slot, Attached& rank, std::vector<Order>& orders) {
+  const auto bytes = rank.incoming ? rank.incoming->pop() : std::nullopt;
+  if (!bytes) return false;
+  std::optional<ToNode> message = base::decode<ToNode>(*bytes);
+  if (!message) lose_rank(slot);
   rank.silence = {};
   if (std::holds_alternative<Halt>(*message)) halt_for(slot);
-  if (auto* const command = std::get_if<engine::Command>(&*message)) {
-    orders.emplace_back(slot, std::move(*command));
-  } else if (const auto* const addresses = std::get_if<Addresses>(&*message)) {
-    rank.addresses = *addresses;
-  } else {
-    take_result(slot, std::get<OperationResult>(*message));
+  if (const auto* const result = std::get_if<OperationResult>(&*message)) {
+    take_result(slot, *result);
+    return true;
   }
+  auto& command = std::get<engine::Command>(*message);
+  if (auto* const call = std::get_if<engine::CollectiveArgs>(&command); call && call->loan == 0) {
+    for (engine::Address* const buffer : {&call->input, &call->output})
+      *buffer = reinterpret_cast<engine::Address>(rank.heap.value().at(*buffer));
+  }
+  orders.emplace_back(slot, std::move(command));
   return true;
 }
 
@@ -180,39 +181,24 @@ void LocalRanks::halt_for(Slot slot) {
   constexpr Duration kLongestExit = std::chrono::seconds(10);
   constexpr int kMillisecondsPerLook = 10;
   LocalRankSocket& line = ranks_.at(slot).line;
-  line.send(ToRank(Halt{}));
+  ranks_.at(slot).send(Halt{});
+  line.nudge();
   for (const Time latest = os::clock_now() + kLongestExit;
        !line.closed() && os::clock_now() < latest;) {
-    line.flush();
     std::array<pollfd, 2> files = {{{.fd = line.socket().get(), .events = POLLIN},
                                     {.fd = ranks_.at(slot).process.get(), .events = POLLIN}}};
     ::poll(files.data(), files.size(), kMillisecondsPerLook);
     if (files[1].revents != 0) break;
-    line.receive<ToNode>();
+    line.take_nudges();
   }
   throw die_unless_warned(settings_,
                           fmt::format("{} has exited with a call open", settings_.who(slot)));
 }
 
-void LocalRanks::lose_buffer(Slot slot) const {
-  throw die_unless_warned(settings_, fmt::format("a buffer of {} is out of reach: {}",
-                                                 settings_.who(slot), std::strerror(errno)));
-}
-
-Payload LocalRanks::read(Slot slot, Address address, std::size_t size) {
-  if (slot == 0) return LocalMemory::read(slot, address, size);
-  std::span<std::byte> bytes;
-  Payload payload = Payload::allocate(size, bytes);
-  const Attached& rank = ranks_.at(slot);
-  if (!LentMemory::read(rank.memory, rank.addresses.gate, address, bytes)) lose_buffer(slot);
-  return payload;
-}
-
-void LocalRanks::write(Slot slot, Address address, const Payload& payload) {
-  if (slot == 0) return LocalMemory::write(slot, address, payload);
-  const Attached& rank = ranks_.at(slot);
-  if (!LentMemory::write(rank.memory, rank.addresses.gate, address, payload.bytes()))
-    lose_buffer(slot);
+std::unique_ptr<engine::Staging> LocalRanks::open_staging(std::span<const engine::LocalCall> calls,
+                                                          bool combines, std::size_t output_size) {
+  const auto announce = [this](Slot slot, const Staged& staged) { ranks_.at(slot).send(staged); };
+  return shared_.value().stages.open(calls, combines, output_size, announce);
 }
 
 engine::Combined LocalRanks::start_combining(Slot slot, const engine::CollectiveArgs& call,

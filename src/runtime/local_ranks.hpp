@@ -6,7 +6,8 @@
 #include "engine/memory.hpp"
 #include "os/poller.hpp"
 #include "runtime/inbox.hpp"
-#include "runtime/local_rank_socket.hpp"
+#include "runtime/local_stage.hpp"
+#include "runtime/message_queue.hpp"
 #include "runtime/rank_operations.hpp"
 
 namespace gridcast::runtime {
@@ -16,17 +17,15 @@ class LocalRanks final : public engine::LocalMemory {
   using Order = std::pair<engine::Slot, engine::Command>;
 
   // The node leader's notices go to `inbox`.
-  LocalRanks(const config::Settings& settings, os::Poller& poller, Inbox& inbox)
-      : settings_(settings), poller_(poller), first_ranks_operations_(inbox) {
-    first_ranks_operations_.reserve_thread();
-  }
+  LocalRanks(const config::Settings& settings, os::Poller& poller, Inbox& inbox);
 
   void attach(engine::Slot slot, pid_t process, os::Descriptor socket);
   std::vector<Rank> missing() const;
   // Whether some rank will stay missing, since this process had no descriptor for its memory.
   bool lacks_descriptors() const { return lacks_descriptors_; }
 
-  // The commands that had come by `now`. Ends this process if a rank has died.
+  // The commands that had come by `now`. Ends this process if a rank has died. Whatever the ranks
+  // do after this wakes the poller.
   std::vector<Order> take_orders(Time now);
   // When to call that again, if nothing comes.
   Time next_look() const { return ranks_.empty() ? kNever : next_look_; }
@@ -37,34 +36,42 @@ class LocalRanks final : public engine::LocalMemory {
   std::optional<Time> operation_began(engine::Slot slot, engine::CommunicatorId communicator) const;
   // Closes the lines of any ranks that the node has not seen off, which ends them.
   void dismiss() { ranks_.clear(); }
-  // Waits until the others have been sent all their notices.
-  void finish_seeing_off();
 
-  fabric::Payload read(engine::Slot slot, engine::Address address, std::size_t size) override;
-  void write(engine::Slot slot, engine::Address address, const fabric::Payload& payload) override;
+  std::unique_ptr<engine::Staging> open_staging(std::span<const engine::LocalCall> calls,
+                                                bool combines, std::size_t output_size) override;
   engine::Combined start_combining(engine::Slot slot, const engine::CollectiveArgs& call,
                                    const engine::Operands& operands) override;
 
  private:
+  // What a node with several ranks shares with them.
+  struct Shared {
+    Shared(engine::Slot slots, os::Poller& poller);
+
+    std::shared_ptr<SharedHeap> heap = std::make_shared<SharedHeap>();
+    std::shared_ptr<SharedBlock> first_block;
+    NodeBoard& board;
+    os::Descriptor wake_fd = os::make_wake_fd();
+    os::Poller::Watch wake_watch;
+    LocalStages stages;
+  };
   struct Attached {
-    Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller);
+    Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller, Shared& shared,
+             engine::Slot slot);
 
     void send(const ToRank& message);
-    void flush();
-    void flag_backlog(Backlog state);
 
     os::Descriptor process;
-    // The first two things that the rank sends.
-    std::optional<SpillFile> spill;
-    os::Descriptor memory;
     LocalRankSocket line;
+    NodeBoard::Seat& seat;
+    QueueWriter outgoing;
+    // Both once the rank has sent its heap.
+    std::optional<HeapView> heap;
+    std::optional<QueueReader> incoming;
     // Both until the rank has been seen off.
     std::optional<os::Poller::Watch> watch;
     std::optional<os::Poller::Watch> end_watch;
-    Addresses addresses;
-    Backlog backlog = Backlog::none;
-    bool memory_had_gone = false;  // At the last look.
-    Duration silence{};  // For which it has neither caught up with its line nor said anything.
+    bool had_gone = false;  // At the last look.
+    Duration silence{};     // For which it has neither caught up with its line nor said anything.
   };
   // One rank's operations for one communicator, which it answers in order.
   struct Combining {
@@ -73,22 +80,21 @@ class LocalRanks final : public engine::LocalMemory {
   };
 
   // Returns whether there was anything to hear.
-  bool hear(engine::Slot slot, std::vector<Order>& orders);
+  bool hear(engine::Slot slot, Attached& rank, std::vector<Order>& orders);
+  void read_socket(engine::Slot slot);
   void look_after(engine::Slot slot);
   void note_silence(engine::Slot slot);
   void take_result(engine::Slot slot, const OperationResult& result);
   [[noreturn]] void lose_rank(engine::Slot slot) const;
   [[noreturn]] void halt_for(engine::Slot slot);
-  [[noreturn]] void lose_buffer(engine::Slot slot) const;
 
-  const Heartbeat heartbeat_{os::clock_identity()};
   const config::Settings& settings_;
   os::Poller& poller_;
+  std::optional<Shared> shared_;
   std::map<engine::Slot, Attached> ranks_;
   std::map<engine::Slot, Attached> seen_off_;
   bool lacks_descriptors_ = false;
   Time next_look_;
-  Time last_read_all_;
   std::map<std::pair<engine::Slot, engine::CommunicatorId>, Combining> combining_;
   RankOperations first_ranks_operations_;
 };

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bootstrap/job_config.hpp"
+#include "client/endpoint.hpp"
 #include "runtime/inbox.hpp"
 
 namespace gridcast::runtime {
@@ -15,17 +16,16 @@ class NodeClient {
   virtual ~NodeClient() = default;
   virtual void post(engine::Command command) = 0;
   // These three are client::Endpoint's.
-  virtual void finish_posting() {}
   virtual bool take_calls_back() { return false; }
-  virtual void check_access(std::span<const std::byte> /*input*/, std::span<std::byte> /*output*/) {
+  virtual void lend(client::Loan /*loan*/) {}
+  virtual client::ScratchBuffer share(std::size_t /*size*/, client::ScratchBuffer spare) {
+    return spare;
   }
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the
   // outcome before, and a program that has seen those bytes must not hear that it is still open.
   virtual void collect_notices() {}
-  // Does so with what the node could not send yet, too. Returns false if that cannot be had.
-  virtual bool collect_backlog() { return true; }
   // Stops the node, if this rank hosts it, and waits until it has closed its links.
   virtual void hang_up() {}
   // Has the node stop for good, with its links open, so that it dies only when this process does.

@@ -24,7 +24,7 @@ class RankProcess::Line final : public client::Endpoint {
     if (refused && refused->was_not_needed) process_.was_not_needed_ = true;
     return notice;
   }
-  bool hosts_node() const override { return process_.slot_ == 0; }
+  bool follows_input_copies() const override { return process_.slot_ == 0; }
   void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
   client::ImageMemory& image_memory() override { return process_.home_.image_memory(); }
   bool abandoned() const override { return process_.home_.killed(); }

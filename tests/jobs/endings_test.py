@@ -18,7 +18,7 @@ ON_A_LOCAL_RANK = 2, "env", "EVERY_OTHER_RANK=1"
 class Unwinding(JobTest):
     def sums(self, mode, ranks_per_node=1, *command, program="unwinding", operation="owns"):
         """What the ranks say that no exception has passed."""
-        for name in "go", "done":
+        for name in "go", "done", "rank-0-is-done":
             (self.folder / name).unlink(missing_ok=True)
         job = self.launch("--grid", "2x2", "--ranks-per-node", ranks_per_node, "--", *command,
                           self.program(program), mode, variables={"OPERATION": operation})

@@ -1,5 +1,4 @@
 """What passes between a node's leader and its local ranks."""
-import mmap
 import signal
 import time
 from pathlib import Path
@@ -37,21 +36,19 @@ class LocalRankMemory(JobTest):
         self.assertNotIn("WRONG", output)
 
     def check_protection(self, mode):
-        try:
-            mmap.mmap(-1, mmap.PAGESIZE).madvise(22)  # MADV_POPULATE_READ
-        except OSError:
-            self.skipTest("this kernel does not say whether memory is protected")
         job = self.ranks([self.program("local_rank_memory"), mode], "2x2", ranks_per_node=2,
                          suspicion_timeout="60s").start()
         job.must_say(range(8), "summed")
         (self.folder / "go").touch()
         self.assertTrue(job.all_say(range(2, 8), "ended"), job.output())
         self.assertNotIn("WRONG", job.output())
-        self.assertIn("cannot be", self.assertEnds(job[1], -signal.SIGKILL))
+        self.assertEnds(job[1], -signal.SIGSEGV)
 
+    @unsanitized  # They take the signal.
     def test_is_not_read_where_the_program_may_not(self):
         self.check_protection("no-reading")
 
+    @unsanitized
     def test_is_not_written_where_the_program_may_not(self):
         self.check_protection("no-writing")
 
@@ -136,14 +133,6 @@ class LostPartner(JobTest):
         return job
 
     @unsanitized
-    @known_issue(
-        "delay",
-        trigger="Only a node's leader is stopped, and another of its ranks has no memory to copy "
-                "its open calls' buffers, or has more outcomes waiting than its socket and "
-                "`ulimit -f` hold.",
-        effect="`abandon()` waits for the leader in the first case, and `test()` and `wait_for()` "
-               "in the second.",
-        way_round="Resume the leader.")
     def test_abandon_needs_no_memory_to_return_though_the_leader_is_stopped(self):
         job = self.abandon_without_memory()
         self.assertTrue(job[3].says("abandoned", seconds=3), job.output())
@@ -155,9 +144,10 @@ class LostPartner(JobTest):
         job[2].signal(signal.SIGCONT)
         self.assertTrue(job[3].says("abandoned"), job.output())
 
-    def abandon_in_mid_call(self, *arguments, program="leader_stops_in_a_call"):
+    def abandon_in_mid_call(self, *arguments, program="leader_stops_in_a_call", strike=""):
         job = self.ranks([self.program(program), *arguments], "2x2", ranks_per_node=2,
-                         suspicion_timeout="60s").start()
+                         suspicion_timeout="60s")
+        job.start([2], variables={"GRIDCAST_STRIKE": strike}).start([3, *self.OTHERS])
         job.must_say(range(8), "joined")
         self.wait_for_stop(job[2])
         self.go()
@@ -166,25 +156,23 @@ class LostPartner(JobTest):
         self.assertTrue(job.all_say(range(8), "returned"), job.output())
         self.assertNotIn("WRONG", job.output())
 
-    @unsanitized  # They stand in for the same functions of the C library.
     def test_a_leader_that_was_stopped_just_before_a_write_leaves_abandoned_buffers_alone(self):
         self.abandon_in_mid_call("write")
 
-    @unsanitized
     def test_nor_does_it_read_them(self):
         self.abandon_in_mid_call("read")
 
-    @unsanitized
+    def test_nor_does_it_find_a_later_calls_bytes_in_their_copies(self):
+        self.abandon_in_mid_call("read", "shared")
+
     def test_nor_does_it_have_their_custom_operation_run(self):
         self.abandon_in_mid_call("read", "custom")
 
-    @unsanitized
     def test_a_leader_that_was_about_to_read_an_abandoned_splits_colour_lives(self):
-        self.abandon_in_mid_call("read", program="leader_stops_in_a_split")
+        self.abandon_in_mid_call(program="leader_stops_in_a_split", strike="stop:started:2")
 
-    @unsanitized
-    def test_so_does_one_that_was_about_to_write_the_others_colours(self):
-        self.abandon_in_mid_call("write", program="leader_stops_in_a_split")
+    def test_so_does_one_that_was_about_to_read_all_the_colours_back(self):
+        self.abandon_in_mid_call(program="leader_stops_in_a_split", strike="stop:delivered:2")
 
     def test_abandon_frees_a_thread_whose_calls_have_filled_a_stopped_leaders_socket(self):
         job = self.join("flood")

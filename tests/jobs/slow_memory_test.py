@@ -2,7 +2,7 @@
 
 import mmap
 
-from harness import CannotRun, JobTest, known_issue, main, unsanitized
+from harness import CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized  # They have no room for such mappings.
@@ -28,14 +28,6 @@ class SlowMemory(JobTest):
     def test_a_local_rank_may_bring_in_a_huge_mapping_between_its_calls(self) -> None:
         self.assert_keeps_its_place("program", "idle")
 
-    # journal/bugs/node-waits-for-a-local-ranks-memory.md
-    @known_issue(
-        "lost job or node",
-        trigger="While a local rank's call moves data, one of its threads spends seconds in one "
-        "`MAP_POPULATE` or the like, and another maps memory.",
-        effect="Its node is evicted.",
-        way_round="Bring huge mappings in between calls, or in pieces.",
-    )
     def test_a_local_rank_may_fill_a_huge_mapping_beside_a_sum_and_a_mapping_thread(self) -> None:
         self.assert_keeps_its_place("program", "busy")
 

@@ -1,47 +1,17 @@
-// usage: leader_stops_in_a_split read|write. Rank 2 stops at the last moment before it reads rank
-// 3's colour, or gives it another's. A second thread of rank 3 then abandons the split.
-#include <sys/syscall.h>
+// The test has rank 2 stop in the job's second call, a split, before it reads rank 3's colour or
+// the colours that it has given that rank. A second thread of rank 3 then abandons the split.
 #include <unistd.h>
 
-#include <atomic>
-#include <csignal>
-#include <filesystem>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
 #include <thread>
 
-namespace {
-
 using namespace std::chrono_literals;
 
-std::atomic<long> stops_before = -1;  // A system call.
-
-void stop_if_due(long call, int file) {
-  if (stops_before != call) return;
-  std::error_code ignored;
-  const auto target =
-      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file), ignored);
-  if (target.filename() == "mem" && stops_before.exchange(-1) == call) std::raise(SIGSTOP);
-}
-
-}  // namespace
-
-extern "C" [[gnu::visibility("default")]] ssize_t read(int file, void* bytes, std::size_t size) {
-  stop_if_due(SYS_read, file);
-  return ::syscall(SYS_read, file, bytes, size);
-}
-
-extern "C" [[gnu::visibility("default")]] ssize_t write(int file, const void* bytes,
-                                                        std::size_t size) {
-  stop_if_due(SYS_write, file);
-  return ::syscall(SYS_write, file, bytes, size);
-}
-
-int main(int /*count*/, char** arguments) {
+int main() {
   gridcast::Communicator world = gridcast::join();
   std::cout << "joined" << std::endl;
   if (!world.barrier()) return 2;
-  if (world.rank() == 2) stops_before = std::string(arguments[1]) == "read" ? SYS_read : SYS_write;
   std::jthread watchdog([&] {
     if (world.rank() != 3) return;
     while (::access("go", F_OK) != 0) std::this_thread::sleep_for(5ms);

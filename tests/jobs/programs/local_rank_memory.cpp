@@ -1,4 +1,4 @@
-// What becomes of a local rank's memory while its node's leader has the use of it.
+// What becomes of a local rank's memory while a call has the use of it.
 //
 //   exec-as-root, exec-as-receiver   Rank 1 calls exec() with a broadcast open. Its leader is
 //   stopped
@@ -39,8 +39,8 @@ char state_of(const std::string& process) {
   return line.empty() ? 'Z' : line.at(line.rfind(')') + 2);
 }
 
-// It holds the old image's socket open, as the kernel does for a moment, so that only the memory
-// tells of the exec().
+// It holds the old image's socket open, as the kernel does for a moment, so that only the life
+// sign tells of the exec().
 int be_successor(const std::string& leader) {
   const std::span<long> field = field_at_fixed_address();
   ::kill(std::stoi(leader), SIGCONT);
@@ -77,21 +77,26 @@ int exec_in_broadcast(int root) {
 
 int sum_protected(bool protects_input) {
   gridcast::Communicator world = gridcast::join();
-  const std::size_t page = ::getpagesize();
+  const std::size_t page = 64 << 10;  // The buffers are too long to be copied whole.
   auto* const memory = static_cast<std::byte*>(
       ::mmap(nullptr, 6 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   const std::span input(reinterpret_cast<long*>(memory) + 1, 3 * page / sizeof(long) - 1);
   const std::span output(reinterpret_cast<long*>(memory + 3 * page) + 1, input.size());
+  std::ranges::fill(input, 1);
   ::mprotect(memory, 3 * page, PROT_READ);
   if (!world.allreduce(input, output, gridcast::Op::sum)) return 2;
   std::puts("summed");
   while (::access("go", F_OK) != 0) std::this_thread::sleep_for(10ms);
+  std::ranges::fill(output, 0);
   if (world.rank() == 1) {
     ::mprotect(memory + (protects_input ? 1 : 4) * page, page,
                protects_input ? PROT_NONE : PROT_READ);
   }
   const gridcast::Outcome outcome = world.allreduce(input, output, gridcast::Op::sum);
-  std::printf("%sended: %s\n", outcome ? "WRONG: " : "", outcome.message().c_str());
+  // Rank 1 may have given its whole input by the time that it comes to write.
+  const bool is_sum = !protects_input && world.rank() != 1 &&
+                      std::ranges::count(output, world.size()) == std::ssize(output);
+  std::printf("%sended: %s\n", outcome && !is_sum ? "WRONG: " : "", outcome.message().c_str());
   return 0;
 }
 

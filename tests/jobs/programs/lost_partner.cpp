@@ -4,8 +4,8 @@
 //   child-outlives RANK, child-outlives-exec RANK   That rank makes a child with _Fork(), and ends.
 //   barrier, abandon, timed    What rank 3 does once its leader is stopped.
 //   deadline                   The leader calls, and rank 3, and then the others with a deadline.
-//   many [small-files]         Rank 3 starts more sums than its socket holds outcomes, and stops.
-//   flood                      Rank 3 starts calls until its socket is full. A thread abandons.
+//   many [small-files]         Rank 3 starts a thousand sums, and stops.
+//   flood                      Rank 3 starts calls that its node does not take. A thread abandons.
 //   no-memory                  Rank 3 abandons a call whose buffers it cannot copy.
 #include <sys/resource.h>
 #include <unistd.h>
@@ -48,7 +48,8 @@ int sum_beside_a_stopped_rank(gridcast::Communicator& world) {
     std::raise(SIGSTOP);
     std::cout << "asking" << std::endl;
     // The last sum's bytes are there, so the one before it must not seem open.
-    if (counts.back()[0] != world.size() || !requests[counts.size() - 2].test()) return 1;
+    while (std::atomic_ref(counts.back()[0]) != world.size()) std::this_thread::yield();
+    if (!requests[counts.size() - 2].test()) return 1;
   }
   for (std::size_t i = 0; i < counts.size(); ++i) {
     if (!requests[i].wait() || counts[i][0] != world.size()) return 1;

@@ -104,13 +104,27 @@ static void threads(void) {
 }
 
 /* Only a request that has not copied its input can see it change, which no real program should do.
- */
+ * A local rank copies a short one in any case. */
+static int64_t long_sum_of_spoiled(unsigned flags) {
+  static int64_t ones[10000];
+  static int64_t totals[10000];
+  ones[0] = 1;
+  const gridcast_call call = {.collective = GRIDCAST_ALLREDUCE,
+                              .type = GRIDCAST_I64,
+                              .op = GRIDCAST_SUM,
+                              .input = ones,
+                              .input_bytes = sizeof ones,
+                              .output = totals,
+                              .output_bytes = sizeof totals};
+  return start(call, 0, flags, ones) == GRIDCAST_OK ? totals[0] : -1;
+}
+
 static void declined_copies(void) {
-  EXPECT(start(sum_with(NULL), 0, GRIDCAST_ZERO_COPY, &mine) == GRIDCAST_OK && total == 1);
+  EXPECT(long_sum_of_spoiled(GRIDCAST_ZERO_COPY) == 1);
   EXPECT(gridcast_set_zero_copy(world, 1) == GRIDCAST_OK);
-  EXPECT(start(sum_with(NULL), 0, 0, &mine) == GRIDCAST_OK && total == 1);
+  EXPECT(long_sum_of_spoiled(0) == 1);
   EXPECT(gridcast_set_zero_copy(world, 0) == GRIDCAST_OK);
-  EXPECT(is_sum(start(sum_with(NULL), 0, 0, &mine)));
+  EXPECT(long_sum_of_spoiled(0) == gridcast_size(world));
   EXPECT(gridcast_set_zero_copy(NULL, 1) == GRIDCAST_INVALID_ARGUMENT);
 }
 

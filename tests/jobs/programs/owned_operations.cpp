@@ -38,9 +38,9 @@ struct Job {
   Field mine;
   Field total;
 
-  Call call(const Sum& operation) {
-    mine.assign(100, 1);
-    total.assign(100, kJunk);
+  Call call(const Sum& operation, std::size_t count = 100) {
+    mine.assign(count, 1);
+    total.assign(count, kJunk);
     return Communicator::typed(Collective::allreduce, mine, total, 0, {}, operation);
   }
 
@@ -173,12 +173,13 @@ void threads(Job& job) {
 }
 
 // Only a request that has not copied its input can see it change, which no real program should do.
+// A local rank copies a short one in any case.
 void declined_copies(Job& job) {
   for (const bool zero_copy : {true, false}) {
     job.world.set_zero_copy(zero_copy);
     for (int calls = 0; calls < 2; ++calls) {
       const Outcome outcome =
-          job.start(job.call(gridcast::Op::sum), [&] { std::ranges::fill(job.mine, 0); });
+          job.start(job.call(gridcast::Op::sum, 10'000), [&] { std::ranges::fill(job.mine, 0); });
       expect(outcome && job.has(zero_copy ? 1 : job.world.size()), "the input that was read");
     }
   }

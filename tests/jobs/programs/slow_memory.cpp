@@ -1,7 +1,7 @@
 // usage: slow_memory library|program idle|busy, on three nodes of two ranks. Rank 3, a local rank,
 // has the kernel bring in so many pages that it takes longer than a node may be silent.
 //
-//   library   It lends them to a call, which is a mismatch and so moves nothing.
+//   library   It lends far more to a call, which is a mismatch, and so must bring none in.
 //   program   It asks for them itself.
 //   idle      Nothing else happens meanwhile.
 //   busy      Another of its threads maps a page, and then its open sum moves its data.
@@ -57,7 +57,7 @@ int main(int /*count*/, char** arguments) {
   world.set_zero_copy(true);
   const bool is_slow = world.rank() == kSlowRank;
   // Each round finds out how many pages the next needs on this machine.
-  for (double bytes = 1e9;;) {
+  for (double bytes = by_library ? 1e11 : 1e9;;) {
     std::array<long, 1> count = {1};
     std::optional<gridcast::Request> sum;
     std::jthread mapper;
@@ -71,10 +71,12 @@ int main(int /*count*/, char** arguments) {
     }
     const auto pages = is_slow ? fresh_pages(std::size_t(bytes)) : std::span<std::byte>();
     std::array seconds = {bring_in(world, pages, by_library)};
+    unsigned char is_in = 0;
+    if (by_library && is_slow && (::mincore(pages.data(), 1, &is_in) != 0 || is_in != 0)) return 1;
     ::munmap(pages.data(), pages.size());
     if (sum && (!succeeds(sum->wait()) || count[0] != world.size())) return 1;
     if (!succeeds(world.broadcast(seconds, kSlowRank))) return 1;
-    if (seconds[0] > kLongEnough) return 0;
+    if (by_library || seconds[0] > kLongEnough) return 0;
     bytes *= 1.25 * kLongEnough / seconds[0];
   }
 }

@@ -139,6 +139,8 @@ void table_and_wait(Communicator& world) {
   const AtEnd waits{[&] {
     let_the_others_call();
     (void)request->wait().error();
+    // This rank's end takes rank 0 with it, whose sum may be that of another half.
+    await("rank-0-is-done", kForEver);
   }};
   const Ones table;
   request = start_sum(world, table);
@@ -677,6 +679,7 @@ int main(int /*count*/, char** arguments) try {
       {"waits_in_destructor", waits_in_destructor}};
   Communicator world = gridcast::join();
   if (!world.barrier()) return 2;
+  const bool is_first = world.rank() == 0;
   const bool throws = world.rank() == 1;
   // Only the first of a node's members runs operations.
   if (std::getenv("EVERY_OTHER_RANK") != nullptr) {
@@ -697,6 +700,7 @@ int main(int /*count*/, char** arguments) try {
   const bool is_right = std::ranges::count(total.values, ones) == kCount;
   std::cout << (!sum ? "it failed" : is_right ? "it is right" : "it is WRONG") << std::endl;
   std::ofstream{"done"};
+  if (is_first) std::ofstream{"rank-0-is-done"};
 } catch (const std::exception&) {
   return 1;
 }

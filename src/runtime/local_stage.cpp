@@ -1,0 +1,264 @@
+#include "runtime/local_stage.hpp"
+
+#include <algorithm>
+
+#include "base/fifo.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using engine::Combined;
+using engine::RankBytes;
+using fabric::Payload;
+
+// The ranks may be this far behind in taking a call's output.
+constexpr std::size_t kMostUndelivered = 4 << 20;
+// A rank that sleeps is woken for no less, unless the node has to wait for it.
+constexpr std::size_t kDeliveredPerWake = 1 << 20;
+
+// A block, which is held until all its moves are done.
+struct Errand {
+  Payload payload;
+  std::size_t moves_left = 0;
+  Combined result;  // Null for a delivery.
+};
+
+// The node's record of a track.
+struct Ledger {
+  Track* track = nullptr;
+  std::uint64_t ordered = 0;
+  std::uint64_t done = 0;
+  base::Fifo<Move> backlog;                     // The track has no room for them yet.
+  base::Fifo<std::shared_ptr<Errand>> errands;  // One for each move that is not known to be done.
+
+  // Returns whether it has ordered any.
+  bool order_backlog() {
+    const std::uint64_t before = ordered;
+    while (!backlog.empty() && ordered - done < Track::kLength)
+      track->moves[ordered++ % Track::kLength] = backlog.pop_front();
+    if (ordered > before) track->ordered.store(ordered, std::memory_order_release);
+    return ordered > before;
+  }
+};
+
+struct Member {
+  engine::Slot slot = 0;
+  bool is_staged = false;
+  Ledger inward;
+  Ledger outward;
+  std::optional<Mover> nodes_mover;
+  std::size_t unrung = 0;  // Bytes that were ordered since its bell last rang.
+};
+
+std::span<const std::byte> bytes_of(const RankBytes& piece) {
+  return {reinterpret_cast<const std::byte*>(piece.address), piece.size};
+}
+
+}  // namespace
+
+class LocalStages::Stage final : public engine::Staging {
+ public:
+  Stage(LocalStages& all, std::span<const engine::LocalCall> calls, bool combines,
+        std::size_t output_size, const Announce& announce)
+      : all_(all),
+        id_(++all.last_id_),
+        output_size_(output_size),
+        block_(all.take_sheet()),
+        sheet_(all.heap_.as<StageSheet>(block_->offset)),
+        members_(std::make_shared<std::vector<Member>>(calls.size())),
+        by_slot_(all.slots_) {
+    sheet_.stations = calls.size();
+    sheet_.is_chain = combines;
+    sheet_.node_awaits_outward = false;
+    for (std::size_t place = 0; place < calls.size(); ++place) {
+      const auto& [slot, rank, call] = calls[place];
+      Station& station = *new (&sheet_.station(place)) Station;
+      station.slot = slot;
+      station.is_the_nodes = call->loan == 0;
+      Member& member = *(by_slot_[slot] = &(*members_)[place]);
+      member.slot = slot;
+      member.is_staged = !station.is_the_nodes;
+      member.inward.track = &station.inward;
+      member.outward.track = &station.outward;
+      if (combines && !member.is_staged)
+        member.nodes_mover.emplace(all.node_, sheet_, place, Mover::Call{call->type, call->op});
+    }
+    sheet_.id = id_;
+    for (std::size_t place = 0; place < calls.size(); ++place) {
+      const engine::CollectiveArgs& call = *calls[place].issue;
+      if (call.loan != 0) announce(calls[place].slot, {call.loan, id_, block_->offset, place});
+    }
+  }
+
+  ~Stage() override {
+    sheet_.id = 0;
+    all_.closed_.push_back({id_, std::move(block_), std::move(members_)});
+    all_.tidy();
+  }
+
+  Combined fetch(std::span<const RankBytes> pieces, std::size_t size, Source source) override {
+    const std::shared_ptr<SharedBlock> block = all_.heap_.allocate(size);
+    const auto errand = std::make_shared<Errand>(Errand{
+        {block, block->bytes.data(), 0, size}, 0, std::make_shared<std::optional<Payload>>()});
+    const bool is_chain = sheet_.is_chain && source == Source::input;
+    for (const RankBytes& piece : pieces) {
+      Member& member = *by_slot_[piece.slot];
+      if (!member.is_staged && !is_chain) {
+        fabric::copy_bytes(bytes_of(piece), &block->bytes[piece.offset]);
+        continue;
+      }
+      const bool follows = is_chain && &member != &members_->front();
+      add(source == Source::input ? member.inward : member.outward, errand,
+          {piece.address, block->offset + piece.offset, static_cast<std::uint32_t>(piece.size),
+           follows ? Move::Kind::combine : Move::Kind::give});
+      // One that follows is woken by the station before it.
+      if (!follows) member.unrung = kDeliveredPerWake;
+    }
+    if (source == Source::output) outputs_awaited_.push_back(errand->result);
+    if (errand->moves_left == 0) *errand->result = std::move(errand->payload);
+    return errand->result;
+  }
+
+  // The ranks' moves are ordered first, so that they work while the node does.
+  void deliver(std::span<const RankBytes> pieces, const Payload& payload) override {
+    std::shared_ptr<Errand> errand;
+    HeapOffset offset = 0;
+    for (const RankBytes& piece : pieces) {
+      Member& member = *by_slot_[piece.slot];
+      if (!member.is_staged) continue;
+      if (!errand) {
+        errand = std::make_shared<Errand>(Errand{in_heap(payload)});
+        offset = all_.heap_.offset_of(errand->payload.bytes().data()).value();
+        undelivered_ += payload.size;
+      }
+      add(member.outward, errand,
+          {piece.address, offset + piece.offset, static_cast<std::uint32_t>(piece.size),
+           Move::Kind::take});
+      member.unrung += piece.size;
+    }
+    publish(kDeliveredPerWake);
+    for (const RankBytes& piece : pieces) {
+      if (by_slot_[piece.slot]->is_staged) continue;
+      copy_to_output(payload.bytes().subspan(piece.offset, piece.size), piece.address,
+                     output_size_);
+    }
+  }
+
+  bool has_room() const override { return undelivered_ < kMostUndelivered; }
+  bool has_delivered_all() const override { return undelivered_ == 0; }
+
+  bool advance(bool is_ending) override {
+    std::erase_if(outputs_awaited_, [](const auto& result) {
+      return result.use_count() == 1 || result->has_value();
+    });
+    const bool awaits = is_ending || !has_room() || !outputs_awaited_.empty();
+    if (awaits != sheet_.node_awaits_outward.load(std::memory_order_relaxed))
+      sheet_.node_awaits_outward = awaits;
+    publish(awaits ? 1 : kDeliveredPerWake);
+    bool has_changed = false;
+    for (Member& member : *members_) {
+      if (member.nodes_mover && member.nodes_mover->has_work()) {
+        member.nodes_mover->work();
+        has_changed = true;
+      }
+      has_changed = note_done(member.inward) || has_changed;
+      has_changed = (note_done(member.outward) && awaits) || has_changed;
+    }
+    return publish(awaits ? 1 : kDeliveredPerWake) || has_changed;
+  }
+
+ private:
+  static void add(Ledger& ledger, const std::shared_ptr<Errand>& errand, Move move) {
+    ledger.backlog.push_back(move);
+    ledger.errands.push_back(errand);
+    ++errand->moves_left;
+  }
+
+  Payload in_heap(const Payload& payload) const {
+    if (payload.block && all_.heap_.offset_of(payload.bytes().data())) return payload;
+    const std::shared_ptr<SharedBlock> block = all_.heap_.allocate(payload.size);
+    fabric::copy_bytes(payload.bytes(), block->bytes.data());
+    return {block, block->bytes.data(), 0, payload.size};
+  }
+
+  // Returns whether it has ordered any. The chain's moves are ordered from its end, so that no
+  // station is woken by the one before it while it has none.
+  bool publish(std::size_t least_to_ring) {
+    bool has_ordered = false;
+    for (auto member = members_->rbegin(); member != members_->rend(); ++member) {
+      const bool was_full =
+          member->outward.backlog.size() + member->outward.ordered - member->outward.done >
+          Track::kLength;
+      const bool inward = member->inward.order_backlog();
+      const bool outward = member->outward.order_backlog();
+      has_ordered = has_ordered || inward || outward;
+      if (outward) member->unrung = std::max<std::size_t>(member->unrung, 1);
+      if (!member->is_staged) continue;
+      const bool follows = sheet_.is_chain && &*member != &members_->front();
+      const bool is_urgent = (inward && (!follows || is_behind(*member))) || (was_full && outward);
+      if (!is_urgent && member->unrung < least_to_ring) continue;
+      member->unrung = 0;
+      all_.node_.board.seat(member->slot).bell.ring();
+    }
+    return has_ordered;
+  }
+
+  // Whether the station before it has gone further, as it may have while this one's track was full.
+  bool is_behind(const Member& member) const {
+    const auto place = static_cast<std::size_t>(&member - members_->data());
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    return sheet_.station(place - 1).bytes_in > sheet_.station(place).bytes_in;
+  }
+
+  // Returns whether any move was found to be done.
+  bool note_done(Ledger& ledger) {
+    if (ledger.done == ledger.ordered) return false;
+    const std::uint64_t before = ledger.done;
+    for (const std::uint64_t done = ledger.track->done; ledger.done < done; ++ledger.done) {
+      const std::shared_ptr<Errand> errand = ledger.errands.pop_front();
+      if (--errand->moves_left > 0) continue;
+      if (errand->result) {
+        *errand->result = std::move(errand->payload);
+      } else {
+        undelivered_ -= errand->payload.size;
+      }
+    }
+    return ledger.done > before;
+  }
+
+  LocalStages& all_;
+  const StageId id_;
+  const std::size_t output_size_;
+  std::shared_ptr<SharedBlock> block_;
+  StageSheet& sheet_;
+  std::shared_ptr<std::vector<Member>> members_;  // By station. They hold the blocks.
+  std::vector<Member*> by_slot_;
+  std::vector<Combined> outputs_awaited_;
+  std::size_t undelivered_ = 0;
+};
+
+std::unique_ptr<engine::Staging> LocalStages::open(std::span<const engine::LocalCall> calls,
+                                                   bool combines, std::size_t output_size,
+                                                   const Announce& announce) {
+  return std::make_unique<Stage>(*this, calls, combines, output_size, announce);
+}
+
+std::shared_ptr<SharedBlock> LocalStages::take_sheet() {
+  tidy();
+  if (spare_sheets_.empty()) return heap_.allocate(StageSheet::bytes_for(slots_));
+  std::shared_ptr<SharedBlock> sheet = std::move(spare_sheets_.back());
+  spare_sheets_.pop_back();
+  return sheet;
+}
+
+void LocalStages::tidy() {
+  std::erase_if(closed_, [this](Closed& stage) {
+    for (engine::Slot slot = 1; slot < slots_; ++slot) {
+      if (node_.board.seat(slot).at_work_on == stage.id) return false;
+    }
+    spare_sheets_.push_back(stage.sheet);
+    return true;
+  });
+}
+
+}  // namespace gridcast::runtime

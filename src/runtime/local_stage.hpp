@@ -1,0 +1,41 @@
+// The node's side of the local stage (see stage_sheet.hpp): it orders moves, and sees them done.
+#pragma once
+
+#include "engine/staging.hpp"
+#include "runtime/local_rank_socket.hpp"
+#include "runtime/mover.hpp"
+
+namespace gridcast::runtime {
+
+// All of a node's stages, which it must outlive.
+class LocalStages {
+ public:
+  using Announce = std::function<void(engine::Slot, const Staged&)>;
+
+  LocalStages(SharedHeap& heap, NodeBoard& board, engine::Slot slots)
+      : heap_(heap), node_{heap, board}, slots_(slots) {}
+
+  std::unique_ptr<engine::Staging> open(std::span<const engine::LocalCall> calls, bool combines,
+                                        std::size_t output_size, const Announce& announce);
+  // Frees the memory of closed stages that no rank is still at work on.
+  void tidy();
+
+ private:
+  class Stage;
+  struct Closed {
+    StageId id = 0;
+    std::shared_ptr<SharedBlock> sheet;
+    std::shared_ptr<void> blocks;
+  };
+
+  std::shared_ptr<SharedBlock> take_sheet();
+
+  SharedHeap& heap_;
+  NodeReach node_;
+  engine::Slot slots_;
+  StageId last_id_ = 0;
+  std::vector<Closed> closed_;
+  std::vector<std::shared_ptr<SharedBlock>> spare_sheets_;
+};
+
+}  // namespace gridcast::runtime
