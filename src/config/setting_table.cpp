@@ -128,7 +128,7 @@ void read_algorithms(Settings& into, Text text) {
     if (plan::algorithm_names(collective).empty()) {
       throw std::invalid_argument(fmt::format("a {} has no algorithms to choose from", sides[0]));
     }
-    choose(sides[1], plan::algorithm_names(collective));
+    choose(sides[1], plan::algorithm_names(collective, ports_of(Forwarding::links)));
     into.algorithms[collective] = sides[1];
   }
 }

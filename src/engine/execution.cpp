@@ -216,7 +216,12 @@ void Execution::post(Index send_channel, Kept packet) {
     dealt_[*channel.split][path] += packet.payload.size;
     route = &program_->splits[*channel.split][path].route;
   }
-  outboxes_.push(route->front(), {send_channel, path, std::move(packet)});
+  if (router_.ports() == 1)
+    return outboxes_.push(route->front(), {send_channel, path, std::move(packet)});
+  // The stream that is furthest behind goes first. In the order of arrival, a tree's leaves, which
+  // always have a window ready, would hold up the packets that others are waiting for.
+  const std::size_t position = packet.position;
+  outboxes_.push_ranked(route->front(), position, {send_channel, path, std::move(packet)});
 }
 
 // Paths are dealt in the order of sending, so those that wait are dealt theirs again.

@@ -4,6 +4,7 @@
 // the links that its sender names: all four where they share a port, and otherwise just its own.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -24,6 +25,16 @@ class Outboxes {
 
   void push(Direction link, Item&& item) {
     queues_[index(link)].emplace_back(next_ticket_++, std::move(item));
+    occupied_ |= only(link);
+  }
+
+  // In place of push(), where the lowest rank is to go first. Equals keep their order.
+  void push_ranked(Direction link, std::uint64_t rank, Item&& item) {
+    base::Fifo<Entry>& queue = queues_[index(link)];
+    std::size_t place = queue.size();
+    while (place > 0 && queue[place - 1].ticket > rank) --place;
+    queue.emplace_back(rank, std::move(item));
+    std::rotate(queue.begin() + place, queue.end() - 1, queue.end());
     occupied_ |= only(link);
   }
 

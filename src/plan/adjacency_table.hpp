@@ -72,6 +72,10 @@ class AdjacencyTable {
     });
   }
 
+  bool leads(NodeId from, const Route& route, NodeId to) const {
+    return follow(from, route, [](NodeId, Direction) {}) && route.end(shape_, from) == to;
+  }
+
   // What a hop costs, which is at least 1, or nothing if it is forbidden.
   using Toll = std::function<std::optional<std::size_t>(NodeId tail, Direction)>;
   // Nothing if there is none that costs `most` or less.

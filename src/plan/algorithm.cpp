@@ -17,6 +17,7 @@ Algorithm row_column_algorithm();
 Algorithm row_column_combs_algorithm();
 Algorithm snake_algorithm();
 Algorithm tree_packing_algorithm();
+Algorithm link_packing_algorithm();
 Algorithm line_algorithm();
 Algorithm ring_algorithm();
 Algorithm halo_algorithm();
@@ -38,6 +39,7 @@ std::span<const Algorithm> algorithms() {
       row_column_combs_algorithm(),            //
       snake_algorithm(),                       //
       tree_packing_algorithm(),                //
+      link_packing_algorithm(),                //
       line_algorithm(),                        //
       ring_algorithm(),                        //
       halo_algorithm(),                        //
@@ -56,11 +58,12 @@ bool Algorithm::serves(Collective collective) const {
   return std::ranges::find(collectives, collective) != collectives.end();
 }
 
-std::vector<std::string_view> algorithm_names(Collective collective) {
+std::vector<std::string_view> algorithm_names(Collective collective, std::size_t ports) {
   std::vector<std::string_view> names;
   for (const Algorithm& algorithm : algorithms()) {
     const bool is_new = std::ranges::find(names, algorithm.name) == names.end();
-    if (algorithm.serves(collective) && is_new) names.push_back(algorithm.name);
+    if (algorithm.serves(collective) && algorithm.least_ports <= ports && is_new)
+      names.push_back(algorithm.name);
   }
   return names;
 }

@@ -30,6 +30,7 @@ struct Algorithm {
   // Whether it adapts its allreduce to a moved rank where there are no routers. In a job with
   // spares that makes it the only choice for a long one (see patterns/relayed_rings.hpp).
   bool follows_moved_ranks = false;
+  std::size_t least_ports = 1;  // That a node needs for it.
 
   bool serves(Collective collective) const;
 };
@@ -41,8 +42,8 @@ Cost bound_of(const PlanContext& context, const Problem& problem);
 // not suit every grid.
 std::span<const Algorithm> algorithms();
 
-// What a user may ask for. Empty for a collective that moves no data.
-std::vector<std::string_view> algorithm_names(Collective collective);
+// What a user may ask for, on nodes with so many ports. Empty for a collective that moves no data.
+std::vector<std::string_view> algorithm_names(Collective collective, std::size_t ports = 1);
 
 // Whether the whole vector starts or ends at the root.
 constexpr bool is_one_piece(Collective collective) {

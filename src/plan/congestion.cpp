@@ -103,12 +103,13 @@ double Congestion::added_strain(Resource resource, std::size_t bytes) const {
          strain(load_.burden(resource).seconds());
 }
 
-// A link has one sender, whose port carries all that it does. So it counts only if it is slower.
+// A link has one sender. A single port carries all that the link does, which then counts only if it
+// is slower.
 std::size_t Congestion::price_of_link(NodeId tail, Direction hop, NodeId head,
                                       std::size_t bytes) const {
   const Resource link{Kind::link, link_index(tail, hop)};
   const double slowness = topology_.speed.bytes_per_second / capacity(topology_, link) - 1;
-  double added = slowness > 0 ? added_strain(link, bytes) : 0;
+  double added = slowness > 0 || topology_.has_four_ports() ? added_strain(link, bytes) : 0;
   if (topology_.placement.separates(tail, head)) {
     added += added_strain({Kind::machine_out, topology_.placement.machine(tail)}, bytes) +
              added_strain({Kind::machine_in, topology_.placement.machine(head)}, bytes);

@@ -43,7 +43,7 @@ PlanContext::PlanContext(CommTopology topology)
 
 PlanContext PlanContext::for_reductions(const CommTopology& topology) {
   CommTopology ideal = topology;
-  if (ideal.spares) ideal.spares->moved.clear();
+  if (ideal.spares) ideal.spares = SparesSeen{.places = ideal.spares->places};
   ideal.placement = topology.placement.for_sums(topology.map.shape());
   if (topology.has_four_ports() && ideal.placement != topology.placement) ideal.placement = {};
   // A map is connected, so members that are all of it need no search to show that they are.

@@ -55,6 +55,11 @@ class PlanContext {
   const Layout& layout(NodeId root) const {
     return remember<Layout>(root, [&] { return std::make_shared<Layout>(*this, root); });
   }
+  // Layout(*this, basis), for a `basis` that is the same whenever the root is.
+  template <class Layout, class Basis>
+  const Layout& layout_from(NodeId root, const Basis& basis) const {
+    return remember<Layout>(root, [&] { return std::make_shared<Layout>(*this, basis); });
+  }
 
  private:
   // No node has this number, so a layout without a root is never taken for one with.

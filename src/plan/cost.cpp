@@ -239,7 +239,8 @@ Prediction predict(const Cost& cost, const CommTopology& topology, const Problem
   time.network_excess = time.sending - std::max(routed.port_seconds * with_headers, waiting);
   time.filling = time.depth * packet_time;
   time.travelling = time.hops * latency;
-  const double busy = mean_port_bytes(topology, problem) / rate * with_headers;
+  const double busy = mean_port_bytes(topology, problem) /
+                      static_cast<double>(ports_of(topology.forwarding)) / rate * with_headers;
   if (cost.queued > 0) time.queued = cost.queued * busy / time.seconds();
   time.queueing = time.queued * packet_time;
   time.crowding = crowding(topology, cost.port_bytes, packet, routed.router_bytes);

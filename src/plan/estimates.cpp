@@ -41,7 +41,9 @@ class Contest {
         problem_(problem),
         preferred_(asked_for(context.topology(), problem.collective)) {
     for (const Algorithm& algorithm : algorithms()) {
-      if (!algorithm.serves(problem.collective)) continue;
+      if (!algorithm.serves(problem.collective) ||
+          algorithm.least_ports > ports_of(context.topology().forwarding))
+        continue;
       const bool suits_spares = algorithm.follows_moved_ranks && is_left_to_rings(context, problem);
       entries_.push_back({{&algorithm, Cost()}, suits_spares || algorithm.is_only_choice(context)});
     }

@@ -92,6 +92,10 @@ CommTopology Homes::at_homes(const CommTopology& real) const {
   std::ranges::sort(topology.members);
   for (const auto& [home, holder] : holders_.moves())
     spares.moved[place_at(home).value()] = link_across(holder);
+  if (real.has_four_ports()) {
+    spares.real = {real.map, homes};
+    for (NodeId& node : spares.real->holders) node = holders_.holder(node);
+  }
   topology = as_planned(std::move(topology));
 
   std::vector<Link> cuts;

@@ -61,6 +61,13 @@ Flow Plan::flow(NodeId from, NodeId to, std::size_t bytes, Route route,
   return flow(from, to, bytes, window_packets);
 }
 
+Flow Plan::relayed_flow(NodeId from, NodeId to, std::size_t bytes, const Route& route,
+                        std::size_t window_packets) {
+  if (route.hops() > 1 || !context_.shape().direction(from, to))
+    demand_.laid.emplace_back(demand_.flows.size(), route);
+  return flow(from, to, bytes, window_packets);
+}
+
 Flow Plan::light_flow(NodeId from, NodeId to, std::size_t bytes, std::size_t window_packets) {
   const Flow light = flow(from, to, bytes, window_packets);
   demand_.flows.back().light = true;

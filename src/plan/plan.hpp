@@ -85,6 +85,9 @@ class Plan {
   // The same, over links of the algorithm's choice if it can have them (see Routing).
   Flow flow(NodeId from, NodeId to, std::size_t bytes, Route route,
             std::size_t window_packets = kWindowPackets);
+  // The same, through the ports on a route over the real map, for as long as that route works.
+  Flow relayed_flow(NodeId from, NodeId to, std::size_t bytes, const Route& route,
+                    std::size_t window_packets);
   // One that gives way to the others where links are scarce, and may even need a forwarder.
   Flow light_flow(NodeId from, NodeId to, std::size_t bytes,
                   std::size_t window_packets = kWindowPackets);

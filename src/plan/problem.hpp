@@ -29,6 +29,15 @@ struct SparesSeen {
   // The places whose ranks have moved, each with the link that its holder lies on, if any. Like
   // cuts, these are hidden from whatever orders a sum.
   std::map<NodeId, std::optional<Link>> moved;
+  // With four ports, copies follow the real map, so as to use a moved rank's own links. It is
+  // hidden likewise.
+  struct Real {
+    Map map;
+    std::vector<NodeId> holders;  // By place.
+
+    bool operator==(const Real&) const = default;
+  };
+  std::optional<Real> real;
 
   bool operator==(const SparesSeen&) const = default;
 };

@@ -136,6 +136,13 @@ class Router {
         continue;
       route.hops() == 1 ? take_hop(flow, route.front()) : take(flow, route, false);
     }
+    for (const auto& [flow, route] : demand.laid) {
+      if (topology.spares) {
+        ways_.own(flow);  // The grid of homes is only bid on, and the bid has counted this flow.
+      } else if (adjacency_.leads(flows_[flow].from, route, flows_[flow].to)) {
+        take(flow, route, true);
+      }
+    }
     for (const bool light : {false, true}) {
       for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
         const bool has_way = ways_.has_own(flow) || ways_.hop(flow);
@@ -538,7 +545,7 @@ Routes route(const CommTopology& topology, const Demand& demand, Rules rules) {
 // afresh for each new root or set of block sizes. Nothing if any flow needs more.
 std::optional<Ways> ways_between_neighbours(const Map& map, const Demand& demand) {
   const auto goes_far = [](const auto& chosen) { return chosen.second.hops() > 1; };
-  if (std::ranges::any_of(demand.chosen, goes_far)) return std::nullopt;
+  if (!demand.laid.empty() || std::ranges::any_of(demand.chosen, goes_far)) return std::nullopt;
   const bool has_slow_links = !map.rates().slow_links().empty();
   Ways ways(demand.flows.size());
   for (std::size_t flow = 0; flow < ways.size(); ++flow) {

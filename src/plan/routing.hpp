@@ -22,6 +22,8 @@ struct Demand {
   std::vector<Ends> flows;
   // Routes that the algorithm chose, by index into `flows`. It answers for any links they share.
   std::vector<std::pair<std::size_t, Route>> chosen;
+  // Routes that it laid over the real map, likewise, for flows that the nodes on the way relay.
+  std::vector<std::pair<std::size_t, Route>> laid;
   // By node, the bytes that other communicators are expected to put on its port. Empty if none.
   std::vector<std::size_t> others;
   std::size_t packet_bytes = 1;
@@ -29,8 +31,8 @@ struct Demand {
   bool splits_relays = false;
 };
 
-// In order of preference, a flow takes: the route that was chosen for it, if that is alive and
-// allowed; the link to its neighbour; a detour over links that no other port uses, moving other
+// In order of preference, a flow takes: the route that was laid or chosen for it, if that is alive
+// and allowed; the link to its neighbour; a detour over links that no other port uses, moving other
 // flows aside if need be, light ones first; or a relay through the ports on its way. Without
 // `borrow`, every flow of several hops is relayed. Of several detours or relays it takes the
 // cheapest (see congestion.hpp). If moving others aside overloads a network, all is routed again

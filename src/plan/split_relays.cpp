@@ -35,11 +35,20 @@ class Splitter {
         demand_(demand),
         adjacency_(topology.map),
         congestion_(topology, demand),
-        least_seconds_(seconds()) {
+        least_seconds_(seconds()),
+        is_laid_(ways.size()) {
+    for (const auto& [flow, route] : demand.laid) is_laid_[flow] = ways[flow].route == route;
+    for (std::size_t flow = 0; flow < ways.size(); ++flow)
+      congestion_.add(demand.flows[flow], ways[flow]);
+    if (!topology.has_four_ports()) return;
+    // A link's own flows set its least time, as a port's do.
+    Load staying(topology);
     for (std::size_t flow = 0; flow < ways.size(); ++flow) {
       const Demand::Ends& ends = demand.flows[flow];
-      congestion_.add(ends, ways[flow]);
+      if (!may_move(flow, ways))
+        staying.add(ends.from, ways[flow], static_cast<double>(ends.bytes));
     }
+    least_seconds_ = std::max(least_seconds_, staying.fullest().seconds());
   }
 
   double seconds() const { return congestion_.load().fullest().seconds(); }
@@ -58,7 +67,7 @@ class Splitter {
     double bytes = 0;
     for (std::size_t flow = 0; flow < ways.size(); ++flow) {
       const Demand::Ends& ends = demand_.flows[flow];
-      if (!ways[flow].relayed || !is_held_up(ends, ways[flow].route)) continue;
+      if (!may_move(flow, ways) || !is_held_up(ends, ways[flow].route)) continue;
       Bundle& bundle = bundles_[{ends.from, ends.to}];
       bundle.part = {ends.from, ends.to, bundle.part.bytes + ends.bytes};
       bundle.flows.push_back(flow);
@@ -94,9 +103,16 @@ class Splitter {
   }
 
  private:
+  bool may_move(std::size_t flow, const Ways& ways) const {
+    return ways[flow].relayed && !is_laid_[flow];
+  }
+
   bool is_held_up(const Demand::Ends& ends, const Route& route) const {
     bool is_overloaded = false;
-    adjacency_.follow(ends.from, route, [&](NodeId tail, Direction /*hop*/) {
+    adjacency_.follow(ends.from, route, [&](NodeId tail, Direction hop) {
+      const Resource link{Kind::link, link_index(tail, hop)};
+      is_overloaded |=
+          topology_.has_four_ports() && congestion_.load().burden(link).seconds() > least_seconds_;
       if (tail == ends.from) return;
       for (const Kind kind : {Kind::port_out, Kind::port_in})
         is_overloaded |= congestion_.load().burden({kind, index(tail)}).seconds() > least_seconds_;
@@ -123,7 +139,8 @@ class Splitter {
   const Demand& demand_;
   AdjacencyTable adjacency_;
   Congestion congestion_;
-  double least_seconds_;  // If nothing were relayed.
+  double least_seconds_;       // If nothing were relayed.
+  std::vector<bool> is_laid_;  // By flow: whether it has the route that its algorithm laid.
   std::map<Link, Bundle> bundles_;
 };
 

@@ -57,6 +57,14 @@ std::map<Collective, std::string> draw_algorithms(Random& random) {
   return algorithms;
 }
 
+// The client's calls are mostly too short for packed trees to win, so half the seeds ask for them.
+void give_four_ports(sim::Setup& setup) {
+  setup.forwarding = Forwarding::links;
+  if (Random(setup.seed * 4).percent(50)) return;
+  for (int number = 0; number < static_cast<int>(Collective::barrier); ++number)
+    setup.algorithms[static_cast<Collective>(number)] = "link-packing";
+}
+
 sim::Setup draw_setup(std::uint64_t seed, Random& random, std::optional<Shape> shape = {}) {
   sim::Setup setup{
       .first_map = draw_first_map(shape ? *shape : draw_shape(seed, random), random),
@@ -71,7 +79,7 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random, std::optional<Shape> s
   if (Random(~seed).percent(25)) {
     setup.forwarding = setup.emulated ? Forwarding::port : Forwarding::router;
   }
-  if (std::getenv("FOUR_PORTS") != nullptr) setup.forwarding = Forwarding::links;
+  if (std::getenv("FOUR_PORTS") != nullptr) give_four_ports(setup);
   setup.placement = draw_placement(seed, setup.first_map.shape(), setup.speed);
   setup.shares_plans = setup.first_map.live_count() > 16;
   if (setup.first_map.live_count() > 64) setup.ranks_per_node = 1;
@@ -110,11 +118,11 @@ std::string describe(const sim::Setup& setup) {
     algorithms.push_back(fmt::format("{}={}", name(collective), algorithm));
   }
   return fmt::format(
-      "{} with {} live and {} cut, {} ranks a node, emulated {}, forwarding {}, {} B/s, "
+      "{} with {} live and {} cut, {} ranks a node, emulated {}, {} ports, forwarding {}, {} B/s, "
       "placement {} at {} B/s, jitter {} ns, delay {} ns, {}\n",
       setup.first_map.shape().describe(), setup.first_map.live_count(),
-      setup.first_map.cuts().size(), setup.ranks_per_node, setup.emulated, name(setup.forwarding),
-      setup.speed.bytes_per_second,
+      setup.first_map.cuts().size(), setup.ranks_per_node, setup.emulated,
+      ports_of(setup.forwarding), name(setup.forwarding), setup.speed.bytes_per_second,
       config::placement_text(setup.placement, setup.first_map.shape()),
       setup.placement.bytes_per_second(setup.speed), setup.jitter.count(), setup.delay.count(),
       fmt::join(algorithms, " "));

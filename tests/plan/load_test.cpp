@@ -75,7 +75,20 @@ TEST(Load, OfEveryAlgorithmIsWhatTheVerifierCounts) {
       }
     }
   }
-  EXPECT_EQ(seen.size(), algorithms().size());
+  EXPECT_EQ(std::ssize(seen), std::ranges::count(algorithms(), 1U, &Algorithm::least_ports));
+}
+
+TEST(Load, OfPackedLinksIsWhatTheVerifierCounts) {
+  MapRandom random(1);
+  for (int trial = 0; trial < 12; ++trial) {
+    CommTopology any = any_topology(trial, random);
+    any.forwarding = Forwarding::links;
+    for (const Collective collective : kPlanned) {
+      SCOPED_TRACE(fmt::format("trial {}, {}", trial, name(collective)));
+      expect_declared_as_counted(asking_for(any, collective, "link-packing"),
+                                 problem_on(any, collective, 1 << 19, any.members.back(), &random));
+    }
+  }
 }
 
 TEST(Load, IsFullestWhereTheTimeIsLongestAndNotTheBytesMost) {

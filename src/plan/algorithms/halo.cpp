@@ -8,9 +8,13 @@
 namespace gridcast::plan {
 namespace {
 
-std::optional<Cost> cost(const PlanContext& /*ground*/, const Problem& problem) {
+std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
-  return Cost{.port_bytes = bytes, .depth = 4, .hops = 1, .largest_packet = bytes / 4};
+  const double sides_a_port = context.topology().has_four_ports() ? 1 : 4;
+  return Cost{.port_bytes = bytes / 4 * sides_a_port,
+              .depth = sides_a_port,
+              .hops = 1,
+              .largest_packet = bytes / 4};
 }
 
 std::optional<NodeId> beside(const PlanContext& context, NodeId member, Direction side) {
@@ -23,6 +27,7 @@ std::optional<NodeId> beside(const PlanContext& context, NodeId member, Directio
 
 void write(Plan& plan) {
   const PlanContext& context = plan.context();
+  if (context.topology().has_four_ports()) plan.allow_split_relays();
   const std::size_t side = plan.problem().bytes / 4;
   for (const Direction direction : kDirections) {
     const Range quarter{index(direction) * side, side};

@@ -55,17 +55,23 @@ bool hides_its_depth(const Problem& problem) {
 }
 
 // On a torus, the way down the tree is also one of the commit's waves (see commit_trees.hpp).
-Cost cost_of(const Shape& shape, const Problem& problem, std::size_t widest, double height) {
+// With four ports, each link carries the vector once at most.
+Cost cost_of(const PlanContext& context, const Problem& problem, std::size_t widest,
+             double height) {
+  const Shape& shape = context.shape();
+  double vectors = copies(problem.collective, widest);
+  if (context.topology().has_four_ports())
+    vectors = std::min(vectors, problem.collective == Collective::allgather ? 1.5 : 1);
   const bool both_ways = goes_up_and_down(problem.collective);
   const double stages = height * (both_ways ? 2 : 1);
-  return {.port_bytes = copies(problem.collective, widest) * static_cast<double>(problem.bytes),
+  return {.port_bytes = vectors * static_cast<double>(problem.bytes),
           .depth = hides_its_depth(problem) ? std::min(stages, kMostBlocksInPacket) : stages,
           .hops = shape.wrap ? height : stages};
 }
 
 std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
   const NearestTree& tree = tree_for(context, problem);
-  Cost cost = cost_of(context.shape(), problem, tree.widest, static_cast<double>(tree.height));
+  Cost cost = cost_of(context, problem, tree.widest, static_cast<double>(tree.height));
   cost.largest_packet = static_cast<double>(std::min(problem.bytes, tree.largest_packet()));
   if (hides_its_depth(problem)) {
     const double block = cost.port_bytes / static_cast<double>(problem.blocks.size());
@@ -78,7 +84,7 @@ std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
 Cost least_cost(const PlanContext& context, const Problem& problem) {
   const Shape& shape = context.shape();
   const bool forks = std::ssize(context.members()) > 2 * (shape.rows + shape.columns);
-  return cost_of(shape, problem, forks ? 2 : 0, context.extent().least_radius());
+  return cost_of(context, problem, forks ? 2 : 0, context.extent().least_radius());
 }
 
 // The root has nowhere to keep the whole sum, so it deals each block out as soon as it is added up.

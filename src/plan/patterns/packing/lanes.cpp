@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/patterns/blocks_along_tree.hpp"
 #include "plan/patterns/packing/subflows.hpp"
 #include "plan/patterns/pieces.hpp"
 
@@ -62,72 +63,22 @@ class Writer {
     }
   }
 
-  // A block goes up toward the origin, and down every branch that it did not come from. So it
-  // crosses each link of the tree once, as a broadcast from its owner would.
-  void allgather() {
-    for_each_piece([&](Turn& turn) {
-      FlowStep spread{.range = turn.range, .from = {turn.local}, .keep = true};
-      spread.to = without(turn.down.children, turn.to_owner);
-      if (turn.is_below) {
-        Flows to{turn.local};
-        if (turn.up.parent) to.push_back(*turn.up.parent);
-        turn.inward.add(
-            {.range = turn.range, .from = {turn.from_owner.value_or(Flow::input)}, .to = to});
-      } else {
-        spread.from = {turn.down.parent.value()};
-      }
-      turn.outward.add(spread);
-    });
-  }
-
-  // The same backward: partial sums come from all sides, and meet on their way to the owner.
-  void reduce_scatter() {
-    for_each_piece([&](Turn& turn) {
-      FlowStep sum = reduce_move({turn.is_below ? turn.local : turn.up.parent.value(),
-                                  without(turn.up.children, turn.from_owner)});
-      turn.inward.add({turn.range}, std::move(sum));
-      if (!turn.is_below) return;
-      FlowStep deliver{.range = turn.range, .from = {turn.local}, .keep = !turn.to_owner};
-      if (turn.down.parent) deliver.from.push_back(*turn.down.parent);
-      if (turn.to_owner) deliver.to = {*turn.to_owner};
-      turn.outward.add(deliver);
-    });
-  }
-
- private:
-  // The local node's part in moving one piece along one tree.
-  struct Turn {
-    Plan::LaneWriter inward;
-    Plan::LaneWriter outward;
-    Flow local;  // From the first of those lanes to the second.
-    TreeFlows up;
-    TreeFlows down;
-    Range range;
-    bool is_below = false;  // The owner is this node, or in its subtree.
-    // The flows of the child whose subtree holds the owner.
-    std::optional<Flow> from_owner;
-    std::optional<Flow> to_owner;
-  };
-
-  // Each tree has a range of the vector, whose pieces all lanes take in the same order. So the
-  // earliest piece can always move.
-  template <class Visit>
-  void for_each_piece(Visit visit) {
-    const NodeId self = plan_.self();
+  // Each tree has a range of the vector.
+  void move_blocks() {
     for (std::size_t tree = 0; tree < trees_; ++tree) {
-      Turn turn{plan_.lane(self), plan_.lane(self), plan_.local(window_), subflows_.up(tree),
-                subflows_.down(tree)};
-      for (const auto& [owner, range] : pieces_of(plan_, share_of(plan_.problem(), tree, trees_))) {
-        const std::optional<Direction> way = packing_.toward(tree, self, owner);
-        turn.range = range;
-        turn.is_below = way || owner == self;
-        turn.from_owner = way ? std::optional(subflows_.from_child(tree, *way)) : std::nullopt;
-        turn.to_owner = way ? std::optional(subflows_.to_child(tree, *way)) : std::nullopt;
-        visit(turn);
-      }
+      const TreeFlows up = subflows_.up(tree);
+      const auto child_toward = [&](NodeId owner) -> std::optional<std::size_t> {
+        const std::optional<Direction> way = packing_.toward(tree, plan_.self(), owner);
+        if (!way) return std::nullopt;
+        return std::ranges::find(up.children, subflows_.from_child(tree, *way)) -
+               up.children.begin();
+      };
+      move_blocks_along(plan_, share_of(plan_.problem(), tree, trees_), up, subflows_.down(tree),
+                        child_toward, window_);
     }
   }
 
+ private:
   // The timetable orders only a node's trees among themselves, so it may allow for real cuts.
   std::size_t hops_to_origin(std::size_t tree) const {
     std::size_t hops = 0;
@@ -137,11 +88,6 @@ class Writer {
       node = packing_.adjacency().head(node, *up);
     }
     return hops;
-  }
-
-  static Flows without(Flows flows, std::optional<Flow> unwanted) {
-    flows.erase(std::remove(flows.begin(), flows.end(), unwanted), flows.end());
-    return flows;
   }
 
   Plan::LaneWriter lane_of_rounds() { return plan_.lane(plan_.self(), distribution_.rounds()); }
@@ -167,9 +113,8 @@ void write_lanes(Plan& plan, const Packing* inward, const Packing* outward) {
     case Collective::broadcast:
       return writer.broadcast();
     case Collective::allgather:
-      return writer.allgather();
     case Collective::reduce_scatter:
-      return writer.reduce_scatter();
+      return writer.move_blocks();
     default:
       return writer.reduce_and_spread();
   }
