@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kAnnounceAfter = std::chrono::seconds(1);
 // The next survey may be held up too, or none may ever be quick enough.
 constexpr int kMostRepeatedSurveys = 3;
+// Nodes that start together need no more for their first map, and so never wait for one.
+constexpr std::uint64_t kPromptFirstSurveys = 12;
 // Up to as much again is added by chance, so that one of two joiners comes back first.
 constexpr Duration kStepAsideFor = std::chrono::seconds(5);
 
@@ -208,8 +210,17 @@ void Agreement::on_link_news(const LinkWatch::News& news) {
   } else if (news.up && !stranded_.empty()) {
     neighbours_.send(news.link, Stranded{epoch(), {stranded_.begin(), stranded_.end()}});
   }
+  if (wave_ && !last_ && highest_round_ >= kPromptFirstSurveys) return put_off_survey(news);
   if (wave_ || (member_state_ == MemberState::member && news.fell && map_.across(self_, news.link)))
     lead();
+}
+
+// The first map needs every node, so all surveys but the last are in vain. One for each link that
+// comes up would cost the square of the grid's size, and starve the nodes that are yet to start.
+void Agreement::put_off_survey(const LinkWatch::News& news) {
+  if (wave_->outdated_until || (wave_->phase == Phase::held && !news.fell)) return;
+  if (wave_->phase >= Phase::accepting) return lead();
+  wave_->outdated_until = neighbours_.awake() + timeouts_.between_first_surveys(map_.shape());
 }
 
 void Agreement::on_message(Direction from, Message message) {
@@ -264,6 +275,7 @@ void Agreement::on_wave(Direction from, WaveMessage message) {
   } else if (const auto* stalled = std::get_if<Stalled>(&message.body)) {
     on_stalled(*stalled);
   } else if (const auto* proposal = std::get_if<Proposal>(&message.body)) {
+    if (wave_->outdated_until) return lead();
     if (wave_->phase == Phase::reported) accept(proposal->decision);
   } else if (const auto* twice = std::get_if<AnsweredTwice>(&message.body)) {
     on_answered_twice(*twice);
@@ -352,6 +364,7 @@ bool Agreement::settled_in() const {
 }
 
 void Agreement::step() {
+  if (wave_->outdated_until && neighbours_.awake() >= *wave_->outdated_until) lead();
   if (wave_->phase == Phase::held && settled_in()) spread_survey();
   // Waiting for quiet links keeps the old map's data from meeting the new map's.
   if (wave_->phase == Phase::surveying && wave_->awaited.empty() && router_.quiet()) report();
@@ -498,6 +511,10 @@ void Agreement::try_to_propose() {
   const bool waited = wave_->wait_is_over || has_waited_for_missing();
   if (!timeouts_.evicts_silent_nodes) announce_silent_nodes();
   if (!wave_->has_quorum || (!waited && !findings.highest_vote)) return;
+  if (wave_->outdated_until) {
+    lead();
+    return step();
+  }
   if (!findings.highest_vote && repeated_surveys_ < kMostRepeatedSurveys &&
       collectives_.needs_quicker_survey(findings.collectives)) {
     ++repeated_surveys_;

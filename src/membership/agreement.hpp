@@ -4,6 +4,7 @@
 // by an echo wave (Chang, 1982) in which a higher ballot puts out a lower one. A wave waits on each
 // link until the link answers or goes down, and any change of a link starts a higher ballot.
 // A link that keeps changing is held down meanwhile (hold_down.hpp), so that some wave ends.
+// Before the first map, a changed link waits a moment for a survey that it can share with others.
 //
 // An incarnation votes only on successors of a map that holds it, and a restart makes a new
 // incarnation. So no vote can be forgotten and cast again.
@@ -93,6 +94,9 @@ class Agreement {
     bool awaits_held_links = false;
     bool owes_word_of_wait = false;  // To the leader.
     bool wait_is_over = false;
+    // A link has changed under it, so it must make no map. This node then leads another at this
+    // time of the awake clock, unless a higher ballot comes first.
+    std::optional<Time> outdated_until;
   };
 
   // From the first survey that found no majority, until one finds a majority. A node that is merely
@@ -116,6 +120,7 @@ class Agreement {
   bool has_healed(Direction link) const;
   void seek_admission();
   Time answer_roll();
+  void put_off_survey(const LinkWatch::News& news);
   void lead();
   void enter(Ballot ballot, std::optional<Direction> parent);
   bool settled_in() const;

@@ -49,6 +49,11 @@ struct Timeouts {
   // so long for all of them.
   Duration wait_for_next_node() const { return 2 * return_wait(); }
   Duration wait_for_machine() const { return start / 4; }
+  // Before the first map, all links that change within this time share one survey. It is a few
+  // times the CPU time that a survey takes.
+  Duration between_first_surveys(const Shape& shape) const {
+    return std::min<Duration>({std::chrono::milliseconds(shape.size()), suspicion, start / 8});
+  }
   // A recovery waits so long for members that are heard only by way of a node that keeps dying.
   Duration wait_for_stranded() const { return 5 * suspicion; }
 

@@ -29,6 +29,30 @@ TEST(Admission, ToTheFirstMapDoesToo) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+// With a survey for each link that comes up, every node would answer far more.
+TEST(Admission, ToTheFirstMapTakesFewSurveysThoughNodesStartOneByOne) {
+  const sim::Setup setup{.first_map = Map({16, 16})};
+  const std::size_t nodes = setup.first_map.shape().size();
+  constexpr Duration kApart = 30ms;
+  Time last_joined;
+  sim::Simulation simulation(setup, [&](sim::Process& process) {
+    process.sleep(static_cast<int>(index(process.id().node)) * kApart);
+    Communicator world = process.join();
+    last_joined = process.now();
+    EXPECT_TRUE(world.barrier());
+  });
+  std::size_t answers = 0;
+  simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
+    answers += event.kind == membership::EventKind::reported ? 1 : 0;
+    if (event.kind == membership::EventKind::installed) {
+      EXPECT_EQ(event.epoch, Epoch{1});
+    }
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_LT(answers, 20 * nodes);
+  EXPECT_LT(last_joined, sim::kStart + static_cast<int>(nodes) * kApart + 500ms);
+}
+
 // The first to restart hear of the old map from the last, and pass it on to their successors.
 TEST(Admission, BeginsANewJobOnceEveryNodeHasRestartedInWhateverOrder) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {

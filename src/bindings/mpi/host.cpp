@@ -149,7 +149,7 @@ std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world)
 std::vector<std::string> gather_in_finalize(const std::string& mine) {
   if (!should_exchange_through_launcher()) return host_allgather(mine, private_world());
   meet_through_launcher();
-  return launcher_allgather(mine, world_rank() == 0);
+  return launcher_allgather(mine, false);
 }
 
 std::vector<std::string> allgather_in_init(const std::string& mine) {

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <cstring>
@@ -12,13 +13,11 @@
 #include <system_error>
 
 #include "host.hpp"
+#include "packed_strings.hpp"
 #include "waiting.hpp"
 
 namespace gridcast::mpi {
 namespace {
-
-// Values are in hexadecimal, and every launcher takes 256 characters. The last piece ends in a dot.
-constexpr std::size_t kLongestPiece = 250;
 
 // The launcher either hands a socket down, or names a port, to which the host has connected.
 int find_launchers_socket() {
@@ -82,13 +81,36 @@ std::string ask(const std::string& request, bool serves_host = false) {
   return reply;
 }
 
-std::string from_hexadecimal(const std::string& digits) {
-  std::string text;
-  for (std::size_t at = 0; at + 1 < digits.size(); at += 2) {
-    text += char(std::stoi(digits.substr(at, 2), nullptr, 16));
+// The launcher's store, in which a word of any length is a row of pieces. The last ends in a dot.
+class Store {
+ public:
+  void put(const std::string& name, std::string word) const {
+    word += '.';
+    for (std::size_t at = 0; at < word.size(); at += longest_piece_)
+      ask(fmt::format("cmd=put {} value={}", key(name, at), word.substr(at, longest_piece_)));
   }
-  return text;
-}
+
+  // Only after a barrier that followed the put().
+  std::string get(const std::string& name) const {
+    std::string word;
+    while (!word.ends_with('.')) word += field(ask("cmd=get " + key(name, word.size())), "value");
+    word.pop_back();
+    return word;
+  }
+
+ private:
+  std::string key(const std::string& name, std::size_t at) const {
+    return fmt::format("kvsname={} key=gridcast-{}-{}", name_, name, at);
+  }
+  // A whole request must fit in a line of 1,024 characters.
+  static std::size_t ask_for_longest_piece() {
+    const long most = std::strtol(field(ask("cmd=get_maxes"), "vallen_max").c_str(), nullptr, 10);
+    return std::clamp(most - 1, 250L, 640L);
+  }
+
+  std::string name_ = field(ask("cmd=get_my_kvsname"), "kvsname");
+  std::size_t longest_piece_ = ask_for_longest_piece();
+};
 
 bool has_the_flaw_and_a_way_round() {
 #if defined(MPICH_NUMVERSION) && MPICH_NUMVERSION < 40200000
@@ -116,31 +138,24 @@ void meet_through_launcher() {
   ask("cmd=barrier_in");
 }
 
-std::vector<std::string> launcher_allgather(const std::string& mine, bool wants_them) {
+// Were each rank to fetch each other's, the requests would grow as the square of the job. So rank 0
+// alone does, and packs them all into one word for the rest.
+std::vector<std::string> launcher_allgather(const std::string& mine, bool all_want_them) {
+  static const Store store;
   static int rounds = 0;
-  const int round = ++rounds;
-  const std::string store = field(ask("cmd=get_my_kvsname"), "kvsname");
-  const auto key = [&](int rank, std::size_t at) {
-    return fmt::format("kvsname={} key=gridcast-{}-{}-{}", store, round, rank, at);
-  };
+  const std::string round = std::to_string(++rounds);
+  const auto name_of = [&](int rank) { return fmt::format("{}-{}", round, rank); };
 
-  std::string digits;
-  for (const char letter : mine) digits += fmt::format("{:02x}", std::uint8_t(letter));
-  digits += '.';
-  for (std::size_t at = 0; at < digits.size(); at += kLongestPiece) {
-    ask(fmt::format("cmd=put {} value={}", key(world_rank(), at),
-                    digits.substr(at, kLongestPiece)));
-  }
+  store.put(name_of(world_rank()), pack_strings({mine}));
   ask("cmd=barrier_in");
-
   std::vector<std::string> strings;
-  for (int rank = 0; wants_them && rank < world_size(); ++rank) {
-    for (digits.clear(); !digits.ends_with('.');) {
-      digits += field(ask("cmd=get " + key(rank, digits.size())), "value");
-    }
-    strings.push_back(from_hexadecimal(digits));
-  }
-  return strings;
+  for (int rank = 0; world_rank() == 0 && rank < world_size(); ++rank)
+    strings.push_back(unpack_strings(store.get(name_of(rank))).at(0));
+  if (!all_want_them) return strings;
+
+  if (world_rank() == 0) store.put(round + "-all", pack_strings(strings));
+  ask("cmd=barrier_in");
+  return world_rank() == 0 ? strings : unpack_strings(store.get(round + "-all"));
 }
 
 }  // namespace gridcast::mpi

@@ -17,8 +17,8 @@ bool should_exchange_through_launcher();
 // These are only for MPI_Init and MPI_Finalize, while the host is not using the launcher's socket.
 // They throw std::runtime_error.
 
-// Every rank's string, in rank order. Nothing, on a rank that has no use for them.
-std::vector<std::string> launcher_allgather(const std::string& mine, bool wants_them = true);
+// Every rank's string, in rank order. Unless all want them, only rank 0 gets any.
+std::vector<std::string> launcher_allgather(const std::string& mine, bool all_want_them = true);
 // Serves the host until all ranks are here. Once it returns anywhere, no rank does so any more: one
 // that polled while another was finalizing would bring about that same hang.
 void meet_through_launcher();
