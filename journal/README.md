@@ -19,6 +19,7 @@ Every entry has a line here.
 - [One model of load](decisions/model-of-load.md)
 - [What a node spends on planning](decisions/planning-time.md)
 - [Packet size](decisions/packet-size.md)
+- [Packets for a rate that nobody gave](decisions/packets-for-any-rate.md)
 - [Long broadcasts](decisions/long-broadcasts.md)
 - [Long reductions](decisions/long-reductions.md)
 - [Exchanges with any peer, and all-to-alls](decisions/exchanges.md)
@@ -48,6 +49,7 @@ Every entry has a line here.
 
 ### Transport and the emulator
 
+- [Several cores for the links](decisions/cores-for-links.md)
 - [Carrying packets between 1,024 processes on 32 cores](decisions/transport.md)
 - [The emulator: bytes early, times exact](decisions/emulator.md)
 - [Describing the machine apart from the emulator](decisions/forwarding.md)

@@ -10,10 +10,10 @@
 #include "bench/results/core_history.hpp"
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
-#include "launch/capacity.hpp"
 #include "launch/cores.hpp"
 #include "launch/launcher.hpp"
 #include "launch/spool.hpp"
+#include "os/cores.hpp"
 #include "os/resource_usage.hpp"
 
 namespace gridcast::bench {
@@ -79,7 +79,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
     for (std::size_t at = 0; at < names.size(); ++at) names[at] = launcher_.machine_name(at);
     Result result = runner_.conclude({.processes = config_.workload.processes(),
                                       .machines = launcher_.machines(),
-                                      .cores = launch::available_cores(),
+                                      .cores = os::available_cores(),
                                       .others_share = load.others_share(),
                                       .machine_names = std::move(names),
                                       .machine_of_node = launcher_.machine_of_node()});

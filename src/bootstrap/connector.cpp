@@ -14,6 +14,7 @@
 #include <set>
 
 #include "bootstrap/acceptor.hpp"
+#include "bootstrap/cores.hpp"
 #include "bootstrap/peer_socket_setup.hpp"
 #include "bootstrap/standby_lifelines.hpp"
 #include "bootstrap/wake_call.hpp"
@@ -22,6 +23,7 @@
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
 #include "os/socket_keeper.hpp"
+#include "transport/side_streams.hpp"
 
 namespace gridcast::bootstrap {
 namespace {
@@ -120,6 +122,13 @@ class Connector::Desk {
     asio::post(context_, [=, this] { spawn(call_again(*sides_.at(direction), number, replaces)); });
   }
 
+  void open_streams(Direction direction, ConnectionId line) {
+    asio::post(context_, [=, this] {
+      for (std::size_t stream = 0; stream < streams_; ++stream)
+        spawn(call_for_stream(*sides_.at(direction), line));
+    });
+  }
+
   void say_last_words(const std::map<Direction, fabric::Label>& farewells) {
     const Time latest = os::clock_now() + kConnectTimeout;
     std::vector<std::future<void>> calls;
@@ -136,6 +145,8 @@ class Connector::Desk {
     config::HostPort address;
     asio::steady_timer timer;
     ConnectionId line = ConnectionId::none;
+    std::uint64_t name_of_line = 0;
+    std::uint64_t other_machine = 0;
     bool thought_alive = false;
     bool death_needs_confirming = false;  // Once for each line that was made.
     bool may_be_asleep = false;
@@ -217,6 +228,8 @@ class Connector::Desk {
       listener_.line_opened(direction, number, std::move(*line));
     });
     side.line = number;
+    side.name_of_line = handshake.connection_name();
+    side.other_machine = other_machine;
     side.thought_alive = side.death_needs_confirming = true;
     side.may_be_asleep = false;
     side.retry_after = kFirstRetry;
@@ -316,6 +329,34 @@ class Connector::Desk {
       config::Log::of_node(settings_).debug(
           fmt::format("no second line to the {}: {}", name(side.direction), error.what()));
     }
+  }
+
+  // A link that gets none is only slower.
+  Coroutine<> call_for_stream(Side& side, ConnectionId line) {
+    try {
+      Socket socket = co_await connect_to(side.address, kConnectTimeout);
+      if (side.line != line) co_return;
+      const SocketTimeout deadline(socket, kHandshakeTimeout);
+      const Greeting greeting = StreamGreeting{side.name_of_line};
+      Handshake handshake(socket, job_.key, Handshake::Role::caller);
+      if (Handshake::understand<Welcome>(co_await handshake.greet(greeting)).ready)
+        co_await hand_over_stream<transport::OutgoingStream>(side, line, socket, handshake);
+    } catch (const std::runtime_error& error) {
+      config::Log::of_node(settings_).debug(
+          fmt::format("no side stream to the {}: {}", name(side.direction), error.what()));
+    }
+  }
+
+  // Its thread starts from this one, and so may use all the cores that the rank joined with.
+  template <class Stream>
+  Coroutine<> hand_over_stream(const Side& side, ConnectionId line, Socket& socket,
+                               const Handshake& handshake) {
+    transport::PeerSocket peer =
+        co_await set_up_line(socket, handshake, side.other_machine, settings_);
+    poller_.post([this, direction = side.direction, line,
+                  stream = std::make_shared<Stream>(std::move(peer), poller_)] {
+      listener_.stream_opened(direction, line, stream);
+    });
   }
 
   Coroutine<> call_to_say(Direction direction, fabric::Label farewell) {
@@ -502,6 +543,17 @@ class Connector::Desk {
     take_lifeline(*sides_.at(opposite(call.link.direction)), std::move(socket), !call.is_callers);
   }
 
+  Coroutine<> answer(const StreamGreeting& call, Handshake& handshake, Socket& socket) {
+    const auto found = std::ranges::find_if(sides_, [&](const auto& entry) {
+      return entry.second->line != ConnectionId::none && entry.second->name_of_line == call.line;
+    });
+    const Welcome welcome{.ready = found != sides_.end() && streams_ > 0 && !is_local(socket)};
+    const ConnectionId line = welcome.ready ? found->second->line : ConnectionId::none;
+    co_await handshake.send(base::encode(welcome));
+    if (welcome.ready)
+      co_await hand_over_stream<transport::IncomingStream>(*found->second, line, socket, handshake);
+  }
+
   std::string refusal(const RankGreeting& call) const {
     const ProcessId caller = settings_.ranks().process(call.rank);
     const std::string who = settings_.ranks().describe(caller);
@@ -559,6 +611,7 @@ class Connector::Desk {
   LinkClaims claims_{settings_.timeouts.suspicion};
   std::map<Direction, Time> warn_of_gate_at_;
   const std::uint64_t machine_ = os::machine_identity();
+  const std::size_t streams_ = side_streams_of_link(settings_);
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
                        [this](int error) { note_shortage(error); }};
   std::unique_ptr<os::SocketKeeper> keeper_;  // Of this node's own lifelines.
@@ -592,6 +645,10 @@ void Connector::line_broke(Direction side, ConnectionId number) { desk_->line_br
 
 void Connector::say_last_words(const std::map<Direction, fabric::Label>& farewells) {
   desk_->say_last_words(farewells);
+}
+
+void Connector::open_streams(Direction side, ConnectionId beside) {
+  desk_->open_streams(side, beside);
 }
 
 void Connector::redial(Direction side, ConnectionId number, bool replaces) {

@@ -23,6 +23,8 @@ class Connector {
     virtual ~Listener() = default;
     // It replaces any line on that side.
     virtual void line_opened(Direction side, ConnectionId number, transport::PeerSocket line) = 0;
+    virtual void stream_opened(Direction side, ConnectionId beside,
+                               transport::AnySideStream stream) = 0;
     // The neighbour's address has refused a call since its last line broke.
     virtual void neighbour_gone(Direction side) = 0;
     // A neighbour on standby has refused every call for long. It has ended, or a firewall is in the
@@ -65,6 +67,8 @@ class Connector {
   void line_broke(Direction side, ConnectionId number);
   // Calls a neighbour whose line is stalled. Either end may. The line stays until another is made.
   void redial(Direction side, ConnectionId number, bool replaces);
+  // Tries once to open side streams towards the neighbour, if both nodes have the cores for them.
+  void open_streams(Direction side, ConnectionId beside);
   // Leaves each of these neighbours its farewell on a new connection. Waits for about a second at
   // most.
   void say_last_words(const std::map<Direction, fabric::Label>& farewells);

@@ -14,6 +14,7 @@
 #include <asio/generic/stream_protocol.hpp>
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
+#include <bit>
 #include <stdexcept>
 
 #include "bootstrap/admin.hpp"
@@ -66,7 +67,14 @@ struct LifelineGreeting {
   auto fields() { return std::tie(link, is_callers, port); }
 };
 
-using Greeting = std::variant<NeighbourGreeting, RankGreeting, AdminGreeting, LifelineGreeting>;
+// For a further stream from the caller, beside a line that is open (transport/side_streams.hpp).
+struct StreamGreeting {
+  std::uint64_t line = 0;  // See Handshake::connection_name().
+  auto fields() { return std::tie(line); }
+};
+
+using Greeting =
+    std::variant<NeighbourGreeting, RankGreeting, AdminGreeting, LifelineGreeting, StreamGreeting>;
 
 // The answer to a neighbour or a rank. An AdminGreeting gets an AdminReply.
 struct Welcome {
@@ -113,6 +121,11 @@ class Handshake {
   // Secrets for the rest of this connection, once nonces are traded.
   config::Digest outgoing_secret() const { return secret(role_); }
   config::Digest incoming_secret() const { return secret(other_role()); }
+  // The same at both ends, and no secret.
+  std::uint64_t connection_name() const {
+    const config::Digest name = key_.derive("connection name", std::as_bytes(std::span(nonces_)));
+    return std::bit_cast<std::array<std::uint64_t, 4>>(name).front();
+  }
 
   template <class T>
   static T understand(const base::Bytes& message) {

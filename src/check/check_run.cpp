@@ -9,9 +9,9 @@
 #include "base/printable.hpp"
 #include "check/probe.hpp"
 #include "config/quantities.hpp"
-#include "launch/capacity.hpp"
 #include "launch/launcher.hpp"
 #include "launch/layout.hpp"
+#include "os/cores.hpp"
 
 namespace gridcast::check {
 namespace {
@@ -41,7 +41,7 @@ launch::JobSpec with_probes(launch::JobSpec job, Duration load_time) {
       job.program.end(),
       {std::filesystem::read_symlink("/proc/self/exe"), kProbeCommand,
        std::to_string(first - layout.machines.begin()), std::to_string(tasks * layout.ranks.size()),
-       std::to_string(launch::available_cores()), config::time_text(load_time)});
+       std::to_string(os::available_cores()), config::time_text(load_time)});
   return job;
 }
 

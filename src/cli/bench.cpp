@@ -11,6 +11,7 @@
 #include "cli/output_file.hpp"
 #include "launch/capacity.hpp"
 #include "launch/log_file.hpp"
+#include "os/cores.hpp"
 #include "os/read_text.hpp"
 
 namespace gridcast::cli {
@@ -154,7 +155,7 @@ class Bench {
   }
 
   const BenchOptions& options_;
-  bench::MachineResources machine_{launch::available_memory(), launch::available_cores()};
+  bench::MachineResources machine_{launch::available_memory(), os::available_cores()};
   bench::WorkloadAtScale source_;
   std::size_t scale_;
   config::Settings settings_;

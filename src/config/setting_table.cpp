@@ -175,6 +175,19 @@ void read_transport(Settings& into, Text text) {
   into.transport = static_cast<Transport>(choose(text, std::array<Text, 2>{"auto", "tcp"}));
 }
 
+void read_bandwidth(Settings& into, Text text) {
+  into.speed.is_guess = text == "auto" && !into.emulate;
+  into.speed.bytes_per_second = text == "auto" ? LinkSpeed().bytes_per_second : parse_rate(text);
+}
+
+void read_link_streams(Settings& into, Text text) {
+  constexpr std::size_t kMost = 8;
+  if (text == "auto") return;
+  into.link_streams = parse_count(text);
+  if (into.link_streams > kMost)
+    throw std::invalid_argument(fmt::format("\"{}\" is over {}", text, kMost));
+}
+
 void read_path_window(Settings& into, Text text) {
   // Measured between virtual machines: journal/decisions/between-machines.md.
   constexpr double kUsualBytes = 2e6;
@@ -249,9 +262,10 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_forwarding},
     {"ports", "1", "1, or 4 if each link has a card of its own. `forwarding` then has no effect.",
      read_ports},
-    {"bandwidth", "1Gbit/s",
-     "Of a link and a port. With emulation off, it guides plans and is no limit.",
-     [](Settings& into, Text text) { into.speed.bytes_per_second = parse_rate(text); }},
+    {"bandwidth", "auto",
+     "Of a link and a port. With emulation off, it guides plans and is no limit. `auto`: 1Gbit/s, "
+     "and larger packets on real links that prove faster.",
+     read_bandwidth},
     {"latency", "20us", "Of a link, likewise.",
      [](Settings& into, Text text) { into.speed.latency = parse_time(text); }},
     {"placement", "auto",
@@ -283,6 +297,10 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.grace_period = parse_time(text); }},
     {"transport", "auto", "`tcp`, or `auto`: shared memory between emulated nodes on one machine.",
      read_transport},
+    {"link-streams", "auto",
+     "How many more TCP streams, with a thread each, carry a link's long calls each way: 0 to 8. "
+     "`auto`: by the node's cores, if the link is fast.",
+     read_link_streams},
     {"path-window", "auto",
      "The most that all links to one other machine have in flight, or `off`. `auto`: 2MB, or 16 "
      "ms of `bandwidth`.",

@@ -12,6 +12,8 @@ namespace {
 // Keeps heartbeats and the router going through a long local copy.
 constexpr std::size_t kWorkPerRun = 2 << 20;
 constexpr std::size_t kWorkPerFragment = 512;
+// A shorter call is over before more threads would have paid for their wake-ups.
+constexpr std::size_t kBulkBytes = 3 << 20;
 
 std::uint64_t channel_name(NodeId peer, std::uint32_t tag) { return index(peer) << 32U | tag; }
 
@@ -83,6 +85,8 @@ void Execution::survey_lane(Index lane) {
   for (const plan::Step& step : loop.steps) {
     for (const Index sink : step.sinks) {
       send_channels_[sink].lane = lane;
+      if (!context_.config.emulated && program_->send_channels[sink].peer != self_)
+        real_bytes_to_send_ += step.bytes_over(loop.rounds);
       auto& known = cursors_[lane].send_channels;
       if (std::ranges::find(known, sink) == known.end()) known.push_back(sink);
     }
@@ -260,6 +264,7 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
   const bool relayed =
       (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
   router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
+                     .is_bulk = real_bytes_to_send_ >= kBulkBytes,
                      .label = label_of(send_channel, packet),
                      .route = route,
                      .payload = std::move(packet.payload)});

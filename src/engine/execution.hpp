@@ -181,6 +181,7 @@ class Execution {
   base::Fifo<Index> ready_otherwise_;
   std::vector<Index> unflushed_;
   fabric::Outboxes<Outgoing> outboxes_;
+  std::size_t real_bytes_to_send_ = 0;  // In all. With emulation on, none.
   std::size_t bytes_for_untried_routes_ = SIZE_MAX;
   bool borrows_no_links_ = false;
   std::size_t work_ = 0;  // Since run() began, in bytes.

@@ -21,6 +21,22 @@ std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
       XXH3_64bits_withSeed(program.algorithm.data(), program.algorithm.size(), seed));
 }
 
+// A packet should hold a link for no longer than the planner meant it to, at the rate it guessed.
+std::size_t packet_bytes_for_links(const plan::Program& program, const NodeContext& context) {
+  std::size_t bytes = program.packet_bytes >> program.halvings;
+  double rate = context.config.speed.bytes_per_second;
+  while (bytes < program.packet_bytes && (rate *= 2) <= context.host.measured_rate()) bytes *= 2;
+  return bytes;
+}
+
+std::shared_ptr<const plan::Program> in_packets_of(std::size_t bytes,
+                                                   std::shared_ptr<const plan::Program> program) {
+  if (bytes == program->packet_bytes) return program;
+  auto finer = std::make_shared<plan::Program>(*program);
+  finer->packet_bytes = bytes;
+  return finer;
+}
+
 PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const LocalView& view,
                         const plan::Problem& problem, Host& host) {
   return start_planning(host, [planned_on, now = view.rank_map, problem, member = view.self] {
@@ -51,7 +67,9 @@ Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& l
 std::optional<PlanHashes> Transfer::begin_if_planned() {
   const std::optional<plan::Program>& made = *planning_->program;
   if (!made) return std::nullopt;
-  const std::shared_ptr<const plan::Program> program(planning_->program, &*made);
+  const std::shared_ptr<const plan::Program> program = in_packets_of(
+      execution_ ? execution_->program().packet_bytes : packet_bytes_for_links(*made, context_),
+      {planning_->program, &*made});
   const std::unique_ptr<Planning> planned = std::move(planning_);
   warn_of_fallback(planned->collective, *program);
   // After a new map, old credit says nothing about the routes.
@@ -64,7 +82,7 @@ std::optional<PlanHashes> Transfer::begin_if_planned() {
   }
   if (planned->resumes) execution_->resume(program);
   execution_->limit_untried_routes(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
-  return PlanHashes{hash_of(*program, *planned->planned_on),
+  return PlanHashes{hash_of(*made, *planned->planned_on),
                     static_cast<std::uint32_t>(program->channels_hash)};
 }
 

@@ -35,6 +35,8 @@ struct Label {
 // which they count as arriving. The next node acts on them no sooner.
 struct Packet {
   Kind kind = Kind::hello;
+  // Data of a long call over real links. A driver may trade its latency for throughput.
+  bool is_bulk = false;
   // These three are written afresh for each link that the packet crosses (see LinkSession).
   std::uint32_t session = 0;
   std::uint32_t number = 0;
@@ -90,6 +92,8 @@ class Wire {
   // Of all that has been transmitted, what a real transport may still hold.
   virtual std::size_t unacknowledged_bytes() const { return 0; }
   virtual std::size_t unacknowledged_bytes_on(Direction /*link*/) const { return 0; }
+  // The most bytes a second that a real link has lately been seen to deliver, or 0.
+  virtual double measured_rate() const { return 0; }
   // What has come of the link's next packet, which cannot be had until it is whole.
   virtual std::size_t bytes_arriving(Direction /*link*/) const { return 0; }
   // If the link's connection still holds that packet, tries to make another. Should the neighbour's

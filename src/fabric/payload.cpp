@@ -45,7 +45,7 @@ class SpareBuffers {
 
  private:
   static constexpr std::size_t kShortest = 4 << 10;
-  static constexpr std::size_t kMostBytes = 8 << 20;
+  static constexpr std::size_t kMostBytes = 24 << 20;
   static constexpr std::size_t kMostBuffers = 128;
 
   std::mutex mutex_;            // A driver may let go of a payload on any of its threads.

@@ -46,9 +46,14 @@ struct Payload {
   Payload slice(std::size_t from, std::size_t count) const {
     return {block, base, offset + from, count};
   }
+  // If so, all that earlier holders did with the bytes, on any thread, is over.
+  bool is_only_holder() const {
+    // Reading the count orders nothing, but letting go of a copy does.
+    return block.use_count() == 1 && std::shared_ptr(block) != nullptr;
+  }
   // The bytes, for their only holder to write over. Empty if anything else can see them.
   std::span<std::byte> reuse() {
-    if (block.use_count() != 1) return {};
+    if (!is_only_holder()) return {};
     checksum = 0;
     return {const_cast<std::byte*>(base) + offset, size};
   }

@@ -25,6 +25,7 @@ std::string_view name(Direction direction);
 struct LinkSpeed {
   double bytes_per_second = 125e6;
   Duration latency = std::chrono::microseconds(20);
+  bool is_guess = false;  // Nobody gave the rate, and real links may be far faster.
 
   Duration transmission(std::size_t bytes) const;
   bool operator==(const LinkSpeed&) const = default;

@@ -1,7 +1,6 @@
 #include "launch/capacity.hpp"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -13,23 +12,11 @@
 
 #include "launch/gossip_log.hpp"
 
+#include "os/cores.hpp"
 #include "runtime/prefault.hpp"
 
 namespace gridcast::launch {
 namespace {
-
-// This process's control group and all above it, since each may set a limit.
-std::vector<std::filesystem::path> control_groups() {
-  std::vector<std::filesystem::path> groups = {"/sys/fs/cgroup"};
-  std::ifstream in("/proc/self/cgroup");
-  for (std::string line; std::getline(in, line);) {
-    if (!line.starts_with("0::/")) continue;
-    for (const auto& part : std::filesystem::path(line.substr(4))) {
-      groups.push_back(groups.back() / part);
-    }
-  }
-  return groups;
-}
 
 // The number after `label`, or with no label the first. A limit of "max" counts as none.
 std::optional<std::size_t> number_in(const std::filesystem::path& file,
@@ -58,7 +45,7 @@ std::size_t files_needed(std::size_t processes) {
 std::size_t most_threads() {
   std::size_t most = ::geteuid() == 0 ? SIZE_MAX : raise_limit(RLIMIT_NPROC);
   most = std::min(most, number_in("/proc/sys/kernel/pid_max").value_or(SIZE_MAX));
-  for (const auto& group : control_groups()) {
+  for (const auto& group : os::control_groups()) {
     most = std::min(most, number_in(group / "pids.max").value_or(SIZE_MAX));
   }
   return most;
@@ -68,27 +55,12 @@ std::size_t most_threads() {
 
 std::size_t available_memory() {
   std::size_t bytes = number_in("/proc/meminfo", "MemAvailable:").value_or(0) * 1024;
-  for (const auto& group : control_groups()) {
+  for (const auto& group : os::control_groups()) {
     const std::size_t limit = number_in(group / "memory.max").value_or(SIZE_MAX);
     const std::size_t used = number_in(group / "memory.stat", "anon").value_or(0);
     bytes = std::min(bytes, limit - std::min(limit, used));
   }
   return bytes;
-}
-
-std::size_t available_cores() {
-  cpu_set_t allowed;
-  std::size_t cores = ::sched_getaffinity(0, sizeof(allowed), &allowed) == 0
-                          ? CPU_COUNT(&allowed)
-                          : ::sysconf(_SC_NPROCESSORS_ONLN);
-  for (const auto& group : control_groups()) {
-    std::size_t quota = 0;
-    std::size_t period = 0;
-    if (std::ifstream(group / "cpu.max") >> quota >> period) {
-      cores = std::min(cores, (quota + period - 1) / period);
-    }
-  }
-  return cores;
 }
 
 void check_capacity(std::size_t processes) {

@@ -5,9 +5,8 @@
 
 namespace gridcast::launch {
 
-// Both heed the limits of this process's control group.
+// It heeds the limits of this process's control group.
 std::size_t available_memory();
-std::size_t available_cores();
 
 // Raises the limit on open files as far as it goes. Throws std::invalid_argument if this many
 // processes of Gridcast's, with no data of their own, would not fit.

@@ -64,17 +64,23 @@ void Poller::wake_at(Time time) {
 void Poller::wait(Time until, const base::WorkingSet* needed_next) {
   const bool sleep = until > clock_now() + kShortWait;
   if (sleep) wake_at(until);
+  while (collect(sleep ? -1 : 0, needed_next) == 0 && clock_now() < until) {
+  }
+}
+
+int Poller::collect(int timeout, const base::WorkingSet* needed_next) {
   std::array<epoll_event, 32> events;
   int count = 0;
   do {
     // glibc's epoll_wait is a cancellation point, which costs two atomic writes to a cold line.
     count = static_cast<int>(::syscall(SYS_epoll_pwait, epoll_.get(), events.data(), events.size(),
-                                       sleep ? -1 : 0, nullptr, 0));
-  } while (count < 0 ? errno == EINTR : count == 0 && clock_now() < until);
-  if (needed_next != nullptr) needed_next->prefetch();
+                                       timeout, nullptr, 0));
+  } while (count < 0 && errno == EINTR);
+  if (count > 0 && needed_next != nullptr) needed_next->prefetch();
   for (const epoll_event& event : std::span(events).first(checked(count, "epoll_wait"))) {
     static_cast<Watch*>(event.data.ptr)->fired_ = true;
   }
+  return count;
 }
 
 void Poller::post(std::function<void()> task) {

@@ -66,6 +66,8 @@ class Poller {
 
   // Returns at `until`, or sooner if a watched file or a task is ready.
   void wait(Time until, const base::WorkingSet* needed_next = nullptr);
+  // Returns at once, and says whether any is ready.
+  bool look() { return collect(0, nullptr) > 0; }
   // Makes the poller's own file readable by then, for another poller that watches it.
   void wake_at(Time time);
   const Descriptor& file() const { return epoll_; }
@@ -77,6 +79,8 @@ class Poller {
   void wake() { ring(wake_fd_); }
 
  private:
+  int collect(int timeout, const base::WorkingSet* needed_next);
+
   Descriptor epoll_{checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
   Descriptor timer_ = make_timer();
   Descriptor wake_fd_ = make_wake_fd();

@@ -41,6 +41,9 @@ constexpr double kSecondsOfSteadyPacket = 0.8e-3;
 constexpr double kShareForSteadyPackets = 0.04;
 constexpr double kTollsOfSteadyPacket = 28;  // Where a node has a core to itself.
 
+// On a fast link a packet costs about 12 us, in which the link could have carried so much.
+constexpr double kTollOfFastLink = 64 << 10;
+
 double whole_depth(const Cost& cost) {
   return std::max(cost.depth + cost.queued + cost.hidden_depth, 1.0);
 }
@@ -101,6 +104,29 @@ double hops_of_commit(const CommTopology& topology, Collective collective) {
       std::min<std::size_t>(shape.rows / 2 + shape.columns / 2, topology.members.size() / 2);
   const bool ends_at_root = collective == Collective::reduce || collective == Collective::gather;
   return (ends_at_root ? 3 : 2) * static_cast<double>(radius);
+}
+
+// Where the rate is only a guess, the plan is written in packets that suit a fast link, and each
+// node halves them to suit the rate that it measures. See
+// journal/decisions/packets-for-any-rate.md.
+void enlarge_packets(Prediction& time, const Cost& cost, const Problem& problem) {
+  const auto in_elements = [&](double bytes) {
+    return static_cast<std::size_t>(std::ceil(bytes / static_cast<double>(problem.element)));
+  };
+  const auto whole = static_cast<double>(problem.bytes);
+  const bool is_limited =
+      cost.whole_piece == 0 && cost.largest_packet > 0 && cost.largest_packet < whole;
+  const std::size_t most = std::min(kMaxPacketBytes / problem.element,
+                                    is_limited ? in_elements(cost.largest_packet) : SIZE_MAX);
+  const double best = std::sqrt(cost.port_bytes * kTollOfFastLink / whole_depth(cost));
+  const std::size_t wanted =
+      std::min(in_elements(std::min(best, cost.whole_piece > 0 ? cost.whole_piece : whole)), most);
+  const std::size_t least = time.packet_bytes / problem.element;
+  if (wanted < 2 * least) return;
+  time.halvings = std::lround(std::log2(static_cast<double>(wanted) / static_cast<double>(least)));
+  const std::size_t unit = std::size_t{1} << time.halvings;
+  const std::size_t units = std::min((wanted + unit - 1) / unit, most / unit);
+  time.packet_bytes = units * unit * problem.element;
 }
 
 }  // namespace
@@ -246,6 +272,7 @@ Prediction predict(const Cost& cost, const CommTopology& topology, const Problem
   time.crowding = crowding(topology, cost.port_bytes, packet, routed.router_bytes);
   time.stalling =
       kShareStalled * (time.depth + cost.hidden_depth + cost.hidden_hops) * time.seconds();
+  if (topology.speed.is_guess) enlarge_packets(time, cost, problem);
   return time;
 }
 

@@ -26,6 +26,8 @@ struct Cost {
   double subflows = 1;
   double least_packet = 0;
   double largest_packet = 0;  // 0 stands for the whole vector.
+  // A ring's piece, if `largest_packet` only cuts that up to keep slow links busy.
+  double whole_piece = 0;
   // Whether far flows should cut through other nodes' routers, where the site allows that. If not,
   // they are relayed.
   bool borrows = false;
@@ -55,6 +57,7 @@ RoutingCost least_stock(const CommTopology& topology, const Demand& demand, bool
 // All in seconds.
 struct Prediction {
   std::size_t packet_bytes = 0;  // A multiple of the element.
+  std::size_t halvings = 0;      // See Program. The times are those of the halved packets.
   ResourceLoad fullest;
   double depth = 0;   // With relays, and less the first packet, which `sending` counts.
   double queued = 0;  // For the share of the time in which an average port is busy.

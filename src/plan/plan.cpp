@@ -42,6 +42,8 @@ Plan::Plan(const PlanContext& context, const Problem& problem, std::size_t packe
 void Plan::limit_packet_bytes(std::size_t most) {
   GRIDCAST_ASSERT(demand_.flows.empty());
   const std::size_t elements = std::max<std::size_t>(most / problem_.element, 1);
+  for (; program_.halvings > 0 && program_.packet_bytes > most; --program_.halvings)
+    program_.packet_bytes /= 2;
   program_.packet_bytes = std::min(program_.packet_bytes, elements * problem_.element);
   demand_.packet_bytes = program_.packet_bytes;
 }

@@ -72,6 +72,7 @@ class Plan {
   // For an algorithm whose windows would not fit otherwise. Every node must give the same size,
   // before it declares any flow.
   void limit_packet_bytes(std::size_t most);
+  void allow_halvings(std::size_t count) { program_.halvings = count; }  // Before any limit.
   void allow_split_relays() { demand_.splits_relays = true; }
   Range whole() const { return {0, problem_.bytes}; }
   Range block(NodeId member) const { return problem_.blocks[context_.place(member)]; }

@@ -127,6 +127,7 @@ struct Planner::State {
     Plan plan(combines(problem.collective) ? context(problem) : actual, problem,
               decision.estimate.prediction.packet_bytes,
               homes ? homes->place_held_by(member) : member, routing, &actual);
+    plan.allow_halvings(decision.estimate.prediction.halvings);
     decision.estimate.algorithm->write(plan);
     if (homes) plan.carry_to_holders(*homes);
     return plan;

@@ -97,6 +97,9 @@ struct Lane {
 struct Program {
   std::string algorithm;
   std::size_t packet_bytes = 0;  // A multiple of the element, and the same on all nodes.
+  // How often a node may halve that for itself, to suit slow links. Each half of a fragment needs
+  // no more than the whole did, so nothing can deadlock, and the same bytes meet in the same order.
+  std::size_t halvings = 0;
   // Whether any node's data passes through another's router unrelayed. The same on all nodes.
   bool borrows_links = false;
   std::vector<ChannelEnd> recv_channels;

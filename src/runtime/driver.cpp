@@ -99,6 +99,13 @@ void Driver::wait_and_work(Time latest, base::WorkingSet& set) {
   work();
 }
 
+bool Driver::spin_and_work(Time latest, os::Spinner& spinner) {
+  if (!spinner.spin(latest, [this] { return poller_.look() || has_work(); })) return false;
+  poller_.run_tasks();
+  work();
+  return true;
+}
+
 void Driver::work() {
   if (!node_ || stopping_) return;
   if (const int signal = terminating_signal()) {
@@ -309,6 +316,13 @@ void Driver::line_opened(Direction side, bootstrap::ConnectionId number,
       fmt::format("a line to the {} over {}", name(side), line.own.memory ? "memory" : "TCP"));
   troubles_.erase(side);
   if (node_) links_.open(*node_, side, number, std::move(line));
+}
+
+void Driver::stream_opened(Direction side, bootstrap::ConnectionId beside,
+                           transport::AnySideStream stream) {
+  log_.debug(
+      fmt::format("a side stream {} the {}", stream.index() == 0 ? "to" : "from", name(side)));
+  links_.add(side, beside, std::move(stream));
 }
 
 void Driver::neighbour_gone(Direction side) {

@@ -1,6 +1,7 @@
 // Runs one node on real sockets and a real clock. One thread at a time makes all the calls.
 #pragma once
 
+#include "os/cores.hpp"
 #include "os/kernel_counters.hpp"
 #include "runtime/flight_recorder.hpp"
 #include "runtime/inbox.hpp"
@@ -20,10 +21,13 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   // Waits for the node's local ranks, and makes the node.
   void start();
   bool running() const { return node_ && !stopping_ && !node_->finished(); }
+  bool has_work() const { return next_work_ <= os::clock_now(); }
   // Does what is due.
   void work();
   // `set` lists what the caller itself will need after the wait.
   void wait_and_work(Time latest, base::WorkingSet& set);
+  // The same, if there is work within a moment, which is spent awake. Otherwise returns false.
+  bool spin_and_work(Time latest, os::Spinner& spinner);
   // Has the poller's file show when there is work again, for whichever thread drives next.
   void set_timer() { poller_.wake_at(running() ? next_work_ : Time()); }
   void finish();
@@ -48,6 +52,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   std::size_t unacknowledged_bytes_on(Direction link) const override {
     return links_.unacknowledged_bytes(link);
   }
+  double measured_rate() const override { return links_.measured_rate(); }
   std::size_t bytes_arriving(Direction link) const override { return links_.bytes_arriving(link); }
   void redial(Direction link, fabric::Redial request) override { links_.redial(link, request); }
   bool shares_network(Direction link) const override;
@@ -76,6 +81,8 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
 
   void line_opened(Direction side, bootstrap::ConnectionId number,
                    transport::PeerSocket line) override;
+  void stream_opened(Direction side, bootstrap::ConnectionId beside,
+                     transport::AnySideStream stream) override;
   void neighbour_gone(Direction side) override;
   void neighbour_refuses(Direction side, std::string why) override;
   void neighbour_said_farewell(Direction side, const fabric::Label& hello) override {

@@ -58,6 +58,7 @@ class RankEndpoint final : public client::Endpoint {
   void post(engine::Command command) override { node_->post(std::move(command)); }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
+    node_->stop_helping();
     node_->collect_notices();
     return noted(inbox_.take(Time()));
   }

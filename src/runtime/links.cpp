@@ -54,6 +54,12 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
   node.connected(direction);
 }
 
+void Links::add(Direction direction, bootstrap::ConnectionId beside,
+                transport::AnySideStream stream) {
+  Side& side = sides_[index(direction)];
+  if (side.connection && side.number == beside) side.connection->add(std::move(stream));
+}
+
 void Links::hear_farewell(engine::Node& node, Direction direction, const fabric::Label& hello) {
   if (sides_[index(direction)].loses_incoming) return;
   node.receive(direction, {.kind = fabric::Kind::hello, .label = hello});
@@ -114,6 +120,24 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
   side.longest_payload = std::max(side.longest_payload, packet.payload.size);
   side.connection->send(packet, needed_by, damages(side, packet));
   last_arrival_ = std::max(last_arrival_, packet.tail);
+  if (packet.is_bulk && side.streams_asked_beside != side.number)
+    note_bulk(direction, packet.payload.size);
+}
+
+// Below about 2.5 Gbit/s one thread keeps up. The bytes are far more than a port queues.
+void Links::note_bulk(Direction direction, std::size_t bytes) {
+  constexpr std::size_t kFastBurstBytes = 8 << 20;
+  constexpr Duration kFastBurst = std::chrono::milliseconds(25);
+  Side& side = sides_[index(direction)];
+  if (const Time now = os::clock_now(); now - side.burst_began > kFastBurst) {
+    side.burst_began = now;
+    side.burst_bytes = 0;
+  }
+  side.burst_bytes += bytes;
+  const bool wants_streams = settings_.link_streams || side.burst_bytes >= kFastBurstBytes;
+  if (!wants_streams || !side.connection->can_use_side_streams()) return;
+  side.streams_asked_beside = side.number;
+  connector_.open_streams(direction, side.number);
 }
 
 // A neighbour takes any bytes as a sign of life, and waits for its acknowledgements for as long as
@@ -256,11 +280,14 @@ std::size_t Links::bytes_arriving(Direction direction) const {
 void Links::watch_delivery(Time now) {
   if (now < next_sample_) return;
   next_sample_ = now + transport::DeliveryWatch::kPeriod;
+  measured_rate_ /= 2;  // One slow sample may only show that the neighbour was late.
   for (Side& side : sides_) {
     if (!side.connection) continue;
     // In the other order, an acknowledgement between the two calls would count its bytes twice.
     const std::optional<transport::Delivery> delivery = side.connection->delivery();
-    if (delivery) side.delivery.sample(now, *delivery, side.connection->unacknowledged_bytes());
+    if (!delivery) continue;
+    side.delivery.sample(now, *delivery, side.connection->unacknowledged_bytes());
+    measured_rate_ = std::max(measured_rate_, static_cast<double>(delivery->bytes_per_second));
   }
 }
 

@@ -16,6 +16,7 @@ class Links {
 
   void open(engine::Node& node, Direction direction, bootstrap::ConnectionId number,
             transport::PeerSocket line);
+  void add(Direction direction, bootstrap::ConnectionId beside, transport::AnySideStream stream);
   void neighbour_gone(Direction direction) { sides_[index(direction)].gone = true; }
   void hear_farewell(engine::Node& node, Direction direction, const fabric::Label& hello);
   void redial(Direction direction, fabric::Redial request);
@@ -34,6 +35,7 @@ class Links {
   void hang_up();
   std::size_t unacknowledged_bytes() const;
   std::size_t unacknowledged_bytes(Direction direction) const;
+  double measured_rate() const { return measured_rate_; }
   std::size_t bytes_arriving(Direction direction) const;
   void list_working_set(base::WorkingSet& set) const;
   // Samples the links' delivery, if that is due.
@@ -71,6 +73,9 @@ class Links {
     Time stalled_until;
     std::vector<fabric::Packet> stalled;
     transport::DeliveryWatch delivery;
+    Time burst_began;  // See note_bulk().
+    std::size_t burst_bytes = 0;
+    bootstrap::ConnectionId streams_asked_beside = bootstrap::ConnectionId::none;
   };
 
   // The side of this node that the link is on, whichever end it names first.
@@ -78,6 +83,7 @@ class Links {
   static bool may_hold(Side& side, std::uint32_t packet);
   std::unique_ptr<transport::WindowShare> join_window(Direction direction,
                                                       std::uint64_t other_machine);
+  void note_bulk(Direction direction, std::size_t bytes);
   void fill_cut_frame(Direction direction);
   void leave_last_words();
   bool damages(Side& side, const fabric::Packet& packet);
@@ -96,6 +102,7 @@ class Links {
   std::vector<fabric::Packet> arrivals_;
   Time last_arrival_;  // Of anything sent.
   Time next_sample_;
+  double measured_rate_ = 0;
   std::minstd_rand random_;
 };
 

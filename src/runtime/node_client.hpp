@@ -23,6 +23,8 @@ class NodeClient {
   }
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
+  // The program has other things to do, though a call may be open.
+  virtual void stop_helping() {}
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the
   // outcome before, and a program that has seen those bytes must not hear that it is still open.
   virtual void collect_notices() {}

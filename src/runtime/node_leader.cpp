@@ -2,9 +2,15 @@
 // is waiting for the node anyway: its own thread then drives, which saves two wake-ups a
 // collective.
 //
+// Where calls follow each other at once, the next one's packets would wake the progress thread in
+// between, only to find the lock taken. So a rank that has a core to itself then keeps the node: it
+// leaves the progress thread deaf, with an alarm that it puts off for as long as it keeps calling.
+// Once it stops, the node is unattended for kLongestAbsence at most.
+//
 // A signal handler on a thread that held the progress lock would silence the node. So signals are
 // blocked meanwhile, and when one comes the thread puts the progress lock down before it lets the
 // handler run.
+#include "bootstrap/cores.hpp"
 #include "os/blocked_signals.hpp"
 #include "os/error_output.hpp"
 #include "os/forks.hpp"
@@ -17,6 +23,9 @@ namespace gridcast::runtime {
 namespace {
 
 std::atomic<pid_t> silenced_in = 0;  // A child that is forked afterwards may have nodes of its own.
+
+constexpr Duration kShortGap = std::chrono::microseconds(100);  // Between two calls.
+constexpr Duration kLongestAbsence = std::chrono::microseconds(500);
 
 class NodeLeader final : public NodeClient {
  public:
@@ -42,6 +51,7 @@ class NodeLeader final : public NodeClient {
     const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
     if (!progress_lock || !running()) return poller_.post([] {});
     work();
+    if (!keeps_node_ || !running()) hand_node_back();
   }
 
   void help_until(Time latest) noexcept override {
@@ -49,6 +59,14 @@ class NodeLeader final : public NodeClient {
     if (!has_started_ || !inbox_.empty()) return;
     while (drive_until(latest) == Stop::for_a_signal) {
     }
+  }
+
+  void stop_helping() noexcept override {
+    if (!keeps_node_) return;
+    const os::BlockedSignals blocked;
+    os::end_if_forked_from(process_);
+    const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
+    if (progress_lock && running()) hand_node_back();
   }
 
   // The progress lock may be this very thread's, if the handler of a crash calls exit().
@@ -71,7 +89,6 @@ class NodeLeader final : public NodeClient {
     const os::StandardArithmetic arithmetic;
     poller_.run_tasks();
     driver_->work();
-    driver_->set_timer();
   } catch (engine::Refused& loss) {
     lose_node(std::move(loss));
   }
@@ -83,6 +100,13 @@ class NodeLeader final : public NodeClient {
     driver_->wait_and_work(latest, set);
   } catch (engine::Refused& loss) {
     lose_node(std::move(loss));
+  }
+
+  bool spin_and_work(Time latest) noexcept try {
+    return may_spin_ && driver_->spin_and_work(latest, spinner_);
+  } catch (engine::Refused& loss) {
+    lose_node(std::move(loss));
+    return true;
   }
 
   // A local rank has ended, and this one is spared (die_unless_warned). The node is never driven
@@ -99,21 +123,45 @@ class NodeLeader final : public NodeClient {
     if (!running()) return Stop::done;
     const os::StandardArithmetic arithmetic;
     news_.change(0);
-    // Until now the progress thread may have taken the poller's word of a signal.
-    bool signalled = blocked.holds_any_back();
+    caller_drives_ = true;
+    const Time came = os::clock_now();
     // Short slices cost four system calls, which a short collective would feel.
-    const Time long_wait_from = os::clock_now() + std::chrono::milliseconds(2);
+    const Time long_wait_from = came + std::chrono::milliseconds(2);
     std::optional<os::ShortSlices> short_slices;
+    bool signalled = false;
+    // Until now the progress thread may have taken the poller's word of a signal.
+    bool may_have_missed_signal = true;
     while (!signalled && running() && inbox_.empty()) {
       const Time now = os::clock_now();
       if (now >= latest) break;
       if (now >= long_wait_from && !short_slices) short_slices.emplace();
-      wait_and_work(latest);
-      signalled = signal_watch_.take_fired() && blocked.holds_any_back();
+      const bool has_worked = spin_and_work(latest);
+      if ((!has_worked || short_slices) && std::exchange(may_have_missed_signal, false))
+        signalled = blocked.holds_any_back();
+      if (!has_worked && !signalled) wait_and_work(latest);
+      signalled = signalled || (signal_watch_.take_fired() && blocked.holds_any_back());
     }
+    const bool keeps = may_spin_ && came - left_at_ < kShortGap && !signalled;
+    // An outcome leaves a little to tidy up, which is not worth waking the progress thread for.
+    if (!keeps && running() && driver_->has_work()) work();
+    caller_drives_ = false;
+    left_at_ = os::clock_now();
+    keeps&& running() ? keep_node() : hand_node_back();
+    return signalled ? Stop::for_a_signal : Stop::done;
+  }
+
+  // If the alarm rang while this thread drove, it is found here to be past, and is set again.
+  void keep_node() {
+    keeps_node_ = true;
+    if (alarm_at_ - left_at_ > kLongestAbsence / 2) return;
+    alarm_at_ = left_at_ + kLongestAbsence;
+    os::set_timer(alarm_, alarm_at_);
+  }
+
+  void hand_node_back() {
+    keeps_node_ = false;
     driver_->set_timer();
     news_.change(EPOLLIN);
-    return signalled ? Stop::for_a_signal : Stop::done;
   }
 
   void keep_driving() {
@@ -126,9 +174,11 @@ class NodeLeader final : public NodeClient {
     }
     has_started_ = true;
     while (running()) {
-      driver_->set_timer();
+      hand_node_back();
       progress_lock.unlock();
-      idle_.wait(kNever);
+      do {
+        idle_.wait(kNever);
+      } while (caller_drives_);
       progress_lock.lock();
       if (running()) wait_and_work(Time());
     }
@@ -148,7 +198,16 @@ class NodeLeader final : public NodeClient {
   // The progress thread sleeps one step removed, so that it can be left asleep without a word.
   os::Poller idle_;
   os::Poller::Watch news_{idle_, poller_.file(), EPOLLIN};
+  os::Descriptor alarm_ = os::make_timer();
+  os::Poller::Watch alarm_watch_{idle_, alarm_, os::Poller::Watch::kEachSignal};
+  const bool may_spin_ = bootstrap::may_spin(job_.settings);
   std::mutex progress_lock_;
+  // These five change only under the progress lock.
+  os::Spinner spinner_;
+  std::atomic<bool> caller_drives_ = false;
+  std::atomic<bool> keeps_node_ = false;
+  Time left_at_;  // When the program's thread last stopped driving.
+  Time alarm_at_;
   std::atomic<bool> has_started_ = false;
   std::atomic<bool> halted_ = false;
   std::optional<engine::Refused> lost_;  // Under the progress lock.

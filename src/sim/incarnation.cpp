@@ -93,6 +93,10 @@ std::size_t Incarnation::unacknowledged_bytes() const {
   return bytes;
 }
 
+double Incarnation::measured_rate() const {
+  return context_.setup.measured_rate ? context_.setup.measured_rate() : 0;
+}
+
 std::size_t Incarnation::unacknowledged_bytes_on(Direction link) const {
   return context_.network.unacknowledged_bytes(node_, link);
 }

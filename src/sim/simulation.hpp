@@ -29,6 +29,8 @@ struct Setup {
   LinkSpeed speed;
   // With emulation off, what ports and links really carry, if that is not what the nodes are told.
   std::optional<LinkSpeed> real_speed;
+  // What a node takes its links to carry, each time that it asks. See plan::Program::halvings.
+  std::function<double()> measured_rate;
   membership::Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/working_set.hpp"
@@ -30,14 +31,24 @@ struct PeerSocket {
   ShmRingFiles neighbours;
   FrameKey outgoing_key;  // These two are for TCP alone.
   FrameKey incoming_key;
+
+  // Of the times in its frames. See FrameHeader.
+  Time origin() const { return other_machine == 0 ? Time() : os::clock_now(); }
 };
+
+class OutgoingStream;
+class IncomingStream;
+using AnySideStream =
+    std::variant<std::shared_ptr<OutgoingStream>, std::shared_ptr<IncomingStream>>;
 
 // What a network has done with the bytes that one connection gave it, since the connection opened.
 struct Delivery {
   std::uint64_t acknowledged_bytes = 0;  // Counted as Connection::unacknowledged_bytes() counts.
   std::uint64_t retransmissions = 0;     // Segments or datagrams that were sent again.
   std::uint64_t timeouts = 0;            // Times that only a timer found a loss.
-  bool receiver_is_full = false;         // Then the neighbour holds bytes up, and not the network.
+  // Of the last time that the network was the limit, or the highest since.
+  std::uint64_t bytes_per_second = 0;
+  bool receiver_is_full = false;  // Then the neighbour holds bytes up, and not the network.
 };
 std::optional<Delivery> tcp_delivery(const os::Descriptor& socket);
 
@@ -65,6 +76,9 @@ class Connection {
   // Gives up the backlog, and leaves this packet without a payload in its place, if that can be
   // done.
   virtual void leave_last_word(const fabric::Packet& /*packet*/) {}
+  // See side_streams.hpp.
+  virtual bool can_use_side_streams() const { return false; }
+  virtual void add(AnySideStream /*stream*/) {}
   virtual void list_working_set(base::WorkingSet& set) const { set.add(*this); }
 };
 

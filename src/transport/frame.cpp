@@ -26,7 +26,8 @@ Payload kept(fabric::Kind kind, const Payload& payload) {
 FrameHeader FrameHeader::of(const Packet& packet, Time origin) {
   return {.payload_size = static_cast<std::uint32_t>(packet.payload.size),
           .route_size = static_cast<std::uint32_t>(packet.route.bytes().size()),
-          .kind = static_cast<std::uint32_t>(packet.kind),
+          .kind = static_cast<std::uint16_t>(packet.kind),
+          .is_bulk = packet.is_bulk,
           .session = packet.session,
           .number = packet.number,
           .acknowledged = packet.acknowledged,
@@ -40,13 +41,14 @@ FrameHeader FrameHeader::of(const Packet& packet, Time origin) {
 
 bool FrameHeader::possible() const {
   return payload_size <= fabric::kMaxPayloadBytes && route_size <= fabric::kMaxRouteBytes &&
-         kind <= static_cast<std::uint32_t>(fabric::Kind::relayed);
+         kind <= static_cast<std::uint16_t>(fabric::Kind::relayed) && is_bulk <= 1;
 }
 
 Packet FrameHeader::packet(std::span<const std::byte> route, const Payload& payload,
                            Time origin) const {
   return Packet{
       .kind = static_cast<fabric::Kind>(kind),
+      .is_bulk = is_bulk != 0,
       .session = session,
       .number = number,
       .acknowledged = acknowledged,

@@ -13,11 +13,13 @@ namespace gridcast::transport {
 struct FrameHeader {
   std::uint32_t payload_size = 0;
   std::uint32_t route_size = 0;
-  std::uint32_t kind = 0;
+  std::uint16_t kind = 0;
+  std::uint16_t is_bulk = 0;
   std::uint32_t session = 0;
   std::uint32_t number = 0;
   std::uint32_t acknowledged = 0;
-  std::uint32_t padding = 0;  // Spelled out, so that every byte sent has a known value.
+  std::uint32_t place =
+      0;  // Among the frames of a link that has several streams (side_streams.hpp).
   Epoch epoch{};
   NodeId source{};
   NodeId port{};

@@ -3,33 +3,94 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#ifdef GRIDCAST_IPSEC_MB
+#include <intel-ipsec-mb.h>
+#endif
+
 #include "base/invariant.hpp"
 
 namespace gridcast::transport {
 namespace {
 
-// OpenSSL rather than libsodium, because its Poly1305 is three times as fast
-// (journal/decisions/signing.md). Gridcast links a private copy. That copy must not read the
-// machine's configuration, and must not clean up at exit, when the progress thread still sends.
-const EVP_CIPHER* algorithm() {
-  static const EVP_CIPHER* const fetched = [] {
+// Gridcast links a private copy of OpenSSL. That copy must not read the machine's configuration,
+// and must not clean up at exit, when the progress thread still sends.
+const EVP_CIPHER* algorithm(bool encrypts) {
+  static const auto fetched = [] {
     OPENSSL_init_crypto(OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ATEXIT, nullptr);
-    return EVP_CIPHER_fetch(nullptr, "ChaCha20-Poly1305", nullptr);
+    return std::array{EVP_CIPHER_fetch(nullptr, "AES-256-GCM", nullptr),
+                      EVP_CIPHER_fetch(nullptr, "ChaCha20-Poly1305", nullptr)};
   }();
-  return fetched;
+  return fetched[encrypts ? 1 : 0];
 }
 
 }  // namespace
 
+// The same tags from Intel's library, which has the wide carry-less multiply that OpenSSL 3.0
+// lacks.
+#ifdef GRIDCAST_IPSEC_MB
+class FrameCipher::FastGmac {
+ public:
+  static std::shared_ptr<const FastGmac> make(const FrameKey& key) {
+    if (key.encrypt || manager() == nullptr) return nullptr;
+    auto made = std::make_shared<FastGmac>();
+    IMB_AES256_GCM_PRE(manager(), key.secret.data(), &made->key_);
+    return made;
+  }
+
+  AuthenticationTag tag(const Nonce& nonce,
+                        std::initializer_list<std::span<const std::byte>> parts) const {
+    constexpr std::size_t kNonceBytes = 12;
+    const auto bytes = [](const void* start) { return static_cast<const std::uint8_t*>(start); };
+    gcm_context_data state;
+    AuthenticationTag tag{};
+    IMB_AES256_GMAC_INIT(manager(), &key_, &state, bytes(nonce.data()), kNonceBytes);
+    for (const std::span<const std::byte> part : parts) {
+      if (!part.empty())
+        IMB_AES256_GMAC_UPDATE(manager(), &key_, &state, bytes(part.data()), part.size());
+    }
+    IMB_AES256_GMAC_FINALIZE(manager(), &key_, &state, reinterpret_cast<std::uint8_t*>(tag.data()),
+                             tag.size());
+    return tag;
+  }
+
+ private:
+  // Only its table of functions is used, so threads may share it. Null without AES instructions.
+  static IMB_MGR* manager() {
+    static IMB_MGR* const shared = []() -> IMB_MGR* {
+      if (!__builtin_cpu_supports("aes") || !__builtin_cpu_supports("pclmul")) return nullptr;
+      IMB_MGR* const made = alloc_mb_mgr(0);
+      if (made != nullptr) init_mb_mgr_auto(made, nullptr);
+      return made;
+    }();
+    return shared;
+  }
+
+  alignas(64) gcm_key_data key_;
+};
+#else
+class FrameCipher::FastGmac {
+ public:
+  static std::shared_ptr<const FastGmac> make(const FrameKey& /*key*/) { return nullptr; }
+  static AuthenticationTag tag(const Nonce& /*nonce*/,
+                               std::initializer_list<std::span<const std::byte>> /*parts*/) {
+    std::abort();  // There is no such object.
+  }
+};
+#endif
+
 FrameCipher::FrameCipher(const FrameKey& key)
-    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free), encrypts_(key.encrypt) {
-  GRIDCAST_ASSERT(context_ && algorithm() != nullptr);
+    : context_(nullptr, EVP_CIPHER_CTX_free), fast_(FastGmac::make(key)), encrypts_(key.encrypt) {
+  if (fast_) return;
+  const EVP_CIPHER* const cipher = algorithm(encrypts_);
+  context_.reset(EVP_CIPHER_CTX_new());
+  GRIDCAST_ASSERT(context_ && cipher != nullptr);
   GRIDCAST_ASSERT(
-      EVP_CipherInit_ex2(context_.get(), algorithm(), key.secret.data(), nullptr, 1, nullptr) == 1);
+      EVP_CipherInit_ex2(context_.get(), cipher, key.secret.data(), nullptr, 1, nullptr) == 1);
 }
 
 AuthenticationTag FrameCipher::seal(std::initializer_list<std::span<const std::byte>> parts,
                                     std::byte* out) {
+  if (fast_) return fast_->tag(next_nonce(), parts);
   start(true);
   for (const std::span<const std::byte> part : parts) {
     add(part, out);
@@ -43,6 +104,10 @@ AuthenticationTag FrameCipher::seal(std::initializer_list<std::span<const std::b
 }
 
 bool FrameCipher::open(std::span<std::byte> bytes, AuthenticationTag tag) {
+  if (fast_) {
+    const AuthenticationTag due = fast_->tag(next_nonce(), {bytes});
+    return CRYPTO_memcmp(due.data(), tag.data(), tag.size()) == 0;
+  }
   start(false);
   GRIDCAST_ASSERT(
       EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data()) == 1);
@@ -51,7 +116,7 @@ bool FrameCipher::open(std::span<std::byte> bytes, AuthenticationTag tag) {
 }
 
 void FrameCipher::start(bool sealing) {
-  const std::array<std::uint64_t, 2> nonce = {count_++, 0};  // Its first 12 bytes are used.
+  const Nonce nonce = next_nonce();
   const auto* const bytes = reinterpret_cast<const unsigned char*>(nonce.data());
   GRIDCAST_ASSERT(
       EVP_CipherInit_ex2(context_.get(), nullptr, nullptr, bytes, sealing ? 1 : 0, nullptr) == 1);

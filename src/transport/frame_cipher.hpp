@@ -1,5 +1,7 @@
-// Authenticates, and if asked encrypts, what one direction of one TCP connection carries, with
-// ChaCha20-Poly1305 (RFC 8439). Bytes that are only authenticated are its "additional data".
+// Authenticates, and if asked encrypts, what one direction of one TCP connection carries. It only
+// authenticates with AES-256-GMAC (NIST SP 800-38D), and encrypts with ChaCha20-Poly1305 (RFC
+// 8439), whose keys, unlike AES-GCM's, may encrypt any amount. See
+// journal/decisions/cores-for-links.md.
 //
 // Both ends count the tags that they have made or checked, and the count is the nonce. So a tag is
 // good at one place in one stream only: bytes that are changed, dropped, repeated, reordered, sent
@@ -38,11 +40,16 @@ class FrameCipher {
   [[nodiscard]] bool open(std::span<std::byte> bytes, AuthenticationTag tag);
 
  private:
+  class FastGmac;
+  using Nonce = std::array<std::uint64_t, 2>;  // Its first 12 bytes are used.
+
+  Nonce next_nonce() { return {count_++, 0}; }
   void start(bool sealing);
   void add(std::span<const std::byte> bytes, std::byte* out);
   bool finish();
 
   std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  std::shared_ptr<const FastGmac> fast_;  // If set, it stands in for the context.
   std::uint64_t count_ = 0;
   bool encrypts_;
 };

@@ -9,7 +9,8 @@ namespace gridcast::transport {
 using fabric::Packet;
 using fabric::Payload;
 
-Payload FrameWriter::append(const Packet& packet, Time origin, base::Bytes& stream) {
+Payload FrameWriter::append(const Packet& packet, Time origin, base::Bytes& stream,
+                            std::uint32_t place) {
   const std::span<const std::byte> route = route_bytes(packet);
   const std::span<const std::byte> payload = packet.payload.bytes();
   const bool copied = cipher_.encrypts() || payload.size() < kLongPayload;
@@ -18,6 +19,7 @@ Payload FrameWriter::append(const Packet& packet, Time origin, base::Bytes& stre
   std::byte* const body = stream.data() + start + sizeof(FramePrefix);
 
   FramePrefix prefix{FrameHeader::of(packet, origin)};
+  prefix.header.place = place;
   const auto header = std::as_writable_bytes(std::span(&prefix.header, 1));
   prefix.header_tag = cipher_.seal({header}, header.data());
   prefix.body_tag = cipher_.seal({route, payload}, body);
@@ -30,13 +32,16 @@ Payload FrameWriter::append(const Packet& packet, Time origin, base::Bytes& stre
 }
 
 // Leaves room for one whole frame and the short ones around it, so that a packet takes one read.
+// Those that their writer has gathered share one.
 std::span<std::byte> FrameReader::space() {
   constexpr std::size_t kSpare = 4096;
   const std::size_t wanted = unfinished_frame_ > 0 ? unfinished_frame_ : usual_frame_;
-  const bool lent = block_.block.use_count() > 1;
+  const bool lent = block_.block && !block_.is_only_holder();
+  const bool are_gathered = wanted > kSpare / 4 && wanted < FrameWriter::kLongPayload;
+  const std::size_t room = are_gathered ? 4 * FrameWriter::kLongPayload : wanted;
   if (begin_ + wanted >= writable_.size() || (begin_ == end_ && !lent)) {
     const Payload unread = block_.slice(begin_, end_ - begin_);
-    if (const std::size_t size = std::max(wanted, unread.size); lent || size >= writable_.size()) {
+    if (const std::size_t size = std::max(room, unread.size); lent || size >= writable_.size()) {
       block_ = Payload::allocate(size + kSpare, writable_);
     }
     if (unread.size > 0) std::memmove(writable_.data(), unread.bytes().data(), unread.size);

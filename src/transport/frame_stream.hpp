@@ -24,14 +24,14 @@ static_assert(std::has_unique_object_representations_v<FramePrefix>);
 class FrameWriter {
  public:
   // Shorter payloads are cheaper to copy than to give a system call of their own.
-  static constexpr std::size_t kLongPayload = 2048;
+  static constexpr std::size_t kLongPayload = 24 << 10;
 
   explicit FrameWriter(const FrameKey& key) : cipher_(key) {}
 
   // Appends the packet's frame to `stream`. A long payload that needs no encryption is not copied,
   // but returned, and must follow on the wire. Frames must be sent in the order of these calls.
   [[nodiscard]] fabric::Payload append(const fabric::Packet& packet, Time origin,
-                                       base::Bytes& stream);
+                                       base::Bytes& stream, std::uint32_t place = 0);
 
  private:
   FrameCipher cipher_;
@@ -48,6 +48,8 @@ class FrameReader {
 
   // Gives nothing if it needs more bytes, or once it is broken.
   std::optional<fabric::Packet> next(Time origin);
+  // Of the unfinished frame if there is one, and otherwise of the last.
+  std::uint32_t place() const { return prefix_.header.place; }
   // How many more bytes next() needs, if it has seen a header. Otherwise 0.
   std::size_t missing() const {
     return unfinished_frame_ > 0 ? unfinished_frame_ - (end_ - begin_) : 0;

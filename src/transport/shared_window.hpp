@@ -65,6 +65,8 @@ class WindowShare {
   std::size_t allowance(std::size_t wanted, Time now);
   // After each write, with the bytes that are `left` to write.
   void wrote(std::size_t bytes, std::size_t left, Time now);
+  // Whether another link was on the path at the last long write.
+  bool is_shared() const { return shared_; }
   // Whether it needs measured() now, and when it next will.
   bool is_active() const;
   Time next_look(Time now) const;
@@ -83,7 +85,7 @@ class WindowShare {
   WindowTable::Layout& table_;
   WindowTable::Entry& own_;
   std::size_t window_;
-  bool shared_ = false;  // Whether another link was on the path, when last looked for.
+  bool shared_ = false;
   std::uint64_t written_ = 0;
   std::size_t in_flight_ = 0;
   std::size_t wanted_ = 0;

@@ -9,6 +9,7 @@
 #include "base/codec.hpp"
 #include "transport/connection.hpp"
 #include "transport/frame_stream.hpp"
+#include "transport/side_streams.hpp"
 
 namespace gridcast::transport {
 namespace {
@@ -28,81 +29,116 @@ class TcpConnection final : public Connection {
   // No credit bounds padding, and it takes memory only once it has been encrypted. So it becomes a
   // frame when the socket has room, and what follows it waits too.
   void send(const fabric::Packet& packet, Time /*needed_by*/, bool corrupt) override {
+    if (packet.is_bulk && can_use_side_streams() && side_streams_.send(packet, corrupt)) return;
+    const std::uint32_t place = side_streams_.place_on_first_stream();
     const bool must_wait = packet.kind == fabric::Kind::padding && !backlog_.empty();
-    if (!must_wait && unframed_.empty()) return send_frame(packet, corrupt);
-    unframed_.push_back({packet, corrupt});
+    if (!must_wait && unframed_.empty()) return send_frame(packet, place, corrupt);
+    unframed_.push_back({packet, place, corrupt});
     unframed_.back().packet.payload = packet.payload.owned();
     backlog_bytes_ += fabric::wire_size(packet);
     broken_ = broken_ || backlog_bytes_ > kMaxBacklogBytes;
   }
 
   bool receive(std::vector<fabric::Packet>& packets) override {
-    constexpr int kMostReads = 64;
-    if (!watch_.take_fired()) return !broken_;
-    write_backlog();
-    std::size_t total = 0;
-    for (int reads = 0; reads < kMostReads; ++reads) {
-      const std::span<std::byte> space = reader_.space();
-      const ssize_t count = ::recv(line_.socket.get(), space.data(), space.size(), MSG_DONTWAIT);
-      if (count == 0 || (count < 0 && (errno != EAGAIN || broken_))) return false;
-      if (count < 0) break;
-      reader_.filled(count);
-      total += count;
-      const Time arrival = origin();
-      while (auto packet = reader_.next(arrival)) packets.push_back(std::move(*packet));
-      if (reader_.broken()) return false;
-      if (static_cast<std::size_t>(count) < space.size()) break;
-    }
-    sleep_through(reader_.missing());
-    if (window_ && total >= WindowShare::kShortWrite) acknowledge_at_once();
-    return true;
+    const bool is_sound = watch_.take_fired() ? read(packets) : !broken_;
+    return side_streams_.receive(has_ended_, packets) && is_sound;
   }
 
   Time settle(Time until) override {
+    side_streams_.flush();
     write_gathered();
     if (window_ && window_->is_active()) {
-      window_->measured(bytes_in_kernel(), os::clock_now());
+      window_->measured(bytes_in_kernel(line_.socket), os::clock_now());
       write_backlog();
       until = std::min(until, window_->next_look(os::clock_now()));
     }
     const bool polls = held_by_window_ && window_->is_active();
-    watch_.change(backlog_.empty() || polls ? EPOLLIN : EPOLLIN | EPOLLOUT);
-    return until;
+    watch_.change((has_ended_ ? 0U : EPOLLIN) | (backlog_.empty() || polls ? 0U : EPOLLOUT));
+    return std::min(until, side_streams_.next_look());
   }
 
   bool has_backlog() const override { return !backlog_.empty(); }
 
   std::size_t unacknowledged_bytes() const override {
-    return gathered_.size() + backlog_bytes_ + bytes_in_kernel();
+    std::size_t bytes = gathered_.size() + backlog_bytes_ + bytes_in_kernel(line_.socket);
+    // In this order, so that bytes are counted twice at worst, and never missed.
+    bytes += side_streams_.waiting_bytes();
+    for (const auto& stream : side_streams_.outgoing()) bytes += bytes_in_kernel(stream->socket());
+    return bytes;
   }
 
   // Most of them wait in the socket, since they are not worth a wake-up.
   std::size_t bytes_arriving() const override {
-    if (reader_.missing() == 0) return 0;
+    const std::size_t aside = side_streams_.bytes_arriving();
+    if (aside > 0 || side_streams_.holds_any_back() || reader_.missing() == 0) return aside;
     int unread = 0;
     ::ioctl(line_.socket.get(), SIOCINQ, &unread);
     return reader_.begun() + std::min<std::size_t>(unread, reader_.missing());
   }
 
-  std::optional<Delivery> delivery() const override { return tcp_delivery(line_.socket); }
+  std::optional<Delivery> delivery() const override {
+    std::optional<Delivery> all = tcp_delivery(line_.socket);
+    for (const auto& stream : side_streams_.outgoing()) {
+      const std::optional<Delivery> more = tcp_delivery(stream->socket());
+      if (!all || !more) continue;
+      all->acknowledged_bytes += more->acknowledged_bytes;
+      all->retransmissions += more->retransmissions;
+      all->timeouts += more->timeouts;
+      all->bytes_per_second = std::max(all->bytes_per_second, more->bytes_per_second);
+      all->receiver_is_full = all->receiver_is_full || more->receiver_is_full;
+    }
+    return all;
+  }
 
   void finish() override {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
   }
 
+  // Links that share a path have its window to keep to, and between them keep many cores busy.
+  bool can_use_side_streams() const override { return !window_ || !window_->is_shared(); }
+
+  void add(AnySideStream stream) override {
+    std::visit([this](auto& either) { side_streams_.add(std::move(either)); }, stream);
+  }
+
  private:
   static constexpr std::size_t kMostParts = 32;
+  static constexpr std::size_t kMostGathered = 60 << 10;
 
-  struct Unframed {
-    Packet packet;
-    bool corrupt = false;
-  };
+  bool read(std::vector<Packet>& packets) {
+    constexpr int kMostReads = 64;
+    // Bytes that wait for more than these would be out of the cache when their turn came.
+    constexpr std::size_t kMostBulkBytes = 256 << 10;
+    write_backlog();
+    std::size_t total = 0;
+    std::size_t bulk = 0;
+    for (int reads = 0; reads < kMostReads && bulk < kMostBulkBytes; ++reads) {
+      const std::span<std::byte> space = reader_.space();
+      const ssize_t count = ::recv(line_.socket.get(), space.data(), space.size(), MSG_DONTWAIT);
+      if (count < 0 && (errno != EAGAIN || broken_)) return false;
+      has_ended_ = count == 0;
+      if (count <= 0) break;
+      reader_.filled(count);
+      total += count;
+      const Time arrival = line_.origin();
+      while (auto packet = reader_.next(arrival)) {
+        if (packet->is_bulk) bulk += packet->payload.size;
+        side_streams_.take_from_first_stream({std::move(*packet), reader_.place()}, packets);
+      }
+      if (reader_.broken()) return false;
+      if (static_cast<std::size_t>(count) < space.size()) break;
+    }
+    if (bulk > 0) reader_.space();  // It lets go of their bytes, so a sum may be made in place.
+    sleep_through(reader_.missing());
+    if (window_ && total >= WindowShare::kShortWrite) acknowledge_at_once();
+    return true;
+  }
 
   // Short packets gather, to share one system call. A long payload goes at once, from where it is.
-  void send_frame(const Packet& packet, bool corrupt) {
-    const fabric::Payload rest = writer_.append(packet, origin(), gathered_);
+  void send_frame(const Packet& packet, std::uint32_t place, bool corrupt) {
+    const fabric::Payload rest = writer_.append(packet, line_.origin(), gathered_, place);
     if (corrupt) gathered_.back() ^= std::byte{1};
-    if (packet.payload.size < FrameWriter::kLongPayload) return;
+    if (packet.payload.size < FrameWriter::kLongPayload && gathered_.size() < kMostGathered) return;
     std::array parts = {fabric::Payload::view(gathered_), rest};
     write_or_keep(parts);
   }
@@ -113,11 +149,9 @@ class TcpConnection final : public Connection {
     write_or_keep(parts);
   }
 
-  Time origin() const { return line_.other_machine == 0 ? Time() : os::clock_now(); }
-
-  std::size_t bytes_in_kernel() const {
+  static std::size_t bytes_in_kernel(const os::Descriptor& socket) {
     int bytes = 0;
-    ::ioctl(line_.socket.get(), SIOCOUTQ, &bytes);
+    ::ioctl(socket.get(), SIOCOUTQ, &bytes);
     return bytes;
   }
 
@@ -201,7 +235,7 @@ class TcpConnection final : public Connection {
     if (unframed_.empty()) return;
     for (; backlog_.empty() && !unframed_.empty(); unframed_.pop_front()) {
       backlog_bytes_ -= fabric::wire_size(unframed_.front().packet);
-      send_frame(unframed_.front().packet, unframed_.front().corrupt);
+      send_frame(unframed_.front().packet, unframed_.front().place, unframed_.front().corrupt);
     }
     write_gathered();
   }
@@ -214,10 +248,12 @@ class TcpConnection final : public Connection {
   FrameReader reader_;
   base::Bytes gathered_;
   std::deque<fabric::Payload> backlog_;
-  std::deque<Unframed> unframed_;  // Behind the backlog, and so empty if that is.
-  std::size_t backlog_bytes_ = 0;  // Of both.
+  std::deque<PlacedPacket> unframed_;  // Behind the backlog, and so empty if that is.
+  std::size_t backlog_bytes_ = 0;      // Of both.
   int low_water_mark_ = 1;
   bool broken_ = false;
+  bool has_ended_ = false;  // The neighbour has closed this stream.
+  SideStreams side_streams_;
 };
 
 }  // namespace

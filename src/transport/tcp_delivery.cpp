@@ -25,6 +25,7 @@ std::optional<Delivery> tcp_delivery(const os::Descriptor& socket) {
   return Delivery{.acknowledged_bytes = info.tcpi_bytes_acked,
                   .retransmissions = info.tcpi_total_retrans,
                   .timeouts = timeouts,
+                  .bytes_per_second = info.tcpi_delivery_rate,
                   .receiver_is_full = has_window && info.tcpi_snd_wnd < info.tcpi_snd_mss &&
                                       info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0};
 }

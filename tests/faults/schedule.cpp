@@ -80,6 +80,12 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random, std::optional<Shape> s
     setup.forwarding = setup.emulated ? Forwarding::port : Forwarding::router;
   }
   if (std::getenv("FOUR_PORTS") != nullptr) give_four_ports(setup);
+  if (std::getenv("GUESSED_RATE") != nullptr) {
+    setup.speed.is_guess = true;
+    setup.measured_rate = [rate = setup.speed.bytes_per_second, noise = Random(~seed)]() mutable {
+      return rate * static_cast<double>(1U << noise.below(6));
+    };
+  }
   setup.placement = draw_placement(seed, setup.first_map.shape(), setup.speed);
   setup.shares_plans = setup.first_map.live_count() > 16;
   if (setup.first_map.live_count() > 64) setup.ranks_per_node = 1;

@@ -26,6 +26,8 @@ struct Bystanders final : engine::Host, bootstrap::Connector::Listener {
   void plan_aside(std::function<void()> /*work*/, std::function<void()> /*hand_over*/) override {}
   void line_opened(Direction /*side*/, bootstrap::ConnectionId /*number*/,
                    transport::PeerSocket /*line*/) override {}
+  void stream_opened(Direction /*side*/, bootstrap::ConnectionId /*beside*/,
+                     transport::AnySideStream /*stream*/) override {}
   void neighbour_gone(Direction /*side*/) override {}
   void neighbour_said_farewell(Direction, const fabric::Label&) override {}
   void neighbour_refuses(Direction /*side*/, std::string /*why*/) override {}

@@ -1,5 +1,6 @@
 // A rank for tests, which does as its standard input says and answers each line with one line:
 //   sum COUNT | custom COUNT | broadcast BYTES  ->  "right", "wrong", or the outcome's message
+//   float-sum COUNT                             ->  a hash of the bits of an inexact sum
 //   barrier 0                                   ->  likewise
 //   start 0                                     ->  "started", and the rank never looks again
 //   fork 0                                      ->  "forked", once a child has returned from main
@@ -55,6 +56,18 @@ std::string sum(Communicator& world, std::size_t count,
   bool right = true;
   for (std::size_t at = 0; at < count; ++at) right &= std::size_t(total[at]) == (at + 1) * weight;
   return verdict(outcome, right);
+}
+
+std::string float_sum(Communicator& world, std::size_t count) {
+  std::vector<double> mine(count);
+  std::vector<double> total(count);
+  for (std::size_t at = 0; at < count; ++at)
+    mine[at] =
+        1.0 / static_cast<double>(3 + at % 1000 + 7 * static_cast<std::size_t>(world.rank()));
+  const auto outcome = world.allreduce(std::span(mine), std::span(total), gridcast::Op::sum);
+  if (!outcome) return outcome.message();
+  const std::string_view bits(reinterpret_cast<const char*>(total.data()), count * sizeof(double));
+  return "bits " + std::to_string(std::hash<std::string_view>()(bits));
 }
 
 std::string broadcast(Communicator& world, std::size_t bytes) {
@@ -225,6 +238,7 @@ int main(int argc, char** argv) try {
   std::string opcode;
   for (std::size_t size = 0; std::cin >> opcode >> size; std::cout << std::endl) {
     if (opcode == "sum") std::cout << sum(world, size, gridcast::Op::sum);
+    if (opcode == "float-sum") std::cout << float_sum(world, size);
     if (opcode == "custom")
       std::cout << sum(world, size, gridcast::custom<long>(std::plus(), "add"));
     if (opcode == "slow-custom") std::cout << sum(world, size, slow_addition());

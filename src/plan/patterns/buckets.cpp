@@ -293,6 +293,7 @@ Cost allreduce_cost(const Lattice& lattice, double bytes) {
           .hops = column_hops + (closed ? 0 : row_hops),
           .hidden_hops = closed ? row_hops : 0,
           .largest_packet = largest_packet(bytes / width),
+          .whole_piece = bytes / width,
           .borrows = true};
 }
 
@@ -314,6 +315,7 @@ Cost blocks_cost(const Lattice& lattice, const PlanContext& context, const Probl
           .hops = column_hops,
           .hidden_hops = width - 1,
           .largest_packet = largest_packet(largest),
+          .whole_piece = largest,
           .borrows = true};
 }
 

@@ -1,0 +1,55 @@
+// The cores that a process may use, and waiting on one of them without sleeping.
+#pragma once
+
+#include <sched.h>
+
+#include <climits>
+#include <filesystem>
+#include <vector>
+
+#include "os/poller.hpp"
+
+namespace gridcast::os {
+
+// This process's control group and all above it, since each may set a limit.
+std::vector<std::filesystem::path> control_groups();
+// Both heed the limits of those groups. The second heeds a process's affinity too, and 0 stands for
+// this thread.
+std::size_t cores_of_machine();
+std::size_t available_cores(pid_t process = 0);
+
+// A wake-up takes several times as long as a packet does to cross a fast link. So a thread that
+// expects one looks for it for a moment before it sleeps. It offers its core to others meanwhile,
+// and if they take it, the core is not its own, and it does not spin again for a while.
+class Spinner {
+ public:
+  static constexpr Duration kLongest = std::chrono::microseconds(200);
+
+  // Returns whether has_come() held, by `latest`.
+  template <class Condition>
+  bool spin(Time latest, Condition has_come) {
+    const Time start = clock_now();
+    if (start < crowded_until_) return false;
+    latest = std::min(latest, start + kLongest);
+    for (Time offered = start;;) {
+      if (has_come()) return true;
+      const Time now = clock_now();
+      if (now >= latest) return false;
+      if (now - offered < kBetweenOffers) continue;
+      ::sched_yield();
+      offered = clock_now();
+      if (is_crowded(offered - now, offered)) return false;
+    }
+  }
+
+ private:
+  static constexpr Duration kBetweenOffers = std::chrono::microseconds(10);
+
+  // After an offer that took so long.
+  bool is_crowded(Duration away, Time now);
+
+  Time crowded_until_;
+  int offers_since_taken_ = INT_MAX;
+};
+
+}  // namespace gridcast::os

@@ -1,0 +1,60 @@
+// Plans for links whose rate nobody has given.
+#include "proofs.hpp"
+
+namespace gridcast::plan::proofs {
+namespace {
+
+CommTopology with_guessed_rate(const Map& map) {
+  CommTopology topology = whole(map);
+  topology.forwarding = Forwarding::port;
+  topology.speed.is_guess = true;
+  return topology;
+}
+
+TEST(AGuessedRate, GivesLargePacketsThatHalveToAboutThoseOfTheSameRateGiven) {
+  for (const Collective collective : {Collective::allreduce, Collective::broadcast}) {
+    CommTopology topology = with_guessed_rate(Map(Shape{2, 2}));
+    const Problem problem = problem_on(topology, collective, 125'000, NodeId{});
+    const Program guessed = Planner(topology).program(problem, NodeId{});
+    topology.speed.is_guess = false;
+    const Program given = Planner(topology).program(problem, NodeId{});
+    EXPECT_EQ(given.halvings, 0);
+    EXPECT_GT(guessed.packet_bytes, 200'000);
+    EXPECT_LT(given.packet_bytes, 100'000);
+    EXPECT_NEAR(std::log2(guessed.packet_bytes >> guessed.halvings), std::log2(given.packet_bytes),
+                0.6);
+  }
+}
+
+TEST(AGuessedRate, GivesPlansThatAreRightInWholeAndInHalvedPackets) {
+  MapRandom random(1);
+  std::size_t halved = 0;
+  for (int trial = 0; trial < 40; ++trial) {
+    const Shape shape{1 + static_cast<int>(random() % 5), 2 + static_cast<int>(random() % 5),
+                      trial % 3 > 0};
+    const CommTopology any =
+        with_guessed_rate(damaged(Map(shape), random() % 2, random() % 3, random));
+    for (const Collective collective : kPlanned) {
+      const Problem problem = problem_on(any, collective, 1 + random() % (1 << (8 + random() % 12)),
+                                         any.members[random() % any.members.size()], &random);
+      std::vector<std::string_view> names = algorithm_names(collective);
+      std::erase(names, "naive");
+      const CommTopology topology = asking_for(any, collective, names[random() % names.size()]);
+      std::vector<Program> programs = programs_for(topology, problem);
+      for (const bool halves : {false, true}) {
+        for (Program& program : programs) {
+          ASSERT_EQ(program.packet_bytes % (problem.element << program.halvings), 0);
+          if (halves) program.packet_bytes >>= program.halvings;
+          halved += program.halvings;
+        }
+        const verifier::Verification verdict = verifier::verify(topology, problem, programs);
+        EXPECT_TRUE(verdict) << programs.front().algorithm << ", trial " << trial << ": "
+                             << verdict.complaint;
+      }
+    }
+  }
+  EXPECT_GT(halved, 1000);
+}
+
+}  // namespace
+}  // namespace gridcast::plan::proofs
