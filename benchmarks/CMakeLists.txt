@@ -7,3 +7,13 @@ target_link_libraries(time-planning PRIVATE gridcast_bench)
 # against-peers builds its own, with each library. This one keeps the source compiling.
 add_executable(time-collectives peers/collectives.cpp)
 target_link_libraries(time-collectives PRIVATE gridcast)
+
+# For from-each-language.
+add_executable(every_cpp languages/every.cpp)
+target_link_libraries(every_cpp PRIVATE gridcast)
+add_executable(every_c languages/every.c)
+target_link_libraries(every_c PRIVATE gridcast)
+if(TARGET gridcast::fortran)
+  add_executable(every_fortran languages/every.f90)
+  target_link_libraries(every_fortran PRIVATE gridcast::fortran)
+endif()
