@@ -18,6 +18,7 @@ constexpr std::size_t kMostScale = 1'000'000'000;
 double memory_needed(const workload::Workload& workload, std::size_t processes) {
   return static_cast<double>(
              workload::buffer_bytes(workload, workload::write_script(workload), processes)) +
+         workload::checkpoint_bytes(workload, processes) +
          kProcessBytes * static_cast<double>(processes);
 }
 

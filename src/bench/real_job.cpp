@@ -37,6 +37,11 @@ launch::JobSpec complete(launch::JobSpec job, const BenchConfig& config) {
   job.settings["latency"] = config::time_text(workload.speed.latency);
   job.settings["machine-bandwidth"] =
       config::rate_text(workload.placement.bytes_per_second(workload.speed));
+  job.settings["checkpoints"] = workload.checkpoints ? "memory" : "none";
+  if (const double share = config.timeouts.retire_below; share > 0)
+    job.settings["retire-below"] = fmt::format("{:.0f}%", 100 * share);
+  if (const std::optional<Duration> window = config.timeouts.checkpoint_window)
+    job.settings["checkpoint-window"] = config::time_text(*window);
   job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
                                          kRankCommand, to_line(config.script)});
   // Ranks that drew their inputs from different scripts would take each other's sums for wrong.
@@ -97,6 +102,9 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
     launcher_.strike_at_random(mix, count, from - launcher_.run_began());
   }
   std::vector<NodeId> running_nodes() const override { return {running_.begin(), running_.end()}; }
+  void ask_spares(const std::vector<NodeId>& nodes) override {
+    launcher_.ask_status(nodes, [this](const engine::Status& spare) { take(conflicts_in(spare)); });
+  }
   void stop() override { launcher_.stop(); }
 
   void started(const launch::ProcessInfo& process) override { running_.insert(process.node); }

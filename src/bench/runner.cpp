@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <ostream>
+#include <ranges>
 
 #include "bench/rank/history_writer.hpp"
 #include "bench/results/slow_timestep_analysis.hpp"
+#include "bench/results/takeovers.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -33,11 +35,13 @@ Duration patience_for(const BenchConfig& config) {
     longest_call = std::max(
         longest_call, step.time + slowdown * ideal + std::chrono::duration_cast<Duration>(copying));
   }
+  const std::size_t state = workload.checkpoints.value_or(workload::Checkpoints()).bytes;
+  const Duration longest_save = 3 * slowdown * workload.speed.transmission(state);
   Duration longest_fault{};
   for (const workload::ScheduledFault& scheduled : workload.faults) {
     longest_fault = std::max(longest_fault, scheduled.after + scheduled.fault.duration);
   }
-  return kSlack + 5 * config.timeouts.suspicion + longest_call + longest_fault;
+  return kSlack + 5 * config.timeouts.suspicion + longest_call + longest_save + longest_fault;
 }
 
 void note_substitutes(const BenchConfig& config, Result& result) {
@@ -64,6 +68,13 @@ void abridge(std::vector<std::string>& messages) {
 
 }  // namespace
 
+RankReport conflicts_in(const engine::Status& spare) {
+  RankReport report;
+  for (const engine::Status::Neighbour& link : spare.neighbours)
+    report.loads.conflicts_of_spares[spare.node] += link.sent.conflicts;
+  return report;
+}
+
 BenchRunner::BenchRunner(const BenchConfig& config, JobControls& controls, std::size_t machine)
     : config_(config),
       controls_(controls),
@@ -87,10 +98,21 @@ void BenchRunner::hear(RankReport report) {
   if (report.notices.empty() && report.killed.empty()) last_sign_of_life_ = now;
   for (const auto& [timestep, when] : std::exchange(report.began, {})) begin(timestep, when);
   if (!report.killed.empty()) striking({.nodes = std::exchange(report.killed, {})});
+  for (const auto& [node, after] : std::exchange(report.moved, {}))
+    timeline_.moved(node, after, now);
   for (auto& [number, totals] : std::exchange(report.parts, {})) {
     results_.add(number, std::move(totals), now);
   }
   rest_.add(std::move(report));
+  ask_spares();
+}
+
+// Between two parts, when the clock is stopped.
+void BenchRunner::ask_spares() {
+  const std::pair now(results_.parts_closed(), controls_.now());
+  if (now.first == asked_spares_.first || now.second - asked_spares_.second < 1s) return;
+  asked_spares_ = now;
+  if (config_.emulated) controls_.ask_spares(results_.map().idle_nodes());
 }
 
 void BenchRunner::judge(RankReport& report) const {
@@ -184,7 +206,8 @@ void BenchRunner::striking(const launch::Fault& fault) {
   InjectedFault strike = injected(fault);
   config_.on_strike(strike);
   note_harm(fault);
-  if (fault.kind != launch::FaultKind::pause || fault.duration >= config_.timeouts.suspicion) {
+  if (!launch::strikes_links(fault.kind) &&
+      (fault.kind != launch::FaultKind::pause || fault.duration >= config_.timeouts.suspicion)) {
     const std::vector<NodeId> here = controls_.running_nodes();
     for (const NodeId node : fault.nodes) {
       if (std::ranges::count(here, node) == 0) continue;
@@ -238,9 +261,15 @@ Result BenchRunner::conclude(RunInfo run_info) {
   Result result = results_.conclude();
   result.run_info = std::move(run_info);
   timeline_.conclude(result);
+  result.takeovers = find_takeovers(result, config_.workload.ranks());
   result.run_info.emulated = config_.emulated;
   result.run_info.algorithms = config_.algorithms;
   result.loads = std::move(rest_.loads);
+  for (const auto& [node, conflicts] : result.loads.conflicts_of_spares) {
+    result.counters.link_conflicts += conflicts;
+    if (std::ranges::count(config_.algorithms | std::views::values, "naive") == 0)
+      result.forbidden_conflicts += conflicts;
+  }
   result.problems = std::move(rest_.problems);
   result.notices = std::move(rest_.notices);
   if (!results_.reached_the_end() && result.problems.empty()) {

@@ -4,6 +4,7 @@
 
 #include "bench/results/result_builder.hpp"
 #include "launch/random_faults.hpp"
+#include "observe/survey.hpp"
 
 namespace gridcast::bench {
 
@@ -35,8 +36,12 @@ class JobControls {
   virtual void strike_at_random(const launch::FaultMix& mix, std::size_t count, Time from) = 0;
   // Those of this machine that have a rank running.
   virtual std::vector<NodeId> running_nodes() const = 0;
+  // An idle spare has no rank to report for it. Must lead to conflicts_in() being heard.
+  virtual void ask_spares(const std::vector<NodeId>& nodes) = 0;
   virtual void stop() = 0;
 };
+
+RankReport conflicts_in(const engine::Status& spare);
 
 class BenchRunner {
  public:
@@ -60,6 +65,7 @@ class BenchRunner {
   void record(const std::string& lines) const;
   bool had_a_way_in(NodeId node) const;
   void watch();
+  void ask_spares();
   void wind_down(Duration quiet);
   void give_up(std::string problem);
 
@@ -70,6 +76,7 @@ class BenchRunner {
   Duration patience_;
   Time last_sign_of_life_;
   Time watched_at_;
+  std::pair<workload::PartNumber, Time> asked_spares_;  // After so many parts, and when.
   std::set<std::uint32_t> begun_;
   std::set<const workload::ScheduledFault*> unstruck_;
   const workload::ScheduledFault* being_struck_ = nullptr;

@@ -42,7 +42,13 @@ class SimulatedJob final : public JobControls {
         options_(options),
         steps_without_bits_(std::move(steps_without_bits)),
         simulation_(setup(), [this](sim::Process& process) { play(process); }),
-        runner_(config, *this) {}
+        runner_(config, *this) {
+    simulation_.observe([this](NodeId node, const membership::Event& event) {
+      if (event.kind == membership::EventKind::moved &&
+          static_cast<Wish>(event.detail) == Wish::retire)
+        retired_.insert(node);
+    });
+  }
 
   Result run() {
     if (const auto complaint = simulation_.run()) runner_.hear({.problems = {*complaint}});
@@ -56,6 +62,11 @@ class SimulatedJob final : public JobControls {
     simulation_.after(delay, std::move(action));
   }
   std::vector<NodeId> running_nodes() const override { return {running_.begin(), running_.end()}; }
+  void ask_spares(const std::vector<NodeId>& nodes) override {
+    for (const NodeId node : nodes) {
+      if (const auto status = simulation_.status(node)) runner_.hear(conflicts_in(*status));
+    }
+  }
   void stop() override { simulation_.stop(); }
 
   void strike(const launch::Fault& fault, Time /*due*/) override {
@@ -64,6 +75,9 @@ class SimulatedJob final : public JobControls {
       if (fault.kind == FaultKind::kill) simulation_.kill(node);
       if (fault.kind == FaultKind::restart) simulation_.restart(node);
       if (fault.kind == FaultKind::pause) simulation_.pause(node, fault.duration);
+      if (fault.kind == FaultKind::restart) retired_.erase(node);
+      if (fault.kind == FaultKind::slow) simulation_.slow_port(node, fault.share);
+      if (fault.kind == FaultKind::heal) simulation_.slow_port(node, 1);
     }
     for (const Link& link : fault.links) {
       if (fault.kind == FaultKind::cut) simulation_.cut(link, fault.one_way);
@@ -84,6 +98,11 @@ class SimulatedJob final : public JobControls {
  private:
   class Fiber;
 
+  bool state_has_bits() const {
+    return workload::checkpoint_bytes(config_.workload, config_.workload.processes()) <=
+           static_cast<double>(options_.memory);
+  }
+
   sim::Setup setup() {
     const workload::Workload& workload = config_.workload;
     return {
@@ -95,11 +114,13 @@ class SimulatedJob final : public JobControls {
         .timeouts = config_.timeouts,
         .algorithms = config_.algorithms,
         .placement = workload.placement,
+        .keeps_checkpoints = workload.checkpoints.has_value(),
         .seed = workload.seed,
         .jitter = options_.late,
         .noise = options_.noise,
         .patience = std::chrono::hours(24 * 365),  // The conductor watches for hangs.
         .memory = &pool_.provenance,
+        .image_memory = state_has_bits() ? nullptr : &pool_.provenance,
         .warn = [this](std::string_view text) { runner_.hear({.notices = {std::string(text)}}); }};
   }
 
@@ -119,6 +140,7 @@ class SimulatedJob final : public JobControls {
   std::set<std::uint32_t> steps_without_bits_;
   ProvenancePool pool_;
   std::multiset<NodeId> running_;
+  std::set<NodeId> retired_;
   std::optional<launch::RandomFaults> random_faults_;
   sim::Simulation simulation_;
   BenchRunner runner_;
@@ -131,6 +153,7 @@ class SimulatedJob::Fiber final : public RankEnvironment {
         workload_(job.config_.workload),
         process_(process),
         provenance_(job.pool_),
+        state_provenance_(job.pool_),
         entry_(job.running_.insert(process.id().node)) {}
   Fiber(const Fiber&) = delete;
   ~Fiber() override { job_.running_.erase(entry_); }
@@ -148,6 +171,9 @@ class SimulatedJob::Fiber final : public RankEnvironment {
   Store& store(std::uint32_t step) override {
     return job_.steps_without_bits_.contains(step) ? static_cast<Store&>(provenance_) : real_;
   }
+  Store& state_store() override {
+    return job_.state_has_bits() ? static_cast<Store&>(real_state_) : state_provenance_;
+  }
   // An equal share of the one process's.
   Duration cpu_time() const override {
     return std::clock() * (Duration(std::chrono::seconds(1)) / CLOCKS_PER_SEC) /
@@ -162,6 +188,8 @@ class SimulatedJob::Fiber final : public RankEnvironment {
   sim::Process& process_;
   RealStore real_;
   ProvenanceStore provenance_;
+  RealStore real_state_;
+  ProvenanceStore state_provenance_;
   std::multiset<NodeId>::iterator entry_;
   bool has_lost_rank_ = false;
 };
@@ -170,7 +198,7 @@ void SimulatedJob::play(sim::Process& process) {
   Fiber fiber(*this, process);
   run_rank(config_.script, fiber);
   const NodeId node = process.id().node;
-  if (fiber.has_lost_rank() && running_.count(node) == 1)
+  if (fiber.has_lost_rank() && running_.count(node) == 1 && !retired_.contains(node))
     after({}, [this, node] { simulation_.restart(node); });
 }
 

@@ -36,7 +36,9 @@ bench::WorkloadAtScale workload_source(const BenchOptions& options) {
   }
   return [&options, text = os::read_text(options.file)](std::size_t scale) {
     return workload::parse_workload(
-        text, options.file, {scale, options.timesteps, options.seed, given_settings(options)});
+        text, options.file,
+        {scale, options.timesteps, options.seed, given_settings(options), options.window,
+         options.drops_faults});
   };
 }
 
@@ -61,6 +63,7 @@ class Bench {
     production_.script.measures_delays =
         !options.simulate && !sweeping() && workload::steps_are_long(production_.workload);
     production_.timeouts = settings_.timeouts;
+    if (production_.workload.checkpoints) keep_checkpoints();
     production_.algorithms = settings_.algorithms;
     production_.emulated = settings_.emulate;
     const bool can_slow_links = settings_.emulate || options.simulate;
@@ -94,6 +97,17 @@ class Bench {
 
  private:
   bool sweeping() const { return options_.file.empty(); }
+
+  void keep_checkpoints() {
+    const workload::Workload& workload = production_.workload;
+    membership::Timeouts& timeouts = production_.timeouts;
+    if (timeouts.retire_below == 0 && !options_.job.settings.contains("retire-below"))
+      timeouts.retire_below = 0.5;
+    if (workload.window)
+      timeouts.checkpoint_window = *workload.window * workload.checkpoints->every;
+    if (options_.history.empty()) return;
+    throw std::invalid_argument("--history: a workload with a [checkpoint] keeps none");
+  }
 
   config::SettingTexts settings_for_the_workload() const {
     config::SettingTexts texts = given_settings(options_);

@@ -92,6 +92,10 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
   add(command, "--seed", "Instead of the file's.", [&](Text text) {
     options.seed = config::parse_count(text);
   })->type_name("N");
+  add(command, "--window", "Instead of the file's.", [&](Text text) {
+    options.window = config::parse_time(text);
+  })->type_name("TIME");
+  command.add_flag("--no-faults", options.drops_faults, "Leave out the file's faults.");
 }
 
 void add_noise_options(CLI::App& command, BenchOptions& options) {

@@ -14,6 +14,8 @@ struct BenchOptions {
   std::optional<std::size_t> scale = 1;  // Empty: whatever suits the machine.
   std::optional<std::uint32_t> timesteps;
   std::optional<std::uint64_t> seed;
+  std::optional<Duration> window;
+  bool drops_faults = false;
   bool simulate = false;
   Duration late{};
   sim::Noise noise;

@@ -50,7 +50,9 @@ std::optional<Waiting> StragglerWatch::sample(const Sample& sample, Time now) {
     Habit& habit = habits_[slot];
     const Doing doing = sample.doing(slot);
     const bool is_away = doing == Doing::computing;
-    habit.away = kept * habit.away + weight * (is_away ? 1 : seconds(stalled) / seconds(passed));
+    const double away = weight * (is_away ? 1 : seconds(stalled) / seconds(passed));
+    habit.away = kept * habit.away + away;
+    habit.away_since_judged += away;
     (is_away ? habit.seen_away : habit.seen_calling) = now;
     habit.is_leaving = doing == Doing::leaving;
     // It cannot have hung for the time in which it was stopped with its node.
@@ -59,6 +61,7 @@ std::optional<Waiting> StragglerWatch::sample(const Sample& sample, Time now) {
   if (now - judged_at_ < kBetweenWords) return std::nullopt;
   judged_at_ = now;
   judge(sample, now);
+  for (Habit& habit : habits_) habit.away_since_judged = 0;
   return own_word(std::nullopt, now);
 }
 
@@ -113,8 +116,9 @@ void StragglerWatch::judge(const Sample& sample, Time now) {
     };
     const long lost =
         std::lround(100 * habits_[slot].away / observed_) - middle(peers, by_away).percent_away;
-    if (lost > (slowest_ ? slowest_->percent_lost : 0))
-      slowest_ = {rank, static_cast<std::uint8_t>(lost)};
+    if (lost <= (slowest_ ? slowest_->percent_lost : 0)) continue;
+    slowest_ = {rank, static_cast<std::uint8_t>(lost)};
+    is_still_slow_ = 100 * habits_[slot].away_since_judged >= kSlowPercent * seconds(kBetweenWords);
   }
   const std::optional<Status::SlowRank> slow = slow_rank();
   if (!slow || (warned_at_ && now - *warned_at_ < kBetweenWarnings)) return;
@@ -127,7 +131,8 @@ void StragglerWatch::judge(const Sample& sample, Time now) {
 }
 
 std::optional<Status::SlowRank> StragglerWatch::slow_rank() const {
-  return slowest_ && slowest_->percent_lost >= kSlowPercent ? slowest_ : std::nullopt;
+  return slowest_ && is_still_slow_ && slowest_->percent_lost >= kSlowPercent ? slowest_
+                                                                              : std::nullopt;
 }
 
 }  // namespace gridcast::engine

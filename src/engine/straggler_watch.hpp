@@ -42,7 +42,7 @@ class StragglerWatch {
 
   // The share of its speed that the slowest rank here leaves the job.
   double speed() const { return 1 - (slowest_ ? slowest_->share_lost() : 0); }
-  // If the job loses half of its time to that rank.
+  // If the job loses half of its time to that rank, and that has not stopped in the last second.
   std::optional<Status::SlowRank> slow_rank() const;
 
  private:
@@ -50,6 +50,7 @@ class StragglerWatch {
 
   struct Habit {
     double away = 0;  // Of `observed_`.
+    double away_since_judged = 0;
     Time seen_calling;
     Time seen_away;
     bool is_leaving = false;
@@ -74,6 +75,7 @@ class StragglerWatch {
   Time outcome_at_;
   std::array<std::optional<Heard>, kDirections.size()> heard_;
   std::optional<Status::SlowRank> slowest_;
+  bool is_still_slow_ = false;
   std::optional<Time> warned_at_;
 };
 

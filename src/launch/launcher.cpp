@@ -112,7 +112,7 @@ class Launcher::Parts {
   }
 
   const JobLayout& layout() const { return layout_; }
-  const LocalProcesses& share() const { return share_; }
+  LocalProcesses& share() { return share_; }
   FaultSchedule& faults() { return faults_; }
   void publish(std::string line) { gossip_log_.publish(kForObserver + std::move(line)); }
   bool catching_up() const { return gossip_log_.came_back() && phase_ == Phase::gathering; }
@@ -420,6 +420,11 @@ void Launcher::after(Duration delay, std::function<void()> action) {
 }
 
 void Launcher::strike(const Fault& fault, Time due) { parts_->faults().strike(fault, due); }
+void Launcher::ask_status(const std::vector<NodeId>& nodes,
+                          const std::function<void(const engine::Status&)>& hear) {
+  parts_->share().ask_status(nodes, hear);
+}
+
 bool Launcher::catching_up() const { return parts_->catching_up(); }
 Time Launcher::run_began() const { return parts_->faults().run_began(); }
 

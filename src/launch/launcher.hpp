@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "bootstrap/admin.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "grid/movers.hpp"
 #include "grid/placement.hpp"
@@ -137,6 +138,10 @@ class Launcher {
   // Whether this machine has come back, and is hearing what was published before.
   bool catching_up() const;
   Time run_began() const;  // Once processes start, or anything is heard.
+
+  // Of those nodes that run here, and answer.
+  void ask_status(const std::vector<NodeId>& nodes,
+                  const std::function<void(const engine::Status&)>& hear);
 
   // Tells every machine, even one that comes later or comes back. All that is published is kept
   // until the job ends, so publish summaries.

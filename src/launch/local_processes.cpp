@@ -567,6 +567,20 @@ bool LocalProcesses::may_yet_fail() const {
   });
 }
 
+void LocalProcesses::ask_status(const std::vector<NodeId>& nodes,
+                                const std::function<void(const engine::Status&)>& hear) {
+  std::vector<bootstrap::AdminQuestion> questions;
+  for (const NodeId node : nodes) {
+    if (nodes_.contains(node) && nodes_.at(node).running()) questions.push_back({node});
+  }
+  if (questions.empty()) return;
+  errands_.ask(std::move(questions), [hear](const std::vector<bootstrap::AdminReply>& replies) {
+    for (const bootstrap::AdminReply& reply : replies) {
+      if (reply.status) hear(*reply.status);
+    }
+  });
+}
+
 void LocalProcesses::ask_witnesses() {
   std::vector<NodeId> witnesses;
   std::ranges::sample(all_nodes_, std::back_inserter(witnesses), kWitnesses,

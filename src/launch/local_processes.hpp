@@ -35,6 +35,8 @@ class LocalProcesses {
   bool has_a_first_start_outside() const;
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
+  void ask_status(const std::vector<NodeId>& nodes,
+                  const std::function<void(const engine::Status&)>& hear);
   Duration isolation_timeout() const { return isolation_timeout_; }
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
   Duration grace_period() const { return grace_period_; }

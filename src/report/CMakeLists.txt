@@ -3,7 +3,7 @@ gridcast_layer(report USES os plan verifier engine observe config workload
 
 # The page's parts are compiled in, so that a report needs neither the network nor an installation.
 find_file(CHART_JS chart.min.js PATHS /usr/share/javascript/chart.js REQUIRED)
-set(parts ${CHART_JS} page/grid.js page/timeline.js page/report.js page/report.css page/report.html)
+set(parts ${CHART_JS} page/grid.js page/timeline.js page/spares.js page/report.js page/report.css page/report.html)
 foreach(part ${parts})
   get_filename_component(name ${part} NAME)
   string(MAKE_C_IDENTIFIER ${name} name)

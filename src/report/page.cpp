@@ -9,6 +9,7 @@
 #include "os/read_text.hpp"
 #include "report/page_machines.hpp"
 #include "report/page_schedules.hpp"
+#include "report/page_spares.hpp"
 #include "report/result_file.hpp"
 
 namespace gridcast::report {
@@ -55,6 +56,7 @@ class PageData {
             {"causes", causes()},
             {"advice", result_.at("summary").value("advice", "")},
             {"machines", page_machines(result_)},
+            {"spares", page_spares(result_, workload_, maps)},
             {"steps", steps()},
             {"schedules", page_schedules(workload_, maps)}};
   }

@@ -56,6 +56,7 @@ void Script::divide() {
 Script write_script(const Workload& workload, bool steps_apart) {
   Script script{workload.seed, workload.timesteps, workload.steps};
   script.steps_apart = steps_apart;
+  script.checkpoints = workload.checkpoints;
   script.part_budget = std::min(std::max(kRankBudget / workload.scale, kLeastBudget),
                                 kNodeBudget / workload.ranks_per_node);
   for (const WorkloadStep& step : workload.steps) {
@@ -102,6 +103,11 @@ BufferSizes footprint(const WorkloadStep& step, std::size_t ranks) {
     default:
       return {least + whole};
   }
+}
+
+double checkpoint_bytes(const Workload& workload, std::size_t processes) {
+  return 5 * static_cast<double>(workload.checkpoints.value_or(Checkpoints()).bytes) *
+         static_cast<double>(processes);
 }
 
 std::size_t buffer_bytes(const Workload& workload, const Script& script, std::size_t processes) {

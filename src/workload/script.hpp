@@ -45,6 +45,7 @@ struct Script {
   std::size_t part_budget = 0;
   std::vector<std::size_t> call_costs;  // By step, against that budget.
   std::vector<Part> parts;              // Of each timestep. There may be too many to send.
+  std::optional<Checkpoints> checkpoints;
 
   // Works out `parts` from the rest.
   void divide();
@@ -52,10 +53,13 @@ struct Script {
   std::uint32_t timestep(PartNumber number) const { return number / parts.size(); }
   const Part& part(PartNumber number) const { return parts[number % parts.size()]; }
   bool uses(Over over) const;
+  bool ends_with_a_save(PartNumber number) const {
+    return checkpoints && (number + 1) % (parts.size() * checkpoints->every) == 0;
+  }
 
   auto fields() {
     return std::tie(seed, timesteps, steps, announced, keeps_history, measures_delays, steps_apart,
-                    part_budget, call_costs);
+                    part_budget, call_costs, checkpoints);
   }
 };
 
@@ -71,6 +75,9 @@ struct BufferSizes {
   std::size_t root_extra = 0;
 };
 BufferSizes footprint(const WorkloadStep& step, std::size_t ranks);
+
+// Of their states, and of what the library keeps of two checkpoints.
+double checkpoint_bytes(const Workload& workload, std::size_t processes);
 
 // Of the buffers of the largest part, for `processes` of the workload's ranks.
 std::size_t buffer_bytes(const Workload& workload, const Script& script, std::size_t processes);

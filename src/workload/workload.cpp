@@ -83,6 +83,17 @@ void read_grid(Workload& into, const TomlTable& file, const Overrides& overrides
   }
 }
 
+void read_checkpoints(Workload& into, const TomlTable& file) {
+  const TomlTable table = file.section("checkpoint", {"bytes", "every"});
+  if (table.size("bytes") > kMostBytes) table.refuse("bytes", "is over 16 TiB");
+  WorkloadStep state{.op = StepOp::broadcast};  // It is rounded as a vector is.
+  state.set_bytes(table.size("bytes"), into.scale);
+  into.checkpoints = {state.bytes(),
+                      static_cast<std::uint32_t>(table.integer("every", 1, INT32_MAX))};
+  if (!into.map.dead_nodes().empty())
+    file.refuse("checkpoint", "the model then needs every rank, so no node may be `dead`");
+}
+
 void read_root(WorkloadStep& into, const TomlTable& step, const Workload& workload) {
   if (step.has_text("root")) {
     constexpr std::array<std::string_view, 2> kRules = {"rotate", "zipf"};
@@ -123,10 +134,13 @@ WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
 launch::Fault read_fault(const TomlTable& table, const Map& map) {
   launch::Fault fault{.kind =
                           static_cast<FaultKind>(table.choice("kind", launch::kFaultKindNames))};
-  const bool on_links = launch::strikes_links(fault.kind);
+  const bool may_strike_a_port = fault.kind == FaultKind::slow || fault.kind == FaultKind::heal;
+  const bool on_links = launch::strikes_links(fault.kind) &&
+                        !(may_strike_a_port && table.has("nodes") && !table.has("links"));
   const char* wanted = on_links ? "links" : "nodes";
   if (const char* other = on_links ? "nodes" : "links"; table.has(other)) {
-    table.refuse(other, fmt::format("a {} takes `{}`", table.text("kind"), wanted));
+    table.refuse(other, fmt::format("a {} takes `{}`{}", table.text("kind"), wanted,
+                                    may_strike_a_port ? " or `nodes`, but not both" : ""));
   }
   if (on_links) fault.links = table.links(wanted, map.shape());
   if (!on_links) fault.nodes = table.nodes(wanted, map.shape());
@@ -163,7 +177,7 @@ Duration read_after(const TomlTable& fault) {
 // The job would wait for a restart, whose timestep would then never begin.
 void check_that_spares_suffice(const Workload& workload, const TomlTable& file) {
   const std::size_t spares = workload.map.holders().spares().size();
-  if (spares == 0) return;
+  if (spares == 0 && !workload.checkpoints) return;
   std::map<std::uint32_t, std::multimap<Duration, launch::Fault>> in_order;
   for (const ScheduledFault& due : workload.faults)
     in_order[due.timestep].emplace(due.after, due.fault);
@@ -228,13 +242,16 @@ config::SettingTexts grid_settings(const Shape& shape) {
 Workload parse_workload(std::string_view text, const std::string& source,
                         const Overrides& overrides) {
   const toml::table table = config::parse_toml(text, source);
-  const TomlTable file(table, "a workload",
-                       {"name", "seed", "timesteps", "window", "grid", "step", "fault"});
+  const TomlTable file(
+      table, "a workload",
+      {"name", "seed", "timesteps", "window", "grid", "checkpoint", "step", "fault"});
   Workload workload{.name = file.text("name"), .scale = overrides.scale};
   workload.seed = overrides.seed.value_or(file.integer("seed", INT64_MIN, INT64_MAX));
   workload.timesteps = overrides.timesteps.value_or(file.integer("timesteps", 1, INT32_MAX));
   if (file.has("window")) workload.window = file.time("window");
+  if (overrides.window) workload.window = overrides.window;
   read_grid(workload, file, overrides);
+  if (file.has("checkpoint")) read_checkpoints(workload, file);
   for (const TomlTable& step :
        file.sections("step", {"op", "bytes", "root", "skew", "type", "reduce", "over", "repeat",
                               "time", "in_place", "peers"})) {
@@ -242,6 +259,7 @@ Workload parse_workload(std::string_view text, const std::string& source,
   }
   if (workload.steps.empty()) file.refuse("step", "a workload needs at least one [[step]]");
   read_faults(workload, file);
+  if (overrides.drops_faults) workload.faults.clear();
   check_that_spares_suffice(workload, file);
   return workload;
 }

@@ -18,12 +18,19 @@ struct ScheduledFault {
   launch::Fault fault;
 };
 
+struct Checkpoints {
+  std::size_t bytes = 0;    // Of each rank's state.
+  std::uint32_t every = 1;  // So many timesteps.
+  auto fields() { return std::tie(bytes, every); }
+};
+
 // Sizes and rates are already divided by `scale`.
 struct Workload {
   std::string name;
   std::uint64_t seed = 0;
   std::uint32_t timesteps = 1;
   std::optional<Duration> window;
+  std::optional<Checkpoints> checkpoints;
   Map map = Map();
   Forwarding forwarding = Forwarding::router;
   LinkSpeed speed;
@@ -47,6 +54,8 @@ struct Overrides {
   std::optional<std::uint32_t> timesteps;
   std::optional<std::uint64_t> seed;
   config::SettingTexts settings;  // Those that describe the grid outrank the file's [grid].
+  std::optional<Duration> window;
+  bool drops_faults = false;
 };
 
 // An undamaged grid of this shape, whatever the environment says.

@@ -184,6 +184,16 @@ TEST(SlowRanks, OneThatRunsATenthOfTheTimeIsNamedAndItsNodeRetires) {
   EXPECT_THAT(job.log, Contains(HasSubstr("rank 5 is slow or hung")));
 }
 
+TEST(SlowRanks, OneThatHasCaughtUpIsNoLongerNamed) {
+  Job job;
+  job.doubles = 5'000'000 / 8;
+  job.work = [](NodeId, Rank rank, int step) { return rank == 5 && step == 2 ? 30s : 0s; };
+  job.simulation.after(29s, [&] { EXPECT_TRUE(job.simulation.status(node_id(6))->slow_rank); });
+  job.simulation.after(32500ms,
+                       [&] { EXPECT_FALSE(job.simulation.status(node_id(6)).value().slow_rank); });
+  job.run();
+}
+
 TEST(SlowRanks, ANodeThatIsStoppedInItsCallsIsNamed) {
   Job job;
   job.doubles = 500'000;

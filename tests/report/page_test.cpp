@@ -54,6 +54,18 @@ TEST_F(Page, ClaimsNoCountOfConflictsWithEmulationOff) {
                     Not(HasSubstr("CONSOLE"))));
 }
 
+TEST_F(Page, ShowsWhoHoldsWhichRankAndHowFarBehindTheJobWas) {
+  run(fmt::format(
+      "(cat {}/eventful.toml; echo; echo '[checkpoint]'; echo 'bytes = 80000'; echo 'every = 2') > "
+      "saves.toml\n"
+      "gridcast bench saves.toml --simulate --spares column --window 1ms --json result.json",
+      HERE));
+  EXPECT_THAT(visit("result.json"),
+              AllOf(HasSubstr("drawn 4 of 4"), HasSubstr("5 of 6 spares left"),
+                    HasSubstr("node 23 at (3,5) holds rank 17, from node 20 at (3,2)"),
+                    ContainsRegex("s\\s+most behind the clock"), Not(HasSubstr("CONSOLE"))));
+}
+
 TEST_F(Page, NamesABadLink) {
   bench("result.json");
   run(R"sh(jq '.bad_links = [{link: [0, 1], health: "slow", first_timestep: 1, last_timestep: 2}]' \

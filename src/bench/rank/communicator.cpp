@@ -7,6 +7,13 @@
 
 namespace gridcast::bench {
 
+void throw_unless_usual(const Outcome& outcome) {
+  if (needs_rejoin(outcome.error())) throw Evicted{outcome.error() == Error::moved};
+  if (outcome.error() == Error::restore_needed) throw RestoreNeeded();
+  if (!outcome && outcome.error() != Error::membership_changed)
+    throw std::runtime_error(outcome.message());
+}
+
 BenchCommunicator::BenchCommunicator(Communicator communicator, workload::RankGroup group,
                                      HistoryWriter& history_writer)
     : communicator_(std::move(communicator)),
@@ -31,10 +38,10 @@ BenchCommunicator::Settled BenchCommunicator::attempt(const Call& call,
   history_writer_->called(group_, communicator_.next_sequence(), call);
   Outcome outcome = make();
   const std::size_t place = history_writer_->returned(group_, outcome);
-  if (needs_rejoin(outcome.error())) throw Evicted();
-  if (!outcome && outcome.error() != Error::membership_changed) {
-    throw std::runtime_error(outcome.message());
-  }
+  if (outcome.error() == Error::restore_needed)
+    totals.returns[{group_.id(), outcome.sequence()}] = {call_index, outcome.error(), members_key_};
+  totals.absent.try_emplace(members_key_, absent_);
+  throw_unless_usual(outcome);
   if (outcome.sequence() != next_sequence_) ++totals.counters.order_violations;
   next_sequence_ = outcome.sequence() + 1;
   if (outcome.members() != *members_) {

@@ -8,8 +8,15 @@
 
 namespace gridcast::bench {
 
-// Thrown when a map has left the rank's node out.
-struct Evicted {};
+// Thrown when a map has left the rank's node out, or the rank has moved.
+struct Evicted {
+  bool has_moved = false;
+};
+// Thrown in a job with checkpoints, when some rank has lost its state.
+struct RestoreNeeded {};
+
+// Throws one of those, or std::runtime_error, unless it is a success or a change of members.
+void throw_unless_usual(const Outcome& outcome);
 
 class BenchCommunicator {
  public:
@@ -27,14 +34,19 @@ class BenchCommunicator {
   // for the calls that it missed, so that the count holds for whoever comes in later.
   void owe_a_call() { ++owed_; }
   void pay_what_is_owed();
+  // With checkpoints, a rank's place is in its state, and a save or a restore takes several
+  // numbers.
+  void go_on_from_checkpoint() {
+    successes_at_entry_ = 0;
+    next_sequence_ = communicator_.next_sequence();
+  }
 
   struct Settled {
     Outcome outcome;
     Return* noted = nullptr;
     std::size_t place_in_history_writer = 0;
   };
-  // Makes one attempt at a call, and notes the outcome in `tally`. Throws
-  // Evicted, and std::runtime_error for a failure that no fault explains.
+  // Makes one attempt at a call, and notes the outcome in `totals`. It throws as above.
   Settled attempt(const Call& call, const std::function<Outcome()>& make, std::int32_t call_index,
                   PartTotals& totals);
   void barrier(std::int32_t call_index, PartTotals& totals);

@@ -11,6 +11,7 @@ class Gauges {
   // The map that admits a node is no recovery of its own.
   Epoch admitted(const Statistics& now);
   void read(const Statistics& now, NodeId node, PartTotals& totals, Loads& loads);
+  Epoch latest_map() const { return seen_; }
 
  private:
   Statistics last_;

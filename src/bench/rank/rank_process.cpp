@@ -56,6 +56,7 @@ class RankProcess final : public RankEnvironment {
   Time now() const override { return std::chrono::steady_clock::now(); }
   void sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
   Store& store(std::uint32_t /*step*/) override { return store_; }
+  Store& state_store() override { return state_store_; }
 
   // Ranks that share a core all do this at once, and a recovery that falls between two timesteps is
   // charged to the next. So the work goes to a thread that gives way to the nodes. A thread cannot
@@ -90,6 +91,7 @@ class RankProcess final : public RankEnvironment {
  private:
   config::Settings settings_ = config::read_settings();
   RealStore store_;
+  RealStore state_store_;
   std::optional<PauseWatch> pause_watch_;
 };
 

@@ -7,6 +7,7 @@
 #include "bench/rank/communicator.hpp"
 #include "bench/rank/delay_gauge.hpp"
 #include "bench/rank/gauges.hpp"
+#include "bench/rank/model_state.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -58,10 +59,11 @@ void warm_up(const workload::Script& script, RankEnvironment& environment) {
 class Stay {
  public:
   Stay(const workload::Script& script, RankEnvironment& environment, Gauges& gauges,
-       Communicator world)
+       ModelState* state, Communicator world)
       : script_(script),
         environment_(environment),
         gauges_(gauges),
+        state_(state),
         rank_(world.rank()),
         history_writer_(rank_, gauges.admitted(world.statistics()), history_writer()) {
     if (const RankTable ranks = environment.ranks(); ranks.holders().has_spares())
@@ -72,11 +74,11 @@ class Stay {
   // False if the node was evicted.
   bool play() {
     try {
-      const bool job_goes_on = open(workload::Over::rows) && open(workload::Over::columns);
-      for (; job_goes_on && number_ < script_.length(); ++number_) play_part();
+      state_ ? play_with_checkpoints() : play_the_rest();
       history_writer_.ended();
       return true;
-    } catch (const Evicted&) {
+    } catch (const Evicted& end) {
+      if (end.has_moved) send({.moved = {{environment_.process().node, gauges_.latest_map()}}});
       // What it was told before the eviction still counts, but its times do not.
       totals_.steps.clear();
       totals_.timings.clear();
@@ -87,6 +89,69 @@ class Stay {
   }
 
  private:
+  void play_the_rest() {
+    const bool job_goes_on = open(workload::Over::rows) && open(workload::Over::columns);
+    for (; job_goes_on && number_ < script_.length(); ++number_) play_part();
+  }
+
+  void play_with_checkpoints() {
+    restore();
+    check_state();
+    for (number_ = state_->next();; number_ = state_->next()) {
+      lap_ = next_lap_;
+      try {
+        return play_the_rest();
+      } catch (const RestoreNeeded&) {
+        go_back();
+      }
+    }
+  }
+
+  void restore() {
+    Communicator& all = world().communicator();
+    Outcome outcome = all.restore(state_->parts());
+    while (outcome.error() == Error::no_checkpoint) {
+      if (rank_ == 0 && number_ > 0)
+        send({.notices = {"the job began again, since " + outcome.message()}});
+      state_->advance_to(0, rank_);
+      outcome = all.start_over(state_->parts());
+      if (outcome.error() == Error::restore_needed) outcome = all.restore(state_->parts());
+    }
+    throw_unless_usual(outcome);
+    next_lap_ = outcome.sequence();
+    for (auto& [over, team] : teams_) team.go_on_from_checkpoint();
+  }
+
+  void check_state() {
+    environment_.compute_untimed(
+        [this] { totals_.counters.wrong_results += state_->is_right(rank_) ? 0 : 1; });
+  }
+
+  // The clock runs on through the restore. If it was stopped, it starts at the failure.
+  void go_back() {
+    const Time failed = environment_.now();
+    const Duration cpu_at_start = began_ ? began_->second : environment_.cpu_time();
+    Interval& timed = totals_.timings[0].timed;
+    timed.from = std::min(timed.from, began_ ? began_->first : failed);
+    began_.reset();
+    restore();
+    timed.to = environment_.now();
+    totals_.counters.cpu += environment_.cpu_time() - cpu_at_start;
+    totals_.restoring = timed.to - failed;
+    totals_.resumes_at = state_->next();
+    totals_.closers = world().members()->size();
+    check_state();
+    judge_and_report(read_gauges(state_->size()));
+  }
+
+  void save() {
+    const Time start = environment_.now();
+    const Outcome outcome = world().communicator().save(state_->parts());
+    totals_.saving = environment_.now() - start;
+    throw_unless_usual(outcome);
+    world().go_on_from_checkpoint();
+  }
+
   BenchCommunicator& world() { return teams_.at(workload::Over::all); }
   BenchCommunicator& team_for(const workload::CallIndex& call_index) {
     return teams_.at(script_.steps[call_index.step].over);
@@ -104,7 +169,7 @@ class Stay {
 
   // False if the others have already closed the communicator, as they do at the end.
   bool open(workload::Over over) {
-    if (!script_.uses(over)) return true;
+    if (!script_.uses(over) || teams_.contains(over)) return true;
     Communicator& parent = world().communicator();
     const std::string_view name = workload::name_in(workload::kOverNames, over);
     std::optional<Communicator> made;
@@ -114,13 +179,11 @@ class Stay {
       made = std::move(result.communicator);
       return result.outcome;
     };
-    if (world().next_is_due()) {
-      while (!world().attempt({Collective::split}, split, Return::kOpening, totals_).outcome)
-        continue;
-    } else {
-      made = parent.reopen(name);
-    }
+    const bool is_due = world().next_is_due();
+    if (!is_due || state_) made = parent.reopen(name);
+    while (is_due && !made) world().attempt({Collective::split}, split, Return::kOpening, totals_);
     if (made) add_team(over, *made);
+    if (made && state_) teams_.at(over).go_on_from_checkpoint();
     return made.has_value();
   }
 
@@ -133,7 +196,9 @@ class Stay {
     for (auto& [over, team] : teams_) team.pay_what_is_owed();
 
     for (const std::int32_t index : due) add_turn(index, call_indices[index]);
-    const std::size_t buffer_bytes = furnish(turns_, environment_);
+    const std::size_t buffer_bytes = furnish(turns_, environment_) + (state_ ? state_->size() : 0);
+    if (state_ && (number_ + 1) % script_.parts.size() == 0)
+      environment_.compute_untimed([this] { state_->advance_to(number_ + 1, rank_); });
     if (opens) world().barrier(Return::kOpening, totals_);
     run_timed(opens);
     // Checking starts only once nobody is being timed, since ranks share cores.
@@ -196,6 +261,7 @@ class Stay {
     const Time start = environment_.now();
     const Duration cpu_at_start = environment_.cpu_time();
     if (opens) announce(start);
+    began_ = {start, cpu_at_start};
     Time last = start;
     std::uint32_t step = turns_.empty() ? 0 : turns_.front().call_index.step;
     for (Turn& turn : turns_) {
@@ -206,6 +272,11 @@ class Stay {
       totals_.steps[turn.call_index.step].slowest += now - std::exchange(last, now);
       if (now - last_report_ > kSignOfLife) send({});
     }
+    if (script_.ends_with_a_save(number_)) {
+      save();
+      last = environment_.now();
+    }
+    began_.reset();
     totals_.counters.cpu = environment_.cpu_time() - cpu_at_start;
     totals_.timings[0].timed = {opens ? start : kNever, last};
     if (gauge) totals_.delays = gauge->finish(step, read_delays());
@@ -274,7 +345,7 @@ class Stay {
     turns_.clear();
     history_writer_.flush();
     RankReport report{.loads = std::move(loads)};
-    report.parts.emplace(number_, std::exchange(totals_, {}));
+    report.parts.emplace(PartKey(number_, lap_), std::exchange(totals_, {}));
     send(std::move(report));
   }
 
@@ -286,10 +357,15 @@ class Stay {
   const workload::Script& script_;
   RankEnvironment& environment_;
   Gauges& gauges_;
+  ModelState* state_;  // Null without checkpoints.
   Rank rank_;
   HistoryWriter history_writer_;
   std::map<workload::Over, BenchCommunicator> teams_;
   workload::PartNumber number_ = 0;
+  Sequence lap_ = 0;
+  Sequence next_lap_ = 0;
+  std::optional<std::pair<Time, Duration>>
+      began_;  // While a part is timed: when, and the CPU time.
   std::vector<Turn> turns_;
   PartTotals totals_;
   Time last_report_ = environment_.now();
@@ -302,8 +378,10 @@ void run_rank(const workload::Script& script, RankEnvironment& environment) {
   try {
     warm_up(script, environment);
     Gauges gauges;
+    std::optional<ModelState> state;
+    if (script.checkpoints) state.emplace(script, environment.state_store());
     Communicator world = environment.join();
-    while (!Stay(script, environment, gauges, world).play()) {
+    while (!Stay(script, environment, gauges, state ? &*state : nullptr, world).play()) {
       if (environment.ranks().holders().has_spares()) return environment.lost_rank();
       world = world.rejoin();
     }

@@ -31,6 +31,7 @@ class RankEnvironment {
   virtual Time now() const = 0;
   virtual void sleep(Duration duration) = 0;
   virtual Store& store(std::uint32_t step) = 0;
+  virtual Store& state_store() = 0;
   virtual Duration cpu_time() const = 0;
   // These two are asked only if the script measures delays.
   virtual Duration run_queue_wait() const { return {}; }

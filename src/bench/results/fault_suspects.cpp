@@ -19,21 +19,33 @@ bool same_link(Link one, Link other) {
 }
 
 // Until when the first of these strikes is felt, apart from any map that it leads to.
-Time end_of_first(std::span<const InjectedFault> strikes) {
+Time end_of_first(std::span<const InjectedFault> strikes, const Result& result) {
   const InjectedFault& strike = strikes.front();
   const launch::Fault& fault = strike.fault;
   const bool lasts = fault.kind == FaultKind::slow || fault.kind == FaultKind::corrupt ||
                      fault.kind == FaultKind::flap;
   if (!lasts) return strike.at + fault.duration;
   std::vector<Link> unhealed = fault.links;
+  std::vector<NodeId> slow_nodes = fault.nodes;
+  // A slow port is not felt once its node has retired.
+  const auto has_left = [&](const MapInUse& used) {
+    return used.timestep >= strike.timestep && !slow_nodes.empty() &&
+           std::ranges::none_of(slow_nodes, [&](NodeId node) { return used.map.live(node); });
+  };
+  const auto left = std::ranges::find_if(result.maps, has_left);
+  const auto last = left == result.maps.end() ? result.timesteps.end()
+                                              : std::ranges::find(result.timesteps, left->timestep,
+                                                                  &TimestepResult::timestep);
+  const Time retired = last == result.timesteps.end() ? kNever : last->ended - Duration(1);
   for (const InjectedFault& later : strikes) {
     if (later.fault.kind != FaultKind::heal) continue;
     for (const Link& healed : later.fault.links) {
       std::erase_if(unhealed, [&](Link link) { return same_link(link, healed); });
     }
-    if (unhealed.empty()) return later.at;
+    for (const NodeId healed : later.fault.nodes) std::erase(slow_nodes, healed);
+    if (unhealed.empty() && slow_nodes.empty()) return std::min(later.at, retired);
   }
-  return kNever;
+  return retired;
 }
 
 // From the end of the timestep before, since a recovery between the two is charged to this one.
@@ -111,7 +123,7 @@ std::vector<Cause> fault_suspects(const Result& result, const TimestepResult& ti
   for (std::span rest(result.strikes); !rest.empty(); rest = rest.subspan(1)) {
     const InjectedFault& strike = rest.front();
     const auto its = std::ranges::find(recoveries, strike.at, &Recovery::from);
-    const bool felt = strike.at < span.to && end_of_first(rest) >= span.from;
+    const bool felt = strike.at < span.to && end_of_first(rest, result) >= span.from;
     // A heal costs nothing until its link returns.
     if (its == recoveries.end() && (!felt || strike.fault.kind == FaultKind::heal)) continue;
     Cause cause{.kind = Kind::fault,

@@ -96,7 +96,7 @@ std::uint32_t FaultTimeline::timestep_charged_for(Time moment) const {
   return (next == parts_.end() ? parts_.back() : *next).timestep;
 }
 
-// Each kill explains one departure.
+// Each kill or move explains one departure.
 std::set<NodeId> FaultTimeline::evicted() const {
   std::multimap<NodeId, Time> kills;
   std::set<NodeId> down;
@@ -109,11 +109,13 @@ std::set<NodeId> FaultTimeline::evicted() const {
     }
   }
   std::set<NodeId> unexplained;
+  std::multiset<NodeId> movers;
+  for (const auto& [move, by] : moves_) movers.insert(move.first);
   for (const auto& [node, by] : departures_) {
     const auto kill = kills.lower_bound(node);
     if (kill != kills.end() && kill->first == node && kill->second <= by) {
       kills.erase(kill);
-    } else {
+    } else if (!movers.extract(node)) {
       unexplained.insert(node);
     }
   }
@@ -153,7 +155,16 @@ void FaultTimeline::conclude(Result& result) const {
   for (const auto& [epoch, when] : installs_) {
     const InjectedFault* cause = cause_by_link(result.maps, epoch, when.from + skew);
     if (cause == nullptr) cause = cause_of(previous, when.from + skew);
+    // A move makes one map, and the old holder's return another.
+    const bool is_fresh = cause != nullptr && cause->at > previous;
     previous = when.from + skew;
+    if (std::ranges::any_of(
+            moves_, [&, map = epoch](const auto& move) { return move.first.second < map; }) &&
+        !is_fresh) {
+      result.recoveries.push_back(
+          {epoch, timestep_charged_for(when.to), "move", when.from, seconds(when.to - when.from)});
+      continue;
+    }
     const Time from = cause != nullptr ? std::min(cause->at, when.from) : when.from;
     const std::string_view kind =
         cause != nullptr ? workload::name_in(launch::kFaultKindNames, cause->fault.kind)

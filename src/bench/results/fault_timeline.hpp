@@ -15,6 +15,8 @@ class FaultTimeline {
   void installed(Epoch epoch, Interval when) { installs_[epoch].cover(when); }
   // A map left the node out, at some time before `by`.
   void left(NodeId node, Time by) { departures_.emplace_back(node, by); }
+  // The node gave up its ranks in a save, at some time before `by`, and after that map.
+  void moved(NodeId node, Epoch after, Time by) { moves_.try_emplace({node, after}, by); }
   // In the order of the parts.
   void timed(std::uint32_t timestep, Interval when) { parts_.push_back({timestep, when}); }
 
@@ -39,6 +41,7 @@ class FaultTimeline {
   std::vector<InjectedFault> strikes_;
   std::map<Epoch, Interval> installs_;
   std::vector<std::pair<NodeId, Time>> departures_;
+  std::map<std::pair<NodeId, Epoch>, Time> moves_;
   std::vector<TimedPart> parts_;
 };
 

@@ -51,6 +51,9 @@ void PartTotals::add(PartTotals more) {
   reruns = std::max(reruns, more.reruns);
   bad_links.merge(more.bad_links);
   delays.add(more.delays);
+  saving = std::max(saving, more.saving);
+  restoring = std::max(restoring, more.restoring);
+  resumes_at = std::max(resumes_at, more.resumes_at);
   if (more.epoch > epoch)
     std::tie(epoch, cuts, dead, moves) = std::tie(more.epoch, more.cuts, more.dead, more.moves);
 }
@@ -63,6 +66,8 @@ void Loads::add(const Loads& more) {
     known.max_flows = std::max(known.max_flows, load.max_flows);
     known.busy += load.busy;
   }
+  for (const auto& [node, count] : more.conflicts_of_spares)
+    conflicts_of_spares[node] = std::max(conflicts_of_spares[node], count);
   for (const auto& [rank, peak] : more.memory) {
     MemoryPeak& known = memory[rank];
     known = {std::max(known.resident, peak.resident), std::max(known.buffers, peak.buffers)};
@@ -74,6 +79,7 @@ void RankReport::add(RankReport more) {
   loads.add(more.loads);
   began.merge(more.began);
   append(killed, more.killed);
+  append(moved, more.moved);
   append(problems, more.problems);
   append(notices, more.notices);
 }

@@ -64,6 +64,18 @@ struct Counters {
   }
 };
 
+// One playing of a part. After a restore, a lap plays some parts again.
+struct PartKey {
+  // NOLINTNEXTLINE(google-explicit-constructor): without checkpoints there is one lap.
+  PartKey(workload::PartNumber part = 0, Sequence in_lap = 0) : lap(in_lap), number(part) {}
+
+  Sequence lap;  // The number of that restore.
+  workload::PartNumber number;
+
+  auto operator<=>(const PartKey&) const = default;
+  auto fields() { return std::tie(lap, number); }
+};
+
 struct PartTotals {
   std::map<CallNumber, Return> returns;
   std::map<std::uint64_t, std::vector<Rank>> absent;  // The ranks that each set of members lacks.
@@ -79,11 +91,14 @@ struct PartTotals {
   std::uint64_t reruns = 0;  // The most on any node, since each member counts the same one.
   std::map<std::pair<NodeId, Direction>, LinkHealth> bad_links;  // As the part ended.
   Delays delays;
+  Duration saving{};  // Both on the slowest rank.
+  Duration restoring{};
+  std::optional<workload::PartNumber> resumes_at;  // If it ended in a restore.
 
   void add(PartTotals more);
   auto fields() {
     return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts, dead,
-                    moves, reruns, bad_links, delays);
+                    moves, reruns, bad_links, delays, saving, restoring, resumes_at);
   }
 };
 
@@ -101,17 +116,19 @@ struct MemoryPeak {
 struct Loads {
   std::map<std::pair<NodeId, Direction>, LinkLoad> links;
   std::map<ProcessNumber, MemoryPeak> memory;
+  std::map<NodeId, std::uint64_t> conflicts_of_spares;  // So far, on the links of idle nodes.
 
   void add(const Loads& more);
-  auto fields() { return std::tie(links, memory); }
+  auto fields() { return std::tie(links, memory, conflicts_of_spares); }
 };
 
 // Even an empty one shows that the job is getting on.
 struct RankReport {
-  std::map<workload::PartNumber, PartTotals> parts;
+  std::map<PartKey, PartTotals> parts;
   Loads loads;
-  std::map<std::uint32_t, Time> began;  // Timesteps, on the sender's clock.
-  std::vector<NodeId> killed;           // By something outside the job.
+  std::map<std::uint32_t, Time> began;          // Timesteps, on the sender's clock.
+  std::vector<NodeId> killed;                   // By something outside the job.
+  std::vector<std::pair<NodeId, Epoch>> moved;  // Nodes that gave up their ranks, after that map.
   std::vector<std::string> problems;
   std::vector<std::string> notices;
   // Whose process could not join, as `notices` says. It stays on its machine.
@@ -121,7 +138,7 @@ struct RankReport {
 
   void add(RankReport more);
   auto fields() {
-    return std::tie(parts, loads, began, killed, problems, notices, unjoined, history);
+    return std::tie(parts, loads, began, killed, moved, problems, notices, unjoined, history);
   }
 };
 

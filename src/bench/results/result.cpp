@@ -55,6 +55,9 @@ Figures::Figures(const workload::Workload& workload, const Result& result) {
       sorted_ratios.push_back(timestep.seconds / bound);
     }
     if (workload.window && timestep.seconds > seconds(*workload.window)) ++missed_windows;
+    if (!workload.window) continue;
+    const double before = seconds_behind.empty() ? 0 : seconds_behind.back();
+    seconds_behind.push_back(std::max(before + timestep.seconds - seconds(*workload.window), 0.0));
   }
   std::ranges::sort(sorted_ratios);
   for (const auto& [link, load] : result.loads.links) {
@@ -80,6 +83,10 @@ Figures::Figures(const workload::Workload& workload, const Result& result) {
   if (2 * held_by_the_network > result.timesteps.size()) return;
   cpu_bound = (busy_share + run_info.others_share > kBusy && ratio > kSlow) ||
               (short_calls && ratio > kFarTooSlow);
+}
+
+std::optional<double> Figures::most_behind() const {
+  return seconds_behind.empty() ? std::nullopt : std::optional(std::ranges::max(seconds_behind));
 }
 
 std::optional<double> Figures::ratio_at(double quantile) const {

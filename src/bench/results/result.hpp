@@ -32,7 +32,10 @@ struct TimestepResult {
   Time ended{};
   double seconds = 0;
   double recovery_seconds = 0;  // The share of `seconds` that passed outside its timed parts.
+  double save_seconds = 0;      // Likewise, in the save that follows it.
+  double lost_seconds = 0;      // And in what failed, in restores, and in computing again.
   std::size_t live_nodes = 0;
+  std::size_t live_ranks = 0;
   Epoch epoch{};
   std::vector<StepResult> steps;
   Delays delays;  // Empty unless the script measures them.
@@ -53,6 +56,15 @@ struct Recovery {
   std::string cause;
   Time from{};
   double seconds = 0;
+};
+
+// A fault after which ranks moved.
+struct Takeover {
+  std::uint32_t timestep = 0;
+  std::string cause;
+  std::vector<Rank> ranks;
+  std::vector<NodeId> holders;  // Their new ones.
+  double seconds_lost = 0;
 };
 
 struct MapInUse {
@@ -96,6 +108,7 @@ struct Result {
   std::set<NodeId> evicted;
   std::vector<InjectedFault> strikes;
   std::vector<Recovery> recoveries;
+  std::vector<Takeover> takeovers;
   std::vector<MapInUse> maps;
   Loads loads;
   std::vector<std::string> problems;  // A hang, a crash, ...
@@ -112,6 +125,7 @@ struct Figures {
   // Of timesteps' seconds to their bounds. Empty if no timestep has a bound.
   std::vector<double> sorted_ratios;
   std::size_t missed_windows = 0;
+  std::vector<double> seconds_behind;  // After each timestep. Empty without a window.
   std::uint32_t max_flows_per_link = 0;
   MemoryPeak largest_node;
   std::size_t most_beyond_buffers = 0;  // That any node held.
@@ -121,6 +135,7 @@ struct Figures {
   Figures(const workload::Workload& workload, const Result& result);
   // By nearest rank.
   std::optional<double> ratio_at(double quantile) const;
+  std::optional<double> most_behind() const;
 };
 
 void write_json(std::ostream& out, const workload::Workload& workload, const Result& result);

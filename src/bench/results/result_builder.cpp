@@ -14,6 +14,11 @@ bool used_naive(const PartTotals& totals) {
                              [](const auto& step) { return step.second.algorithm == "naive"; });
 }
 
+// A part whose save was confirmed is done, though a restore took the place of its closing barrier.
+bool is_done(workload::PartNumber number, const PartTotals& totals) {
+  return totals.closed > 0 || totals.resumes_at == number + 1;
+}
+
 // A rank that dies before it reports takes its times with it. The others see that as a failure,
 // unless it dies after the closing barrier.
 bool lacks_a_rank(const PartTotals& totals) {
@@ -89,22 +94,27 @@ ResultBuilder::ResultBuilder(const workload::Workload& workload, const workload:
   result_.maps.push_back({Epoch{1}, 0, map_});
 }
 
-void ResultBuilder::add(workload::PartNumber number, PartTotals totals, Time now) {
-  Entry& entry = entries_[number];
+void ResultBuilder::add(PartKey key, PartTotals totals, Time now) {
+  Entry& entry = entries_[key];
   entry.totals.add(std::move(totals));
   entry.last_heard = now;
-  if (entry.totals.closed == 0) return;
-  closed_ = std::max(closed_, number + 1);
+  if (!is_done(key.number, entry.totals)) return;
+  closed_ = std::max(closed_, key.number + 1);
   // Each rank reports in order, so whoever has not reported an earlier part is gone.
-  if (entry.totals.closed >= entry.totals.closers) settle_through(number);
+  if (entry.totals.closed >= entry.totals.closers) settle_through(key);
 }
 
-void ResultBuilder::settle_through(workload::PartNumber last) {
+void ResultBuilder::settle_through(PartKey last) {
   for (auto at = entries_.lower_bound(settled_); at != entries_.end() && at->first <= last; ++at) {
-    if (at->second.totals.closed > 0) settle(at->first, at->second);
-    settled_returns_ += at->second.totals.returns.size();
+    const auto& [key, entry] = *at;
+    if (is_done(key.number, entry.totals) && key.number >= first_undone_) {
+      settle(key.number, entry);
+    } else if (entry.totals.closed > 0 || entry.totals.resumes_at) {
+      settle_lost(key.number, entry);
+    }
+    settled_returns_ += entry.totals.returns.size();
   }
-  settled_ = std::max(settled_, last + 1);
+  settled_ = std::max(settled_, {last.number + 1, last.lap});
   while (settled_returns_ > kReturnsKept && entries_.begin()->first < last) retire_oldest();
 }
 
@@ -125,6 +135,9 @@ void ResultBuilder::settle(workload::PartNumber number, const Entry& entry) {
   timeline_.timed(timestep.timestep, timed);
   timestep.ended = timed.to;
   timestep.seconds += seconds(timed.to - timed.from);
+  timestep.save_seconds += seconds(totals.saving);
+  timestep.lost_seconds += seconds(totals.restoring);
+  first_undone_ = number + 1;
   for (const auto& [index, timing] : totals.steps) {
     StepResult& step = timestep.steps.at(index);
     step.seconds += seconds(timing.slowest);
@@ -140,6 +153,47 @@ void ResultBuilder::settle(workload::PartNumber number, const Entry& entry) {
   enter_returns(number, totals, timestep);
   enter_departures(entry, before);
   progress_(number, timestep);
+}
+
+// A part that a failure broke off, or that was done before. It is charged to the timestep in which
+// the job had failed.
+void ResultBuilder::settle_lost(workload::PartNumber number, const Entry& entry) {
+  const PartTotals& totals = entry.totals;
+  const Interval timed = place_in_time(entry);
+  TimestepResult& timestep = timestep_of(std::min(first_undone_, script_.length() - 1), timed.from);
+  timeline_.timed(timestep.timestep, timed);
+  timestep.ended = timed.to;
+  timestep.seconds += seconds(timed.to - timed.from);
+  timestep.lost_seconds += seconds(timed.to - timed.from);
+  const Map before = map_;
+  enter_map(totals, timestep);
+  enter_departures(entry, before);
+  if (is_done(number, totals)) return compare_with_first_time(number, totals);
+  const auto failed = std::ranges::find(totals.returns, Error::restore_needed,
+                                        [](const auto& call) { return call.second.error; });
+  const std::vector<workload::CallIndex> calls =
+      script_.part(number).call_indices(timestep.timestep);
+  const bool is_of_a_step = failed != totals.returns.end() && failed->second.call_index >= 0;
+  ++timestep.steps[(is_of_a_step ? calls.at(failed->second.call_index) : calls.back()).step]
+        .failures;
+}
+
+// The same inputs must give the same bits, wherever the ranks run now.
+void ResultBuilder::compare_with_first_time(workload::PartNumber number, const PartTotals& totals) {
+  TimestepResult again{.timestep = script_.timestep(number)};
+  again.steps.resize(script_.steps.size());
+  enter_returns(number, totals, again);
+  const auto first =
+      std::ranges::lower_bound(result_.timesteps, again.timestep, {}, &TimestepResult::timestep);
+  if (first == result_.timesteps.end() || first->timestep != again.timestep) return;
+  for (const workload::Part::Run& run : script_.part(number).runs) {
+    const StepResult& now = again.steps[run.step];
+    StepResult& then = first->steps[run.step];
+    if (!now.digest_is_whole || run.first_repeat + run.repeats < script_.steps[run.step].repeat)
+      continue;
+    if (then.digest_is_whole && then.digest != now.digest) ++result_.counters.wrong_results;
+    if (!std::exchange(then.digest_is_whole, true)) then.digest = now.digest;
+  }
 }
 
 TimestepResult& ResultBuilder::timestep_of(workload::PartNumber number, Time began) {
@@ -185,6 +239,7 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
   }
   timestep.steps[call_indices.front().step].failures += std::exchange(failures_carried_, 0);
   for (const auto& [call, returned] : totals.returns) {
+    if (returned.error == Error::restore_needed) continue;
     if (returned.error != Error::none && returned.call_index == Return::kClosing) {
       ++failures_carried_;
     } else if (returned.error != Error::none) {
@@ -272,6 +327,7 @@ void ResultBuilder::enter_map(const PartTotals& totals, TimestepResult& timestep
   }
   bound_.set_map(best_of(before, map_));
   timestep.live_nodes = map_.live_count();
+  timestep.live_ranks = (map_.live_count() - map_.idle_nodes().size()) * workload_.ranks_per_node;
   timestep.epoch = totals.epoch;
   if (totals.epoch > result_.maps.back().epoch) {
     result_.maps.push_back({totals.epoch, timestep.timestep, map_});
@@ -279,9 +335,14 @@ void ResultBuilder::enter_map(const PartTotals& totals, TimestepResult& timestep
 }
 
 Result ResultBuilder::conclude() {
-  if (closed_ > 0) settle_through(closed_ - 1);
+  const auto is_closed = [](const auto& entry) {
+    return is_done(entry.first.number, entry.second.totals);
+  };
+  const auto last = std::find_if(entries_.rbegin(), entries_.rend(), is_closed);
+  if (last != entries_.rend()) settle_through(last->first);
   while (!entries_.empty()) retire_oldest();
-  if (closed_ % script_.parts.size() != 0) result_.timesteps.pop_back();
+  if (!result_.timesteps.empty() && result_.timesteps.back().timestep == script_.timestep(closed_))
+    result_.timesteps.pop_back();
   return std::move(result_);
 }
 

@@ -16,9 +16,9 @@ class ResultBuilder {
   ResultBuilder(const workload::Workload& workload, const workload::Script& script,
                 std::size_t machine, FaultTimeline& timeline, ProgressCallback progress);
 
-  void add(workload::PartNumber number, PartTotals totals, Time now);
+  void add(PartKey key, PartTotals totals, Time now);
   // Whether every rank that was left has reported the last part.
-  bool complete() const { return settled_ == script_.length(); }
+  bool complete() const { return first_undone_ == script_.length(); }
   // Whether any rank has.
   bool reached_the_end() const { return closed_ == script_.length(); }
   workload::PartNumber parts_closed() const { return closed_; }
@@ -33,8 +33,10 @@ class ResultBuilder {
     Time last_heard{};
   };
 
-  void settle_through(workload::PartNumber last);
+  void settle_through(PartKey last);
   void settle(workload::PartNumber number, const Entry& entry);
+  void settle_lost(workload::PartNumber number, const Entry& entry);
+  void compare_with_first_time(workload::PartNumber number, const PartTotals& totals);
   TimestepResult& timestep_of(workload::PartNumber number, Time began);
   Interval place_in_time(const Entry& entry);
   void enter_returns(workload::PartNumber number, const PartTotals& totals,
@@ -51,8 +53,10 @@ class ResultBuilder {
   ProgressCallback progress_;
   Map map_;
   workload::Bound bound_;
-  std::map<workload::PartNumber, Entry> entries_;
-  workload::PartNumber settled_ = 0;  // All parts before these.
+  std::map<PartKey, Entry> entries_;
+  PartKey settled_;                        // All before this.
+  workload::PartNumber first_undone_ = 0;  // Among those.
+  // One more than the furthest part that any rank has done.
   workload::PartNumber closed_ = 0;
   std::size_t settled_returns_ = 0;
   std::uint64_t failures_carried_ = 0;  // From between two parts to the next one.

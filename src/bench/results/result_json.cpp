@@ -72,6 +72,9 @@ Json workload_json(const workload::Workload& workload, const RunInfo& run_info) 
       {"name", workload.name},
       {"seed", workload.seed},
       {"window_seconds", workload.window ? Json(seconds(*workload.window)) : Json()},
+      {"checkpoint", workload.checkpoints ? Json{{"bytes", workload.checkpoints->bytes},
+                                                 {"every", workload.checkpoints->every}}
+                                          : Json()},
       {"grid",
        with_map({{"rows", shape.rows},
                  {"columns", shape.columns},
@@ -173,6 +176,9 @@ Json timestep_json(const TimestepResult& timestep, const workload::Workload& wor
       {"bound_seconds", timestep.bound_seconds()},
       {"recovery_seconds", timestep.recovery_seconds},
       {"live_nodes", timestep.live_nodes},
+      {"live_ranks", timestep.live_ranks},
+      {"save_seconds", timestep.save_seconds},
+      {"lost_seconds", timestep.lost_seconds},
       {"epoch", timestep.epoch},
       {"steps", std::move(steps)},
       {"machines", table(list(delays.machines,
@@ -186,6 +192,14 @@ Json recovery_json(const Recovery& recovery, Time origin) {
           {"seconds", recovery.seconds},
           {"epoch", recovery.epoch},
           {"at_seconds", seconds(recovery.from - origin) + recovery.seconds}};
+}
+
+Json takeover_json(const Takeover& takeover) {
+  return {{"timestep", takeover.timestep},
+          {"ranks", takeover.ranks},
+          {"holders", takeover.holders},
+          {"cause", takeover.cause},
+          {"seconds_lost", takeover.seconds_lost}};
 }
 
 Json strike_json(const InjectedFault& strike, Time origin) {
@@ -252,6 +266,7 @@ Json head_json(const workload::Workload& workload, const Result& result, Time or
       {"resent_bytes", result.counters.resent_bytes},
       {"reruns", result.reruns},
       {"missed_windows", figures.missed_windows},
+      {"seconds_behind", or_null(figures.most_behind())},
       {"peak_node_rss_bytes", figures.largest_node.resident},
       {"peak_node_bytes_beyond_buffers", figures.most_beyond_buffers},
       {"cpu_seconds", seconds(result.counters.cpu)},
@@ -268,6 +283,7 @@ Json head_json(const workload::Workload& workload, const Result& result, Time or
       {"workload", workload_json(workload, run_info)},
       {"recoveries",
        list(result.recoveries, [&](const auto& one) { return recovery_json(one, origin); })},
+      {"takeovers", list(result.takeovers, takeover_json)},
       {"faults", list(result.strikes, [&](const auto& one) { return strike_json(one, origin); })},
       {"bad_links", list(result.bad_links, bad_link_json)},
       {"maps", list(result.maps, map_json)},

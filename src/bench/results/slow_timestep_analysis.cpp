@@ -101,6 +101,12 @@ class Inquiry {
                       slow.excess_seconds}};
       return slow;
     }
+    if (timestep.save_seconds > 0 && !is_slow(timestep, timestep.seconds - timestep.save_seconds)) {
+      slow.causes = {{Kind::schedule, "",
+                      "it ends with a save, which took " + time_text(timestep.save_seconds),
+                      slow.excess_seconds}};
+      return slow;
+    }
     const bool usually_slow = is_slow(timestep, usual);
     const double beyond = timestep.seconds - usual;
     if (!usually_slow || timestep.seconds > kOverTheMedian * usual) {

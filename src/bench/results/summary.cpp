@@ -22,6 +22,8 @@ void print_timestep(const workload::Workload& workload, const TimestepResult& ti
   std::string line = fmt::format("timestep {:<4} {:>9}  {} of the bound", timestep.timestep,
                                  time_text(timestep.seconds),
                                  ratio_text(timestep.seconds, timestep.bound_seconds()));
+  if (timestep.save_seconds > 0) line += ", " + time_text(timestep.save_seconds) + " saving";
+  if (timestep.lost_seconds > 0) line += ", " + time_text(timestep.lost_seconds) + " going back";
   if (timestep.epoch > Epoch{1}) {
     line += fmt::format(", map {} with {}", static_cast<int>(timestep.epoch),
                         counted(timestep.live_nodes, "node"));
@@ -68,6 +70,18 @@ void print_recoveries(const Result& result) {
   if (result.evicted.empty()) return;
   fmt::print("evicted: {}\n",
              observe::listed_nodes({result.evicted.begin(), result.evicted.end()}));
+}
+
+void print_takeovers(const Result& result) {
+  for (const Takeover& takeover : result.takeovers | std::views::take(kMostListed)) {
+    fmt::print("{} moved to {} (cause: {}, in timestep {}), which lost {}\n",
+               observe::listed("rank", takeover.ranks), observe::listed_nodes(takeover.holders),
+               takeover.cause, takeover.timestep, time_text(takeover.seconds_lost));
+  }
+  if (result.takeovers.size() > kMostListed) fmt::print("and more, which --json lists\n");
+  const Map& last = result.maps.back().map;
+  if (!last.holders().has_spares()) return;
+  fmt::print("spares left: {} of {}\n", last.idle_nodes().size(), last.holders().spares().size());
 }
 
 // A lost machine or a cut cable takes many links at once, so those of one fate share a line.
@@ -182,6 +196,10 @@ void print_summary(const workload::Workload& workload, const Result& result) {
   if (workload.window) {
     fmt::print("missed windows: {} of {}\n", figures.missed_windows, result.timesteps.size());
   }
+  if (figures.most_behind() > 0) {
+    fmt::print("behind the clock: {} at most, and {} at the end\n",
+               time_text(*figures.most_behind()), time_text(figures.seconds_behind.back()));
+  }
   fmt::print("link conflicts: {}; relayed: {}\n", conflicts_text(result, figures),
              short_size(static_cast<double>(result.counters.relayed_bytes)));
   fmt::print("wrong results: {}, split outcomes: {}, order violations: {}\n",
@@ -190,6 +208,7 @@ void print_summary(const workload::Workload& workload, const Result& result) {
   fmt::print("reruns: {}; sent again: {}\n", result.reruns,
              short_size(static_cast<double>(result.counters.resent_bytes)));
   print_recoveries(result);
+  print_takeovers(result);
   print_bad_links(result);
   print_host(workload, result, figures);
   print_causes(result);

@@ -44,6 +44,7 @@ function zoomControls(grid, draw) {
 
 function summaryPanel(result) {
   const {timesteps, counts} = result;
+  const behind = largest(secondsBehind(result));
   const tile = (value, meaning, bad) =>
     element("div", {className: bad ? "tile bad" : "tile"}, element("b", {}, value), meaning);
   const brief = number => number === null ? NOT_MEASURED :
@@ -57,6 +58,7 @@ function summaryPanel(result) {
       fault(counts.link_conflicts, "link conflicts"),
       tile(brief(counts.max_flows_per_link), "flows on a link", counts.max_flows_per_link > 1),
       fault(counts.missed_windows, "missed windows"),
+      ...(behind > 0 ? [tile(time(behind), "most behind the clock")] : []),
       fault(counts.reruns, "reruns"),
       fault(counts.wrong_results, "wrong results"),
       fault(counts.split_outcomes, "split outcomes"),
@@ -90,7 +92,7 @@ function timelinePanel(result, results) {
   afterLayout.push(() => drawTimeline(canvas, result, results));
   return [element("div", {className: "chart"}, canvas),
           key(["━", BLUE, "timestep"], ["╌╌", INK, "bound"], ["┈┈", ORANGE, "window"],
-              ["▲", ORANGE, "fault"], ["◆", INK, "new map"], ["●", ORANGE, "slow"]),
+              ["─", ORANGE, "behind the clock"], ["▲", ORANGE, "fault"], ["◆", INK, "new map"], ["●", ORANGE, "slow"]),
           list(result.events.map(({at, text}) => `Timestep ${Math.floor(at)}: ${text}`))];
 }
 
@@ -198,12 +200,13 @@ const afterLayout = [];
 const results = JSON.parse(document.getElementById("data").textContent);
 document.body.className = results.length > 1 ? "pair" : "single";
 const panels = {summary: summaryPanel, links: linksPanel, timeline: timelinePanel,
-                causes: causesPanel, steps: stepsPanel, schedule: schedulePanel};
+                spares: sparesPanel, causes: causesPanel, steps: stepsPanel, schedule: schedulePanel};
 for (const [section, panel] of Object.entries(panels)) {
   const labelled = results.length > 1 || section === "summary";
   document.querySelector(`#${section} .panels`).append(...results.map(result => element("div", {},
     labelled ? element("h3", {}, result.label) : "", ...panel(result, results))));
 }
+document.getElementById("spares").hidden = results.every(result => !result.spares);
 afterLayout.forEach(draw => draw());
 document.getElementById("verdict").textContent = verdictOn(results);
 document.title = `${results.map(result => result.label).join(" and ")} · Gridcast`;

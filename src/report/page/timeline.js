@@ -1,9 +1,17 @@
+// After each timestep. Time that is gained on the clock is not kept.
+function secondsBehind({timesteps, window: deadline}) {
+  let behind = 0;
+  return deadline === null ? [] :
+    timesteps.map(({seconds}) => behind = Math.max(0, behind + seconds - deadline));
+}
+
 // Timesteps against the bound and the window, with faults and new maps on the same axis.
 // Results that stand side by side have the same axis of time.
 function drawTimeline(canvas, result, results) {
   const {timesteps, window: deadline, events} = result;
   const top = 1.2 * largest(results.flatMap(one =>
-    [one.window ?? 0, ...one.timesteps.map(timestep => timestep.seconds)]));
+    [one.window ?? 0, ...one.timesteps.map(timestep => timestep.seconds),
+     ...(one.spares ? secondsBehind(one) : [])]));
   const line = (label, data, borderColor, borderDash) => ({
     type: "line", label, data, borderColor, borderDash, borderWidth: 2, pointRadius: 0,
     stepped: true});
@@ -21,6 +29,8 @@ function drawTimeline(canvas, result, results) {
     marks("fault", 0.96, "triangle", ORANGE),
     marks("new map", 0.9, "rectRot", INK),
     line("window", deadline === null ? [] : across(() => deadline), ORANGE, [2, 4]),
+    {...line("behind the clock", secondsBehind(result).map((y, x) => ({x: x + 1, y})), ORANGE),
+     stepped: false},
     line("bound", across(timestep => timestep.bound), INK, [8, 4]),
     {...line("timestep", across(timestep => timestep.seconds), BLUE), fill: true,
      backgroundColor: "#0b5cad26", borderWidth: 3, pointHitRadius: 12},

@@ -1,0 +1,125 @@
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "rehearsal.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+using testing::AllOf;
+using testing::DoubleNear;
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+constexpr const char* kGrid = "shape = '4x5', spares = 'column', bandwidth = '1MB/s'";
+constexpr const char* kSecondLongSum = "{op = 'allreduce', bytes = '528kB'}";
+
+std::string saving(const std::string& text, std::string_view bytes = "500kB", int every = 4) {
+  return fmt::format("{}window = '1.3s'\ncheckpoint = {{bytes = '{}', every = {}}}\n", text, bytes,
+                     every);
+}
+
+Result retiring_slow_nodes(const std::string& text, const SimulationOptions& options = {}) {
+  BenchConfig config = produce(text);
+  config.timeouts.retire_below = 0.5;
+  return run_simulated(config, options);
+}
+
+void expect_same_digests(const Result& one, const Result& other) {
+  ASSERT_TRUE(one.promises_held()) << testing::PrintToString(one.problems);
+  ASSERT_EQ(one.timesteps.size(), other.timesteps.size());
+  for (std::size_t at = 0; at < one.timesteps.size(); ++at) {
+    for (std::size_t step = 0; step < one.timesteps[at].steps.size(); ++step) {
+      const StepResult& got = one.timesteps[at].steps[step];
+      EXPECT_TRUE(!got.digest_is_whole || got.digest == other.timesteps[at].steps[step].digest)
+          << at;
+    }
+  }
+}
+
+TEST(WorkloadWithCheckpoints, ChargesAllThatIsComputedAgainToTheTimestepOfTheFault) {
+  const std::string text = saving(workload_text(
+      kGrid, kSecondLongSum, "{kind = 'kill', timestep = 6, after = '500ms', nodes = [6]}", 12));
+  const Result result = rehearse(text);
+  expect_same_digests(result, rehearse(saving(workload_text(kGrid, kSecondLongSum, "", 12))));
+  const double usual = result.timesteps[0].seconds;
+  EXPECT_NEAR(result.timesteps[3].seconds, usual + 0.5, 0.08);
+  // Half a second, a restore that moves two images through one port, and two timesteps.
+  EXPECT_NEAR(result.timesteps[6].lost_seconds, 0.5 + 1 + 2 * usual, 0.4);
+  EXPECT_NEAR(result.timesteps[6].seconds - result.timesteps[6].lost_seconds, usual, 0.1);
+  EXPECT_EQ(result.timesteps[6].steps[0].failures, 1);
+  EXPECT_EQ(result.timesteps[5].lost_seconds, 0);
+  EXPECT_EQ(result.timesteps.back().live_ranks, 16);
+
+  std::stringstream out;
+  write_json(out, produce(text).workload, result);
+  const nlohmann::json json = nlohmann::json::parse(out);
+  EXPECT_EQ(json["takeovers"][0]["ranks"], nlohmann::json({5}));
+  EXPECT_NEAR(json["takeovers"][0]["seconds_lost"], result.timesteps[6].seconds - usual, 0.01);
+  EXPECT_NEAR(json["seconds_behind"],
+              result.timesteps[6].seconds + result.timesteps[7].seconds - 2.6, 0.1);
+}
+
+TEST(WorkloadWithCheckpoints, RetiresASlowNodeAndBringsARepairedOnesRanksHome) {
+  const char* const faults =
+      "{kind = 'kill', timestep = 1, nodes = [0]}, {kind = 'slow', timestep = 5, nodes = [12], "
+      "share = 0.4}, {kind = 'restart', timestep = 9, nodes = [0]}";
+  const Result result =
+      retiring_slow_nodes(saving(workload_text(kGrid, kSecondLongSum, faults, 16)));
+  expect_same_digests(result, rehearse(saving(workload_text(kGrid, kSecondLongSum, "", 16))));
+  const auto moved = [](const char* cause, std::size_t holder) {
+    return AllOf(Field(&Takeover::cause, cause),
+                 Field(&Takeover::holders, ElementsAre(node_id(holder))));
+  };
+  EXPECT_THAT(result.takeovers,
+              ElementsAre(moved("kill", 4), moved("slow", 14), moved("restart", 0)));
+  EXPECT_THAT(result.evicted, IsEmpty());
+  // At the slow port's rate, then the third copies, then the restore. Nothing is computed again.
+  EXPECT_THAT(result.timesteps[7].save_seconds, DoubleNear(0.5 / 0.4 + 0.5, 0.15));
+  EXPECT_THAT(result.timesteps[7].lost_seconds, DoubleNear(1, 0.15));
+  EXPECT_THAT(result.maps.back().map.dead_nodes(), ElementsAre(node_id(12)));
+}
+
+TEST(WorkloadWithCheckpoints, OutlivesRandomFaultsWithRealBytesAndWithProvenance) {
+  const std::string steps = kEveryCollective + std::string(", {op = 'compute', time = '500ms'}");
+  for (const char* grid :
+       {"shape = '4x5', spares = 'column', ranks_per_node = 2", "shape = '4x4'"}) {
+    const std::string text = saving(workload_text(grid, steps, "", 24), "40kB", 3);
+    for (const std::size_t memory : {std::size_t{0}, SIZE_MAX}) {
+      BenchConfig config = produce(text);
+      config.random_faults = {.seed = memory % 7,
+                              .mean_gap = std::chrono::milliseconds(1500),
+                              .kinds = {launch::FaultKind::restart}};
+      config.random_fault_count = 6;
+      const Result result = run_simulated(config, {memory});
+      expect_same_digests(result, rehearse(text, {memory}));
+      std::uint64_t failures = 0;
+      for (const TimestepResult& timestep : result.timesteps) {
+        for (const StepResult& step : timestep.steps) failures += step.failures;
+      }
+      EXPECT_GE(failures, 2);  // Idle spares are struck too, which fails no call.
+    }
+  }
+}
+
+TEST(WorkloadWithCheckpoints, IsRefusedIfItCouldNotRun) {
+  const auto refusal_of = [](const std::string& text, const char* why) {
+    EXPECT_THAT([&] { produce(text); }, ThrowsMessage<std::invalid_argument>(HasSubstr(why)));
+  };
+  refusal_of(saving(workload_text(kGrid, kSecondLongSum), "1kB", 0), "every");
+  refusal_of(saving(workload_text("shape = '3x3', dead = [1]", kSecondLongSum)),
+             "needs every rank");
+  refusal_of(saving(workload_text("shape = '3x3'", kSecondLongSum,
+                                  "{kind = 'kill', timestep = 0, nodes = [1]}")),
+             "wait for ever");
+  refusal_of(
+      workload_text(kGrid, kSecondLongSum,
+                    "{kind = 'slow', timestep = 0, nodes = [1], links = [[0, 1]], share = 0.5}"),
+      "not both");
+}
+
+}  // namespace
+}  // namespace gridcast::bench
