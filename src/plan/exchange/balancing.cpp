@@ -350,9 +350,10 @@ TradeRoutes balanced_routes(const CommTopology& topology, const Problem& problem
   const Shape& shape = topology.map.shape();
   const double lease = std::chrono::duration<double>(topology.speed.latency).count() * 2 *
                        (shape.rows + shape.columns);
-  const auto gains = [&](double seconds) {
-    return kWorthBorrowing * seconds + lease < relayed.seconds();
-  };
+  // Beside a slow port, relays seem free. But its flows wait in their queues too, and cannot make
+  // that time up. So a long exchange then borrows even where the loads come out the same.
+  const double margin = topology.map.rates().slow_ports().empty() ? kWorthBorrowing : 0.99;
+  const auto gains = [&](double seconds) { return margin * seconds + lease < relayed.seconds(); };
   if (!topology.may_borrow() || !gains(relayed.least_seconds())) return std::move(relayed).finish();
   Balancer borrowed(topology, problem, packet_bytes, true);
   return std::move(gains(borrowed.seconds()) ? borrowed : relayed).finish();
