@@ -39,6 +39,8 @@ Every entry has a line here.
 - [One table says which node holds each rank](decisions/table-of-ranks.md)
 - [Spares take over the ranks of dead nodes](decisions/spares.md)
 - [Checkpoints in memory](decisions/checkpoints.md)
+- [Planning on the ranks' homes](decisions/planning-on-homes.md)
+- [Going home, retiring, and slow ranks](decisions/retiring.md)
 - [Going on after a link fails](decisions/going-on.md)
 - [Waiting without a majority](decisions/isolation.md)
 - [Telling a bad link from a slow node](decisions/judging-links.md)

@@ -28,7 +28,9 @@ Later, seed 8,000,000,667 hung. Out of spares, a call was not even begun, so a r
 
 **Speed.** The main job on 32x33 with a spare column, simulated at full size, with one placement of the deaths: 1.021 of the bound before any takeover, and 1.020, 1.027 and 1.045 after 1, 3 and 10. Each map took 3.6 ms.
 
-## What is not built, and how it fits
+## What was not built at first, and how it was to fit
+
+[Checkpoints](checkpoints.md) and [moves](retiring.md) say what was then done.
 
 - **`restore_needed`** is one more flag of a verdict. Any decision with `takers` after the first sets it, in a job that has named its state, and a committed restore clears it. `Attempt` then fails calls where it now holds them back for want of a holder.
 - **A checkpoint's copy** goes to a peer that is chosen by homes and found by `Holders::holder()`, so all nodes derive it from the map. `restore` remakes the copies that the takers lack.

@@ -1,0 +1,34 @@
+# Going home, retiring, and slow ranks
+
+**The problem.** A repaired node stayed a spare, so detours piled up. A node that was due for repair could only be killed, which costs the timesteps since the last save. And one rank that ran a tenth of the time
+made a job 9.5 times slower while `status` blamed nobody. [The manual](../../docs/spares.md#retiring-and-repairing) has the behaviour, and `client/hand_over.cpp` the steps and invariants.
+
+## A move is a departure
+
+| question | chosen | not taken |
+| --- | --- | --- |
+| Who moves a rank? | Its node leaves the map, inside a save. The usual takeover and restore do the rest. | [The first sketch](spares.md) had the decision move ranks off a live node, with a list of retired ones. That changes who may hold a rank, and the old process must end anyway. |
+| What does that save give? | It is confirmed, and gives `restore_needed` with the movers in `left()`. | Restoring inside it and returning success. The newcomer goes on from its `restore()`, and the others from their `save()`. If calls lie between those two places, two timesteps could meet in one sum. Success without a restore would waste the work before the next call. |
+| A death during the move? | Each image that the mover holds first gets a third copy. | Without that, one death beside the move loses a confirmed checkpoint. It costs one more state over a link's rate. |
+| When is a third copy dropped? | By the restore, which remakes the second. | Keeping it until the next save would spare the restore half its time, 2 s for 256 MB. But its keeper would hold six states in that save, which is over 2 GB. |
+| Who chooses among the wishes? | Rank 0, by its map. Each node may still decline. | Each for itself: two could take one spare, part the grid, or take both copies of an image. |
+
+**The model.** `check-model moves 1` explores 5,391,717 states in 7 s, and `moves 2` 53,423,490 in 132 s. It catches a move without third copies (after 481,989 states), a move after their exchange has failed (454,938),
+and, with two deaths, a third copy that outlives its checkpoint (17,528,266). `recovery.pml` needed no change, since it already lets any member end at any moment.
+1,000 seeded schedules had 5,563 moves and 5,926 restores, with deaths aimed at two moves in five, and no complaint.
+
+**What a move costs.** With 256 MB a rank, simulated: 2.05 s for the third copies, and 4.1 s for the restore, in which the newcomer's port takes in two images.
+A port at 40% made the save itself take 5.83 s where it needs 5.12. The balancer saw relays as free beside it, and the slow flow waited in their queues. Such an exchange now borrows links, which gained 1.1 s on 32x33.
+
+## Finding a slow rank
+
+A node samples whether each rank has a call open, and how late its own wake-ups are. It tells its neighbours only while it mostly waits. A rank is slow by as much as it is away more than half of its peers.
+
+| not taken | why |
+| --- | --- |
+| The call wave names the last caller | It is on every call's path, and a node that is stopped inside its calls is never late for one. |
+| Comparing all ranks in a save | Jobs without checkpoints would get no word in the log. |
+| `retire-below` and `rank-timeout` on by default | A rank with more work looks the same as a slow one. For that reason too, only a rank's home is retired for its computing, or it would use up every spare. |
+
+**Wrong guesses.** The spare that took a slow rank over was named next, since its neighbours still remembered their waits. A failed call now clears all averages. And `status` went on naming a rank for seconds after it had caught up,
+beside the real culprit. It must now have been away in the last second too.
