@@ -44,6 +44,7 @@ Every entry has a line here.
 - [Going on after a link fails](decisions/going-on.md)
 - [Waiting without a majority](decisions/isolation.md)
 - [Telling a bad link from a slow node](decisions/judging-links.md)
+- [A link is up once a full-size packet has crossed it](decisions/full-size-packets.md)
 - [Measuring what a link carries](decisions/measuring-links.md)
 - [Striking links, and checking that collectives go on](decisions/striking-links.md)
 - [A communicator that fails again and again](decisions/repeated-failures.md)
@@ -141,7 +142,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Two processes of one node answered one survey, and healthy nodes crashed](bugs/a-node-answers-a-survey-twice.md)
 - [A second process of a node put a link out of step, and the job stalled](bugs/second-process-puts-a-link-out-of-step.md)
 - [Two processes of one node fight for its links](bugs/two-processes-fight-for-links.md)
-- [A node whose only way round a cut is through one that is coming back is evicted](bugs/a-node-behind-one-that-is-coming-back-is-evicted.md) **open**
+- [A node whose only way round a cut is through one that is coming back is evicted](bugs/a-node-behind-one-that-is-coming-back-is-evicted.md)
 - [A recovery of over 16 MiB never ended](bugs/a-large-recovery-never-ends.md)
 - [A late rank went unnamed](bugs/a-late-rank-goes-unnamed.md) **open**
 - [A call that stood behind an earlier one succeeded long after its deadline](bugs/deadline-behind-an-earlier-call.md)
@@ -158,10 +159,10 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A node behind a very slow port was evicted](bugs/node-behind-a-slow-port-is-evicted.md) **open**
 - [Faults that recurred froze the job](bugs/recurring-faults-freeze-the-job.md) **open**
 - [A link that damages packets was taken for one that flaps](bugs/lossy-link-is-taken-for-flapping.md)
-- [A lossy link that also flapped stayed in the map](bugs/a-lossy-link-that-flaps-stays-in-the-map.md) **open**
+- [A lossy link that also flapped stayed in the map](bugs/a-lossy-link-that-flaps-stays-in-the-map.md)
 - [A node that was back in reach was isolated by a long recovery](bugs/a-node-back-in-reach-is-isolated.md)
-- [An only link that loses its long packets was given up late or never](bugs/an-only-link-that-loses-long-packets.md) **open**
-- [Two links that damage long packets took turns, and pauses put a verdict off](bugs/links-that-damage-data-take-turns.md) **open**
+- [An only link that loses its long packets was given up late or never](bugs/an-only-link-that-loses-long-packets.md)
+- [Two links that damage long packets took turns, and pauses put a verdict off](bugs/links-that-damage-data-take-turns.md)
 - [A node that keeps pausing notices silence late](bugs/a-pausing-node-notices-silence-late.md) **open**
 - [A node kept giving up its last link, and so froze the rest](bugs/a-node-keeps-giving-up-its-last-link.md)
 - [A death behind a flapping link was noticed late](bugs/a-death-behind-a-flapping-link-is-noticed-late.md)

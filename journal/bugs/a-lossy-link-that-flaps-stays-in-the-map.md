@@ -1,4 +1,4 @@
-# A lossy link that also flapped stays in the map (partly open)
+# A lossy link that also flapped stays in the map
 
 **How it showed.** An independent check of [another fix](lossy-link-is-taken-for-flapping.md) cut a link for 300 ms in every second, which also reset or damaged packets. It stayed in the map at 90%.
 
@@ -28,3 +28,5 @@ The other fix's first test passed in 80 of 80 runs.
 
 An independent tester saw a link that damaged 10% and kept being cut left out in 6 of 6 real jobs, and in 4 of 6 at `a1d7ac8`. One that damaged 5% to 30% and was never cut stayed in 30 of 30 on both builds,
 also beside pauses, stalls or slowness, though on overloaded cores both builds often left it out. The test that passes again demands what it did.
+
+**Since mended.** [A later design](../decisions/full-size-packets.md) closed what this entry leaves open.

@@ -1,4 +1,4 @@
-# An only link that loses its long packets was given up late or never (partly open)
+# An only link that loses its long packets was given up late or never
 
 **How it showed.** An independent check had such a link hold a job up for 21 s. A developer who looked for that in the simulator found that it can also be for good, depending on the longest packet that passes.
 With a way round, the simulated job goes on in both cases. A TCP connection that stalls at its first long packet is another matter: that link is silent, and the node behind it is left out after 3 s.
@@ -34,3 +34,5 @@ once after 27 s, and after up to 80 s where an end of the link kept pausing. Lin
 But two such links of one node could still take turns, since one was left out as flapping and was back after about 10 s, just before the other's verdict. That held 11 of 14 jobs up for 46 s or more.
 That and the pauses have [a record of their own](links-that-damage-data-take-turns.md).
 The changed test is stricter than it was. The real-time tests of damaged packets in `bench` and `runtime` passed in 20 and 30 runs.
+
+**Since mended.** [A later design](../decisions/full-size-packets.md) closed what this entry leaves open.

@@ -1,4 +1,4 @@
-# Two links that damage long packets took turns, and pauses put a verdict off (open: a fix was undone)
+# Two links that damage long packets took turns, and pauses put a verdict off
 
 **How it showed.** An independent tester had a proxy damage every long frame of real jobs ([the first record](an-only-link-that-loses-long-packets.md)). Two such links of one node held the job up
 for 46 s or more, and one whose end kept pausing for up to 80 s. A developer saw the first again once the proxy took 200 ms over each new connection: 47 s in 4 of 4 jobs.
@@ -45,3 +45,5 @@ After the undoing, the tester's real jobs made about 390 sums in 100 s beside th
 
 An independent tester found the undoing whole: `src/membership` differs from its state before the attempt only by the later fix for lossy links that are cut, whose test still passes. In 6 real jobs behind a proxy no sum was wrong.
 A healed link beside one that damages 80% cost 3 s at most, as at `a1d7ac8`. Two links that damage everything cost 49 and 60 s, against 79 and 87 s there. The pausing node was tried only in the simulated tests.
+
+**Since mended.** [A later design](../decisions/full-size-packets.md) closed what this entry leaves open.

@@ -1,19 +1,9 @@
 #include "fabric/link_session.hpp"
 
-#include <tuple>
+#include <algorithm>
 #include <utility>
 
 namespace gridcast::fabric {
-namespace {
-
-bool is_same_data(const LinkSession::LostData& lost, const Packet& packet) {
-  const auto name = [](const Label& label) {
-    return std::tie(label.owner, label.sequence, label.tag, label.amount);
-  };
-  return lost.source == packet.source && name(lost.label) == name(packet.label);
-}
-
-}  // namespace
 
 void LinkSession::send(Packet& packet) {
   packet.session = id_;
@@ -32,17 +22,17 @@ void LinkSession::send(Packet& packet) {
   if (packet.kind >= Kind::data) packet.payload = std::move(data);
 }
 
-// The longest is followed, since a short packet may only have been behind it.
 void LinkSession::go_back() {
   resent_ = unacknowledged_.size();
-  const bool follows_one = lost_data_.has_value();
+  bool has_lost_more = false;
   for (Unacknowledged& kept : unacknowledged_) {
     if (kept.data_bytes == 0 || kept.packet.payload.size > 0) continue;
     if (std::exchange(kept.is_bare, true)) continue;
-    if (!lost_data_ || (!follows_one && kept.data_bytes > lost_data_->bytes))
-      lost_data_ = {kept.packet.source, kept.packet.label, kept.data_bytes};
-    if (is_same_data(*lost_data_, kept.packet)) ++lost_data_->times;
+    has_lost_more = true;
+    if (!lost_data_) lost_data_.emplace();
+    lost_data_->bytes = std::max(lost_data_->bytes, kept.data_bytes);
   }
+  if (has_lost_more) ++lost_data_->times;
 }
 
 void LinkSession::drop_copies() {
@@ -53,6 +43,7 @@ void LinkSession::drop_copies() {
 
 // The counts wrap, so they are compared by their differences.
 bool LinkSession::receive(const Packet& packet) {
+  longest_received_ = std::max(longest_received_, packet.payload.size);
   if (packet.session != id_) return !is_numbered(packet);
   acknowledge(packet.session, packet.acknowledged);
   const auto ahead = static_cast<std::int32_t>(packet.number - received_);
@@ -68,7 +59,7 @@ void LinkSession::acknowledge(std::uint32_t session, std::uint32_t count) {
   if (session != id_ || count - acknowledged_ > unacknowledged_.size()) return;
   for (; acknowledged_ != count; ++acknowledged_) {
     const Unacknowledged& kept = unacknowledged_.front();
-    if (lost_data_ && !kept.is_bare && kept.data_bytes >= lost_data_->bytes) lost_data_.reset();
+    if (!kept.is_bare) on_crossed(kept.data_bytes);
     data_bytes_ -= kept.data_bytes;
     unacknowledged_.pop_front();
     if (resent_ > 0) --resent_;

@@ -17,6 +17,7 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/fifo.hpp"
 #include "fabric/packet.hpp"
@@ -31,14 +32,12 @@ class LinkSession {
     bool is_bare = false;        // It has been sent again without that.
   };
 
-  // A data packet that has had to be sent again without its bytes, while none as long has been seen
-  // to cross whole. It may only have lost its acknowledgement, but then it does not come again.
+  // A run of losses: data has had to be sent again without its bytes, and nothing as long has been
+  // seen to cross since.
   struct LostData {
-    NodeId source{};
-    Label label;
-    std::size_t bytes = 0;
-    std::uint64_t times = 0;  // That its writer has sent it, and it has fared so.
-    bool is_watched = false;  // By membership::LostDataTest, which so tells it from the last.
+    std::size_t bytes = 0;    // Of the longest packet.
+    std::uint64_t times = 0;  // That data or a trial has been lost.
+    bool is_watched = false;  // By membership::FullSizeTest, which so tells it from the last.
   };
 
   // Forgets all that the last session had sent and received.
@@ -54,8 +53,12 @@ class LinkSession {
 
   // Notes that all unacknowledged packets are being sent again.
   void go_back();
-  // One packet is followed at a time. Once it is forgotten, the next loss picks another.
   std::optional<LostData>& lost_data() { return lost_data_; }
+  void on_crossed(std::size_t bytes) {
+    if (lost_data_ && bytes >= lost_data_->bytes) lost_data_.reset();
+  }
+  // The longest payload that has come since this was last asked.
+  std::size_t take_longest_received() { return std::exchange(longest_received_, 0); }
   void on_outage() { copies_to_keep_ = kCopiesAfterOutage; }
   // A copy is sent only once, since a link may be losing just the long packets.
   void drop_copies();
@@ -81,6 +84,7 @@ class LinkSession {
   std::uint32_t id_;
   std::uint32_t received_ = 0;
   bool has_gap_ = false;
+  std::size_t longest_received_ = 0;
   std::uint32_t acknowledged_ = 0;
   base::Fifo<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
   std::size_t data_bytes_ = 0;

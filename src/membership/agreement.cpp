@@ -119,7 +119,7 @@ void Agreement::take_link_news() {
   if (ended_ || !neighbours_.take_changed()) return;
   while (const auto news = neighbours_.next_news()) {
     if (news->changed) on_link_news(*news);
-    if (news->flaps) keep_map_true();
+    if (news->is_bad) keep_map_true();
     if (!news->slowed) continue;
     if (const LinkHealth health = neighbours_.health(news->link); health > LinkHealth::silent) {
       event_sink_.observe({EventKind::link_distrusted, epoch(),

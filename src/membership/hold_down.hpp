@@ -9,8 +9,7 @@
 //            whenever it can, and only a timeout drops it. Each fall doubles that timeout for as
 //            long as the neighbour is heard by some link, so outages of one length only delay.
 //   barred   It was needed, and kept falling without ever working for long. It stays down until
-//            the next map, and counts as silent. So does one that loses all long data, but that bar
-//            outlasts maps, unless the neighbour has long been waiting to join.
+//            the next map, and counts as silent.
 //   shunned  The neighbour itself keeps stalling or dying. The link stays down until the neighbour
 //            has run for Timeouts::kMemory, and counts as silent.
 //
@@ -61,9 +60,6 @@ class HoldDown {
     if (futile_falls_ < kTooManyFalls) return;
     fall.may_leave_out ? void(state_ = State::barred) : hold();
   }
-
-  void bar() { state_ = State::barred; }
-  void lift_bar() { state_ = State::free; }
 
   // An outage of a link that is still down counts like another fall.
   void on_flapping_while_down() {
@@ -124,7 +120,13 @@ class HoldDown {
 
   void on_neighbour_ended() { owes_map_ = false; }
 
-  // For a new incarnation of the neighbour.
+  // A map holds the neighbour's new incarnation, which needs all its links as any member does.
+  void on_admitted() {
+    if (state_ != State::needed) state_ = State::free;
+    falls_ = 0;
+  }
+
+  // The falls were the end of the neighbour's process.
   void forgive() {
     if (state_ == State::held) state_ = State::free;
     falls_ = 0;
@@ -136,7 +138,6 @@ class HoldDown {
     return is_held() || (counts_as_silent() && (in_recovery_ || holds_neighbour_ || !owes_map_));
   }
   bool is_held() const { return state_ == State::held; }
-  bool is_barred() const { return state_ == State::barred; }
   bool is_needed() const { return state_ == State::needed; }
   bool is_needed_by_either_end() const { return in_recovery_ && (is_needed() || neighbour_needs_); }
   bool counts_as_silent() const { return state_ == State::barred || state_ == State::shunned; }

@@ -10,6 +10,7 @@ namespace {
 constexpr int kMostGreetingsInATick = 4;
 constexpr std::uint32_t kHellosInAnOutage = 2;
 constexpr std::size_t kFewHellos = 2 << 10;  // In bytes.
+constexpr std::size_t kAnyProbe = 256;       // Likewise.
 
 // A process counts its session names up from a random one.
 bool of_one_process(std::uint64_t earlier_name, std::uint64_t later_name) {
@@ -26,7 +27,8 @@ LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Tim
       own_stalls_(stalls),
       prober_(map, self, direction, router),
       silence_(prober_, timeouts),
-      rate_(prober_, timeouts, port, back_off_),
+      full_size_(prober_, timeouts),
+      rate_(prober_, timeouts, port, penalty_),
       session_(nonce >> 1U | 1U) {
   begin_link_session();
 }
@@ -44,7 +46,7 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
       silence_.on_connected(now);
       return greet(now);
     case fabric::LinkChange::disconnected:
-      was_disconnected_ = true;
+      ++disconnections_;
       return note_loss(now);
     case fabric::LinkChange::gap:
       return note_loss(now);
@@ -68,7 +70,12 @@ void LinkWatch::greet(Time now) {
     greeting_since_ = now;
     greetings_ = 0;
   }
-  if (++greetings_ <= (rate_.share() < Share::full ? 1 : kMostGreetingsInATick)) say_hello(now, {});
+  if (++greetings_ > (rate_.share() < Share::full ? 1 : kMostGreetingsInATick)) return;
+  say_hello(now, {});
+  // The last connection may have taken its acknowledgement with it.
+  if (const std::size_t bytes = prober_.session().take_longest_received(); bytes > kAnyProbe)
+    confirm_crossing(bytes);
+  full_size_.on_connected(now);
 }
 
 void LinkWatch::new_session(Time now, Fault fault) {
@@ -114,7 +121,6 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
   // A link that was cut meanwhile has not been steady, which says nothing against the neighbour.
   const bool has_run_for_long =
       hello.relapses == 0 && (!replaced_at_ || now - *replaced_at_ >= Timeouts::kMemory);
-  if (hello.relapses == OwnStalls::kAsksForPardon && stays_barred(now)) hold_.lift_bar();
   if (has_run_for_long || hello.relapses == OwnStalls::kAsksForPardon) {
     news_.changed |= hold_.pardon();
   } else if ((keeps_dying || keeps_stalling) && timeouts_.evicts_silent_nodes) {
@@ -126,17 +132,17 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
 // A sleeping neighbour loses no hellos, so a gap in their numbers is an outage of the link. But one
 // that damages packets breaks its connections, and can lose the greetings of several in no time.
 void LinkWatch::watch_steadiness(const Hello& hello, Time now) {
-  const bool was_disconnected = std::exchange(was_disconnected_, false);
-  const bool lost_greetings = was_disconnected && now - last_hello_ < timeouts_.link;
+  const int disconnections = std::exchange(disconnections_, 0);
+  const bool lost_greetings = disconnections > 0 && now - last_hello_ < timeouts_.link;
   const bool ends_outage = of_one_process(their_last_name_, hello.session) && !lost_greetings &&
                            hello.number - hellos_heard_ > kHellosInAnOutage;
   ++steady_hellos_;
   if (ends_outage || hello.session != their_session_) unsettle(now);
   if (ends_outage) note_outage();
-  if (ends_outage && !was_disconnected) note_cut();
+  if (ends_outage && disconnections <= 1) note_cut();
   if (!is_steady(now)) return;
   has_had_outage_ = has_been_cut_ = flaps_ = false;
-  if (!stays_barred(now)) news_.changed |= hold_.on_steady();
+  news_.changed |= hold_.on_steady();
 }
 
 void LinkWatch::unsettle(Time now) {
@@ -155,12 +161,12 @@ void LinkWatch::note_outage() {
 }
 
 // A link's losses call for the map that leaves it out, unless they have already got it a lower
-// share. Only an outage that one connection has outlasted calls for it then: damaged packets break
-// the connection, and can pass for outages.
+// share. Only an outage that broke one connection at most calls for it then: damaged packets break
+// one after another, and can pass for an outage.
 void LinkWatch::note_cut() {
   if (!std::exchange(has_been_cut_, true) || !up()) return;
-  news_.flaps |= rate_.health() == LinkHealth::lossy && prober_.is_in_map() &&
-                 prober_.share_in_map() < Share::full;
+  news_.is_bad |= rate_.health() == LinkHealth::lossy && prober_.is_in_map() &&
+                  prober_.share_in_map() < Share::full;
 }
 
 // A neighbour that keeps pausing says few hellos, and so takes longer to show an outage.
@@ -206,10 +212,6 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   if (has_ended_) return;
   watch_neighbour(hello, now);
   watch_steadiness(hello, now);
-  if (up() && hello.stance == Hello::Stance::loses_data && hello.echo == session_) {
-    loses_data_ = true;
-    new_session(now);
-  }
   if (up() && hold_.keeps_down()) new_session(now);
   // A hello that has waited in a queue says what the neighbour heard long ago, and acknowledgements
   // wait there too. If the neighbour really hears nothing, it ends the session itself.
@@ -220,12 +222,17 @@ void LinkWatch::on_hello(const Hello& hello, Time now) {
   they_distrust_ = hello.is_on_probation != 0 && up();
   port_.hear(hello.peaks);
   const bool is_retired = hello.stance == Hello::Stance::retired;
+  their_echo_ = hello.echo;
+  they_lose_data_ = hello.stance == Hello::Stance::loses_data;
+  owes_word_of_map_ =
+      (hello.is_member && !prober_.has_live_neighbour()) || (is_member_ && hello.map_lacks_you);
   if (hello.session != their_session_) {
     go_down(now);
     keep_pair_of_names_fresh(hello.session);
     their_session_ = their_last_name_ = hello.session;
     begin_link_session();
     say_hello(now, {});
+    if (!is_retired && !retired_) full_size_.on_new_session(now);
   } else if (hello.number != hellos_heard_ + 1 && health() != LinkHealth::good) {
     note_loss(now);  // A link that plans avoid carries nothing else that could be missed.
   }
@@ -266,7 +273,11 @@ Hello::Hears LinkWatch::hears(Time now) const {
 
 std::uint64_t LinkWatch::echo() const {
   if (has_ended_) return their_last_name_;
-  return hold_.keeps_down() ? 0 : their_session_;
+  return stays_down() ? 0 : their_session_;
+}
+
+bool LinkWatch::stays_down() const {
+  return hold_.keeps_down() || !(up() || full_size_.is_proven() || owes_word_of_map_);
 }
 
 Hello::Stance LinkWatch::stance() const {
@@ -284,8 +295,7 @@ void LinkWatch::send_keepalive() {
 
 // The hello that echoed this end's name may have been lost. A message of the session is as good.
 std::optional<Bytes> LinkWatch::on_message(const fabric::Packet& piece, Time now) {
-  if (piece.session != prober_.session().id() || retired_ || hold_.keeps_down())
-    return std::nullopt;
+  if (piece.session != prober_.session().id() || retired_ || stays_down()) return std::nullopt;
   come_up(now);
   if (piece.payload.size == 0) return std::nullopt;
   pieces_.insert(pieces_.end(), piece.payload.bytes().begin(), piece.payload.bytes().end());
@@ -304,16 +314,29 @@ void LinkWatch::on_probe(const Probe& probe, Time now) {
     if (up()) last_heard_ = now;
   } else if (std::holds_alternative<StillInReach>(probe)) {
     in_reach_until_ = now + timeouts_.suspicion;
+  } else if (const auto* crossed = std::get_if<FullSizeCrossed>(&probe)) {
+    const bool stayed_down = stays_down();
+    full_size_.on_crossed(crossed->bytes);
+    if (!stayed_down || stays_down() || retired_ || state_ == LinkState::gone) return;
+    if (their_session_ != 0 && their_echo_ == session_) come_up(now);
+    say_hello(now, {});
   } else {
     silence_.on_reachable(now);
   }
 }
 
+void LinkWatch::confirm_crossing(std::size_t bytes) {
+  send_probe(prober_.router(), FullSizeCrossed{static_cast<std::uint32_t>(bytes)},
+             Route(prober_.link()));
+}
+
 void LinkWatch::on_pong(const Pong& pong, Time now) {
   prober_.on_pong(pong);
   if (up()) rate_.on_pong(pong, now);
-  if (pong.ping.way == Ping::Way::over) port_.on_answer(prober_.link(), pong, now);
-  if (pong.ping.way == Ping::Way::over) return;
+  if (pong.ping.way == Ping::Way::over) {
+    port_.on_answer(prober_.link(), pong, now);
+    return full_size_.on_pong(pong, now);
+  }
   if (silence_.on_pong_around(pong, now) || is_clogged()) give_up(now);
 }
 
@@ -359,15 +382,29 @@ void LinkWatch::on_heartbeat(bool is_last_link, Time now) {
   if (their_session_ != 0 && useless_for >= timeout(is_last_link, now)) return new_session(now);
   if (useless_for >= timeouts_.late_hello() && has_patience())
     prober_.send_by_other_links(StillInReach{});
-  if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_) state_ = LinkState::up;
+  watch_long_packets(now);
+  if (state_ == LinkState::on_probation && now >= trusted_at_ && !flaps_ && full_size_.is_proven())
+    state_ = LinkState::up;
   if (up()) rate_.on_heartbeat(now);
-  if (up() && timeouts_.evicts_silent_nodes)
-    loses_data_ |= lost_data_.on_heartbeat(prober_.session(), timeouts_, now);
   // Hellos alone would fill a port that crawls, and the neighbour has those before still to hear.
   const bool is_backed_up = prober_.router().is_backed_up(prober_.link());
   if (is_backed_up && now - said_hello_at_ < timeouts_.suspicion / 3) return;
   say_hello(now, misses_hellos(now) ? Duration() : timeouts_.heartbeat);
   if (misses_hellos(now)) send_keepalive();
+  if (!has_late_hellos(now) && their_session_ != 0 && !retired_ && state_ != LinkState::gone)
+    full_size_.on_heartbeat(now);
+}
+
+// To fall at once would cut off a node whose links all fail together, if only for a moment.
+void LinkWatch::watch_long_packets(Time now) {
+  if (full_size_.count_losses() && up()) {
+    penalty_.relapse(Timeouts::kFirstBackOff, now);
+    trusted_at_ = now + penalty_.wait();
+    state_ = LinkState::on_probation;
+    news_.is_bad = true;
+  }
+  loses_data_ = full_size_.has_failed() || (loses_data_ && !full_size_.is_proven());
+  if (up() && full_size_.has_failed()) new_session(now);
 }
 
 void LinkWatch::on_recovery(Time now) {
@@ -389,9 +426,7 @@ void LinkWatch::on_new_map(Time now) {
     calm_until_ = now + std::min(now - recovery_began_, 2 * Timeouts::kMemory);
   prober_.on_new_map();
   their_share_ = {};
-  const bool keeps_bar = stays_barred(now);
   hold_.on_new_map(prober_.has_live_neighbour());
-  if (keeps_bar) hold_.bar();
 }
 
 bool LinkWatch::needs_ticks() const {
@@ -407,7 +442,7 @@ void LinkWatch::on_tick(Time now) {
 
 void LinkWatch::note_loss(Time now) {
   if (!up()) return;
-  trusted_at_ = now + back_off_.wait();
+  trusted_at_ = now + penalty_.wait();
   rate_.on_loss(silence_.stalled_lately(now) ? Loss::replacement : Loss::packets, now);
 }
 
@@ -415,19 +450,18 @@ void LinkWatch::set_retired(bool retired, Time now) {
   retired_ = retired;
   is_member_ = false;
   new_session(now);
-  back_off_ = {};
+  penalty_ = {};
   hold_ = {};
 }
 
 void LinkWatch::forgive(Time now) {
   // Its first hello over this link may come much later, and would pass for a fresh death.
   if (has_late_hellos(now)) replaced_at_.reset();
-  hold_.forgive();
-  barred_until_ = {};
+  hold_.on_admitted();
   has_had_outage_ = has_been_cut_ = flaps_ = false;
-  back_off_ = {};
+  penalty_ = {};
   if (state_ == LinkState::gone) state_ = LinkState::down;
-  if (state_ == LinkState::on_probation) state_ = LinkState::up;
+  if (state_ == LinkState::on_probation && full_size_.is_proven()) state_ = LinkState::up;
 }
 
 void LinkWatch::say_farewell(Time now) {
@@ -437,13 +471,14 @@ void LinkWatch::say_farewell(Time now) {
 }
 
 void LinkWatch::come_up(Time now) {
-  if (up() || hold_.keeps_down()) return;
-  state_ = back_off_.wait() > Duration() ? LinkState::on_probation : LinkState::up;
+  if (up() || stays_down()) return;
+  state_ = penalty_.wait() > Duration() || !full_size_.is_proven() ? LinkState::on_probation
+                                                                   : LinkState::up;
   // A link whose first fault was a long one has been mended, and is not flapping.
   const bool was_mended =
-      back_off_.wait() == Timeouts::kFirstBackOff && now - back_off_.since() >= Timeouts::kMemory;
+      penalty_.wait() == Timeouts::kFirstBackOff && now - penalty_.since() >= Timeouts::kMemory;
   came_up_at_ = now;
-  trusted_at_ = was_mended ? now : now + back_off_.wait();
+  trusted_at_ = was_mended ? now : now + penalty_.wait();
   news_.changed = true;
 }
 
@@ -452,21 +487,18 @@ void LinkWatch::go_down(Time now, Fault fault) {
   state_ = LinkState::down;
   news_.changed = news_.fell = true;
   rate_.cancel_tests();
-  back_off_.relapse(Timeouts::kFirstBackOff, now);
+  penalty_.relapse(Timeouts::kFirstBackOff, now);
   hold_.on_fall(
       {.is_links_fault = fault == Fault::of_link || flaps_,
        .is_only_way = is_only_way(),
        .worked_for_long = now - came_up_at_ >= timeouts_.suspicion * (hold_.patience() + 1),
        .may_leave_out = timeouts_.evicts_silent_nodes});
-  if (!std::exchange(loses_data_, false)) return;
-  hold_.bar();
-  barred_until_ = now + timeouts_.bar_for_lost_data();
 }
 
 // The fall and the losses were the neighbour's end, and no fault of the link.
 void LinkWatch::set_gone(Time now) {
   go_down(now);
-  back_off_ = {};
+  penalty_ = {};
   rate_.forget_losses();
   if (!hold_.in_recovery()) hold_.forgive();
   // A neighbour that keeps dying behind a held link must not begin a wave each time.
@@ -474,20 +506,21 @@ void LinkWatch::set_gone(Time now) {
 }
 
 LinkState LinkWatch::state(Time now) const {
-  const bool is_silent = hold_.counts_as_silent() || silent_for(now) >= timeouts_.suspicion;
+  const bool is_silent = hold_.counts_as_silent() || loses_data_ || they_lose_data_ ||
+                         silent_for(now) >= timeouts_.suspicion;
   if (state_ != LinkState::down) return state_;
   if (is_silent) return LinkState::silent;
   return hold_.is_held() ? LinkState::held : state_;
 }
 
 LinkHealth LinkWatch::health() const {
-  const bool fell_silent = up() ? state_ == LinkState::on_probation : back_off_.wait() > Duration();
+  const bool fell_silent = up() ? state_ == LinkState::on_probation : penalty_.wait() > Duration();
   return std::max(rate_.health(), fell_silent ? LinkHealth::silent : LinkHealth::good);
 }
 
 std::optional<LinkWatch::News> LinkWatch::take_news() {
   news_.slowed = rate_.take_slowed();
-  if (!news_.changed && !news_.slowed && !news_.flaps) return std::nullopt;
+  if (!news_.changed && !news_.slowed && !news_.is_bad) return std::nullopt;
   news_.link = prober_.link();
   news_.up = up();
   return std::exchange(news_, {});
@@ -504,6 +537,7 @@ void LinkWatch::say_hello(Time now, Duration patience) {
                     .is_on_probation = state_ != LinkState::up,
                     .relapses = own_stalls_.relapses(now),
                     .hears = hears(now),
+                    .map_lacks_you = !prober_.has_live_neighbour(),
                     .is_member = is_member_};
   prober_.router().send_control({.kind = fabric::Kind::hello,
                                  .label = std::bit_cast<fabric::Label>(hello),

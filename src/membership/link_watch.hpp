@@ -20,11 +20,12 @@
 // for good, both ends see the link go down.
 //
 // A link on probation carries agreement, but maps leave it out unless it is the only way. One
-// that keeps falling is not echoed for a while (see HoldDown).
+// that keeps falling is not echoed for a while (see HoldDown). Nor is any until a full-size packet
+// has crossed it (see FullSizeTest), unless one end must hear that a map has left it out.
 #pragma once
 
+#include "membership/full_size_test.hpp"
 #include "membership/hold_down.hpp"
-#include "membership/lost_data_test.hpp"
 #include "membership/messages.hpp"
 #include "membership/own_stalls.hpp"
 #include "membership/rate_watch.hpp"
@@ -37,8 +38,8 @@ struct Hello {
   // What the sender has lately had over this link.
   enum class Hears : std::uint8_t { all_in_order, nothing, a_gap, part_of_a_packet };
   // A farewell says that every member has left. It needs no session, so it reaches a neighbour
-  // whose link is down, and waits for one that is paused. A link that loses data (see LostDataTest)
-  // must be barred at both ends, since the one that is then without a majority lifts its bar.
+  // whose link is down, and waits for one that is paused.
+  // A link that has fallen for losing data counts as silent at both ends.
   enum class Stance : std::uint8_t { usual, needs_link, retired, farewell, loses_data };
 
   std::uint64_t session = 0;
@@ -49,7 +50,8 @@ struct Hello {
   Stance stance{};
   std::uint8_t is_on_probation : 1 = 0;
   std::uint8_t relapses : 7 = 0;  // See OwnStalls.
-  Hears hears : 7 = {};
+  Hears hears : 6 = {};
+  bool map_lacks_you : 1 = false;
   bool is_member : 1 = false;  // For the driver. See bootstrap/link_claims.hpp.
 };
 
@@ -65,7 +67,7 @@ class LinkWatch {
     bool fell = false;     // It may be up again already.
     bool up = false;
     bool slowed = false;  // Its share was lowered.
-    bool flaps = false;   // It keeps being cut, and the map only gives it a lower share.
+    bool is_bad = false;  // It is still up, but the map had better do without it.
   };
 
   // `map` is the node's latest, whichever that is at the time.
@@ -78,6 +80,7 @@ class LinkWatch {
   void on_hello(const Hello& hello, Time now);
   // A probe from this neighbour, by whichever way it came.
   void on_probe(const Probe& probe, Time now);
+  void confirm_crossing(std::size_t bytes);  // Of a trial, or of data.
   // Returns the message of the current session that this packet completes. A keepalive is none.
   std::optional<Bytes> on_message(const fabric::Packet& piece, Time now);
   // `is_last_link`: no other link of this node is up.
@@ -140,7 +143,8 @@ class LinkWatch {
   bool is_steady(Time now) const;
   bool is_waited_for(Time now) const;
   bool is_only_way();
-  bool stays_barred(Time now) const { return hold_.is_barred() && now < barred_until_; }
+  bool stays_down() const;
+  void watch_long_packets(Time now);
   bool has_patience();
   Duration timeout(bool is_last_link, Time now);
   bool misses_hellos(Time now) const;
@@ -163,10 +167,10 @@ class LinkWatch {
   PortWatch& port_;
   const OwnStalls& own_stalls_;
   Prober prober_;
-  BackOff back_off_;
+  Penalty penalty_;
   HoldDown hold_;
   SilenceTest silence_;
-  LostDataTest lost_data_;
+  FullSizeTest full_size_;
   RateWatch rate_;
 
   LinkState state_ = LinkState::down;  // Never `held` or `silent`: see state().
@@ -180,6 +184,7 @@ class LinkWatch {
 
   std::uint64_t session_;
   std::uint64_t their_session_ = 0;
+  std::uint64_t their_echo_ = 0;
   std::uint64_t their_last_name_ = 0;          // It outlasts the session.
   std::vector<std::uint64_t> replaced_names_;  // Of other processes that this end's name has met.
   Share their_share_ =
@@ -190,12 +195,10 @@ class LinkWatch {
   std::uint64_t bytes_heard_ = 0;
   Time last_heard_;
   Time last_hello_;
-  bool was_disconnected_ = false;  // Since then.
-  Time in_reach_until_;            // By the neighbour's word over other links.
+  int disconnections_ = 0;  // Since then.
+  Time in_reach_until_;     // By the neighbour's word over other links.
   Time said_hello_at_;
-  Time last_excused_;        // When a missing acknowledgement was last known to be only in a queue.
-  bool loses_data_ = false;  // By either end's finding, until the link goes down.
-  Time barred_until_;        // For that.
+  Time last_excused_;  // When a missing acknowledgement was last known to be only in a queue.
   Time came_up_at_;
   Time recovery_began_;
   Time calm_until_;
@@ -203,10 +206,13 @@ class LinkWatch {
   std::int64_t steady_hellos_ = 0;
   bool has_had_outage_ = false;      // Since it was last steady.
   bool flaps_ = false;               // It has had more than one.
-  bool has_been_cut_ = false;        // One of them broke no connection.
+  bool has_been_cut_ = false;        // One of them broke one connection at most.
   std::optional<Time> replaced_at_;  // When the neighbour's process last gave way to another.
   std::uint8_t their_relapses_ = 0;
   bool they_distrust_ = false;
+  bool loses_data_ = false;  // It fell for that, and is not yet proven again.
+  bool they_lose_data_ = false;
+  bool owes_word_of_map_ = false;  // Either end does, since the other takes itself for a member.
   Time jammed_at_ = kNever;
   Time greeting_since_;
   int greetings_ = 0;  // Hellos that new connections have called for since then.

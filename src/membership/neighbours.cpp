@@ -139,6 +139,12 @@ void Neighbours::on_hello(Direction link, const fabric::Label& hello) {
 
 void Neighbours::on_probe(const fabric::Packet& probe) {
   changed_ = true;
+  if (probe.label.tag == kIsATrial) {
+    const std::optional<Direction> link = shape_.direction(self_, probe.source);
+    if (link && watches_[index(*link)])
+      watches_[index(*link)]->confirm_crossing(probe.payload.size);
+    return;
+  }
   const std::optional<Probe> decoded = base::decode<Probe>(probe.payload.bytes());
   if (const auto* backlog = decoded ? std::get_if<BacklogBetweenMachines>(&*decoded) : nullptr) {
     return machine_.on_backlog(*backlog, awake_);

@@ -85,12 +85,19 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
     if (link.state == LinkState::gone) gone[other] = true;
     if (link.state == LinkState::silent && last.live(link.node)) ++silent_links[other];
   }
+  // A node that is coming back may be the way to one whose links in the map are all silent.
+  const bool has_untried_way = std::ranges::any_of(findings.links, [&](const LinkReport& link) {
+    const NodeId other = *shape.neighbour(link.node, link.direction);
+    return (link.state == LinkState::held || link.state == LinkState::down) && !last.live(other) &&
+           !answered.live(other);
+  });
   const auto given_up = [&](NodeId node) {
     const auto neighbours = std::ranges::count_if(kDirections, [&](Direction direction) {
       const auto neighbour = shape.neighbour(node, direction);
       return neighbour && (last.live(*neighbour) || lately_left_out.contains(*neighbour));
     });
-    return gone[index(node)] || (evicts_silent_nodes && silent_links[index(node)] == neighbours);
+    return gone[index(node)] ||
+           (evicts_silent_nodes && !has_untried_way && silent_links[index(node)] == neighbours);
   };
 
   Assessment assessment{.unreached = answered.dead_nodes()};

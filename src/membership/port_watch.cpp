@@ -30,7 +30,7 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   const double lasting_rate = sample_intake(time);
   if (router_.emulated()) return read_transmitter(now);
   if (lasting_rate > share_to_show(share_) * full_rate() &&
-      now >= back_off_.since() + back_off_.wait()) {
+      now >= penalty_.since() + penalty_.wait()) {
     share_ = Share::full;
   }
   pace_port();
@@ -68,7 +68,7 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   if (full_rate() < kAlike * asked) test_.forget_failure();
   const double share = result->rate / full_rate();
   if (!result->is_slow || share >= IntakeTest::kSlow * fraction(share_)) return false;
-  back_off_.relapse(Timeouts::kMemory, now);
+  penalty_.relapse(Timeouts::kMemory, now);
   share_ = step_below(share);
   return true;
 }
@@ -79,11 +79,11 @@ bool PortWatch::read_transmitter(Time now) {
   if (busy < std::chrono::microseconds(100)) return false;
   const double share = rate_of(work.bytes - std::exchange(sent_, work).bytes, busy) /
                        router_.speed().bytes_per_second;
-  if (share > share_to_show(share_) && now >= back_off_.since() + back_off_.wait())
+  if (share > share_to_show(share_) && now >= penalty_.since() + penalty_.wait())
     share_ = Share::full;
   shortfall_.add(share, busy, share_);
   if (!shortfall_.is_worth_a_map()) return false;
-  back_off_.relapse(Timeouts::kMemory, now);
+  penalty_.relapse(Timeouts::kMemory, now);
   share_ = step_below(std::exchange(shortfall_, {}).share());
   return true;
 }

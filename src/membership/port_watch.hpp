@@ -14,8 +14,8 @@
 #pragma once
 
 #include "fabric/router.hpp"
-#include "membership/back_off.hpp"
 #include "membership/evidence.hpp"
+#include "membership/penalty.hpp"
 #include "membership/port_load.hpp"
 
 namespace gridcast::membership {
@@ -78,7 +78,7 @@ class PortWatch {
   Share share_ = Share::full;
   Time had_room_at_;
   Time share_used_at_;
-  BackOff back_off_;
+  Penalty penalty_;
 };
 
 }  // namespace gridcast::membership

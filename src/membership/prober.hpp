@@ -75,8 +75,14 @@ struct StillInReach {
   auto fields() { return std::tie(); }
 };
 
+// So long a packet has crossed the link to the sender. See full_size_test.hpp.
+struct FullSizeCrossed {
+  std::uint32_t bytes = 0;
+  auto fields() { return std::tie(bytes); }
+};
+
 using Probe = std::variant<Ping, Pong, SessionEnded, ConnectionStalled, BacklogBetweenMachines,
-                           NodeIsStillSending, StillInReach>;
+                           NodeIsStillSending, StillInReach, FullSizeCrossed>;
 
 // The receiver may put a probe off for as long as `patience`, to save a wake-up.
 void send_probe(fabric::Router& router, const Probe& probe, const Route& route,

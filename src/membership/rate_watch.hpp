@@ -17,19 +17,19 @@
 // growing back-off. So noise, and a rate that flutters, make few maps.
 #pragma once
 
-#include "membership/back_off.hpp"
 #include "membership/backlog_test.hpp"
 #include "membership/loss_gauge.hpp"
+#include "membership/penalty.hpp"
 #include "membership/retest.hpp"
 
 namespace gridcast::membership {
 
 class RateWatch {
  public:
-  RateWatch(Prober& prober, const Timeouts& timeouts, PortWatch& port, BackOff& back_off)
+  RateWatch(Prober& prober, const Timeouts& timeouts, PortWatch& port, Penalty& penalty)
       : prober_(prober),
         timeouts_(timeouts),
-        back_off_(back_off),
+        penalty_(penalty),
         backlog_(prober, port),
         losses_(prober, timeouts) {}
 
@@ -58,7 +58,7 @@ class RateWatch {
 
   Prober& prober_;
   const Timeouts& timeouts_;
-  BackOff& back_off_;
+  Penalty& penalty_;
 
   Share share_ = Share::full;
   std::optional<Evidence> fault_;  // What reduced it.

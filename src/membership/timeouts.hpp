@@ -72,11 +72,8 @@ struct Timeouts {
   // A stall's effects last so long: a reset is taken to be the replacement of its connection, and
   // word of a backlog may itself have been held up.
   Duration after_stall() const { return 4 * link; }
-  // A link that loses one data packet at every try for so long is barred. The bar lasts until a
-  // node's other links can have been found out too, or they would take turns for ever. It also lets
-  // the job work for a while before that node is back.
-  Duration lost_data() const { return std::max(2 * kMemory, 4 * suspicion); }
-  Duration bar_for_lost_data() const { return 10 * lost_data(); }
+  // A link falls once it has lost every long packet for so long.
+  Duration lost_data() const { return std::max(2 * kMemory, 3 * suspicion); }
 
   // A ping around a link that takes longer has waited at a port.
   static constexpr Duration kPromptAnswer = std::chrono::milliseconds(40);
@@ -89,11 +86,11 @@ struct Timeouts {
   static constexpr Duration kTrain = std::chrono::milliseconds(100);
   // A link must carry more than its share for this long to get its full share back.
   static constexpr Duration kRetest = std::chrono::milliseconds(600);
-  // The back-off grows fourfold with each relapse, from the first to the longest, and starts afresh
-  // once the last relapse is forgotten.
+  // A Penalty grows fourfold with each relapse, from the first back-off to the longest, and halves
+  // with each half-life between two.
   static constexpr Duration kFirstBackOff = std::chrono::seconds(2);
   static constexpr Duration kLongestBackOff = std::chrono::seconds(64);
-  static constexpr Duration kRelapseForgotten = std::chrono::minutes(6);
+  static constexpr Duration kHalfLife = std::chrono::minutes(1);
 };
 
 }  // namespace gridcast::membership

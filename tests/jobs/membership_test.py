@@ -46,14 +46,6 @@ class FlappingLinks(JobTest):
 
 
 # journal/bugs/a-node-behind-one-that-is-coming-back-is-evicted.md
-evicted_behind_a_returning_node = known_issue(
-    "lost job or node",
-    trigger="A node's link is cut while its other ways lead over links that had just kept failing, "
-            "as when a node restarts twice in 10 s.",
-    effect="The healthy node is evicted.",
-    way_round="It can rejoin.")
-
-
 class FaultsInTurn(JobTest):
     def rounds(self, scene):
         for number in range(6):
@@ -109,7 +101,6 @@ class FaultsInTurn(JobTest):
     def test_a_node_stays_behind_one_that_is_coming_back(self):
         self.check_that_nobody_in_reach_is_left_out(1_007_721_590)
 
-    @evicted_behind_a_returning_node
     def test_a_cut_evicts_no_node_whose_other_links_have_fallen_in_two_restarts(self):
         job = self.spawn(self.program("cut_after_restarts"))
         if job.exit_code() != 0:
@@ -156,13 +147,6 @@ class SlowVerdicts(JobTest):
     def test_a_link_that_has_a_lower_share_is_left_out_once_it_flaps(self):
         self.check_that_the_lossy_link_is_left_out()
 
-    # journal/bugs/a-lossy-link-that-flaps-stays-in-the-map.md
-    @known_issue(
-        "delay",
-        trigger="A link is known to lose packets, and then its connection breaks in a cut of 300 "
-                "ms every second.",
-        effect="It stays in use, and slows the job.",
-        way_round="Mend or unplug it.")
     def test_so_it_is_if_each_cut_breaks_its_connection(self):
         self.check_that_the_lossy_link_is_left_out("reset")
 
@@ -178,12 +162,6 @@ class SlowVerdicts(JobTest):
     def test_a_neighbour_that_keeps_pausing_notices_silence_within_three_timeouts(self):
         self.assertLess(self.seconds_until_left_out("death_beside_pauses"), 9)
 
-    # journal/bugs/an-only-link-that-loses-long-packets.md
-    @known_issue(
-        "delay",
-        trigger="A link with no way round passes only the shortest packets.",
-        effect="The job waits 15 s or more before the node behind it is left out.",
-        way_round="None.")
     def test_an_only_link_that_passes_only_hellos_is_given_up_within_three_timeouts(self):
         self.assertLess(self.seconds_until_left_out("no_messages"), 9)
 
@@ -197,23 +175,26 @@ class SlowVerdicts(JobTest):
         self.assertLess(self.seconds_until_left_out("no_data_in_a_ring"), 50)
 
     @unsanitized
-    def test_the_job_gets_work_done_before_the_node_behind_such_a_link_is_back(self):
-        sums = self.play("no_data_and_rejoin").split(" sums\n")[:-1]
+    def test_the_node_behind_such_a_link_is_back_only_once_that_has_healed(self):
+        self.assertNotIn("sums", self.play("no_data_and_rejoin"))
+        sums = self.play("no_data_and_rejoin_healed").split(" sums\n")[:-1]
         self.assertEqual(len(sums), 1)
         self.assertGreater(int(sums[0]), 100)
+
+    def test_a_node_stays_out_of_the_first_map_while_no_long_packet_reaches_it(self):
+        self.assertGreaterEqual(int(self.simulate_start("line").split()[0]), 5)
+
+    def test_a_link_that_no_long_packet_crosses_is_not_in_the_first_map(self):
+        self.assertIn("1 left out", self.simulate_start("ring"))
+
+    def simulate_start(self, shape):
+        return self.assertEnds(self.spawn(self.program("small_mtu"), shape))
 
     @unsanitized
     def test_a_link_that_damages_all_data_for_a_few_seconds_only_delays(self):
         self.assertEqual(self.play("no_data_for_a_while"), "never\n")
 
     @unsanitized
-    # journal/bugs/an-only-link-that-loses-long-packets.md
-    @known_issue(
-        "lost job or node",
-        trigger="A link damages every long packet, passes short ones, and there is no majority "
-                "without it, as in a job of two nodes.",
-        effect="Calls that cross it wait for as long as that lasts, and never give `isolated`.",
-        way_round="Mend the link, or stop the job.")
     def test_two_halves_that_no_data_can_pass_between_are_isolated(self):
         self.assertIn("was isolated", self.play("no_data_in_a_pair"))
 
@@ -225,14 +206,6 @@ class SlowVerdicts(JobTest):
 
 
 # journal/bugs/links-that-damage-data-take-turns.md
-pausing_end_keeps_a_bad_link = known_issue(
-    "delay",
-    trigger="A link with no way round damages every long packet, and one of its ends keeps "
-            "pausing.",
-    effect="The job waits for 40 s to minutes.",
-    way_round="Mend or unplug it.")
-
-
 class DamagedData(JobTest):
     def play(self, *scene):
         job = self.spawn(self.program("damaged_data"), *scene)
@@ -246,21 +219,13 @@ class DamagedData(JobTest):
         self.assertLess(longest_wait, seconds, scene)
         self.assertEqual(lost, ["rank 8 lost its place"], scene)
 
-    # journal/bugs/links-that-damage-data-take-turns.md
-    @known_issue(
-        "delay",
-        trigger="Two links of one node damage every long packet, and are slow to reconnect.",
-        effect="They are tried in turn, and the job waits for a minute or more.",
-        way_round="Mend or unplug them.")
     def test_two_links_that_are_slow_to_reconnect_do_not_take_turns(self):
         for shape in ("ring", "mesh"):
             self.check_that_only_its_node_is_left_out([shape, 200], 40)
 
-    @pausing_end_keeps_a_bad_link
     def test_a_link_is_given_up_in_time_though_its_sender_keeps_pausing(self):
         self.check_that_only_its_node_is_left_out(["line", 20, "pausing"], 20)
 
-    @pausing_end_keeps_a_bad_link
     def test_so_is_one_that_is_slow_to_reconnect_as_well(self):
         for dialling in (300, 200):
             self.assertLess(self.play("line", dialling, "pausing")[1], 30)
@@ -271,12 +236,6 @@ class DamagedData(JobTest):
             self.assertEqual(lost, [], scene)
             self.assertLess(longest_wait, 20, scene)
 
-    # journal/bugs/links-that-damage-data-take-turns.md
-    @known_issue(
-        "delay",
-        trigger="A link damages 80% of its long packets, and takes about 100 ms to reconnect.",
-        effect="A call can wait 20 to 40 s or more, though there is a way round.",
-        way_round="Mend or unplug it.")
     def test_so_it_is_if_they_reconnect_sooner(self):
         self.assertLess(self.play("mesh", 100, "then_first")[1], 20)
 

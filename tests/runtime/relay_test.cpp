@@ -31,7 +31,10 @@ struct Frame {
   std::string bytes() const {
     return std::string(reinterpret_cast<const char*>(&prefix), sizeof(prefix)) + body;
   }
-  bool carries_a_chunk() const { return prefix.header.payload_size >= 1024; }
+  bool carries_a_chunk() const {
+    return prefix.header.kind >= static_cast<std::uint32_t>(fabric::Kind::data) &&
+           prefix.header.payload_size >= 1024;
+  }
 
   // Makes every check anew, as well as can be done without the job's key.
   void recompute_checks(transport::FrameCipher& cipher) {

@@ -141,7 +141,7 @@ TEST(Key, FileIsPrivateAndLongEnough) {
 
 TEST(Key, ThatIsNotRandomIsRefused) {
   const TemporaryFolder folder;
-  for (const std::string& text : {std::string(32, '\0'), std::string(64, '0') + '\n'}) {
+  for (const std::string& text : {std::string(32, '\0'), std::string(64, '0').append("\n")}) {
     EXPECT_THAT([&] { config::Key::read(folder.write("dull", text)); }, complains("is not random"));
   }
   config::Key::read(folder.write("hexadecimal", "3f9c1b7e20d4a6584c0e9b12f7a35d68\n"));

@@ -11,6 +11,7 @@
 //   no_data_in_a_pair   The line has only nodes 7 and 8, so neither is a majority.
 //   no_data_in_a_ring   The line is a ring, and both links of node 8 do so on the way in.
 //   no_data_and_rejoin  Node 8 rejoins at once. Says how many sums were made before it was back.
+//   no_data_and_rejoin_healed  Likewise, and the link heals after a minute.
 //   no_data_for_a_while Its link does so for 8 s.
 //   outage              Its link is cut for 3.5 s, and four members keep pausing harmlessly.
 //   minority            Nodes 5 to 8 are cut off for good, and new surveys keep beginning there.
@@ -25,7 +26,7 @@ int main(int /*count*/, char** arguments) {
   constexpr Time kFault = sim::kStart + 1s;
   const std::string scene = arguments[1];
   const bool is_ring = scene == "no_data_in_a_ring";
-  const bool rejoins = scene == "no_data_and_rejoin";
+  const bool rejoins = scene.starts_with("no_data_and_rejoin");
   const Duration lasts = is_ring || rejoins ? 80s : 40s;
   const Link last_link(node_id(7), node_id(8));
   std::optional<sim::Simulation> simulation;
@@ -39,7 +40,8 @@ int main(int /*count*/, char** arguments) {
     setup.first_map.set_live(node_id(node), false);
   setup.tamper = [&](const fabric::Packet& packet) {
     if (simulation->now() < kFault) return;
-    const bool is_over = scene == "no_data_for_a_while" && simulation->now() >= kFault + 8s;
+    const bool is_over = (scene == "no_data_for_a_while" && simulation->now() >= kFault + 8s) ||
+                         (scene.ends_with("healed") && simulation->now() >= kFault + 60s);
     const bool is_spared =
         packet.source == node_id(8) ? scene == "no_data_in" || is_ring : scene == "no_data_out";
     const double damaged = packet.payload.size > 1000 && !is_over && !is_spared ? 1 : 0;
