@@ -84,6 +84,7 @@ Every entry has a line here.
 - [Starting a job on many machines](decisions/placement.md)
 - [A process founds a run or names one](decisions/runs-never-mix.md)
 - [Jobs that can never go on](decisions/stranded-jobs.md)
+- [Names that move, IPv6 and signals](decisions/sites.md)
 - [Checking machines before a job](decisions/check.md)
 - [The benchmark: checking every byte without disturbing the clock](decisions/benchmark.md)
 - [Naming the culprit](decisions/blame.md)
@@ -352,7 +353,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With `TMP` set and no `TMPDIR`, `status` and `stop` found no job](bugs/tmp-hides-the-job.md)
 - [Write errors exited with 0](bugs/write-errors-exit-with-0.md)
 - [A launcher with another key was said never to have come](bugs/wrong-key-forgotten.md)
-- [One evicted rank that exited with 0 turned off all restarts](bugs/evicted-rank-turns-restarts-off.md) **open**
+- [One evicted rank that exited with 0 turned off all restarts](bugs/evicted-rank-turns-restarts-off.md)
 - [A line of over 16 MiB was broken in silence](bugs/long-line-is-broken.md)
 - [An edit of the settings file kept nodes from restarting](bugs/edited-settings-file-stops-restarts.md)
 - [The launcher ignored `state` and `key_file` in the settings file](bugs/launcher-ignores-paths-in-the-settings-file.md)
@@ -375,7 +376,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Machines that had missed a stop took in the next job](bugs/missed-stop-lets-the-next-job-in.md)
 - [A launcher that had just come back let the next job into a stopped one](bugs/returned-launcher-vouches-for-a-silent-machine.md)
 - [Before the first map, most of the machines let the next job into a stopped one](bugs/next-job-let-in-before-the-first-map.md)
-- [A finished job waited for `start-timeout`](bugs/finished-job-waits-for-a-join.md) **open**
+- [A finished job waited for `start-timeout`](bugs/finished-job-waits-for-a-join.md)
 - [A wrapper's exit with 0 hid a death inside the first `join()`](bugs/wrapper-hides-a-death-in-the-first-join.md)
 - [`gridcast status` blamed nobody in two jobs that were stuck](bugs/status-blames-nobody.md)
 - [A job whose survivors were split by deaths was not ended](bugs/split-survivors-wait.md)
@@ -384,7 +385,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Under `--restarts`, a rank that had saved its results and exited with 0 was run again](bugs/restart-reruns-a-rank-that-has-finished.md)
 - [A restarted rank that ended with 0 before it had joined turned all restarts off](bugs/unjoined-restart-turns-restarts-off.md)
 - [A restarted rank that never got in was blamed before ranks that had failed earlier](bugs/latecomer-is-blamed-first.md)
-- [On one machine, the launcher blames a rank that only followed a slow death](bugs/one-machine-blames-a-follower.md) **open**
+- [On one machine, the launcher blames a rank that only followed a slow death](bugs/one-machine-blames-a-follower.md)
 - [The ocean counted a copied checkpoint twice](bugs/ocean-counts-a-copied-checkpoint-twice.md)
 - [One failed `fork()` at a restart killed the whole job](bugs/failed-fork-at-a-restart-kills-the-job.md)
 - [The launcher overrode `listen` in a variable or the settings file](bugs/launcher-overrides-listen.md)
@@ -397,7 +398,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The launcher killed a program that had set a short `isolation-timeout` to save its state](bugs/launcher-ignores-the-programs-isolation-timeout.md)
 - [A program's own `job-name` or `key-file` blinded the launcher](bugs/programs-own-job-name-blinds-the-launcher.md)
 - [Overriding that name mixed two programs' sums](bugs/overridden-job-name-mixes-two-stages.md)
-- [A rank that was killed with its node is taken for the cause](bugs/wrapper-gets-a-killed-sibling-blamed.md) **open**
+- [A rank that was killed with its node is taken for the cause](bugs/wrapper-gets-a-killed-sibling-blamed.md)
 - [A machine with only dead nodes ended a failed job with another exit code](bugs/machine-with-only-dead-nodes-splits-the-exit-code.md)
 - [What a launcher said before it gave up outlived it, and a script's jobs mixed](bugs/launcher-that-gave-up-still-counts-as-come.md)
 - [`gridcast bench` took its own pause for a hang](bugs/bench-takes-its-own-pause-for-a-hang.md)

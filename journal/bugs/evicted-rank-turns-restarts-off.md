@@ -30,3 +30,6 @@ their last restart, some seconds before the survivors use one of theirs. `they_a
 
 With that undone, at `4f6633c`, an independent tester saw the job that it had ended begin afresh and exit with 0, in 3 of 3 runs. The launcher's code is exactly as before the attempt.
 The test that is now expected to fail still demands the same exit code, within 20 s, and failed because the job went on waiting.
+
+**Since mended.** What counts is who times out first. Restarts are now counted once, when the last voter has gone. A node that was in its last life by then ends before the survivors can be restarted,
+so the job is ended. One that uses its last restart later outlasts them, and the job begins afresh as before.

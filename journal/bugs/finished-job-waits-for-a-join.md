@@ -1,4 +1,4 @@
-# A finished job waited for `start-timeout` (open in part)
+# A finished job waited for `start-timeout`
 
 **How it showed.** Independent testers saw it if a machine came back too late, if a rank skipped a second `join()`, or if one rank of a restarted node died before joining. Each now has a test that brings it about.
 
@@ -22,3 +22,6 @@ another launcher's. A fix seems possible, with a new note that launchers pass on
 An independent tester found two more such waits, where a wrapper starts a program after one that was killed, or evicted. The earlier one's note is still there, so the rank passes for one that is in the job, or was evicted.
 A process's first `join()` now takes those notes. `jobs.AKilledRanksScript.does_not_keep_the_finished_job_waiting_by_trying_for_ever` covers the kill, and the eviction has no test.
 A loop such as `until ./model` is turned away for ever, so the launcher ends it once that has gone on for five looks after a rank has finished.
+
+**Since mended.** A rank leaves a note for as long as it is inside `join()`. A node whose running ranks all have one, and that lacks a rank for good, is counted as waiting to join without being asked.
+So the usual check ends the job, and still only once nothing else runs. The note names its process group, since a program may join another job under another number.

@@ -10,3 +10,5 @@ By reading, it would trade this for another mistake that one machine does not ma
 Every rank would also write a file during each recovery, a thousand of them in one folder.
 
 **Test.** `jobs.Blame.and_does_so_on_one_machine_too` is expected to fail. `goes_to_a_rank_that_is_slow_to_die_and_not_to_those_that_follow` is the same job on two machines, and passes.
+
+**Since mended.** Ranks keep the notes on one machine too, so there is one rule. A note is written in place, and so changes the folder only once in a process's life.

@@ -20,3 +20,6 @@ A replacement that starts within 3 s of the old process falling silent waits out
 
 **Tests.** In `jobs.TwoAnswersOfOneNode`: `a_second_process_that_stays_takes_no_link_from_the_one_in_the_map` and `a_hung_process_that_wakes_is_told_evicted_and_leaves_its_replacement_be`. Without the fix they
 failed after 1.4 and 14 s, each with a node left out.
+
+The second test once failed under load, after 300 s. It asked for the program's two lines side by side, in a file that the node's log writes to as well, and a warning waits only 20 ms for its turn.
+In 1 of 48 loaded runs the warning came between them, and the process got in and summed in all 48. The test now passes over that one line.

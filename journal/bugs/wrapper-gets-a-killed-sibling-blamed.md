@@ -15,3 +15,5 @@ That left 1 of 30, in which the launcher looked between the two ends. So on find
 **Still open.** If the failing rank, or its wrapper, takes longer than that to end, the killed rank is named first. The job fails all the same, and both are named.
 The tester suggests preferring any other failure on the killed rank's node, as is done between machines. But on one machine failures carry no map's number, so a rank that really was killed first would
 then lose the blame to one that failed hours later. That was not tried. `jobs.KilledUnderAWrapper.nor_is_it_if_the_cause_is_slow_to_end` is expected to fail.
+
+**Since mended.** Failures on one machine now carry their map's number too, so any other failure of the killed rank's node under the same map is preferred there as well.

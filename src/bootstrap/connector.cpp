@@ -15,6 +15,7 @@
 
 #include "bootstrap/acceptor.hpp"
 #include "bootstrap/cores.hpp"
+#include "bootstrap/mailbox.hpp"
 #include "bootstrap/peer_socket_setup.hpp"
 #include "bootstrap/standby_lifelines.hpp"
 #include "bootstrap/wake_call.hpp"
@@ -242,11 +243,26 @@ class Connector::Desk {
     };
     for (;;) {
       while (!wanted()) co_await sleep_until_cancelled(side->timer, kNever);
+      follow_neighbours();
       co_await try_calling(*side);
       if (!wanted()) continue;
       co_await sleep_until_cancelled(side->timer, os::clock_now() + side->retry_after);
       side->retry_after = std::min(side->retry_after * 3 / 2, kLastRetry);
     }
+  }
+
+  // The launcher rewrites its address file if a machine's name comes to mean another computer.
+  void follow_neighbours() try {
+    const std::filesystem::path file = Mailbox(settings_.mailbox).place_of(Mailbox::kAddresses);
+    if (file.empty() || file != settings_.addresses || !job_.listening_host.empty()) return;
+    const auto written = last_write_time(file);
+    if (written == addresses_written_) return;
+    const std::vector<config::NodeAddress> addresses = config::read_addresses(file);
+    for (const auto& [direction, side] : sides_)
+      side->address = addresses.at(index(neighbour(direction))).facing(opposite(direction));
+    addresses_written_ = written;
+  } catch (const std::exception& error) {  // The next call tries again.
+    config::Log::of_node(settings_).debug(fmt::format("no new addresses: {}", error.what()));
   }
 
   // A neighbour on standby has listened since before any node started.
@@ -315,6 +331,7 @@ class Connector::Desk {
   }
 
   Coroutine<> call_again(Side& side, ConnectionId stalled, bool replaces) {
+    follow_neighbours();
     try {
       Socket socket = co_await connect_to(side.address, kConnectTimeout);
       poller_.post(
@@ -617,6 +634,7 @@ class Connector::Desk {
   std::unique_ptr<os::SocketKeeper> keeper_;  // Of this node's own lifelines.
   std::set<Rank> attached_;
   std::atomic<bool> takes_ranks_ = true;
+  std::filesystem::file_time_type addresses_written_ = job_.addresses_written;
   std::uint64_t lines_made_ = 0;
   bool open_ = false;
   asio::io_context context_{1};

@@ -1,14 +1,14 @@
 // Finding the key and the neighbours through another launcher's channel, in two rounds. The first
 // tells which nodes share a machine, so that a job that stays on one listens on loopback alone.
 #include <fmt/format.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
 
 #include <algorithm>
+#include <asio/ip/address.hpp>
 #include <asio/ip/host_name.hpp>
 #include <bit>
 #include <sstream>
 
+#include "bootstrap/blocking_call.hpp"
 #include "bootstrap/job_config.hpp"
 #include "os/machine.hpp"
 
@@ -16,7 +16,7 @@ namespace gridcast::bootstrap {
 namespace {
 
 using Exchange = decltype(JoinOptions::exchange);
-using Address = std::uint32_t;
+using Address = std::string;  // Numeric.
 
 // Where one node listens. Cards are plain text, since a channel may be made for C strings.
 struct Card {
@@ -37,7 +37,8 @@ struct Card {
     std::istringstream in(text);
     in.imbue(std::locale::classic());
     in >> card.machine >> card.listening.host >> card.listening.port;
-    for (Address address = 0; in >> address;) card.addresses.push_back(address);
+    for (Address address; in >> address && address.front() != '@';)
+      card.addresses.push_back(address);
     return card;
   }
 };
@@ -57,34 +58,41 @@ std::vector<std::string> trade(const config::Settings& settings, const Exchange&
   return all;
 }
 
-bool accepts(Address address, std::uint16_t port) {
-  const os::Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const timeval timeout{.tv_sec = 2};
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
-  const sockaddr_in place{AF_INET, htons(port), {htonl(address)}};
-  return ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&place), sizeof(place)) == 0;
+bool is_ipv6(const Address& address) { return address.find(':') != Address::npos; }
+
+int shared_bits(const Address& one, const Address& other) {
+  const auto bytes_of = [](const Address& text) {
+    return asio::ip::make_address_v6(is_ipv6(text) ? text : "::ffff:" + text).to_bytes();
+  };
+  const auto first = bytes_of(one);
+  const auto second = bytes_of(other);
+  const auto [mine, theirs] = std::ranges::mismatch(first, second);
+  const auto bits = static_cast<int>(8 * (mine - first.begin()));
+  if (mine == first.end()) return bits;
+  return bits + std::countl_zero(static_cast<unsigned char>(*mine ^ *theirs));
 }
 
-// Tries a neighbour's addresses, those most like one of this machine's own first.
+// Tries a neighbour's addresses: those of IPv4 first, and those most like one of this machine's.
 config::HostPort find_way(const Card& own, Card other) {
-  if (other.listening.host != "0.0.0.0") return other.listening;
+  if (other.listening.host != "0.0.0.0" && other.listening.host != "::") return other.listening;
   // An address that both have, such as a container bridge's, leads back here.
-  std::erase_if(other.addresses,
-                [&](Address address) { return std::ranges::count(own.addresses, address) > 0; });
+  std::erase_if(other.addresses, [&](const Address& address) {
+    const bool has_family = std::ranges::count(own.addresses, is_ipv6(address), is_ipv6) > 0;
+    return std::ranges::count(own.addresses, address) > 0 ||
+           (is_ipv6(address) && (!has_family || !is_ipv6(other.listening.host)));
+  });
   if (other.machine == own.machine || other.addresses.empty()) {
     return {"127.0.0.1", other.listening.port};
   }
-  std::ranges::stable_sort(other.addresses, std::greater(), [&](Address address) {
-    int shared_bits = 0;
-    for (const Address mine : own.addresses) {
-      shared_bits = std::max(shared_bits, std::countl_zero(mine ^ address));
-    }
-    return shared_bits;
+  std::ranges::stable_sort(other.addresses, std::greater(), [&](const Address& address) {
+    int most = 0;
+    for (const Address& mine : own.addresses) most = std::max(most, shared_bits(mine, address));
+    return std::pair(!is_ipv6(address), most);
   });
-  const Address way =
-      *std::find_if(other.addresses.begin(), other.addresses.end() - 1,
-                    [&](Address one) { return accepts(one, other.listening.port); });
-  return {fmt::format("{}.{}.{}.{}", way >> 24, way >> 16 & 255, way >> 8 & 255, way & 255),
+  const auto accepts = [&](const Address& one) {
+    return dial({one, other.listening.port}, std::chrono::seconds(2)).error == 0;
+  };
+  return {*std::find_if(other.addresses.begin(), other.addresses.end() - 1, accepts),
           other.listening.port};
 }
 
@@ -122,7 +130,8 @@ JobConfig JobConfig::from_exchange(const config::Settings& settings, const Excha
   job.settings.job_name += '/' + run_text(job.settings.run);
   if (!settings.placement_given) job.settings.placement = placement_of(settings, greetings);
 
-  own.listening.host = one_machine ? "127.0.0.1" : "0.0.0.0";
+  own.listening.host = std::ranges::any_of(own.addresses, is_ipv6) ? "::" : "0.0.0.0";
+  if (one_machine) own.listening.host = "127.0.0.1";
   if (!settings.listen.empty()) own.listening.host = settings.listen;
   job.listening_host = own.listening.host;
   job.open_local_socket();

@@ -133,6 +133,8 @@ JobConfig JobConfig::from_files(const config::Settings& given) {
     job.open_local_socket();
     return job;
   }
+  std::error_code ignored;
+  job.addresses_written = last_write_time(settings.addresses, ignored);
   const std::vector<config::NodeAddress> addresses = config::read_addresses(settings.addresses);
   if (addresses.size() != settings.shape.size()) {
     throw std::invalid_argument(fmt::format("{} lists {} nodes, but the {} has {}",

@@ -32,6 +32,8 @@ struct JobConfig {
   // A process handle for each local rank that its leader has woken from standby. It may be empty.
   std::map<Rank, os::Descriptor> woken_ranks = {};
 
+  std::filesystem::file_time_type addresses_written = {};  // The file that gave `neighbours`.
+
   std::string command = {};    // Its digest, if all processes must have the same.
   std::string variables = {};  // Their digest (config/variables.hpp).
   // What tells the programs of one script apart, alike on every rank.

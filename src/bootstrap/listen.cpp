@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "bootstrap/blocking_call.hpp"
 #include "bootstrap/job_config.hpp"
 #include "os/forks.hpp"
 
@@ -25,15 +26,15 @@ Place place_of(const config::HostPort& address) {
 // linger. SO_REUSEPORT: with sockets of the same user that ask for it too.
 bool bind_with(int option, const os::Descriptor& socket, const addrinfo& place) {
   const int on = 1;
+  const int off = 0;  // So `::` takes IPv4 too, whatever the machine's default.
+  if (place.ai_family == AF_INET6)
+    ::setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof(off));
   ::setsockopt(socket.get(), SOL_SOCKET, option, &on, sizeof(on));
   return ::bind(socket.get(), place.ai_addr, place.ai_addrlen) == 0;
 }
 
-bool nobody_listens(const addrinfo& place) {
-  const os::Descriptor socket = os::open_socket(place.ai_family);
-  const timeval timeout{.tv_sec = 1};
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));
-  return ::connect(socket.get(), place.ai_addr, place.ai_addrlen) != 0 && errno == ECONNREFUSED;
+bool nobody_listens(const config::HostPort& address) {
+  return dial(address, std::chrono::seconds(1)).error == ECONNREFUSED;
 }
 
 // A restarted node may find its predecessor still dying, so an address in use is tried for a while.
@@ -49,19 +50,19 @@ os::Descriptor take_when_free(Take take) {
   }
 }
 
-os::Descriptor try_to_listen(const addrinfo& place) {
+os::Descriptor try_to_listen(const config::HostPort& address, const addrinfo& place) {
   os::Descriptor socket = os::open_socket(place.ai_family);
   bool bound = bind_with(SO_REUSEADDR, socket, place);
   if (!bound && errno != EADDRINUSE) os::checked(-1, "bind");
   // A reservation does not listen. Two nodes that shared an address would split its calls.
-  bound = bound || (nobody_listens(place) && bind_with(SO_REUSEPORT, socket, place));
+  bound = bound || (nobody_listens(address) && bind_with(SO_REUSEPORT, socket, place));
   if (!bound) return {};
   os::checked(::listen(socket.get(), SOMAXCONN), "listen");
   return socket;
 }
 
 // A reservation is a bound socket with SO_REUSEPORT and without SO_REUSEADDR.
-os::Descriptor try_to_reserve(const addrinfo& place) {
+os::Descriptor try_to_reserve(const config::HostPort& address, const addrinfo& place) {
   const auto new_socket = [&] {
     return os::Descriptor(
         os::checked(::socket(place.ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
@@ -81,7 +82,7 @@ os::Descriptor try_to_reserve(const addrinfo& place) {
   if (!bind_with(SO_REUSEADDR, socket, place)) return {};
   const int off = 0;
   ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &off, sizeof(off));
-  return nobody_listens(place) ? std::move(socket) : os::Descriptor();
+  return nobody_listens(address) ? std::move(socket) : os::Descriptor();
 }
 
 std::uint16_t bound_port(const os::Descriptor& socket) {
@@ -98,7 +99,7 @@ os::Descriptor reserve(const config::HostPort& address) {
   const Place place = place_of(address);
   if (!place) return {};
   try {
-    return take_when_free([&] { return try_to_reserve(*place); });
+    return take_when_free([&] { return try_to_reserve(address, *place); });
   } catch (const std::system_error& error) {
     // An address of another network namespace, for one, is left for its node to judge.
     if (error.code() != std::errc::address_in_use) return {};
@@ -115,7 +116,7 @@ os::Descriptor listen_on(config::HostPort& address) {
     throw std::runtime_error(fmt::format("listen: \"{}\" is not a numeric address", address.host));
   }
   try {
-    os::Descriptor socket = take_when_free([&] { return try_to_listen(*place); });
+    os::Descriptor socket = take_when_free([&] { return try_to_listen(address, *place); });
     address.port = bound_port(socket);
     return socket;
   } catch (const std::system_error& error) {

@@ -31,12 +31,12 @@ bool Mailbox::leave(std::string_view name, std::string_view text) const {
   }
 }
 
-void Mailbox::rewrite(std::string_view name, std::string_view text) const {
-  constexpr std::size_t kRoom = 16 << 10;
+void Mailbox::rewrite(std::string_view name, std::string_view text, std::size_t room) const {
+  if (folder_.empty()) return;
   std::string padded(text);
-  padded.resize(std::max(kRoom, text.size() + 1));
+  padded.resize(std::max(room, text.size() + 1));
   const os::Descriptor out(::open((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  std::ignore = os::write_all(out.get(), padded);  // It only adds a detail to a command's answer.
+  std::ignore = os::write_all(out.get(), padded);  // It only adds a detail to a report.
 }
 
 std::optional<std::string> Mailbox::read(std::string_view name) const {

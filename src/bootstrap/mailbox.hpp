@@ -41,13 +41,12 @@ class Mailbox {
   // period.
   static constexpr std::string_view kRun = "run";
   static constexpr std::string_view kKey = "key";
+  static constexpr std::string_view kAddresses = "addresses";  // It changes if a machine moves.
   static constexpr std::string_view kWaysBack = "ways-back";
   static constexpr std::string_view kGracePeriod = "grace-period";
   static constexpr std::string_view kEnvironment = "environment";  // That ranks are started with.
   // It has signalled its ranks, and their grace period runs. They may be saving.
   static constexpr std::string_view kWarned = "warned";
-  // The launcher's too. Ranks then keep a note told_of(), by which their failures are put in order.
-  static constexpr std::string_view kSeveralMachines = "several-machines";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats.
   static constexpr std::string_view kLauncherVersion = "launcher-version-6";  // Before kState.
@@ -65,7 +64,7 @@ class Mailbox {
   bool leave(std::string_view name, std::string_view text = {}) const;
   // Keeps the same file, so that whoever has it open can read the last text after the folder is
   // gone. The text ends at a zero byte. The file keeps its room, so this works on a full disk.
-  void rewrite(std::string_view name, std::string_view text) const;
+  void rewrite(std::string_view name, std::string_view text, std::size_t room = 16 << 10) const;
   std::optional<std::string> read(std::string_view name) const;
   // Whether `later` is there, but not the note that this version would have left before it.
   bool is_of_another_version(std::string_view later, std::string_view version) const;
@@ -89,6 +88,12 @@ class Mailbox {
   static std::string joining(Rank rank) { return std::string(kJoining) + std::to_string(rank); }
   bool any_joining() const;
   bool any_joined() const { return read(kJoined) || read(kEarlierLibraryJoined); }
+  // It is there until join() returns or throws, and holds what join_of() gave.
+  static std::string in_join(Rank rank) { return "in-join-" + std::to_string(rank); }
+  // A program may join another job than the launcher's, with other nodes or under another number.
+  static std::string join_of(int process_group, std::size_t ranks_per_node) {
+    return std::to_string(process_group) + ' ' + std::to_string(ranks_per_node);
+  }
   // The rank exits with a call open, which is a death whatever its exit code.
   static std::string dying(Rank rank) { return "dying-" + std::to_string(rank); }
   // The rank has joined, and not begun to leave. So even a death that runs none of our code shows.

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <netdb.h>
+#include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include "bootstrap/blocking_call.hpp"
+#include "config/quantities.hpp"
 #include "os/forks.hpp"
 #include "os/poller.hpp"
 
@@ -16,31 +18,16 @@ using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 1s;
 
-bool becomes_ready(const os::Descriptor& socket, short event, Time latest) {
-  for (pollfd wanted{.fd = socket.get(), .events = event};;) {
-    const auto left = std::chrono::ceil<std::chrono::milliseconds>(latest - os::clock_now());
-    const int ready = ::poll(&wanted, 1, int(std::max(left, 0ms).count()));
-    if (ready >= 0 || errno != EINTR) return ready > 0;
-  }
-}
-
 // It needs no nonce: the key is new in every run, and each word is taken only once.
 config::Digest word_for(const JobConfig& job, NodeId callee, Direction side) {
   const std::string text = fmt::format("lifeline {} {}", index(callee), index(side));
   return job.key.sign(std::as_bytes(std::span(text)));
 }
 
-os::Descriptor call(const std::string& host, const std::string& port, const config::Digest& word) {
-  const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  if (::getaddrinfo(host.c_str(), port.c_str(), &hints, &found) != 0) return {};
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> place(found, ::freeaddrinfo);
-  os::Descriptor socket = os::open_socket(place->ai_family);
-  ::fcntl(socket.get(), F_SETFL, O_NONBLOCK);
+os::Descriptor call(const config::HostPort& address, const config::Digest& word) {
+  os::Descriptor socket = dial(address, kPatience).socket;
   const bool is_made =
-      (::connect(socket.get(), place->ai_addr, place->ai_addrlen) == 0 || errno == EINPROGRESS) &&
-      becomes_ready(socket, POLLOUT, os::clock_now() + kPatience) &&
-      ::send(socket.get(), word.data(), word.size(), MSG_NOSIGNAL) == std::ssize(word);
+      socket && ::send(socket.get(), word.data(), word.size(), MSG_NOSIGNAL) == std::ssize(word);
   return is_made ? std::move(socket) : os::Descriptor();
 }
 
@@ -77,8 +64,9 @@ StandbyLifelines make_standby_lifelines(const JobConfig& job,
   StandbyLifelines lifelines;
   for (const auto& [side, place] : job.neighbours) {
     const NodeId callee = settings.shape.neighbour(settings.node(), side).value_or(settings.node());
-    lifelines.own.emplace(side, call(place.host, ports.at(settings.ranks().number({callee})),
-                                     word_for(job, callee, opposite(side))));
+    const auto port = static_cast<std::uint16_t>(
+        config::parse_count(ports.at(settings.ranks().number({callee}))));
+    lifelines.own.emplace(side, call({place.host, port}, word_for(job, callee, opposite(side))));
   }
   exchange("called");
   if (listener) take_calls(job, listener, job.neighbours.size(), lifelines.of_neighbours);

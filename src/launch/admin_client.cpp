@@ -8,6 +8,10 @@ AdminClient::AdminClient(asio::io_context& io, std::vector<config::NodeAddress> 
                          const config::Key& key)
     : io_(io), addresses_(std::move(addresses)), key_(key) {}
 
+void AdminClient::use(std::vector<config::NodeAddress> addresses) {
+  asio::post(worker_, [this, addresses = std::move(addresses)] { addresses_ = addresses; });
+}
+
 void AdminClient::ask(std::vector<bootstrap::AdminQuestion> questions, Done done) {
   constexpr Duration kPatience = std::chrono::seconds(1);
   asio::post(worker_,

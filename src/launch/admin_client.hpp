@@ -18,6 +18,7 @@ class AdminClient {
 
   // From now on, only the nodes of this run answer.
   void name_run(config::RunId run) { run_ = run; }
+  void use(std::vector<config::NodeAddress> addresses);
   // Errands run in order, and `done` runs on the launcher's thread.
   void ask(std::vector<bootstrap::AdminQuestion> questions, Done done);
 

@@ -51,9 +51,8 @@ GossipLog::GossipLog(asio::io_context& io, const JobLayout& layout, const config
 void GossipLog::listen() {
   const config::HostPort& address = layout_.machines[layout_.self].address;
   try {
-    acceptor_ =
-        tcp::acceptor(io_, layout_.listen_everywhere ? tcp::endpoint(tcp::v4(), address.port)
-                                                     : endpoint(address));
+    const std::string& host = layout_.everywhere.empty() ? address.host : layout_.everywhere;
+    acceptor_ = tcp::acceptor(io_, endpoint({host, address.port}));
   } catch (const std::system_error& error) {
     throw config::PortTaken(
         fmt::format("cannot listen on {}: {}; check --machine, end an earlier job with `gridcast "

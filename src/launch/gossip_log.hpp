@@ -71,8 +71,10 @@ struct LauncherStatus {
   bool idle = false;
   bool finishing = false;
   bool stopped = false;
-  bool cut_short = false;  // It had an order before it was idle.
-  bool any_ended = false;  // Of its processes, so that the others take a census.
+  bool cut_short = false;        // It had an order before it was idle.
+  bool any_ended = false;        // Of its processes, so that the others take a census.
+  bool had_a_last_life = false;  // These two are for StrandedWatch::may_begin_afresh().
+  bool has_a_survivor = false;
   MajorityReport census;
   std::optional<NodeCount> stranded;          // Why it has stopped, if that is why.
   std::optional<bootstrap::StopOrder> order;  // Likewise.
@@ -82,7 +84,8 @@ struct LauncherStatus {
   auto fields() {
     return std::tie(beat, life, job, command, command_less_folder, programs_differ, variables, port,
                     has_met_all, began, joining, joined, left, idle, finishing, stopped, cut_short,
-                    any_ended, census, stranded, order, refused_by, ended_without);
+                    any_ended, had_a_last_life, has_a_survivor, census, stranded, order, refused_by,
+                    ended_without);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

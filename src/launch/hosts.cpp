@@ -92,11 +92,14 @@ std::vector<std::string> read_host_file(const std::string& file) {
   return hosts;
 }
 
-std::optional<asio::ip::address> look_up(const std::string& host) {
+std::optional<asio::ip::address> look_up(const std::string& host, std::string_view known = {}) {
   asio::io_context io;
   asio::error_code error;
   const auto found = asio::ip::tcp::resolver(io).resolve(host, "", error);
   if (error || found.empty()) return std::nullopt;
+  for (const auto& entry : found) {
+    if (entry.endpoint().address().to_string() == known) return entry.endpoint().address();
+  }
   // IPv4 comes first on every machine. One that finds itself at a loopback address listens on all
   // its IPv4 addresses, and anybody could be at the others.
   for (const auto& entry : found) {
@@ -119,8 +122,13 @@ std::vector<std::string> expand_hosts(const std::string& list) {
   return hosts;
 }
 
+std::optional<std::string> look_up_address(const std::string& host, std::string_view known) {
+  const auto address = look_up(host, known);
+  return address ? std::optional(address->to_string()) : std::nullopt;
+}
+
 std::string numeric_address(const std::string& host) {
-  if (const auto address = look_up(host)) return address->to_string();
+  if (const auto address = look_up_address(host)) return *address;
   throw std::invalid_argument(fmt::format("the host \"{}\" has no address", host));
 }
 

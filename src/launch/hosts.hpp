@@ -1,6 +1,7 @@
 // Host lists.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,8 @@ std::vector<std::string> expand_hosts(const std::string& list);
 
 // The first address of `host`, in numeric form. Throws std::invalid_argument.
 std::string numeric_address(const std::string& host);
+// Likewise, or nothing. If `known` is still among its addresses, it gives that.
+std::optional<std::string> look_up_address(const std::string& host, std::string_view known = {});
 bool is_this_machine(const std::string& host);
 
 }  // namespace gridcast::launch

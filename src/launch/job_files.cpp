@@ -28,7 +28,7 @@ config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout
   if (!bootstrap::Mailbox(folder).leave(bootstrap::Mailbox::kEnvironment, variables)) {
     throw std::runtime_error("cannot write in " + folder.string());
   }
-  const std::filesystem::path addresses = folder / "addresses";
+  const std::filesystem::path addresses = folder / bootstrap::Mailbox::kAddresses;
   config::write_addresses(addresses, layout.addresses);
   config::SettingTexts files = {{"key-file", key},
                                 {"addresses", addresses},

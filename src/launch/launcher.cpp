@@ -7,6 +7,7 @@
 #include "config/quantities.hpp"
 #include "launch/capacity.hpp"
 #include "launch/gathering.hpp"
+#include "launch/host_watch.hpp"
 #include "launch/job_files.hpp"
 #include "launch/job_locator.hpp"
 #include "launch/lost_machines.hpp"
@@ -98,10 +99,7 @@ class Launcher::Parts {
                     launchers_variables(layout_, launchers_key(files_))),
         own_(first_status(job_, layout_)) {
     note_run(layout_.rejoin);
-    if (layout_.machines.size() > 1) {
-      accept_reruns(job_, mailbox_);
-      mailbox_.leave(Mailbox::kSeveralMachines);
-    }
+    if (layout_.machines.size() > 1) accept_reruns(job_, mailbox_);
     // By now the share has made the state folder, and checked who controls it.
     leave_all_directions();
     if (mailbox_.leave(Mailbox::kLauncherVersion))
@@ -185,6 +183,15 @@ class Launcher::Parts {
     leave_directions(own, layout_.addresses, {files_.at("key-file"), gossip_log_.run(), own});
     leave_directions(share_.state(), layout_.addresses,
                      {key.empty() ? key : absolute(key), gossip_log_.run(), own});
+  }
+
+  // Nodes read the address file again before their next call.
+  void move_machine(std::size_t machine, const std::string& address) {
+    layout_.move(machine, address);
+    mailbox_.leave(Mailbox::kAddresses, config::addresses_text(layout_.addresses));
+    leave_all_directions();
+    share_.use(layout_.addresses);
+    tell(fmt::format("{} is now at {}", layout_.machines[machine].name, address));
   }
 
   // For `gridcast status` and `stop`.
@@ -296,6 +303,7 @@ class Launcher::Parts {
       if (order && mailbox_.order_stop(*order)) take_orders();
     }
     if (!own_.stopped && !is_interrupted()) lost_machines_.tick();
+    host_watch_.tick();
     if (share_.idle() && !own_.idle) observer_.idle();
     gossip_log_.deliver();
     own_.idle = share_.idle();
@@ -359,6 +367,7 @@ class Launcher::Parts {
   StartWatch start_watch_{context_};
   StrandedWatch stranded_watch_{context_, faults_, config::Key::read(files_.at("key-file"))};
   LostMachines lost_machines_{context_};
+  HostWatch host_watch_{context_, std::bind_front(&Parts::move_machine, this)};
   Phase phase_ = Phase::gathering;
   Time closed_at_;
   Ending ending_;

@@ -99,7 +99,8 @@ std::vector<Machine> list_machines(const Hosts& hosts, std::size_t count, std::s
     const bool shared = count > hosts.size() || std::ranges::count(hosts, host) > 1;
     for (std::size_t task = 0; task < count / hosts.size(); ++task) {
       machines.push_back({shared ? fmt::format("{} (task {})", host, machines.size()) : host,
-                          {address, static_cast<std::uint16_t>(port + machines.size())}});
+                          {address, static_cast<std::uint16_t>(port + machines.size())},
+                          host});
     }
   }
   return machines;
@@ -241,7 +242,12 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
                                                  config::addresses_text(addresses)));
   }
   self = find_self(hosts, job.cluster, task);
-  listen_everywhere = on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback);
+  if (on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback)) {
+    const auto is_ipv6 = [](const Machine& it) {
+      return it.address.host.find(':') != std::string::npos;
+    };
+    everywhere = std::ranges::any_of(machines, is_ipv6) ? "::" : "0.0.0.0";
+  }
 
   const std::vector<std::size_t> machine_of =
       share_out(job, hosts, addresses, machines.size(), given.placement);
@@ -254,7 +260,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   }
   // This machine's nodes are then not to be found at its loopback name.
   const bool listens_elsewhere =
-      (alone || listen_everywhere) && !given.listen.empty() && !is_any_address(given.listen);
+      (alone || !everywhere.empty()) && !given.listen.empty() && !is_any_address(given.listen);
   std::map<std::string, std::size_t> ports_taken;
   for (std::size_t node = addresses.size(); node < nodes; ++node) {
     const std::string& host = machines[machine_of_node[node]].address.host;
@@ -274,6 +280,14 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
     if (machine_of[number] == self && job.map.live(job.ranks().process(number).node)) {
       ranks.push_back(number);
     }
+  }
+}
+
+void JobLayout::move(std::size_t machine, const std::string& address) {
+  const std::string before = std::exchange(machines[machine].address.host, address);
+  for (std::size_t node = 0; node < addresses.size(); ++node) {
+    std::string& host = addresses[node].main.host;
+    if (machine_of_node[node] == machine && host == before) host = address;
   }
 }
 

@@ -15,11 +15,15 @@ using config::RunId;
 struct Machine {
   std::string name;
   config::HostPort address;  // Numeric.
+  std::string host;          // As it was written.
 };
 
 struct JobLayout {
   // Throws std::invalid_argument.
   explicit JobLayout(const JobSpec& job);
+
+  // A machine's name has come to mean this numeric address.
+  void move(std::size_t machine, const std::string& address);
 
   std::vector<Machine> machines;
   std::size_t self = 0;
@@ -37,8 +41,9 @@ struct JobLayout {
   RunId rejoin = RunId::none;  // These three are the settings.
   bool programs_differ = false;
   std::string may_differ;
-  // Debian gives a machine's own name a loopback address, which the others cannot reach.
-  bool listen_everywhere = false;
+  // Debian gives a machine's own name a loopback address, which the others cannot reach. It then
+  // listens on this, which is 0.0.0.0 or ::. Otherwise this is empty.
+  std::string everywhere;
 };
 
 }  // namespace gridcast::launch

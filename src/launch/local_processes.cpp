@@ -76,8 +76,8 @@ config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout
   if (!job.terms.empty()) texts["programs-differ"] = "true";
   if (!job.terms.empty()) texts["may-differ"] = layout.may_differ;
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
-  if (layout.listen_everywhere && config::given_text(job.settings, "listen").empty()) {
-    texts.emplace("listen", "0.0.0.0");
+  if (!layout.everywhere.empty() && config::given_text(job.settings, "listen").empty()) {
+    texts.emplace("listen", layout.everywhere);
   }
   return texts;
 }
@@ -643,6 +643,30 @@ bool LocalProcesses::has_a_first_start_outside() const {
   return std::ranges::any_of(nodes_, [this](const auto& it) {
     return it.second.starts == 1 && it.second.running() && !has_joined(it.second, {});
   });
+}
+
+bool LocalProcesses::is_incomplete(NodeId number,
+                                   const std::function<bool(ProcessNumber)>& has_ended) const {
+  const Node& node = nodes_.at(number);
+  bool lacks_one = std::ranges::any_of(node.slots, [](const Slot& it) { return !it.child; });
+  for (gridcast::Slot slot = 0; slot < ranks_.per_node(); ++slot)
+    lacks_one = lacks_one || has_ended(ranks_.number({number, slot}));
+  const bootstrap::Mailbox mailbox(scratch_.folder());
+  return lacks_one && !node.restart && std::ranges::all_of(node.slots, [&](const Slot& slot) {
+           return !slot.child ||
+                  mailbox.read(bootstrap::Mailbox::in_join(slot.process.number)) ==
+                      bootstrap::Mailbox::join_of(slot.process.pid, ranks_.per_node());
+         });
+}
+
+bool LocalProcesses::has_a_last_life() const {
+  return std::ranges::any_of(
+      nodes_, [](const auto& it) { return it.second.running() && it.second.restarts_left == 0; });
+}
+
+bool LocalProcesses::has_a_survivor() const {
+  return std::ranges::any_of(
+      nodes_, [this](const auto& it) { return it.second.running() && has_joined(it.second, {}); });
 }
 
 void LocalProcesses::report_not_made_good(Node& node) {

@@ -33,6 +33,13 @@ class LocalProcesses {
   bool may_yet_restart() const;
   // Whether a node that was never restarted runs, with no rank that is in the job or was evicted.
   bool has_a_first_start_outside() const;
+  // Whether the node's running ranks all wait in join(), for one that has ended and is not due to
+  // be restarted. Such a node answers no question. `has_ended` is asked of other launchers'
+  // processes.
+  bool is_incomplete(NodeId number, const std::function<bool(ProcessNumber)>& has_ended) const;
+  // Whether a node runs that has no restart left, and one that has been in the job.
+  bool has_a_last_life() const;
+  bool has_a_survivor() const;
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   void ask_status(const std::vector<NodeId>& nodes,
@@ -49,6 +56,7 @@ class LocalProcesses {
   const std::optional<Deserter>& deserter() const { return deserter_; }
 
   void start(RunId run);
+  void use(const std::vector<config::NodeAddress>& addresses) { errands_.use(addresses); }
   // Returns those nodes. There are none once the job is coming to its end.
   std::vector<NodeId> restart_the_ended();
   // Of a pause, this only does the stopping.

@@ -52,6 +52,7 @@ void NodeCount::add(NodeCount other) {
   }
   nodes += other.nodes;
   voters += other.epoch == epoch ? other.voters : other.nodes;
+  incomplete += other.incomplete;
   leaving += other.leaving;
   restarted += other.epoch == epoch ? other.restarted : 0;
   has_lowest = has_lowest || (other.epoch == epoch ? other.has_lowest : other.nodes > 0);
@@ -100,15 +101,17 @@ void MajorityCheck::ask(const std::vector<NodeId>& nodes, const bootstrap::Admin
 }
 
 // One node is asked first, so that a job that is going on hardly notices.
-void MajorityCheck::take(const std::vector<NodeId>& running, bool counts) {
-  if (asking_ || running.empty()) return;
+void MajorityCheck::take(const std::vector<NodeId>& running, std::size_t incomplete, bool counts) {
+  if (asking_ || running.size() + incomplete == 0) return;
+  const auto note = [=, this](std::optional<NodeCount> count) {
+    if (count && !counts) count = NodeCount();
+    if (count) count->incomplete = incomplete;
+    if (count != report_.count) report_ = {.count = count.value_or(NodeCount())};
+    if (count) ++report_.times;
+  };
+  if (running.empty()) return note(NodeCount());
   ask({running[turn_++ % running.size()]}, bootstrap::AskStatus{}, [=, this](auto sample) {
-    if (!sample) return void(report_ = {});
-    ask(running, bootstrap::AskStatus{}, [this, counts](std::optional<NodeCount> count) {
-      if (count && !counts) count = NodeCount();
-      if (count != report_.count) report_ = {.count = count.value_or(NodeCount())};
-      if (count) ++report_.times;
-    });
+    sample ? ask(running, bootstrap::AskStatus{}, note) : void(report_ = {});
   });
 }
 
@@ -121,8 +124,9 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
   }
   NodeCount total;
   for (const MajorityReport& report : reports) total.add(report.count);
-  const bool cannot_begin = total.epoch == Epoch{} && total.nodes > 0 &&
-                            total.nodes < std::min<std::uint64_t>(fewest_to_begin, total.map_size);
+  const bool are_too_few = total.nodes > 0 ? total.nodes < std::min<std::uint64_t>(fewest_to_begin, total.map_size)
+   : total.incomplete > 0 && fewest_to_begin > 0;
+  const bool cannot_begin = total.epoch == Epoch{} && are_too_few;
   const bool is_hopeless = cannot_begin || (!expects_restarts && is_split(total));
   if (!(is_hopeless || total.lacks_majority()) ||
       std::ranges::count(reports, 0U, &MajorityReport::times) > 0) {

@@ -4,7 +4,7 @@
 // isolation timeout. The launchers know which processes run. The job is stranded if:
 //
 // 1. Every running node answers. One that is paused may hold a later map than all the others, and
-//    one that has left the job may be writing its results.
+//    one that has left the job may be writing its results. One that can never start is not asked.
 // 2. Each says that it needs a majority, so that none of its ranks can end by itself. No member
 //    has an isolation timeout that is worth waiting for.
 // 3. Those that may have a vote on the latest map that any holds are under half of that map. Nodes
@@ -29,6 +29,7 @@ struct NodeCount {
   Epoch epoch{};               // The latest that any holds.
   std::uint64_t map_size = 0;  // If none holds a map, that of the smallest first map of any.
   std::uint64_t nodes = 0;
+  std::uint64_t incomplete = 0;  // Further ones, which wait in join() for a rank that has ended.
   std::uint64_t voters = 0;  // With those that have yet to hear of that map.
   std::uint64_t leaving = 0;
   std::uint64_t restarted = 0;  // That map holds their nodes, but not these incarnations.
@@ -42,7 +43,7 @@ struct NodeCount {
   bool is_stranded(bool expects_restarts) const;
 
   auto fields() {
-    return std::tie(epoch, map_size, nodes, voters, leaving, restarted, has_lowest, running);
+    return std::tie(epoch, map_size, nodes, incomplete, voters, leaving, restarted, has_lowest, running);
   }
   bool operator==(const NodeCount&) const = default;
 };
@@ -67,7 +68,8 @@ class MajorityCheck {
   void name_run(config::RunId run) { errands_.name_run(run); }
   // Asks this machine's running nodes, unless the last answers are still awaited.
   // A node whose ranks have several launchers is asked by all, but only one `counts` it.
-  void take(const std::vector<NodeId>& running, bool counts);
+  // `incomplete` is as in NodeCount.
+  void take(const std::vector<NodeId>& running, std::size_t incomplete, bool counts);
   const MajorityReport& report() const { return report_; }
 
   // `reports` has one for each machine that may have a process left. Gives their total once the job

@@ -11,12 +11,11 @@ namespace {
 std::vector<RankFailure> in_order(std::vector<RankFailure> all) {
   std::ranges::sort(all, {},
                     [](const RankFailure& it) { return std::tuple(it.epoch, it.stamp, it.rank); });
-  // The library kills a dead rank's node, whose ranks may have different launchers.
+  // The library kills a dead rank's node, whose other ranks may end sooner.
   const int killed = Exit{.signal = SIGKILL}.status();
   if (all.empty() || all.front().code != killed) return all;
   const auto cause = std::ranges::find_if(all, [&](const RankFailure& it) {
-    return it.node == all.front().node && it.code != killed && it.epoch == all.front().epoch &&
-           it.machine != all.front().machine;
+    return it.node == all.front().node && it.code != killed && it.epoch == all.front().epoch;
   });
   if (cause != all.end()) std::rotate(all.begin(), cause, cause + 1);
   return all;

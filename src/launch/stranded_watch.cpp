@@ -64,11 +64,11 @@ bool StrandedWatch::expects_restarts() const {
 
 // A first map needs every node. Before the job's own, the start timeout names what is missing,
 // and at its end restarted latecomers are no failure.
-std::size_t StrandedWatch::fewest_to_begin() const {
+std::size_t StrandedWatch::fewest_to_begin(bool has_incomplete_node) const {
   const LocalProcesses& processes = launcher_.processes;
-  const bool is_settled = launcher_.own.joined && !faults_.has_restart_due() &&
-                          !processes.has_postponed_restart() &&
-                          (!processes.finishing() || processes.has_a_first_start_outside());
+  const bool is_settled =
+      launcher_.own.joined && !faults_.has_restart_due() && !processes.has_postponed_restart() &&
+      (!processes.finishing() || has_incomplete_node || processes.has_a_first_start_outside());
   return is_settled ? launcher_.job.map.live_count() : 0;
 }
 
@@ -87,6 +87,17 @@ void StrandedWatch::watch_spares() {
                                                lost, observe::counted(spares, "spare"))});
 }
 
+// If all nodes still run, each will time out and be restarted, and they can then begin afresh. But
+// a node that was already in its last life when the survivors began to wait will be gone by then.
+bool StrandedWatch::may_begin_afresh(const NodeCount& count) {
+  if (launcher_.job.restarts == 0 || count.nodes != launcher_.job.map.live_count()) return false;
+  if (std::exchange(last_without_voters_, count.epoch) != count.epoch)
+    launcher_.own.had_a_last_life = launcher_.processes.has_a_last_life();
+  launcher_.own.has_a_survivor = launcher_.processes.has_a_survivor();
+  return expects_restarts() || !launcher_.any(&LauncherStatus::had_a_last_life) ||
+         !launcher_.any(&LauncherStatus::has_a_survivor);
+}
+
 void StrandedWatch::take_census() {
   const JobSpec& job = launcher_.job;
   const JobLayout& layout = launcher_.layout;
@@ -100,12 +111,17 @@ void StrandedWatch::take_census() {
   }
   Epoch map{};
   for (const MajorityReport& report : reports) map = std::max(map, report.count.epoch);
-  std::optional<NodeCount> stranded = census_.judge(reports, expects_restarts(), fewest_to_begin());
+  std::vector<NodeId> running = launcher_.processes.running();
+  const auto has_ended = [&](ProcessNumber process) {
+    return layout.machines.size() == job.ranks().processes() && launcher_.statuses()[process].idle;
+  };
+  const std::size_t incomplete = std::erase_if(
+      running, [&](NodeId node) { return launcher_.processes.is_incomplete(node, has_ended); });
+  std::optional<NodeCount> stranded =
+      census_.judge(reports, expects_restarts(), fewest_to_begin(incomplete > 0));
   const bool is_patient = launcher_.processes.isolation_timeout() <= kTolerableWait;
-  // If all nodes still run, each will time out and be restarted, and they can then begin afresh.
-  const bool may_begin_afresh =
-      stranded && job.restarts > 0 && stranded->nodes == job.map.live_count();
-  if (stranded && is_patient && (stranded->voters > 0 || may_begin_afresh)) stranded.reset();
+  if (stranded && is_patient && (stranded->voters > 0 || may_begin_afresh(*stranded)))
+    stranded.reset();
   if (!is_patient && census_.awaits_half() && takes_reruns() &&
       std::exchange(told_of_half_, map) != map) {
     launcher_.tell(fmt::format(
@@ -114,11 +130,10 @@ void StrandedWatch::take_census() {
         "job's command with `--rejoin {}` where they ran, or end the job with `gridcast stop`",
         run_text(gossip.run())));
   }
-  const std::vector<NodeId> running = launcher_.processes.running();
   if (stranded && stranded->leaving == 0) launcher_.own.stranded = stranded;
   if (stranded) census_.release_those_leaving(running);
   // A launcher has whole nodes, or a single rank. A node runs in its first rank.
-  census_.take(running,
+  census_.take(running, incomplete,
                layout.ranks.empty() || job.ranks().process(layout.ranks.front()).slot == 0);
 }
 

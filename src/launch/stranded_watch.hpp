@@ -27,7 +27,8 @@ class StrandedWatch {
  private:
   bool takes_reruns() const;
   bool expects_restarts() const;
-  std::size_t fewest_to_begin() const;
+  std::size_t fewest_to_begin(bool has_incomplete_node) const;
+  bool may_begin_afresh(const NodeCount& count);
   void take_census();
   void watch_spares();
   Verdict explain(const NodeCount& count) const;
@@ -37,7 +38,8 @@ class StrandedWatch {
   MajorityCheck census_;
   std::size_t ticks_ = 0;
   Time out_of_spares_since_ = kNever;
-  Epoch told_of_half_{};  // The map.
+  Epoch told_of_half_{};         // The map.
+  Epoch last_without_voters_{};  // Likewise.
 };
 
 }  // namespace gridcast::launch

@@ -14,7 +14,8 @@ struct Interface {
 
 // One for each IPv4 address of the interfaces that are up, loopback aside.
 std::vector<Interface> interfaces();
-std::vector<std::uint32_t> interface_addresses();
+// Those in numeric form, and the IPv6 addresses that need no scope.
+std::vector<std::string> interface_addresses();
 
 // Differs between the time namespaces of one kernel.
 std::string clock_name();

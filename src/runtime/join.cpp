@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <bit>
 #include <iostream>
@@ -42,7 +43,6 @@ class RankEndpoint final : public client::Endpoint {
       : spare_notes_(std::move(spare_notes)),
         log_(job.settings),
         launcher_(job.settings.mailbox),
-        notes_maps_(launcher_.read(bootstrap::Mailbox::kSeveralMachines).has_value()),
         rank_(job.settings.process),
         membership_note_(launcher_.place_of(bootstrap::Mailbox::member(rank_))),
         outsiders_note_(launcher_.place_of(bootstrap::Mailbox::outsider(rank_))),
@@ -102,11 +102,11 @@ class RankEndpoint final : public client::Endpoint {
   std::optional<engine::Notice> noted(std::optional<engine::Notice> notice) {
     if (spare_notes_ && notice) spare_notes_->hear(*notice);
     const auto* const finished = notice ? std::get_if<engine::Finished>(&*notice) : nullptr;
-    if (notes_maps_ && finished != nullptr && finished->error != Error::none &&
-        finished->epoch > Epoch{1} && noted_.exchange(finished->epoch) != finished->epoch) {
+    if (finished != nullptr && finished->error != Error::none && finished->epoch > Epoch{1} &&
+        noted_.exchange(finished->epoch) != finished->epoch) {
       try {
-        launcher_.leave(bootstrap::Mailbox::told_of(rank_),
-                        std::to_string(static_cast<std::uint32_t>(finished->epoch)));
+        launcher_.rewrite(bootstrap::Mailbox::told_of(rank_),
+                          std::to_string(static_cast<std::uint32_t>(finished->epoch)), 0);
       } catch (const std::bad_alloc&) {
         // The outcome matters more than the note.
       }
@@ -117,7 +117,6 @@ class RankEndpoint final : public client::Endpoint {
   std::shared_ptr<SpareNotes> spare_notes_;  // Null in a job without spares.
   config::Log log_;
   bootstrap::Mailbox launcher_;
-  bool notes_maps_;
   Rank rank_;
   std::filesystem::path membership_note_;  // Made early, since leaving must not need memory.
   std::filesystem::path outsiders_note_;
@@ -189,17 +188,23 @@ Communicator open_world(const JoinOptions& options) {
     settings.stage = stage.emplace(settings).number();
   launcher.leave(bootstrap::Mailbox::joining(settings.process));
   launcher.take(bootstrap::Mailbox::left(settings.process));
+  if (settings.ranks_per_node > 1) {
+    launcher.leave(bootstrap::Mailbox::in_join(settings.process),
+                   bootstrap::Mailbox::join_of(::getpgrp(), settings.ranks_per_node));
+  }
   const auto spare_notes =
       settings.spares.has_spares() ? std::make_shared<SpareNotes>(settings) : nullptr;
   try {
     Communicator world =
         client::open_world(open_endpoint(find_job(options, settings), spare_notes));
+    launcher.take(bootstrap::Mailbox::in_join(settings.process));
     if (stage) stage->note_joined();
     launcher.leave(bootstrap::Mailbox::member(settings.process));
     launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
     return world;
   } catch (const JoinError&) {
+    launcher.take(bootstrap::Mailbox::in_join(settings.process));
     launcher.take(bootstrap::Mailbox::joining(settings.process));
     if (!spare_notes || !spare_notes->was_not_needed()) throw;
   }

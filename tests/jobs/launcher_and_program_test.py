@@ -165,13 +165,6 @@ class KilledUnderAWrapper(JobTest):
                  for job in range(50))
         self.assertIn(7, codes)
 
-    # journal/bugs/wrapper-gets-a-killed-sibling-blamed.md
-    @known_issue(
-        "wrong report",
-        trigger="A failing rank ends over 100 ms after another rank of its node was killed with "
-                "it.",
-        effect="The launcher can blame the killed one, and exit with 137.",
-        way_round="Read the ranks' own messages.")
     def test_nor_is_it_if_the_cause_is_slow_to_end(self):
         job = self.with_rank_1_killed()
         (self.folder / "go").touch()

@@ -274,13 +274,6 @@ class Restarts(JobTest):
         wait_until(lambda: job.output().count("rejoins") == 4, "the survivors")
         self.assertIsNone(job.exit_code(6), job.output())
 
-    # journal/bugs/evicted-rank-turns-restarts-off.md
-    @known_issue(
-        "delay",
-        trigger="`isolation-timeout` is a minute or less, the survivors rejoin, and the other "
-                "nodes have used up `--restarts`.",
-        effect="The job waits for `start-timeout` before it fails.",
-        way_round="`gridcast stop`.")
     def test_but_not_if_their_restarts_are_used_up(self):
         self.assertEnds(self.after_a_majority_is_killed("rejoin", restarts=1), 137, seconds=20)
 
@@ -386,13 +379,6 @@ class Blame(JobTest):
     def test_goes_to_a_rank_that_is_slow_to_die_and_not_to_those_that_follow(self):
         self.check_a_slow_death(self.cluster(0, 2), self.cluster(1, 2))
 
-    # journal/bugs/one-machine-blames-a-follower.md
-    @known_issue(
-        "wrong report",
-        trigger="On one machine, a failing rank has left but is slow to end.",
-        effect="The launcher blames a rank that gave up on hearing of it, and exits with that "
-               "one's code.",
-        way_round="Read the ranks' own messages.")
     def test_and_does_so_on_one_machine_too(self):
         self.check_a_slow_death([])
 
@@ -417,14 +403,6 @@ class ComingBack(JobTest):
 
 
 # journal/bugs/finished-job-waits-for-a-join.md
-incomplete_node_waits = known_issue(
-    "delay",
-    trigger="The other ranks have finished, while one is in `join()` and another of its node has "
-            "ended without joining.",
-    effect="The job waits for `start-timeout` before it fails.",
-    way_round="`gridcast stop`.")
-
-
 class WaitingToJoinAFinishedJob(JobTest):
     flags = "--start-timeout", "3600s", "--evict-silent=false"
 
@@ -457,11 +435,9 @@ class WaitingToJoinAFinishedJob(JobTest):
     def test_so_are_ranks_that_wait_in_a_second_join_for_one_that_has_finished(self):
         self.assertIn("the job was ended", self.assertEnds(self.with_a_second_program_that_one_rank_skips(1, ranks_per_node=1), 1))
 
-    @incomplete_node_waits
     def test_so_they_are_if_its_node_has_other_ranks(self):
         self.assertEnds(self.with_a_second_program_that_one_rank_skips(2, ranks_per_node=2), 1, seconds=20)
 
-    @incomplete_node_waits
     def test_so_is_a_restarted_rank_whose_nodes_other_rank_died_before_joining(self):
         script = "echo $$ > pid-$GRIDCAST_RANK; [ $GRIDCAST_RANK = 4 ] && [ -e doomed ] && exit 7; exec $0"
         job = self.launch("--grid", "3x1", "--ranks-per-node", 2, "--restarts", 1, *self.flags, "--", "sh", "-c", script,

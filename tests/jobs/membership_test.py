@@ -1,9 +1,10 @@
 """Nodes and links that come back, from a pause, a restart or a cut."""
+import re
 import signal
 import socket
 import time
 
-from harness import BUILD, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
+from harness import BUILD, PATIENCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until, within
 
 
 class LastCollective(JobTest):
@@ -332,7 +333,11 @@ class TwoAnswersOfOneNode(JobTest):
         self.assertNotIn("rejoining", job.output())
         self.assertEqual(job[4].output().count(" ranks"), 3, job[4].output())
         job[0].end()
-        self.assertTrue(old.says("rejoining\nstill"), "it did not get in once its replacement had ended")
+
+        def has_got_in():  # The node's warning of its eviction may be written after the program's line.
+            return "rejoining\nstill" in re.sub(r".* gridcast warning, .*: evicted: .*\n", "", old.output())
+
+        self.assertTrue(within(PATIENCE, has_got_in), f"it did not get in once its replacement had ended:\n{old.output()}")
 
 
 if __name__ == "__main__":

@@ -1,0 +1,44 @@
+#include "launch/host_watch.hpp"
+
+#include <asio/post.hpp>
+
+#include "launch/hosts.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+constexpr Duration kBetweenLooks = std::chrono::seconds(1);
+// This machine's resolver may hold the old answer for as long.
+constexpr Duration kLongestCached = std::chrono::minutes(10);
+
+}  // namespace
+
+void HostWatch::tick() {
+  const JobLayout& layout = launcher_.layout;
+  const Time now = Time::clock::now();
+  if (layout.tasks || now < next_look_) return;
+  next_look_ = now + kBetweenLooks;
+  std::map<std::size_t, Machine> watched;
+  for (std::size_t at = 0; at < layout.machines.size(); ++at) {
+    const Machine& machine = layout.machines[at];
+    if (machine.host == machine.address.host || machine.host == layout.machines[layout.self].host)
+      continue;
+    const std::uint64_t life = launcher_.statuses()[at].life;
+    const bool is_new = std::exchange(lives_.try_emplace(at, life).first->second, life) != life;
+    if (is_new || launcher_.gossip.lost(at)) watched_until_[at] = now + kLongestCached;
+    if (now < watched_until_[at]) watched[at] = machine;
+  }
+  if (watched.empty()) return;
+  next_look_ = kNever;
+  if (!worker_) worker_.emplace(1);
+  asio::post(*worker_, [this, watched] {
+    for (const auto& [at, machine] : watched) {
+      const auto address = look_up_address(machine.host, machine.address.host);
+      if (address && address != machine.address.host)
+        asio::post(launcher_.io, std::bind_front(moved_, at, *address));
+    }
+    asio::post(launcher_.io, [this] { next_look_ = Time::clock::now() + kBetweenLooks; });
+  });
+}
+
+}  // namespace gridcast::launch
