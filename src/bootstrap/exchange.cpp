@@ -16,6 +16,7 @@ namespace gridcast::bootstrap {
 namespace {
 
 using Exchange = decltype(JoinOptions::exchange);
+using config::is_ipv6;
 using Address = std::string;  // Numeric.
 
 // Where one node listens. Cards are plain text, since a channel may be made for C strings.
@@ -57,8 +58,6 @@ std::vector<std::string> trade(const config::Settings& settings, const Exchange&
   }
   return all;
 }
-
-bool is_ipv6(const Address& address) { return address.find(':') != Address::npos; }
 
 int shared_bits(const Address& one, const Address& other) {
   const auto bytes_of = [](const Address& text) {

@@ -57,8 +57,7 @@ std::string shortened(const std::string& text) {
   constexpr std::size_t kLongest = 80;
   if (text.empty()) return "none";
   if (text.size() <= kLongest) return text;
-  return fmt::format("{:.40}... (checksum {:x})", text,
-                     base::checksum(std::as_bytes(std::span(text))));
+  return fmt::format("{:.40}... (checksum {:x})", text, base::checksum(text));
 }
 
 // The run is part of the name, which sockets and recordings go by.
@@ -89,8 +88,7 @@ std::string own_command_digest() {
   }
   std::string arguments;
   for (const std::string& word : words) arguments += word + '\0';
-  return fmt::format("{} (arguments with checksum {:x})", program,
-                     base::checksum(std::as_bytes(std::span(arguments))));
+  return fmt::format("{} (arguments with checksum {:x})", program, base::checksum(arguments));
 }
 
 std::string own_variables_digest(const config::Settings& settings, const config::Key& key) {
@@ -113,7 +111,7 @@ std::vector<config::HostPort> listening_places(const config::Settings& settings,
   for (const auto& [side, place] : own.sides) add(place);
   std::vector<config::HostPort> needed;
   for (const config::HostPort& place : places) {
-    const bool covered = place.host != "0.0.0.0" && place.host.find(':') == std::string::npos &&
+    const bool covered = place.host != "0.0.0.0" && !config::is_ipv6(place.host) &&
                          places.contains({"0.0.0.0", place.port});
     if (!covered) needed.push_back(place);
   }

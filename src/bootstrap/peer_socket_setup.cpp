@@ -3,34 +3,18 @@
 #include <netinet/tcp.h>
 
 #include <asio/use_awaitable.hpp>
-#include <cstring>
 
 #include "os/forks.hpp"
+#include "os/parcel.hpp"
 
 namespace gridcast::bootstrap {
 namespace {
 
-using FileNumbers = std::array<int, 3>;
-
-// One byte that carries an inlet's files.
-struct Parcel {
-  char byte = 0;
-  iovec vector{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(FileNumbers))> control{};
-  msghdr message{.msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-};
+using Parcel = os::Parcel<3>;
 
 void send_files(Socket& socket, const transport::ShmRingFiles& files) {
-  const FileNumbers numbers = {files.memory.get(), files.timer.get(), files.wake_fd.get()};
   Parcel parcel;
-  cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message);
-  header->cmsg_len = CMSG_LEN(sizeof(numbers));
-  header->cmsg_level = SOL_SOCKET;
-  header->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(header), numbers.data(), sizeof(numbers));
+  parcel.pack({files.memory.get(), files.timer.get(), files.wake_fd.get()});
   os::checked(::sendmsg(socket.native_handle(), &parcel.message, MSG_NOSIGNAL), "sharing memory");
 }
 
@@ -41,11 +25,7 @@ std::optional<transport::ShmRingFiles> receive_files(Socket& socket) {
       ::recvmsg(socket.native_handle(), &parcel.message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   if (count < 0 && errno == EAGAIN) return std::nullopt;
   os::checked(count, "sharing memory");
-  FileNumbers numbers = {-1, -1, -1};
-  if (const cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message)) {
-    std::memcpy(numbers.data(), CMSG_DATA(header),
-                std::min(sizeof(numbers), header->cmsg_len - CMSG_LEN(0)));
-  }
+  const Parcel::Numbers numbers = parcel.unpack();
   transport::ShmRingFiles files{os::Descriptor(numbers[0]), os::Descriptor(numbers[1]),
                                 os::Descriptor(numbers[2])};
   // The kernel drops the descriptors that this process has no room for.

@@ -47,7 +47,7 @@ NodeAddress parse_line(std::span<const std::string_view> items) {
 }  // namespace
 
 std::string HostPort::text() const {
-  if (host.find(':') != std::string::npos) return fmt::format("[{}]:{}", host, port);
+  if (is_ipv6(host)) return fmt::format("[{}]:{}", host, port);
   return fmt::format("{}:{}", host, port);
 }
 
@@ -100,7 +100,7 @@ observe::Hosts host_names(std::span<const NodeAddress> addresses) {
 }
 
 std::string job_name_from(std::string_view places) {
-  return fmt::format("{:016x}", base::checksum(std::as_bytes(std::span(places))));
+  return fmt::format("{:016x}", base::checksum(places));
 }
 
 std::vector<NodeAddress> loopback_addresses(std::size_t nodes) {

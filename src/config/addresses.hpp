@@ -20,6 +20,8 @@
 
 namespace gridcast::config {
 
+inline bool is_ipv6(std::string_view host) { return host.find(':') != std::string_view::npos; }
+
 struct HostPort {
   std::string host;  // A name, or a numeric address.
   std::uint16_t port = 0;

@@ -27,8 +27,7 @@ RunId with_check(RunId run) {
 }  // namespace
 
 RunId run_of_program(RunId run, std::string_view program) {
-  return with_check(
-      with_bits(run, kProgramBits, base::checksum(std::as_bytes(std::span(program)))));
+  return with_check(with_bits(run, kProgramBits, base::checksum(program)));
 }
 
 bool is_of_another_program(RunId run, std::string_view program) {

@@ -17,18 +17,15 @@ namespace {
 constexpr std::size_t kFirstReminderTick = 40;
 constexpr std::size_t kReminderTicks = 400;
 
-std::uint64_t digest(const std::string& text) {
-  return base::checksum(std::as_bytes(std::span(text)));
-}
-
 // The program counts by its name and its bytes, wherever it lies.
 std::uint64_t digest_less_folder(std::vector<std::string> command) {
   std::ifstream in(find_program(command.front()), std::ios::binary);
   command.front() = std::filesystem::path(command.front()).filename();
-  for (std::string block(1 << 20, '\0'); in; command.push_back(std::to_string(digest(block)))) {
+  for (std::string block(1 << 20, '\0'); in;
+       command.push_back(std::to_string(base::checksum(block)))) {
     block.resize(in.read(block.data(), std::ssize(block)).gcount());
   }
-  return digest(fmt::to_string(fmt::join(command, "\n")));
+  return base::checksum(fmt::to_string(fmt::join(command, "\n")));
 }
 
 bool has_not_come(const LauncherStatus& status, std::size_t /*machine*/) {
@@ -48,15 +45,16 @@ RunId run_of_lives(const std::vector<LauncherStatus>& founders) {
 // the program's folder, but not from life to life of one machine.
 LauncherStatus first_status(const JobSpec& job, const JobLayout& layout) {
   return {
-      .job = digest(fmt::format("{} {} {} {} {}", job.map.shape().describe(),
-                                config::nodes_text(job.map.live_nodes()),
-                                config::links_text(job.map.cuts()), job.ranks_per_node, job.terms)),
-      .command = job.terms.empty() ? digest(fmt::to_string(fmt::join(job.program, "\n"))) : 0,
+      .job = base::checksum(fmt::format(
+          "{} {} {} {} {}", job.map.shape().describe(), config::nodes_text(job.map.live_nodes()),
+          config::links_text(job.map.cuts()), job.ranks_per_node, job.terms)),
+      .command =
+          job.terms.empty() ? base::checksum(fmt::to_string(fmt::join(job.program, "\n"))) : 0,
       .command_less_folder =
           job.terms.empty() && layout.machines.size() > 1 ? digest_less_folder(job.program) : 0,
       .programs_differ = layout.programs_differ,
-      .port = digest(fmt::format("{} {}", os::machine_identity(),
-                                 layout.machines[layout.self].address.text()))};
+      .port = base::checksum(fmt::format("{} {}", os::machine_identity(),
+                                         layout.machines[layout.self].address.text()))};
 }
 
 std::string launchers_variables(const JobLayout& layout, const config::Key& key) {
@@ -68,7 +66,7 @@ std::string launchers_variables(const JobLayout& layout, const config::Key& key)
 
 Gathering::Verdict Gathering::tick() {
   GossipLog& gossip = launcher_.gossip;
-  launcher_.own.variables = digest(gossip.variables());
+  launcher_.own.variables = base::checksum(gossip.variables());
   launcher_.own.refused_by.assign(gossip.refused_by().begin(), gossip.refused_by().end());
   gossip.stand(launcher_.own);
   const Time due_before = give_up_at_;

@@ -21,21 +21,17 @@ using config::SchedulerTask;
 using Hosts = std::vector<std::string>;
 using Wiring = std::vector<config::NodeAddress>;
 
-std::uint64_t scatter(const std::string& name) {
-  return base::checksum(std::as_bytes(std::span(name)));
-}
-
 // Jobs that start together on the same hosts need different ports, which all their launchers must
 // know before they have met. So a job that has a name takes them from that, below those that the
 // kernel hands to outgoing connections. Two jobs cannot share a wiring anyway.
 std::size_t choose_first_port(const Cluster& cluster, const std::string& name) {
   if (cluster.first_port != 0) return cluster.first_port;
-  return name.empty() || !cluster.wiring.empty() ? 7100 : 10000 + scatter(name) % 16000;
+  return name.empty() || !cluster.wiring.empty() ? 7100 : 10000 + base::checksum(name) % 16000;
 }
 
 // The many small jobs of an ensemble would still meet on a port now and then.
 std::string own_loopback_address(const SchedulerTask& task) {
-  const std::uint64_t bits = scatter(task.job) >> 32;
+  const std::uint64_t bits = base::checksum(task.job) >> 32;
   return fmt::format("127.{}.{}.{}", 1 + (bits >> 16) % 254, (bits >> 8) % 256, bits % 256);
 }
 
@@ -184,7 +180,7 @@ bool is_any_address(const std::string& host) {
 Wiring addresses_at(const std::string& listen, std::size_t nodes) {
   constexpr std::size_t kTriesForEach = 100;
   using asio::ip::tcp;
-  const tcp::endpoint any_port(listen.find(':') == std::string::npos ? tcp::v4() : tcp::v6(), 0);
+  const tcp::endpoint any_port(config::is_ipv6(listen) ? tcp::v6() : tcp::v4(), 0);
   const std::string host = is_any_address(listen) ? "127.0.0.1" : listen;
   asio::io_context io;
   std::set<std::uint16_t> ports;
@@ -243,9 +239,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   }
   self = find_self(hosts, job.cluster, task);
   if (on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback)) {
-    const auto is_ipv6 = [](const Machine& it) {
-      return it.address.host.find(':') != std::string::npos;
-    };
+    const auto is_ipv6 = [](const Machine& it) { return config::is_ipv6(it.address.host); };
     everywhere = std::ranges::any_of(machines, is_ipv6) ? "::" : "0.0.0.0";
   }
 

@@ -4,25 +4,15 @@
 #include <sys/syscall.h>
 
 #include <array>
-#include <cstring>
 #include <future>
+#include <utility>
 
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
+#include "os/parcel.hpp"
 
 namespace gridcast::os {
 namespace {
-
-// A place, and the socket for it.
-struct Parcel {
-  std::uint8_t place = 0;
-  iovec vector{&place, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr message{.msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-};
 
 // The thread's numbers mean other files than everybody else's. So it makes bare system calls, which
 // no sanitizer or other wrapper takes note of.
@@ -42,14 +32,12 @@ void keep_what_comes(int line) {
   std::array<int, SocketKeeper::kPlaces> kept{};
   kept.fill(-1);
   for (;;) {
-    Parcel parcel;
+    Parcel<1> parcel;  // Its byte is the place.
     const long count = ::syscall(SYS_recvmsg, line, &parcel.message, 0);
     if (count < 0 && errno == EINTR) continue;
     if (count <= 0) break;
-    const cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message);
-    if (header == nullptr) continue;
-    give_up(kept.at(parcel.place));
-    std::memcpy(&kept.at(parcel.place), CMSG_DATA(header), sizeof(int));
+    if (const int socket = parcel.unpack().front(); socket >= 0)
+      give_up(std::exchange(kept.at(parcel.byte), socket));
   }
   for (const int socket : kept) give_up(socket);
 }
@@ -85,14 +73,9 @@ SocketKeeper::~SocketKeeper() {
 }
 
 void SocketKeeper::keep(std::uint8_t place, Descriptor socket) {
-  Parcel parcel;
-  parcel.place = place;
+  Parcel<1> parcel{.byte = place};
   const int number = socket.get();
-  cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message);
-  header->cmsg_len = CMSG_LEN(sizeof number);
-  header->cmsg_level = SOL_SOCKET;
-  header->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(header), &number, sizeof number);
+  parcel.pack({number});
   reset_on_close(number, false);
   if (::sendmsg(line_.get(), &parcel.message, MSG_NOSIGNAL | MSG_DONTWAIT) < 0)
     reset_on_close(number);
