@@ -164,7 +164,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A node that was back in reach was isolated by a long recovery](bugs/a-node-back-in-reach-is-isolated.md)
 - [An only link that loses its long packets was given up late or never](bugs/an-only-link-that-loses-long-packets.md)
 - [Two links that damage long packets took turns, and pauses put a verdict off](bugs/links-that-damage-data-take-turns.md)
-- [A node that keeps pausing notices silence late](bugs/a-pausing-node-notices-silence-late.md) **open**
+- [A node that keeps pausing notices silence late](bugs/a-pausing-node-notices-silence-late.md)
 - [A node kept giving up its last link, and so froze the rest](bugs/a-node-keeps-giving-up-its-last-link.md)
 - [A death behind a flapping link was noticed late](bugs/a-death-behind-a-flapping-link-is-noticed-late.md)
 - [A healthy node behind one that kept failing was evicted](bugs/a-node-behind-one-that-keeps-failing-is-evicted.md) **open**
@@ -389,7 +389,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The ocean counted a copied checkpoint twice](bugs/ocean-counts-a-copied-checkpoint-twice.md)
 - [One failed `fork()` at a restart killed the whole job](bugs/failed-fork-at-a-restart-kills-the-job.md)
 - [The launcher overrode `listen` in a variable or the settings file](bugs/launcher-overrides-listen.md)
-- [With `listen` set, no job of several nodes started on one machine](bugs/listen-breaks-a-job-on-one-machine.md) **open**
+- [With `listen` set, no job of several nodes started on one machine](bugs/listen-breaks-a-job-on-one-machine.md)
 - [A machine that came back with a wrong setting could not be brought back by the right command](bugs/corrected-rerun-gets-the-wrong-settings.md)
 - [`--fail-fast` ignored ranks that died with their launcher](bugs/fail-fast-ignores-a-lost-machine.md)
 - [`--fail-fast` missed ranks whose launcher was run again at once](bugs/fail-fast-misses-a-quick-return.md)

@@ -16,3 +16,5 @@ But with the fix as first written, when two of the three were paused for 20 s, t
 
 **Still open.** By reading: the two echo each other's standings, and the third has gone before either hears how it ended. Trusting no echo from a launcher that was frozen would fail a job
 whose launchers were all paused together. No fix has been tried. Test: `jobs.PausedLaunchers.so_do_two_that_were_paused_together`, which is expected to fail.
+
+**Since mended.** Echoes no longer count. A launcher that was frozen waits to hear afresh of every other one, which takes a second if they are there. One that has gone with its own share done has ended without it.

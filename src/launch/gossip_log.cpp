@@ -362,11 +362,9 @@ void GossipLog::merge(const Peer& from) {
   const auto gave_up = [this](const LauncherStatus& it) {
     return std::ranges::count(it.ended_without, layout_.self) > 0;
   };
-  if (const LauncherStatus& echo = theirs[layout_.self];
-      echo.life == life_ && echo.beat > echoed_beat_ && std::ranges::none_of(theirs, gave_up)) {
-    echoed_beat_ = echo.beat;
-    echoed_idle_ = echo.idle;
-  }
+  const LauncherStatus& echo = theirs[layout_.self];
+  was_given_up_ = was_given_up_ || (thawed_at_ > 0 && std::ranges::any_of(theirs, gave_up));
+  echoed_idle_ = echoed_idle_ || (echo.life == life_ && echo.idle);
   for (std::size_t machine = 0; machine < theirs.size(); ++machine) {
     LauncherStatus& known = launcher_statuses_[machine];
     if (machine == layout_.self) {
@@ -429,16 +427,25 @@ bool GossipLog::has_another_schedulers_job(std::size_t machine) const {
   });
 }
 
-bool GossipLog::was_given_up() const {
-  return launcher_statuses_.size() > 1 && frozen_at_ && echoed_beat_ <= *frozen_at_ &&
-         !echoed_idle_;
-}
-
 void GossipLog::note_freeze() {
   const Time now = Time::clock::now();
-  if (now - std::exchange(ticked_at_, now) > kTick * (kLostTicks - 2 * kBeatTicks)) {
-    frozen_at_ = beat_at_tick_;
+  const bool was_frozen =
+      now - std::exchange(ticked_at_, now) > kTick * (kLostTicks - 2 * kBeatTicks);
+  if (was_frozen && !echoed_idle_ && run_ != RunId::none) {
+    thawed_at_ = ticks_;
+    for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
+      if (machine != layout_.self && !lost(machine)) unheard_since_thaw_.insert(machine);
+    }
   }
+  std::erase_if(unheard_since_thaw_, [this](std::size_t machine) {
+    const LauncherStatus& other = launcher_statuses_[machine];
+    // What comes at first may have waited in a socket.
+    if (other.saw_the_end || other.left || heard_at_[machine] > thawed_at_ + 2 * kBeatTicks)
+      return true;
+    const bool has_gone = lost(machine) || port_is_closed(machine);
+    was_given_up_ = was_given_up_ || (has_gone && other.idle);
+    return has_gone;
+  });
 }
 
 void GossipLog::spread_launcher_statuses() {
@@ -466,7 +473,6 @@ void GossipLog::tick() {
       (*std::next(peers_.begin(), ticks_ / kBeatTicks % peers_.size()))->holdings_due = true;
     }
   }
-  beat_at_tick_ = launcher_statuses_[layout_.self].beat;
   if (news_) spread_launcher_statuses();
 }
 

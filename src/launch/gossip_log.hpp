@@ -80,12 +80,13 @@ struct LauncherStatus {
   std::optional<bootstrap::StopOrder> order;  // Likewise.
   // The machines that refuse its key. It calls only a few, and the others would think them absent.
   std::vector<std::uint32_t> refused_by;
+  bool saw_the_end = false;
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
   auto fields() {
     return std::tie(beat, life, job, command, command_less_folder, programs_differ, variables, port,
                     has_met_all, began, joining, joined, left, idle, finishing, stopped, cut_short,
                     any_ended, had_a_last_life, has_a_survivor, census, stranded, order, refused_by,
-                    ended_without);
+                    saw_the_end, ended_without);
   }
   bool operator==(const LauncherStatus&) const = default;
 };
@@ -119,9 +120,10 @@ class GossipLog {
   const std::string& variables() const { return variables_; }
   const std::optional<std::string>& other_variables() const { return other_variables_; }
   bool has_another_schedulers_job(std::size_t machine) const;
-  // Whether this launcher was frozen for long enough to be lost, and has not been heard since by
-  // any that still waited for it.
-  bool was_given_up() const;
+  // A launcher that was frozen for long enough to be lost must hear afresh of each other one before
+  // it ends. Any that has gone meanwhile with its own share done has ended without it.
+  bool is_thawing() const { return !unheard_since_thaw_.empty(); }
+  bool was_given_up() const { return was_given_up_; }
   // The machines whose launcher hung up on this one's signature, when it last answered.
   const std::set<std::uint32_t>& refused_by() const { return refused_by_; }
 
@@ -246,10 +248,10 @@ class GossipLog {
   std::set<std::uint32_t> refused_by_;
   std::size_t ticks_ = 0;
   Time ticked_at_ = Time::clock::now();
-  std::uint64_t beat_at_tick_ = 0;
-  std::optional<std::uint64_t> frozen_at_;  // Its own beat.
-  std::uint64_t echoed_beat_ = 0;  // These two are its own standing, as others have sent it back.
-  bool echoed_idle_ = false;
+  std::size_t thawed_at_ = 0;  // A tick.
+  std::set<std::size_t> unheard_since_thaw_;
+  bool was_given_up_ = false;
+  bool echoed_idle_ = false;  // Another launcher has sent that back, and so waits no more for this.
   bool accepting_ = false;
   bool news_ = false;
   std::optional<std::size_t> finishing_since_;  // A tick, at which verdicts of loss stand still.

@@ -220,7 +220,7 @@ class Launcher::Parts {
     }
     gossip_log_.deliver();
     // Then the others have ended with 1, or will.
-    if (saw_the_end_ && ending_.lost.empty() && gossip_log_.was_given_up()) {
+    if (own_.saw_the_end && ending_.lost.empty() && gossip_log_.was_given_up()) {
       ending_.lost = {layout_.machines[layout_.self].name + " (this one, which was frozen)"};
     }
     io_.stop();
@@ -314,7 +314,7 @@ class Launcher::Parts {
     const auto busy = [&](const LauncherStatus& it, auto at) {
       return !it.idle && !gossip_log_.lost(at);
     };
-    if (context_.machines_that(busy).empty()) end_run();
+    if (context_.machines_that(busy).empty() && !gossip_log_.is_thawing()) end_run();
   }
 
   void end_run() {
@@ -327,8 +327,8 @@ class Launcher::Parts {
     for (std::uint32_t machine = 0; machine < layout_.machines.size(); ++machine) {
       if (!context_.statuses()[machine].idle) own_.ended_without.push_back(machine);
     }
+    own_.saw_the_end = true;
     gossip_log_.stand(own_);
-    saw_the_end_ = true;
     close();
   }
 
@@ -374,8 +374,7 @@ class Launcher::Parts {
   std::string refusal_;
   std::optional<std::string> absent_;
   std::size_t ticks_ = 0;
-  bool rejoins_ = false;  // It came back to a run that has had its first map.
-  bool saw_the_end_ = false;
+  bool rejoins_ = false;      // It came back to a run that has had its first map.
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
 };
 

@@ -84,22 +84,21 @@ config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout
 
 // Otherwise another user could take a node's port before it starts or while it restarts, to sit in
 // the middle of its link or to keep it out.
-std::vector<os::Descriptor> reserve_ports(const JobLayout& layout,
-                                          const config::Settings& settings) {
-  // Half is left for asking the nodes how they are.
-  const std::size_t most = files_to_spare(layout.ranks.size()) / 2;
-  std::vector<os::Descriptor> ports;
+void reserve_ports(const JobLayout& layout, const config::Settings& settings, PortHolder& holder) {
+  // Half is left for asking the nodes how they are. No rank has its files yet.
+  const std::size_t room = files_to_spare(layout.ranks.size()) / 2;
+  const std::size_t room_at_first = files_to_spare(0) / 2;
   std::set<config::HostPort> seen;  // Nodes in different network namespaces may have the same one.
   for (const Rank rank : layout.ranks) {
     const auto [node, slot] = settings.ranks().process(rank);
     if (slot != 0) continue;
     const config::NodeAddress& own = layout.addresses[index(node)];
     for (const config::HostPort& place : bootstrap::listening_places(settings, own)) {
-      if (ports.size() < most && seen.insert(place).second)
-        ports.push_back(bootstrap::reserve(place));
+      if (seen.insert(place).second) holder.hold(bootstrap::reserve(place));
+      holder.keep_at_most(room_at_first);
     }
   }
-  return ports;
+  holder.keep_at_most(room);
 }
 
 }  // namespace
@@ -143,7 +142,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   keeps_checkpoints_ = settings.keeps_checkpoints;
   start_timeout_ = settings.timeouts.start;
   grace_period_ = settings.grace_period;
-  reserved_ports_ = reserve_ports(layout, settings);
+  reserve_ports(layout, settings, reserved_ports_);
   const auto cores = choose_cores(layout.ranks.size(), settings);
   command_ = {find_program(job.program.at(0)), job.program, config::as_variables(texts)};
   command_.variables["PWD"] = os::current_folder();

@@ -8,6 +8,7 @@
 #include "launch/disks.hpp"
 #include "launch/layout.hpp"
 #include "launch/link_faults.hpp"
+#include "launch/port_holder.hpp"
 #include "launch/scratch.hpp"
 #include "os/descriptor.hpp"
 #include "transport/shared_window.hpp"
@@ -139,7 +140,7 @@ class LocalProcesses {
   Disks disks_;
   AdminClient errands_;
   LinkFaults link_faults_;
-  std::vector<os::Descriptor> reserved_ports_;
+  PortHolder reserved_ports_;
   os::Descriptor window_table_ = transport::WindowTable::make_file();
   CommandLine command_;
   std::size_t running_ = 0;

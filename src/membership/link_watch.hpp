@@ -27,6 +27,7 @@
 #include "membership/full_size_test.hpp"
 #include "membership/hold_down.hpp"
 #include "membership/messages.hpp"
+#include "membership/own_pauses.hpp"
 #include "membership/own_stalls.hpp"
 #include "membership/rate_watch.hpp"
 #include "membership/silence_test.hpp"
@@ -169,6 +170,7 @@ class LinkWatch {
   Prober prober_;
   Penalty penalty_;
   HoldDown hold_;
+  OwnPauses own_pauses_;
   SilenceTest silence_;
   FullSizeTest full_size_;
   RateWatch rate_;

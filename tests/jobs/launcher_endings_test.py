@@ -619,12 +619,6 @@ class PausedLaunchers(JobTest):
         last.signal(signal.SIGCONT)
         self.assertIn("were lost", self.assertEnds(last, 1))
 
-    # journal/bugs/paused-launcher-splits-the-exit-code.md
-    @known_issue(
-        "wrong report",
-        trigger="Two launchers are frozen together for 15 s as the job ends, and a third is not.",
-        effect="The two exit with 0, and the third with 1.",
-        way_round="Check every launcher's exit code.")
     def test_so_do_two_that_were_paused_together(self):
         first, *others = self.machines()
         for launcher in others:
@@ -909,12 +903,6 @@ class ListenOnOneMachine(JobTest):
         for job in jobs:
             self.assertEnds(job)
 
-    # journal/bugs/listen-breaks-a-job-on-one-machine.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Several jobs with `listen` start on one machine, near the limit on open files.",
-        effect="They can take each other's ports, and fail to start.",
-        way_round="Give each a `--port`.")
     def test_all_its_ports_are_held_for_it_near_the_limit_on_open_files(self):
         command = '[ $GRIDCAST_RANK != 0 ] || { cp "$GRIDCAST_ADDRESSES" addresses; echo copied; }; exec sleep 1000'
         job = self.spawn("sh", "-c", 'ulimit -n 1024 && exec "$@"', "sh", GRIDCAST, "run", "--grid", "15x16",

@@ -154,12 +154,6 @@ class SlowVerdicts(JobTest):
     def test_a_silent_node_is_left_out_after_the_timeout(self):
         self.assertEqual(self.seconds_until_left_out("death"), 3)
 
-    # journal/bugs/a-pausing-node-notices-silence-late.md
-    @known_issue(
-        "delay",
-        trigger="A node keeps pausing, and its neighbour falls silent.",
-        effect="It takes up to four times as long to notice, and the recovery waits.",
-        way_round="Kill the node that keeps pausing.")
     def test_a_neighbour_that_keeps_pausing_notices_silence_within_three_timeouts(self):
         self.assertLess(self.seconds_until_left_out("death_beside_pauses"), 9)
 
