@@ -10,4 +10,4 @@ Counting them only for a link that has lately fallen [was tried](recurring-fault
 **Test.** `jobs.SlowVerdicts.a_neighbour_that_keeps_pausing_notices_silence_within_three_timeouts` is expected to fail.
 
 **Since mended.** A pause counts once three heartbeats have been on time after it, and the link is still silent (`membership/own_pauses.hpp`). A starved host seldom gives that.
-Such a silence must last two timeouts, since the neighbour may have been stopped with the node and then paused again.
+It takes two such pauses and a silence of one and a half timeouts, since the neighbour may have been stopped with the node and then paused again. The wait fell from 12 s to 7.

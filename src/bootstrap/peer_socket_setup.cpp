@@ -4,13 +4,13 @@
 
 #include <asio/use_awaitable.hpp>
 
+#include "os/file_message.hpp"
 #include "os/forks.hpp"
-#include "os/parcel.hpp"
 
 namespace gridcast::bootstrap {
 namespace {
 
-using Parcel = os::Parcel<3>;
+using Parcel = os::FileMessage<3>;
 
 void send_files(Socket& socket, const transport::ShmRingFiles& files) {
   Parcel parcel;

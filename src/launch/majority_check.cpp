@@ -124,8 +124,9 @@ std::optional<NodeCount> MajorityCheck::judge(const std::vector<MajorityReport>&
   }
   NodeCount total;
   for (const MajorityReport& report : reports) total.add(report.count);
-  const bool are_too_few = total.nodes > 0 ? total.nodes < std::min<std::uint64_t>(fewest_to_begin, total.map_size)
-   : total.incomplete > 0 && fewest_to_begin > 0;
+  const bool are_too_few =
+      total.nodes > 0 ? total.nodes < std::min<std::uint64_t>(fewest_to_begin, total.map_size)
+                      : total.incomplete > 0 && fewest_to_begin > 0;
   const bool cannot_begin = total.epoch == Epoch{} && are_too_few;
   const bool is_hopeless = cannot_begin || (!expects_restarts && is_split(total));
   if (!(is_hopeless || total.lacks_majority()) ||

@@ -30,7 +30,7 @@ struct NodeCount {
   std::uint64_t map_size = 0;  // If none holds a map, that of the smallest first map of any.
   std::uint64_t nodes = 0;
   std::uint64_t incomplete = 0;  // Further ones, which wait in join() for a rank that has ended.
-  std::uint64_t voters = 0;  // With those that have yet to hear of that map.
+  std::uint64_t voters = 0;      // With those that have yet to hear of that map.
   std::uint64_t leaving = 0;
   std::uint64_t restarted = 0;  // That map holds their nodes, but not these incarnations.
   bool has_lowest = false;      // The map's lowest node may be among the voters.
@@ -43,7 +43,8 @@ struct NodeCount {
   bool is_stranded(bool expects_restarts) const;
 
   auto fields() {
-    return std::tie(epoch, map_size, nodes, incomplete, voters, leaving, restarted, has_lowest, running);
+    return std::tie(epoch, map_size, nodes, incomplete, voters, leaving, restarted, has_lowest,
+                    running);
   }
   bool operator==(const NodeCount&) const = default;
 };

@@ -372,7 +372,7 @@ void LinkWatch::on_heartbeat(bool is_last_link, Time now) {
     if (up() && crawls && prober_.is_amid_packet()) prober_.vouch_for_neighbour();
   }
   const Duration slept = own_pauses_.on_heartbeat(last_heard_, timeouts_, prober_.router().now());
-  if (silent_for(now) + slept >= 2 * timeouts_.suspicion)
+  if (silent_for(now) + slept >= 3 * timeouts_.suspicion / 2)
     last_heard_ = std::min(last_heard_, now - timeouts_.suspicion);
   // On a slow real link an acknowledgement waits behind the neighbour's other packets, so it is not
   // overdue while those come and the neighbour's hellos, which wait there too, do not.

@@ -3,6 +3,7 @@
 // The awake clock leaves pauses out, since the neighbour may have been stopped too. So a node that
 // keeps pausing would notice silence late. A pause counts after all once the node has run on time
 // for a while, and has still heard nothing: then its host is not starved, and its links are read.
+// One pause alone never counts, since it may be the whole job's.
 #pragma once
 
 #include <utility>
@@ -17,14 +18,17 @@ class OwnPauses {
   Duration on_heartbeat(Time last_heard, const Timeouts& timeouts, Time now) {
     constexpr int kBeatsOnTime = 3;
     const Duration slept = now - std::exchange(beat_at_, now) - 2 * timeouts.heartbeat;
-    if (std::exchange(last_heard_, last_heard) != last_heard) return counted_ = latest_ = {};
-    if (slept > Duration()) {
+    if (std::exchange(last_heard_, last_heard) != last_heard) {
+      counted_ = latest_ = {};
+      pauses_ = 0;
+    } else if (slept > Duration()) {
       latest_ = std::min(slept, timeouts.suspicion);
       beats_on_time_ = 0;
-    } else if (++beats_on_time_ == kBeatsOnTime) {
+    } else if (++beats_on_time_ == kBeatsOnTime && latest_ > Duration()) {
+      ++pauses_;
       counted_ += std::exchange(latest_, {});
     }
-    return counted_;
+    return pauses_ > 1 ? counted_ : Duration();
   }
 
  private:
@@ -32,6 +36,7 @@ class OwnPauses {
   Time last_heard_;
   Duration latest_{};
   Duration counted_{};
+  int pauses_ = 0;  // That have been counted.
   std::int64_t beats_on_time_ = 0;
 };
 

@@ -7,9 +7,9 @@
 #include <future>
 #include <utility>
 
+#include "os/file_message.hpp"
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
-#include "os/parcel.hpp"
 
 namespace gridcast::os {
 namespace {
@@ -32,7 +32,7 @@ void keep_what_comes(int line) {
   std::array<int, SocketKeeper::kPlaces> kept{};
   kept.fill(-1);
   for (;;) {
-    Parcel<1> parcel;  // Its byte is the place.
+    FileMessage<1> parcel;  // Its byte is the place.
     const long count = ::syscall(SYS_recvmsg, line, &parcel.message, 0);
     if (count < 0 && errno == EINTR) continue;
     if (count <= 0) break;
@@ -73,7 +73,7 @@ SocketKeeper::~SocketKeeper() {
 }
 
 void SocketKeeper::keep(std::uint8_t place, Descriptor socket) {
-  Parcel<1> parcel{.byte = place};
+  FileMessage<1> parcel{.byte = place};
   const int number = socket.get();
   parcel.pack({number});
   reset_on_close(number, false);

@@ -11,7 +11,7 @@
 namespace gridcast::os {
 
 template <std::size_t kFiles>
-struct Parcel {
+struct FileMessage {
   using Numbers = std::array<int, kFiles>;
 
   void pack(const Numbers& numbers) {
