@@ -55,7 +55,7 @@ class Agreement {
   void send_register_news(Direction to, Bytes bytes) {
     neighbours_.send(to, RegisterNews{epoch(), std::move(bytes)});
   }
-  void tell_neighbours(const Waiting& word) { neighbours_.flood(word, std::nullopt); }
+  void tell_neighbours(const Waiting& word) { neighbours_.send_where_room(word); }
   // The node must then stay for as long as Neighbours::awaits_farewells().
   void say_farewell();
 

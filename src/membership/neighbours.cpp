@@ -180,6 +180,13 @@ void Neighbours::flood(const Message& message, std::optional<Direction> except) 
   }
 }
 
+void Neighbours::send_where_room(const Message& message) {
+  constexpr double kCrawl = 10e3;  // In bytes a second.
+  for (const Direction link : up_links()) {
+    if (const double rate = slow_rate(link); rate == 0 || rate > kCrawl) send(link, message);
+  }
+}
+
 void Neighbours::send_bytes(Direction to, std::span<const std::byte> message) {
   while (!message.empty()) {
     const std::span piece = message.first(std::min(message.size(), kLongestPiece));

@@ -50,6 +50,8 @@ class Neighbours {
 
   void send(Direction to, const Message& message);
   void flood(const Message& message, std::optional<Direction> except);
+  // For news that is repeated, and would fill a link that crawls.
+  void send_where_room(const Message& message);
 
   bool up(Direction link) const { return watches_[index(link)] && watches_[index(link)]->up(); }
   Directions up_links() const;
