@@ -9,6 +9,7 @@
 #pragma once
 
 #include <complex>
+#include <concepts>
 #include <iosfwd>
 #include <map>
 #include <memory>
@@ -55,6 +56,8 @@ class [[nodiscard]] GRIDCAST_API Outcome {
   // For refused: what was wrong with the call of the first of culprits(). For mismatch: what
   // differed, with the values of the two most common calls.
   const std::string& reason() const;
+  // Of a call inside a batch. Its result is exact, but counts only if the batch's end succeeds.
+  bool provisional() const;
   // The schedule that carried a success, such as "fences".
   const std::string& algorithm() const;
   // "collective 812 (allreduce) failed: rank 530 at (16,18) left"
@@ -90,6 +93,24 @@ class [[nodiscard]] GRIDCAST_API Request {
   friend struct client::Access;
   Request();
   std::shared_ptr<client::PendingCall> pending_;
+};
+
+// A batch that is open on this rank. Prefer Communicator::batch(), which cannot leave one open.
+class [[nodiscard]] GRIDCAST_API Batch {
+ public:
+  Batch(Batch&&) noexcept;
+  // If it is still open, this abandons it and waits for nobody.
+  ~Batch();
+
+  // These two give the batch's one outcome, and throw std::invalid_argument if it has ended.
+  Outcome end();
+  // Fails it on all ranks: with `refused`, unless it fails for another reason first.
+  Outcome abandon();
+
+ private:
+  friend class Communicator;
+  explicit Batch(std::shared_ptr<client::CommHandle> handle);
+  std::shared_ptr<client::CommHandle> handle_;
 };
 
 // Any collective, spelled out. Communicator's typed methods fill one in.
@@ -247,6 +268,20 @@ class GRIDCAST_API Communicator {
   }
   Outcome barrier() { return run(Call{}); }
 
+  // Makes all the calls that `body` makes on this communicator one collective, with one number and
+  // one commit. Each returns as soon as this rank holds its result, which is provisional. After a
+  // failure the rest fail at once, so never repeat one inside: redo the batch from its starting
+  // state. An exception abandons it. A split, a save or a restore inside is refused. See
+  // docs/batches.md.
+  Outcome batch(std::invocable auto&& body) {
+    static_assert(std::is_void_v<decltype(body())>, "a batch's only result is its outcome");
+    Batch open = begin_batch();
+    body();
+    return open.end();
+  }
+  // Throws std::invalid_argument if this communicator has one open already.
+  Batch begin_batch();
+
   // Any collective, blocking or not. `typed` spells a Call as the methods above do.
   Outcome run(const Call& call);
   Request start(const Call& call);
@@ -337,7 +372,8 @@ class GRIDCAST_API Communicator {
   // std::invalid_argument on this rank. Its descendants stay open.
   //
   // On the world, the rank leaves the job instead, and waits for the others to leave too. Later
-  // calls give `evicted`. That throws std::invalid_argument while a call is open.
+  // calls give `evicted`. That throws std::invalid_argument while a call is open, and both do
+  // inside a batch.
   void leave();
   // Where this communicator stands: the number of this rank's next call, and how many collectives
   // have succeeded. A program that repeats failed calls catches up by skipping successes() calls.

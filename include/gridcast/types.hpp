@@ -40,6 +40,7 @@ enum class Collective : std::uint8_t {
   alltoallv,
   save,
   restore,  // Also Communicator::start_over().
+  batch,    // Its end.
 };
 
 // So many elements, to or from one rank.

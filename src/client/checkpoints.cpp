@@ -30,6 +30,7 @@ namespace gridcast {
 namespace client {
 
 void Steps::check_call() {
+  session_.require_no_batch("a checkpoint cannot be saved or restored");
   if (!is_world())
     throw std::invalid_argument("a checkpoint is of the whole job: call this on the world");
   // It may be newer than the era that the step bears, but then the step fails.

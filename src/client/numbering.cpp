@@ -3,6 +3,15 @@
 namespace gridcast::client {
 
 void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore) {
+  if (status.batch) {
+    call.era = status.batch->era;
+    call.sequence = status.batch->sequence;
+    call.place = status.batch->calls++;
+    if (call.collective != Collective::batch) return;
+    status.batch.reset();
+    --open_batches_;
+    return;
+  }
   if (restoring_ != restored_ && is_step_of_restore) {
     call.era = restoring_;
     call.sequence = next_step_++;
@@ -12,6 +21,12 @@ void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is
   bring_up_to_date(status);
   call.era = status.era;
   call.sequence = status.next++;
+}
+
+void Numbering::begin_batch(CommStatus& status) {
+  bring_up_to_date(status);
+  status.batch = {status.era, status.next++};
+  ++open_batches_;
 }
 
 void Numbering::bring_up_to_date(CommStatus& status) const {

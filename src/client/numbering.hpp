@@ -8,14 +8,19 @@ namespace gridcast::client {
 class Numbering {
  public:
   void number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore);
+  void begin_batch(CommStatus& status);
+  bool has_open_batch() const { return open_batches_ > 0; }  // On any communicator.
   // Moves a communicator on to the era of the last restore, if it has not been used since.
   void bring_up_to_date(CommStatus& status) const;
 
+  // For a new incarnation, beside which the old one's batches may still be open.
+  void forget_eras() { restored_ = restoring_ = 0; }
   // From here until the restore has succeeded, only its own steps bear the new era.
   void begin_restore(engine::Era era);
   void finish_restore(CommStatus& world);
 
  private:
+  int open_batches_ = 0;
   engine::Era restored_ = 0;
   engine::Era restoring_ = 0;
   Sequence next_step_ = 0;  // Of the world, while those two differ.

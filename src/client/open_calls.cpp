@@ -20,6 +20,17 @@ MemberList changed(const std::vector<Rank>& members, const OutcomeData& change) 
 
 }  // namespace
 
+OpenCalls::Key OpenCalls::key_of(const PendingCall& pending) {
+  const OutcomeData& report = pending.report;
+  return {report.identity->id, report.sequence, report.place.value_or(0)};
+}
+
+PendingCall* OpenCalls::first_of(engine::CommunicatorId communicator) const {
+  const auto first = calls_.lower_bound({communicator, 0, 0});
+  return first != calls_.end() && std::get<0>(first->first) == communicator ? first->second
+                                                                            : nullptr;
+}
+
 bool OpenCalls::add(PendingCall& pending) {
   const CommIdentity& communicator = *pending.status->identity;
   if (standing_.ended) endings_.note(communicator.incarnation, Error::evicted);
@@ -27,18 +38,36 @@ bool OpenCalls::add(PendingCall& pending) {
     fail_in_order(pending, endings_.of(communicator.incarnation));
     return false;
   }
-  if (calls_.try_emplace({communicator.id, pending.report.sequence}, &pending).second) return true;
+  const std::optional<OpenBatch>& batch = pending.status->batch;
+  if (batch && batch->failure && first_of(communicator.id) == nullptr) {
+    conclude(pending, *batch->failure);
+    return false;
+  }
+  if (calls_.try_emplace(key_of(pending), &pending).second) return true;
   // Another thread is opening this very subgroup.
   const engine::Failure spent = engine::name_is_spent(communicator.size);
   conclude(pending, {.error = spent.error, .culprits = spent.culprits, .reason = spent.reason});
   return false;
 }
 
+void OpenCalls::add_unawaited(std::shared_ptr<CommStatus> status,
+                              const engine::CollectiveArgs& end) {
+  PendingCall& pending = unawaited_[{end.communicator, end.sequence}];
+  pending.report = {status->identity, end.collective, end.sequence};
+  pending.status = std::move(status);
+}
+
 void OpenCalls::finish(engine::Finished finished) noexcept {
-  const auto call = calls_.extract({finished.communicator, finished.sequence});
-  if (!call) return;
-  conclude(*call.mapped(), std::move(finished));
-  conclude_calls_in_line(call.key().first);
+  const engine::CommunicatorId id = finished.communicator;
+  const auto oldest = calls_.lower_bound({id, finished.sequence, 0});
+  if (oldest != calls_.end() && oldest->first < Key(id, finished.sequence + 1, 0)) {
+    conclude(*calls_.extract(oldest).mapped(), std::move(finished));
+    conclude_calls_in_line(id);
+  } else if (auto end = unawaited_.extract({id, finished.sequence})) {
+    conclude(end.mapped(), std::move(finished));
+    const OutcomeData& report = end.mapped().report;
+    if (report.unchecked && report.error != Error::membership_changed) report.unchecked->dismiss();
+  }
 }
 
 void OpenCalls::fail_all() noexcept {
@@ -47,9 +76,7 @@ void OpenCalls::fail_all() noexcept {
   }
 }
 
-void OpenCalls::forget(const PendingCall& pending) {
-  calls_.erase({pending.report.identity->id, pending.report.sequence});
-}
+void OpenCalls::forget(const PendingCall& pending) { calls_.erase(key_of(pending)); }
 
 bool OpenCalls::any_has_custom_operation() const {
   return std::ranges::any_of(calls_, [](const auto& open) { return bool(open.second->combine); });
@@ -64,10 +91,10 @@ void OpenCalls::log_unchecked_failures() {
 // The outcomes of earlier calls may still be on their way, or held back for a custom operation.
 void OpenCalls::fail_in_order(PendingCall& pending, Error ending) {
   const CommIdentity& communicator = *pending.status->identity;
-  const std::pair number(communicator.id, pending.report.sequence);
-  const auto first = calls_.lower_bound({communicator.id, 0});
+  const Key number = key_of(pending);
+  const PendingCall* const first = first_of(communicator.id);
   const bool is_behind =
-      standing_.is_current(communicator) && first != calls_.end() && first->first < number;
+      standing_.is_current(communicator) && first != nullptr && key_of(*first) < number;
   if (is_behind && calls_.try_emplace(number, &pending).second) {
     pending.due = ending;
   } else {
@@ -77,17 +104,20 @@ void OpenCalls::fail_in_order(PendingCall& pending, Error ending) {
 
 // Those that waited only for the outcomes of earlier calls.
 void OpenCalls::conclude_calls_in_line(engine::CommunicatorId communicator) noexcept {
-  for (auto next = calls_.lower_bound({communicator, 0});
-       next != calls_.end() && next->first.first == communicator; next = calls_.erase(next)) {
-    PendingCall& pending = *next->second;
-    if (!pending.due) return;
-    conclude(pending, {.error = *pending.due});
+  while (PendingCall* const pending = first_of(communicator)) {
+    if (!pending->due) return;
+    forget(*pending);
+    conclude(*pending, {.error = *pending->due});
   }
 }
 
 void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexcept {
   OutcomeData& report = pending.report;
   CommStatus& status = *pending.status;
+  if (finished.error != Error::none && report.place && status.batch && !status.batch->failure &&
+      status.batch->sequence == report.sequence) {
+    status.batch->failure = std::make_shared<engine::Finished>(finished);
+  }
   report.error = finished.error;
   report.left = finished.left.expand();
   report.came = finished.came.expand();
@@ -100,7 +130,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   report.members = status.members;
   if (needs_rejoin(report.error)) endings_.note(report.identity->incarnation, report.error);
 
-  if (report.error == Error::none) {
+  if (report.error == Error::none && !report.is_provisional()) {
     ++status.successes;
     if (pending.notes_success_in) *pending.notes_success_in = true;
     pending.created = std::move(finished.created);
@@ -108,7 +138,8 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.
   const bool may_write = report.error == Error::none || !standing_.halted;
   if (may_write && pending.style != CallStyle::copying_request) buffers_.settle(pending);
-  if (report.error != Error::none) watch(report);
+  // A batch's failure is looked for at its end.
+  if (report.error != Error::none && !report.is_provisional()) watch(report);
   pending.outcome = std::make_shared<OutcomeData>(report);
 }
 

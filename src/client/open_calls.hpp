@@ -18,6 +18,8 @@ class OpenCalls {
 
   // For a call that has its number. Returns false if it fails without the node.
   bool add(PendingCall& pending);
+  // The end of a batch that was abandoned. Its outcome may still tell of a change of members.
+  void add_unawaited(std::shared_ptr<CommStatus> status, const engine::CollectiveArgs& end);
   void finish(engine::Finished finished) noexcept;
   void fail_all() noexcept;                 // The node has ended.
   void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.
@@ -28,6 +30,10 @@ class OpenCalls {
   void log_unchecked_failures();
 
  private:
+  using Key = std::tuple<engine::CommunicatorId, Sequence, engine::Place>;
+
+  static Key key_of(const PendingCall& pending);
+  PendingCall* first_of(engine::CommunicatorId communicator) const;
   void fail_in_order(PendingCall& pending, Error ending);
   void conclude_calls_in_line(engine::CommunicatorId communicator) noexcept;
   // An outcome cannot be had twice, so if memory runs out here the rank dies.
@@ -38,7 +44,8 @@ class OpenCalls {
   const Standing& standing_;
   Endings& endings_;
   HeldBuffers& buffers_;
-  std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall*> calls_;
+  std::map<Key, PendingCall*> calls_;
+  std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall> unawaited_;
   std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;
 };
 

@@ -24,12 +24,16 @@ std::string explain(const client::OutcomeData& report) {
   };
   switch (report.error) {
     case Error::none:
+      if (report.is_provisional()) return "has a provisional result";
       return fmt::format("succeeded on {} ranks", report.members->size());
     case Error::membership_changed:
       return fmt::format("failed: {}{}{}", report.left.empty() ? "" : named(report.left) + " left",
                          report.left.empty() || report.came.empty() ? "" : "; ",
                          report.came.empty() ? "" : named(report.came) + " came");
     case Error::root_gone:
+      if (report.place)
+        return fmt::format("failed: the root of one of its calls, {}, is gone",
+                           named(report.culprits));
       return fmt::format("failed: its root, {}, is gone", named({report.root}));
     case Error::mismatch:
       if (report.culprits.empty()) return "failed: " + report.reason;
@@ -80,12 +84,14 @@ const std::vector<Rank>& Outcome::left() const { return report_->left; }
 const std::vector<Rank>& Outcome::came() const { return report_->came; }
 const std::vector<Rank>& Outcome::culprits() const { return report_->culprits; }
 const std::string& Outcome::reason() const { return report_->reason; }
+bool Outcome::provisional() const { return report_->is_provisional(); }
 const std::string& Outcome::algorithm() const { return report_->algorithm; }
 
 std::string client::describe(const OutcomeData& report) {
   const CommIdentity& communicator = *report.identity;
   const bool is_world = communicator.id == engine::CommunicatorId::world;
-  return fmt::format("collective {} ({}){} {}", report.sequence, name(report.collective),
+  return fmt::format("collective {} ({}{}){} {}", report.sequence, name(report.collective),
+                     report.is_provisional() ? " in a batch" : "",
                      is_world ? "" : " of " + communicator.name, explain(report));
 }
 

@@ -27,6 +27,8 @@ void Session::leave() noexcept {
     // exit() destroys no local variable, so a failure that one holds is logged now.
     calls_.log_unchecked_failures();
     if (!calls_.empty() || has_left_) return;
+    if (numbering_.has_open_batch())
+      endpoint_->warn("this rank leaves with a batch open, which fails: its results do not count");
     standing_.leaving = true;
     endpoint_->note_leaving(endings_.is_over(standing_.incarnation));
     if (!standing_.ended) endpoint_->post(NodeRequest::leave);
@@ -42,6 +44,7 @@ void Session::leave_now() {
   if (const Lock lock(mutex_); !calls_.empty()) {
     throw std::invalid_argument("a rank cannot leave with a call open: wait for that first");
   }
+  require_no_batch("a rank cannot leave");
   leave();
 }
 
@@ -64,7 +67,7 @@ void Session::on_notice(engine::Notice notice) noexcept {
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     world_ = names_.admit(*admitted);
     admitted_ = std::move(*admitted);
-    numbering_ = {};
+    numbering_.forget_eras();
   } else if (auto* era = std::get_if<engine::NewEra>(&notice)) {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
@@ -183,6 +186,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
   const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;
   numbering_.number(*pending.status, call, is_restoring);
   pending.report.sequence = call.sequence;
+  pending.report.place = call.place;
   if (!calls_.add(pending) || standing_.halted) return;
   if (call.refusal.empty())
     endpoint_->lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies()});
@@ -203,10 +207,41 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
     reader_.wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
   }
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
-  const bool has_successor = pending.status->next > pending.report.sequence + 1;
+  const bool has_successor =
+      pending.status->next > pending.report.sequence + 1 || pending.report.place;
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
   return pending.outcome;
+}
+
+void Session::begin_batch(CommStatus& status) {
+  if (ProcessMutex::interrupted()) return;
+  const Lock lock(mutex_);
+  status.require_open();
+  if (status.batch)
+    throw std::invalid_argument(status.identity->name + " has a batch open already");
+  numbering_.begin_batch(status);
+}
+
+// Like discard(), it must not wait. But the node holds nothing of the program's for a batch's end,
+// so the incarnation can go on.
+void Session::drop_batch(const std::shared_ptr<CommStatus>& status) noexcept {
+  if (out_of_reach() || endpoint_->abandoned()) return;
+  const Lock lock(mutex_);
+  if (!status->batch) return;
+  engine::CollectiveArgs end{.communicator = status->identity->id,
+                             .collective = Collective::batch,
+                             .refusal = std::string(kBatchWasAbandoned)};
+  numbering_.number(*status, end, /*is_step_of_restore=*/false);
+  if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
+  calls_.add_unawaited(status, end);
+  endpoint_->post(std::move(end));
+}
+
+void Session::require_no_batch(std::string_view what) {
+  const Lock lock(mutex_);
+  if (numbering_.has_open_batch())
+    throw std::invalid_argument(fmt::format("{} inside a batch: end that first", what));
 }
 
 // A custom operation is the program's code on a thread of the library's.
@@ -325,7 +360,8 @@ void Session::hand_over() {
 bool Session::begin_restore(const CommIdentity& communicator) {
   if (ProcessMutex::interrupted()) return false;
   const Lock lock(mutex_);
-  if (!latest_era_ || !world_ || world_->identity.get() != &communicator) return false;
+  if (!latest_era_ || !world_ || world_->identity.get() != &communicator || world_->batch)
+    return false;
   numbering_.begin_restore(latest_era_->number);
   return true;
 }

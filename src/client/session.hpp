@@ -66,6 +66,10 @@ class Session : public std::enable_shared_from_this<Session> {
   void issue(PendingCall& pending, engine::CollectiveArgs call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
+  void begin_batch(CommStatus& status);
+  void drop_batch(const std::shared_ptr<CommStatus>& status) noexcept;  // Abandons it.
+  // Throws std::invalid_argument if this rank has one open, on any communicator.
+  void require_no_batch(std::string_view what);
   // For a thread that waits for this first call of a subgroup, and will do nothing else. Tells the
   // node if no other can make a call meanwhile, and returns whether that is so.
   bool note_if_blocked(const PendingCall& pending);

@@ -29,6 +29,8 @@ void check_name(std::string_view name) {
 Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
                engine::SplitChoice choice = {}) {
   const auto prepare = [&](PendingCall& pending) {
+    if (handle.session->snapshot(*handle.status).batch)
+      throw std::invalid_argument("a communicator cannot be split inside its batch");
     check_name(name);
     engine::CollectiveArgs call{
         .collective = Collective::split, .name = std::string(name), .split_by = by};
@@ -141,7 +143,11 @@ void Communicator::leave() {
   client::Session& session = *handle_->session;
   if (session.out_of_reach()) return;
   if (handle_->identity().id == engine::CommunicatorId::world) return session.leave_now();
-  session.with_names([&](Names& names) { names.close(*handle_->status); });
+  session.with_names([&](Names& names) {
+    if (handle_->status->batch)
+      throw std::invalid_argument("a communicator cannot be closed inside its batch");
+    names.close(*handle_->status);
+  });
 }
 
 }  // namespace gridcast

@@ -31,6 +31,15 @@ struct CommIdentity {
 
 using MemberList = std::shared_ptr<const std::vector<Rank>>;
 
+inline constexpr std::string_view kBatchWasAbandoned = "the rank abandoned the batch";
+
+struct OpenBatch {
+  engine::Era era = 0;
+  Sequence sequence = 0;
+  engine::Place calls = 0;
+  std::shared_ptr<const engine::Finished> failure;  // Once any of its calls has failed.
+};
+
 // A communicator as of the last outcome. Guarded by the session's lock.
 struct CommStatus {
   std::shared_ptr<const CommIdentity> identity;
@@ -39,6 +48,7 @@ struct CommStatus {
   std::uint64_t successes = 0;
   engine::Era era = 0;  // To which `next` belongs.
   int handles = 0;      // See names.hpp.
+  std::optional<OpenBatch> batch;
   bool has_lost_name = false;
   bool has_left = false;  // The node takes no more calls on it from this rank.
 
@@ -60,6 +70,9 @@ struct OutcomeData {
   std::string algorithm;
   std::string reason;
   std::shared_ptr<UncheckedFailure> unchecked;  // Null for a success.
+  std::optional<engine::Place> place;           // In a batch.
+
+  bool is_provisional() const { return place && collective != Collective::batch; }
 };
 
 std::string describe(const OutcomeData& report);

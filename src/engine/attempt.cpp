@@ -7,32 +7,43 @@ namespace {
 
 using membership::EventKind;
 
-// A collective that keeps a port busy for this long can afford a few more messages.
 constexpr Duration kLongCollective = std::chrono::milliseconds(10);
 
 }  // namespace
 
+bool is_root_gone(const CollectiveArgs& call, const RankMap& rank_map) {
+  return has_root(call.collective) && !rank_map.map.live(rank_map.node_of(call.root));
+}
+
+bool is_long(const plan::Problem& problem, const fabric::Router& router) {
+  return router.transmission(problem.bytes) >= kLongCollective;
+}
+
 Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
                  std::span<const LocalCall> calls, Resumption* resumption,
-                 std::shared_ptr<const plan::Trades> trades)
+                 std::shared_ptr<const plan::Trades> trades, const std::optional<Fence>& fence)
     : view_(view),
       resumption_(resumption),
       waves_{.context = context,
              .view = view,
              .sequence = sequence,
-             .label = {.owner = static_cast<std::uint64_t>(view.id),
-                       .check = fingerprint(*calls.front().issue),
-                       .sequence = static_cast<std::uint32_t>(sequence)}},
+             .label = fence ? fence->label
+                            : label_of(view.id, sequence, fingerprint(*calls.front().issue)),
+             .is_silent = !calls.front().issue->is_last_of_its_number()},
       commit_(waves_, *this, calls),
       lease_(waves_, calls.front().issue->op == Op::custom),
       started_at_(context.now),
       trades_(std::move(trades)) {
-  waves_.announce(resumption && resumption->execution ? EventKind::resumed : EventKind::started,
-                  static_cast<std::uint32_t>(calls.front().issue->collective));
+  if (fence) {
+    commit_.on_planned(fence->earlier_plans);
+  } else {
+    waves_.announce(resumption && resumption->execution ? EventKind::resumed : EventKind::started,
+                    static_cast<std::uint32_t>(calls.front().issue->collective));
+  }
   awaits_holders_ =
       context.unheld_homes > 0 && calls.front().issue->collective != Collective::leave;
   if (!commit_.calls_differ() && !awaits_holders_) open(calls);
-  if (!context.grid_is_shared) context.router.pass_only(waves_.label);
+  if (!context.grid_is_shared) context.router.pass_only(waves_.label, fence.has_value());
 }
 
 void Attempt::open(std::span<const LocalCall> calls) {
@@ -44,8 +55,7 @@ void Attempt::open(std::span<const LocalCall> calls) {
   }
   if (has_trades(call.collective)) return open_trades(calls);
   const RankMap& rank_map = *view_.rank_map;
-  if (has_root(call.collective) && !rank_map.map.live(rank_map.node_of(call.root)))
-    error_ = Error::root_gone;
+  if (is_root_gone(call, rank_map)) error_ = Error::root_gone;
   if (error_ != Error::none || (call.count == 0 && call.counts.empty())) return;
   open_transfer(call, Buffers(rank_map, calls, waves_.context.host.memory()));
 }
@@ -65,10 +75,10 @@ void Attempt::open_transfer(const CollectiveArgs& call, Buffers buffers) {
   const plan::Problem& problem = buffers.problem();
   if (problem.bytes == 0) return;
   if (ends_at_root(call.collective)) commit_.await_result_on(view_.rank_map->node_of(call.root));
-  waves_.take_shortcuts = context.router.transmission(problem.bytes) >= kLongCollective;
+  waves_.take_shortcuts = is_long(problem, context.router);
   Transfer& transfer =
       transfer_.emplace(context, view_, waves_.label, call, std::move(buffers), resumption_);
-  if (census_) transfer.wait_for_go();
+  if (census_ || call.place) transfer.wait_for_go();
   begin_if_planned(transfer);
 }
 

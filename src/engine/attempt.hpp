@@ -22,13 +22,23 @@
 
 namespace gridcast::engine {
 
+bool is_root_gone(const CollectiveArgs& call, const RankMap& rank_map);
+// Such a collective can afford a few more messages.
+bool is_long(const plan::Problem& problem, const fabric::Router& router);
+
 class Attempt final : Commit::Listener {
  public:
+  // For a call of a batch (see batch.hpp).
+  struct Fence {
+    fabric::Label label;
+    PlanHashes earlier_plans;  // Its commit compares these too.
+  };
+
   // It takes the execution out of `resumption`, which is null for a collective that is new.
   // `trades` are those of an exchange whose pattern is known.
   Attempt(NodeContext& context, LocalView& view, Sequence sequence,
           std::span<const LocalCall> calls, Resumption* resumption,
-          std::shared_ptr<const plan::Trades> trades);
+          std::shared_ptr<const plan::Trades> trades, const std::optional<Fence>& fence = {});
   Attempt(const Attempt&) = delete;  // Its parts refer to it.
   Attempt& operator=(const Attempt&) = delete;
   std::unique_ptr<Execution> suspend() && {

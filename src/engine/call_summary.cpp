@@ -17,7 +17,8 @@ std::string_view look_up(std::initializer_list<std::string_view> names, auto val
 // What each argument is called, and its value. A difference in one may explain those after it.
 std::array<std::pair<std::string_view, std::string>, 5> arguments(const CallSummary& form) {
   const std::string bytes = fmt::format("{}-byte elements", form.element);
-  return {{{"call", std::string(name(form.collective))},
+  return {{{"call",
+            std::string(form.collective == Collective::batch ? "its end" : name(form.collective))},
            {"type", std::string(look_up({bytes, "int32", "int64", "uint32", "uint64", "float32",
                                          "float64", "complex64", "complex128"},
                                         form.type))},
@@ -38,18 +39,25 @@ std::string ranks_text(const RankList& list) {
 }  // namespace
 
 CallSummary CallSummary::of(const CollectiveArgs& call) {
-  if (call.part_of) return {*call.part_of};
+  if (call.part_of) return {.collective = *call.part_of, .is_in_batch = call.place.has_value()};
   return {call.collective,
           call.type,
           call.element,
           call.op,
           call.root,
           call.counts.empty() ? call.count : std::reduce(call.counts.begin(), call.counts.end()),
-          !call.counts.empty()};
+          !call.counts.empty(),
+          call.place.has_value()};
 }
 
 std::string describe_difference(const CallSummary& one, const RankList& its_ranks,
                                 const CallSummary& other, const RankList& other_ranks) {
+  if (one.is_in_batch != other.is_in_batch) {
+    const auto [inside, outside] =
+        one.is_in_batch ? std::tie(its_ranks, other_ranks) : std::tie(other_ranks, its_ranks);
+    return fmt::format("a batch is open on {} but not on {}", ranks_text(inside),
+                       ranks_text(outside));
+  }
   const auto these = arguments(one);
   const auto those = arguments(other);
   const auto [mine, theirs] = std::ranges::mismatch(these, those);
@@ -66,6 +74,10 @@ std::string describe_difference(const CallSummary& one, const RankList& its_rank
   if (one.collective == Collective::restore) what = "choice of restore() or start_over()";
   return fmt::format("the {} on {} is not that on {}", what, ranks_text(its_ranks),
                      ranks_text(other_ranks));
+}
+
+std::string in_batch_at(Place place, const std::string& reason) {
+  return fmt::format("in call {} of the batch, {}", place, reason);
 }
 
 }  // namespace gridcast::engine

@@ -17,10 +17,8 @@
 //    whose data has begun to move.
 #pragma once
 
-#include <deque>
-
 #include "engine/commit.hpp"
-#include "engine/parcel.hpp"
+#include "engine/round_trip.hpp"
 #include "engine/tally.hpp"
 
 namespace gridcast::engine {
@@ -44,15 +42,12 @@ class Census final : Commit::Listener {
  private:
   void on_matched() override {}
   void on_committed() override {}
-  void send_tally();
+  base::Bytes summarize(const std::deque<Parcel>& from_children) const;
 
   const Waves& waves_;
   std::vector<LocalCall> calls_;
   Commit matching_;
-  std::deque<Parcel> from_children_;
-  bool has_sent_tally_ = false;
-  std::optional<Parcel> up_;
-  std::optional<Parcel> down_;
+  RoundTrip round_trip_;
   std::optional<CensusFindings> findings_;
 };
 

@@ -96,7 +96,8 @@ bool CommState::awaits_first_call_of(Slot slot) const {
 std::vector<Rank> CommState::untold_changes(Slot slot, const std::vector<Rank>& world_ranks) const {
   const auto caller = std::ranges::find(callers_, slot, &Caller::slot);
   GRIDCAST_ASSERT(caller != callers_.end());
-  const Sequence first_unheard = caller->issued - caller->queue.size();
+  const Sequence first_unheard =
+      caller->queue.empty() ? caller->issued : caller->queue.front().call.sequence;
   std::vector<Rank> untold;
   for (Rank place = 0; place < std::ssize(world_ranks); ++place) {
     const auto change = last_changes_.find(world_ranks[place]);
@@ -139,7 +140,7 @@ CommState::Caller* CommState::caller_in(Slot slot) {
 void CommState::issue(Slot slot, CollectiveArgs call) {
   Caller* caller = caller_in(slot);
   GRIDCAST_ASSERT(caller && !caller->has_given_up && call.sequence == caller->issued);
-  ++caller->issued;
+  if (call.is_last_of_its_number()) ++caller->issued;
   const Time issued = std::min(call.issued_at, context_.now);
   const Time deadline = call.deadline ? issued + *call.deadline : kNever;
   caller->queue.push_back({std::move(call), deadline, issued});
@@ -166,7 +167,13 @@ void CommState::on_closed() {
 void CommState::on_packet(fabric::Packet packet) {
   if (opcode_of(packet) == Opcode::inviting) return;
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
-  if (ahead == 0 && attempt_) return attempt_->on_packet(std::move(packet));
+  if (ahead == 0 && (attempt_ || batch_)) {
+    if (inquest_) return inquest_->on_packet(std::move(packet));
+    if (opcode_of(packet) == Opcode::halt) return open_inquest(Inquest::place_in(packet));
+    if (batch_) return batch_->on_packet(std::move(packet));
+    if (is_in_batch(packet.label)) return on_packet_of_batch(std::move(packet));
+    return attempt_->on_packet(std::move(packet));
+  }
   if (ahead > 1) return;
   // With only its header left it counts as lost, and the attempt will ask for it again.
   if (!early_bytes_.take(packet.payload.size)) packet.payload = {};
@@ -176,9 +183,7 @@ void CommState::on_packet(fabric::Packet packet) {
 void CommState::tell_neighbours_in_tree(Opcode opcode) {
   std::vector<Route> routes = view_.calls.children;
   if (view_.calls.parent) routes.push_back(*view_.calls.parent);
-  const fabric::Label label = labelled(
-      {.owner = static_cast<std::uint64_t>(id()), .sequence = static_cast<std::uint32_t>(next_)},
-      opcode);
+  const fabric::Label label = labelled(label_of(id(), next_, 0), opcode);
   for (const Route& route : routes) {
     context_.router.send_control({.kind = fabric::Kind::control, .label = label, .route = route});
   }
@@ -189,13 +194,20 @@ bool CommState::advance() {
     if (!untold_.empty()) return false;
     if (!idle() && !std::exchange(said_inviting_, true)) tell_neighbours_in_tree(Opcode::inviting);
   }
-  if (!attempt_ && !try_to_start()) return false;
+  if (!attempt_ && !batch_ && !try_to_start()) return false;
+  if (inquest_) return advance_inquest();
+  if (batch_) return advance_batch();
   bool more = attempt_->advance();
   if (attempt_->commit().awaits_register() && is_register_ready()) {
     attempt_->on_registered();
     more = attempt_->advance();
   }
   if (attempt_->take_fresh_start() && std::exchange(last_begun_, next_) == next_) ++context_.reruns;
+  // A subgroup's first call is left to a recovery, which tells non-members of its end too.
+  if (attempt_->commit().mismatched() && !is_pending_subgroup()) {
+    open_inquest(0);
+    return true;
+  }
   if (!attempt_->commit().committed()) return more;
   if (announced_) keeper_.job_register().on_committed(*announced_);
   succeed();
@@ -212,7 +224,7 @@ bool CommState::is_register_ready() {
   return known.is_known_to_all(*announced_);
 }
 
-bool CommState::try_to_start() {
+bool CommState::may_begin() {
   const auto is_ready = [this](const Caller& caller) {
     return !caller.queue.empty() && !caller.queue.front().expired_in_queue &&
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
@@ -220,10 +232,20 @@ bool CommState::try_to_start() {
   if (!std::ranges::all_of(callers_, is_ready)) return false;
   for (Caller& caller : callers_)
     patterns_.refuse_if_changed(caller.rank, caller.queue.front().call);
+  return true;
+}
+
+bool CommState::try_to_start() {
+  if (!may_begin()) return false;
   const std::vector<LocalCall> calls = first_calls();
   announced_.reset();
-  attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr,
-                   patterns_.trades_of(*calls.front().issue));
+  if (std::ranges::any_of(calls,
+                          [](const LocalCall& call) { return call.issue->place.has_value(); })) {
+    batch_ = std::make_unique<Batch>(context_, view_, next_, patterns_);
+  } else {
+    attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr,
+                     patterns_.trades_of(*calls.front().issue));
+  }
   early_bytes_.give_back();
   for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
   return true;
@@ -243,18 +265,35 @@ std::vector<LocalCall> CommState::first_calls() const {
   return calls;
 }
 
+const Attempt* CommState::last_attempt() const {
+  if (batch_) return batch_->last();
+  return attempt_ ? &*attempt_ : nullptr;
+}
+
+bool CommState::plans_differ() const {
+  return batch_ ? batch_->plans_differ() : attempt_ && attempt_->commit().plans_differ();
+}
+
+void CommState::end_work() {
+  inquest_.reset();
+  attempt_.reset();
+  batch_.reset();
+  resumption_.reset();
+}
+
 void CommState::succeed() {
-  GRIDCAST_ASSERT(attempt_ && attempt_->commit().prepared());
+  const Attempt* const attempt = last_attempt();
+  GRIDCAST_ASSERT(attempt != nullptr && attempt->commit().prepared());
+  if (batch_ && attempt->error() != Error::none) return fail(batch_->failure_of_last());
   const Collective collective = first_call().issue->collective;
-  const Finished outcome = attempt_->outcome();
-  if (attempt_->trades()) patterns_.on_success(first_calls(), attempt_->trades());
+  const Finished outcome = attempt->outcome();
+  if (attempt->trades()) patterns_.on_success(first_calls(), attempt->trades());
   std::map<Slot, Opened> children;
   if (collective == Collective::split) {
     children = keeper_.adopt(offspring().value(), view_.rank_map->map);
   }
   if (is_pending_subgroup()) split_record_ = std::make_shared<SplitRecord>(dated(*split_record_));
-  attempt_.reset();
-  resumption_.reset();
+  end_work();
   if (outcome.error == Error::none) {
     ++successes_;
     ++context_.successes;
@@ -277,8 +316,8 @@ void CommState::succeed() {
   hand_out_failures();
 }
 
-void CommState::fail(const Failure& failure) {
-  resumption_.reset();
+void CommState::fail(Failure failure) {
+  end_work();
   ++context_.failures;
   context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
   // A subgroup whose first call fails never came to be.
@@ -320,6 +359,7 @@ void CommState::hand_out_failures() {
 
 void CommState::finish(Caller& caller, Finished outcome) {
   const Collective collective = caller.queue.front().call.collective;
+  const bool is_last = caller.queue.front().call.is_last_of_its_number();
   const Error error = outcome.error;
   outcome.communicator = id();
   outcome.sequence = caller.queue.front().call.sequence;
@@ -335,11 +375,11 @@ void CommState::finish(Caller& caller, Finished outcome) {
         "later split took its name. Give each communicator that is in use a name of its own",
         path(), view_.rank_map->world_ranks[caller.rank]));
   }
-  keeper_.on_outcome(*this, collective, error);
+  if (is_last || error != Error::none) keeper_.on_outcome(*this, collective, error);
 }
 
 bool CommState::busy() const {
-  return attempt_ && first_call().issue->collective != Collective::leave;
+  return batch_ || (attempt_ && first_call().issue->collective != Collective::leave);
 }
 
 bool CommState::idle() const {
@@ -347,6 +387,7 @@ bool CommState::idle() const {
 }
 
 bool CommState::is_at_rest() const {
+  if (batch_ || inquest_) return false;
   // A `leave` that all have queued may be waiting for a custom operation to return.
   const bool may_start = !attempt_ && std::ranges::none_of(callers_, [](const Caller& caller) {
     return caller.queue.empty();
@@ -361,7 +402,8 @@ bool CommState::has_call_from(Slot slot) const {
 }
 
 Time CommState::decision_due() const {
-  if (!untold_.empty() || (attempt_ && attempt_->commit().mismatched())) return context_.now;
+  if (!untold_.empty() || (attempt_ && !inquest_ && attempt_->commit().mismatched()))
+    return context_.now;
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
@@ -370,35 +412,48 @@ Time CommState::decision_due() const {
 }
 
 CommProgress CommState::report(Time surveyed) {
-  CommProgress progress{.next = next_,
-                        .successes = successes_,
-                        .some_begun = resumption_ || (attempt_ && attempt_->moves_data()),
-                        .all_prepared = attempt_ && attempt_->commit().prepared(),
-                        .commits_an_error = attempt_ && attempt_->error() != Error::none,
-                        .is_last = attempt_ && !busy()};
+  const Attempt* const last = inquest_ ? nullptr : last_attempt();
+  CommProgress progress{
+      .next = next_,
+      .successes = successes_,
+      .some_begun = resumption_ || (attempt_ && attempt_->moves_data()),
+      .all_prepared = inquest_ ? inquest_->findings().has_value()
+                               : last != nullptr && last->commit().prepared(),
+      .commits_an_error = inquest_ || (last != nullptr && last->error() != Error::none),
+      .is_last = last != nullptr && !busy()};
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
   progress.was_named = was_named_;
-  progress.plans_differ = attempt_ && attempt_->commit().plans_differ();
+  progress.plans_differ = plans_differ();
+  if (batch_) progress.batch = batch_->report();
+  const Place place = batch_ ? batch_->place() : 0;
+  std::vector<Rank> between_calls;
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
     progress.some_have_not_called |= caller.queue.empty();
-    if (caller.queue.empty()) continue;
-    const Queued& first = caller.queue.front();
-    callers[fingerprint(first.call)].push_back(caller.rank);
-    progress.forms[fingerprint(first.call)] = CallSummary::of(first.call);
-    if (!first.call.refusal.empty()) {
-      progress.refusals.add({RankList({caller.rank}), first.call.refusal});
+    if (caller.queue.empty()) {
+      if (place > 0) between_calls.push_back(caller.rank);
+      continue;
     }
+    const Queued& first = caller.queue.front();
+    const bool is_in_batch = first.call.place || place > 0;
+    if (is_in_batch && !progress.batch) progress.batch.emplace();
+    callers[is_in_batch ? kAnyCallOfBatch : progress.note_call(caller.rank, first.call)].push_back(
+        caller.rank);
     progress.latest_caller =
         std::min(progress.latest_caller, {surveyed - first.issued, caller.rank});
     if (first.deadline <= context_.now) {
       const std::optional halfway(context_.now - first.issued - first.call.deadline.value() / 2);
       progress.missed_deadline = std::max(progress.missed_deadline, halfway);
       progress.overdue = std::max(progress.overdue, context_.now - first.deadline);
+      if (is_in_batch) progress.batch->overdue = place;
     }
   }
   for (const auto& [call, ranks] : callers) progress.callers[call] = RankList(ranks);
+  if (progress.batch) {
+    progress.forms[kAnyCallOfBatch] = {.collective = Collective::batch, .is_in_batch = true};
+    if (!between_calls.empty()) progress.batch->between_calls[place] = RankList(between_calls);
+  }
   return progress;
 }
 
@@ -411,9 +466,13 @@ std::optional<SplitRecord> CommState::offspring() const {
 }
 
 void CommState::settle(const CommProgress* verdict) {
-  if (verdict && (verdict->next > next_ || verdict->all_prepared)) {
+  if (!verdict) return;
+  if (verdict->next > next_ || verdict->all_prepared) {
+    if (inquest_) return fail(inquest_->findings().value());
     context_.announce(EventKind::committed, id(), next_);
     succeed();
+  } else if (batch_ && verdict->batch && batch_->lags_behind(*verdict->batch)) {
+    hand_out_result();
   }
 }
 
@@ -424,6 +483,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
     if (!resumption_) resumption_ = {view_.rank_map};
     if (attempt_) resumption_->execution = std::move(*attempt_).suspend();
   }
+  inquest_.reset();
   attempt_.reset();
   early_.clear();
   early_bytes_.give_back();
@@ -442,8 +502,12 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   if (!failure && verdict && verdict->is_deadlocked && is_pending_subgroup()) {
     failure = deadlock(*view_.rank_map, *verdict);
   }
-  if (map != view_.rank_map->map) view_ = view_on(context_, map, id(), view_.rank_map->roster);
-  if (failure) fail(*failure);
+  std::shared_ptr<RankMap> old_map = view_.rank_map;
+  if (map != old_map->map) view_ = view_on(context_, map, id(), old_map->roster);
+  if (failure) return fail(*failure);
+  if (!verdict || verdict->next != next_ || !verdict->batch || verdict->batch->reached == 0) return;
+  if (!batch_) batch_ = std::make_unique<Batch>(context_, view_, next_, patterns_);
+  batch_->move_to(std::move(old_map), *verdict->batch);
 }
 
 // It goes by the verdict and the map alone, which all members have. A subgroup that was opened
@@ -481,8 +545,7 @@ std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>&
 
 void CommState::end_era(const Map& map) {
   if (ended_) return;
-  attempt_.reset();
-  resumption_.reset();
+  end_work();
   early_.clear();
   early_bytes_.give_back();
   patterns_.on_change_of_members();
@@ -507,8 +570,7 @@ Failure CommState::stale_failure(Sequence sequence) const {
 }
 
 void CommState::evict(Error why) {
-  attempt_.reset();
-  resumption_.reset();
+  end_work();
   for (Caller& caller : callers_) {
     while (!caller.queue.empty()) finish(caller, {.error = why});
   }
@@ -531,6 +593,7 @@ Status::Open CommState::status() const {
       open.operation_for = context_.now - *began;
     }
   }
+  if (batch_) open.algorithm = batch_->algorithm();
   if (attempt_) {
     open.algorithm = attempt_->algorithm();
     open.running_for = context_.now - attempt_->started_at();

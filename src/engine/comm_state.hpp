@@ -1,10 +1,11 @@
 // One node's share of a communicator: its ranks' queues of calls, and the fate of each number.
 //
-// A number is begun, as an Attempt, once all of the node's ranks have issued it. It is decided in
-// one of two ways: by the attempt's commit (see commit.hpp), or by a recovery, in three steps:
+// A number is begun, as an Attempt or a Batch, once all of the node's ranks have issued it. It is
+// decided by its commit (commit.hpp), by an inquest if the calls disagree (inquest.hpp), or by a
+// recovery, in three steps:
 //
 //   report()    tells the leader how far this node is. The node then stands still.
-//   settle()    lets the number succeed, if some node saw it succeed or every survivor is prepared.
+//   settle()    commits the number, if some node saw it commit or every survivor is prepared.
 //   move_to()   ends the attempt. It fails the number if the members have changed, or if the
 //               verdict names a failure. Otherwise the number goes on in a new attempt.
 //
@@ -18,7 +19,7 @@
 //    in order, and no byte of a later one reaches a buffer first.
 // 2. Members are at most one number apart, since none commits until all are prepared. Packets for
 //    `next_` and the number after it are kept until it begins, and any others are stale.
-// 3. A failure follows from the verdict and the map alone, so it is the same on every member. It
+// 3. A failure follows from a commit, or from the verdict and the map, so all have the same. It
 //    keeps its number, and a rank that has not issued that number hears of it when it does.
 // 4. The attempt and its data are gone before any rank is given the outcome, so nothing touches a
 //    buffer afterwards.
@@ -26,8 +27,8 @@
 
 #include <deque>
 
-#include "engine/attempt.hpp"
-#include "engine/known_patterns.hpp"
+#include "engine/batch.hpp"
+#include "engine/inquest.hpp"
 #include "engine/missed_failures.hpp"
 
 namespace gridcast::engine {
@@ -75,13 +76,17 @@ class CommState {
   bool advance();
 
   bool busy() const;
-  bool awaits_plan() const { return attempt_ && attempt_->awaits_plan(); }
+  bool awaits_plan() const {
+    return !inquest_ && (batch_ ? batch_->awaits_plan() : attempt_ && attempt_->awaits_plan());
+  }
+  Time wake_at() const { return batch_ && !inquest_ ? batch_->wake_at() : kNever; }
   // No rank here has a call of its own queued. So no deadline can pass, and advance() has nothing
   // more to do until a packet, a command or news of the register comes.
   bool is_at_rest() const;
-  bool idle() const;                    // Not even a `leave` is queued.
+  bool idle() const;  // Not even a `leave` is queued.
+  bool has_batch() const { return batch_ != nullptr; }
   bool has_call_from(Slot slot) const;  // A `leave` is none.
-  // When a deadline passes, or the present if the calls are known to disagree.
+  // When a deadline passes, or the present if a subgroup's first calls are known to disagree.
   Time decision_due() const;
   bool has_ended() const { return ended_; }
 
@@ -132,7 +137,16 @@ class CommState {
   Caller* caller_in(Slot slot);
   LocalCall first_call() const;
   std::vector<LocalCall> first_calls() const;
+  bool may_begin();
   bool try_to_start();
+  bool advance_batch();
+  void hand_out_result();  // Of a call of the batch that is not its last.
+  void on_packet_of_batch(fabric::Packet packet);
+  void open_inquest(Place place);
+  bool advance_inquest();
+  // The one whose commit is the number's, if it has begun.
+  const Attempt* last_attempt() const;
+  bool plans_differ() const;
   std::string path() const;
   bool is_register_ready();
   void tell_neighbours_in_tree(Opcode opcode);
@@ -141,7 +155,8 @@ class CommState {
   std::optional<Failure> fate_of_subgroup(const std::optional<Failure>& change, const Map& map,
                                           const CommProgress* verdict, const Failure* spent);
   void succeed();
-  void fail(const Failure& failure);
+  void fail(Failure failure);
+  void end_work();
   void hand_out_failures();
   void finish(Caller& caller, Finished outcome);
 
@@ -154,6 +169,8 @@ class CommState {
   Sequence next_;
   std::uint64_t successes_;
   std::optional<Attempt> attempt_;
+  std::unique_ptr<Batch> batch_;             // In place of the attempt. It lasts from map to map.
+  std::unique_ptr<Inquest> inquest_;         // While there is one, those two stand still.
   std::optional<CommunicatorId> announced_;  // The family that this attempt makes.
   std::optional<Resumption> resumption_;     // Of `next_`.
   std::optional<Sequence> last_begun_;       // From its first byte.

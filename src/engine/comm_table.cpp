@@ -278,9 +278,10 @@ CommTable::Needs CommTable::advance() {
     has_more = comm->advance() || has_more;
     decision_due = std::min(decision_due, comm->decision_due());
     busy = busy || comm->busy();
+    needs.wake_at = std::min(needs.wake_at, comm->wake_at());
     needs.awaits_plan = needs.awaits_plan || comm->awaits_plan();
   }
-  needs.wake_at = std::min(has_more ? context_.now : kNever, look_at_blocked());
+  needs.wake_at = std::min({needs.wake_at, has_more ? context_.now : kNever, look_at_blocked()});
   if (suspects_deadlock_ ||
       std::ranges::any_of(invitations_, [&](CommunicatorId id) { return must_decline(id); })) {
     decision_due = context_.now;
@@ -290,8 +291,9 @@ CommTable::Needs CommTable::advance() {
   needs.decision = decision_due <= context_.now;
   if (std::ranges::any_of(active_, &CommState::has_ended)) drop_ended();
   // One that has just finished a call may have a `leave` to begin.
-  std::erase_if(
-      active_, [&](const CommState* comm) { return has_more ? comm->idle() : comm->is_at_rest(); });
+  std::erase_if(active_, [&](const CommState* comm) {
+    return has_more ? comm->idle() && !comm->has_batch() : comm->is_at_rest();
+  });
   // An idle spare cannot tell, and must not interrupt the others for what can wait.
   busy = (busy || comms_.empty()) && context_.unheld_homes == 0;
   needs.is_between_collectives = std::exchange(just_finished_, false) || !busy;

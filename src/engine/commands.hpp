@@ -22,6 +22,9 @@ using Address = std::uintptr_t;
 
 enum class CommunicatorId : std::uint64_t { world };
 
+// A call's number within its batch, from 0.
+using Place = std::uint64_t;
+
 enum class SplitBy : std::uint8_t { colour, rows, columns, nothing };
 
 // What a split by colour gathers from each rank.
@@ -97,6 +100,8 @@ struct CollectiveArgs {
   Era era = 0;
   std::optional<Collective> part_of;  // The save or restore of which this is a step.
   bool confirms_checkpoint = false;
+  // Set in a batch, whose calls and end all bear one sequence number.
+  std::optional<Place> place;
   // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
   std::uint64_t loan = 0;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
@@ -107,8 +112,9 @@ struct CollectiveArgs {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
-                    confirms_checkpoint, loan);
+                    confirms_checkpoint, loan, place);
   }
+  bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
 
 // The rank makes no more calls on it, so the other members' fail with `mismatch`.
@@ -191,7 +197,7 @@ struct Refused {
   auto fields() { return std::tie(reason, was_not_needed); }
 };
 
-// The node will not touch the call's buffers again.
+// The node will not touch the call's buffers again. Those of a batch's calls come in issue order.
 struct Finished {
   CommunicatorId communicator{};
   Sequence sequence = 0;

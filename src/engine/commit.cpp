@@ -18,17 +18,22 @@ bool makes_communicators(const CollectiveArgs& call) {
 
 }  // namespace
 
+// A refused call agrees with none, even if every rank's was refused alike.
+bool calls_differ(std::span<const LocalCall> calls) {
+  const auto is_refused = [](const LocalCall& call) { return !call.issue->refusal.empty(); };
+  if (std::ranges::any_of(calls, is_refused)) return true;
+  if (calls.size() == 1) return false;
+  const std::uint64_t first = fingerprint(*calls.front().issue);
+  return std::ranges::any_of(
+      calls.subspan(1), [&](const LocalCall& call) { return fingerprint(*call.issue) != first; });
+}
+
 Commit::Commit(const Waves& waves, Listener& listener, std::span<const LocalCall> calls)
     : waves_(waves),
       listener_(listener),
       needs_register_((makes_communicators(*calls.front().issue) && waves.at_call_root()) ||
-                      calls.front().issue->collective == Collective::leave) {
-  differ_ = std::ranges::any_of(calls.subspan(1), [&](const LocalCall& call) {
-    return fingerprint(*call.issue) != waves.label.check;
-  });
-  // A refused call agrees with none, even if every rank's was refused alike.
-  for (const LocalCall& call : calls) differ_ = differ_ || !call.issue->refusal.empty();
-}
+                      calls.front().issue->collective == Collective::leave),
+      differ_(engine::calls_differ(calls)) {}
 
 void Commit::await_result_on(NodeId root) {
   awaits_root_ = true;
@@ -37,8 +42,8 @@ void Commit::await_result_on(NodeId root) {
 }
 
 void Commit::on_planned(PlanHashes hashes) {
-  plan_hash_ = hashes.common;
-  channels_hash_ = hashes.channels & ~kDiffer;
+  plan_hash_ += hashes.common;
+  channels_hash_ ^= hashes.channels & ~kDiffer;
 }
 
 void Commit::on_packet(const fabric::Packet& packet) {

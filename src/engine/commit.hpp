@@ -20,8 +20,8 @@
 //    whole output. In a gather or a reduce, it must also know that the root holds the result.
 // 2. A node commits only if every member is prepared. So a recovery that finds a survivor
 //    unprepared knows that nobody has returned a success (see recovery_report.hpp).
-// 3. A commit never fails a call. The call root only finds that calls differ, and a recovery then
-//    fails them alike everywhere.
+// 3. A commit never fails a call. The call root only finds that calls differ, and an inquest then
+//    fails them alike everywhere (see inquest.hpp).
 // 4. A node sends each upward message once. A downward one may come several times, by shortcuts.
 // 5. Nothing here outlives its map. Under the next, all waves run afresh over the new trees.
 //
@@ -33,6 +33,8 @@
 #include "engine/waves.hpp"
 
 namespace gridcast::engine {
+
+bool calls_differ(std::span<const LocalCall> calls);  // Of one node's ranks.
 
 class Commit {
  public:
@@ -46,7 +48,7 @@ class Commit {
 
   Commit(const Waves& waves, Listener& listener, std::span<const LocalCall> calls);
 
-  // These two come before any packet and any advance, if the call moves data.
+  // These two come before any packet and any advance, if the call moves data. Hashes add up.
   void await_result_on(NodeId root);
   void on_planned(PlanHashes hashes);
 
@@ -106,7 +108,7 @@ class Commit {
   std::uint32_t children_prepared_ = 0;
 
   bool needs_register_;
-  bool differ_ = false;
+  bool differ_;
   bool plans_differ_ = false;
   bool is_result_root_ = false;
   bool awaits_root_ = false;

@@ -450,8 +450,9 @@ void Execution::flush(Index to) {
   send_channel.sent = send_channel.written;
   if (program_->send_channels[to].peer == self_)
     return deliver(self_, label_of(to, packet), packet.payload);
+  if (outlives_buffers_) packet.payload = packet.payload.owned();
   if (!send_channel.awaits_resend) post(to, packet);
-  packet.output_offset = send_channel.unsent_output_offset;
+  if (!outlives_buffers_) packet.output_offset = send_channel.unsent_output_offset;
   if (packet.output_offset) packet.payload = {.size = packet.payload.size};
   send_channel.kept.push_back(std::move(packet));
 }
@@ -479,7 +480,7 @@ void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload
       std::min(recv_channel.total, recv_channel.read + allowance(program_->recv_channels[to]));
   if (position + std::max<std::size_t>(payload.size, 1) > limit) return;
   if (payload.size == 0) return ask_to_resend(to, position);
-  Arrived packet{std::move(payload), static_cast<Opcode>(label.opcode) == Opcode::data_awaited};
+  Arrived packet{std::move(payload), opcode_of(label) == Opcode::data_awaited};
   if (lead > 0) return void(ahead_.try_emplace({to, position}, std::move(packet)));
   for (;;) {
     recv_channel.received += packet.payload.size;

@@ -47,6 +47,9 @@ class Execution {
   // Until the next map, all that passes through other nodes takes their ports.
   void borrow_no_links() { borrows_no_links_ = true; }
 
+  // From before its first run. What it keeps is then its own, so once done() it needs no buffers.
+  void outlive_buffers() { outlives_buffers_ = true; }
+
   // Whether it may run before its call is matched. See NodeContext::head_starts.
   bool gets_head_start() { return !head_start_.empty() || head_start_.take(1); }
   void end_head_start() { head_start_.give_back(); }
@@ -59,6 +62,7 @@ class Execution {
            (!read_ahead_ || buffers_.staging()->has_delivered_all());
   }
   const plan::Program& program() const { return *program_; }
+  const plan::Problem& problem() const { return buffers_.problem(); }
   void list_working_set(base::WorkingSet& set) const;
 
  private:
@@ -184,6 +188,7 @@ class Execution {
   std::size_t real_bytes_to_send_ = 0;  // In all. With emulation on, none.
   std::size_t bytes_for_untried_routes_ = SIZE_MAX;
   bool borrows_no_links_ = false;
+  bool outlives_buffers_ = false;
   std::size_t work_ = 0;  // Since run() began, in bytes.
 };
 

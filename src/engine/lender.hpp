@@ -37,7 +37,9 @@ class Lender {
   Lender(NodeId self, fabric::Router& router) : self_(self), router_(router) {}
 
   void move_to(const Map& map);
-  static bool is_for_lender(Opcode opcode) { return opcode >= Opcode::turn_wanted; }
+  static bool is_for_lender(Opcode opcode) {
+    return opcode >= Opcode::turn_wanted && opcode <= Opcode::links_returned;
+  }
   void on_packet(const fabric::Packet& packet);
 
   // For a call root. The owner is its communicator, as in a packet's label.

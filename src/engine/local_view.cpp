@@ -23,7 +23,8 @@ std::uint64_t plan_key(const CollectiveArgs& call) {
 }  // namespace
 
 std::uint64_t fingerprint(const CollectiveArgs& call) {
-  return XXH3_64bits_withSeed(&call.signature, sizeof call.signature, plan_key(call));
+  return XXH3_64bits_withSeed(&call.signature, sizeof call.signature,
+                              plan_key(call) + (call.place ? 1 : 0));
 }
 
 LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self)
@@ -48,6 +49,21 @@ PlannedProgram LocalView::program(const CollectiveArgs& call, const plan::Proble
   }
   std::rotate(recent_programs.begin(), found, found + 1);
   return recent_programs.front().second;
+}
+
+PlannedProgram LocalView::rerouted(const std::shared_ptr<RankMap>& planned_on,
+                                   const plan::Problem& problem, Host& host) {
+  std::erase_if(reroutings, [](const Rerouting& known) { return known.program.expired(); });
+  for (const Rerouting& known : reroutings) {
+    if (known.planned_on.lock() == planned_on && known.problem == problem)
+      return known.program.lock();
+  }
+  PlannedProgram program =
+      start_planning(host, [planned_on, now = rank_map, problem, member = self] {
+        return planned_on->planner.rerouted(problem, member, now->planner.topology());
+      });
+  reroutings.push_back({planned_on, problem, program});
+  return program;
 }
 
 }  // namespace gridcast::engine

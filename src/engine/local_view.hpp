@@ -21,6 +21,15 @@ struct PlanHashes {
 struct LocalView {
   LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self);
   PlannedProgram program(const CollectiveArgs& call, const plan::Problem& problem, Host& host);
+  // That of an earlier map, with this one's routes. A batch may need the same one many times.
+  PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const plan::Problem& problem,
+                          Host& host);
+
+  struct Rerouting {
+    std::weak_ptr<RankMap> planned_on;
+    plan::Problem problem;
+    PlannedProgram::weak_type program;
+  };
 
   CommunicatorId id;
   std::shared_ptr<RankMap> rank_map;
@@ -28,6 +37,7 @@ struct LocalView {
   plan::Branch calls;
   plan::Branch commits;
   std::vector<std::pair<std::uint64_t, PlannedProgram>> recent_programs;  // The latest first.
+  std::vector<Rerouting> reroutings;
 };
 
 }  // namespace gridcast::engine

@@ -1,7 +1,10 @@
 // What the engine writes in a packet's label. `owner` is always the communicator, `sequence` the
 // low bits of the collective's number, and `check` the fingerprint of the sender's call.
+// `opcode` holds an Opcode in its lowest byte. In a batch, the rest is a flag and the low bits of
+// the call's place, and `check` covers the earlier calls too.
 #pragma once
 
+#include "engine/commands.hpp"
 #include "fabric/packet.hpp"
 
 namespace gridcast::engine {
@@ -28,7 +31,7 @@ enum class Opcode : std::uint32_t {
   // One step each way along the call tree, to nodes that have made no call too: the sender waits
   // for a subgroup (see subgroup_ledger.hpp).
   inviting,
-  // Between a call root and the lender (see lender.hpp). These come last.
+  // Between a call root and the lender (see lender.hpp).
   turn_wanted,
   turn_granted,
   turn_ended,
@@ -36,15 +39,41 @@ enum class Opcode : std::uint32_t {
   lend_links,
   links_lent,
   links_returned,
+  reached,  // Up the call tree (see batch_history.hpp). `tag` is 1 if any calls there differ.
+  halt,     // Down it (see inquest.hpp). `tag` and `amount` are a place.
 };
 
-inline Opcode opcode_of(const fabric::Packet& packet) {
-  return static_cast<Opcode>(packet.label.opcode);
+inline constexpr std::uint32_t kOpcodeBits = 0xff;
+inline constexpr std::uint32_t kInBatch = 0x100;
+inline constexpr std::uint32_t kPlaceShift = 9;
+
+inline Opcode opcode_of(const fabric::Label& label) {
+  return static_cast<Opcode>(label.opcode & kOpcodeBits);
+}
+inline Opcode opcode_of(const fabric::Packet& packet) { return opcode_of(packet.label); }
+inline bool is_on_channel(Opcode opcode) { return opcode <= Opcode::resend; }
+
+inline fabric::Label label_of(CommunicatorId owner, Sequence sequence, std::uint64_t check) {
+  return {.owner = static_cast<std::uint64_t>(owner),
+          .check = check,
+          .sequence = static_cast<std::uint32_t>(sequence)};
+}
+
+inline fabric::Label in_batch(fabric::Label batch, Place place, std::uint64_t check) {
+  batch.check = check;
+  batch.opcode = kInBatch | static_cast<std::uint32_t>(place) << kPlaceShift;
+  return batch;
+}
+inline bool is_in_batch(const fabric::Label& label) { return (label.opcode & kInBatch) != 0; }
+// Of the places that the label could mean, the one that is nearest to `own`.
+inline Place place_near(Place own, const fabric::Label& label) {
+  const std::uint32_t lead = label.opcode - (static_cast<std::uint32_t>(own) << kPlaceShift);
+  return own + (static_cast<std::int32_t>(lead) >> kPlaceShift);
 }
 
 inline fabric::Label labelled(fabric::Label collective, Opcode opcode, std::uint32_t tag = 0,
                               std::size_t amount = 0) {
-  collective.opcode = static_cast<std::uint32_t>(opcode);
+  collective.opcode = (collective.opcode & ~kOpcodeBits) | static_cast<std::uint32_t>(opcode);
   collective.tag = tag;
   collective.amount = static_cast<std::uint32_t>(amount);
   return collective;

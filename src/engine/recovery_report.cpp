@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <iterator>
 #include <numeric>
+#include <utility>
+
+#include "engine/local_view.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -17,33 +20,6 @@ RankList without(const RankList& all, const RankList& some) {
   std::vector<Rank> ranks;
   std::ranges::set_difference(all.expand(), some.expand(), std::back_inserter(ranks));
   return RankList(ranks);
-}
-
-void add_progress(CommProgress& all, CommProgress other) {
-  if (other.next != all.next) {
-    if (other.next > all.next) all = std::move(other);
-    all.some_lag = true;
-    all.all_prepared = false;
-    return;
-  }
-  all.some_lag = all.some_lag || other.some_lag;
-  all.some_begun = all.some_begun || other.some_begun;
-  all.some_have_not_called = all.some_have_not_called || other.some_have_not_called;
-  all.plans_differ = all.plans_differ || other.plans_differ;
-  all.all_prepared = all.all_prepared && other.all_prepared;
-  all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
-  all.overdue = std::max(all.overdue, other.overdue);
-  all.latest_caller = std::min(all.latest_caller, other.latest_caller);
-  all.forms.merge(other.forms);
-  all.refusals.add(other.refusals);
-  all.untold = united(all.untold, other.untold);
-  all.some_came_back = all.some_came_back || other.some_came_back;
-  all.was_named = all.was_named || other.was_named;
-  all.blocked = united(all.blocked, other.blocked);
-  all.blocked_elsewhere = united(all.blocked_elsewhere, other.blocked_elsewhere);
-  for (const auto& [call, ranks] : other.callers) {
-    all.callers[call] = united(all.callers[call], ranks);
-  }
 }
 
 bool is_sound(const SplitRecord& split_record, int world_size) {
@@ -66,7 +42,9 @@ const CommProgress* maker_of(const SplitRecord& split_record, const RecoveryRepo
 }
 
 bool is_sound(const CommProgress& progress, int world_size) {
-  return progress.refusals.ranks.within(world_size) && progress.untold.within(world_size) &&
+  const auto fits = [&](const auto& entry) { return entry.second.within(world_size); };
+  return (!progress.batch || std::ranges::all_of(progress.batch->between_calls, fits)) &&
+         progress.refusals.ranks.within(world_size) && progress.untold.within(world_size) &&
          progress.blocked.within(world_size) && progress.blocked_elsewhere.within(world_size) &&
          progress.refusals.reason.size() <= kLongestReason &&
          std::ranges::all_of(progress.callers, [&](const auto& call) {
@@ -99,6 +77,14 @@ void find_deadlocks(RecoveryReport& verdict) {
   } while (std::erase_if(suspects, [](const auto* one) { return !one->is_deadlocked; }) > 0);
 }
 
+// A rank that is between two calls of a batch is late only if it has yet to make the overdue one.
+void excuse_ranks_ahead(CommProgress& verdict, BatchProgress& batch) {
+  for (const auto& [calls, ranks] : std::exchange(batch.between_calls, {})) {
+    if (calls > batch.overdue)
+      verdict.callers[kAnyCallOfBatch] = united(verdict.callers[kAnyCallOfBatch], ranks);
+  }
+}
+
 // Tells of the two most common calls. Of those that are equally common, the lower rank's is first.
 Failure mismatch_in(const CommProgress& verdict, const RankList& members) {
   std::vector<std::tuple<std::ptrdiff_t, Rank, std::uint64_t>> order;
@@ -123,8 +109,52 @@ void Refusals::add(const Refusals& others) {
   if (ranks.expand().front() == others.ranks.expand().front()) reason = others.reason;
 }
 
+void BatchProgress::add(const BatchProgress& other) {
+  reached = std::max(reached, other.reached);
+  fenced = std::max(fenced, other.fenced);
+  overdue = std::max(overdue, other.overdue);
+  for (const auto& [calls, ranks] : other.between_calls)
+    between_calls[calls] = united(between_calls[calls], ranks);
+}
+
+void CommProgress::add(CommProgress other) {
+  CommProgress& all = *this;
+  if (other.next != all.next) {
+    if (other.next > all.next) all = std::move(other);
+    all.some_lag = true;
+    all.all_prepared = false;
+    return;
+  }
+  all.some_lag = all.some_lag || other.some_lag;
+  all.some_begun = all.some_begun || other.some_begun;
+  all.some_have_not_called = all.some_have_not_called || other.some_have_not_called;
+  all.plans_differ = all.plans_differ || other.plans_differ;
+  all.all_prepared = all.all_prepared && other.all_prepared;
+  all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
+  all.overdue = std::max(all.overdue, other.overdue);
+  all.latest_caller = std::min(all.latest_caller, other.latest_caller);
+  all.forms.merge(other.forms);
+  all.refusals.add(other.refusals);
+  all.untold = united(all.untold, other.untold);
+  all.some_came_back = all.some_came_back || other.some_came_back;
+  all.was_named = all.was_named || other.was_named;
+  all.blocked = united(all.blocked, other.blocked);
+  all.blocked_elsewhere = united(all.blocked_elsewhere, other.blocked_elsewhere);
+  if (other.batch) (all.batch ? *all.batch : all.batch.emplace()).add(*other.batch);
+  for (const auto& [call, ranks] : other.callers) {
+    all.callers[call] = united(all.callers[call], ranks);
+  }
+}
+
+std::uint64_t CommProgress::note_call(Rank rank, const CollectiveArgs& call) {
+  const std::uint64_t key = fingerprint(call);
+  forms[key] = CallSummary::of(call);
+  if (!call.refusal.empty()) refusals.add({RankList({rank}), call.refusal});
+  return key;
+}
+
 bool CommProgress::may_hide_a_late_rank(Duration survey) const {
-  if (!missed_deadline || all_prepared || some_lag || some_have_not_called) return false;
+  if (!missed_deadline || all_prepared || some_lag || some_have_not_called || batch) return false;
   const Duration age = latest_caller.first;
   return age >= *missed_deadline - survey && age < overdue + survey;
 }
@@ -149,7 +179,7 @@ void RecoveryReport::add(RecoveryReport other) {
   spent_subgroups.merge(other.spent_subgroups);
   communicators.merge(other.communicators);
   for (auto& [id, progress] : other.communicators) {
-    add_progress(communicators.at(id), std::move(progress));
+    communicators.at(id).add(std::move(progress));
   }
 }
 
@@ -174,6 +204,7 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
   for (auto& [id, progress] : communicators) {
     progress.all_reported_after_deadline = progress.overdue >= survey;
     if (progress.missed_deadline) *progress.missed_deadline -= survey;
+    if (progress.batch) excuse_ranks_ahead(progress, *progress.batch);
     if (progress.shows_failure()) continue;
     progress.callers.clear();
     progress.forms.clear();
@@ -209,8 +240,9 @@ std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& m
   if (!verdict.all_reported_after_deadline && members.expand().size() > 1) return std::nullopt;
   // A rank can be late and still call before the recovery reaches it. The survey came to its node
   // no sooner than it began, so this blames no rank that called in the deadline's first half.
+  // In a batch, the last to call may only have been waiting for another.
   const auto [age, latest] = verdict.latest_caller;
-  if (late.empty() && age < *verdict.missed_deadline) late = RankList({latest});
+  if (late.empty() && !verdict.batch && age < *verdict.missed_deadline) late = RankList({latest});
   return Failure{.error = Error::deadline_missed, .culprits = late};
 }
 

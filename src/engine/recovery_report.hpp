@@ -17,6 +17,22 @@ struct Refusals {
   auto fields() { return std::tie(ranks, reason); }
 };
 
+// Of a batch that is open (see batch.hpp), over some of its nodes.
+struct BatchProgress {
+  Place reached = 0;  // The foremost node has reached so many calls.
+  Place fenced = 0;   // The place after the last fence that any node has passed.
+  Place overdue = 0;  // Of the last call whose deadline has passed.
+  // The ranks that are between two of its calls, by how many they have made.
+  std::map<Place, RankList> between_calls;
+
+  void add(const BatchProgress& other);
+  auto fields() { return std::tie(reached, fenced, overdue, between_calls); }
+};
+
+// In a recovery, all calls of a batch have this fingerprint, since ranks may be at different
+// places.
+inline constexpr std::uint64_t kAnyCallOfBatch = 0;
+
 // Of one communicator, over some of its nodes. They are never more than one collective apart.
 struct CommProgress {
   Sequence next = 0;  // The first collective that is undecided on the foremost node.
@@ -48,7 +64,11 @@ struct CommProgress {
   RankList blocked;
   RankList blocked_elsewhere;
   bool is_deadlocked = false;  // Only a verdict sets this.
+  std::optional<BatchProgress> batch;
 
+  void add(CommProgress other);
+  // Keeps its form, and its reason if it is refused. Returns its fingerprint.
+  std::uint64_t note_call(Rank rank, const CollectiveArgs& call);
   // Step 5 in subgroup_ledger.hpp.
   bool is_put_off() const { return some_came_back && !was_named; }
   bool some_called() const { return latest_caller.first != Duration::max(); }
@@ -66,7 +86,7 @@ struct CommProgress {
                     commits_an_error, is_last, missed_deadline, overdue,
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
-                    is_deadlocked);
+                    is_deadlocked, batch);
   }
 };
 

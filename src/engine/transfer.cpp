@@ -37,26 +37,21 @@ std::shared_ptr<const plan::Program> in_packets_of(std::size_t bytes,
   return finer;
 }
 
-PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const LocalView& view,
-                        const plan::Problem& problem, Host& host) {
-  return start_planning(host, [planned_on, now = view.rank_map, problem, member = view.self] {
-    return planned_on->planner.rerouted(problem, member, now->planner.topology());
-  });
-}
-
 }  // namespace
+
+bool floods_relays(const plan::Problem& problem) {
+  return problem.trades && !problem.trades->is_whole && problem.bytes > kMostBytesToAllBeforeMatch;
+}
 
 Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& label,
                    const CollectiveArgs& call, Buffers buffers, Resumption* resumption)
     : context_(context), view_(view) {
-  const plan::Trades* trades = buffers.problem().trades.get();
-  floods_relays_ = trades != nullptr && !trades->is_whole &&
-                   buffers.problem().bytes > kMostBytesToAllBeforeMatch;
-  if (trades == nullptr)
+  floods_relays_ = floods_relays(buffers.problem());
+  if (!buffers.problem().trades)
     context.slowdown_reporter.on_call(view.rank_map->topology, buffers.shared_problem());
   const std::shared_ptr<RankMap>& planned_on = resumption ? resumption->planned_on : view.rank_map;
   PlannedProgram program = planned_on != view.rank_map
-                               ? rerouted(planned_on, view, buffers.problem(), context.host)
+                               ? view.rerouted(planned_on, buffers.problem(), context.host)
                                : view.program(call, buffers.problem(), context.host);
   planning_ =
       std::make_unique<Planning>(Planning{std::move(program), planned_on, std::move(buffers), label,
@@ -71,14 +66,14 @@ std::optional<PlanHashes> Transfer::begin_if_planned() {
       execution_ ? execution_->program().packet_bytes : packet_bytes_for_links(*made, context_),
       {planning_->program, &*made});
   const std::unique_ptr<Planning> planned = std::move(planning_);
-  warn_of_fallback(planned->collective, *program);
+  if (planned->buffers) warn_of_fallback(planned->collective, *program);
   // After a new map, old credit says nothing about the routes.
   may_run_ =
       !program->borrows_links || (!context_.grid_is_shared && !planned->resumes && !waits_for_go_);
   started_afresh_ = !execution_;
   if (started_afresh_) {
-    execution_ =
-        std::make_unique<Execution>(program, std::move(planned->buffers), planned->label, context_);
+    execution_ = std::make_unique<Execution>(program, std::move(planned->buffers.value()),
+                                             planned->label, context_);
   }
   if (planned->resumes) execution_->resume(program);
   execution_->limit_untried_routes(program->borrows_links ? kMostBytesBeforeGo : SIZE_MAX);
@@ -98,6 +93,21 @@ void Transfer::warn_of_fallback(Collective collective, const plan::Program& prog
       "this is said only once",
       name(collective), asked->second, members.size(), static_cast<std::uint32_t>(context_.epoch),
       program.algorithm));
+}
+
+void Transfer::move_to(std::shared_ptr<RankMap> planned_on) {
+  if (!planning_) planning_ = std::make_unique<Planning>();
+  const plan::Problem& problem =
+      execution_ ? execution_->problem() : planning_->buffers.value().problem();
+  planning_->program = view_.rerouted(planned_on, problem, context_.host);
+  planning_->planned_on = std::move(planned_on);
+  planning_->resumes = true;
+}
+
+void Transfer::go_without_commit() {
+  on_matched();
+  on_go(/*by_relays=*/true);
+  execution_->outlive_buffers();
 }
 
 void Transfer::on_go(bool by_relays) {

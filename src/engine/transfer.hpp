@@ -12,11 +12,9 @@
 //    its whole output, and has sent all that it owes. It must then live on until the commit, since
 //    a reader may still ask for a lost packet.
 // 2. All its packets bear the label that it was given, and it keeps nothing about the call's
-// number.
-//    So any number of transfers may be open on a node, if their labels differ.
+//    number. So any number of transfers may be open on a node, if their labels differ.
 // 3. A new map ends the transfer, but not its Execution. The next transfer keeps the plan, takes
-// its
-//    routes from the new map, and goes on from where the data stood. So the bits stay the same.
+//    its routes from the new map, and goes on from where the data stood. So the bits stay the same.
 // 4. A plan that borrows links sends nothing before on_go(), with one exception: the few megabytes
 //    that link_lease.hpp allows while the world is the only communicator.
 #pragma once
@@ -33,15 +31,21 @@ struct Resumption {
   std::unique_ptr<Execution> execution;  // If this node had begun.
 };
 
+// Whether a late node would have to hold too much for others, unless all wait for `matched`.
+bool floods_relays(const plan::Problem& problem);
+
 class Transfer {
  public:
   // Asks for the plan. It takes the execution out of `resumption`, which is null for a new call.
   Transfer(NodeContext& context, LocalView& view, const fabric::Label& label,
            const CollectiveArgs& call, Buffers buffers, Resumption* resumption);
   std::unique_ptr<Execution> suspend() && { return std::move(execution_); }
+  // Or it goes on itself, once its view is of the new map, and awaits its plan again.
+  void move_to(std::shared_ptr<RankMap> planned_on);
 
   bool awaits_plan() const { return planning_ != nullptr; }
-  // Before it begins: a census's data may be on the links until `go`, so it makes no exception.
+  // Before it begins: a census's or a batch's data may be on the links until `go`, so it makes no
+  // exception.
   void wait_for_go() { waits_for_go_ = true; }
   // Only while it awaits its plan. Gives nothing if that is still being made (see planned.hpp).
   std::optional<PlanHashes> begin_if_planned();
@@ -55,6 +59,8 @@ class Transfer {
   // The rest are for a transfer that has begun.
   bool borrows_links() const { return execution_->program().borrows_links; }
   void on_go(bool by_relays);
+  // In a batch: it waits for no wave, borrows no link, and needs no buffers once it is done.
+  void go_without_commit();
   // All members are known to have made this call, so it needs none of NodeContext::head_starts.
   void on_matched() {
     is_matched_ = true;
@@ -74,7 +80,7 @@ class Transfer {
   struct Planning {
     PlannedProgram program;
     std::shared_ptr<const RankMap> planned_on;
-    Buffers buffers;
+    std::optional<Buffers> buffers;  // Unless it had begun before move_to().
     fabric::Label label;
     Collective collective{};
     bool resumes = false;
@@ -83,7 +89,7 @@ class Transfer {
   void warn_of_fallback(Collective collective, const plan::Program& program);
 
   NodeContext& context_;
-  const LocalView& view_;
+  LocalView& view_;
   std::unique_ptr<Execution> execution_;
   std::unique_ptr<Planning> planning_;
   bool started_afresh_ = false;

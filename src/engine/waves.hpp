@@ -14,6 +14,7 @@ struct Waves {
   fabric::Label label;
   // What goes down a tree takes its shortcuts too, and so comes several times.
   bool take_shortcuts = false;
+  bool is_silent = false;  // It announces nothing, since its commit is not the number's.
 
   bool at_call_root() const { return !view.calls.parent; }
 
@@ -24,15 +25,16 @@ struct Waves {
     return branch.parent.has_value();
   }
 
-  void send_down(const plan::Branch& branch, Opcode opcode, std::uint32_t tag = 0) const {
-    const fabric::Label message = labelled(label, opcode, tag);
+  void send_down(const plan::Branch& branch, Opcode opcode, std::uint32_t tag = 0,
+                 std::size_t amount = 0) const {
+    const fabric::Label message = labelled(label, opcode, tag, amount);
     for (const Route& child : branch.children) send(child, message);
     if (!take_shortcuts) return;
     for (const Route& shortcut : branch.shortcuts) send(shortcut, message);
   }
 
   void announce(membership::EventKind kind, std::uint32_t detail = 0) const {
-    context.announce(kind, view.id, sequence, detail);
+    if (!is_silent) context.announce(kind, view.id, sequence, detail);
   }
 
  private:

@@ -53,6 +53,7 @@ void EmulatedPort::send_data(Direction link, Packet&& packet, std::size_t bytes,
 void EmulatedPort::pass_data(Direction link, Packet&& packet, Time now) {
   queues_[index(link)].push_data(std::move(packet), now);
   drain(link, now);
+  if (queues_[index(link)].holds_data()) queues_[index(link)].own_payloads();
 }
 
 void EmulatedPort::send_control(Direction link, Packet&& packet, Duration patience, Time now) {

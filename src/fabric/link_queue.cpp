@@ -19,6 +19,15 @@ void LinkQueue::push_data(Packet&& packet, Time now) {
   ++waiting_;
 }
 
+void LinkQueue::own_payloads() {
+  // This follows every push that leaves any waiting, so only the newest can be a view.
+  for (Flow& flow : flows_) {
+    if (flow.waiting.empty()) continue;
+    Payload& newest = flow.waiting.back().packet.payload;
+    if (!newest.block) newest = newest.owned();
+  }
+}
+
 void LinkQueue::count_conflict(const Packet& packet) {
   const auto others = std::ranges::count_if(flows_, [&](const Flow& flow) {
     return flow.port != packet.port && (!flow.waiting.empty() || flow.leaves_at > packet.head);

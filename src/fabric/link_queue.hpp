@@ -44,6 +44,8 @@ class LinkQueue {
   bool holds_data() const { return waiting_ > 0; }
   bool holds_data_from(NodeId port) const;
   Time wake_at() const { return waiting_ == 0 ? kNever : data_.needs_more_at(); }
+  // A call that fails gives its buffers back, whatever still waits here.
+  void own_payloads();
   Time quiet_at() const { return waiting_ == 0 ? data_.free_at() : kNever; }
   const Statistics::Link& counters() const { return counters_; }
   const Work& work() const { return work_; }

@@ -24,8 +24,8 @@ bool may_carry_its_payload(const Packet& packet) {
   return packet.payload.size == 0 || (packet.kind >= Kind::probe && packet.kind != Kind::control);
 }
 
-bool is_same_call(const Label& one, const Label& other) {
-  return one.owner == other.owner && one.sequence == other.sequence && one.check == other.check;
+bool is_before(const Label& one, const Label& other) {
+  return one.owner == other.owner && static_cast<std::int32_t>(one.sequence - other.sequence) < 0;
 }
 
 Direction take_hop(Packet& packet) {
@@ -131,14 +131,20 @@ void Router::hold_for_later_epoch(Direction from, Packet&& packet) {
   early_.emplace_back(from, std::move(packet));
 }
 
+bool Router::may_pass(const Packet& packet) const {
+  if (!passes_only_) return true;
+  const Label& label = packet.label;
+  return label.owner == passes_only_->owner && label.sequence == passes_only_->sequence &&
+         (label.check == passes_only_->check || (passes_relays_ && packet.kind == Kind::relayed));
+}
+
 void Router::route(Direction from, Packet&& packet) {
   if (belongs_to_epoch(packet)) {
     if (packet.epoch > epoch_) return hold_for_later_epoch(from, std::move(packet));
     if (packet.epoch < epoch_ || !open_) return;
   }
   const bool is_data = packet.kind >= Kind::data;
-  if (is_data && !packet.route.empty() && passes_only_ &&
-      !is_same_call(packet.label, *passes_only_)) {
+  if (is_data && !packet.route.empty() && !may_pass(packet)) {
     held_back_.emplace_back(from, std::move(packet));
     return;
   }
@@ -182,6 +188,7 @@ void Router::send_relays() {
     return !lent_to_ || packet.label.owner == *lent_to_;
   };
   relays_.offer(is_due, [&](Direction link, Packet& packet) {
+    if (!may_pass(packet)) return kNoLinks;  // Its call has failed since it was let in.
     if (!port_takes(packet.label.owner, link)) return links_beside(link);
     relayed_bytes_ += packet.payload.size;
     through_port(std::move(packet));
@@ -263,9 +270,14 @@ void Router::close() {
 }
 
 // Without routers, a link only ever carries what its own node's port has sent.
-void Router::pass_only(const std::optional<Label>& call) {
+void Router::pass_only(const std::optional<Label>& call, bool and_relays) {
   if (forwarding_ != Forwarding::router) return;
+  if (const std::optional<Label>& present = call ? call : passes_only_) {
+    std::erase_if(held_back_,
+                  [&](const auto& held) { return is_before(held.second.label, *present); });
+  }
   passes_only_ = call;
+  passes_relays_ = and_relays;
   for (auto& [from, packet] : std::exchange(held_back_, {})) route(from, std::move(packet));
 }
 

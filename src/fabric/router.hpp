@@ -61,8 +61,9 @@ class Router {
   void forget_epochs();
 
   // Holds back the data that would pass through this node, unless it is of this call. With no call,
-  // as at first, all passes.
-  void pass_only(const std::optional<Label>& call);
+  // as at first, all passes. `and_relays` also passes relayed data with that owner and number,
+  // whatever its check. What is held of the owner's earlier numbers is dropped.
+  void pass_only(const std::optional<Label>& call, bool and_relays = false);
 
   // While the links are lent to one owner, no other's data leaves this node's port.
   void lend(std::optional<std::uint64_t> owner);
@@ -133,6 +134,7 @@ class Router {
   void pass_control(Packet&& packet, Duration patience);
   void through_port(Packet&& packet);
   void send_relays();
+  bool may_pass(const Packet& packet) const;
   bool leads_somewhere(const Packet& packet) const;
 
   Shape shape_;
@@ -151,6 +153,7 @@ class Router {
   std::uint64_t relayed_bytes_ = 0;
   std::optional<std::uint64_t> lent_to_;
   std::optional<Label> passes_only_;
+  bool passes_relays_ = false;
   std::vector<std::pair<Direction, Packet>> held_back_;
 
   Epoch epoch_{};

@@ -20,10 +20,10 @@ std::string_view name(Error error) {
 }
 
 std::string_view name(Collective collective) {
-  constexpr std::array<std::string_view, 16> kNames = {
+  constexpr std::array<std::string_view, 17> kNames = {
       "broadcast",      "scatter",   "gather", "allgather", "reduce", "allreduce",
       "reduce_scatter", "barrier",   "halo",   "split",     "leave",  "exchange",
-      "alltoall",       "alltoallv", "save",   "restore"};
+      "alltoall",       "alltoallv", "save",   "restore",   "batch"};
   return look_up(kNames, collective);
 }
 

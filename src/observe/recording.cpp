@@ -35,7 +35,7 @@ bool makes_sense(const Recording& recording) {
     return static_cast<std::size_t>(moment.kind) < membership::kEventNames.size();
   };
   const auto known_call = [&](const RecordedCall& call) {
-    return call.slot < recording.ranks_per_node && call.collective <= Collective::restore &&
+    return call.slot < recording.ranks_per_node && call.collective <= Collective::batch &&
            call.outcome.error <= Error::moved;
   };
   const auto known_link = [&](const Burst& burst) {

@@ -1,0 +1,63 @@
+// The parts of CommState that run a batch (batch.hpp) and an inquest (inquest.hpp).
+#include "engine/comm_state.hpp"
+
+namespace gridcast::engine {
+
+bool CommState::advance_batch() {
+  if (batch_->awaits_call() && may_begin()) batch_->begin(first_calls());
+  const bool more = batch_->advance();
+  if (const std::optional<Place> place = batch_->mismatch()) {
+    open_inquest(*place);
+    return true;
+  }
+  if (!batch_->has_result()) return more;
+  if (batch_->last() != nullptr) {
+    succeed();
+    return true;
+  }
+  hand_out_result();
+  return more || !idle();
+}
+
+void CommState::hand_out_result() {
+  const Finished result = batch_->take_result();
+  for (Caller& caller : callers_) finish(caller, result);
+}
+
+// To a call outside a batch, a subtree that has reached the first call of one has called, and
+// differs.
+void CommState::on_packet_of_batch(fabric::Packet packet) {
+  if (opcode_of(packet) != Opcode::reached || place_near(0, packet.label) != 0) return;
+  packet.label = labelled(label_of(id(), next_, packet.label.check), Opcode::called);
+  attempt_->on_packet(std::move(packet));
+}
+
+void CommState::open_inquest(Place place) {
+  CommProgress evidence{.plans_differ = plans_differ()};
+  const BatchHistory::Entry* const passed = batch_ ? batch_->passed(place) : nullptr;
+  std::map<std::uint64_t, std::vector<Rank>> callers;
+  for (const Caller& caller : callers_) {
+    if (passed != nullptr) {
+      callers[passed->fingerprint].push_back(caller.rank);
+      evidence.forms[passed->fingerprint] = passed->form;
+    } else if (!caller.queue.empty()) {
+      CollectiveArgs call = caller.queue.front().call;
+      if (place > 0 && !call.place) {
+        call.place = place;
+        call.refusal = "the rank left with the batch open";
+      }
+      callers[evidence.note_call(caller.rank, call)].push_back(caller.rank);
+    }
+  }
+  for (const auto& [call, ranks] : callers) evidence.callers[call] = RankList(ranks);
+  inquest_ = std::make_unique<Inquest>(context_, view_, next_, place, std::move(evidence));
+}
+
+bool CommState::advance_inquest() {
+  const bool more = inquest_->advance();
+  if (!inquest_->committed()) return more;
+  fail(inquest_->findings().value());
+  return true;
+}
+
+}  // namespace gridcast::engine
