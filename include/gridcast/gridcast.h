@@ -70,8 +70,9 @@ typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
   GRIDCAST_EXCHANGE = 11,
   GRIDCAST_ALLTOALL = 12,
   GRIDCAST_ALLTOALLV = 13,
-  GRIDCAST_SAVE = 14, /* These two are only in outcomes. */
-  GRIDCAST_RESTORE = 15
+  GRIDCAST_SAVE = 14, /* These three are only in outcomes. */
+  GRIDCAST_RESTORE = 15,
+  GRIDCAST_BATCH = 16
 } gridcast_collective;
 
 typedef enum gridcast_type GRIDCAST_ANY_NUMBER {
@@ -116,6 +117,7 @@ typedef struct gridcast_outcome {
   const char* algorithm;
   const char* message;
   const char* reason; /* Of a refusal: what was wrong with the first culprit's call. */
+  int provisional;    /* The call was inside a batch, whose end has the outcome that counts. */
 } gridcast_outcome;
 
 /* The whole story behind the status that this thread was given last. It is valid until the thread
@@ -286,6 +288,16 @@ GRIDCAST_NODISCARD gridcast_status gridcast_test(gridcast_request** request);
 /* For an error path: takes the buffers back at once, and sets the request to NULL. If it is still
  * open, that is logged and ends the node's incarnation, so later calls give GRIDCAST_EVICTED. */
 void gridcast_request_free(gridcast_request** request);
+
+/* All calls on `comm` between these two are one collective, with one number and one commit: see
+ * docs/batches.md. Each returns as soon as this rank holds its result, which counts only if the end
+ * gives GRIDCAST_OK. After a failure the rest fail at once, so never repeat one inside: end the
+ * batch, and redo it from its starting state. Freeing `comm`, or exiting, abandons it. */
+GRIDCAST_NODISCARD gridcast_status gridcast_begin_batch(gridcast_comm* comm);
+GRIDCAST_NODISCARD gridcast_status gridcast_end_batch(gridcast_comm* comm);
+/* In place of the end: fails it on all ranks, with GRIDCAST_REFUSED unless it has failed already.
+ */
+GRIDCAST_NODISCARD gridcast_status gridcast_abandon_batch(gridcast_comm* comm);
 
 /* One named buffer of a rank's state. */
 typedef struct gridcast_state_part {

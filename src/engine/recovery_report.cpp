@@ -80,7 +80,7 @@ void find_deadlocks(RecoveryReport& verdict) {
 // A rank that is between two calls of a batch is late only if it has yet to make the overdue one.
 void excuse_ranks_ahead(CommProgress& verdict, BatchProgress& batch) {
   for (const auto& [calls, ranks] : std::exchange(batch.between_calls, {})) {
-    if (calls > batch.overdue)
+    if (calls > batch.overdue.value_or(0))
       verdict.callers[kAnyCallOfBatch] = united(verdict.callers[kAnyCallOfBatch], ranks);
   }
 }
@@ -112,7 +112,7 @@ void Refusals::add(const Refusals& others) {
 void BatchProgress::add(const BatchProgress& other) {
   reached = std::max(reached, other.reached);
   fenced = std::max(fenced, other.fenced);
-  overdue = std::max(overdue, other.overdue);
+  if (other.overdue) overdue = std::min(overdue.value_or(*other.overdue), *other.overdue);
   for (const auto& [calls, ranks] : other.between_calls)
     between_calls[calls] = united(between_calls[calls], ranks);
 }

@@ -19,9 +19,9 @@ struct Refusals {
 
 // Of a batch that is open (see batch.hpp), over some of its nodes.
 struct BatchProgress {
-  Place reached = 0;  // The foremost node has reached so many calls.
-  Place fenced = 0;   // The place after the last fence that any node has passed.
-  Place overdue = 0;  // Of the last call whose deadline has passed.
+  Place reached = 0;             // The foremost node has reached so many calls.
+  Place fenced = 0;              // The place after the last fence that any node has passed.
+  std::optional<Place> overdue;  // Of the first call whose deadline has passed.
   // The ranks that are between two of its calls, by how many they have made.
   std::map<Place, RankList> between_calls;
 

@@ -130,15 +130,18 @@ TEST(Batches, ARankRunsAheadByABoundedNumberOfCallsAndBytes) {
   for (const std::size_t bytes : {8, 100'000}) {
     std::size_t made = 0;
     run({.first_map = Map({1, 2})}, [&](sim::Process& process, Communicator& world) {
-      std::vector<char> data(bytes);
+      // Rank 1 gets a few bytes, so no window of credit holds rank 0 back.
+      const std::array<std::size_t, 2> counts = {bytes - 4, 4};
+      std::vector<char> all(bytes);
+      std::vector<char> data(counts.at(world.rank()));
       EXPECT_TRUE(world.batch([&] {
         if (world.rank() == 1) {
           process.sleep(1s);
           EXPECT_EQ(made, std::min(engine::Batch::kMostCalls, engine::Batch::kMostBytes / bytes));
         }
         for (int call = 0; call < 600; ++call) {
-          std::ranges::fill(data, world.rank() == 0 ? call : -1);
-          EXPECT_TRUE(world.broadcast(data, 0));
+          std::ranges::fill(all, world.rank() == 0 ? call : -1);
+          EXPECT_TRUE(world.scatter(all, data, 0, counts));
           EXPECT_EQ(std::ranges::count(data, static_cast<char>(call)), std::ssize(data));
           made += world.rank() == 0 ? 1 : 0;
         }

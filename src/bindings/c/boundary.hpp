@@ -63,6 +63,7 @@ T* required(T* pointer, const char* what) {
 // now, so with no memory for it the rank dies.
 gridcast_comm* wrap(std::optional<Communicator> communicator) noexcept;
 Communicator& unwrap(const gridcast_comm* comm);
+std::optional<Batch>& batch_of(const gridcast_comm* comm);  // That it has begun.
 void release(const gridcast_comm* comm);
 
 // Clears the place for a new handle, so that a failure leaves no stale one there.

@@ -18,6 +18,7 @@ struct Slot {
   std::atomic<bool> is_taken = false;
   std::atomic<std::uint32_t> uses = 1;
   std::optional<Communicator> communicator;
+  std::optional<Batch> batch;
 };
 
 // Row r has the slots from number 2^r up to the next row's.
@@ -40,6 +41,12 @@ Slot* slot_of(const gridcast_comm* comm) {
   return slot.uses == handle >> kNumberBits ? &slot : nullptr;
 }
 
+Slot& live_slot_of(const gridcast_comm* comm) {
+  Slot* const slot = slot_of(required(comm, "the communicator"));
+  if (slot == nullptr) throw std::invalid_argument("the communicator has been freed");
+  return *slot;
+}
+
 }  // namespace
 
 gridcast_comm* wrap(std::optional<Communicator> communicator) noexcept {
@@ -52,16 +59,14 @@ gridcast_comm* wrap(std::optional<Communicator> communicator) noexcept {
   }
 }
 
-Communicator& unwrap(const gridcast_comm* comm) {
-  Slot* const slot = slot_of(required(comm, "the communicator"));
-  if (slot == nullptr) throw std::invalid_argument("the communicator has been freed");
-  return slot->communicator.value();
-}
+Communicator& unwrap(const gridcast_comm* comm) { return live_slot_of(comm).communicator.value(); }
+std::optional<Batch>& batch_of(const gridcast_comm* comm) { return live_slot_of(comm).batch; }
 
 void release(const gridcast_comm* comm) {
   Slot* const slot = comm == nullptr ? nullptr : slot_of(comm);
   if (slot == nullptr) return;
   const bool is_used_up = ++slot->uses == 0;
+  slot->batch.reset();
   slot->communicator.reset();
   slot->is_taken = is_used_up;
 }

@@ -29,7 +29,7 @@ module gridcast
     gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
   public :: gridcast_state, gridcast_save, gridcast_restore, gridcast_restore_needed, &
     gridcast_no_checkpoint, gridcast_moved
-  public :: gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
+  public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
   ! The last index of a halo's buffers.
   integer, parameter, public :: gridcast_east = 1, gridcast_south = 2, gridcast_west = 3, &
@@ -51,7 +51,7 @@ module gridcast
     type(c_ticket), private :: ticket
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
-    procedure :: barrier, start
+    procedure :: barrier, start, begin_batch, end_batch, abandon_batch
     include "names_of_collectives.inc"
     procedure :: split, split_rows, split_columns, duplicate, leave
     procedure :: save => save_state, start_save, restore, start_over
@@ -145,6 +145,25 @@ contains
   end subroutine
 
   include "collectives.inc"
+
+  ! See docs/batches.md. A call inside that has no `outcome` does not stop the program if it fails,
+  ! since the end has the same failure.
+  subroutine begin_batch(comm)
+    class(gridcast_comm), intent(in) :: comm
+    call report(c_begin_batch(held(comm)))
+  end subroutine
+
+  subroutine end_batch(comm, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_end_batch(held(comm)), outcome)
+  end subroutine
+
+  subroutine abandon_batch(comm, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_abandon_batch(held(comm)), outcome)
+  end subroutine
 
   ! Starts any collective. Its buffers are gridcast_buffer(variable), and are the library's until
   ! the request has given an outcome. One that this rank lacks is left out. With `zero_copy` the

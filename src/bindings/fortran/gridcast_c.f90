@@ -13,7 +13,7 @@ module gridcast_c
     enumerator :: gridcast_broadcast = 0, gridcast_scatter, gridcast_gather, gridcast_allgather, &
       gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
       gridcast_halo, gridcast_split, gridcast_exchange = 11, gridcast_alltoall, &
-      gridcast_alltoallv, gridcast_save, gridcast_restore
+      gridcast_alltoallv, gridcast_save, gridcast_restore, gridcast_batch
   end enum
   enum, bind(c)
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max
@@ -32,6 +32,7 @@ module gridcast_c
     integer(c_int64_t) :: sequence
     type(c_ranks) :: members, left, came, culprits
     type(c_ptr) :: algorithm, message, reason
+    integer(c_int) :: provisional
   end type
 
   type, bind(c) :: c_call
@@ -102,6 +103,9 @@ module gridcast_c
   procedure(of_comm), bind(c, name="gridcast_size") :: c_size
   procedure(of_comm), bind(c, name="gridcast_rejoined") :: c_rejoined
   procedure(of_comm), bind(c, name="gridcast_leave") :: c_leave
+  procedure(of_comm), bind(c, name="gridcast_begin_batch") :: c_begin_batch
+  procedure(of_comm), bind(c, name="gridcast_end_batch") :: c_end_batch
+  procedure(of_comm), bind(c, name="gridcast_abandon_batch") :: c_abandon_batch
   procedure(count_of_comm), bind(c, name="gridcast_next_sequence") :: c_next_sequence
   procedure(count_of_comm), bind(c, name="gridcast_successes") :: c_successes
   procedure(of_request), bind(c, name="gridcast_wait") :: c_wait

@@ -8,6 +8,7 @@ module gridcast_outcomes
     integer(c_int64_t) :: sequence = 0
     integer, allocatable :: members(:), left(:), came(:), culprits(:)
     character(:), allocatable :: algorithm, message, reason
+    logical :: provisional = .false.  ! The call was inside a batch.
   contains
     procedure :: ok
   end type
@@ -25,6 +26,8 @@ contains
     type(c_outcome), pointer :: last
     if (status == gridcast_ok .and. .not. present(outcome)) return
     call c_f_pointer(c_last_outcome(), last)
+    ! A batch's end tells of the failure of any of its calls.
+    if (.not. present(outcome) .and. last%provisional /= 0) return
     if (.not. present(outcome)) call stop_with(text_at(last%message))
     outcome%status = status
     outcome%collective = last%collective
@@ -36,6 +39,7 @@ contains
     outcome%algorithm = text_at(last%algorithm)
     outcome%message = text_at(last%message)
     outcome%reason = text_at(last%reason)
+    outcome%provisional = last%provisional /= 0
   end subroutine
 
   subroutine stop_with(message)

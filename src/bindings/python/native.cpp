@@ -142,7 +142,7 @@ Outcome wait_or_abandon(Held& held) {
 
 void define_words(py::module_& module) {
   py::enum_<Collective> collectives(module, "Collective");
-  for (int i = 0; i <= int(Collective::restore); ++i) {
+  for (int i = 0; i <= int(Collective::batch); ++i) {
     collectives.value(std::string(name(Collective(i))).c_str(), Collective(i));
   }
   py::enum_<Op>(module, "Op")
@@ -175,6 +175,7 @@ void define_words(py::module_& module) {
       .def_property_readonly("culprits", &Outcome::culprits)
       .def_property_readonly("reason", &Outcome::reason)
       .def_property_readonly("algorithm", &Outcome::algorithm)
+      .def_property_readonly("provisional", &Outcome::provisional)
       .def("__bool__", [](const Outcome& it) { return bool(it); })
       .def("__repr__", &Outcome::message);
 }
@@ -203,6 +204,10 @@ auto as_pair(Split (Communicator::*method)(Arguments...)) {
         run_or_abandon(communicator, [&] { return (communicator.*method)(arguments...); });
     return std::pair(std::move(split.outcome), std::move(split.communicator));
   };
+}
+
+Outcome end_batch(Communicator& communicator, Batch& batch) {
+  return run_or_abandon(communicator, [&] { return Split{batch.end()}; }).outcome;
 }
 
 using NamedArrays = std::vector<std::pair<std::string, py::object>>;
@@ -336,6 +341,8 @@ void define_communicator(py::module_& module) {
            })
       .def("world_rank", &Communicator::world_rank)
       .def("start", start)
+      .def("begin_batch", &Communicator::begin_batch, WithoutGil())
+      .def("end_batch", end_batch)
       .def("split", as_pair(&Communicator::split))
       .def("split_rows", as_pair(&Communicator::split_rows))
       .def("split_columns", as_pair(&Communicator::split_columns))
@@ -358,6 +365,9 @@ void define_communicator(py::module_& module) {
 
 PYBIND11_MODULE(_native, module) {
   define_words(module);
+  py::class_<Batch, std::unique_ptr<Batch, DeleteWithoutGil>>(module, "Batch")
+      .def(
+          "drop", [](Batch& it) { const Batch dropped = std::move(it); }, WithoutGil());
   define_communicator(module);
   py::class_<Held>(module, "Request")
       .def("sequence", [](Held& it) { return it.request->sequence(); })

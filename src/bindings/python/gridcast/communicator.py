@@ -6,6 +6,7 @@ import sys
 from typing import Any, Iterable
 
 from . import _native, arrays, states
+from .batches import Batch
 from .calls import Call, int32, split_name
 from .failures import Failure, successful
 from .patterns import Pattern
@@ -250,6 +251,13 @@ class Communicator:
     def start_over(self, state: states.State) -> Any:
         """After NoCheckpoint: ends RestoreNeeded with a state that all ranks have made afresh."""
         return successful(self._handle().start_over(*states.spelled(state, is_written=False)))
+
+    def batch(self) -> Batch:
+        """For a `with`, whose calls on this communicator are one collective: see docs/batches.md.
+
+        Their results count only once the `with` has ended without an exception.
+        """
+        return Batch(self._handle())
 
     def reopen(self, name):
         """This rank's part of the latest split of a path, such as "rows/halo", or else None."""

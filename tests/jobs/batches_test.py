@@ -1,0 +1,35 @@
+"""Batches on real processes, in each language."""
+import sys
+
+from fortran_harness import PROGRAMS, FortranTest
+from harness import SOURCE, JobTest, main, unsanitized
+
+
+class Batches(JobTest):
+    def check(self, *command: object) -> None:
+        job = self.launch("--grid", "2x3", "--ranks-per-node", 2, "--", *command)
+        self.assertEqual(self.assertEnds(job).count("passed"), 12)
+
+    def test_in_c_a_mismatch_fails_all_of_it_and_a_freed_handle_abandons_it(self) -> None:
+        self.check(self.program("batches_in_c"))
+
+    def test_a_rank_that_exits_inside_one_fails_it_and_is_told(self) -> None:
+        job = self.launch("--grid", "2x2", "--", self.program("batches_in_c"), "exits")
+        output = self.assertEnds(job)
+        self.assertEqual(output.count("in call 1 of the batch, the rank left with the batch open"), 3, output)
+        self.assertIn("its results do not count", output)
+
+    @unsanitized
+    def test_in_python_a_failure_that_is_caught_inside_is_raised_at_the_end(self) -> None:
+        self.built("python")
+        self.check(sys.executable, SOURCE / "tests/jobs/python/batches.py")
+
+
+class BatchesInFortran(FortranTest):
+    def test_calls_inside_need_no_outcome_of_their_own(self) -> None:
+        for job in self.jobs(PROGRAMS / "batches.f90", grid="2x3"):
+            self.assertEqual(self.assertEnds(job).count("passed"), 6)
+
+
+if __name__ == "__main__":
+    main()
