@@ -94,27 +94,37 @@ void Checker::called(const HistoryLine& line) {
   Place& own = place(line);
   const std::uint64_t sequence = line.number("seq");
   expect(sequence == own.next_call, Promise::order, line, "a number was skipped or used twice");
-  own.next_call = sequence + 1;
+  const bool is_in_batch = line.find("place").has_value();
+  const std::uint64_t at = is_in_batch ? line.number("place") : 0;
+  expect(at == own.calls_in_batch, Promise::batches, line, "a place was skipped or used twice");
+  const bool is_end = !is_in_batch || line.word("call") == "batch";
+  own.next_call = sequence + (is_end ? 1 : 0);
+  own.calls_in_batch = is_end ? 0 : at + 1;
 
   HistoryCall call{std::string(line.word("call")), std::string(line.find("args").value_or(""))};
   if (line.find("root")) call.root = static_cast<int>(line.number("root"));
   call.has_deadline = line.find("deadline").has_value();
   call.flaw = line.find("wrong").value_or("");
   own.leaving = call.name == "leave";
+  if (is_in_batch) call.arguments += " in a batch";
   if (life(line).evicted) return;
 
   HistoryCollective& collective = communicator(line).collectives[sequence];
-  collective.callers.push_back({own.rank, &*collective.calls.insert(std::move(call)).first,
-                                line.find("at") ? line.number("at") : 0, own.since});
+  (at == 0 ? collective.callers : collective.later_callers[at])
+      .push_back({own.rank, &*collective.calls.insert(std::move(call)).first,
+                  line.find("at") ? line.number("at") : 0, own.since});
 }
 
 void Checker::returned(const HistoryLine& line) {
   const std::string_view error = line.word("error");
   Place& own = place(line);
   const std::uint64_t sequence = line.number("seq");
-  expect(sequence < own.next_call, Promise::order, line, "it returned without being called");
+  const bool is_end = !line.find("provisional");
+  expect(sequence < own.next_call + (!is_end && own.calls_in_batch > 0 ? 1 : 0), Promise::order,
+         line, "it returned without being called");
   expect(sequence == own.next_outcome, Promise::order, line, "it returned out of turn");
-  own.next_outcome = sequence + 1;
+  own.next_outcome = sequence + (is_end ? 1 : 0);
+  check_turn_in_batch(line, is_end);
 
   check_buffers(line, error == "none");
   if (error == "evicted" || error == "isolated") {
@@ -124,16 +134,32 @@ void Checker::returned(const HistoryLine& line) {
   }
   expect(!own.is_over, Promise::one_map, line, "it had an outcome after `evicted` or `isolated`");
   HistoryCollective& collective = communicator(line).collectives[sequence];
-  check_outcome(line, collective);
-  if (error == "none") check_bits(line, collective);
+  if (is_end || error != "none") check_outcome(line, collective, is_end);
+  if (error != "none") return;
+  if (is_end) return check_bits(line, collective.bits);
+  // Ranks that disagree may each have a provisional result.
+  const std::string inputs(line.find("inputs").value_or(""));
+  check_bits(line, collective.bits_by_place_and_inputs[{line.number("provisional"), inputs}]);
+}
+
+void Checker::check_turn_in_batch(const HistoryLine& line, bool is_end) {
+  Place& own = place(line);
+  const bool failed = line.word("error") != "none";
+  expect(failed || !own.batch_has_failed, Promise::batches, line,
+         "it succeeded after an earlier call of its batch had failed");
+  expect(is_end || line.number("provisional") == own.outcomes_in_batch, Promise::order, line,
+         "it returned out of turn in its batch");
+  own.batch_has_failed = failed && !is_end;
+  own.outcomes_in_batch = is_end ? 0 : own.outcomes_in_batch + 1;
 }
 
 void Checker::ended(const HistoryLine& line) {
   Life& owner = life(line);
   owner.ended = true;
   for (const auto& [name, own] : owner.places) {
-    expect(own.next_outcome + (own.leaving ? 1 : 0) == own.next_call, Promise::no_hangs, line,
-           fmt::format("a call on {} never returned", name));
+    expect(own.next_outcome + (own.leaving ? 1 : 0) == own.next_call &&
+               own.outcomes_in_batch == own.calls_in_batch,
+           Promise::no_hangs, line, fmt::format("a call on {} never returned", name));
   }
 }
 
@@ -148,15 +174,15 @@ void Checker::check_buffers(const HistoryLine& line, bool succeeded) {
   }
 }
 
-void Checker::check_outcome(const HistoryLine& line, HistoryCollective& collective) {
+void Checker::check_outcome(const HistoryLine& line, HistoryCollective& collective, bool is_end) {
   const HistoryOutcome outcome{std::string(line.word("error")),
                                line.list("members"),
                                line.list("left"),
                                line.list("came"),
                                line.list("culprits"),
                                std::string(line.find("reason").value_or(""))};
-  expect(!record_.has_spares || collective.told.insert(place(line).rank).second, Promise::spares,
-         line, "two processes had the outcome as this rank");
+  expect(!record_.has_spares || !is_end || collective.told.insert(place(line).rank).second,
+         Promise::spares, line, "two processes had the outcome as this rank");
   if (!collective.outcome) collective.outcome = outcome;
   if (outcome != *collective.outcome) {
     expect(
@@ -170,15 +196,14 @@ void Checker::check_outcome(const HistoryLine& line, HistoryCollective& collecti
   }
 }
 
-void Checker::check_bits(const HistoryLine& line, HistoryCollective& collective) {
+void Checker::check_bits(const HistoryLine& line, std::string& shared_bits) {
   const std::optional<std::string_view> bits = line.find("bits");
   bool is_news = line.find("part").has_value();
-  if (bits && collective.bits.empty()) {
-    collective.bits = *bits;
+  if (bits && shared_bits.empty()) {
+    shared_bits = *bits;
     is_news = true;
   }
-  expect(!bits || *bits == collective.bits, Promise::same_bits, line,
-         "other ranks hold other bits");
+  expect(!bits || *bits == shared_bits, Promise::same_bits, line, "other ranks hold other bits");
   if (!is_news || !line.find("inputs")) return;
 
   const std::string_view digest = bits ? *bits : line.word("part");

@@ -29,6 +29,10 @@ class Checker {
     std::uint64_t next_call = 0;
     std::uint64_t next_outcome = 0;
     std::uint64_t since = 0;
+    // Of the batch that it has open: its calls. And of the one whose outcomes it is getting.
+    std::uint64_t calls_in_batch = 0;
+    std::uint64_t outcomes_in_batch = 0;
+    bool batch_has_failed = false;
     bool leaving = false;
     bool is_over = false;  // A call has given `evicted` or `isolated`, and so must all later ones.
   };
@@ -48,10 +52,11 @@ class Checker {
   void opened(const HistoryLine& line);
   void called(const HistoryLine& line);
   void returned(const HistoryLine& line);
+  void check_turn_in_batch(const HistoryLine& line, bool is_end);
   void ended(const HistoryLine& line);
   void check_buffers(const HistoryLine& line, bool succeeded);
-  void check_outcome(const HistoryLine& line, HistoryCollective& collective);
-  void check_bits(const HistoryLine& line, HistoryCollective& collective);
+  void check_outcome(const HistoryLine& line, HistoryCollective& collective, bool is_end);
+  void check_bits(const HistoryLine& line, std::string& shared_bits);
 
   Record record_;
   std::unordered_map<std::string, Life> lives_;

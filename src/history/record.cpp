@@ -31,8 +31,10 @@ class Walk {
         check_start(*start);
       }
       move_to(sequence);
-      const HistoryCollective collective = with_standing_calls(logged);
-      if (collective.outcome) check(collective, *collective.outcome);
+      HistoryCollective collective = with_standing_calls(logged);
+      if (!collective.outcome) continue;
+      if (collective.outcome->error != "deadline_missed") go_to_deciding_place(collective);
+      check(collective, *collective.outcome);
     }
   }
 
@@ -57,6 +59,29 @@ class Walk {
     collective.callers.clear();
     for (const auto& [rank, caller] : by_rank) collective.callers.push_back(caller);
     return collective;
+  }
+
+  // A batch's outcome follows from the first place at which anything is amiss, or else from its
+  // end.
+  void go_to_deciding_place(HistoryCollective& collective) const {
+    const HistoryOutcome& outcome = collective.outcome.value();
+    const auto is_amiss = [&](const Caller& caller) {
+      const HistoryCall& call = *caller.call;
+      return holds(outcome.members, caller.rank) &&
+             (!call.flaw.empty() || (call.root && !holds(outcome.members, *call.root)));
+    };
+    std::map<int, std::uint64_t> lives;
+    for (const Caller& caller : collective.callers) lives[caller.rank] = caller.since;
+    for (const auto& [place, callers] : collective.later_callers) {
+      if (factions(collective, outcome).size() > 1 ||
+          std::ranges::any_of(collective.callers, is_amiss)) {
+        return;
+      }
+      collective.callers = callers;
+      std::erase_if(collective.callers,
+                    [&](const Caller& caller) { return caller.since != lives[caller.rank]; });
+      std::ranges::sort(collective.callers, {}, &Caller::rank);
+    }
   }
 
   // Nothing is known across a collective whose outcome nobody lived to report.

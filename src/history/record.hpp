@@ -18,7 +18,8 @@ enum class Promise : std::uint8_t {
   no_silent_shrinking,
   one_map,
   no_hangs,
-  spares = 10,
+  batches,
+  spares,
 };
 
 struct Breach {
@@ -64,6 +65,9 @@ struct HistoryCollective {
   std::uint64_t first_returned_at = UINT64_MAX;
   std::string bits;
   std::set<int> told;  // The ranks that have had the outcome.
+  // Of a batch. `callers` has its first calls, and this has those at each later place.
+  std::map<std::uint64_t, std::vector<Caller>> later_callers;
+  std::map<std::pair<std::uint64_t, std::string>, std::string> bits_by_place_and_inputs;
 };
 
 // Where a rank was told that a communicator stands.

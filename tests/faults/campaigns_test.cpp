@@ -95,6 +95,18 @@ TEST_P(ExchangeSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, ExchangeSchedules, testing::Range<std::uint64_t>(0, 4));
 
+class BatchSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(BatchSchedules, KeepEveryPromise) {
+  const std::uint64_t first = kFirstBatchSchedule + GetParam() * 30;
+  for (std::uint64_t seed = first; seed < first + 30; ++seed) {
+    const Duration planning_step = seed % 5 == 0 ? 100us : 0us;
+    EXPECT_THAT(run_schedule(seed, nullptr, planning_step).complaints, IsEmpty()) << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, BatchSchedules, testing::Range<std::uint64_t>(0, 4));
+
 class RecurringSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RecurringSchedules, KeepEveryPromise) {
@@ -199,6 +211,11 @@ void expect_every_promise_kept(RealTrial trial) {
 TEST(RealProcesses, KeepEveryPromiseInExchangesAndAllToAlls) {
   expect_every_promise_kept(
       {.shape = {3, 4}, .ranks_per_node = 2, .mix = {.seed = 7}, .exchanges = true});
+}
+
+TEST(RealProcesses, KeepEveryPromiseInBatches) {
+  expect_every_promise_kept(
+      {.shape = {3, 4}, .ranks_per_node = 2, .mix = {.seed = 9}, .batches = true});
 }
 
 TEST(RealProcesses, KeepEveryPromiseOverSharedMemory) {

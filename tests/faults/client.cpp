@@ -124,17 +124,49 @@ class Life {
       subgroup(step, *on);
     } else if (step.task == Task::split) {
       decided ? reopen(step, *on) : split(step, *on);
+    } else if (!decided && step.task == Task::batch) {
+      batch(step, *on);
     } else if (!decided) {
       step.task == Task::call ? call(step, *on) : vote();
     }
   }
 
+  static bool is_odd(const ClientStep& step, const Communicator& on) {
+    return step.draw % 2 == 0 ? scramble(step.draw, on.rank()) % 3 == 0
+                              : static_cast<Rank>(step.draw / 2 % on.size()) == on.rank();
+  }
+
+  // Ranks dawdle, so that they are at different places when something happens.
+  void batch(const ClientStep& step, Channel& on) {
+    const BatchTwist twist = is_odd(step, on.communicator) ? step.batch_twist : BatchTwist::none;
+    if (twist == BatchTwist::never_begin) return recorder_.call(on, step.recipe, true, false);
+    const std::size_t calls = step.inside.size();
+    Batch open = on.communicator.begin_batch();
+    on.place = 0;
+    for (const ClientStep& inner :
+         std::span(step.inside)
+             .first(twist == BatchTwist::none ? calls : scramble(step.draw, 2) % (calls + 1))) {
+      if (recorder_.random().below(200 + 2 * calls) == 0)
+        surroundings_.sleep(recorder_.random().up_to(30ms));
+      if (!recorder_.evicted()) call(inner, on);
+    }
+    if (twist == BatchTwist::split) {
+      recorder_.wait_for_all();
+      recorder_.called(on, "call=split wrong=inside");
+      recorder_.returned(on, on.communicator.duplicate("inside").outcome, "");
+      ++*on.place;
+    }
+    const bool abandons = twist == BatchTwist::abandon;
+    recorder_.called(on, abandons ? "call=batch wrong=abandoned" : "call=batch");
+    const Outcome outcome = abandons ? open.abandon() : open.end();
+    on.place.reset();
+    recorder_.wait_for_all();
+    recorder_.returned(on, outcome, "");
+  }
+
   void call(const ClientStep& step, Channel& on) {
-    const auto size = static_cast<std::uint64_t>(on.communicator.size());
     const std::uint64_t draw = scramble(step.draw, on.communicator.rank());
-    const bool odd = step.draw % 2 == 0
-                         ? draw % 3 == 0
-                         : static_cast<Rank>(step.draw / 2 % size) == on.communicator.rank();
+    const bool odd = is_odd(step, on.communicator);
     const bool has_deadline = step.twist == Twist::deadline && draw % 4 != 0;
     if (step.twist == Twist::deadline && odd) {
       surroundings_.sleep(recorder_.random().up_to(3 * kDeadline));

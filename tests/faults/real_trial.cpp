@@ -89,6 +89,7 @@ class Referee final : public launch::LauncherObserver {
     words.insert(words.end(), {GRIDCAST_RANDOM_CLIENT, std::to_string(trial_.mix.seed),
                                std::to_string(trial_.most_bytes), stop_file_});
     if (trial_.exchanges) words.emplace_back("exchanges");
+    if (trial_.batches) words.emplace_back("batches");
     return words;
   }
 

@@ -27,6 +27,7 @@ struct RealTrial {
   // node for seconds brings that about too.
   bool judges_links = false;
   bool exchanges = false;  // Whether most calls are exchanges and all-to-alls.
+  bool batches = false;    // Whether most are in batches.
   Holders spares;
 };
 

@@ -26,7 +26,7 @@ std::string time_field(ClientEnvironment& surroundings) {
 Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_place,
                          const RanksByPlace& places)
     : on(channel),
-      sequence(channel.communicator.next_sequence()),
+      sequence(channel.sequence()),
       specimen(recipe, channel.communicator, in_place, places) {}
 
 Recorder::Recorder(ClientEnvironment& surroundings, Rank world_rank, int rejoins)
@@ -59,8 +59,9 @@ Channel Recorder::opened(Communicator communicator) {
 }
 
 void Recorder::called(const Channel& on, std::string_view fields) {
-  write("called", fmt::format("comm={} seq={} {}{}", on.name, on.communicator.next_sequence(),
-                              fields, time_field(surroundings_)));
+  write("called", fmt::format("comm={} seq={}{} {}{}", on.name, on.sequence(),
+                              on.place ? fmt::format(" place={}", *on.place) : "", fields,
+                              time_field(surroundings_)));
 }
 
 void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_view fields) {
@@ -68,6 +69,7 @@ void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_v
   std::string who = outcome ? " algorithm=" + outcome.algorithm()
                             : fmt::format(" left={} came={} culprits={}", list_text(outcome.left()),
                                           list_text(outcome.came()), list_text(outcome.culprits()));
+  if (outcome.provisional()) who += fmt::format(" provisional={}", on.place.value());
   if (std::string reason = outcome.reason(); !reason.empty()) {
     std::ranges::replace(reason, ' ', '_');
     who += " reason=" + reason;
@@ -82,7 +84,8 @@ void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_dead
   const bool blocks = waits && open_.empty();
   Flight& flight = open_.emplace_back(on, recipe, random_.percent(30), places_);
   called(on, flight.specimen.describe_call() + (has_deadline ? " deadline=1" : ""));
-  surroundings_.note({on.name, flight.sequence, recipe.collective, flight.specimen.input_bytes(),
+  const std::string name = on.place ? fmt::format("{} {}", on.name, (*on.place)++) : on.name;
+  surroundings_.note({name, flight.sequence, recipe.collective, flight.specimen.input_bytes(),
                       flight.specimen.output_bytes()});
   if (blocks) {
     return land(open_.begin(), on.communicator.run(flight.specimen.call()));

@@ -16,6 +16,10 @@ struct Channel {
   // As of its opening or its latest split. Ranks hear of other changes at different times.
   std::vector<Rank> agreed_members;
   std::optional<Sequence> reopened_at;
+  std::optional<std::uint64_t> place;  // Of the next call, in a batch that is open.
+
+  // A batch takes its number as it begins.
+  Sequence sequence() const { return communicator.next_sequence() - (place ? 1 : 0); }
 };
 
 class Recorder {

@@ -267,7 +267,8 @@ Holders draw_spares(const Shape& shape, Random& random) {
   return Holders(spares);
 }
 
-Verdict run_with_spares(std::uint64_t seed, std::ostream* story, Duration planning_step) {
+Verdict run_with_spares(std::uint64_t seed, std::ostream* story, Duration planning_step,
+                        Batches batches = Batches::none) {
   Random random(seed);
   const int longest = random.percent(20) ? 7 : 4;
   const Shape shape{random.between(1, longest), random.between(3, longest + 1), random.percent(60)};
@@ -281,7 +282,7 @@ Verdict run_with_spares(std::uint64_t seed, std::ostream* story, Duration planni
   const std::size_t most_bytes = std::max<std::size_t>(all_bytes / setup.ranks().size(), 1 << 10);
   const ClientScript script(seed, most_bytes, Twists::some,
                             random.percent(30) ? Communicators::many : Communicators::few,
-                            seed % 4 == 0 ? Exchanges::most : Exchanges::none);
+                            seed % 4 == 0 ? Exchanges::most : Exchanges::none, batches);
   std::optional<LinkFocus> focus;
   if (random.percent(20)) focus = {setup.speed.transmission(most_bytes)};
 
@@ -295,7 +296,7 @@ Verdict run_with_spares(std::uint64_t seed, std::ostream* story, Duration planni
 }
 
 Verdict run_sabotage(std::uint64_t seed, std::ostream* story, Duration planning_step,
-                     Exchanges exchanges) {
+                     Exchanges exchanges, Batches batches = Batches::none) {
   Random random(seed);
   sim::Setup setup = draw_setup(seed, random);
   setup.planning_step = planning_step;
@@ -310,7 +311,8 @@ Verdict run_sabotage(std::uint64_t seed, std::ostream* story, Duration planning_
   const std::size_t most_bytes = std::max<std::size_t>(all_bytes / ranks, 1 << 10);
   const bool on_communicators = seed >= kFirstCommunicatorSchedule;
   const ClientScript script(seed, most_bytes, Twists::some,
-                            on_communicators ? Communicators::many : Communicators::few, exchanges);
+                            on_communicators ? Communicators::many : Communicators::few, exchanges,
+                            batches);
   Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
                                          Malice::minority, Malice::unbounded});
   if (on_links && random.percent(30)) malice = Malice::harmless;
@@ -338,6 +340,11 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_
   if (const std::uint64_t place = seed - kFirstExchangeSchedule; place < 1'000'000'000)
     return run_sabotage(place % 3 * kFirstLinkSchedule + place, story, planning_step,
                         Exchanges::most);
+  if (const std::uint64_t place = seed - kFirstBatchSchedule; place < 1'000'000'000) {
+    if (place % 4 == 3) return run_with_spares(place / 4, story, planning_step, Batches::most);
+    return run_sabotage(place % 4 * kFirstLinkSchedule + place, story, planning_step,
+                        place % 3 == 0 ? Exchanges::most : Exchanges::none, Batches::most);
+  }
   if (seed - kFirstSpareSchedule < 1'000'000'000)
     return run_with_spares(seed, story, planning_step);
   if (seed >= kFirstHalfSchedule) return run_half_restarts(seed, story, planning_step);

@@ -23,6 +23,9 @@ inline constexpr std::uint64_t kFirstExchangeSchedule = 7'000'000'000;
 inline constexpr std::uint64_t kFirstSpareSchedule = 8'000'000'000;
 // From this one on, exactly half of the nodes restart.
 inline constexpr std::uint64_t kFirstHalfSchedule = 9'000'000'000;
+// For a thousand million from this one, most calls are in batches. The seeds take turns at the
+// faults and the programs of the first three kinds and of those with spares.
+inline constexpr std::uint64_t kFirstBatchSchedule = 12'000'000'000;
 
 // Planning is free unless it has a `planning_step` (see sim::Setup).
 Verdict run_schedule(std::uint64_t seed, std::ostream* story = nullptr,

@@ -60,8 +60,12 @@ bool has_root(Collective collective) {
 bool has_peers(Collective collective) { return std::ranges::count(kExchanges, collective) > 0; }
 
 ClientScript::ClientScript(std::uint64_t seed, std::size_t most_bytes, Twists twists,
-                           Communicators communicators, Exchanges exchanges)
-    : seed_(seed), most_bytes_(most_bytes), communicators_(communicators), exchanges_(exchanges) {
+                           Communicators communicators, Exchanges exchanges, Batches batches)
+    : seed_(seed),
+      most_bytes_(most_bytes),
+      communicators_(communicators),
+      exchanges_(exchanges),
+      batches_(batches) {
   Random random(seed);
   const bool has_many = communicators == Communicators::many;
   splits_ = random.below(3) + (has_many ? kCommunicators - 3 : 0);
@@ -70,7 +74,7 @@ ClientScript::ClientScript(std::uint64_t seed, std::size_t most_bytes, Twists tw
   percent_twisted_ = twists == Twists::none ? 0 : random.pick(std::array{0, 5, 20});
 }
 
-Recipe ClientScript::recipe(std::uint64_t number) const {
+Recipe ClientScript::recipe(std::uint64_t number, std::size_t most_bytes) const {
   Random random(scramble(seed_, number));
   Recipe recipe{.seed = random.next(),
                 .collective = random.pick(kCollectives),
@@ -79,8 +83,8 @@ Recipe ClientScript::recipe(std::uint64_t number) const {
                 .uneven = random.percent(50),
                 .root = static_cast<std::uint32_t>(random.next())};
   if (recipe.type == Type::byte) recipe.op = Op::custom;
-  const std::size_t halvings = random.below(random.percent(50) ? 4 : std::bit_width(most_bytes_));
-  recipe.unaltered_bytes = recipe.bytes = random.below(most_bytes_ >> halvings);
+  const std::size_t halvings = random.below(random.percent(50) ? 4 : std::bit_width(most_bytes));
+  recipe.unaltered_bytes = recipe.bytes = random.below(most_bytes >> halvings);
   if (exchanges_ == Exchanges::most && random.percent(70))
     recipe.collective = random.pick(kExchanges);
   return recipe;
@@ -88,7 +92,7 @@ Recipe ClientScript::recipe(std::uint64_t number) const {
 
 Recipe ClientScript::altered(const Recipe& recipe, std::uint64_t draw) const {
   Random random(draw);
-  const Recipe other = this->recipe(random.next());
+  const Recipe other = this->recipe(random.next(), most_bytes_);
   Recipe odd = recipe;
   switch (random.below(4)) {
     case 0:
@@ -113,7 +117,8 @@ ClientStep ClientScript::call(std::uint64_t draw, std::size_t communicator,
   ClientStep step{
       .communicator = communicator,
       .draw = random.next(),
-      .recipe = recipe(random.percent(50) ? random.below(kRepeatedRecipes) : random.next()),
+      .recipe =
+          recipe(random.percent(50) ? random.below(kRepeatedRecipes) : random.next(), most_bytes_),
       .waits = !random.percent(percent_nonblocking_)};
   if (step.recipe.collective == Collective::halo && !whole_nodes) {
     step.recipe.collective = Collective::allgather;
@@ -123,6 +128,31 @@ ClientStep ClientScript::call(std::uint64_t draw, std::size_t communicator,
   } else if (random.percent(percent_twisted_ / 2)) {
     step.twist = Twist::refusal;
   }
+  return step;
+}
+
+// A long batch repeats one short call, so that some ranks get as far ahead as they may.
+ClientStep ClientScript::call_or_batch(std::uint64_t draw, std::size_t communicator,
+                                       bool whole_nodes) const {
+  constexpr std::size_t kLongBatch = 300;
+  constexpr std::size_t kShortCall = 200;
+  ClientStep step = call(draw, communicator, whole_nodes);
+  Random random(scramble(draw, 1));
+  if (batches_ == Batches::none || random.percent(20)) return step;
+  step.task = Task::batch;
+  const bool is_long = random.percent(2);
+  for (std::size_t calls = is_long ? kLongBatch : random.below(7); calls > 0; --calls) {
+    ClientStep next = call(is_long ? draw : random.next(), communicator, whole_nodes);
+    if (is_long || random.percent(30)) {
+      next.recipe = recipe(next.draw, kShortCall);
+      if (next.recipe.collective == Collective::halo && !whole_nodes)
+        next.recipe.collective = Collective::broadcast;
+    }
+    if (is_long && calls != draw % kLongBatch) next.twist = Twist::none;
+    step.inside.push_back(std::move(next));
+  }
+  if (random.percent(percent_twisted_))
+    step.batch_twist = static_cast<BatchTwist>(random.between(1, 4));
   return step;
 }
 
@@ -142,11 +172,12 @@ std::vector<ClientStep> ClientScript::phase(std::size_t number) const {
     add(has_many ? split_or_subgroup(random, number, made) : split(random, number, made));
     whole_nodes.at(made) = whole_nodes.at(steps.back().communicator) &&
                            steps.back().partition != Partition::rank_colours;
-    if (has_many && random.percent(50)) add(call(random.next(), made, whole_nodes.at(made)));
+    if (has_many && random.percent(50))
+      add(call_or_batch(random.next(), made, whole_nodes.at(made)));
   }
   while (positions[0] + 1 < (number + 1) * world_calls_) {
     const std::size_t on = random.below(splits_ + 1);
-    add(call(random.next(), on, whole_nodes.at(on)));
+    add(call_or_batch(random.next(), on, whole_nodes.at(on)));
   }
   add({.task = Task::vote_on_stopping});
   return steps;

@@ -24,7 +24,7 @@ struct Recipe {
   std::size_t unaltered_bytes = 0;  // `bytes`, as the ranks that are not odd have it.
 };
 
-enum class Task : std::uint8_t { call, split, subgroup, vote_on_stopping };
+enum class Task : std::uint8_t { call, split, subgroup, vote_on_stopping, batch };
 enum class Partition : std::uint8_t { rows, columns, duplicate, node_colours, rank_colours };
 enum class Twist : std::uint8_t { none, mismatch, deadline, refusal };
 
@@ -33,6 +33,11 @@ enum class Twists : std::uint8_t { none, some };
 enum class Communicators : std::uint8_t { few, many };
 // With `most`, that many of the calls are exchanges and all-to-alls.
 enum class Exchanges : std::uint8_t { none, most };
+
+// With `most`, that many of the calls are batches instead.
+enum class Batches : std::uint8_t { none, most };
+// What the odd ranks do to a batch, at one of its places.
+enum class BatchTwist : std::uint8_t { none, end, abandon, split, never_begin };
 
 struct ClientStep {
   Task task = Task::call;
@@ -43,6 +48,9 @@ struct ClientStep {
   Recipe recipe;
   Twist twist = Twist::none;
   bool waits = true;  // For this call and all that are open.
+
+  std::vector<ClientStep> inside;  // Of a batch.
+  BatchTwist batch_twist = BatchTwist::none;
 
   std::size_t creates = 0;
   Partition partition{};
@@ -55,7 +63,7 @@ class ClientScript {
 
   ClientScript(std::uint64_t seed, std::size_t most_bytes, Twists twists = Twists::some,
                Communicators communicators = Communicators::few,
-               Exchanges exchanges = Exchanges::none);
+               Exchanges exchanges = Exchanges::none, Batches batches = Batches::none);
 
   // The world's calls in each phase are equally many, and the last is the vote.
   std::vector<ClientStep> phase(std::size_t number) const;
@@ -63,13 +71,15 @@ class ClientScript {
   Recipe altered(const Recipe& recipe, std::uint64_t draw) const;
 
  private:
-  Recipe recipe(std::uint64_t number) const;
+  Recipe recipe(std::uint64_t number, std::size_t most_bytes) const;
   ClientStep call(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const;
+  ClientStep call_or_batch(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const;
 
   std::uint64_t seed_;
   std::size_t most_bytes_;
   Communicators communicators_;
   Exchanges exchanges_;
+  Batches batches_;
   std::size_t world_calls_;
   std::size_t splits_;
   std::size_t percent_nonblocking_;

@@ -135,8 +135,13 @@ void Trial::record(const std::string& line) {
   verdict_.fingerprint = sim::scramble(verdict_.fingerprint, std::hash<std::string>()(line));
   if (!line.starts_with("returned")) return;
   const history::HistoryLine fields(line);
-  bottlenecks_.returned(std::string(fields.word("comm")), fields.number("seq"),
-                        fields.word("error") == "none", simulation_.now());
+  std::string name(fields.word("comm"));
+  if (const auto place = fields.find("provisional")) {
+    name += fmt::format(" {}", *place);
+    verdict_.tally[fields.word("error") == "none" ? "in_batch.results" : "in_batch.failures"] += 1;
+  }
+  bottlenecks_.returned(name, fields.number("seq"), fields.word("error") == "none",
+                        simulation_.now());
   if (const auto algorithm = fields.find("algorithm"); algorithm && !algorithm->empty()) {
     verdict_.tally[fmt::format("runs.with.{}", *algorithm)] = 1;
   }

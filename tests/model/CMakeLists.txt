@@ -18,6 +18,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model checkpoints 2)
   add_test(NAME model.KeepsTheCheckpointThroughAMoveAndADeath
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model moves 1)
+  add_test(NAME model.ABatchHasOneOutcomeThroughAStrayRankAndAFault
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model batch 1)
   get_directory_property(models TESTS)
   set_tests_properties(${models} PROPERTIES COST 60)  # They are long, so they start first.
 endif()
