@@ -168,7 +168,7 @@ void CommState::on_packet(fabric::Packet packet) {
   if (opcode_of(packet) == Opcode::inviting) return;
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
   if (ahead == 0 && (attempt_ || batch_)) {
-    if (inquest_) return inquest_->on_packet(std::move(packet));
+    if (inquest_) return on_packet_of_inquest(std::move(packet));
     if (opcode_of(packet) == Opcode::halt) return open_inquest(Inquest::place_in(packet));
     if (batch_) return batch_->on_packet(std::move(packet));
     if (is_in_batch(packet.label)) return on_packet_of_batch(std::move(packet));
@@ -402,7 +402,8 @@ bool CommState::has_call_from(Slot slot) const {
 }
 
 Time CommState::decision_due() const {
-  if (!untold_.empty() || (attempt_ && !inquest_ && attempt_->commit().mismatched()))
+  if (!untold_.empty() ||
+      (inquest_ ? inquest_->wants_recovery() : attempt_ && attempt_->commit().mismatched()))
     return context_.now;
   Time first = kNever;
   for (const Caller& caller : callers_) {

@@ -86,7 +86,7 @@ class CommState {
   bool idle() const;  // Not even a `leave` is queued.
   bool has_batch() const { return batch_ != nullptr; }
   bool has_call_from(Slot slot) const;  // A `leave` is none.
-  // When a deadline passes, or the present if a subgroup's first calls are known to disagree.
+  // When a deadline passes, or the present if calls disagree and no inquest can settle that.
   Time decision_due() const;
   bool has_ended() const { return ended_; }
 
@@ -143,6 +143,7 @@ class CommState {
   void hand_out_result();  // Of a call of the batch that is not its last.
   void on_packet_of_batch(fabric::Packet packet);
   void open_inquest(Place place);
+  void on_packet_of_inquest(fabric::Packet packet);
   bool advance_inquest();
   // The one whose commit is the number's, if it has begun.
   const Attempt* last_attempt() const;

@@ -53,6 +53,12 @@ void CommState::open_inquest(Place place) {
   inquest_ = std::make_unique<Inquest>(context_, view_, next_, place, std::move(evidence));
 }
 
+// At once, since the very next packet may freeze the node.
+void CommState::on_packet_of_inquest(fabric::Packet packet) {
+  inquest_->on_packet(std::move(packet));
+  if (inquest_->committed()) fail(inquest_->findings().value());
+}
+
 bool CommState::advance_inquest() {
   const bool more = inquest_->advance();
   if (!inquest_->committed()) return more;

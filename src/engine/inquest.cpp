@@ -42,7 +42,7 @@ bool Inquest::advance() {
   links_are_clear_ = links_are_clear_ || waves_.context.router.quiet();
   if (!links_are_clear_ || committed_) return false;
   const bool more = round_trip_.advance();
-  if (!findings_ && round_trip_.answer() != nullptr) {
+  if (!findings_ && round_trip_.answer() != nullptr && !round_trip_.answer()->bytes().empty()) {
     findings_ = unwrap<Failure>(*round_trip_.answer());
     waves_.announce(membership::EventKind::prepared);
   }
@@ -57,6 +57,11 @@ bool Inquest::advance() {
 base::Bytes Inquest::summarize(const std::deque<Parcel>& from_children) {
   for (const Parcel& parcel : from_children) evidence_.add(unwrap<CommProgress>(parcel));
   if (!waves_.at_call_root()) return base::encode(evidence_);
+  wants_recovery_ =
+      std::ranges::any_of(evidence_.forms | std::views::values, [](const CallSummary& form) {
+        return form.collective == Collective::leave && !form.is_in_batch;
+      });
+  if (wants_recovery_) return {};
   Failure failure = failure_in(evidence_, waves_.view.rank_map->members)
                         .value_or(Failure{.error = Error::mismatch, .reason = "the calls differ"});
   if (std::ranges::all_of(evidence_.forms | std::views::values, &CallSummary::is_in_batch))
@@ -66,6 +71,7 @@ base::Bytes Inquest::summarize(const std::deque<Parcel>& from_children) {
 
 void Inquest::on_committed() {
   if (std::exchange(committed_, true)) return;
+  waves_.take_shortcuts = true;
   waves_.send_down(waves_.view.calls, Opcode::committed);
 }
 

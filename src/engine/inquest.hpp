@@ -7,7 +7,11 @@
 //   evidence    up, as a parcel: which ranks of the subtree made which call there
 //   findings    down, as a parcel: the failure
 //   prepared    up, from subtrees that hold the findings
-//   committed   down
+//   committed   down, and by the shortcuts. So it is ahead of the news that a rank has exited on
+//   it.
+//
+// A mismatch with a `leave` ends the leavers' nodes, which may be most of the map. So the findings
+// are then empty, and a recovery decides, while all are still there to vote.
 //
 // Invariants, which tests/model/batch.pml checks:
 //
@@ -38,6 +42,7 @@ class Inquest {
 
   // The node is prepared once it has these.
   const std::optional<Failure>& findings() const { return findings_; }
+  bool wants_recovery() const { return wants_recovery_; }  // Only the call root does.
   bool committed() const { return committed_; }
 
  private:
@@ -51,6 +56,7 @@ class Inquest {
   std::optional<Failure> findings_;
   std::size_t children_prepared_ = 0;
   bool links_are_clear_;
+  bool wants_recovery_ = false;
   bool said_prepared_ = false;
   bool committed_ = false;
 };

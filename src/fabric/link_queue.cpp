@@ -24,7 +24,7 @@ void LinkQueue::own_payloads() {
   for (Flow& flow : flows_) {
     if (flow.waiting.empty()) continue;
     Payload& newest = flow.waiting.back().packet.payload;
-    if (!newest.block) newest = newest.owned();
+    if (!newest.block && newest.base != nullptr) newest = newest.owned();
   }
 }
 

@@ -49,9 +49,10 @@ TEST(LateRank, IsNamedThoughTheCallStoodBehindAnEarlierOne) {
           EXPECT_TRUE(part.barrier());
         } else if (world.rank() >= last - 1) {
           Communicator pair = all.subgroup("pair", std::array{last - 1, last}).communicator.value();
-          std::array<int, 1> data = {};
+          if (pair.rank() == 0) pair.set_deadline(1ms);
+          if (pair.rank() == 1) process.sleep(10s);
           for (int call = 0; call < 100; ++call) {
-            EXPECT_EQ(pair.broadcast(data, pair.rank()).error(), Error::mismatch);
+            EXPECT_EQ(pair.barrier().error(), Error::deadline_missed);
           }
           EXPECT_GT(process.now(), sim::kStart + 1s);
         }

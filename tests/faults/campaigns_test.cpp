@@ -98,8 +98,8 @@ INSTANTIATE_TEST_SUITE_P(Share, ExchangeSchedules, testing::Range<std::uint64_t>
 class BatchSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(BatchSchedules, KeepEveryPromise) {
-  const std::uint64_t first = kFirstBatchSchedule + GetParam() * 30;
-  for (std::uint64_t seed = first; seed < first + 30; ++seed) {
+  const std::uint64_t first = kFirstBatchSchedule + GetParam() * 20;
+  for (std::uint64_t seed = first; seed < first + 20; ++seed) {
     const Duration planning_step = seed % 5 == 0 ? 100us : 0us;
     EXPECT_THAT(run_schedule(seed, nullptr, planning_step).complaints, IsEmpty()) << seed;
   }

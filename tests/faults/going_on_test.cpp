@@ -93,7 +93,8 @@ INSTANTIATE_TEST_SUITE_P(GoingOn, SilentCut,
 // Nodes 0, 2, 8 and 10 make a long sum, which their neighbours relay. The others run `trouble` on a
 // communicator of their own, from 100 ms on.
 void expect_sum_undisturbed_by(
-    const std::function<void(LongSums&, Communicator&, sim::Process&)>& trouble) {
+    const std::function<void(LongSums&, Communicator&, sim::Process&)>& trouble,
+    std::size_t maps = 2) {
   const auto play = [](LongSums& run, const auto& others_do) {
     run.run([&](Communicator& world, sim::Process& process) {
       const bool sums = world.rank() % 2 == 0 && world.rank() % 8 < 4;
@@ -108,16 +109,18 @@ void expect_sum_undisturbed_by(
   const std::size_t digest = play(calm, [](auto&...) {});
   LongSums run({});
   EXPECT_EQ(play(run, trouble), digest);
-  ASSERT_THAT(run.maps, SizeIs(2));
+  ASSERT_THAT(run.maps, SizeIs(maps));
   EXPECT_LT(run.maps.rbegin()->second, run.end());
   EXPECT_LT(run.resent_bytes(), SumJob().elements * sizeof(float));
 }
 
 TEST(GoingOn, AnothersMismatchRestartsNothing) {
-  expect_sum_undisturbed_by([](LongSums& /*run*/, Communicator& others, sim::Process& /*process*/) {
-    std::vector<int> data(others.rank() == 3 ? 2 : 1);
-    EXPECT_EQ(others.broadcast(std::span(data), 0).error(), Error::mismatch);
-  });
+  expect_sum_undisturbed_by(
+      [](LongSums& /*run*/, Communicator& others, sim::Process& /*process*/) {
+        std::vector<int> data(others.rank() == 3 ? 2 : 1);
+        EXPECT_EQ(others.broadcast(std::span(data), 0).error(), Error::mismatch);
+      },
+      /*maps=*/1);
 }
 
 TEST(GoingOn, AnothersMissedDeadlineRestartsNothing) {

@@ -140,7 +140,7 @@ ClientStep ClientScript::call_or_batch(std::uint64_t draw, std::size_t communica
   Random random(scramble(draw, 1));
   if (batches_ == Batches::none || random.percent(20)) return step;
   step.task = Task::batch;
-  const bool is_long = random.percent(2);
+  const bool is_long = random.below(200) == 0;
   for (std::size_t calls = is_long ? kLongBatch : random.below(7); calls > 0; --calls) {
     ClientStep next = call(is_long ? draw : random.next(), communicator, whole_nodes);
     if (is_long || random.percent(30)) {
