@@ -143,7 +143,7 @@ class PageData {
     std::vector<std::string> names;
     for (const workload::WorkloadStep& step : workload_.steps) {
       if (last != timesteps_.rend()) {
-        names.push_back(last->at("steps").at(names.size()).at("algorithm"));
+        names.push_back(steps_of(*last).at(names.size()).at("algorithm"));
       } else {
         names.push_back(has_schedule(step) ? asked[step.collective()] : "");
       }
@@ -251,7 +251,7 @@ class PageData {
       double bound = 0;
       std::set<std::string> algorithms;
       for (const json& timestep : timesteps_) {
-        const json& ran = timestep.at("steps").at(all.size());
+        const json ran = steps_of(timestep).at(all.size());
         seconds += ran.at("seconds").get<double>() / static_cast<double>(timesteps_.size());
         bound += ran.at("bound_seconds").get<double>() / static_cast<double>(timesteps_.size());
         algorithms.insert(ran.at("algorithm").get<std::string>());

@@ -68,6 +68,24 @@ const json& list_at(const json& object, const char* key) {
   return list;
 }
 
+std::vector<json> steps_of(const json& object) {
+  std::vector<json> all;
+  for (const json& step : list_at(object, "steps")) {
+    if (!step.contains("steps")) {
+      all.push_back(step);
+      continue;
+    }
+    for (json inner : list_at(step, "steps")) {
+      if (step.contains("repeat")) {
+        inner["repeat"] = whole_number(step.at("repeat"), 1, UINT32_MAX) *
+                          whole_number(inner.at("repeat"), 1, UINT32_MAX);
+      }
+      all.push_back(std::move(inner));
+    }
+  }
+  return all;
+}
+
 NodeId read_node(const json& value, const Shape& shape) {
   return node_id(whole_number(value, 0, shape.size() - 1));
 }
@@ -114,7 +132,7 @@ workload::Workload read_workload(const json& workload) {
     read.placement = config::parse_placement(grid.at("placement").get<std::string>(), shape)
                          .at_rate(number(grid.at("machine_bytes_per_second"), 1e-3, 1e19));
   }
-  for (const json& step : list_at(workload, "steps")) read.steps.push_back(read_step(step));
+  for (const json& step : steps_of(workload)) read.steps.push_back(read_step(step));
   return read;
 }
 

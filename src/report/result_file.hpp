@@ -11,6 +11,8 @@ namespace gridcast::report {
 // These throw std::invalid_argument or nlohmann::json::exception.
 std::uint64_t whole_number(const nlohmann::json& value, std::uint64_t least, std::uint64_t most);
 const nlohmann::json& list_at(const nlohmann::json& object, const char* key);
+// Of a workload or a timestep, with the steps of each loop in its place.
+std::vector<nlohmann::json> steps_of(const nlohmann::json& object);
 NodeId read_node(const nlohmann::json& value, const Shape& shape);
 // From an object with `dead` and `cut`.
 Map read_map(const nlohmann::json& damage, const Shape& shape);

@@ -65,7 +65,7 @@ double timestep_seconds(const workload::Workload& workload, const Algorithms& al
                          ? seconds_of(rehearse(workload, {.step = number}, algorithms))
                          : observe::seconds(step.time);
     // A call commits with a wave to the middle of the grid and one back, which no plan counts.
-    if (step.calls_library()) {
+    if (step.calls_library() && !workload.batch) {
       seconds += (shape.rows + shape.columns) * observe::seconds(workload.speed.latency);
     }
     total += seconds * step.repeat;

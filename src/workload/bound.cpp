@@ -123,6 +123,36 @@ struct Crossings {
   std::array<double, 4> toward{};
 };
 
+// On a grid with no damage.
+int hops_between(const Shape& shape, NodeId from, NodeId to) {
+  const auto hops = [&](int apart, int size) {
+    return shape.wrap ? std::min(std::abs(apart), size - std::abs(apart)) : std::abs(apart);
+  };
+  return hops(shape.row(from) - shape.row(to), shape.rows) +
+         hops(shape.column(from) - shape.column(to), shape.columns);
+}
+
+// Of a halo or an exchange.
+int hops_to_farthest_peer(const CallParams& call, const Map& map) {
+  int most = 0;
+  const auto note = [&](NodeId from, NodeId to, std::size_t elements) {
+    const Holders& holders = map.holders();
+    if (elements > 0)
+      most = std::max(most, hops_between(map.shape(), holders.holder(from), holders.holder(to)));
+  };
+  if (call.step().op == StepOp::exchange) {
+    ExchangePeers(call).for_each_trade(call.members, note);
+    return most;
+  }
+  for (const Rank rank : call.members) {
+    for (const Direction side : kDirections) {
+      if (const std::optional<Rank> peer = call.partner(rank, side))
+        note(call.group.node(rank), call.group.node(*peer), call.step().count);
+    }
+  }
+  return most;
+}
+
 // The elements that some one port or link must carry. Damage is left out, since a link or a node
 // may come back in the middle of a step. Only a node's own links go by the map, with four ports.
 double fullest_in_exchange(const CallParams& call, const Map& map, Forwarding forwarding) {
@@ -132,9 +162,6 @@ double fullest_in_exchange(const CallParams& call, const Map& map, Forwarding fo
   std::vector<double> received(shape.size());
   Crossings crossing;
   double times_hops = 0;
-  const auto hops = [&](int apart, int size) {
-    return shape.wrap ? std::min(std::abs(apart), size - std::abs(apart)) : std::abs(apart);
-  };
   ExchangePeers(call).for_each_trade(call.members, [&](NodeId from, NodeId to, std::size_t count) {
     from = holders.holder(from);
     to = holders.holder(to);
@@ -142,8 +169,7 @@ double fullest_in_exchange(const CallParams& call, const Map& map, Forwarding fo
     sent[index(from)] += elements;
     received[index(to)] += elements;
     crossing.add(shape, from, to, elements);
-    times_hops += elements * (hops(shape.row(from) - shape.row(to), shape.rows) +
-                              hops(shape.column(from) - shape.column(to), shape.columns));
+    times_hops += elements * hops_between(shape, from, to);
   });
   Crossings middle;
   double links = 0;
@@ -218,6 +244,10 @@ double Bound::seconds(const CallParams& call) {
   const double transmission = bytes / speed_.bytes_per_second;
   const double hop = Seconds(speed_.latency).count();
   if (transmission >= hop * static_cast<double>(map_.shape().size())) return transmission;
+  const bool has_few_peers =
+      call.step().op == StepOp::halo || call.step().collective() == Collective::exchange;
+  if (call.script.batch && has_few_peers)
+    return std::max(transmission, hop * hops_to_farthest_peer(call, map_));
   std::optional<NodeId> root;
   if (call.step().rooted()) root = map_.holders().holder(call.group.node(call.root()));
   return std::max(transmission, hop * farthest_hops(nodes, root));

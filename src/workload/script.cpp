@@ -36,20 +36,31 @@ bool Script::uses(Over over) const {
 
 void Script::divide() {
   std::size_t room = 0;
-  for (std::uint32_t number = 0; number < steps.size(); ++number) {
+  const auto add = [&](std::uint32_t number, std::uint32_t first, std::uint32_t end) {
     const std::size_t cost = call_costs.at(number);
     if (steps_apart) room = 0;
-    for (std::uint32_t done = 0; done < steps[number].repeat;) {
+    for (std::uint32_t done = first; done < end;) {
       if (room < cost) {
         parts.emplace_back();
         room = std::max(part_budget, cost);
       }
-      const auto repeats = static_cast<std::uint32_t>(
-          std::min<std::size_t>(steps[number].repeat - done, room / cost));
+      const auto repeats =
+          static_cast<std::uint32_t>(std::min<std::size_t>(end - done, room / cost));
       parts.back().runs.push_back({number, done, repeats});
       room -= repeats * cost;
       done += repeats;
     }
+  };
+  for (std::uint32_t next = 0; next < steps.size();) {
+    const auto found = std::ranges::find(loops, next, &Loop::first);
+    const Loop loop = found == loops.end() ? Loop{next, next + 1} : *found;
+    for (std::uint32_t round = 0; round < loop.rounds; ++round) {
+      for (std::uint32_t number = loop.first; number < loop.end; ++number) {
+        const std::uint32_t each_round = steps[number].repeat / loop.rounds;
+        add(number, round * each_round, (round + 1) * each_round);
+      }
+    }
+    next = loop.end;
   }
 }
 
@@ -57,6 +68,8 @@ Script write_script(const Workload& workload, bool steps_apart) {
   Script script{workload.seed, workload.timesteps, workload.steps};
   script.steps_apart = steps_apart;
   script.checkpoints = workload.checkpoints;
+  script.batch = workload.batch;
+  script.loops = workload.loops;
   script.part_budget = std::min(std::max(kRankBudget / workload.scale, kLeastBudget),
                                 kNodeBudget / workload.ranks_per_node);
   for (const WorkloadStep& step : workload.steps) {

@@ -42,6 +42,8 @@ struct Script {
   bool keeps_history = false;
   bool measures_delays = false;  // Not where the readings would be a noticeable part of the time.
   bool steps_apart = false;
+  bool batch = false;  // Each part is one.
+  std::vector<Loop> loops;
   std::size_t part_budget = 0;
   std::vector<std::size_t> call_costs;  // By step, against that budget.
   std::vector<Part> parts;              // Of each timestep. There may be too many to send.
@@ -59,7 +61,7 @@ struct Script {
 
   auto fields() {
     return std::tie(seed, timesteps, steps, announced, keeps_history, measures_delays, steps_apart,
-                    part_budget, call_costs, checkpoints);
+                    batch, loops, part_budget, call_costs, checkpoints);
   }
 };
 

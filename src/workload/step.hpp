@@ -84,4 +84,15 @@ struct WorkloadStep {
   }
 };
 
+// Some steps in a row, which are made in turn. Their own `repeat`s count all the rounds.
+struct Loop {
+  static constexpr std::string_view kName = "loop";
+
+  std::uint32_t first = 0;
+  std::uint32_t end = 0;
+  std::uint32_t rounds = 1;
+
+  auto fields() { return std::tie(first, end, rounds); }
+};
+
 }  // namespace gridcast::workload

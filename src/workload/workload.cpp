@@ -16,6 +16,7 @@ namespace {
 using launch::FaultKind;
 
 constexpr std::int64_t kMostRepeats = 1'000'000'000;
+constexpr std::int64_t kMostRounds = 100'000;  // Every rank lists them all.
 constexpr std::int64_t kMostRanksPerNode = 1024;
 constexpr double kMostSkew = 100;
 constexpr double kLeastShare = 1.0 / config::Impairment::kWhole;
@@ -114,6 +115,9 @@ WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
   if (step.has("type")) read.type = kTypes.at(step.choice("type", kTypeNames));
   if (step.has("reduce")) read.reduce = static_cast<Op>(step.choice("reduce", kReduceNames));
   if (step.has("over")) read.over = static_cast<Over>(step.choice("over", kOverNames));
+  if (workload.batch && read.over != Over::all)
+    step.refuse("over", "a batch has one communicator, so with `batch` every step is over \"all\"");
+  if (step.has("steps")) step.refuse("steps", "is only for a loop");
   if (step.has("repeat")) read.repeat = step.integer("repeat", 1, kMostRepeats);
   if (step.has("skew"))
     read.skew = std::llround(step.number("skew", 0, kMostSkew) / WorkloadStep::kSkewUnit);
@@ -129,6 +133,33 @@ WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
     read.set_bytes(step.size("bytes"), workload.scale);
   }
   return read;
+}
+
+std::vector<TomlTable> steps_in(const TomlTable& table, TomlTable::Key key) {
+  return table.sections(key, {"op", "bytes", "root", "skew", "type", "reduce", "over", "repeat",
+                              "time", "in_place", "peers", "steps"});
+}
+
+bool is_loop(const TomlTable& step) { return step.text("op") == Loop::kName; }
+
+void read_loop(Workload& into, const TomlTable& table) {
+  for (const TomlTable::Key key :
+       {"bytes", "root", "skew", "type", "reduce", "over", "time", "in_place", "peers"}) {
+    if (table.has(key)) table.refuse(key, "is for a loop's steps, and not for the loop");
+  }
+  Loop loop{.first = static_cast<std::uint32_t>(into.steps.size())};
+  if (table.has("repeat")) loop.rounds = table.integer("repeat", 1, kMostRounds);
+  for (const TomlTable& inner : steps_in(table, "steps")) {
+    if (is_loop(inner)) inner.refuse("op", "a loop cannot hold another");
+    WorkloadStep step = read_step(inner, into);
+    if (step.repeat > kMostRepeats / loop.rounds)
+      inner.refuse("repeat", fmt::format("with its loop's, is over {}", kMostRepeats));
+    step.repeat *= loop.rounds;
+    into.steps.push_back(step);
+  }
+  loop.end = into.steps.size();
+  if (loop.end == loop.first) table.refuse("steps", "a loop needs at least one step");
+  into.loops.push_back(loop);
 }
 
 launch::Fault read_fault(const TomlTable& table, const Map& map) {
@@ -244,7 +275,7 @@ Workload parse_workload(std::string_view text, const std::string& source,
   const toml::table table = config::parse_toml(text, source);
   const TomlTable file(
       table, "a workload",
-      {"name", "seed", "timesteps", "window", "grid", "checkpoint", "step", "fault"});
+      {"name", "seed", "timesteps", "window", "batch", "grid", "checkpoint", "step", "fault"});
   Workload workload{.name = file.text("name"), .scale = overrides.scale};
   workload.seed = overrides.seed.value_or(file.integer("seed", INT64_MIN, INT64_MAX));
   workload.timesteps = overrides.timesteps.value_or(file.integer("timesteps", 1, INT32_MAX));
@@ -252,10 +283,9 @@ Workload parse_workload(std::string_view text, const std::string& source,
   if (overrides.window) workload.window = overrides.window;
   read_grid(workload, file, overrides);
   if (file.has("checkpoint")) read_checkpoints(workload, file);
-  for (const TomlTable& step :
-       file.sections("step", {"op", "bytes", "root", "skew", "type", "reduce", "over", "repeat",
-                              "time", "in_place", "peers"})) {
-    workload.steps.push_back(read_step(step, workload));
+  workload.batch = file.has("batch") && file.flag("batch");
+  for (const TomlTable& step : steps_in(file, "step")) {
+    is_loop(step) ? read_loop(workload, step) : workload.steps.push_back(read_step(step, workload));
   }
   if (workload.steps.empty()) file.refuse("step", "a workload needs at least one [[step]]");
   read_faults(workload, file);

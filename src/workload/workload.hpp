@@ -37,7 +37,9 @@ struct Workload {
   Placement placement;
   bool placement_given = false;
   int ranks_per_node = 1;
-  std::vector<WorkloadStep> steps;
+  bool batch = false;
+  std::vector<WorkloadStep> steps;  // Those of a loop stand in its place.
+  std::vector<Loop> loops;
   std::vector<ScheduledFault> faults;
   std::size_t scale = 1;
   std::vector<std::string> notices;

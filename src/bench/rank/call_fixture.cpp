@@ -137,6 +137,11 @@ void CallFixture::recast(SharedMembers members) {
   furnish();
 }
 
+void CallFixture::start_afresh() {
+  input_ = output_ = {};
+  furnish();
+}
+
 std::optional<bool> CallFixture::note_failure() {
   if (output_.empty() || (one_buffer() && !input_.empty())) return std::nullopt;
   const bool zeroed = store_->glance(output_) == 0;

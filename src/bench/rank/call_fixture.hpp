@@ -21,6 +21,8 @@ class CallFixture {
   void furnish();
   // After the members have changed. Others may be waiting, so it redoes only what it must.
   void recast(SharedMembers members);
+  // Makes the input and poisons the output again, for a batch that is redone.
+  void start_afresh();
   Call call() const;
   Duration compute_time() const { return compute_time_; }
 

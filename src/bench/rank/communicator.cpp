@@ -35,9 +35,15 @@ void BenchCommunicator::set_members(const std::vector<Rank>& members) {
 BenchCommunicator::Settled BenchCommunicator::attempt(const Call& call,
                                                       const std::function<Outcome()>& make,
                                                       std::int32_t call_index, PartTotals& totals) {
-  history_writer_->called(group_, communicator_.next_sequence(), call);
+  const Sequence sequence = communicator_.next_sequence() - (place_in_batch_ ? 1 : 0);
+  history_writer_->called(group_, sequence, call, place_in_batch_);
   Outcome outcome = make();
-  const std::size_t place = history_writer_->returned(group_, outcome);
+  const std::size_t place = history_writer_->returned(group_, outcome, place_in_batch_);
+  if (outcome.provisional()) {
+    ++place_in_batch_.value();
+    return {std::move(outcome), nullptr, place};
+  }
+  place_in_batch_.reset();
   if (outcome.error() == Error::restore_needed)
     totals.returns[{group_.id(), outcome.sequence()}] = {call_index, outcome.error(), members_key_};
   totals.absent.try_emplace(members_key_, absent_);
@@ -56,6 +62,25 @@ BenchCommunicator::Settled BenchCommunicator::attempt(const Call& call,
            .members = members_key_,
            .left = outcome.left()};
   return {std::move(outcome), &noted, place};
+}
+
+void BenchCommunicator::begin_batch() {
+  batch_.emplace(communicator_.begin_batch());
+  place_in_batch_ = 0;
+}
+
+BenchCommunicator::Settled BenchCommunicator::end_batch(std::int32_t last_call_index,
+                                                        PartTotals& totals) {
+  const auto end = [&] { return batch_.value().end(); };
+  const Settled settled = attempt({Collective::batch}, end, last_call_index, totals);
+  if (settled.outcome) settled.noted->call_index = Return::kOpening;
+  return settled;
+}
+
+// A part has one batch that succeeds, so numbers from the top down can stand for its calls.
+Return& BenchCommunicator::note_result(std::int32_t call_index, PartTotals& totals) const {
+  return totals.returns[{group_.id(), ~static_cast<Sequence>(call_index)}] = {
+             .call_index = call_index, .members = members_key_};
 }
 
 void BenchCommunicator::barrier(std::int32_t call_index, PartTotals& totals) {

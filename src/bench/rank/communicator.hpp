@@ -49,6 +49,11 @@ class BenchCommunicator {
   // Makes one attempt at a call, and notes the outcome in `totals`. It throws as above.
   Settled attempt(const Call& call, const std::function<Outcome()>& make, std::int32_t call_index,
                   PartTotals& totals);
+  // Between these two, attempt() throws nothing and notes nothing. The end does so for the batch.
+  void begin_batch();
+  Settled end_batch(std::int32_t last_call_index, PartTotals& totals);
+  // For a call of the batch that has just succeeded.
+  Return& note_result(std::int32_t call_index, PartTotals& totals) const;
   void barrier(std::int32_t call_index, PartTotals& totals);
 
  private:
@@ -64,6 +69,8 @@ class BenchCommunicator {
   std::uint64_t position_ = 0;
   std::uint64_t owed_ = 0;
   Sequence next_sequence_;
+  std::optional<Batch> batch_;
+  std::optional<std::size_t> place_in_batch_;
 };
 
 }  // namespace gridcast::bench

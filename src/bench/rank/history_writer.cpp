@@ -35,24 +35,28 @@ void HistoryWriter::opened(const workload::RankGroup& group, const Communicator&
                           communicator.successes())));
 }
 
-void HistoryWriter::called(const workload::RankGroup& group, Sequence sequence, const Call& call) {
+void HistoryWriter::called(const workload::RankGroup& group, Sequence sequence, const Call& call,
+                           std::optional<std::size_t> place_in_batch) {
   if (!write_) return;
   const bool rooted =
       call.collective <= Collective::halo &&
       workload::WorkloadStep{.op = static_cast<workload::StepOp>(call.collective)}.rooted();
-  write_(line(
-      "called", group,
-      fmt::format("seq={} call={} args={}.{}{}\n", sequence, name(call.collective),
-                  static_cast<int>(call.type), workload::name_in(workload::kReduceNames, call.op),
-                  rooted ? fmt::format(" root={}", call.root) : "")));
+  write_(line("called", group,
+              fmt::format("seq={}{} call={} args={}.{}{}\n", sequence,
+                          place_in_batch ? fmt::format(" place={}", *place_in_batch) : "",
+                          name(call.collective), static_cast<int>(call.type),
+                          workload::name_in(workload::kReduceNames, call.op),
+                          rooted ? fmt::format(" root={}", call.root) : "")));
 }
 
-std::size_t HistoryWriter::returned(const workload::RankGroup& group, const Outcome& outcome) {
+std::size_t HistoryWriter::returned(const workload::RankGroup& group, const Outcome& outcome,
+                                    std::optional<std::size_t> place_in_batch) {
   if (!write_) return 0;
   held_.push_back(line("returned", group,
                        fmt::format("seq={} error={} members={} left={} came={}", outcome.sequence(),
                                    name(outcome.error()), list_text(outcome.members()),
                                    list_text(outcome.left()), list_text(outcome.came()))));
+  if (outcome.provisional()) held_.back() += fmt::format(" provisional={}", place_in_batch.value());
   return held_.size() - 1;
 }
 

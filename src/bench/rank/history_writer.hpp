@@ -18,9 +18,11 @@ class HistoryWriter {
 
   void joined_with_spares(ProcessNumber process);
   void opened(const workload::RankGroup& group, const Communicator& communicator);
-  void called(const workload::RankGroup& group, Sequence sequence, const Call& call);
+  void called(const workload::RankGroup& group, Sequence sequence, const Call& call,
+              std::optional<std::size_t> place_in_batch = {});
   // Gives the outcome's place among those held back.
-  std::size_t returned(const workload::RankGroup& group, const Outcome& outcome);
+  std::size_t returned(const workload::RankGroup& group, const Outcome& outcome,
+                       std::optional<std::size_t> place_in_batch = {});
   void judged(std::size_t place, const CallFixture::Verdict& verdict);
   void found_zeroed(std::size_t place, bool zeroed);
   void flush();

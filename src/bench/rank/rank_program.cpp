@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "bench/rank/communicator.hpp"
 #include "bench/rank/delay_gauge.hpp"
@@ -212,6 +213,11 @@ class Stay {
   std::vector<std::int32_t> due_among(const std::vector<workload::CallIndex>& call_indices,
                                       bool opens) {
     std::vector<std::int32_t> due;
+    if (script_.batch) {
+      due.resize(world().next_is_due() ? call_indices.size() : 0);
+      std::iota(due.begin(), due.end(), 0);
+      return due;
+    }
     for (std::int32_t index = 0; index < std::ssize(call_indices); ++index) {
       const workload::WorkloadStep& step = script_.steps[call_indices[index].step];
       if (step.calls_library() ? team_for(call_indices[index]).next_is_due()
@@ -264,14 +270,26 @@ class Stay {
     began_ = {start, cpu_at_start};
     Time last = start;
     std::uint32_t step = turns_.empty() ? 0 : turns_.front().call_index.step;
-    for (Turn& turn : turns_) {
+    const auto charge = [&] {
+      const Time now = environment_.now();
+      totals_.steps[step].slowest += now - std::exchange(last, now);
+      return now;
+    };
+    const auto take_in_time = [&](Turn& turn) {
       if (gauge && turn.call_index.step != step) gauge->step_ended(step, delay_statistics());
       step = turn.call_index.step;
-      take(turn);
-      const Time now = environment_.now();
-      totals_.steps[turn.call_index.step].slowest += now - std::exchange(last, now);
+      const bool succeeded = take(turn);
+      const Time now = charge();
       if (now - last_report_ > kSignOfLife) send({});
+      return succeeded;
+    };
+    if (script_.batch && !turns_.empty()) {
+      while (!take_as_batch(take_in_time)) continue;
+      charge();
+    } else {
+      std::ranges::for_each(turns_, take_in_time);
     }
+    note_times_of_loops();
     if (script_.ends_with_a_save(number_)) {
       save();
       last = environment_.now();
@@ -290,12 +308,39 @@ class Stay {
     }
   }
 
-  void take(Turn& turn) {
+  // After a failure, it puts the turns back as they were.
+  bool take_as_batch(const std::function<bool(Turn&)>& take_one) {
+    world().begin_batch();
+    const auto stop = std::ranges::find_if_not(turns_, take_one);
+    const bool succeeded = bool(world().end_batch(turns_.back().index, totals_).outcome);
+    for (Turn& turn : turns_) {
+      if (succeeded && turn.success)
+        turn.success->noted = &world().note_result(turn.index, totals_);
+      if (succeeded || &turn > std::to_address(stop)) continue;
+      turn.success.reset();
+      turn.fixture.start_afresh();
+    }
+    return succeeded;
+  }
+
+  void note_times_of_loops() {
+    for (const workload::Loop& loop : script_.loops) {
+      for (auto step = totals_.steps.lower_bound(loop.first);
+           step != totals_.steps.lower_bound(loop.end); ++step)
+        totals_.loops[loop.first] += step->second.slowest;
+    }
+  }
+
+  // Only in a batch does it give up after a failure, and return false.
+  bool take(Turn& turn) {
     const workload::WorkloadStep& step = script_.steps[turn.call_index.step];
     BenchCommunicator& team = team_for(turn.call_index);
     CallFixture& fixture = turn.fixture;
     if (!fixture.untouched()) ++totals_.counters.order_violations;
-    if (!step.calls_library()) return environment_.sleep(step.time);
+    if (!step.calls_library()) {
+      environment_.sleep(step.time);
+      return true;
+    }
     Duration computed{};
     while (!turn.success) {
       if (fixture.members() != team.members()) fixture.recast(team.members());
@@ -316,7 +361,9 @@ class Stay {
         history_writer_.found_zeroed(settled.place_in_history_writer, *zeroed);
         if (!*zeroed) ++totals_.counters.partial_outputs;
       }
+      if (script_.batch) break;
     }
+    return turn.success.has_value();
   }
 
   Loads read_gauges(std::size_t buffer_bytes) {
@@ -331,7 +378,8 @@ class Stay {
 
   void judge() {
     for (const Turn& turn : turns_) {
-      if (!turn.success) continue;
+      if (!turn.success || turn.success->noted == nullptr)
+        continue;  // Or its batch has no outcome.
       const CallFixture::Verdict verdict = turn.fixture.judge();
       if (!verdict.right) ++totals_.counters.wrong_results;
       turn.success->noted->shared_digest = verdict.shared_digest;

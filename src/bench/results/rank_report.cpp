@@ -41,6 +41,7 @@ void PartTotals::add(PartTotals more) {
     known.slowest = std::max(known.slowest, step.slowest);
     if (known.algorithm.empty()) known.algorithm = step.algorithm;
   }
+  for (const auto& [first, time] : more.loops) loops[first] = std::max(loops[first], time);
   for (const auto& [machine, timing] : more.timings) {
     timings[machine].timed.cover(timing.timed);
     for (const auto& [map, when] : timing.installs) timings[machine].installs[map].cover(when);

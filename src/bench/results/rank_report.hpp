@@ -80,7 +80,8 @@ struct PartTotals {
   std::map<CallNumber, Return> returns;
   std::map<std::uint64_t, std::vector<Rank>> absent;  // The ranks that each set of members lacks.
   std::map<std::uint32_t, StepTotals> steps;
-  std::map<std::size_t, Timing> timings;  // By machine.
+  std::map<std::uint32_t, Duration> loops;  // On the slowest rank, by their first steps.
+  std::map<std::size_t, Timing> timings;    // By machine.
   Counters counters;
   std::uint32_t closers = 0;  // The members of the closing barrier.
   std::uint32_t closed = 0;   // Those of them that this tally speaks for.
@@ -97,8 +98,8 @@ struct PartTotals {
 
   void add(PartTotals more);
   auto fields() {
-    return std::tie(returns, absent, steps, timings, counters, closers, closed, epoch, cuts, dead,
-                    moves, reruns, bad_links, delays, saving, restoring, resumes_at);
+    return std::tie(returns, absent, steps, loops, timings, counters, closers, closed, epoch, cuts,
+                    dead, moves, reruns, bad_links, delays, saving, restoring, resumes_at);
   }
 };
 

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
+
+#include "workload/call_params.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -30,12 +33,28 @@ double TimestepResult::bound_seconds() const {
   return sum;
 }
 
+StepResult TimestepResult::of_loop(const workload::Loop& loop) const {
+  const auto time = loop_seconds.find(loop.first);
+  StepResult all{.seconds = time == loop_seconds.end() ? 0 : time->second, .digest_is_whole = true};
+  std::set<std::string> algorithms;
+  for (const StepResult& step : std::span(steps).first(loop.end).subspan(loop.first)) {
+    if (algorithms.insert(step.algorithm).second)
+      all.algorithm += (all.algorithm.empty() ? "" : "+") + step.algorithm;
+    all.bound_seconds += step.bound_seconds;
+    all.failures += step.failures;
+    all.digest = workload::mix(all.digest, step.digest);
+    all.digest_is_whole = all.digest_is_whole && step.digest_is_whole;
+  }
+  return all;
+}
+
 std::uint64_t Result::steps_under_their_bound() const {
   if (!run_info.emulated) return 0;
   std::uint64_t count = 0;
   for (const TimestepResult& timestep : timesteps) {
     count += std::ranges::count_if(timestep.steps, [](const StepResult& step) {
-      return !step.lacks_a_time && step.seconds < step.bound_seconds * (1 - kRounding);
+      return !step.lacks_a_time && !step.is_in_batch &&
+             step.seconds < step.bound_seconds * (1 - kRounding);
     });
   }
   return count;

@@ -20,6 +20,7 @@ struct StepResult {
   std::uint64_t digest = 0;
   bool digest_is_whole = false;  // Not if it lacks a result whose rank did not report in time.
   Rank root = 0;                 // The last one.
+  bool is_in_batch = false;      // It may then overlap other steps, and so beat its bound.
   bool lacks_a_time = false;     // A rank left meanwhile, and may have been the slowest.
   // Of the parts that the step ran in, so they are its own only if steps are kept apart.
   std::uint64_t wrong_results = 0;
@@ -38,9 +39,11 @@ struct TimestepResult {
   std::size_t live_ranks = 0;
   Epoch epoch{};
   std::vector<StepResult> steps;
-  Delays delays;  // Empty unless the script measures them.
+  std::map<std::uint32_t, double> loop_seconds;  // By their first steps.
+  Delays delays;                                 // Empty unless the script measures them.
 
   double bound_seconds() const;
+  StepResult of_loop(const workload::Loop& loop) const;
 };
 
 struct InjectedFault {

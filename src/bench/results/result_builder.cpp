@@ -141,11 +141,13 @@ void ResultBuilder::settle(workload::PartNumber number, const Entry& entry) {
   for (const auto& [index, timing] : totals.steps) {
     StepResult& step = timestep.steps.at(index);
     step.seconds += seconds(timing.slowest);
+    step.is_in_batch = script_.batch;
     step.lacks_a_time = step.lacks_a_time || lacks_a_rank(totals);
     step.algorithm = timing.algorithm.empty() ? "none" : timing.algorithm;
     step.wrong_results += totals.counters.wrong_results;
     step.link_conflicts += totals.counters.link_conflicts;
   }
+  for (const auto& [first, time] : totals.loops) timestep.loop_seconds[first] += seconds(time);
   enter_delays(totals, timed.to - timed.from, timestep.delays);
   const Map before = map_;
   enter_map(totals, timestep);
@@ -265,7 +267,9 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
     const workload::WorkloadStep& step = script_.steps[run.step];
     timestep.steps[run.step].digest_is_whole = undigested[run.step].empty();
     double largest = 0;
-    for (const auto& [group, bound] : bounds[run.step]) largest = std::max(largest, bound);
+    // A step of a loop has many runs.
+    for (const auto& [group, bound] : std::exchange(bounds[run.step], {}))
+      largest = std::max(largest, bound);
     timestep.steps[run.step].bound_seconds +=
         step.op == workload::StepOp::compute ? run.repeats * seconds(step.time) : largest;
   }

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <ostream>
+#include <ranges>
 
 #include "bench/results/result.hpp"
 #include "config/placement_text.hpp"
@@ -62,6 +63,23 @@ Json step_json(const workload::WorkloadStep& step) {
   return all;
 }
 
+// Puts one entry in place of each loop's steps, which it then holds.
+Json with_loops(Json steps, const workload::Workload& workload,
+                const std::function<Json(const workload::Loop&, Json&)>& entry_of) {
+  for (const workload::Loop& loop : workload.loops | std::views::reverse) {
+    Json inner(steps.begin() + loop.first, steps.begin() + loop.end);
+    steps.erase(steps.begin() + loop.first + 1, steps.begin() + loop.end);
+    steps[loop.first] = entry_of(loop, inner);
+    steps[loop.first]["steps"] = std::move(inner);
+  }
+  return steps;
+}
+
+Json loop_json(const workload::Loop& loop, Json& steps) {
+  for (Json& step : steps) step["repeat"] = step["repeat"].get<std::uint32_t>() / loop.rounds;
+  return {{"op", workload::Loop::kName}, {"repeat", loop.rounds}};
+}
+
 Json workload_json(const workload::Workload& workload, const RunInfo& run_info) {
   const Shape& shape = workload.map.shape();
   Json algorithms = Json::object();
@@ -88,7 +106,8 @@ Json workload_json(const workload::Workload& workload, const RunInfo& run_info) 
                  {"ranks_per_node", workload.ranks_per_node}},
                 workload.map)},
       {"algorithms", algorithms},
-      {"steps", list(workload.steps, step_json)}};
+      {"batch", workload.batch},
+      {"steps", with_loops(list(workload.steps, step_json), workload, loop_json)}};
 }
 
 Json path_json(const std::pair<const MachinePair, PathDelays>& entry) {
@@ -156,18 +175,28 @@ Json slow_json(const SlowTimestep& slow) {
 
 Json timestep_json(const TimestepResult& timestep, const workload::Workload& workload,
                    const RunInfo& run_info, Time origin) {
+  // The entry for the steps from `first` up to `end`.
+  const auto entry = [&](std::string_view op, const StepResult& step, std::uint32_t first,
+                         std::uint32_t end) -> Json {
+    const auto& without_bits = run_info.steps_without_bits;
+    const bool has_bits =
+        step.digest_is_whole && without_bits.lower_bound(first) == without_bits.lower_bound(end);
+    return {{"op", op},
+            {"algorithm", step.algorithm},
+            {"seconds", step.seconds},
+            {"bound_seconds", step.bound_seconds},
+            {"failures", step.failures},
+            {"digest", has_bits ? Json(fmt::format("{:016x}", step.digest)) : Json()},
+            {"root", step.root}};
+  };
   Json steps = Json::array();
   for (std::uint32_t number = 0; number < timestep.steps.size(); ++number) {
-    const StepResult& step = timestep.steps[number];
-    const bool has_bits = step.digest_is_whole && !run_info.steps_without_bits.contains(number);
-    steps.push_back({{"op", workload::name_in(workload::kOpNames, workload.steps[number].op)},
-                     {"algorithm", step.algorithm},
-                     {"seconds", step.seconds},
-                     {"bound_seconds", step.bound_seconds},
-                     {"failures", step.failures},
-                     {"digest", has_bits ? Json(fmt::format("{:016x}", step.digest)) : Json()},
-                     {"root", step.root}});
+    steps.push_back(entry(workload::name_in(workload::kOpNames, workload.steps[number].op),
+                          timestep.steps[number], number, number + 1));
   }
+  steps = with_loops(std::move(steps), workload, [&](const workload::Loop& loop, Json& /*steps*/) {
+    return entry(workload::Loop::kName, timestep.of_loop(loop), loop.first, loop.end);
+  });
   const Delays& delays = timestep.delays;
   return {
       {"timestep", timestep.timestep},

@@ -37,19 +37,31 @@ void print_timestep(const workload::Workload& workload, const TimestepResult& ti
 void print_steps(const workload::Workload& workload, const Result& result) {
   constexpr auto kRow = "{:<15} {:>9} {:>7}  {:<27} {:>9} {:>9} {:>7} {:>8}\n";
   fmt::print(kRow, "step", "bytes", "repeat", "algorithm", "median", "bound", "ratio", "failures");
-  for (std::size_t number = 0; number < workload.steps.size(); ++number) {
-    std::vector<const StepResult*> all;
+  const auto print = [&](const std::string& title, const std::string& bytes, std::uint32_t repeat,
+                         const auto& step_in) {
+    std::vector<StepResult> all;
     std::uint64_t failures = 0;
-    for (const TimestepResult& timestep : result.timesteps) {
-      failures += all.emplace_back(&timestep.steps[number])->failures;
-    }
+    for (const TimestepResult& timestep : result.timesteps)
+      failures += all.emplace_back(step_in(timestep)).failures;
     std::ranges::sort(all, {}, &StepResult::seconds);
-    const StepResult& median = *all[(all.size() - 1) / 2];
+    const StepResult& median = all[(all.size() - 1) / 2];
+    fmt::print(kRow, title, bytes, repeat, median.algorithm, time_text(median.seconds),
+               time_text(median.bound_seconds), ratio_text(median.seconds, median.bound_seconds),
+               failures);
+  };
+  std::uint32_t indented_until = 0;
+  for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
+    if (const auto loop = std::ranges::find(workload.loops, number, &workload::Loop::first);
+        loop != workload.loops.end()) {
+      print(std::string(workload::Loop::kName), "", loop->rounds,
+            [&](const TimestepResult& timestep) { return timestep.of_loop(*loop); });
+      indented_until = loop->end;
+    }
     const workload::WorkloadStep& step = workload.steps[number];
-    fmt::print(kRow, workload::name_in(workload::kOpNames, step.op),
-               short_size(static_cast<double>(step.bytes())), step.repeat, median.algorithm,
-               time_text(median.seconds), time_text(median.bound_seconds),
-               ratio_text(median.seconds, median.bound_seconds), failures);
+    print(fmt::format("{}{}", number < indented_until ? " " : "",
+                      workload::name_in(workload::kOpNames, step.op)),
+          short_size(static_cast<double>(step.bytes())), step.repeat,
+          [&](const TimestepResult& timestep) { return timestep.steps[number]; });
   }
 }
 

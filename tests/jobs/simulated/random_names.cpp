@@ -97,7 +97,11 @@ class Trial {
     for (const std::string_view path : kPaths) world.reopen(path).reset();
     if (!world.split("last", -1).outcome) throw std::logic_error("the last split failed");
     // Its recovery closes what ranks came back to, and lost the name of before they reopened it.
-    if (world.run({.refusal = "on purpose"})) throw std::logic_error("a refused call succeeded");
+    world.set_deadline(1ms);
+    if (world.rank() == 0) process.sleep(2s);
+    if (world.barrier().error() != Error::deadline_missed)
+      throw std::logic_error("no deadline was missed");
+    world.set_deadline(std::nullopt);
     process.sleep(1s);
     const NodeId node = node_id(world.rank() / world.grid().ranks_per_node);
     if (simulation.status(node).value().communicators.size() != 1)
