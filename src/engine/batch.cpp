@@ -212,8 +212,9 @@ Finished Batch::take_result() {
     plan_hashes_ = {};
     kept_.push_back({});
     on_proved(place_);
-  } else if (is_sum_) {
-    on_proved(place);
+  } else {
+    if (kept_.back().transfer) kept_.back().transfer->let_go_of_buffers();
+    if (is_sum_) on_proved(place);
   }
   early_.erase(place);
   waves_.announce(EventKind::delivered);

@@ -36,6 +36,7 @@ class Buffers {
   // If some ranks move their own bytes, the input can only be fetched, and write_output() only
   // begins the writing. open_staging() returns whether that is so.
   bool open_staging();
+  void close_staging() { staging_.reset(); }
   Staging* staging() const { return staging_.get(); }
   bool can_read_output() const { return readable_output_.has_value(); }
   // With a custom operation it gives each rank's input, and otherwise what read_input() would.

@@ -49,6 +49,10 @@ class Execution {
 
   // From before its first run. What it keeps is then its own, so once done() it needs no buffers.
   void outlive_buffers() { outlives_buffers_ = true; }
+  void let_go_of_buffers() {
+    read_ahead_.reset();
+    buffers_.close_staging();
+  }
 
   // Whether it may run before its call is matched. See NodeContext::head_starts.
   bool gets_head_start() { return !head_start_.empty() || head_start_.take(1); }
