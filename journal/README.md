@@ -22,6 +22,7 @@ Every entry has a line here.
 - [Packets for a rate that nobody gave](decisions/packets-for-any-rate.md)
 - [Long broadcasts](decisions/long-broadcasts.md)
 - [Long reductions](decisions/long-reductions.md)
+- [Batches, and mismatches without a recovery](decisions/batches.md)
 - [Exchanges with any peer, and all-to-alls](decisions/exchanges.md)
 - [Reproducible sums](decisions/reproducible-sums.md)
 - [Shallow trees for a broadcast or a reduce](decisions/shallow-trees.md)

@@ -28,7 +28,7 @@ bool is_long(const plan::Problem& problem, const fabric::Router& router);
 
 class Attempt final : Commit::Listener {
  public:
-  // For a call of a batch (see batch.hpp).
+  // For a call of a batch (see batch_run.hpp).
   struct Fence {
     fabric::Label label;
     PlanHashes earlier_plans;  // Its commit compares these too.

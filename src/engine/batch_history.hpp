@@ -2,8 +2,8 @@
 // members. It finds the first place at which they differ, however far apart the nodes are.
 //
 // Each call has a *check*: a hash of its fingerprint and of all before it. Most are never compared,
-// since a fence or a sum soon proves them (see batch.hpp). For one that is still here after 20 ms,
-// there is one message:
+// since a fence or a sum soon proves them (see batch_run.hpp). For one that is still here after 20
+// ms, there is one message:
 //
 //   reached   up the call tree, once the whole subtree has reached that place: its check, and
 //             whether any call there differs. A call outside a batch counts as place 0.

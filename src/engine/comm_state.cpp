@@ -241,7 +241,7 @@ bool CommState::try_to_start() {
   announced_.reset();
   if (std::ranges::any_of(calls,
                           [](const LocalCall& call) { return call.issue->place.has_value(); })) {
-    batch_ = std::make_unique<Batch>(context_, view_, next_, patterns_);
+    batch_ = std::make_unique<BatchRun>(context_, view_, next_, patterns_);
   } else {
     attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr,
                      patterns_.trades_of(*calls.front().issue));
@@ -507,7 +507,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   if (map != old_map->map) view_ = view_on(context_, map, id(), old_map->roster);
   if (failure) return fail(*failure);
   if (!verdict || verdict->next != next_ || !verdict->batch || verdict->batch->reached == 0) return;
-  if (!batch_) batch_ = std::make_unique<Batch>(context_, view_, next_, patterns_);
+  if (!batch_) batch_ = std::make_unique<BatchRun>(context_, view_, next_, patterns_);
   batch_->move_to(std::move(old_map), *verdict->batch);
 }
 

@@ -1,7 +1,7 @@
 // One node's share of a communicator: its ranks' queues of calls, and the fate of each number.
 //
-// A number is begun, as an Attempt or a Batch, once all of the node's ranks have issued it. It is
-// decided by its commit (commit.hpp), by an inquest if the calls disagree (inquest.hpp), or by a
+// A number is begun, as an Attempt or a BatchRun, once all of the node's ranks have issued it. It
+// is decided by its commit (commit.hpp), by an inquest if the calls disagree (inquest.hpp), or by a
 // recovery, in three steps:
 //
 //   report()    tells the leader how far this node is. The node then stands still.
@@ -27,7 +27,7 @@
 
 #include <deque>
 
-#include "engine/batch.hpp"
+#include "engine/batch_run.hpp"
 #include "engine/inquest.hpp"
 #include "engine/missed_failures.hpp"
 
@@ -170,7 +170,7 @@ class CommState {
   Sequence next_;
   std::uint64_t successes_;
   std::optional<Attempt> attempt_;
-  std::unique_ptr<Batch> batch_;             // In place of the attempt. It lasts from map to map.
+  std::unique_ptr<BatchRun> batch_;          // In place of the attempt. It lasts from map to map.
   std::unique_ptr<Inquest> inquest_;         // While there is one, those two stand still.
   std::optional<CommunicatorId> announced_;  // The family that this attempt makes.
   std::optional<Resumption> resumption_;     // Of `next_`.

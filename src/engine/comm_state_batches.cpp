@@ -1,4 +1,4 @@
-// The parts of CommState that run a batch (batch.hpp) and an inquest (inquest.hpp).
+// The parts of CommState that run a batch (batch_run.hpp) and an inquest (inquest.hpp).
 #include "engine/comm_state.hpp"
 
 namespace gridcast::engine {

@@ -137,7 +137,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   struct {
     Time came, answered;
   } survey_;
-  // Until then, no deadline, mismatch or refusal starts a recovery. Faults of links and nodes do.
+  // Until then, no deadline or mismatch starts a recovery. Faults of links and nodes do.
   Time cool_down_ends_;
   bool just_finished_ = false;
   bool has_held_ranks_ = false;

@@ -17,7 +17,7 @@ struct Refusals {
   auto fields() { return std::tie(ranks, reason); }
 };
 
-// Of a batch that is open (see batch.hpp), over some of its nodes.
+// Of a batch that is open (see batch_run.hpp), over some of its nodes.
 struct BatchProgress {
   Place reached = 0;             // The foremost node has reached so many calls.
   Place fenced = 0;              // The place after the last fence that any node has passed.

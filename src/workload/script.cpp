@@ -52,8 +52,8 @@ void Script::divide() {
     }
   };
   for (std::uint32_t next = 0; next < steps.size();) {
-    const auto found = std::ranges::find(loops, next, &Loop::first);
-    const Loop loop = found == loops.end() ? Loop{next, next + 1} : *found;
+    const auto found = std::ranges::find(loops, next, &StepLoop::first);
+    const StepLoop loop = found == loops.end() ? StepLoop{next, next + 1} : *found;
     for (std::uint32_t round = 0; round < loop.rounds; ++round) {
       for (std::uint32_t number = loop.first; number < loop.end; ++number) {
         const std::uint32_t each_round = steps[number].repeat / loop.rounds;

@@ -43,7 +43,7 @@ struct Script {
   bool measures_delays = false;  // Not where the readings would be a noticeable part of the time.
   bool steps_apart = false;
   bool batch = false;  // Each part is one.
-  std::vector<Loop> loops;
+  std::vector<StepLoop> loops;
   std::size_t part_budget = 0;
   std::vector<std::size_t> call_costs;  // By step, against that budget.
   std::vector<Part> parts;              // Of each timestep. There may be too many to send.

@@ -85,7 +85,7 @@ struct WorkloadStep {
 };
 
 // Some steps in a row, which are made in turn. Their own `repeat`s count all the rounds.
-struct Loop {
+struct StepLoop {
   static constexpr std::string_view kName = "loop";
 
   std::uint32_t first = 0;

@@ -140,14 +140,14 @@ std::vector<TomlTable> steps_in(const TomlTable& table, TomlTable::Key key) {
                               "time", "in_place", "peers", "steps"});
 }
 
-bool is_loop(const TomlTable& step) { return step.text("op") == Loop::kName; }
+bool is_loop(const TomlTable& step) { return step.text("op") == StepLoop::kName; }
 
 void read_loop(Workload& into, const TomlTable& table) {
   for (const TomlTable::Key key :
        {"bytes", "root", "skew", "type", "reduce", "over", "time", "in_place", "peers"}) {
     if (table.has(key)) table.refuse(key, "is for a loop's steps, and not for the loop");
   }
-  Loop loop{.first = static_cast<std::uint32_t>(into.steps.size())};
+  StepLoop loop{.first = static_cast<std::uint32_t>(into.steps.size())};
   if (table.has("repeat")) loop.rounds = table.integer("repeat", 1, kMostRounds);
   for (const TomlTable& inner : steps_in(table, "steps")) {
     if (is_loop(inner)) inner.refuse("op", "a loop cannot hold another");

@@ -39,7 +39,7 @@ struct Workload {
   int ranks_per_node = 1;
   bool batch = false;
   std::vector<WorkloadStep> steps;  // Those of a loop stand in its place.
-  std::vector<Loop> loops;
+  std::vector<StepLoop> loops;
   std::vector<ScheduledFault> faults;
   std::size_t scale = 1;
   std::vector<std::string> notices;

@@ -51,6 +51,10 @@ class Documents(ProcessTest):
         (loop,) = blocks(SOURCE / "docs/checkpoints.md", "cpp")
         self.assertIn(loop, (SOURCE / "examples/checkpoints.cpp").read_text())
 
+    def test_the_loop_that_redoes_a_batch_is_the_one_that_is_built(self) -> None:
+        (loop,) = blocks(SOURCE / "docs/batches.md", "cpp")
+        self.assertIn(loop, (SOURCE / "examples/solver.cpp").read_text())
+
     def test_the_commands_of_the_other_pages_run(self):
         for page in sorted(set(PAGES) - {API, MPI}):
             with self.subTest(page.name):

@@ -1,7 +1,7 @@
 // A batch that goes well: what its calls wait for, what they cost, and how far a rank may run.
 #include <gmock/gmock.h>
 
-#include "engine/batch.hpp"
+#include "engine/batch_run.hpp"
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -137,7 +137,8 @@ TEST(Batches, ARankRunsAheadByABoundedNumberOfCallsAndBytes) {
       EXPECT_TRUE(world.batch([&] {
         if (world.rank() == 1) {
           process.sleep(1s);
-          EXPECT_EQ(made, std::min(engine::Batch::kMostCalls, engine::Batch::kMostBytes / bytes));
+          EXPECT_EQ(made,
+                    std::min(engine::BatchRun::kMostCalls, engine::BatchRun::kMostBytes / bytes));
         }
         for (int call = 0; call < 600; ++call) {
           std::ranges::fill(all, world.rank() == 0 ? call : -1);

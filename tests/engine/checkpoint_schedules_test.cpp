@@ -45,10 +45,11 @@ struct Witness {
 
 class Trial {
  public:
-  Trial(std::uint64_t seed, int faults)
+  Trial(std::uint64_t seed, int faults, bool batches = false)
       : random_(seed),
         setup_(drawn_setup(seed)),
         faults_left_(faults),
+        batches_(batches),
         simulation_(setup_, [this](sim::Process& process) { play(process); }) {
     simulation_.observe([this](NodeId node, const membership::Event& event) { on(node, event); });
     arm();
@@ -158,8 +159,22 @@ class Trial {
     return outcome;
   }
 
+  // It goes on after a failure, and spoils the model.
+  static void solve(Communicator& comm, Model& model) {
+    const std::span field(model.field);
+    for (int iteration = 0; iteration < 3; ++iteration) {
+      (void)comm.broadcast(field.first(10), iteration % comm.size());
+      if (comm.name() == "world") (void)comm.halo(field.first(40), field.subspan(40, 40));
+      (void)comm.allreduce(field.subspan(40, 40), field.first(40), Op::max);
+    }
+  }
+
   // Some ranks first repeat a sum that has failed, which must go on failing.
   Outcome sum_over(Communicator& comm, Model& model) {
+    if (batches_) {
+      const Outcome solved = noted(comm, comm.batch([&] { solve(comm, model); }));
+      if (!solved) return solved;
+    }
     const std::array mine{model.field.back(), static_cast<double>(model.step)};
     std::array<double, 2> total{};
     Outcome outcome = noted(comm, comm.allreduce(mine, total, Op::sum));
@@ -287,6 +302,7 @@ class Trial {
   sim::Random random_;
   sim::Setup setup_;
   int faults_left_;
+  bool batches_;  // Whether each sum follows halos and sums in a batch.
   std::set<std::pair<Sequence, int>> losses_;  // The era in which a fault took a node's ranks.
   // These three only aim faults at recoveries.
   bool is_damaged_ = false;
@@ -301,22 +317,30 @@ class Trial {
   sim::Simulation simulation_;
 };
 
-TEST(CheckpointSchedules, EndWithTheBitsOfAnUndisturbedRun) {
+void expect_the_bits_of_an_undisturbed_run(bool batches, const std::string& usual_seeds) {
   const char* const given = std::getenv("CHECKPOINT_SEEDS");
-  const std::string seeds = given != nullptr ? given : "0-25";
+  const std::string seeds = given != nullptr ? given : usual_seeds;
   const std::uint64_t end = std::stoull(seeds.substr(seeds.find('-') + 1));
   std::size_t restores = 0;
   std::size_t moves = 0;
   for (std::uint64_t seed = std::stoull(seeds); seed < end; ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    Trial disturbed(seed, 8);
-    EXPECT_TRUE(disturbed.results() == Trial(seed, 0).results());
+    Trial disturbed(seed, 8, batches);
+    EXPECT_TRUE(disturbed.results() == Trial(seed, 0, batches).results());
     restores += disturbed.restores();
     moves += disturbed.moves();
   }
   std::cout << restores << " restores, " << moves << " moves\n";
   EXPECT_GT(moves, 0U);
   EXPECT_GT(restores, 0U);
+}
+
+TEST(CheckpointSchedules, EndWithTheBitsOfAnUndisturbedRun) {
+  expect_the_bits_of_an_undisturbed_run(false, "0-25");
+}
+
+TEST(CheckpointSchedules, EndWithThoseBitsThoughDeathsStrikeInsideBatches) {
+  expect_the_bits_of_an_undisturbed_run(true, "0-8");
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-/* One batch on three nodes, after src/engine/batch.cpp, batch_history.cpp and inquest.cpp.
+/* One batch on three nodes, after src/engine/batch_run.cpp, batch_history.cpp and inquest.cpp.
  * recovery.pml has the agreement and stream.pml the resending, so here a new map is only this: each
  * node freezes, there is a verdict, and each installs it. Data may be lost at any time, so a reader
  * gets it only for as long as its writer keeps it.

@@ -324,7 +324,7 @@ class Stay {
   }
 
   void note_times_of_loops() {
-    for (const workload::Loop& loop : script_.loops) {
+    for (const workload::StepLoop& loop : script_.loops) {
       for (auto step = totals_.steps.lower_bound(loop.first);
            step != totals_.steps.lower_bound(loop.end); ++step)
         totals_.loops[loop.first] += step->second.slowest;

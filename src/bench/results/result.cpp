@@ -33,7 +33,7 @@ double TimestepResult::bound_seconds() const {
   return sum;
 }
 
-StepResult TimestepResult::of_loop(const workload::Loop& loop) const {
+StepResult TimestepResult::of_loop(const workload::StepLoop& loop) const {
   const auto time = loop_seconds.find(loop.first);
   StepResult all{.seconds = time == loop_seconds.end() ? 0 : time->second, .digest_is_whole = true};
   std::set<std::string> algorithms;

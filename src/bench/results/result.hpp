@@ -43,7 +43,7 @@ struct TimestepResult {
   Delays delays;                                 // Empty unless the script measures them.
 
   double bound_seconds() const;
-  StepResult of_loop(const workload::Loop& loop) const;
+  StepResult of_loop(const workload::StepLoop& loop) const;
 };
 
 struct InjectedFault {

@@ -65,8 +65,8 @@ Json step_json(const workload::WorkloadStep& step) {
 
 // Puts one entry in place of each loop's steps, which it then holds.
 Json with_loops(Json steps, const workload::Workload& workload,
-                const std::function<Json(const workload::Loop&, Json&)>& entry_of) {
-  for (const workload::Loop& loop : workload.loops | std::views::reverse) {
+                const std::function<Json(const workload::StepLoop&, Json&)>& entry_of) {
+  for (const workload::StepLoop& loop : workload.loops | std::views::reverse) {
     Json inner(steps.begin() + loop.first, steps.begin() + loop.end);
     steps.erase(steps.begin() + loop.first + 1, steps.begin() + loop.end);
     steps[loop.first] = entry_of(loop, inner);
@@ -75,9 +75,9 @@ Json with_loops(Json steps, const workload::Workload& workload,
   return steps;
 }
 
-Json loop_json(const workload::Loop& loop, Json& steps) {
+Json loop_json(const workload::StepLoop& loop, Json& steps) {
   for (Json& step : steps) step["repeat"] = step["repeat"].get<std::uint32_t>() / loop.rounds;
-  return {{"op", workload::Loop::kName}, {"repeat", loop.rounds}};
+  return {{"op", workload::StepLoop::kName}, {"repeat", loop.rounds}};
 }
 
 Json workload_json(const workload::Workload& workload, const RunInfo& run_info) {
@@ -194,9 +194,10 @@ Json timestep_json(const TimestepResult& timestep, const workload::Workload& wor
     steps.push_back(entry(workload::name_in(workload::kOpNames, workload.steps[number].op),
                           timestep.steps[number], number, number + 1));
   }
-  steps = with_loops(std::move(steps), workload, [&](const workload::Loop& loop, Json& /*steps*/) {
-    return entry(workload::Loop::kName, timestep.of_loop(loop), loop.first, loop.end);
-  });
+  steps =
+      with_loops(std::move(steps), workload, [&](const workload::StepLoop& loop, Json& /*steps*/) {
+        return entry(workload::StepLoop::kName, timestep.of_loop(loop), loop.first, loop.end);
+      });
   const Delays& delays = timestep.delays;
   return {
       {"timestep", timestep.timestep},

@@ -51,9 +51,9 @@ void print_steps(const workload::Workload& workload, const Result& result) {
   };
   std::uint32_t indented_until = 0;
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
-    if (const auto loop = std::ranges::find(workload.loops, number, &workload::Loop::first);
+    if (const auto loop = std::ranges::find(workload.loops, number, &workload::StepLoop::first);
         loop != workload.loops.end()) {
-      print(std::string(workload::Loop::kName), "", loop->rounds,
+      print(std::string(workload::StepLoop::kName), "", loop->rounds,
             [&](const TimestepResult& timestep) { return timestep.of_loop(*loop); });
       indented_until = loop->end;
     }

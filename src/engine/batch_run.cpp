@@ -1,4 +1,4 @@
-#include "engine/batch.hpp"
+#include "engine/batch_run.hpp"
 
 #include <algorithm>
 #include <bit>
@@ -10,7 +10,8 @@ namespace gridcast::engine {
 
 using membership::EventKind;
 
-Batch::Batch(NodeContext& context, LocalView& view, Sequence sequence, KnownPatterns& patterns)
+BatchRun::BatchRun(NodeContext& context, LocalView& view, Sequence sequence,
+                   KnownPatterns& patterns)
     : view_(view),
       patterns_(patterns),
       waves_{.context = context,
@@ -22,21 +23,21 @@ Batch::Batch(NodeContext& context, LocalView& view, Sequence sequence, KnownPatt
 }
 
 // A node relays for calls that it has finished, or has yet to make.
-void Batch::pass_relays() const {
+void BatchRun::pass_relays() const {
   NodeContext& context = waves_.context;
   if (!context.grid_is_shared) context.router.pass_only(waves_.label, /*and_relays=*/true);
 }
 
-fabric::Label Batch::label_at(Place place) const {
+fabric::Label BatchRun::label_at(Place place) const {
   return in_batch(waves_.label, place, history_.find(place)->check);
 }
 
-std::shared_ptr<RankMap> Batch::planned_on(Place place) const {
+std::shared_ptr<RankMap> BatchRun::planned_on(Place place) const {
   const auto found = planned_before_.upper_bound(place);
   return found == planned_before_.end() ? nullptr : found->second;
 }
 
-void Batch::begin(std::vector<LocalCall> calls) {
+void BatchRun::begin(std::vector<LocalCall> calls) {
   calls_ = std::move(calls);
   if (history_.end() == place_) history_.add(calls_);
   // A job that is out of spares moves nothing under this map.
@@ -49,7 +50,7 @@ void Batch::begin(std::vector<LocalCall> calls) {
   buffers ? begin_transfer(std::move(*buffers)) : begin_fence(std::move(trades));
 }
 
-std::optional<Buffers> Batch::buffers_unless_fence(
+std::optional<Buffers> BatchRun::buffers_unless_fence(
     const std::shared_ptr<const plan::Trades>& trades) {
   const CollectiveArgs& call = *calls_.front().issue;
   const RankMap& rank_map = *view_.rank_map;
@@ -73,7 +74,7 @@ std::optional<Buffers> Batch::buffers_unless_fence(
 
 // Relays would cost a long call more than a commit does. Halos and exchanges gain little by
 // borrowing, and are the calls that most need to wait for nobody else.
-bool Batch::is_too_much(const plan::Problem& problem) const {
+bool BatchRun::is_too_much(const plan::Problem& problem) const {
   const NodeContext& context = waves_.context;
   const bool may_borrow = context.config.forwarding == Forwarding::router &&
                           problem.collective != Collective::halo &&
@@ -82,7 +83,7 @@ bool Batch::is_too_much(const plan::Problem& problem) const {
          (may_borrow && is_long(problem, context.router));
 }
 
-void Batch::begin_fence(std::shared_ptr<const plan::Trades> trades) {
+void BatchRun::begin_fence(std::shared_ptr<const plan::Trades> trades) {
   state_ = State::in_fence;
   if (!resumption_ && planned_on(place_)) resumption_ = {planned_on(place_)};
   fence_.emplace(waves_.context, view_, waves_.sequence, calls_,
@@ -91,7 +92,7 @@ void Batch::begin_fence(std::shared_ptr<const plan::Trades> trades) {
   replay_early(place_);
 }
 
-void Batch::begin_transfer(Buffers buffers) {
+void BatchRun::begin_transfer(Buffers buffers) {
   state_ = State::in_transfer;
   const CollectiveArgs& call = *calls_.front().issue;
   const std::size_t bytes = buffers.problem().bytes;
@@ -110,7 +111,7 @@ void Batch::begin_transfer(Buffers buffers) {
   at_work_.push_back(place_);
 }
 
-void Batch::on_packet(fabric::Packet&& packet) {
+void BatchRun::on_packet(fabric::Packet&& packet) {
   const Opcode opcode = opcode_of(packet);
   if (!is_in_batch(packet.label)) {
     if (opcode == Opcode::called) history_.on_reached(packet.source, 0, 0, /*differs=*/true);
@@ -139,18 +140,18 @@ void Batch::on_packet(fabric::Packet&& packet) {
   early.packets.push_back(std::move(packet));
 }
 
-void Batch::wake(Place place) {
+void BatchRun::wake(Place place) {
   const auto at = std::ranges::lower_bound(at_work_, place);
   if (at == at_work_.end() || *at != place) at_work_.insert(at, place);
 }
 
-void Batch::replay_early(Place place) {
+void BatchRun::replay_early(Place place) {
   if (const auto early = early_.extract(place)) {
     for (fabric::Packet& packet : early.mapped().packets) on_packet(std::move(packet));
   }
 }
 
-bool Batch::advance() {
+bool BatchRun::advance() {
   bool more = false;
   // Running one wakes no other.
   for (const Place place : at_work_) more = run(place) || more;
@@ -163,7 +164,7 @@ bool Batch::advance() {
   return more;
 }
 
-bool Batch::run(Place place) {
+bool BatchRun::run(Place place) {
   const Kept& kept = kept_[place - first_kept_];
   Transfer& transfer = *kept.transfer;
   if (transfer.awaits_plan()) {
@@ -180,25 +181,25 @@ bool Batch::run(Place place) {
   return transfer.run();
 }
 
-bool Batch::awaits_plan() const {
+bool BatchRun::awaits_plan() const {
   return (fence_ && fence_->awaits_plan()) || std::ranges::any_of(at_work_, [this](Place place) {
            return kept_[place - first_kept_].transfer->awaits_plan();
          });
 }
 
-bool Batch::has_result() const {
+bool BatchRun::has_result() const {
   if (fence_) return fence_->commit().committed();
   return state_ == State::in_transfer && (at_work_.empty() || at_work_.back() != place_);
 }
 
-std::string Batch::algorithm() const {
+std::string BatchRun::algorithm() const {
   if (fence_) return fence_->algorithm();
   if (state_ != State::in_transfer) return "";
   const Kept& running = kept_[place_ - first_kept_];
   return running.transfer ? running.transfer->algorithm() : "";
 }
 
-Finished Batch::take_result() {
+Finished BatchRun::take_result() {
   GRIDCAST_ASSERT(!last() && (!fence_ || fence_->commit().prepared()));
   Finished result{.algorithm = algorithm()};
   const Place place = place_++;
@@ -221,7 +222,7 @@ Finished Batch::take_result() {
   return result;
 }
 
-void Batch::on_proved(Place kept_from) {
+void BatchRun::on_proved(Place kept_from) {
   history_.on_proved(place_);
   unproved_calls_ = 0;
   unproved_bytes_ = 0;
@@ -231,13 +232,13 @@ void Batch::on_proved(Place kept_from) {
   planned_before_.erase(planned_before_.begin(), planned_before_.upper_bound(kept_from));
 }
 
-const Attempt* Batch::last() const {
+const Attempt* BatchRun::last() const {
   const bool is_last = fence_ && (calls_.front().issue->collective == Collective::batch ||
                                   fence_->error() != Error::none);
   return is_last ? &*fence_ : nullptr;
 }
 
-Failure Batch::failure_of_last() const {
+Failure BatchRun::failure_of_last() const {
   const Finished outcome = last()->outcome();
   if (outcome.error == Error::root_gone)
     return {.error = outcome.error, .culprits = RankList({calls_.front().issue->root})};
@@ -248,11 +249,11 @@ Failure Batch::failure_of_last() const {
 }
 
 // A fence hears only from nodes with its own check, so all that it can find is that plans differ.
-std::optional<Place> Batch::mismatch() const {
+std::optional<Place> BatchRun::mismatch() const {
   return fence_ && fence_->commit().mismatched() ? place_ : history_.mismatch();
 }
 
-void Batch::move_to(std::shared_ptr<RankMap> old_map, const BatchProgress& verdict) {
+void BatchRun::move_to(std::shared_ptr<RankMap> old_map, const BatchProgress& verdict) {
   if (verdict.reached > first_kept_)
     planned_before_.try_emplace(verdict.reached, std::move(old_map));
   if (fence_) resumption_ = {planned_on(place_), std::move(*fence_).suspend()};

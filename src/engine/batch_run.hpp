@@ -35,14 +35,14 @@
 
 namespace gridcast::engine {
 
-class Batch {
+class BatchRun {
  public:
   static constexpr Place kMostCalls = 256;
   static constexpr std::size_t kMostBytes = 16 << 20;
 
-  Batch(NodeContext& context, LocalView& view, Sequence sequence, KnownPatterns& patterns);
-  Batch(const Batch&) = delete;  // Its parts refer to it.
-  Batch& operator=(const Batch&) = delete;
+  BatchRun(NodeContext& context, LocalView& view, Sequence sequence, KnownPatterns& patterns);
+  BatchRun(const BatchRun&) = delete;  // Its parts refer to it.
+  BatchRun& operator=(const BatchRun&) = delete;
 
   bool awaits_call() const { return state_ == State::between_calls; }
   // The calls must stay where they are until take_result(). After a new map it may ask again.

@@ -1,0 +1,1 @@
+# Batches, and mismatches without a recovery
