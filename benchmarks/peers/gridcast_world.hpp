@@ -16,6 +16,13 @@ class World {
   void allreduce(std::span<double> mine, std::span<double> total) {
     demand(all_.allreduce(mine, total, gridcast::Op::sum));
   }
+  void halo(std::span<double> to_sides, std::span<double> from_sides) {
+    demand(all_.halo(to_sides, from_sides));
+  }
+  void timestep(auto calls) {
+    if (std::getenv("NO_BATCH") != nullptr) return calls();
+    demand(all_.batch(calls));
+  }
 
  private:
   static void demand(const gridcast::Outcome& outcome) {

@@ -3,7 +3,10 @@
 
 #include <mpi.h>
 
+#include <array>
 #include <span>
+
+#include "torus.hpp"
 
 class World {
  public:
@@ -25,6 +28,19 @@ class World {
     MPI_Allreduce(mine.data(), total.data(), static_cast<int>(mine.size()), MPI_DOUBLE, MPI_SUM,
                   all_);
   }
+  // As Gridcast's, on the torus that against-peers describes.
+  void halo(std::span<double> to_sides, std::span<double> from_sides) {
+    static const std::array<int, 4> peers = Torus(size_).neighbours(rank_);
+    const int side = static_cast<int>(to_sides.size() / 4);
+    std::array<MPI_Request, 8> requests{};
+    for (int way = 0; way < 4; ++way)
+      MPI_Irecv(&from_sides[way * side], side, MPI_DOUBLE, peers[way], (way + 2) % 4, all_,
+                &requests[way]);
+    for (int way = 0; way < 4; ++way)
+      MPI_Isend(&to_sides[way * side], side, MPI_DOUBLE, peers[way], way, all_, &requests[4 + way]);
+    MPI_Waitall(requests.size(), requests.data(), MPI_STATUSES_IGNORE);
+  }
+  void timestep(auto calls) { calls(); }
 
  private:
   MPI_Comm all_ = MPI_COMM_WORLD;
