@@ -30,7 +30,7 @@ class OpenCalls {
   void log_unchecked_failures();
 
  private:
-  using Key = std::tuple<engine::CommunicatorId, Sequence, engine::Place>;
+  using Key = std::tuple<engine::CommunicatorId, Sequence, engine::BatchPlace>;
 
   static Key key_of(const PendingCall& pending);
   PendingCall* first_of(engine::CommunicatorId communicator) const;

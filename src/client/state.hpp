@@ -36,7 +36,7 @@ inline constexpr std::string_view kBatchWasAbandoned = "the rank abandoned the b
 struct OpenBatch {
   engine::Era era = 0;
   Sequence sequence = 0;
-  engine::Place calls = 0;
+  engine::BatchPlace calls = 0;
   std::shared_ptr<const engine::Finished> failure;  // Once any of its calls has failed.
 };
 
@@ -70,7 +70,7 @@ struct OutcomeData {
   std::string algorithm;
   std::string reason;
   std::shared_ptr<UncheckedFailure> unchecked;  // Null for a success.
-  std::optional<engine::Place> place;           // In a batch.
+  std::optional<engine::BatchPlace> place;      // In a batch.
 
   bool is_provisional() const { return place && collective != Collective::batch; }
 };

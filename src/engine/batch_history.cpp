@@ -23,17 +23,17 @@ void BatchHistory::add(std::span<const LocalCall> calls) {
                       !first.place || calls_differ(calls)});
 }
 
-const BatchHistory::Entry* BatchHistory::find(Place place) const {
+const BatchHistory::Entry* BatchHistory::find(BatchPlace place) const {
   return place >= first_ && place < end() ? &entries_[place - first_] : nullptr;
 }
 
-void BatchHistory::on_proved(Place end) {
+void BatchHistory::on_proved(BatchPlace end) {
   for (; first_ < end; ++first_) entries_.pop_front();
   next_report_ = std::max(next_report_, end);
   from_children_.erase(from_children_.begin(), from_children_.lower_bound(end));
 }
 
-void BatchHistory::on_reached(NodeId child, Place place, std::uint64_t check, bool differs) {
+void BatchHistory::on_reached(NodeId child, BatchPlace place, std::uint64_t check, bool differs) {
   last_reports_[child] = place;
   if (place < first_) return;
   Report& all = from_children_.try_emplace(place, Report{check}).first->second;
@@ -53,10 +53,10 @@ Time BatchHistory::wake_at() const {
 
 void BatchHistory::advance() {
   const plan::Branch& tree = waves_.view.calls;
-  const auto is_far_enough = [this](Place reported) { return reported >= next_report_; };
+  const auto is_far_enough = [this](BatchPlace reported) { return reported >= next_report_; };
   while (next_report_due() <= waves_.context.now && last_reports_.size() == tree.children.size() &&
          std::ranges::all_of(last_reports_ | std::views::values, is_far_enough)) {
-    const Place place = next_report_++;
+    const BatchPlace place = next_report_++;
     const Entry& own = entries_[place - first_];
     const auto below = from_children_.extract(place);
     has_reported_difference_ =

@@ -37,17 +37,17 @@ class BatchHistory {
 
   explicit BatchHistory(const Waves& waves) : waves_(waves) {}
 
-  Place end() const { return first_ + entries_.size(); }
+  BatchPlace end() const { return first_ + entries_.size(); }
   void add(std::span<const LocalCall> calls);
-  const Entry* find(Place place) const;
-  void on_proved(Place end);  // All calls before that place.
+  const Entry* find(BatchPlace place) const;
+  void on_proved(BatchPlace end);  // All calls before that place.
 
-  void on_reached(NodeId child, Place place, std::uint64_t check, bool differs);
+  void on_reached(NodeId child, BatchPlace place, std::uint64_t check, bool differs);
   void advance();
   Time wake_at() const;
   void on_new_map();
   // Only the call root finds one.
-  std::optional<Place> mismatch() const { return mismatch_; }
+  std::optional<BatchPlace> mismatch() const { return mismatch_; }
 
  private:
   struct Report {
@@ -59,14 +59,14 @@ class BatchHistory {
 
   const Waves& waves_;
   base::Fifo<Entry> entries_;
-  Place first_ = 0;
+  BatchPlace first_ = 0;
   std::uint64_t last_check_ = 0;
 
-  std::map<Place, Report> from_children_;
-  boost::container::flat_map<NodeId, Place> last_reports_;  // By child.
-  Place next_report_ = 0;
+  std::map<BatchPlace, Report> from_children_;
+  boost::container::flat_map<NodeId, BatchPlace> last_reports_;  // By child.
+  BatchPlace next_report_ = 0;
   bool has_reported_difference_ = false;
-  std::optional<Place> mismatch_;
+  std::optional<BatchPlace> mismatch_;
 };
 
 }  // namespace gridcast::engine

@@ -28,11 +28,11 @@ void BatchRun::pass_relays() const {
   if (!context.grid_is_shared) context.router.pass_only(waves_.label, /*and_relays=*/true);
 }
 
-fabric::Label BatchRun::label_at(Place place) const {
+fabric::Label BatchRun::label_at(BatchPlace place) const {
   return in_batch(waves_.label, place, history_.find(place)->check);
 }
 
-std::shared_ptr<RankMap> BatchRun::planned_on(Place place) const {
+std::shared_ptr<RankMap> BatchRun::planned_on(BatchPlace place) const {
   const auto found = planned_before_.upper_bound(place);
   return found == planned_before_.end() ? nullptr : found->second;
 }
@@ -117,7 +117,7 @@ void BatchRun::on_packet(fabric::Packet&& packet) {
     if (opcode == Opcode::called) history_.on_reached(packet.source, 0, 0, /*differs=*/true);
     return;
   }
-  const Place place = place_near(place_, packet.label);
+  const BatchPlace place = place_near(place_, packet.label);
   if (place > place_ + kMostCalls + 1) return;
   if (opcode == Opcode::reached)
     return history_.on_reached(packet.source, place, packet.label.check, packet.label.tag != 0);
@@ -140,12 +140,12 @@ void BatchRun::on_packet(fabric::Packet&& packet) {
   early.packets.push_back(std::move(packet));
 }
 
-void BatchRun::wake(Place place) {
+void BatchRun::wake(BatchPlace place) {
   const auto at = std::ranges::lower_bound(at_work_, place);
   if (at == at_work_.end() || *at != place) at_work_.insert(at, place);
 }
 
-void BatchRun::replay_early(Place place) {
+void BatchRun::replay_early(BatchPlace place) {
   if (const auto early = early_.extract(place)) {
     for (fabric::Packet& packet : early.mapped().packets) on_packet(std::move(packet));
   }
@@ -154,8 +154,8 @@ void BatchRun::replay_early(Place place) {
 bool BatchRun::advance() {
   bool more = false;
   // Running one wakes no other.
-  for (const Place place : at_work_) more = run(place) || more;
-  std::erase_if(at_work_, [this](Place place) {
+  for (const BatchPlace place : at_work_) more = run(place) || more;
+  std::erase_if(at_work_, [this](BatchPlace place) {
     const Transfer& transfer = *kept_[place - first_kept_].transfer;
     return !transfer.awaits_plan() && transfer.done();
   });
@@ -164,7 +164,7 @@ bool BatchRun::advance() {
   return more;
 }
 
-bool BatchRun::run(Place place) {
+bool BatchRun::run(BatchPlace place) {
   const Kept& kept = kept_[place - first_kept_];
   Transfer& transfer = *kept.transfer;
   if (transfer.awaits_plan()) {
@@ -182,7 +182,8 @@ bool BatchRun::run(Place place) {
 }
 
 bool BatchRun::awaits_plan() const {
-  return (fence_ && fence_->awaits_plan()) || std::ranges::any_of(at_work_, [this](Place place) {
+  return (fence_ && fence_->awaits_plan()) ||
+         std::ranges::any_of(at_work_, [this](BatchPlace place) {
            return kept_[place - first_kept_].transfer->awaits_plan();
          });
 }
@@ -202,7 +203,7 @@ std::string BatchRun::algorithm() const {
 Finished BatchRun::take_result() {
   GRIDCAST_ASSERT(!last() && (!fence_ || fence_->commit().prepared()));
   Finished result{.algorithm = algorithm()};
-  const Place place = place_++;
+  const BatchPlace place = place_++;
   state_ = State::between_calls;
   if (fence_) {
     // Only a fence changes the patterns, since a batch may fail with its nodes at different places.
@@ -222,7 +223,7 @@ Finished BatchRun::take_result() {
   return result;
 }
 
-void BatchRun::on_proved(Place kept_from) {
+void BatchRun::on_proved(BatchPlace kept_from) {
   history_.on_proved(place_);
   unproved_calls_ = 0;
   unproved_bytes_ = 0;
@@ -249,7 +250,7 @@ Failure BatchRun::failure_of_last() const {
 }
 
 // A fence hears only from nodes with its own check, so all that it can find is that plans differ.
-std::optional<Place> BatchRun::mismatch() const {
+std::optional<BatchPlace> BatchRun::mismatch() const {
   return fence_ && fence_->commit().mismatched() ? place_ : history_.mismatch();
 }
 
@@ -263,7 +264,7 @@ void BatchRun::move_to(std::shared_ptr<RankMap> old_map, const BatchProgress& ve
   early_.clear();
   plan_hashes_ = {};
   at_work_.clear();
-  Place place = first_kept_;
+  BatchPlace place = first_kept_;
   for (Kept& kept : kept_) {
     if (kept.transfer) {
       kept.transfer->move_to(planned_on(place));

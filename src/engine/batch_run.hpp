@@ -37,7 +37,7 @@ namespace gridcast::engine {
 
 class BatchRun {
  public:
-  static constexpr Place kMostCalls = 256;
+  static constexpr BatchPlace kMostCalls = 256;
   static constexpr std::size_t kMostBytes = 16 << 20;
 
   BatchRun(NodeContext& context, LocalView& view, Sequence sequence, KnownPatterns& patterns);
@@ -60,10 +60,10 @@ class BatchRun {
   Failure failure_of_last() const;  // Its error is `none` for a success.
 
   // Only the call root finds one. See inquest.hpp.
-  std::optional<Place> mismatch() const;
+  std::optional<BatchPlace> mismatch() const;
   bool plans_differ() const { return fence_ && fence_->commit().plans_differ(); }
   // Null unless this node's ranks have had its result.
-  const BatchHistory::Entry* passed(Place place) const {
+  const BatchHistory::Entry* passed(BatchPlace place) const {
     return place < place_ ? history_.find(place) : nullptr;
   }
 
@@ -74,7 +74,7 @@ class BatchRun {
   // The view is already that of the new map.
   void move_to(std::shared_ptr<RankMap> old_map, const BatchProgress& verdict);
 
-  Place place() const { return place_; }
+  BatchPlace place() const { return place_; }
   std::string algorithm() const;
 
  private:
@@ -95,12 +95,12 @@ class BatchRun {
   bool is_too_much(const plan::Problem& problem) const;
   void begin_fence(std::shared_ptr<const plan::Trades> trades);
   void begin_transfer(Buffers buffers);
-  bool run(Place place);
-  void wake(Place place);
-  void replay_early(Place place);
-  void on_proved(Place kept_from);
-  std::shared_ptr<RankMap> planned_on(Place place) const;
-  fabric::Label label_at(Place place) const;
+  bool run(BatchPlace place);
+  void wake(BatchPlace place);
+  void replay_early(BatchPlace place);
+  void on_proved(BatchPlace kept_from);
+  std::shared_ptr<RankMap> planned_on(BatchPlace place) const;
+  fabric::Label label_at(BatchPlace place) const;
   void pass_relays() const;
 
   LocalView& view_;
@@ -109,22 +109,23 @@ class BatchRun {
   BatchHistory history_{waves_};
 
   State state_ = State::between_calls;
-  Place place_ = 0;   // Of the call that is running, or is next.
-  Place fenced_ = 0;  // The place after the last fence.
+  BatchPlace place_ = 0;   // Of the call that is running, or is next.
+  BatchPlace fenced_ = 0;  // The place after the last fence.
   std::vector<LocalCall> calls_;
   std::optional<Attempt> fence_;
   std::optional<Resumption> resumption_;  // Of that fence.
 
   base::Fifo<Kept> kept_;  // From `first_kept_`, and up to the transfer that is running.
-  Place first_kept_ = 0;
-  std::vector<Place> at_work_;  // Those of them that have something to do, ascending.
-  std::map<Place, Early> early_;
+  BatchPlace first_kept_ = 0;
+  std::vector<BatchPlace> at_work_;  // Those of them that have something to do, ascending.
+  std::map<BatchPlace, Early> early_;
   // Since the last fence or sum.
-  Place unproved_calls_ = 0;
+  BatchPlace unproved_calls_ = 0;
   std::size_t unproved_bytes_ = 0;
   bool is_sum_ = false;     // The running transfer.
   PlanHashes plan_hashes_;  // Of the transfers since the last fence or map. The next compares them.
-  std::map<Place, std::shared_ptr<RankMap>> planned_before_;  // By the place at which each ends.
+  std::map<BatchPlace, std::shared_ptr<RankMap>>
+      planned_before_;  // By the place at which each ends.
 };
 
 }  // namespace gridcast::engine

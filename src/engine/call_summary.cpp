@@ -76,7 +76,7 @@ std::string describe_difference(const CallSummary& one, const RankList& its_rank
                      ranks_text(other_ranks));
 }
 
-std::string in_batch_at(Place place, const std::string& reason) {
+std::string in_batch_at(BatchPlace place, const std::string& reason) {
   return fmt::format("in call {} of the batch, {}", place, reason);
 }
 

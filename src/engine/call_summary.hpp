@@ -26,6 +26,6 @@ std::string describe_difference(const CallSummary& one, const RankList& its_rank
                                 const CallSummary& other, const RankList& other_ranks);
 
 // "in call 3 of the batch, the root is 0 on ..."
-std::string in_batch_at(Place place, const std::string& reason);
+std::string in_batch_at(BatchPlace place, const std::string& reason);
 
 }  // namespace gridcast::engine

@@ -427,7 +427,7 @@ CommProgress CommState::report(Time surveyed) {
   progress.was_named = was_named_;
   progress.plans_differ = plans_differ();
   if (batch_) progress.batch = batch_->report();
-  const Place place = batch_ ? batch_->place() : 0;
+  const BatchPlace place = batch_ ? batch_->place() : 0;
   std::vector<Rank> between_calls;
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {

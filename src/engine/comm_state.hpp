@@ -142,7 +142,7 @@ class CommState {
   bool advance_batch();
   void hand_out_result();  // Of a call of the batch that is not its last.
   void on_packet_of_batch(fabric::Packet packet);
-  void open_inquest(Place place);
+  void open_inquest(BatchPlace place);
   void on_packet_of_inquest(fabric::Packet packet);
   bool advance_inquest();
   // The one whose commit is the number's, if it has begun.

@@ -6,7 +6,7 @@ namespace gridcast::engine {
 bool CommState::advance_batch() {
   if (batch_->awaits_call() && may_begin()) batch_->begin(first_calls());
   const bool more = batch_->advance();
-  if (const std::optional<Place> place = batch_->mismatch()) {
+  if (const std::optional<BatchPlace> place = batch_->mismatch()) {
     open_inquest(*place);
     return true;
   }
@@ -32,7 +32,7 @@ void CommState::on_packet_of_batch(fabric::Packet packet) {
   attempt_->on_packet(std::move(packet));
 }
 
-void CommState::open_inquest(Place place) {
+void CommState::open_inquest(BatchPlace place) {
   CommProgress evidence{.plans_differ = plans_differ()};
   const BatchHistory::Entry* const passed = batch_ ? batch_->passed(place) : nullptr;
   std::map<std::uint64_t, std::vector<Rank>> callers;

@@ -23,7 +23,7 @@ using Address = std::uintptr_t;
 enum class CommunicatorId : std::uint64_t { world };
 
 // A call's number within its batch, from 0.
-using Place = std::uint64_t;
+using BatchPlace = std::uint64_t;
 
 enum class SplitBy : std::uint8_t { colour, rows, columns, nothing };
 
@@ -101,7 +101,7 @@ struct CollectiveArgs {
   std::optional<Collective> part_of;  // The save or restore of which this is a step.
   bool confirms_checkpoint = false;
   // Set in a batch, whose calls and end all bear one sequence number.
-  std::optional<Place> place;
+  std::optional<BatchPlace> place;
   // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
   std::uint64_t loan = 0;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is

@@ -13,7 +13,7 @@ constexpr std::uint64_t kCheckOfInquest = 0x1a9e57;
 
 }  // namespace
 
-Inquest::Inquest(NodeContext& context, const LocalView& view, Sequence sequence, Place place,
+Inquest::Inquest(NodeContext& context, const LocalView& view, Sequence sequence, BatchPlace place,
                  CommProgress evidence)
     : waves_{.context = context,
              .view = view,
@@ -27,8 +27,8 @@ Inquest::Inquest(NodeContext& context, const LocalView& view, Sequence sequence,
   waves_.send_down(view.calls, Opcode::halt, static_cast<std::uint32_t>(place), place >> 32U);
 }
 
-Place Inquest::place_in(const fabric::Packet& halt) {
-  return Place{halt.label.amount} << 32U | halt.label.tag;
+BatchPlace Inquest::place_in(const fabric::Packet& halt) {
+  return BatchPlace{halt.label.amount} << 32U | halt.label.tag;
 }
 
 void Inquest::on_packet(fabric::Packet&& packet) {

@@ -30,12 +30,12 @@ namespace gridcast::engine {
 class Inquest {
  public:
   // `evidence` has the callers, forms and refusals of this node's ranks, at that place.
-  Inquest(NodeContext& context, const LocalView& view, Sequence sequence, Place place,
+  Inquest(NodeContext& context, const LocalView& view, Sequence sequence, BatchPlace place,
           CommProgress evidence);
   Inquest(const Inquest&) = delete;  // Its round trip refers to it.
   Inquest& operator=(const Inquest&) = delete;
 
-  static Place place_in(const fabric::Packet& halt);
+  static BatchPlace place_in(const fabric::Packet& halt);
   void on_packet(fabric::Packet&& packet);
   // Returns whether more could be done at once.
   bool advance();
@@ -50,7 +50,7 @@ class Inquest {
   void on_committed();
 
   Waves waves_;
-  Place place_;
+  BatchPlace place_;
   CommProgress evidence_;
   RoundTrip round_trip_;
   std::optional<Failure> findings_;

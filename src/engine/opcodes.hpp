@@ -59,14 +59,14 @@ inline fabric::Label label_of(CommunicatorId owner, Sequence sequence, std::uint
           .sequence = static_cast<std::uint32_t>(sequence)};
 }
 
-inline fabric::Label in_batch(fabric::Label batch, Place place, std::uint64_t check) {
+inline fabric::Label in_batch(fabric::Label batch, BatchPlace place, std::uint64_t check) {
   batch.check = check;
   batch.opcode = kInBatch | static_cast<std::uint32_t>(place) << kPlaceShift;
   return batch;
 }
 inline bool is_in_batch(const fabric::Label& label) { return (label.opcode & kInBatch) != 0; }
 // Of the places that the label could mean, the one that is nearest to `own`.
-inline Place place_near(Place own, const fabric::Label& label) {
+inline BatchPlace place_near(BatchPlace own, const fabric::Label& label) {
   const std::uint32_t lead = label.opcode - (static_cast<std::uint32_t>(own) << kPlaceShift);
   return own + (static_cast<std::int32_t>(lead) >> kPlaceShift);
 }

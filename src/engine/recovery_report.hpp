@@ -19,11 +19,11 @@ struct Refusals {
 
 // Of a batch that is open (see batch_run.hpp), over some of its nodes.
 struct BatchProgress {
-  Place reached = 0;             // The foremost node has reached so many calls.
-  Place fenced = 0;              // The place after the last fence that any node has passed.
-  std::optional<Place> overdue;  // Of the first call whose deadline has passed.
+  BatchPlace reached = 0;             // The foremost node has reached so many calls.
+  BatchPlace fenced = 0;              // The place after the last fence that any node has passed.
+  std::optional<BatchPlace> overdue;  // Of the first call whose deadline has passed.
   // The ranks that are between two of its calls, by how many they have made.
-  std::map<Place, RankList> between_calls;
+  std::map<BatchPlace, RankList> between_calls;
 
   void add(const BatchProgress& other);
   auto fields() { return std::tie(reached, fenced, overdue, between_calls); }

@@ -48,7 +48,7 @@ CallFixture::CallFixture(const workload::Script& script, workload::CallIndex cal
     : script_(&script),
       step_(&script.steps[call_index.step]),
       call_index_(call_index),
-      group_(group),
+      group_(std::move(group)),
       rank_(rank),
       store_(&store),
       members_(std::move(members)) {
