@@ -23,6 +23,8 @@ The longest wait for a sum, in simulated seconds, in the scenes of `tests/jobs/s
 | The sender keeps pausing, and 20, 200 or 300 ms to reconnect | 45, 47, 54 | 12, 24, 27 | counting its pauses |
 | A link damages 80%, with a way round | 40 | 1 | probation after eight losses |
 
+Over real TCP, a firewall dropped one link's packets of over 1,500 bytes. A ring of three began after 3 s without that link, and had it back 1.4 s after the rule went.
+
 ## Options
 
 | option | verdict |

@@ -102,3 +102,19 @@ once. But a scheduler and `mpirun` may each send one, so now only a second Ctrl-
 A rank that saved and exited with 143 still had its node's others killed: 3 of 6 saved. Treating any exit as leaving would miss a rank that raises the signal again. Only delaying the kill would
 hold a rank in its call until the grace period was over. So while the launcher's note says that the period runs, the node dies and its ranks get `evicted`.
 A scheduler signals ranks and launcher at once, so a rank waits 40 ms for that note. Under a launcher, that is added to the time until a local rank's death is noticed.
+
+## What all the work on wrong answers did to the source
+
+It was meant to leave `src/` shorter, and left it about 200 lines longer. These are net lines without documents, by `git show --numstat`.
+
+| part | commits | lines |
+| --- | --- | --- |
+| Operations own what they use | `b4a6c77c`, `35cbf2ff` | -774 |
+| Typed Fortran | `78f21985`, `ab4e1a0f` | -718 |
+| Founding and naming runs, and signals | `2d8e6a3d`, `3dc7e017`, `00b7b0a6`, `bccdeb25` | +1,389 |
+| Names as paths | `135fdc9f`, `5f5bd20e`, `9f057678`, `4fde6a94`, `7ee864d2`, `f03de9c1`, `c34eb054`, `eb6ba693` | +149 |
+| Two evictions, and NumPy 2 | `0f4d8f24`, `5ec462a7`, `67d6d2ad` | +172 |
+| All | | +218 |
+
+The estimate for runs was 300 out and 250 in. It had not counted founding by hand, comparing variables, or the grace period. A search of `launch`, `bootstrap` and `config` afterwards found no unused name,
+and only two things written twice: the passing of files, and a text's checksum. Writing them once saved about 20 lines.

@@ -29,7 +29,7 @@ void LinkSession::go_back() {
     if (kept.data_bytes == 0 || kept.packet.payload.size > 0) continue;
     if (std::exchange(kept.is_bare, true)) continue;
     has_lost_more = true;
-    if (!lost_data_) lost_data_.emplace();
+    if (!lost_data_) lost_data_ = LostData{};
     lost_data_->bytes = std::max(lost_data_->bytes, kept.data_bytes);
   }
   if (has_lost_more) ++lost_data_->times;

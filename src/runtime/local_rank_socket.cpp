@@ -12,23 +12,10 @@
 
 #include "bootstrap/mailbox.hpp"
 #include "config/log.hpp"
+#include "os/file_message.hpp"
 #include "os/forks.hpp"
 
 namespace gridcast::runtime {
-namespace {
-
-// One byte that carries a file.
-struct Parcel {
-  char byte = 0;
-  iovec vector{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr message{.msg_iov = &vector,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = control.size()};
-};
-
-}  // namespace
 
 // If the socket is full, there are nudges enough in it.
 void LocalRankSocket::nudge() const { ::send(socket_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
@@ -47,13 +34,8 @@ bool LocalRankSocket::all_is_read() const {
 }
 
 void LocalRankSocket::send_file(const os::Descriptor& file) {
-  Parcel parcel;
-  const int number = file.get();
-  cmsghdr* const header = CMSG_FIRSTHDR(&parcel.message);
-  header->cmsg_len = CMSG_LEN(sizeof number);
-  header->cmsg_level = SOL_SOCKET;
-  header->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(header), &number, sizeof number);
+  os::FileMessage<1> parcel;
+  parcel.pack({file.get()});
   // If the other has ended, that is noticed elsewhere.
   if (::sendmsg(socket_.get(), &parcel.message, MSG_NOSIGNAL) < 0 && errno != EPIPE &&
       errno != ECONNRESET) {
@@ -62,15 +44,12 @@ void LocalRankSocket::send_file(const os::Descriptor& file) {
 }
 
 std::optional<os::Descriptor> LocalRankSocket::receive_file() {
-  Parcel parcel;
+  os::FileMessage<1> parcel;
   ssize_t count = 0;
   os::Descriptor file(os::close_on_fork([&] {
     count = ::recvmsg(socket_.get(), &parcel.message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
     closed_ = closed_ || count == 0 || (count < 0 && errno != EAGAIN);
-    int number = -1;
-    const cmsghdr* const header = count > 0 ? CMSG_FIRSTHDR(&parcel.message) : nullptr;
-    if (header != nullptr) std::memcpy(&number, CMSG_DATA(header), sizeof number);
-    return number;
+    return count > 0 ? parcel.unpack().front() : -1;
   }));
   return count > 0 ? std::optional(std::move(file)) : std::nullopt;
 }

@@ -63,18 +63,21 @@ class TwoMachines(Site):
         machines = self.connect("10.0.0.@/24")
         self.add_a_private_bridge(machines, "172.17.@.1/24")
         for machine in machines:  # A call takes longer than a tick once the bucket is empty.
-            if self.spawn(*machine, *"tc qdisc add dev eth0 root tbf rate 2mbit burst 1600 limit 1m".split()).exit_code():
+            limit = "tc qdisc add dev eth0 root tbf rate 2mbit burst 1600 limit 1m"
+            if self.spawn(*machine, *limit.split()).exit_code() != 0:
                 self.skipTest("it needs tc")
-            self.spawn(*machine, "bash", "-c", "for at in 1 2; do head -c 50000 /dev/zero > /dev/udp/10.0.0.$at/9; done")
+            self.spawn(*machine, "bash", "-c",
+                       "for at in 1 2; do head -c 50000 /dev/zero > /dev/udp/10.0.0.$at/9; done")
         self.check_that_an_exchange_joins(machines, microseconds=200)
 
     def test_launchers_need_no_ipv4_where_their_own_names_are_loopback_addresses(self) -> None:
         launchers = []
         for at, machine in enumerate(self.connect("fd00::@/64")):
             addresses = ["127.0.1.1" if at == other else f"fd00::{other + 1}" for other in range(2)]
-            launchers.append(self.spawn(*machine, *self.with_hosts(f"hosts-{at}", addresses), GRIDCAST, "run", "--grid", "2x1",
-                                        "--hosts", "sea0,sea1", "--machine", at, "--key-file", self.key, "--patience", "15s",
-                                        "--", self.program("says_when_whole")))
+            launchers.append(self.spawn(
+                *machine, *self.with_hosts(f"hosts-{at}", addresses), GRIDCAST, "run", "--grid", "2x1",
+                "--hosts", "sea0,sea1", "--machine", at, "--key-file", self.key, "--patience", "15s",
+                "--", self.program("says_when_whole")))
         (self.folder / "enough").touch()
         for launcher in launchers:
             self.assertIn("] whole", self.assertEnds(launcher))
@@ -87,9 +90,9 @@ class ANameThatMoves(Site):
         inside = self.with_hosts("hosts", addresses)
 
         def on(machine: int, *flags: object) -> Process:
-            return self.spawn(*inside, GRIDCAST, "run", "--grid", "3x1", "--hosts", "sea[0-2]", "--machine", machine, "--port",
-                              self.port, "--key-file", self.key, "--evict-silent=false", "--transport", "tcp", *flags, "--",
-                              self.program("says_when_whole"))
+            return self.spawn(*inside, GRIDCAST, "run", "--grid", "3x1", "--hosts", "sea[0-2]", "--machine", machine,
+                              "--port", self.port, "--key-file", self.key, "--evict-silent=false", "--transport", "tcp",
+                              *flags, "--", self.program("says_when_whole"))
 
         launchers = [on(machine) for machine in range(3)]
         wait_until(lambda: all("] whole" in it.output() for it in launchers), "the job")
