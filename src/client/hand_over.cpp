@@ -45,7 +45,7 @@ Outcome Steps::hand_over(const std::vector<Wish>& wishes, Outcome saved) {
   const auto moves = [&](Rank rank) {
     return std::ranges::binary_search(movers, ranks.holder(rank));
   };
-  if (moves(self_) && ranks.slot(self_) == 0) session_.hand_over();
+  if (moves(self_) && ranks.slot(self_) == 0) session_.hand_over(wishes[self_]);
   Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
   Outcome outcome = request.wait();
   if (needs_rejoin(outcome.peek())) return outcome;

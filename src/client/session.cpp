@@ -351,10 +351,11 @@ void Session::require_unheld(std::span<const std::byte> bytes) {
   buffers_.require_unheld(bytes);
 }
 
-void Session::hand_over() {
+void Session::hand_over(Wish why) {
   const Lock lock(mutex_);
   if (!standing_.ended && !standing_.halted && !standing_.leaving)
-    endpoint_->post(NodeRequest::hand_over);
+    endpoint_->post(why == Wish::retire ? NodeRequest::hand_over_and_retire
+                                        : NodeRequest::hand_over);
 }
 
 bool Session::begin_restore(const CommIdentity& communicator) {

@@ -85,7 +85,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // The rest are for checkpoints.cpp.
   CheckpointStore& checkpoints() { return checkpoints_; }
   ImageMemory& image_memory() { return endpoint_->image_memory(); }
-  void hand_over();                                    // See NodeRequest.
+  void hand_over(Wish why);                            // See NodeRequest.
   std::shared_ptr<const engine::NewEra> latest_era();  // Null if the job keeps no checkpoints.
   void require_unheld(std::span<const std::byte> bytes);
   // Returns false unless this is the present incarnation's world.

@@ -134,6 +134,7 @@ enum class NodeRequest : std::uint8_t {
   rejoin,
   leave,
   hand_over,
+  hand_over_and_retire,
   retire_in_next_save
 };
 

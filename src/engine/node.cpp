@@ -60,7 +60,7 @@ class Node::Parts {
   void on_ask(Slot slot, NodeRequest ask);
   void watch_stragglers();
   Wish wish() const;
-  void hand_over();
+  void hand_over(Wish why);
   void see_to_life();
   void see_to_end();
   bool all_asked(NodeRequest ask) const {
@@ -152,8 +152,7 @@ Wish Node::Parts::wish() const {
   return is_home_ready ? Wish::go_home : Wish::stay;
 }
 
-void Node::Parts::hand_over() {
-  const Wish why = wish();
+void Node::Parts::hand_over(Wish why) {
   const Map& map = agreement_.map();
   if (agreement_.member_state() != MemberState::member || why == Wish::stay ||
       !can_do_without(map, config_.node)) {
@@ -213,7 +212,9 @@ void Node::Parts::obey(Slot slot, Command command) {
 
 void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
   if (ask == NodeRequest::statistics) return context_.host.notify(slot, counted());
-  if (ask == NodeRequest::hand_over) return hand_over();
+  if (ask == NodeRequest::hand_over) return hand_over(wish());
+  // A rank does not compute in a save, so by its end it may no longer seem slow.
+  if (ask == NodeRequest::hand_over_and_retire) return hand_over(Wish::retire);
   if (ask == NodeRequest::retire_in_next_save) {
     is_told_to_retire_ = true;
     return;
@@ -235,7 +236,7 @@ void Node::Parts::see_to_life() {
     agreement_.retire();
     return finish("");
   }
-  if (is_told_to_retire_ && awaits_ranks() && !agreement_.recovering()) hand_over();
+  if (is_told_to_retire_ && awaits_ranks() && !agreement_.recovering()) hand_over(Wish::retire);
   const MemberState standing = agreement_.member_state();
   if (standing == MemberState::joiner && agreement_.first_map_is_impossible()) {
     return finish(fmt::format("every way to {} refuses calls, after a death or for a firewall",

@@ -44,6 +44,7 @@ class Job {
 
   std::function<Duration(NodeId, Rank, int step)> work = [](auto...) { return 1s; };
   std::size_t doubles = 1000;
+  std::size_t ballast = 0;  // More bytes to save.
   std::vector<std::string> log;
   std::vector<std::pair<std::size_t, Wish>> moves;
   std::map<Rank, std::size_t> last_holder;
@@ -65,7 +66,8 @@ class Job {
     int step = 0;
     std::vector<double> field(doubles, std::sqrt(world.rank() + 2.0));
     std::vector<double> sum(doubles);
-    const RankState state{{"step", step}, {"field", field}};
+    std::vector<std::byte> more(ballast);
+    const RankState state{{"step", step}, {"field", field}, {"more", more}};
     Outcome outcome = world.rejoined() ? world.restore(state) : world.save(state);
     for (;;) {
       if (outcome && outcome.collective() == Collective::restore && world.rank() == 0)
@@ -201,6 +203,15 @@ TEST(SlowRanks, ANodeThatIsStoppedInItsCallsIsNamed) {
   for (int beat = 1; beat < 100; ++beat)
     job.simulation.after(beat * 500ms, [&] { job.simulation.pause(node_id(6), 450ms); });
   EXPECT_THAT(job.run().log, ElementsAre(HasSubstr("rank 5 is slow or hung")));
+}
+
+TEST(SlowRanks, ALongSaveDoesNotMakeItsNodeStay) {
+  sim::Setup setup = retiring_below_half();
+  setup.speed.bytes_per_second = 100e3;
+  Job job(setup);
+  job.ballast = 500'000;
+  job.work = [](NodeId node, Rank, int) { return index(node) == 6 ? 10s : 1s; };
+  EXPECT_THAT(job.run().moves, ElementsAre(Pair(6, Wish::retire)));
 }
 
 TEST(SlowRanks, OneThatIsSlowWhereverItRunsCostsOneSpare) {
