@@ -14,14 +14,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct RepairOptions : RunningJob {
+struct RepairOptions : JobToAsk {
   std::string nodes;
   bool waits = false;
 };
 
 // The job as it is now, and the nodes that the command line names.
-struct Survey {
-  explicit Survey(RepairOptions& given) : options(given) {
+struct Situation {
+  explicit Situation(RepairOptions& given) : options(given) {
     locate(given);
     addresses = config::read_addresses(options.addresses);
     replies = ask_all(options, addresses);
@@ -66,20 +66,20 @@ Map map_of(const engine::Status& status, Map first) {
 }
 
 // Throws unless all of them can go. Returns what will happen.
-std::string plan_retirement(const Survey& survey) {
-  if (!survey.job.spares.has_spares())
+std::string plan_retirement(const Situation& now) {
+  if (!now.job.spares.has_spares())
     throw std::invalid_argument("this job has no `spares`, so no node can take another's ranks");
-  for (const NodeId node : survey.nodes) {
-    if (is_member(survey.reply(node))) continue;
+  for (const NodeId node : now.nodes) {
+    if (is_member(now.reply(node))) continue;
     throw std::runtime_error(
         fmt::format("node {} is not in the job ({}), so none was retired", index(node),
-                    survey.reply(node).status ? "it has no vote" : survey.reply(node).problem));
+                    now.reply(node).status ? "it has no vote" : now.reply(node).problem));
   }
-  Map map = map_of(*survey.reply(survey.nodes.front()).status, survey.job.first_map());
-  const RankTable ranks(map, survey.job.ranks_per_node);
+  Map map = map_of(*now.reply(now.nodes.front()).status, now.job.first_map());
+  const RankTable ranks(map, now.job.ranks_per_node);
   // Each takes a spare, or is one. So does each that was told before.
-  std::set<NodeId> going(survey.nodes.begin(), survey.nodes.end());
-  for (const bootstrap::AdminReply& reply : survey.replies) {
+  std::set<NodeId> going(now.nodes.begin(), now.nodes.end());
+  for (const bootstrap::AdminReply& reply : now.replies) {
     if (is_member(reply) && reply.status->wish == Wish::retire) going.insert(reply.status->node);
   }
   if (const std::size_t left = map.idle_nodes().size(); going.size() > left) {
@@ -88,9 +88,9 @@ std::string plan_retirement(const Survey& survey) {
                     observe::counted(going.size(), "node"), observe::counted(left, "spare")));
   }
   std::string news;
-  for (const NodeId node : survey.nodes) {
+  for (const NodeId node : now.nodes) {
     const std::optional<NodeId> home = map.holders().home_held_by(node);
-    if (home && !survey.job.keeps_checkpoints) {
+    if (home && !now.job.keeps_checkpoints) {
       throw std::invalid_argument(fmt::format(
           "node {} can give up its ranks only in a save, and this job keeps no `checkpoints`",
           index(node)));
@@ -108,52 +108,52 @@ std::string plan_retirement(const Survey& survey) {
 }
 
 int retire(RepairOptions& options) {
-  const Survey survey(options);
-  const std::string news = plan_retirement(survey);
-  const Replies told = survey.ask(survey.nodes, bootstrap::Retire{});
+  const Situation now(options);
+  const std::string news = plan_retirement(now);
+  const Replies told = now.ask(now.nodes, bootstrap::Retire{});
   for (std::size_t at = 0; at < told.size(); ++at) {
     if (told[at].status) continue;
     throw std::runtime_error(fmt::format("node {} may not have heard ({}): try again",
-                                         index(survey.nodes[at]), told[at].problem));
+                                         index(now.nodes[at]), told[at].problem));
   }
   fmt::print("{}", news);
   std::fflush(stdout);
   if (!options.waits) return 0;
-  for (std::vector<NodeId> left = survey.nodes; !left.empty(); std::this_thread::sleep_for(200ms)) {
-    const Replies replies = survey.ask(left, bootstrap::AskStatus{});
+  for (std::vector<NodeId> left = now.nodes; !left.empty(); std::this_thread::sleep_for(200ms)) {
+    const Replies replies = now.ask(left, bootstrap::AskStatus{});
     std::vector<NodeId> still_in;
     for (std::size_t at = 0; at < left.size(); ++at) {
       const bootstrap::AdminReply& reply = replies[at];
       // One that has crashed and been restarted has forgotten.
       if (is_member(reply) && reply.status->wish != Wish::retire)
-        survey.ask({left[at]}, bootstrap::Retire{});
+        now.ask({left[at]}, bootstrap::Retire{});
       if (!has_ended(reply)) still_in.push_back(left[at]);
     }
     left = std::move(still_in);
   }
-  fmt::print("No process of {} runs any longer.\n", observe::listed_nodes(survey.nodes));
+  fmt::print("No process of {} runs any longer.\n", observe::listed_nodes(now.nodes));
   return 0;
 }
 
 int restart(RepairOptions& options) {
-  const Survey survey(options);
+  const Situation now(options);
   const bootstrap::Mailbox launcher(launch::read_directions(options.addresses).mailbox);
   if (launcher.run() == config::RunId::none)
     throw std::invalid_argument("no launcher of this job runs here, so start the node as before");
-  for (const NodeId node : survey.nodes) {
-    if (!has_ended(survey.reply(node)))
+  for (const NodeId node : now.nodes) {
+    if (!has_ended(now.reply(node)))
       throw std::runtime_error(
           fmt::format("node {} has not ended, so none was restarted", index(node)));
   }
-  for (const NodeId node : survey.nodes) launcher.leave(bootstrap::Mailbox::restart(node));
+  for (const NodeId node : now.nodes) launcher.leave(bootstrap::Mailbox::restart(node));
   const auto is_unheard = [&](NodeId node) {
     return launcher.read(bootstrap::Mailbox::restart(node)).has_value();
   };
   const Time latest = std::chrono::steady_clock::now() + 5s + options.patience;
-  while (std::ranges::any_of(survey.nodes, is_unheard) && std::chrono::steady_clock::now() < latest)
+  while (std::ranges::any_of(now.nodes, is_unheard) && std::chrono::steady_clock::now() < latest)
     std::this_thread::sleep_for(50ms);
   std::vector<NodeId> unheard;
-  for (const NodeId node : survey.nodes) {
+  for (const NodeId node : now.nodes) {
     if (launcher.take(bootstrap::Mailbox::restart(node))) unheard.push_back(node);
   }
   if (!unheard.empty()) {
@@ -161,7 +161,7 @@ int restart(RepairOptions& options) {
         "the launcher here has not restarted {}: it is another machine's, or the job is ending",
         observe::listed_nodes(unheard)));
   }
-  fmt::print("Restarted {}.\n", observe::listed_nodes(survey.nodes));
+  fmt::print("Restarted {}.\n", observe::listed_nodes(now.nodes));
   return 0;
 }
 

@@ -14,7 +14,7 @@ void add_job_folder(CLI::App& command, fs::path& folder) {
       ->check(CLI::ExistingDirectory);
 }
 
-void locate(RunningJob& options) {
+void locate(JobToAsk& options) {
   if (options.folder.empty() && options.addresses.empty()) {
     options.folder =
         launch::launchers_of_only_job("Name its folder, or --addresses and --key-file").front();
@@ -35,14 +35,14 @@ void locate(RunningJob& options) {
   if (options.key_file.empty()) options.key_file = options.folder / "key";
 }
 
-Replies ask_all(const RunningJob& options, std::span<const config::NodeAddress> addresses) {
+Replies ask_all(const JobToAsk& options, std::span<const config::NodeAddress> addresses) {
   std::vector<bootstrap::AdminQuestion> questions;
   for (std::size_t node = 0; node < addresses.size(); ++node) questions.push_back({node_id(node)});
   return bootstrap::ask_nodes(addresses, config::Key::read(options.key_file), questions,
                               options.patience, options.job);
 }
 
-config::Settings settings_told(const RunningJob& options, const Replies& replies) {
+config::Settings settings_told(const JobToAsk& options, const Replies& replies) {
   const launch::JobLocator directions = launch::read_directions(options.addresses);
   const auto told = std::ranges::max_element(replies, {}, [](auto& it) {
     return std::pair(it.status && it.status->member, it.job.size());
@@ -62,7 +62,7 @@ config::Settings settings_told(const RunningJob& options, const Replies& replies
                                        replies.empty() ? "none is listed" : replies[0].problem));
 }
 
-void add_running_job(CLI::App& command, RunningJob& options) {
+void add_running_job(CLI::App& command, JobToAsk& options) {
   add_job_folder(command, options.folder);
   command.add_option("--addresses", options.addresses, "The file that says where nodes listen.")
       ->envname("GRIDCAST_ADDRESSES");

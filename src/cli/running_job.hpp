@@ -9,7 +9,7 @@ namespace gridcast::cli {
 
 using Replies = std::vector<bootstrap::AdminReply>;
 
-struct RunningJob {
+struct JobToAsk {
   std::filesystem::path folder;
   std::filesystem::path addresses;
   std::filesystem::path key_file;
@@ -18,11 +18,11 @@ struct RunningJob {
 };
 
 void add_job_folder(CLI::App& command, std::filesystem::path& folder);
-void add_running_job(CLI::App& command, RunningJob& options);
+void add_running_job(CLI::App& command, JobToAsk& options);
 // Fills in what the command line left out.
-void locate(RunningJob& options);
-Replies ask_all(const RunningJob& options, std::span<const config::NodeAddress> addresses);
+void locate(JobToAsk& options);
+Replies ask_all(const JobToAsk& options, std::span<const config::NodeAddress> addresses);
 // Its `rejoin` is the run, if that has begun. Throws if no node has answered.
-config::Settings settings_told(const RunningJob& options, const Replies& replies);
+config::Settings settings_told(const JobToAsk& options, const Replies& replies);
 
 }  // namespace gridcast::cli

@@ -22,7 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct StatusOptions : RunningJob {
+struct StatusOptions : JobToAsk {
   bool only_run = false;
   bool json = false;
   bool prometheus = false;
