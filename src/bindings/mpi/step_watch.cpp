@@ -19,7 +19,7 @@ constexpr int kSecondsBetweenQuestions = 20;
 constexpr std::size_t kMostRetired = 1024;
 
 struct Watched {
-  std::shared_ptr<Steps> steps;
+  std::shared_ptr<StepCounts> steps;
   // Of the call that was last seen waiting.
   std::uint64_t taken = 0;
   int seconds = 0;
@@ -50,7 +50,7 @@ bool has_passed_it(const Watch& all, const std::string& question) {
   const auto found = all.communicators.find(communicator);
   if (found == all.communicators.end()) return false;
   // In this order, since the rank may meanwhile take that call and then leave others to the host.
-  const Steps& steps = *found->second.steps;
+  const StepCounts& steps = *found->second.steps;
   return steps.left_to_host > left_to_host && steps.taken == taken;
 }
 
@@ -72,7 +72,7 @@ bool note_waiting(std::uint64_t communicator, Watched& one) {
 
 }  // namespace
 
-void watch_steps(std::uint64_t communicator, std::shared_ptr<Steps> steps) {
+void watch_steps(std::uint64_t communicator, std::shared_ptr<StepCounts> steps) {
   const std::scoped_lock lock(watch().mutex);
   watch().communicators[communicator] = {std::move(steps)};
 }

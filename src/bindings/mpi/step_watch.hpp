@@ -15,7 +15,7 @@
 namespace gridcast::mpi {
 
 // How far this rank has come on one communicator.
-struct Steps {
+struct StepCounts {
   std::atomic<std::uint64_t> taken = 0;  // A call counts from its beginning.
   std::atomic<std::uint64_t> left_to_host = 0;
   std::atomic<bool> is_waiting = false;  // In the last that was taken.
@@ -23,7 +23,7 @@ struct Steps {
 };
 
 // `communicator` is the same on all its ranks, and is no other's.
-void watch_steps(std::uint64_t communicator, std::shared_ptr<Steps> steps);
+void watch_steps(std::uint64_t communicator, std::shared_ptr<StepCounts> steps);
 // It has been freed. The latest of those are still answered for.
 void retire_steps(std::uint64_t communicator);
 

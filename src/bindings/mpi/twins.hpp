@@ -88,7 +88,7 @@ class Twin {
   std::optional<const char*> objection_of_machines_;
   std::uint64_t children_ = 0;
   std::map<TwinId, std::uint64_t> children_of_groups_;
-  std::shared_ptr<Steps> steps_ = std::make_shared<Steps>();
+  std::shared_ptr<StepCounts> steps_ = std::make_shared<StepCounts>();
   std::optional<std::uint64_t> watched_as_;
   std::string failure_;  // Once it is out of step, or has failed to open.
   std::optional<Communicator> open_;
