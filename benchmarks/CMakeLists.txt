@@ -8,6 +8,9 @@ target_link_libraries(time-planning PRIVATE gridcast_bench)
 add_executable(time-collectives peers/collectives.cpp)
 target_link_libraries(time-collectives PRIVATE gridcast)
 
+add_executable(node-roofline peers/node_roofline.cpp)
+target_link_libraries(node-roofline PRIVATE gridcast_base Threads::Threads)
+
 # For from-each-language.
 add_executable(every_cpp languages/every.cpp)
 target_link_libraries(every_cpp PRIVATE gridcast)

@@ -124,6 +124,8 @@ Request Communicator::start_out_of_turn(const Call& call) {
 // The buffers may belong to another thread, where an exception may destroy them in mid-call. So
 // the call is refused if there is no memory for the copies.
 Outcome Communicator::run_with(const Call& call, bool may_be_packed) {
+  if (auto met = handle_->deadline ? nullptr : handle_->session->meet(*handle_->status, call))
+    return Access::outcome(std::move(met));
   const std::size_t bytes = call.input.size() + call.output.size();
   const bool copies = bytes > 0 && !call.zero_copy && !handle_->zero_copy &&
                       handle_->session->buffers_may_be_another_threads(bytes);

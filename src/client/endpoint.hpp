@@ -25,12 +25,28 @@ struct Loan {
   std::shared_ptr<std::byte[]> shared;  // Set if both lie in what Endpoint::share() gave.
 };
 
+inline constexpr std::size_t kLongestMeeting = 2 << 10;
+
+// A short barrier, broadcast or built-in reduction, among exactly the ranks of this rank's node.
+struct Meeting {
+  const engine::CollectiveArgs& call;
+  std::span<const std::byte> input;
+  std::span<std::byte> output;
+  int incarnation = 0;
+  Rank rank = 0;
+  std::size_t ranks = 0;
+};
+
 class Endpoint {
  public:
   virtual ~Endpoint() = default;
 
   // Never blocks for long. It may be called while another thread is in receive().
   virtual void post(engine::Command command) = 0;
+  // For a rank with no call open. If meet() is true, the call has succeeded on all ranks without
+  // the node. Otherwise it has on none, and is to be posted. It waits only for a moment.
+  virtual bool holds_meetings() const { return false; }
+  virtual bool meet(const Meeting& /*meeting*/) { return false; }
   // For a node that has not answered NodeRequest::retire. If this is true, it never touches the
   // buffers of an open call again, and all their outcomes come without it.
   virtual bool take_calls_back() { return false; }

@@ -22,6 +22,7 @@ class HeldBuffers {
   // Lets go of a request's buffers without touching them.
   void release(PendingCall& pending);
   bool has_output_to_write() const;
+  bool holds_any_output() const { return !held_outputs_.empty(); }
   // Throws std::invalid_argument if they overlap the output of an open request.
   void require_unheld(std::span<const std::byte> bytes) const;
 

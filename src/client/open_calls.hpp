@@ -25,6 +25,7 @@ class OpenCalls {
   void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.
 
   bool empty() const { return calls_.empty(); }
+  bool has_unawaited() const { return !unawaited_.empty(); }
   bool any_has_custom_operation() const;
   // Those of earlier calls that the program still holds, and has not looked at.
   void log_unchecked_failures();

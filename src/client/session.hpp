@@ -63,6 +63,8 @@ class Session : public std::enable_shared_from_this<Session> {
   bool has_other_threads() const;
   ScratchBuffer take_spare(std::size_t largest = SIZE_MAX);
   ScratchBuffer share(std::size_t size, ScratchBuffer spare);  // See Endpoint.
+  // Settles a blocking call without the node, if it can. Otherwise it gives null and does nothing.
+  std::shared_ptr<const OutcomeData> meet(CommStatus& status, const Call& call);
   void issue(PendingCall& pending, engine::CollectiveArgs call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);

@@ -31,7 +31,7 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
                             : label_of(view.id, sequence, fingerprint(*calls.front().issue)),
              .is_silent = !calls.front().issue->is_last_of_its_number()},
       commit_(waves_, *this, calls),
-      lease_(waves_, calls.front().issue->op == Op::custom),
+      lease_(waves_, calls.front().issue->op == Op::custom || view.stalls_in == sequence),
       started_at_(context.now),
       trades_(std::move(trades)) {
   if (fence) {

@@ -147,6 +147,18 @@ void CommState::issue(Slot slot, CollectiveArgs call) {
   hand_out_failures();
 }
 
+// The first rank to tell of them moves the communicator on.
+void CommState::note_met(Slot slot, Sequence next) {
+  Caller* caller = caller_in(slot);
+  GRIDCAST_ASSERT(caller && caller->queue.empty() && next > caller->issued);
+  caller->issued = next;
+  if (next <= next_) return;
+  GRIDCAST_ASSERT(idle());
+  successes_ += next - next_;
+  context_.successes += next - next_;
+  next_ = next;
+}
+
 void CommState::give_up(Slot slot) {
   if (Caller* caller = caller_in(slot)) caller->has_given_up = true;
   hand_out_failures();
@@ -401,7 +413,16 @@ bool CommState::has_call_from(Slot slot) const {
       callers_, [&](const Caller& caller) { return caller.slot == slot && caller.has_own_call(); });
 }
 
+bool CommState::waits_for_a_stopped_rank() const {
+  return std::ranges::any_of(callers_, [&](const Caller& caller) {
+    return !caller.queue.empty() && caller.queue.front().call.loan != 0 &&
+           context_.host.is_silent(caller.slot);
+  });
+}
+
 Time CommState::decision_due() const {
+  const bool holds_links = context_.router.lent_to() == static_cast<std::uint64_t>(id());
+  if (holds_links && waits_for_a_stopped_rank()) return context_.now;
   if (!untold_.empty() ||
       (inquest_ ? inquest_->wants_recovery() : attempt_ && attempt_->commit().mismatched()))
     return context_.now;
@@ -426,6 +447,7 @@ CommProgress CommState::report(Time surveyed) {
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
   progress.was_named = was_named_;
   progress.plans_differ = plans_differ();
+  progress.waits_for_a_stopped_rank = waits_for_a_stopped_rank();
   if (batch_) progress.batch = batch_->report();
   const BatchPlace place = batch_ ? batch_->place() : 0;
   std::vector<Rank> between_calls;
@@ -504,7 +526,9 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
     failure = deadlock(*view_.rank_map, *verdict);
   }
   std::shared_ptr<RankMap> old_map = view_.rank_map;
+  const bool stalls = view_.stalls_in == next_ || (verdict && verdict->waits_for_a_stopped_rank);
   if (map != old_map->map) view_ = view_on(context_, map, id(), old_map->roster);
+  if (stalls) view_.stalls_in = next_;
   if (failure) return fail(*failure);
   if (!verdict || verdict->next != next_ || !verdict->batch || verdict->batch->reached == 0) return;
   if (!batch_) batch_ = std::make_unique<BatchRun>(context_, view_, next_, patterns_);

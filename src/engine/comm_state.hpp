@@ -65,6 +65,7 @@ class CommState {
   std::map<Slot, Opened> opened() const;
 
   void issue(Slot slot, CollectiveArgs call);
+  void note_met(Slot slot, Sequence next);  // See Met.
   // From now on the rank's calls are all `leave`, until one succeeds.
   void give_up(Slot slot);
   // Likewise, for a rank that has come back and has no name by which to reopen this.
@@ -150,6 +151,7 @@ class CommState {
   bool plans_differ() const;
   std::string path() const;
   bool is_register_ready();
+  bool waits_for_a_stopped_rank() const;
   void tell_neighbours_in_tree(Opcode opcode);
   SplitRecord dated(SplitRecord split_record) const;
   SplitRecord record_of_split() const;

@@ -231,6 +231,10 @@ void CommTable::on_register_news(Direction from, const base::Bytes& bytes) {
   }
 }
 
+void CommTable::note_met(Slot slot, const Met& met) {
+  if (CommState* comm = find(met.communicator)) comm->note_met(slot, met.next);
+}
+
 void CommTable::give_up(Slot slot, const GiveUp& word) {
   CommState* comm = find(word.communicator);
   if (!comm) return;

@@ -144,7 +144,16 @@ struct Blocked {
   auto fields() { return std::tie(subgroup); }
 };
 
-using Command = std::variant<CollectiveArgs, NodeRequest, membership::Bulletin, Blocked, GiveUp>;
+// The rank's calls since its last command, and below `next`, have succeeded without the node. Only
+// a communicator of one node can do that, and only while the node holds none of its calls.
+struct Met {
+  CommunicatorId communicator{};
+  Sequence next = 0;
+  auto fields() { return std::tie(communicator, next); }
+};
+
+using Command =
+    std::variant<CollectiveArgs, NodeRequest, membership::Bulletin, Blocked, GiveUp, Met>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

@@ -6,7 +6,7 @@ void LinkLease::advance(bool all_agree) {
   NodeContext& context = waves_.context;
   if (state_ == State::wanted && all_agree) {
     if (!context.grid_is_shared) return on_go(false);
-    if (has_custom_operation_) return on_go(true);
+    if (may_stall_) return on_go(true);
     state_ = State::queued;
     context.lender.ask_for_turn(waves_.label.owner);
   }

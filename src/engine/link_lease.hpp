@@ -17,7 +17,8 @@
 //   then has every member, and every idle spare, clear its links. It borrows no others, so the
 //   other nodes may go on sending.
 // - A custom operation may take any time, and other communicators must not wait for that. So on a
-//   shared grid its `go` says to borrow nothing. The same routes are then relayed.
+//   shared grid its `go` says to borrow nothing. The same routes are then relayed. So they are
+//   once a rank that must move its own bytes is stopped: its node asks for a new map to that end.
 //
 // Invariants:
 //
@@ -33,8 +34,7 @@ namespace gridcast::engine {
 class LinkLease {
  public:
   // It counts as held until want() is called, since most plans need none.
-  LinkLease(const Waves& waves, bool has_custom_operation)
-      : waves_(waves), has_custom_operation_(has_custom_operation) {}
+  LinkLease(const Waves& waves, bool may_stall) : waves_(waves), may_stall_(may_stall) {}
 
   void want() { state_ = State::wanted; }
   bool is_held() const { return state_ == State::held; }
@@ -56,7 +56,7 @@ class LinkLease {
   const Waves& waves_;
   std::uint32_t children_cleared_ = 0;
   State state_ = State::held;
-  bool has_custom_operation_;
+  bool may_stall_;
   bool has_news_ = false;
   bool by_relays_ = false;
 };

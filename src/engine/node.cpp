@@ -201,6 +201,7 @@ void Node::Parts::obey(Slot slot, Command command) {
   if (auto* call = std::get_if<CollectiveArgs>(&command))
     return comms_.issue(slot, std::move(*call));
   if (const auto* give_up = std::get_if<GiveUp>(&command)) return comms_.give_up(slot, *give_up);
+  if (const auto* met = std::get_if<Met>(&command)) return comms_.note_met(slot, *met);
   if (const auto* bulletin = std::get_if<membership::Bulletin>(&command)) {
     return agreement_.spread(*bulletin, std::nullopt);
   }

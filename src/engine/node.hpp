@@ -57,6 +57,8 @@ class Host : public fabric::Wire, public membership::EventSink {
   virtual std::optional<Time> operation_began(Slot /*slot*/, CommunicatorId /*id*/) const {
     return std::nullopt;
   }
+  // Whether the rank's process seems to be stopped.
+  virtual bool is_silent(Slot /*slot*/) const { return false; }
   virtual Memory& memory() = 0;
   virtual void warn(std::string_view text) = 0;  // For the job's log.
   // Ends all the node's processes, as a crash would.

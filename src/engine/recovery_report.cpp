@@ -127,6 +127,7 @@ void CommProgress::add(CommProgress other) {
   }
   all.some_lag = all.some_lag || other.some_lag;
   all.some_begun = all.some_begun || other.some_begun;
+  all.waits_for_a_stopped_rank = all.waits_for_a_stopped_rank || other.waits_for_a_stopped_rank;
   all.some_have_not_called = all.some_have_not_called || other.some_have_not_called;
   all.plans_differ = all.plans_differ || other.plans_differ;
   all.all_prepared = all.all_prepared && other.all_prepared;

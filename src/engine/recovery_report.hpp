@@ -37,8 +37,9 @@ inline constexpr std::uint64_t kAnyCallOfBatch = 0;
 struct CommProgress {
   Sequence next = 0;  // The first collective that is undecided on the foremost node.
   std::uint64_t successes = 0;
-  bool some_lag = false;    // They are prepared for next - 1, which has succeeded.
-  bool some_begun = false;  // To move the data of `next`, so its plan is fixed.
+  bool some_lag = false;                  // They are prepared for next - 1, which has succeeded.
+  bool some_begun = false;                // To move the data of `next`, so its plan is fixed.
+  bool waits_for_a_stopped_rank = false;  // To move its bytes. See link_lease.hpp.
   bool some_have_not_called = false;
   bool all_prepared = false;
   bool commits_an_error = false;  // See Attempt::error().
@@ -86,7 +87,7 @@ struct CommProgress {
                     commits_an_error, is_last, missed_deadline, overdue,
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
-                    is_deadlocked, batch);
+                    is_deadlocked, batch, waits_for_a_stopped_rank);
   }
 };
 

@@ -94,13 +94,17 @@ void Driver::wait_and_work(Time latest, base::WorkingSet& set) {
   links_.list_working_set(set);
   if (node_) node_->list_working_set(set);
   recorder_.list_working_set(set);
+  ranks_.ask_for_wake_up();
   poller_.wait(std::min(next_work_, latest), &set);
   poller_.run_tasks();
   work();
 }
 
 bool Driver::spin_and_work(Time latest, os::Spinner& spinner) {
-  if (!spinner.spin(latest, [this] { return poller_.look() || has_work(); })) return false;
+  ranks_.stay_awake();
+  // The poller's word is taken in any case, so that busy ranks cannot keep the links unheard.
+  const auto has_news = [this] { return poller_.look() || ranks_.has_news() || has_work(); };
+  if (!spinner.spin(latest, has_news)) return false;
   poller_.run_tasks();
   work();
   return true;
@@ -162,6 +166,7 @@ bool Driver::gather_ranks() {
       break;
     }
     const Time next_look = woken_ranks_.empty() ? kNever : os::clock_now() + kRankHeartbeat;
+    ranks_.ask_for_wake_up();
     poller_.wait(std::min({latest, next_look, ranks_.next_look()}));
     poller_.run_tasks();
     ranks_.take_orders(os::clock_now());
@@ -233,6 +238,7 @@ void Driver::observe(const membership::Event& event) {
   if (event.kind == membership::EventKind::moved)
     note_move(settings_, static_cast<Wish>(event.detail));
   update_claims(event);
+  ranks_.observe(event.kind);
   recorder_.observe(event);
   strike(event.kind);
 }

@@ -29,9 +29,13 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   // The same, if there is work within a moment, which is spent awake. Otherwise returns false.
   bool spin_and_work(Time latest, os::Spinner& spinner);
   // Has the poller's file show when there is work again, for whichever thread drives next.
-  void set_timer() { poller_.wake_at(running() ? next_work_ : Time()); }
+  void set_timer() {
+    ranks_.ask_for_wake_up();
+    poller_.wake_at(running() ? next_work_ : Time());
+  }
   void finish();
 
+  std::shared_ptr<MeetingRoom> meeting_room() const { return ranks_.meeting_room(); }
   void stop() { stopping_ = true; }
 
  private:
@@ -68,6 +72,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
                                       engine::CommunicatorId communicator) const override {
     return ranks_.operation_began(slot, communicator);
   }
+  bool is_silent(engine::Slot slot) const override { return ranks_.is_silent(slot); }
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
   void end_node(const std::string& why) override { die_with_node(settings_, why); }

@@ -15,6 +15,7 @@
 #include "os/poller.hpp"
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
+#include "runtime/meetings.hpp"
 #include "runtime/node_client.hpp"
 #include "runtime/prefault.hpp"
 #include "runtime/sleeper.hpp"
@@ -52,10 +53,19 @@ class RankEndpoint final : public client::Endpoint {
     const config::Settings settings = job.settings;
     if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
+    if (auto room = node_->meeting_room()) meetings_.emplace(std::move(room));
     exit_halt_ = std::make_unique<ExitHalt>(settings, *node_, inbox_);
   }
 
-  void post(engine::Command command) override { node_->post(std::move(command)); }
+  void post(engine::Command command) override {
+    tell_of_meetings();
+    node_->post(std::move(command));
+  }
+  bool holds_meetings() const override { return meetings_.has_value(); }
+  bool meet(const client::Meeting& meeting) override {
+    if (meetings_.value().should_tell()) tell_of_meetings();
+    return meetings_.value().meet(meeting);
+  }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
     node_->stop_helping();
@@ -93,6 +103,11 @@ class RankEndpoint final : public client::Endpoint {
   client::Warn unchecked_failure_log() override { return warn_; }
 
  private:
+  void tell_of_meetings() noexcept {
+    if (!meetings_ || !meetings_->has_news()) return;
+    for (const engine::Met& met : meetings_->take_news()) node_->post(met);
+  }
+
   std::optional<engine::Notice> receive_by(Time latest) {
     node_->help_until(latest);
     return noted(inbox_.take(latest));
@@ -125,6 +140,7 @@ class RankEndpoint final : public client::Endpoint {
   client::Warn warn_;
   Inbox inbox_;
   std::unique_ptr<NodeClient> node_;
+  std::optional<Meetings> meetings_;
   std::unique_ptr<ExitHalt> exit_halt_;
 };
 

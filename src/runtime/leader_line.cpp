@@ -98,7 +98,7 @@ LeaderLine call_leader(const bootstrap::JobConfig& job) {
   leader.own_heap = std::move(heap);
   leader.outgoing = std::make_unique<QueueWriter>(*leader.own_heap);
   leader.socket.send_file(leader.own_heap->file());
-  leader.nodes_heap = std::make_unique<HeapView>(wait_for_file(leader, job.settings));
+  leader.nodes_heap = std::make_shared<HeapView>(wait_for_file(leader, job.settings));
   leader.wake_fd = wait_for_file(leader, job.settings);
   return leader;
 }

@@ -12,7 +12,7 @@ struct LeaderLine {
   std::unique_ptr<QueueWriter> outgoing;  // It begins the heap.
   LocalRankSocket socket{os::Descriptor()};
   os::Descriptor process;
-  std::unique_ptr<HeapView> nodes_heap;
+  std::shared_ptr<HeapView> nodes_heap;
   os::Descriptor wake_fd;
 };
 

@@ -13,6 +13,7 @@
 #include "os/library_thread.hpp"
 #include "os/poller.hpp"
 #include "runtime/leader_line.hpp"
+#include "runtime/meetings.hpp"
 #include "runtime/node_client.hpp"
 #include "runtime/rank_loans.hpp"
 #include "runtime/rank_operations.hpp"
@@ -26,12 +27,6 @@ bool is_answered(const engine::Command& command) {
   const auto* const request = std::get_if<engine::NodeRequest>(&command);
   return request != nullptr ? *request != engine::NodeRequest::retire
                             : std::holds_alternative<engine::CollectiveArgs>(command);
-}
-
-// A wake-up costs about as much, and a chain of ranks fills in less.
-Duration spin_for(const config::Settings& settings) {
-  const bool has_core = settings.ranks().processes() <= std::thread::hardware_concurrency();
-  return has_core && !settings.emulate ? 100us : 0us;
 }
 
 // A message cannot be sent or had twice. So if memory runs out with one in hand, the rank dies: the
@@ -60,6 +55,10 @@ class LocalRank final : public NodeClient {
   client::ScratchBuffer share(std::size_t size, client::ScratchBuffer spare) override {
     return loans_.share(size, std::move(spare));
   }
+  std::shared_ptr<MeetingRoom> meeting_room() override {
+    if (node_.board.meeting_room == 0) return nullptr;
+    return {leader_.nodes_heap, &node_.heap.as<MeetingRoom>(node_.board.meeting_room)};
+  }
   void lend(client::Loan loan) override { next_loan_ = std::move(loan); }
 
   void post(engine::Command command) noexcept override {
@@ -82,8 +81,8 @@ class LocalRank final : public NodeClient {
         const os::BlockedSignals blocked;
         os::end_if_forked_from(process_);
         seat_.is_attended = true;
-        ticket =
-            work_until(std::min(latest, os::clock_now() + 1ms), [this] { return !inbox_.empty(); });
+        ticket = work_until(std::min(latest, os::clock_now() + 1ms), spinner_,
+                            [this] { return !inbox_.empty(); });
         if (!inbox_.empty() || os::clock_now() >= latest) return stop_attending();
       }
       if (ticket) seat_.bell.sleep(*ticket, latest);
@@ -152,18 +151,14 @@ class LocalRank final : public NodeClient {
 
   // Gives a ticket to sleep with, if it ran out of work before it was done or the time had come.
   template <class Done>
-  std::optional<std::uint32_t> work_until(Time latest, Done done) {
-    for (Time sleep_from = os::clock_now() + spin_;;) {
-      const bool has_worked = work();
-      const Time now = os::clock_now();
-      if (done() || now >= latest) return std::nullopt;
-      if (has_worked) {
-        sleep_from = now + spin_;
-      } else if (now >= sleep_from) {
-        const std::uint32_t ticket = seat_.bell.arm();
-        if (!work() && !done()) return ticket;
-      }
-    }
+  std::optional<std::uint32_t> work_until(Time latest, os::Spinner& spinner, Done done) {
+    const auto has_news = [&] { return work() || done(); };
+    do {
+      if (node_.board.ranks_may_spin ? spinner.spin(latest, has_news) : has_news()) continue;
+      const std::uint32_t ticket = seat_.bell.arm();
+      if (!has_news()) return ticket;
+    } while (!done() && os::clock_now() < latest);
+    return std::nullopt;
   }
 
   // What the node says from now on, it tells the listener of.
@@ -180,6 +175,7 @@ class LocalRank final : public NodeClient {
   }
 
   void move_meanwhile() {
+    os::Spinner spinner;
     while (true) {
       const std::uint32_t idle = movers_bell_.arm();
       if (closing_) return;
@@ -188,7 +184,8 @@ class LocalRank final : public NodeClient {
         continue;
       }
       movers_bell_.disarm();
-      const auto ticket = work_until(kNever, [this] { return closing_ || !needs_mover(); });
+      const auto ticket =
+          work_until(kNever, spinner, [this] { return closing_ || !needs_mover(); });
       if (ticket) seat_.bell.sleep(*ticket, kNever);
     }
   }
@@ -304,7 +301,6 @@ class LocalRank final : public NodeClient {
 
   const pid_t process_ = ::getpid();
   const config::Settings settings_;
-  const Duration spin_ = spin_for(settings_);
   LeaderLine leader_;
   Inbox& inbox_;
   const NodeReach node_{*leader_.nodes_heap, leader_.nodes_heap->as<NodeBoard>(0),
@@ -312,6 +308,7 @@ class LocalRank final : public NodeClient {
   NodeBoard::Seat& seat_ = node_.board.seat(settings_.slot());
   const bool shares_clock_ = node_.board.clock == os::clock_identity();
   client::Loan next_loan_;  // Under the session's lock.
+  os::Spinner spinner_;     // The session lets one of the program's threads wait at a time.
   os::Bell movers_bell_;
   std::atomic<int> entering_ = 0;
   std::atomic<bool> closing_ = false;

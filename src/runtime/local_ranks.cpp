@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "base/invariant.hpp"
+#include "bootstrap/cores.hpp"
 #include "config/log.hpp"
 #include "os/process_handle.hpp"
 
@@ -15,7 +16,17 @@ using fabric::Payload;
 LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller, Inbox& inbox)
     : settings_(settings), poller_(poller), first_ranks_operations_(inbox) {
   first_ranks_operations_.reserve_thread();
-  if (settings.ranks_per_node > 1) shared_.emplace(settings.ranks_per_node, poller);
+  if (settings.ranks_per_node == 1) return;
+  Shared& shared = shared_.emplace(settings.ranks_per_node, poller);
+  shared.board.ranks_may_spin = bootstrap::may_spin(settings);
+  // With spares or checkpoints, a fault elsewhere holds up or fails every call. A trace shows each.
+  if (!shared.board.ranks_may_spin || settings.spares.has_spares() || settings.keeps_checkpoints ||
+      settings.trace) {
+    return;
+  }
+  const auto block = shared.heap->allocate(MeetingRoom::bytes_for(settings.ranks_per_node));
+  shared.room = {block, new (block->bytes.data()) MeetingRoom{}};
+  shared.board.meeting_room = block->offset;
 }
 
 LocalRanks::Shared::Shared(Slot slots, os::Poller& poller)
@@ -66,7 +77,7 @@ std::vector<LocalRanks::Order> LocalRanks::take_orders(Time now) {
   constexpr int kMostAtOnce = 1024;
   std::vector<Order> orders;
   if (!shared_) return orders;
-  shared_->board.bell.arm();
+  if (shared_->board.moves_are_done) shared_->board.moves_are_done = false;
   shared_->stages.tidy();
   const bool looks = now >= next_look_;
   if (looks) next_look_ = now + kRankHeartbeat;
@@ -76,9 +87,25 @@ std::vector<LocalRanks::Order> LocalRanks::take_orders(Time now) {
     if (looks) look_after(slot);
     int left = kMostAtOnce;
     while (left > 0 && hear(slot, rank, orders)) --left;
-    if (left == 0) poller_.wake();
   }
   return orders;
+}
+
+bool LocalRanks::has_news() const {
+  if (!shared_) return false;
+  return shared_->board.moves_are_done || std::ranges::any_of(ranks_, [](const auto& rank) {
+           return rank.second.incoming && rank.second.incoming->has_news();
+         });
+}
+
+void LocalRanks::ask_for_wake_up() {
+  if (!shared_) return;
+  shared_->board.bell.arm();
+  if (has_news()) poller_.wake();
+}
+
+void LocalRanks::stay_awake() {
+  if (shared_) shared_->board.bell.disarm();
 }
 
 void LocalRanks::read_socket(Slot slot) {
@@ -117,6 +144,19 @@ void LocalRanks::note_silence(Slot slot) {
       fmt::format("{} is silent, and may be stopped; calls that need it wait for as long as "
                   "it takes",
                   settings_.who(slot)));
+}
+
+void LocalRanks::observe(membership::EventKind event) {
+  using enum membership::EventKind;
+  if (!shared_ || !shared_->room) return;
+  if (event == admitted || event == evicted || event == isolated) is_member_ = event == admitted;
+  if (event == admitted || event == installed) shared_->room->is_open = is_member_;
+  if (event == frozen || !is_member_) shared_->room->is_open = false;
+}
+
+bool LocalRanks::is_silent(Slot slot) const {
+  const auto rank = ranks_.find(slot);
+  return rank != ranks_.end() && rank->second.silence >= 2 * kRankHeartbeat;
 }
 
 bool LocalRanks::is_behind(Slot slot, engine::CommunicatorId communicator) const {

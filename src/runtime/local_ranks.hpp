@@ -4,9 +4,11 @@
 #include <map>
 
 #include "engine/memory.hpp"
+#include "membership/event.hpp"
 #include "os/poller.hpp"
 #include "runtime/inbox.hpp"
 #include "runtime/local_stage.hpp"
+#include "runtime/meetings.hpp"
 #include "runtime/message_queue.hpp"
 #include "runtime/rank_operations.hpp"
 
@@ -24,14 +26,22 @@ class LocalRanks final : public engine::LocalMemory {
   // Whether some rank will stay missing, since this process had no descriptor for its memory.
   bool lacks_descriptors() const { return lacks_descriptors_; }
 
-  // The commands that had come by `now`. Ends this process if a rank has died. Whatever the ranks
-  // do after this wakes the poller.
+  // The commands that had come by `now`. Ends this process if a rank has died.
   std::vector<Order> take_orders(Time now);
+  // Whether a rank has said or done anything since then. It makes no system call.
+  bool has_news() const;
+  // Has such news wake the poller, once. A driver that keeps looking for it needs no wake-up.
+  void ask_for_wake_up();
+  void stay_awake();
   // When to call that again, if nothing comes.
   Time next_look() const { return ranks_.empty() ? kNever : next_look_; }
   // A rank hears an outcome only after its custom operations for that communicator have returned.
   void notify(engine::Slot slot, engine::Notice notice);
-  // These two are engine::Host's.
+  // Null unless the ranks may meet. It is open only between recoveries.
+  std::shared_ptr<MeetingRoom> meeting_room() const { return shared_ ? shared_->room : nullptr; }
+  void observe(membership::EventKind event);
+  // These three are engine::Host's.
+  bool is_silent(engine::Slot slot) const;
   bool is_behind(engine::Slot slot, engine::CommunicatorId communicator) const;
   std::optional<Time> operation_began(engine::Slot slot, engine::CommunicatorId communicator) const;
   // Closes the lines of any ranks that the node has not seen off, which ends them.
@@ -53,6 +63,7 @@ class LocalRanks final : public engine::LocalMemory {
     os::Descriptor wake_fd = os::make_wake_fd();
     os::Poller::Watch wake_watch;
     LocalStages stages;
+    std::shared_ptr<MeetingRoom> room;
   };
   struct Attached {
     Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller, Shared& shared,
@@ -94,6 +105,7 @@ class LocalRanks final : public engine::LocalMemory {
   std::map<engine::Slot, Attached> ranks_;
   std::map<engine::Slot, Attached> seen_off_;
   bool lacks_descriptors_ = false;
+  bool is_member_ = false;
   Time next_look_;
   std::map<std::pair<engine::Slot, engine::CommunicatorId>, Combining> combining_;
   RankOperations first_ranks_operations_;

@@ -10,6 +10,8 @@
 
 namespace gridcast::runtime {
 
+struct MeetingRoom;
+
 // Takes a rank's commands to its node, whose notices come back through an Inbox.
 class NodeClient {
  public:
@@ -21,6 +23,8 @@ class NodeClient {
   virtual client::ScratchBuffer share(std::size_t /*size*/, client::ScratchBuffer spare) {
     return spare;
   }
+  // Null if there is none. It lasts as long as this does.
+  virtual std::shared_ptr<MeetingRoom> meeting_room() = 0;
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
   // The program has other things to do, though a call may be open.

@@ -37,6 +37,8 @@ class NodeLeader final : public NodeClient {
 
   ~NodeLeader() override { hang_up(); }
 
+  std::shared_ptr<MeetingRoom> meeting_room() override { return meeting_room_; }
+
   void hang_up() override {
     if (!thread_.joinable()) return;
     poller_.post([this] { driver_->stop(); });
@@ -212,6 +214,7 @@ class NodeLeader final : public NodeClient {
   std::atomic<bool> halted_ = false;
   std::optional<engine::Refused> lost_;  // Under the progress lock.
   std::unique_ptr<Driver> driver_;
+  const std::shared_ptr<MeetingRoom> meeting_room_ = driver_->meeting_room();
   std::thread thread_;
 };
 

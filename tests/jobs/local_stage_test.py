@@ -74,6 +74,22 @@ class LocalStage(JobTest):
         job[1].signal(signal.SIGCONT)
         self.assert_all_end(job)
 
+    def test_a_rank_that_stops_in_a_move_keeps_no_links_from_others(self) -> None:
+        command = [self.program("local_stage"), "stopped-borrower"]
+        job = self.ranks(command, "3x3", ranks_per_node=2, wrap="off").start()
+        wait_for_stop(job[17])
+        (self.folder / "go").touch()
+        self.assertTrue(job.all_say(range(6), "went on"), job.output())
+        job[17].signal(signal.SIGCONT)
+        for rank in range(18):
+            self.assertEnds(job[rank])
+
+    def test_short_calls_within_a_node_end_alike_with_and_without_meetings(self) -> None:
+        shape = "--grid", "1x2", "--ranks-per-node", 4, "--emulate", "false"
+        job = self.launch(*shape, "--", self.program("local_stage"), "meetings")
+        if "some met" not in self.assertEnds(job):
+            self.skipTest("the ranks have no cores to themselves here, and so never met")
+
     @unsanitized  # LeakSanitizer must trace its own process.
     def test_ranks_need_no_right_to_any_processs_memory(self) -> None:
         if os.getuid() == 0:

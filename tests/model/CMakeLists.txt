@@ -20,6 +20,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model moves 1)
   add_test(NAME model.ABatchHasOneOutcomeThroughAStrayRankAndAFault
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model batch 1)
+  add_test(NAME model.AMeetingHoldsForAllOfANodesRanksOrForNone
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model meetings 3)
   get_directory_property(models TESTS)
   set_tests_properties(${models} PROPERTIES COST 60)  # They are long, so they start first.
 endif()

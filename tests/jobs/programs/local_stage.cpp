@@ -7,6 +7,8 @@
 //   busy              Rank 1 computes beside a `zero_copy` request, until they have.
 //   in-handler        Rank 1 is in a signal handler, inside a blocking call, until they have.
 //   stopped-in-move   Rank 1 stops halfway through adding its input to a sum with a deadline.
+//   stopped-borrower  The last rank does so in a sum that borrows links, beside a row's sum.
+//   meetings          Short calls, of which some fail, and to which ranks come in different ways.
 //   undumpable        No process may read another's memory.
 #include <sys/prctl.h>
 #include <sys/time.h>
@@ -17,6 +19,7 @@
 #include <iostream>
 #include <map>
 #include <numeric>
+#include <random>
 #include <thread>
 
 #include "trap.hpp"
@@ -182,6 +185,71 @@ void stopped_in_move(Communicator& world) {
          "the sum afterwards");
 }
 
+void stopped_borrower(Communicator& world) {
+  Communicator row = world.split_rows().communicator.value();
+  Longs mine = counting_from(0, 1 << 17);
+  Longs total(mine.size());
+  if (world.rank() == world.size() - 1) set_trap(mine, [] { std::raise(SIGSTOP); });
+  world.set_zero_copy(true);
+  gridcast::Request sum = world.start(world.typed(Collective::allreduce, mine, total));
+  if (world.rank() < row.size()) {
+    wait_for_file("go");
+    Longs of_row(mine.size());
+    insist(row.allreduce(mine, of_row, Op::sum) && is_sum_of_counting(of_row, row.size()), "row");
+    std::cout << "went on" << std::endl;
+  }
+  insist(sum.wait() && is_sum_of_counting(total, world.size()), "the sum that was held up");
+}
+
+// Now and then a rank is late, makes a request, has a deadline, differs or is wrong.
+bool short_call(Communicator& node, std::uint32_t dice) {
+  const std::size_t count = 1 + dice % 7 * (dice % 71);
+  const int root = static_cast<int>(dice / 7 % node.size());
+  const int oddity = static_cast<int>(dice / 28 % 64);
+  const bool is_odd = node.rank() == static_cast<int>(dice / 1792 % node.size());
+  const std::array kinds = {Collective::allreduce, Collective::reduce, Collective::broadcast};
+  const Collective kind = kinds.at(dice / 7168 % kinds.size());
+  std::vector<float> mine(count + (is_odd && oddity == 0 ? 1 : 0));
+  for (std::size_t i = 0; i < mine.size(); ++i) mine[i] = uneven(node.rank(), i + dice);
+  gridcast::Call call = node.typed(kind, mine, mine, root);
+  if (is_odd && oddity == 1) call.refusal = "it is wrong";
+  if (is_odd && oddity == 2) std::this_thread::sleep_for(300us);
+  node.set_deadline(is_odd && oddity == 3 ? std::optional(100s) : std::nullopt);
+  const gridcast::Sequence number = node.next_sequence();
+  const gridcast::Outcome outcome =
+      is_odd && oddity == 4 ? node.start(call).wait() : node.run(call);
+  const std::array errors = {gridcast::Error::mismatch, gridcast::Error::refused};
+  insist(outcome.error() == (oddity < 2 ? errors.at(oddity) : gridcast::Error::none), "an outcome");
+  insist(outcome.sequence() == number, "a call's number");
+  const bool has_sum = kind == Collective::allreduce || node.rank() == root;
+  for (std::size_t i = 0; outcome && i < count; ++i) {
+    float sum = uneven(0, i + dice);
+    for (int rank = 1; rank < node.size(); ++rank) sum += uneven(rank, i + dice);
+    insist(mine[i] == (kind == Collective::broadcast ? uneven(root, i + dice)
+                       : has_sum                     ? sum
+                                                     : uneven(node.rank(), i + dice)),
+           "a short call's result");
+  }
+  return outcome.algorithm() == "shared-memory";
+}
+
+void meetings(Communicator& world) {
+  const int place = world.rank();
+  Communicator node = world.split("node", place / 4, (place + 1) % 4).communicator.value();
+  Communicator twin = node.duplicate("twin").communicator.value();
+  std::mt19937 random(1);
+  long met = 0;
+  for (int call = 0; call < 3000; ++call) {
+    met += short_call(call % 5 == 0 ? twin : node, random()) ? 1 : 0;
+    if (call % 500 == 0) insist(bool(world.barrier()), "a barrier");
+  }
+  std::cout << (met > 0 ? "some met" : "none met") << std::endl;
+  // Meetings must not hide a rank's leaving.
+  if (node.rank() == 0) node.leave();
+  insist(node.rank() == 0 || node.barrier().error() == gridcast::Error::mismatch, "a lone barrier");
+  insist(bool(world.barrier()), "the last barrier");
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
@@ -197,6 +265,8 @@ int main(int /*count*/, char** arguments) {
       {"collectives", collectives},
       {"undumpable", collectives},
       {"memory", memory},
+      {"meetings", meetings},
+      {"stopped-borrower", stopped_borrower},
       {"stopped-in-move", stopped_in_move}};
   modes.contains(mode) ? modes.at(mode)(world) : sum_without_rank_one(world, mode);
   std::cout << "returned" << std::endl;

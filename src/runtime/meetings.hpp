@@ -1,0 +1,85 @@
+// A communicator of exactly one node's ranks settles its short blocking calls in a meeting: each
+// rank puts its input into shared memory, reads all the others', and works the result out for
+// itself. The node, which would take ten times as long, only hears later how many have succeeded
+// (engine::Met).
+//
+// Each rank has a place, whose mark is written once for each call, by a compare-and-swap:
+//
+//   arrived   by the rank, after its input and its call's fingerprint
+//   refused   by any other rank, that will wait for it no longer
+//
+// The meeting holds if all marks say `arrived`. Otherwise, or if the fingerprints differ, every
+// rank gives the call to the node as usual. So deadlines, mismatches and all other failures are the
+// node's.
+//
+// Invariants, which tests/model/meetings.pml checks:
+//
+// 1. A meeting holds for all ranks or for none. A rank gives up only once it has seen a mark that
+// can
+//    never say `arrived`, and one that does not come at all leaves its own mark so.
+// 2. Places have two sides, and the ranks change sides after each meeting that holds. So an input
+// is
+//    written over only once all have arrived at a later meeting, and are done with it.
+//
+// A node's ranks live and die together, so no other node need agree.
+#pragma once
+
+#include "client/endpoint.hpp"
+#include "os/cores.hpp"
+#include "runtime/node_board.hpp"
+
+namespace gridcast::runtime {
+
+// It lies in shared memory, and starts out as zeros.
+struct MeetingRoom {
+  static constexpr std::size_t kTables = 8;  // Further communicators go to the node.
+
+  struct Place {
+    alignas(kApart) std::atomic<std::uint64_t> mark;
+    std::uint64_t fingerprint;
+    std::array<std::byte, client::kLongestMeeting> input;
+  };
+
+  static std::size_t bytes_for(engine::Slot ranks) {
+    return sizeof(MeetingRoom) + kTables * 2 * ranks * sizeof(Place);
+  }
+  std::span<Place> side(std::size_t table, bool second, std::size_t ranks) {
+    return {reinterpret_cast<Place*>(this + 1) + (2 * table + (second ? 1 : 0)) * ranks, ranks};
+  }
+
+  // The node is a member, and no recovery is under way.
+  alignas(kApart) std::atomic<bool> is_open;
+  std::array<std::atomic<std::uint64_t>, kTables> users;  // 0, or a communicator, for good.
+};
+
+// One rank's side. It is guarded by the session's lock.
+class Meetings {
+ public:
+  explicit Meetings(std::shared_ptr<MeetingRoom> room) : room_(std::move(room)) {}
+
+  bool meet(const client::Meeting& meeting);  // See client::Endpoint.
+  // What the node must be told before any other command.
+  bool has_news() const { return untold_ > 0; }
+  std::vector<engine::Met> take_news();
+  // So that the node's counts do not fall far behind.
+  bool should_tell() const { return untold_ >= kMostUntold; }
+
+ private:
+  static constexpr std::size_t kMostUntold = 4096;
+
+  struct Table {
+    bool second_side = false;
+    int failures = 0;  // In a row.
+    std::optional<engine::Met> news;
+  };
+
+  std::optional<std::size_t> table_for(const client::Meeting& meeting);
+  bool all_arrive(std::span<MeetingRoom::Place> places, std::uint64_t arrived);
+
+  std::shared_ptr<MeetingRoom> room_;
+  std::array<Table, MeetingRoom::kTables> tables_;
+  std::size_t untold_ = 0;
+  os::Spinner spinner_;
+};
+
+}  // namespace gridcast::runtime

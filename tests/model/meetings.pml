@@ -1,0 +1,44 @@
+/* A node's ranks settle short calls among themselves, after src/runtime/meetings.cpp.
+ *
+ * Three ranks make -DCALLS calls. A rank may find any call unfit for a meeting, and may lose patience at
+ * any moment. A call that goes to the node may fail there without waiting for anybody, so the rank
+ * simply goes on. The assertions: a call is settled here on all ranks or on none, and with the
+ * inputs of that very call. */
+
+#define RANKS 3
+#define PLACE(side, rank) ((side) * RANKS + (rank))
+#define ARRIVED(call) (2 * (call))
+#define REFUSED(call) (2 * (call) + 1)
+
+byte mark[2 * RANKS];
+byte input[2 * RANKS];
+bit met[CALLS + 1], went_to_node[CALLS + 1];
+
+/* One compare-and-swap: a place's mark for a call is written once. */
+inline decide(place, how) {
+  atomic { if :: mark[place] < ARRIVED(call) -> mark[place] = how :: else fi }
+}
+
+active [RANKS] proctype rank() {
+  byte call, other;
+  bit side;
+  for (call : 1 .. CALLS) {
+    if
+    :: goto to_node
+    :: input[PLACE(side, _pid)] = call
+    fi;
+    decide(PLACE(side, _pid), ARRIVED(call));
+    for (other : 0 .. RANKS - 1) {
+      decide(PLACE(side, other), REFUSED(call));  /* Waiting longer is only another interleaving. */
+      if :: mark[PLACE(side, other)] != ARRIVED(call) -> goto to_node :: else fi
+    }
+    for (other : 0 .. RANKS - 1) { assert(input[PLACE(side, other)] == call) }
+    side = 1 - side;
+    atomic { met[call] = 1; assert(!went_to_node[call]) }
+    goto next;
+to_node:
+    atomic { went_to_node[call] = 1; assert(!met[call]) }
+next:
+    other = 0
+  }
+}

@@ -1,0 +1,93 @@
+#include "runtime/meetings.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <thread>
+
+namespace gridcast::runtime {
+namespace {
+
+constexpr int kRanks = 3;
+
+std::shared_ptr<MeetingRoom> open_room() {
+  const auto block = std::make_shared<SharedHeap>()->allocate(MeetingRoom::bytes_for(kRanks));
+  std::shared_ptr<MeetingRoom> room(block, new (block->bytes.data()) MeetingRoom{});
+  room->is_open = true;
+  return room;
+}
+
+// Nothing if the meeting did not hold.
+std::optional<std::uint64_t> sum(Meetings& meetings, Rank rank, Sequence number,
+                                 int incarnation = 0) {
+  const engine::CollectiveArgs call{.sequence = number,
+                                    .collective = Collective::allreduce,
+                                    .type = Type::u64,
+                                    .element = 8,
+                                    .count = 1};
+  std::array<std::uint64_t, 1> value = {number << rank};
+  const std::span bytes = std::as_writable_bytes(std::span(value));
+  const bool held = meetings.meet({call, bytes, bytes, incarnation, rank, kRanks});
+  return held ? std::optional(value[0]) : std::nullopt;
+}
+
+TEST(Meetings, ARankThatComesAfterTheOthersHaveGivenUpIsRefused) {
+  const auto room = open_room();
+  for (Rank rank = 0; rank < kRanks; ++rank) {
+    Meetings meetings(room);
+    EXPECT_FALSE(sum(meetings, rank, 5));
+    EXPECT_FALSE(meetings.has_news());
+  }
+}
+
+// The others' marks stand for ranks that were stopped just after they had arrived.
+TEST(Meetings, HoldsOnceAllHaveArrivedButNotInAClosedRoomOrAnotherIncarnation) {
+  const auto room = open_room();
+  Meetings meetings(room);
+  ASSERT_FALSE(sum(meetings, 0, 0));
+  const std::span<MeetingRoom::Place> places = room->side(0, false, kRanks);
+  const auto arrive = [&](Sequence number) {
+    for (MeetingRoom::Place& place : places.subspan(1)) {
+      place.fingerprint = places[0].fingerprint;
+      place.input[0] = std::byte{10};
+      place.mark = 2 * (number + 1);
+    }
+  };
+  arrive(1);
+  EXPECT_FALSE(sum(meetings, 0, 1, /*incarnation=*/1));
+  room->is_open = false;
+  EXPECT_FALSE(sum(meetings, 0, 1));
+  room->is_open = true;
+  EXPECT_EQ(sum(meetings, 0, 1), 21);
+  EXPECT_EQ(meetings.take_news().at(0).next, 2);
+}
+
+TEST(Meetings, HoldForAllRanksOrForNone) {
+  constexpr Sequence kCalls = 4000;
+  const auto room = open_room();
+  std::array<std::vector<std::optional<std::uint64_t>>, kRanks> results;
+  std::array<std::atomic<Sequence>, kRanks> reached{};
+  const auto play = [&](Rank rank) {
+    Meetings meetings(room);
+    std::mt19937 random(rank);
+    for (Sequence number = 0; number < kCalls; ++number) {
+      results[rank].push_back(random() % 50 == 0 ? std::nullopt : sum(meetings, rank, number));
+      reached[rank] = number + 1;
+      // The node mostly waits for all, but a deadline may let a rank go on alone.
+      if (results[rank].back() || random() % 4 == 0) continue;
+      for (const auto& other : reached) {
+        while (other <= number) std::this_thread::yield();
+      }
+    }
+  };
+  {
+    const std::array<std::jthread, kRanks> ranks = {std::jthread(play, 0), std::jthread(play, 1),
+                                                    std::jthread(play, 2)};
+  }
+  EXPECT_TRUE(results[0] == results[1] && results[1] == results[2]);
+  for (Sequence number = 0; number < kCalls; ++number)
+    ASSERT_EQ(results[0][number].value_or(7 * number), 7 * number);
+}
+
+}  // namespace
+}  // namespace gridcast::runtime
