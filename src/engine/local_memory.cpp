@@ -31,15 +31,23 @@ void apply(const Vectors& operands, Operation operation) {
   }
 }
 
+// Of two NaNs, a processor gives the first, but a compiler may swap them in one part of a loop and
+// not in another. The bits would then depend on where packets end.
+template <class Operation>
+auto keeping_left_nan(Operation operation) {
+  // NOLINTNEXTLINE(misc-redundant-expression): a NaN differs from itself.
+  return [=](auto a, auto b) { return operation(a, a != a ? a : b); };
+}
+
 // `Wrapping` is unsigned for integers, whose overflow is then defined.
 template <class T, class Wrapping = T>
 void combine_as(Op op, const Vectors& operands) {
   // NOLINTBEGIN(misc-redundant-expression): a NaN differs from itself.
   switch (op) {
     case Op::sum:
-      return apply<Wrapping>(operands, std::plus());
+      return apply<Wrapping>(operands, keeping_left_nan(std::plus()));
     case Op::prod:
-      return apply<Wrapping>(operands, std::multiplies());
+      return apply<Wrapping>(operands, keeping_left_nan(std::multiplies()));
     case Op::min:
       return apply<T>(operands, [](T a, T b) { return b < a || b != b ? b : a; });
     default:
@@ -50,10 +58,15 @@ void combine_as(Op op, const Vectors& operands) {
 
 template <class T>
 void combine_complex(Op op, const Vectors& operands) {
-  op == Op::sum ? apply<T>(operands, std::plus())
+  op == Op::sum ? apply<T>(operands, keeping_left_nan(std::plus()))
                 : apply<std::complex<T>>(operands, std::multiplies());
 }
 
+// The sanitizers are not yet running when the loader chooses a clone.
+#if defined(__x86_64__) && !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__) && \
+    !defined(__clang__)
+[[gnu::target_clones("avx2", "default"), gnu::flatten]]
+#endif
 void combine_as_type(Type type, Op op, const Vectors& operands) {
   switch (type) {
     case Type::i32:

@@ -14,6 +14,7 @@
 #include <sys/time.h>
 
 #include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
@@ -78,11 +79,23 @@ void sum_in_rank_order(Communicator& node, std::size_t count, int style, bool is
   }
 }
 
+// The sum of NaNs is the first rank's, wherever the element lies in a packet.
+template <class T>
+void sum_of_nans(Communicator& node, std::size_t count) {
+  const T nan = std::numeric_limits<T>::quiet_NaN();
+  std::vector<T> all(count, node.rank() == 0 ? -nan : nan);
+  insist(node.allreduce(all, all, Op::sum) &&
+             std::ranges::all_of(all, [](T sum) { return std::signbit(sum); }),
+         "a sum of NaNs");
+}
+
 // The leader is first in the world, and third in the split.
 void bits(Communicator& world) {
   Communicator turned = world.split("turned", 0, (world.rank() + 2) % 4).communicator.value();
   for (Communicator* node : {&world, &turned}) {
     for (const std::size_t count : {1, 5000, 9001, 70'003, 1'200'007}) {
+      sum_of_nans<float>(*node, count + 2);
+      sum_of_nans<double>(*node, count + 2);
       for (int shift = 0; shift < 4; ++shift)
         sum_in_rank_order(*node, count, (world.rank() + shift) % 4, shift == 3);
     }
