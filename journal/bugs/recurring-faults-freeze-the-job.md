@@ -110,3 +110,7 @@ which wait 90 and 99 s. To wait longer for those too would have [a death noticed
 That fix, the one for [nodes behind one that keeps dying](a-node-behind-one-that-keeps-failing-is-evicted.md) and the one for [lossy links](a-lossy-link-that-flaps-stays-in-the-map.md) leave the count about as it was.
 Of 5,000 more seeds (from 80,000), those with three or more pausing members failed the first rule 34 times before them, and 32 times after. Of 600 others (from 7,310,000), 5 fail the present rule, with waits of 48 to 76 s.
 Two of those five passed before, by the third rule.
+
+Two later changes did not end them either. Of 500 seeds (from 4,400,000), 10 failed before [links had to pass a full-size packet](../decisions/full-size-packets.md), and 12 after.
+Once a node also [counted its own pauses](a-pausing-node-notices-silence-late.md) as its neighbour's silence, 11 did, with waits of 40 to 63 s. All have members that keep pausing, and most are the same seeds.
+Neither change touches what each hop through such a member costs. That needs waves and plans that go round it, or leave to evict it.
