@@ -324,6 +324,8 @@ GRIDCAST_NODISCARD gridcast_status gridcast_restore(gridcast_comm* world,
 GRIDCAST_NODISCARD gridcast_status gridcast_start_over(gridcast_comm* world,
                                                        const gridcast_state_part* state,
                                                        size_t parts);
+/* With checkpoints on disk, returns once the newest is confirmed there. A save does not wait. */
+GRIDCAST_NODISCARD gridcast_status gridcast_flush(gridcast_comm* world);
 
 /* These are collectives too. `name` is the same on all ranks. `part` becomes NULL after a failure,
  * and for a negative colour. */

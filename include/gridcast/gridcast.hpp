@@ -343,6 +343,9 @@ class GRIDCAST_API Communicator {
   // After restore() has given `no_checkpoint`: ends `restore_needed` with a state that all ranks
   // have made afresh, and saves that.
   Outcome start_over(const RankState& state);
+  // In a job with checkpoints on disk, returns once the newest is confirmed there. A save does not
+  // wait for that. With checkpoints in memory, this only waits for all ranks.
+  Outcome flush();
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);

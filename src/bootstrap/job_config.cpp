@@ -194,7 +194,11 @@ AgreedSettings JobConfig::terms() const {
       {"placement", shortened(config::placement_text(settings.placement, settings.shape))},
       {"machine-bandwidth", config::rate_text(settings.placement.bytes_per_second(settings.speed))},
       {"spares", shortened(config::spares_text(settings.spares, settings.shape))},
-      {"checkpoints", settings.keeps_checkpoints ? "memory" : "none"},
+      {"checkpoints", settings.checkpoints_on_disk ? "disk"
+                      : settings.keeps_checkpoints ? "memory"
+                                                   : "none"},
+      {"lost-disks", settings.lost_disks ? "true" : "false"},
+      {"racks", shortened(config::placement_text(settings.racks, settings.shape))},
       {"dead", shortened(config::nodes_text(std::vector(dead.begin(), dead.end())))},
       {"cut", shortened(config::links_text(map.cuts()))},
       {"algorithms", shortened(algorithms)},

@@ -17,8 +17,9 @@ constexpr std::string_view kOfTheGrid[] = {
     "algorithms", "placement", "machine-bandwidth"};
 constexpr std::string_view kOfTheLauncher[] = {"rank",  "process",      "addresses", "key-file",
                                                "state", "window-table", "mailbox"};
-constexpr std::string_view kOfEveryDay[] = {"emulate", "encrypt",      "log",        "settings",
-                                            "trace",   "grace-period", "checkpoints"};
+constexpr std::string_view kOfEveryDay[] = {
+    "emulate", "encrypt",      "log",         "settings",
+    "trace",   "grace-period", "checkpoints", "checkpoint-folder"};
 constexpr std::string_view kOfTheRun[] = {"rejoin", "job-name", "programs-differ", "may-differ"};
 // Options in a group whose name ends so are shown only by --help-all.
 constexpr std::string_view kRare = "(rarely needed)";

@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
-#include "client/post.hpp"
+#include "client/disk_steps.hpp"
 #include "client/state_image.hpp"
 #include "grid/movers.hpp"
 
@@ -23,8 +23,6 @@ struct Holding {
     return has_own == 0 && this->*kept_on != 0;
   }
 };
-
-inline bool failed(const Outcome& outcome) { return outcome.peek() != Error::none; }
 
 // Only a pattern with a name is planned at full speed, and a name stands for one set of messages.
 // Nodes forget names when an era ends, and within one, a step's messages follow from `agreed`.
@@ -46,11 +44,13 @@ class Steps {
         self_(handle.identity().rank),
         ranks_(handle.identity().size) {
     if (is_world() && !session_.out_of_reach()) store_.catch_up(handle.identity().incarnation);
+    if (is_world() && store_.settings.uses_disks()) disk_.emplace(handle, whole);
   }
 
   Outcome save();
   Request start_save();
   Outcome restore();
+  Outcome flush();
 
  private:
   template <class Spell>
@@ -63,6 +63,7 @@ class Steps {
   const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }
 
   Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes);
+  Outcome find_checkpoint();
   Outcome survey();
   Outcome fetch(Images CheckpointShare::*kept, std::uint64_t Holding::*kept_on);
   Outcome remake();
@@ -83,6 +84,7 @@ class Steps {
   const Rank self_;
   const int ranks_;
 
+  std::optional<DiskSteps> disk_;
   std::shared_ptr<const engine::NewEra> era_;
   std::optional<StateImage> image_;
   Pattern pattern_;
@@ -90,21 +92,12 @@ class Steps {
   std::vector<Holding> holdings_;
 };
 
-// Issues the Call that `spell(pending)` returns. If that throws, the step is refused on all ranks.
-// Its buffers are the library's own, so the node uses them where they lie.
 template <class Spell>
 Request Steps::step(const char* name, Spell spell) {
-  return post(handle_, {}, [&](PendingCall& pending) {
-    pending.part_of = whole_;
+  return post_step(handle_, whole_, name, [&](PendingCall& pending) {
     check_call();
     pattern_ = {};
-    Call call = spell(pending);
-    call.signature = fmt::format("gridcast {} {}", gridcast::name(whole_), name);
-    CheckedCall checked = check(call, handle_.identity());
-    pending.buffers = CallBuffers(checked.input, checked.output);
-    checked.issue.input = address_of(checked.input.data());
-    checked.issue.output = address_of(checked.output.data());
-    return std::move(checked.issue);
+    return spell(pending);
   });
 }
 

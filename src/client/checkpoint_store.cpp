@@ -1,7 +1,6 @@
 #include "client/checkpoint_store.hpp"
 
 #include "client/session.hpp"
-#include "grid/partners.hpp"
 
 namespace gridcast::client {
 
@@ -10,7 +9,9 @@ void Images::make_room_for(std::vector<PeerCount> images, ImageMemory& memory) {
   size_ = 0;
   std::size_t size = 0;
   for (const PeerCount& image : images) size += image.count;
-  if (room_ < size || room_ / 2 > size) {
+  // Dropping a reference, unlike counting them, orders this after the disk thread's last read.
+  const bool is_shared = std::shared_ptr(bytes_).use_count() > 2;
+  if (is_shared || room_ < size || room_ / 2 > size) {
     *this = {};
     bytes_ = memory.allocate(size);
     room_ = size;
@@ -39,7 +40,15 @@ void CheckpointStore::catch_up(int incarnation) {
   incarnation_ = incarnation;
   confirmed = {};
   sizes.clear();
+  disk.forget();
   partners_.clear();
+}
+
+FailureDomains CheckpointStore::domains(const engine::NewEra& era) const {
+  FailureDomains domains{Placement(era.machines)};
+  domains.racks = settings.racks;
+  domains.avoids_large_ones = settings.uses_disks();
+  return domains;
 }
 
 const std::vector<Rank>& CheckpointStore::partners(const engine::NewEra& era,
@@ -47,7 +56,7 @@ const std::vector<Rank>& CheckpointStore::partners(const engine::NewEra& era,
   if (partners_.empty() || partners_era_ != era.number) {
     const RankTable ranks(homes.shape(), homes.per_node(),
                           Holders(homes.holders().spares(), era.moves));
-    partners_ = choose_partners(ranks, Placement(era.machines));
+    partners_ = choose_partners(ranks, domains(era));
     partners_era_ = era.number;
   }
   return partners_;

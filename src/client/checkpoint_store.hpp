@@ -4,15 +4,20 @@
 
 #include <atomic>
 
+#include "client/checkpoint_settings.hpp"
+#include "client/disk_state.hpp"
 #include "client/image_memory.hpp"
 #include "client/state.hpp"
+#include "grid/partners.hpp"
 
 namespace gridcast::client {
 
 // The images (see state_image.hpp) of some ranks, end to end, as an exchange receives them.
+// Copies share their memory.
 class Images {
  public:
-  // Forgets what it held. The memory is used again, since fresh pages are slow.
+  // Forgets what it held. The memory is used again, since fresh pages are slow, unless a copy of
+  // this still has it.
   void make_room_for(std::vector<PeerCount> images, ImageMemory& memory);
   const std::vector<PeerCount>& list() const { return list_; }  // Ascending by rank.
   std::span<std::byte> bytes() const { return {bytes_.get(), size_}; }
@@ -34,15 +39,20 @@ struct CheckpointShare {
 
 class CheckpointStore {
  public:
+  explicit CheckpointStore(CheckpointSettings given) : settings(std::move(given)) {}
+
   // First in every save and restore. It waits for a save that is open as a request. A new
   // incarnation holds nothing, since it cannot know what was confirmed while it was out.
   void catch_up(int incarnation);
   // The draft becomes the checkpoint if this call succeeds.
   void confirm_by(PendingCall& call) { call.notes_success_in = &is_draft_confirmed_; }
   void note_request(std::weak_ptr<PendingCall> request) { request_ = std::move(request); }
+  FailureDomains domains(const engine::NewEra& era) const;
   // By rank. See grid/partners.hpp.
   const std::vector<Rank>& partners(const engine::NewEra& era, const RankTable& homes);
 
+  const CheckpointSettings settings;
+  DiskState disk;
   CheckpointShare confirmed;
   CheckpointShare draft;
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.

@@ -2,8 +2,7 @@
 // double checkpoints of Charm++. The messages are ordinary collectives of the world:
 //
 //   save     sizes   allgather  how large each rank's image is. A request does without it.
-//            copy    exchange   each image goes to its partner. Its success confirms the
-//            checkpoint.
+//            copy    exchange   each image goes to its partner. Its success confirms them.
 //
 //   restore  survey  allreduce  who still holds what
 //            fetch   exchange   copies go to the ranks that have lost their own, if any have
@@ -16,10 +15,10 @@
 // 2. A step has one outcome on all live ranks, and a rank that was left out forgets all. So any
 //    image that is held is of the newest confirmed checkpoint, and needs no version.
 // 3. Which step comes next follows from agreed outcomes alone. Whatever goes wrong on one rank,
-// such
-//    as a want of memory, refuses a step for all.
+//    such as a want of memory, refuses a step for all.
 //
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
+// disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -36,7 +35,8 @@ void Steps::check_call() {
   // It may be newer than the era that the step bears, but then the step fails.
   era_ = session_.latest_era();
   if (!era_)
-    throw std::invalid_argument("this job keeps no checkpoints: run it with --checkpoints memory");
+    throw std::invalid_argument(
+        "this job keeps no checkpoints: run it with --checkpoints memory or disk");
 }
 
 const StateImage& Steps::image() {
@@ -58,6 +58,9 @@ std::vector<PeerCount> Steps::copies_to_keep(const std::vector<std::size_t>& siz
 }
 
 Outcome Steps::save() {
+  if (disk_) {
+    if (Outcome outcome = disk_->advance().wait(); failed(outcome)) return outcome;
+  }
   // A rank's word is its image's size, and in the top byte its node's wish.
   constexpr unsigned kSizeBits = 56;
   std::size_t word = 0;
@@ -78,11 +81,25 @@ Outcome Steps::save() {
   outcome = step("copy", [&](PendingCall& pending) { return copy(pending, sizes_); }).wait();
   if (failed(outcome)) return outcome;
   store_.sizes = std::move(sizes_);
-  return hand_over(wishes, std::move(outcome));
+  store_.catch_up(handle_.identity().incarnation);
+  store_.disk.has_unwritten_checkpoint = true;
+  outcome = hand_over(wishes, std::move(outcome));
+  if (disk_ && !failed(outcome)) disk_->write_if_due();
+  return outcome;
+}
+
+Outcome Steps::flush() {
+  Outcome outcome = step("flush", [](PendingCall& /*pending*/) { return Call(); }).wait();
+  return disk_ && !failed(outcome) ? disk_->flush().wait() : outcome;
 }
 
 // A request is one collective, so each partner must know already how much will come.
 Request Steps::start_save() {
+  if (disk_) {
+    if (Request request = disk_->advance(); failed(request.wait())) return request;
+    disk_->write_if_due();  // The last checkpoint, since this one has yet to be confirmed.
+    store_.disk.has_unwritten_checkpoint = true;
+  }
   Request request = step("request", [&](PendingCall& pending) {
     if (store_.sizes.empty() || store_.sizes[self_] != image().size()) {
       throw std::invalid_argument(
@@ -107,8 +124,21 @@ Call Steps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes) {
   return exchange(draft.own.bytes(), draft.copies.bytes());
 }
 
+// Memory has the newest, unless the job has just begun or has lost both of some rank's images.
+Outcome Steps::find_checkpoint() {
+  if (!disk_) return survey();
+  Outcome outcome = disk_->meet().wait();
+  if (failed(outcome)) return outcome;
+  if (disk_->is_open()) {
+    outcome = survey();
+    if (outcome.peek() != Error::no_checkpoint) return outcome;
+  }
+  outcome = disk_->load(&state_).wait();
+  return failed(outcome) ? outcome : survey();
+}
+
 Outcome Steps::restore() {
-  Outcome outcome = survey();
+  Outcome outcome = find_checkpoint();
   for (const auto& [kept, kept_on] : {std::pair(&CheckpointShare::copies, &Holding::copy_on),
                                       std::pair(&CheckpointShare::escrow, &Holding::escrow_on)}) {
     const auto is_found = [on = kept_on](const Holding& it) { return it.is_to_fetch(on); };
@@ -229,6 +259,8 @@ Outcome Communicator::save(const RankState& state) {
 Request Communicator::start_save(const RankState& state) {
   return client::Steps(*handle_, state, Collective::save).start_save();
 }
+
+Outcome Communicator::flush() { return client::Steps(*handle_, {}, Collective::save).flush(); }
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have
 // one outcome only if none returns those.

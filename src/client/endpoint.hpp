@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "client/checkpoint_settings.hpp"
 #include "client/image_memory.hpp"
 #include "client/unchecked_failure.hpp"
 #include "client/zero.hpp"
@@ -83,6 +84,7 @@ class Endpoint {
   virtual bool can_copy_buffers() const { return false; }
   // False in a simulation, where a rank is one fiber.
   virtual bool may_have_threads() const { return false; }
+  virtual CheckpointSettings checkpoint_settings() const { return {}; }
   // Where to tell of failures that the program did not look at. Empty: nowhere.
   virtual Warn unchecked_failure_log() { return {}; }
   // Clears the output of a call that failed.

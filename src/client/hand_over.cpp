@@ -37,7 +37,6 @@ Wish Steps::own_wish() {
 // The checkpoint is confirmed, so a step that fails only puts the move off until the next save.
 Outcome Steps::hand_over(const std::vector<Wish>& wishes, Outcome saved) {
   if (std::ranges::count(wishes, Wish::stay) == ranks_) return saved;
-  store_.catch_up(handle_.identity().incarnation);
   std::vector<NodeId> movers;
   if (!choose_movers(wishes, movers) || movers.empty() || !entrust(movers)) return saved;
 
@@ -86,7 +85,7 @@ Outcome Steps::entrust(const std::vector<NodeId>& movers) {
   CheckpointShare& draft = store_.draft;
   const auto spell = [&](PendingCall& /*pending*/) {
     std::vector<ThirdCopy> copies =
-        choose_stand_ins(present_ranks(), Placement(era_->machines), partners(), movers);
+        choose_stand_ins(present_ranks(), store_.domains(*era_), partners(), movers);
     pattern_.name = pattern_name(pattern_name("entrust", copies).c_str(), store_.sizes);
     std::vector<PeerCount> coming;
     std::vector<PeerCount> going;

@@ -18,7 +18,8 @@ namespace gridcast::client {
 
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  explicit Session(std::unique_ptr<Endpoint> endpoint) : endpoint_(std::move(endpoint)) {}
+  explicit Session(std::unique_ptr<Endpoint> endpoint)
+      : checkpoints_(endpoint->checkpoint_settings()), endpoint_(std::move(endpoint)) {}
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() { leave(); }

@@ -57,15 +57,19 @@ void StateImage::pack(std::span<std::byte> image) const {
 
 void StateImage::require_fit(std::span<const std::byte> image) const {
   std::size_t length = 0;
-  memory_.copy(image.first(kLengthBytes), reinterpret_cast<std::byte*>(&length));
-  base::Bytes encoded(length);
-  memory_.copy(image.subspan(kLengthBytes, length), encoded.data());
-  const Contents saved = base::decode<Contents>(encoded).value();
+  std::optional<Contents> saved;
+  if (image.size() >= kLengthBytes) {
+    memory_.copy(image.first(kLengthBytes), reinterpret_cast<std::byte*>(&length));
+    base::Bytes encoded(std::min(length, image.size() - kLengthBytes));
+    memory_.copy(image.subspan(kLengthBytes, encoded.size()), encoded.data());
+    saved = base::decode<Contents>(encoded);
+  }
   const Contents given = contents_of(state_);
-  if (given == saved) return;
-  const auto [mine, its] = std::ranges::mismatch(given, saved);
+  if (given == saved && length == contents_.size() && image.size() == size_) return;
+  if (!saved || given == saved) throw std::invalid_argument("the checkpoint makes no sense");
+  const auto [mine, its] = std::ranges::mismatch(given, *saved);
   throw std::invalid_argument(fmt::format("the state has {} where the checkpoint has {}",
-                                          describe(mine, given), describe(its, saved)));
+                                          describe(mine, given), describe(its, *saved)));
 }
 
 void StateImage::unpack(std::span<const std::byte> image) const {

@@ -1,5 +1,5 @@
 // One rank's state as one run of bytes: the names and sizes of its parts, and then their contents.
-// It lives only in the memory of one job, whose processes are all of one version.
+// Users have it stored on disk: see docs/checkpoint-format.md.
 #pragma once
 
 #include "base/codec.hpp"
@@ -15,7 +15,8 @@ class StateImage {
 
   std::size_t size() const { return size_; }
   void pack(std::span<std::byte> image) const;
-  // Throws std::invalid_argument, naming the first part that is not as it was saved.
+  // Throws std::invalid_argument, naming the first part that is not as it was saved. `image`
+  // may be any bytes.
   void require_fit(std::span<const std::byte> image) const;
   void unpack(std::span<const std::byte> image) const;
 

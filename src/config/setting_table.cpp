@@ -220,6 +220,11 @@ void read_machine_bandwidth(Settings& into, Text text) {
   if (text != "auto") into.placement = into.placement.at_rate(parse_rate(text));
 }
 
+void read_checkpoints(Settings& into, Text text) {
+  into.keeps_checkpoints = choose(text, std::array<Text, 3>{"none", "memory", "disk"}) != 0;
+  into.checkpoints_on_disk = text == "disk";
+}
+
 void read_log(Settings& into, Text text) {
   into.log =
       static_cast<LogLevel>(choose(text, std::array<Text, 4>{"debug", "info", "warning", "off"}));
@@ -239,9 +244,24 @@ constexpr std::array kTable = std::to_array<Setting>({
      "Nodes that take over dead nodes' ranks: the last 3, `column`, or a list, as `5,77` or `5,`.",
      [](Settings& into, Text text) { into.spares = parse_spares(text, into.shape); }},
     {"checkpoints", "none",
-     "Where saved state is kept: `none` or `memory`. A job that keeps it needs every rank.",
+     "Where saved state is kept: `none`, `memory`, or also on `disk`. A job that keeps it needs "
+     "every rank.",
+     read_checkpoints},
+    {"checkpoint-folder", "", "For `disk`: one that all machines share, or one on each machine.",
+     [](Settings& into, Text text) { into.checkpoint_folder = text; }},
+    {"disk-interval", "0s", "The least time from one checkpoint on disk to the next.",
+     [](Settings& into, Text text) { into.disk_interval = parse_time(text); }},
+    {"disk-timeout", "600s", "How long a disk may take to write or read a rank's checkpoint.",
+     [](Settings& into, Text text) { into.disk_timeout = parse_time(text); }},
+    // Gains a way to go on after losing half of a run's disks, and no speed. Off because those may
+    // hold a newer checkpoint, or a job that still runs. Turn it on for one start, once they are
+    // gone for good. See journal/decisions/checkpoints-on-disk.md.
+    {"lost-disks", "false", "Whether to resume a run without a majority of its disks.",
+     [](Settings& into, Text text) { into.lost_disks = parse_switch(text); }},
+    {"racks", "",
+     "Which nodes fail together, written as `placement` is. A checkpoint's copy avoids them.",
      [](Settings& into, Text text) {
-       into.keeps_checkpoints = choose(text, std::to_array<Text>({"none", "memory"})) != 0;
+       if (!text.empty()) into.racks = parse_placement(text, into.shape);
      }},
     {"checkpoint-window", "off",
      "The time allowed from one save to the next. `status` says how far behind that the job is.",

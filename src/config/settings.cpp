@@ -125,6 +125,8 @@ void check_together(const Settings& settings) {
   } catch (const std::invalid_argument& error) {
     throw std::invalid_argument(fmt::format("spares: {}", error.what()));
   }
+  if (settings.checkpoints_on_disk && settings.disk_timeout < std::chrono::milliseconds(1))
+    throw std::invalid_argument("disk-timeout: it must be at least 1ms");
   if (settings.keeps_checkpoints && !settings.dead.empty() && !settings.spares.has_spares()) {
     throw std::invalid_argument(
         "checkpoints: such a job needs every rank, so a node that is declared dead needs a spare");

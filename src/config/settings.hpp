@@ -42,6 +42,12 @@ struct Settings {
   bool placement_given = false;  // If not, a launcher or an exchange fills in what it finds.
   Holders spares;
   bool keeps_checkpoints = false;
+  bool checkpoints_on_disk = false;
+  std::filesystem::path checkpoint_folder;
+  Duration disk_interval{};
+  Duration disk_timeout{};
+  bool lost_disks = false;
+  Placement racks;
   std::vector<NodeId> dead;
   std::vector<Link> cut;
   std::map<Collective, std::string> algorithms;

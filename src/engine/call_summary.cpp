@@ -70,7 +70,7 @@ std::string describe_difference(const CallSummary& one, const RankList& its_rank
   if (one.uneven) what = "list of counts, or else the signature,";
   if (one.collective == Collective::exchange) what = "pattern's name, or else the signature,";
   if (one.collective == Collective::split) what = "split's name or kind";
-  if (one.collective == Collective::save) what = "choice of save() or start_save()";
+  if (one.collective == Collective::save) what = "choice of save(), start_save() or flush()";
   if (one.collective == Collective::restore) what = "choice of restore() or start_over()";
   return fmt::format("the {} on {} is not that on {}", what, ranks_text(its_ranks),
                      ranks_text(other_ranks));

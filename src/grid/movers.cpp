@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "grid/partners.hpp"
-
 namespace gridcast {
 
 bool can_do_without(const Map& map, NodeId node) {
@@ -37,13 +35,13 @@ std::vector<NodeId> choose_movers(Map map, const RankTable& ranks, std::span<con
   return {movers.begin(), movers.end()};
 }
 
-std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const Placement& placement,
+std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const FailureDomains& domains,
                                         std::span<const Rank> partners,
                                         std::span<const NodeId> movers) {
   const auto moves = [&](Rank rank) {
     return std::ranges::binary_search(movers, ranks.holder(rank));
   };
-  const Overlap overlap(ranks.shape(), placement);
+  const Overlap overlap(ranks.shape(), domains);
   const auto step = static_cast<Rank>(ranks.per_node());
   std::vector<ThirdCopy> copies;
   std::map<Rank, int> taken;  // By a node's first rank.

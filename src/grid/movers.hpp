@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "grid/partners.hpp"
 #include "grid/placement.hpp"
 #include "grid/rank_table.hpp"
 
@@ -36,7 +37,7 @@ struct ThirdCopy {
 
 // One for each image that a mover holds. Its stand-in is the nearest node that stays and shares no
 // row, column or machine with the sender, or else shares least. Ascending by ThirdCopy::of.
-std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const Placement& placement,
+std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const FailureDomains& domains,
                                         std::span<const Rank> partners,
                                         std::span<const NodeId> movers);
 

@@ -30,7 +30,7 @@ struct Axis {
 
 class Matching {
  public:
-  Matching(const RankTable& ranks, const Placement& placement);
+  Matching(const RankTable& ranks, const FailureDomains& domains);
   std::vector<Home> complete();
 
  private:
@@ -51,8 +51,8 @@ class Matching {
   std::vector<Home> partner_of_, kept_by_;
 };
 
-Matching::Matching(const RankTable& ranks, const Placement& placement)
-    : shape_(ranks.shape()), holders_(ranks.holders()), overlap_(shape_, placement) {
+Matching::Matching(const RankTable& ranks, const FailureDomains& domains)
+    : shape_(ranks.shape()), holders_(ranks.holders()), overlap_(shape_, domains) {
   std::set<int> rows;
   std::set<int> columns;
   for (std::size_t number = 0; number < shape_.size(); ++number) {
@@ -159,26 +159,37 @@ std::vector<Home> Matching::complete() {
 
 }  // namespace
 
-Overlap::Overlap(const Shape& shape, const Placement& placement)
-    : shape_(shape), placement_(placement), nodes_on_machine_(placement.machines()) {
-  for (std::size_t node = 0; node < shape.size(); ++node)
-    ++nodes_on_machine_[placement.machine(node_id(node))];
+Overlap::Overlap(const Shape& shape, const FailureDomains& domains)
+    : shape_(shape),
+      machines_(groups(shape, domains.machines, domains.avoids_large_ones)),
+      racks_(groups(shape, domains.racks, domains.avoids_large_ones)) {}
+
+std::vector<std::size_t> Overlap::groups(const Shape& shape, const Placement& placement,
+                                         bool avoids_large_ones) {
+  std::vector<std::size_t> sizes(placement.machines());
+  std::vector<std::size_t> groups(shape.size());
+  for (std::size_t node = 0; node < shape.size(); ++node) {
+    groups[node] = placement.machine(node_id(node));
+    ++sizes[groups[node]];
+  }
+  const std::size_t largest = avoids_large_ones ? shape.size() - 1 : shape.size() / 2;
+  for (std::size_t node = 0; node < shape.size(); ++node) {
+    if (sizes[groups[node]] > largest) groups[node] = sizes.size() + node;
+  }
+  return groups;
 }
 
-// No job outlives a machine that has most of its nodes, so to avoid that one would only pile copies
-// on the few others.
 int Overlap::operator()(NodeId one, NodeId other) const {
-  const bool is_on_one_machine = !placement_.separates(one, other) &&
-                                 2 * nodes_on_machine_[placement_.machine(one)] <= shape_.size();
-  return (one == other ? 8 : 0) + (is_on_one_machine ? 4 : 0) +
-         (shape_.row(one) == shape_.row(other) ? 2 : 0) +
-         (shape_.column(one) == shape_.column(other) ? 1 : 0);
+  return (one == other ? 16 : 0) + (machines_[index(one)] == machines_[index(other)] ? 8 : 0) +
+         (shape_.row(one) == shape_.row(other) ? 4 : 0) +
+         (shape_.column(one) == shape_.column(other) ? 2 : 0) +
+         (racks_[index(one)] == racks_[index(other)] ? 1 : 0);
 }
 
-std::vector<Rank> choose_partners(const RankTable& ranks, const Placement& placement) {
+std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains) {
   std::vector<Rank> partners;
   partners.reserve(ranks.size());
-  for (const Home partner : Matching(ranks, placement).complete()) {
+  for (const Home partner : Matching(ranks, domains).complete()) {
     for (Slot slot = 0; slot < ranks.per_node(); ++slot)
       partners.push_back(ranks.rank_from(ranks.holders().home_numbered(partner), slot));
   }

@@ -2,7 +2,8 @@
 //
 // A node's *partner* is in another row, in another column and on another machine, so no one of
 // those takes a checkpoint and its copy together. Where the grid has no such node, it shares as
-// little as can be. Each node is the partner of one other, so that all ports carry the same load.
+// little as can be. It is in another rack too, if that costs none of those.
+// Each node is the partner of one other, so that all ports carry the same load.
 //
 // 1. Each home takes the home diagonally after it, or as many rows or columns on as it takes to
 //    leave its machine. On a ring that is a shift, and on a line neighbours trade places:
@@ -19,19 +20,33 @@
 
 namespace gridcast {
 
+// What fails together, besides rows and columns.
+struct FailureDomains {
+  FailureDomains(Placement on = {}) : machines(std::move(on)) {}
+
+  Placement machines;
+  Placement racks;
+  // No job outlives a machine that has most of its nodes, so to avoid that one would only pile
+  // copies on the few others. But checkpoints on disk outlive the job.
+  bool avoids_large_ones = false;
+};
+
 // How bad it would be for two nodes to hold the only copies of an image, where 0 is not at all.
 class Overlap {
  public:
-  Overlap(const Shape& shape, const Placement& placement);
+  Overlap(const Shape& shape, const FailureDomains& domains);
   int operator()(NodeId one, NodeId other) const;
 
  private:
+  // By node: its machine or rack, or a number of its own if that is not to be avoided.
+  static std::vector<std::size_t> groups(const Shape& shape, const Placement& placement,
+                                         bool avoids_large_ones);
+
   const Shape& shape_;
-  const Placement& placement_;
-  std::vector<std::size_t> nodes_on_machine_;
+  std::vector<std::size_t> machines_, racks_;
 };
 
 // By rank. A rank's partner is in the same slot. With only one node, it is the rank itself.
-std::vector<Rank> choose_partners(const RankTable& ranks, const Placement& placement);
+std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains);
 
 }  // namespace gridcast

@@ -38,10 +38,20 @@ client::Warn warn_of_unchecked_failures(const config::Settings& settings) {
   };
 }
 
+// The program may change its working directory later.
+client::CheckpointSettings checkpoint_settings_of(const config::Settings& settings) {
+  if (!settings.checkpoints_on_disk) return {settings.racks};
+  if (settings.checkpoint_folder.empty())
+    throw std::invalid_argument("checkpoints: `disk` needs the setting `checkpoint-folder`");
+  return {settings.racks, std::filesystem::absolute(settings.checkpoint_folder),
+          settings.disk_interval, settings.disk_timeout, settings.lost_disks};
+}
+
 class RankEndpoint final : public client::Endpoint {
  public:
   RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes)
-      : spare_notes_(std::move(spare_notes)),
+      : checkpoint_settings_(checkpoint_settings_of(job.settings)),
+        spare_notes_(std::move(spare_notes)),
         log_(job.settings),
         launcher_(job.settings.mailbox),
         rank_(job.settings.process),
@@ -100,6 +110,7 @@ class RankEndpoint final : public client::Endpoint {
   bool can_copy_buffers() const override { return true; }
   bool may_have_threads() const override { return true; }
   bool follows_input_copies() const override { return true; }
+  client::CheckpointSettings checkpoint_settings() const override { return checkpoint_settings_; }
   client::Warn unchecked_failure_log() override { return warn_; }
 
  private:
@@ -129,6 +140,7 @@ class RankEndpoint final : public client::Endpoint {
     return notice;
   }
 
+  client::CheckpointSettings checkpoint_settings_;
   std::shared_ptr<SpareNotes> spare_notes_;  // Null in a job without spares.
   config::Log log_;
   bootstrap::Mailbox launcher_;

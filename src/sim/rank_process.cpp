@@ -25,6 +25,7 @@ class RankProcess::Line final : public client::Endpoint {
     return notice;
   }
   bool follows_input_copies() const override { return process_.slot_ == 0; }
+  client::CheckpointSettings checkpoint_settings() const override { return process_.checkpoints; }
   void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
   client::ImageMemory& image_memory() override { return process_.home_.image_memory(); }
   bool abandoned() const override { return process_.home_.killed(); }

@@ -11,6 +11,7 @@
 #include <functional>
 #include <memory>
 
+#include "client/checkpoint_settings.hpp"
 #include "client/image_memory.hpp"
 #include "engine/node.hpp"
 #include "gridcast/gridcast.hpp"
@@ -74,6 +75,9 @@ class Process {
   virtual int incarnation() const = 0;  // How often the node has been restarted.
   virtual Time now() const = 0;
   virtual void sleep(Duration duration) = 0;
+
+  // For join(). A folder is a real one, whose work takes no simulated time and does not replay.
+  client::CheckpointSettings checkpoints;
 };
 
 using RankProgram = std::function<void(Process&)>;

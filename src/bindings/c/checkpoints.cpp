@@ -61,3 +61,7 @@ gridcast_status gridcast_start_over(gridcast_comm* world, const gridcast_state_p
                                     size_t parts) {
   return guarded([&] { return unwrap(world).start_over(translated(state, parts)); });
 }
+
+gridcast_status gridcast_flush(gridcast_comm* world) {
+  return guarded([&] { return unwrap(world).flush(); });
+}

@@ -54,7 +54,7 @@ module gridcast
     procedure :: barrier, start, begin_batch, end_batch, abandon_batch
     include "names_of_collectives.inc"
     procedure :: split, split_rows, split_columns, duplicate, leave
-    procedure :: save => save_state, start_save, restore, start_over
+    procedure :: save => save_state, start_save, restore, start_over, flush => flush_checkpoint
     procedure :: set_deadline, set_zero_copy, rejoin, rejoined, reopen, next_sequence, successes
   end type
 
@@ -242,6 +242,12 @@ contains
     type(gridcast_state), target :: state
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue_with_state(held(comm), starting_over, state, outcome)
+  end subroutine
+
+  subroutine flush_checkpoint(comm, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call report(c_flush(held(comm)), outcome)
   end subroutine
 
   subroutine start_save(comm, state, request, outcome)

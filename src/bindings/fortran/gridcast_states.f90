@@ -5,7 +5,7 @@ module gridcast_states
   use gridcast_outcomes
   implicit none
   private
-  public :: issue_with_state, saving, restoring, starting_over
+  public :: issue_with_state, saving, restoring, starting_over, c_flush
 
   enum, bind(c)
     enumerator :: saving, restoring, starting_over
@@ -41,6 +41,10 @@ module gridcast_states
   procedure(of_state), bind(c, name="gridcast_start_over") :: c_start_over
 
   interface
+    integer(c_int) function c_flush(comm) bind(c, name="gridcast_flush")
+      import
+      type(c_ptr), value :: comm
+    end function
     integer(c_int) function c_start_save(comm, state, parts, request) &
       bind(c, name="gridcast_start_save")
       import

@@ -351,6 +351,10 @@ void define_communicator(py::module_& module) {
       .def("start_save", start_save)
       .def("restore", with_state(&Communicator::restore))
       .def("start_over", with_state(&Communicator::start_over))
+      .def("flush",
+           [](Communicator& world) {
+             return run_or_abandon(world, [&] { return Split{world.flush()}; }).outcome;
+           })
       .def("set_deadline", &Communicator::set_deadline)
       .def("abandon", &Communicator::abandon, WithoutGil())
       .def("rejoin", rejoin)

@@ -259,6 +259,11 @@ class Communicator:
         """
         return Batch(self._handle())
 
+    @_in_step
+    def flush(self) -> Any:
+        """With checkpoints on disk, returns once the newest is confirmed there."""
+        return successful(self._handle().flush())
+
     def reopen(self, name):
         """This rank's part of the latest split of a path, such as "rows/halo", or else None."""
         native = self._handle().reopen(name)

@@ -1,0 +1,21 @@
+// The settings of checkpoints that only a rank needs. docs/settings.md explains them.
+#pragma once
+
+#include <filesystem>
+
+#include "base/time.hpp"
+#include "grid/placement.hpp"
+
+namespace gridcast::client {
+
+struct CheckpointSettings {
+  Placement racks;               // Each counts as one "machine".
+  std::filesystem::path folder;  // Empty if they are kept only in memory.
+  Duration disk_interval{};
+  Duration disk_timeout = std::chrono::minutes(10);
+  bool lost_disks = false;
+
+  bool uses_disks() const { return !folder.empty(); }
+};
+
+}  // namespace gridcast::client

@@ -1,0 +1,32 @@
+// Where one rank stands in writing checkpoints to disk. See disk_steps.hpp.
+#pragma once
+
+#include <memory>
+
+#include "storage/disk_thread.hpp"
+#include "storage/record.hpp"
+
+namespace gridcast::client {
+
+enum class DiskPhase : std::uint8_t { idle, writing, recording };
+
+struct DiskState {
+  // A rank that has been out knows none of the run, but its thread may still be at work.
+  void forget() {
+    record.reset();
+    phase = DiskPhase::idle;
+  }
+
+  // These three change only with an outcome, so all ranks that have a record have the same.
+  std::optional<storage::Record> record;  // The last that this attempt has begun to write.
+  DiskPhase phase = DiskPhase::idle;
+  storage::Stamp writing;
+
+  bool has_unwritten_checkpoint = false;
+  std::optional<Time> last_write;
+  storage::DiskThread thread;
+  Time timed_from;                          // For the thread's present work.
+  std::shared_ptr<storage::DiskName> disk;  // Known once a write or a claim has finished.
+};
+
+}  // namespace gridcast::client

@@ -1,0 +1,134 @@
+// Checkpoints on disk. A thread writes the images that a rank holds in memory anyway, its own and
+// the copies. The ranks compare progress in each save, and move on once all have finished a phase:
+//
+//   idle ---> writing ------------> recording -------------> confirmed, and idle again
+//             all parts are synced  a record is synced on    whatever is older is removed
+//                                   every disk
+//
+// The messages are ordinary collectives of the world. If a disk fails, its rank refuses the next.
+//
+//   poll    allreduce  whether any thread is busy, and whether any rank is new to the attempt
+//   tell    broadcast  the record, to ranks that are new, or from the disk that has the newest
+//   disks   allgather  which disk each rank wrote to
+//
+// A job's first restore opens the run (disk_restore.cpp). It *surveys* the disks, *loads* the
+// newest record's checkpoint, *claims* the next attempt on every disk, and records that checkpoint
+// again as its own. A later restore only loads, and only if memory has lost some rank's image.
+//
+// Invariants, which tests/storage checks by cutting the power at every step:
+//
+// 1. A record is written only once all its parts are synced. So the newest that is found anywhere
+//    is whole, and lacking parts are a loss to report. No older one takes its place.
+// 2. Nothing that a record may name is removed until a later record is confirmed.
+// 3. A record is written, or trusted to be the newest, only by a job that has a majority of each of
+//    the last record's sets of disks. A new set first appears beside the old, as in Raft's joint
+//    consensus.
+// 4. A writer syncs its record and then looks for a newer claim. A new attempt syncs its claim and
+//    then looks for a newer record. On the disk that their majorities share, one sees the other.
+// 5. Until a checkpoint has been loaded whole, nothing on any disk is changed.
+#pragma once
+
+#include "client/post_step.hpp"
+#include "client/state_image.hpp"
+#include "os/poller.hpp"
+#include "storage/checkpoint_folder.hpp"
+
+namespace gridcast::client {
+
+// For one call of the program's, on the world of a job that uses disks. Each of these makes at
+// least one collective, and returns the request of the last, which has its outcome.
+class DiskSteps {
+ public:
+  DiskSteps(CommHandle& world, Collective whole);
+
+  // First in each save. It waits for no disk, unless the run has yet to be opened.
+  Request advance();
+  // After advance(), and without a collective. It does nothing unless all disks are ready for more.
+  void write_if_due();
+  Request flush();
+
+  // First in each restore.
+  Request meet() { return poll(Patience::none); }
+  bool is_open() const { return state_.record.has_value(); }
+  // Makes the checkpoint on disk the one in memory, if there is any, and opens the run if need be.
+  // With no `wanted` state, the job is beginning afresh, so to find a checkpoint is an error.
+  Request load(const RankState* wanted);
+
+ private:
+  enum class Patience : std::uint8_t { none, until_overdue, waits };
+  // The maximum over all ranks.
+  struct Progress {
+    std::uint64_t is_new = 0;
+    std::uint64_t teller = 0;  // 1 + a rank that has the record.
+    std::uint64_t record_size = 0;
+    std::uint64_t phase = 0;
+    std::uint64_t inverse_phase = 0;
+    std::uint64_t is_busy = 0;
+    std::uint64_t is_due = 0;
+    std::uint64_t has_unwritten_checkpoint = 0;
+  };
+  struct Survey;
+  struct Loading;
+
+  template <class Spell>
+  Request step(const char* name, Spell spell);
+  Request refuse(const std::string& reason);
+  template <class Task>
+  auto on_disk(Task task);
+  static bool has_failed(Request& finished) { return failed(finished.wait()); }
+  static Call maximum(std::span<const std::byte> mine, std::span<std::byte> all);
+  storage::Stamp stamp_of(const Request& step) const;
+
+  Request poll(Patience patience);
+  void check_thread(Patience patience);
+  Request tell(Rank teller, std::size_t size, std::optional<storage::Record>& record);
+  Request move_on(Patience patience);
+  Request finish_phases();
+  Request record_written();
+  void begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks);
+  void begin(DiskPhase phase, std::function<void()> task);
+  void give_up_phase();
+  static std::string lack_of_majority(const storage::Record& record, const storage::DiskSet& disks);
+  static storage::DiskSet set_of(std::vector<storage::DiskName> disks);
+
+  Request survey(Loading& loading);
+  std::string objection_to(const Loading& loading) const;
+  Request read_parts(Loading& loading, const RankState& wanted);
+  Request search_for_parts(Loading& loading);
+  Request claim(Loading& loading);
+  std::uint64_t layout() const;
+
+  CommHandle& world_;
+  CheckpointStore& store_;
+  DiskState& state_;
+  const CheckpointSettings& settings_;
+  const Collective whole_;
+  const Rank self_;
+  const int ranks_;
+  Progress all_;
+  storage::Stamp polled_;
+};
+
+template <class Spell>
+Request DiskSteps::step(const char* name, Spell spell) {
+  Request request = post_step(world_, whole_, name, [&](PendingCall& /*pending*/) {
+    world_.session->latest_era();  // It throws in a forked child, which has no disk thread.
+    return spell();
+  });
+  if (request.wait().peek() == Error::refused) give_up_phase();
+  return request;
+}
+
+// Returns `task(folder)`, or throws.
+template <class Task>
+auto DiskSteps::on_disk(Task task) {
+  const storage::CheckpointFolder folder(settings_.folder);
+  const auto result = std::make_shared<decltype(task(folder))>();
+  state_.timed_from = os::clock_now();
+  state_.thread.post([=] { *result = task(folder); });
+  check_thread(Patience::waits);
+  state_.thread.require_success();
+  return std::move(*result);
+}
+
+}  // namespace gridcast::client

@@ -1,0 +1,28 @@
+// One of the collectives of which a save or a restore consists.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "client/post.hpp"
+
+namespace gridcast::client {
+
+inline bool failed(const Outcome& outcome) { return outcome.peek() != Error::none; }
+
+// Issues the Call that `spell(pending)` returns. If that throws, the step is refused on all ranks.
+// Its buffers are the library's own, so the node uses them where they lie.
+template <class Spell>
+Request post_step(CommHandle& handle, Collective whole, const char* name, Spell spell) {
+  return post(handle, {}, [&](PendingCall& pending) {
+    pending.part_of = whole;
+    Call call = spell(pending);
+    call.signature = fmt::format("gridcast {} {}", gridcast::name(whole), name);
+    CheckedCall checked = check(call, handle.identity());
+    pending.buffers = CallBuffers(checked.input, checked.output);
+    checked.issue.input = address_of(checked.input.data());
+    checked.issue.output = address_of(checked.output.data());
+    return std::move(checked.issue);
+  });
+}
+
+}  // namespace gridcast::client

@@ -1,0 +1,1 @@
+gridcast_layer(storage USES base os)

@@ -1,0 +1,245 @@
+#include "storage/checkpoint_folder.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/random.h>
+
+#include <charconv>
+
+#include "os/descriptor.hpp"
+#include "storage/stored_file.hpp"
+
+namespace gridcast::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kDisk = "disk";
+constexpr std::string_view kRun = "run-";
+constexpr std::string_view kClaim = "attempt-";
+constexpr std::string_view kRecord = "confirmed-";
+constexpr std::string_view kCheckpoint = "checkpoint-";
+constexpr std::string_view kTemporary = "temporary-";
+constexpr std::string_view kPart = "rank-";
+constexpr std::string_view kCopy = ".copy";
+
+std::string name_of(std::string_view kind, const Stamp& stamp) {
+  return fmt::format("{}{}-{:016x}-{}", kind, stamp.attempt.number, stamp.attempt.nonce,
+                     stamp.call);
+}
+
+// A name that no other process uses, and that goes once a later record is confirmed.
+std::string temporary_name(const Stamp& stamp) {
+  return fmt::format("{}.{:016x}", name_of(kTemporary, stamp), random_name());
+}
+
+// Takes `prefix` and a number off the front of `text`.
+bool take(std::string_view& text, std::string_view prefix, std::uint64_t& number, int base) {
+  if (!text.starts_with(prefix)) return false;
+  const auto [end, error] =
+      std::from_chars(text.data() + prefix.size(), text.data() + text.size(), number, base);
+  text.remove_prefix(end - text.data());
+  return error == std::errc();
+}
+
+// A person's "confirmed-1-9f-7.bak" is none of ours.
+std::optional<Stamp> stamp_in(std::string_view name, std::string_view kind) {
+  Stamp stamp;
+  const bool is_ours =
+      take(name, kind, stamp.attempt.number, 10) && take(name, "-", stamp.attempt.nonce, 16) &&
+      take(name, "-", stamp.call, 10) && (name.empty() || name == kCopy || kind == kTemporary);
+  return is_ours ? std::optional(stamp) : std::nullopt;
+}
+
+std::uint64_t hexadecimal_in(std::string_view name, std::string_view kind) {
+  std::uint64_t number = 0;
+  return name.size() == kind.size() + 16 && take(name, kind, number, 16) && name.empty() ? number
+                                                                                         : 0;
+}
+
+std::vector<std::string> names_in(const fs::path& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error))
+    names.push_back(entry->path().filename());
+  if (error && error != std::errc::no_such_file_or_directory)
+    throw std::system_error(error, "cannot read " + folder.string());
+  return names;
+}
+
+// Only its name counts, so no damage to its contents can.
+void make_empty_file(const fs::path& file) {
+  const os::Descriptor made(os::checked(::open(file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666),
+                                        ("cannot write " + file.string()).c_str()));
+}
+
+void make_folder(const fs::path& folder) {
+  std::error_code error;
+  fs::create_directories(folder, error);
+  if (error) throw std::system_error(error, "cannot make " + folder.string());
+}
+
+template <class Read>
+auto file_or_its_copy(fs::path file, Read read) {
+  std::string flaw;
+  try {
+    return read(read_stored_file(file));
+  } catch (const std::runtime_error& error) {
+    flaw = error.what();
+  }
+  try {
+    return read(read_stored_file(file += kCopy));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}, and its copy {}", flaw, error.what()));
+  }
+}
+
+// Of all the ranks that share a disk, the one whose renaming succeeds does the work.
+void remove(const fs::path& entry, const Stamp& now) {
+  const fs::path doomed = entry.parent_path() / temporary_name(now);
+  std::error_code error;
+  fs::rename(entry, doomed, error);
+  if (!error) fs::remove_all(doomed, error);
+}
+
+}  // namespace
+
+std::uint64_t random_name() {
+  std::uint64_t name = 0;
+  while (name == 0) os::checked(::getentropy(&name, sizeof name), "getentropy");
+  return name;
+}
+
+fs::path CheckpointFolder::file_of(const Stamp& record) const {
+  return path_ / name_of(kRecord, record);
+}
+
+fs::path CheckpointFolder::file_of(const Part& part) const {
+  return path_ / name_of(kCheckpoint, part.checkpoint) / fmt::format("{}{}", kPart, part.rank);
+}
+
+Listing CheckpointFolder::list() const {
+  Listing found;
+  for (const std::string& name : names_in(path_ / kDisk))
+    found.disk = std::max(found.disk, hexadecimal_in(name, ""));
+  for (const std::string& name : names_in(path_)) {
+    const std::uint64_t run = hexadecimal_in(name, kRun);
+    if (run != 0 && std::exchange(found.run, run) != 0)
+      throw std::runtime_error(path_.string() + " holds the files of two runs");
+    found.newest_claim =
+        std::max(found.newest_claim, stamp_in(name, kClaim).value_or(Stamp()).attempt);
+    found.newest_record = std::max(found.newest_record, stamp_in(name, kRecord).value_or(Stamp()));
+    found.checkpoints += stamp_in(name, kCheckpoint) ? 1 : 0;
+  }
+  return found;
+}
+
+Record CheckpointFolder::read_record(const Stamp& stamp) const {
+  return file_or_its_copy(file_of(stamp), [&](const StoredFile& file) {
+    const std::optional<Record> record = base::decode<Record>(file.header);
+    if (!record || record->stamp != stamp) throw std::runtime_error("is another file");
+    return *record;
+  });
+}
+
+base::Bytes CheckpointFolder::read_part(const Part& part) const {
+  return file_or_its_copy(file_of(part), [&](StoredFile file) {
+    if (base::decode<Part>(file.header) != part || file.body.empty())
+      throw std::runtime_error("is of another rank or checkpoint");
+    return std::move(file.body);
+  });
+}
+
+std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) const {
+  std::set<std::uint64_t> ranks;
+  for (std::string_view name : names_in(path_ / name_of(kCheckpoint, checkpoint))) {
+    if (std::uint64_t rank = 0; take(name, kPart, rank, 10)) ranks.insert(rank);
+  }
+  return ranks;
+}
+
+// No folder can be renamed onto one that holds anything, so of ranks that race, one names the disk.
+void CheckpointFolder::make_disk() const {
+  make_folder(path_);
+  for (fs::path above = fs::canonical(path_); above.has_relative_path();) {
+    above = above.parent_path();
+    if (::access(above.c_str(), R_OK | W_OK) != 0) break;  // We made nothing there.
+    sync_folder(above);
+  }
+  const fs::path draft = path_ / temporary_name({});
+  make_folder(draft);
+  make_empty_file(draft / fmt::format("{:016x}", random_name()));
+  sync_folder(draft);
+  std::error_code error;
+  fs::rename(draft, path_ / kDisk, error);
+  if (error) fs::remove_all(draft, error);
+}
+
+Listing CheckpointFolder::require_newest(std::uint64_t run, const Attempt& attempt) const {
+  const Listing found = list();
+  if (found.run != 0 && found.run != run)
+    throw std::runtime_error(path_.string() + " now holds another run, which is left as it is");
+  if (found.newest_claim > attempt) {
+    throw std::runtime_error(
+        fmt::format("a newer job has claimed {} as attempt {}, so this one, attempt {}, must end",
+                    path_.string(), found.newest_claim.number, attempt.number));
+  }
+  return found;
+}
+
+Listing CheckpointFolder::claim(std::uint64_t run, const Attempt& attempt) const {
+  if (require_newest(run, attempt).disk == 0) make_disk();
+  make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
+  make_empty_file(path_ / name_of(kClaim, {attempt}));
+  sync_folder(path_);
+  const Listing found = require_newest(run, attempt);
+  if (found.disk == 0)
+    throw std::runtime_error((path_ / kDisk).string() + " does not hold a disk's name: remove it");
+  return found;
+}
+
+void CheckpointFolder::write_part(const Part& part, bool is_copy,
+                                  std::span<const std::byte> image) const {
+  fs::path file = file_of(part);
+  if (is_copy) file += kCopy;
+  make_folder(file.parent_path());
+  write_stored_file(file, base::encode(part), image);
+  sync_folder(file.parent_path());
+  sync_folder(path_);
+}
+
+void CheckpointFolder::write_record(const Record& record, DiskName disk) const {
+  const auto require_right = [&] {
+    if (require_newest(record.run, record.stamp.attempt).disk != disk)
+      throw std::runtime_error(path_.string() + " was emptied or replaced during a save");
+  };
+  require_right();
+  for (const std::string_view ending : {std::string_view(), kCopy}) {
+    const fs::path file = file_of(record.stamp) += ending;
+    if (fs::exists(file)) continue;  // By a rank that shares the disk.
+    const fs::path draft = path_ / temporary_name(record.stamp);
+    write_stored_file(draft, base::encode(record), {});
+    fs::rename(draft, file);
+  }
+  sync_folder(path_);
+  require_right();
+}
+
+void CheckpointFolder::remove_all_before(const Record& confirmed) const {
+  if (require_newest(confirmed.run, confirmed.stamp.attempt).newest_record < confirmed.stamp)
+    return;
+  for (const std::string& name : names_in(path_)) {
+    for (const std::string_view kind : {kClaim, kRecord, kCheckpoint, kTemporary}) {
+      const std::optional<Stamp> stamp = stamp_in(name, kind);
+      const Stamp first_kept = kind == kClaim ? Stamp{confirmed.stamp.attempt} : confirmed.stamp;
+      if (stamp && *stamp < first_kept && (kind != kCheckpoint || stamp != confirmed.checkpoint))
+        remove(path_ / name, confirmed.stamp);
+    }
+  }
+}
+
+void CheckpointFolder::remove_checkpoint(const Stamp& never_recorded) const {
+  remove(path_ / name_of(kCheckpoint, never_recorded), never_recorded);
+}
+
+}  // namespace gridcast::storage

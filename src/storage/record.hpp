@@ -1,0 +1,46 @@
+// What says that a checkpoint is on disk. These fields are stored: see docs/checkpoint-format.md.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+namespace gridcast::storage {
+
+// A run is all the jobs that go on from one another's checkpoints, and each job is an attempt.
+struct Attempt {
+  std::uint64_t number = 0;  // From 1.
+  std::uint64_t nonce = 0;   // Orders two jobs that took one number at the same time.
+
+  auto operator<=>(const Attempt&) const = default;
+  auto fields() { return std::tie(number, nonce); }
+};
+
+// Orders all that a run writes. No two things have the same.
+struct Stamp {
+  Attempt attempt;
+  std::uint64_t call = 0;  // The number of a collective of that attempt's world.
+
+  auto operator<=>(const Stamp&) const = default;
+  auto fields() { return std::tie(attempt, call); }
+};
+
+// A folder's random name. Ranks that see the same one share a disk.
+using DiskName = std::uint64_t;
+using DiskSet = std::vector<DiskName>;  // Ascending.
+
+struct Record {
+  std::uint64_t run = 0;
+  Stamp stamp;
+  std::optional<Stamp> checkpoint;  // None until the run's first.
+  std::uint64_t ranks = 0;
+  std::uint64_t layout = 0;  // A checksum of where their homes are.
+  // The next record needs a majority of each. There are several only while the disks change.
+  std::vector<DiskSet> disk_sets;
+
+  auto fields() { return std::tie(run, stamp, checkpoint, ranks, layout, disk_sets); }
+};
+
+}  // namespace gridcast::storage

@@ -1,0 +1,106 @@
+#include "storage/stored_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <bit>
+
+#include "base/checksum.hpp"
+#include "os/descriptor.hpp"
+#include "os/write_all.hpp"
+
+namespace gridcast::storage {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'G', 'R', 'I', 'D', 'C', 'A', 'S', 'T'};
+constexpr std::uint64_t kVersion = 1;
+
+static_assert(std::endian::native == std::endian::little);
+struct Envelope {
+  std::array<char, 8> magic = kMagic;
+  std::uint64_t version = kVersion;
+  std::uint64_t header_size = 0;
+  std::uint64_t header_checksum = 0;
+  std::uint64_t body_size = 0;
+  std::uint64_t body_checksum = 0;
+};
+
+void require_written(int error, const std::filesystem::path& path) {
+  if (error != 0)
+    throw std::system_error(error, std::generic_category(), "cannot write " + path.string());
+}
+
+void sync(const os::Descriptor& open, const std::filesystem::path& path) {
+  require_written(::fsync(open.get()) == 0 ? 0 : errno, path);
+}
+
+[[noreturn]] void fail_to_read() {
+  if (errno == ENOENT) throw std::runtime_error("is missing");
+  throw std::system_error(errno, std::generic_category(), "cannot be read");
+}
+
+void require_whole(bool is_whole) {
+  if (!is_whole) throw std::runtime_error("is damaged");
+}
+
+void read_all(const os::Descriptor& in, std::span<std::byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = ::read(in.get(), bytes.data(), bytes.size());
+    if (size < 0) fail_to_read();
+    require_whole(size > 0);
+    bytes = bytes.subspan(size);
+  }
+}
+
+base::Bytes read_checked(const os::Descriptor& in, std::size_t size, std::uint64_t checksum) {
+  base::Bytes bytes(size);
+  read_all(in, bytes);
+  require_whole(base::checksum(bytes) == checksum);
+  return bytes;
+}
+
+}  // namespace
+
+void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
+                       std::span<const std::byte> body) {
+  const Envelope envelope{.header_size = header.size(),
+                          .header_checksum = base::checksum(header),
+                          .body_size = body.size(),
+                          .body_checksum = base::checksum(body)};
+  const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
+  require_written(out ? 0 : errno, file);
+  for (const std::span<const std::byte> piece :
+       {std::span<const std::byte>(std::as_bytes(std::span(&envelope, 1))), header, body}) {
+    const std::string_view text(reinterpret_cast<const char*>(piece.data()), piece.size());
+    require_written(os::write_all(out.get(), text), file);
+  }
+  sync(out, file);
+}
+
+void sync_folder(const std::filesystem::path& folder) {
+  const os::Descriptor open(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  require_written(open ? 0 : errno, folder);
+  sync(open, folder);
+}
+
+StoredFile read_stored_file(const std::filesystem::path& file) {
+  const os::Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!in || ::fstat(in.get(), &status) != 0) fail_to_read();
+  Envelope envelope;
+  read_all(in, std::as_writable_bytes(std::span(&envelope, 1)));
+  require_whole(envelope.magic == kMagic);
+  if (envelope.version != kVersion) {
+    throw std::runtime_error(
+        fmt::format("is of version {}, which needs a later release", envelope.version));
+  }
+  const auto size = static_cast<std::uint64_t>(status.st_size);
+  require_whole(envelope.header_size <= size && envelope.body_size <= size &&
+                sizeof envelope + envelope.header_size + envelope.body_size == size);
+  return {read_checked(in, envelope.header_size, envelope.header_checksum),
+          read_checked(in, envelope.body_size, envelope.body_checksum)};
+}
+
+}  // namespace gridcast::storage
