@@ -31,7 +31,7 @@ endif()
 
 find_path(STB_INCLUDE_DIR stb/stb_image_write.h)
 if(STB_INCLUDE_DIR)
-  add_executable(ocean_model ocean/main.cpp ocean/checkpoints.cpp ocean/picture.cpp ocean/tile.cpp
+  add_executable(ocean_model ocean/main.cpp ocean/picture.cpp ocean/tile.cpp ocean/tile_files.cpp
                              ocean/whole_file.cpp)
   target_include_directories(ocean_model SYSTEM PRIVATE ${STB_INCLUDE_DIR})
   target_link_libraries(ocean_model PRIVATE gridcast::gridcast)

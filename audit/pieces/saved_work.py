@@ -29,8 +29,8 @@ def ocean_keeps_its_checkpoints() -> None:
         return {file: file.read_bytes() for file in Path("sea").rglob("*") if file.is_file()}
 
     expect(Launched("--grid 2x2", OCEAN, "sea", "200", "32").code() == 0, "the first run failed")
-    for file in Path("sea").rglob("tile-3.*"):
+    for file in Path("sea").rglob("rank-3*"):
         file.unlink()
     before = saved()
     job = Launched("--grid 2x2", OCEAN, "sea", "400", "32")
-    expect(job.code() == 2 and saved() == before and "tile-3" in job.said(), job.said())
+    expect(job.code() == 2 and saved() == before and "rank-3" in job.said(), job.said())

@@ -1,22 +1,23 @@
-// A shallow-water ocean with a tile on each node, which outlives the death of any node.
+// A shallow-water ocean with a tile on each node, which ends with the same bits whatever dies.
 //
-//   gridcast run --grid 3x4 --restarts 9 -- build/examples/ocean_model FOLDER [STEPS [TILE [WAIT]]]
+//   gridcast run --grid 3x5 --spares column --restarts 9 -- ocean_model FOLDER [STEPS [TILE
+//   [WAIT]]]
 //
-// FOLDER gets the checkpoints and sea.png. After any failure, all ranks wait until nobody is
-// missing, go back to the newest checkpoint that all of them hold, and compute the same bits again.
-// If a rank stays away for WAIT seconds the job ends, and the same command takes it up again.
-// If parts of a checkpoint are lacking, so that going on would lose saved work, it names them and
-// ends with 2.
+// FOLDER gets sea.png, and the checkpoints unless the job has `--checkpoints memory`. If a rank has
+// no holder for WAIT seconds the job ends, and the same command takes it up again.
+//
+// The lines that end in `// +` are what it has beyond a model that survives nothing.
 #include <algorithm>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
-#include <thread>
 
-#include "checkpoints.hpp"
 #include "picture.hpp"
+#include "tile_files.hpp"
 
 namespace ocean {
 namespace {
+
+using gridcast::Error;
 
 constexpr gridcast::Rank kRoot = 0;
 constexpr int kFailed = 1;
@@ -26,38 +27,63 @@ struct Options {
   std::filesystem::path folder;
   int steps = 400;
   int tile = 96;  // Cells along a side.
-  int wait = 30;  // Seconds, for a missing rank.
+  int wait = 30;  // Seconds.
 };
 
 struct Interrupted {
   gridcast::Outcome outcome;
 };
 
-// One attempt to reach the last step.
+// It aborts, since a rank that only failed would be restarted.
+[[noreturn]] void give_up(int code, const std::string& why) {
+  std::cerr << "ocean_model: " + why + '\n';
+  gridcast::abort(code);
+}
+
+// It reaches as far as the ranks' homes do. Spares have no tiles.
+Basin basin_of(const gridcast::Communicator& world, int tile) {
+  int rows = 0;
+  int columns = 0;
+  for (gridcast::Rank rank = 0; rank < world.size(); ++rank) {
+    rows = std::max(rows, world.position(rank).row + 1);
+    columns = std::max(columns, world.position(rank).column + 1);
+  }
+  Basin basin{rows * tile, columns * tile, tile, {}};
+  for (int i = 0; i < rows * columns; ++i) basin.shoals.emplace(i / columns, i % columns);
+  for (gridcast::Rank rank = 0; rank < world.size(); ++rank)
+    basin.shoals.erase({world.position(rank).row, world.position(rank).column});
+  return basin;
+}
+
 class Run {
  public:
-  Run(gridcast::Communicator world, const Options& options)
+  Run(gridcast::Communicator world, Options options)
       : world_(std::move(world)),
-        options_(options),
-        basin_{world_.grid().rows * options.tile, world_.grid().columns * options.tile},
-        tile_(basin_, options.tile, world_.position(world_.rank()).row * options.tile,
-              world_.position(world_.rank()).column * options.tile),
-        checkpoints_(options.folder, world_.rank(), basin_, options.tile) {}
+        options_(std::move(options)),
+        basin_(basin_of(world_, options_.tile)),
+        tile_(basin_, world_.position(world_.rank()).row * options_.tile,
+              world_.position(world_.rank()).column * options_.tile) {}
 
-  void to_the_end() {
-    int step = newest_common_checkpoint();
-    std::filesystem::create_directories(options_.folder);
-    if (step > 0) tile_.set_cells(checkpoints_.load(step));
-    if (is_root()) std::cout << "starting from step " << step << std::endl;
-    // The last checkpoint is saved before the last picture is drawn, so that may be missing.
-    if (step == options_.steps) diagnose(step);
-    while (step < options_.steps) {
-      advance(step++);
-      // No rank gets here before all have saved the last one, so that one is never lost.
-      if (step % Checkpoints::kInterval == 0) checkpoints_.save(step, tile_.cells());
-      if (step % (4 * Checkpoints::kInterval) == 0 || step == options_.steps) diagnose(step);
+  // Returns the outcome of its last call.
+  gridcast::Outcome to_the_end() try {
+    const gridcast::RankState state{{"step", step_}, {"cells", tile_.state()}};              // +
+    world_.set_deadline(std::chrono::seconds(options_.wait));                                // +
+    const gridcast::Outcome restored = world_.restore(state);                                // +
+    world_.set_deadline(std::nullopt);                                                       // +
+    const bool is_new = restored.error() == Error::no_checkpoint;                            // +
+    if (is_new) step_ = load_tile_files(world_, options_.folder, options_.steps, tile_);     // +
+    require(is_new ? world_.start_over(state) : restored);                                   // +
+    if (step_ > options_.steps) give_up(kBadInput, "the checkpoint is past the last step");  // +
+    if (is_root()) std::cout << "starting from step " << step_ << std::endl;
+    while (step_ < options_.steps) {
+      advance(step_++);
+      if (step_ % 100 == 0 && step_ < options_.steps) diagnose(step_);
+      if (step_ % 25 == 0) require(world_.save(state));  // +
     }
-    require(world_.barrier());  // The picture is written.
+    diagnose(step_);
+    return world_.flush();  // In place of a barrier.
+  } catch (const Interrupted& interrupted) {
+    return interrupted.outcome;
   }
 
  private:
@@ -66,60 +92,6 @@ class Run {
 
   static void require(const gridcast::Outcome& outcome) {
     if (!outcome) throw Interrupted{outcome};
-  }
-
-  // All ranks come here together. They abort, since ranks that only failed would be restarted.
-  [[noreturn]] void give_up(int code, gridcast::Rank speaker, const std::string& why) {
-    if (world_.rank() == speaker) std::cerr << "ocean_model: " + why + '\n';
-    require(world_.barrier());  // It has been said.
-    gridcast::abort(code);
-  }
-
-  std::string missing_ranks() const {
-    const auto members = world_.members();
-    std::string names;
-    for (gridcast::Rank rank = 0; rank < world_.size(); ++rank) {
-      if (std::ranges::count(members, rank) == 0) names += ' ' + std::to_string(rank);
-    }
-    return names;
-  }
-
-  // It is the first call of every attempt, so a restarted rank needs no idea where the others are.
-  // The wait is counted in tries, so that all ranks give up after the same one.
-  std::vector<int> gather_from_everyone(std::span<const int> mine) {
-    constexpr std::chrono::milliseconds kPeriod(100);
-    std::vector<int> all(mine.size() * world_.size());
-    for (std::int64_t tries = 0;; ++tries) {
-      const auto next = std::chrono::steady_clock::now() + kPeriod;
-      require(world_.allgather(mine, std::span(all)));
-      if (std::ssize(world_.members()) == world_.size()) return all;
-      if (tries * kPeriod >= std::chrono::seconds(options_.wait)) {
-        give_up(kFailed, world_.members().front(),
-                "these ranks did not come back in " + std::to_string(options_.wait) +
-                    " s:" + missing_ranks() + ". Run the job again to go on from its checkpoints");
-      }
-      std::this_thread::sleep_until(next);
-    }
-  }
-
-  int newest_common_checkpoint() {
-    constexpr int kObjection = Checkpoints::kDamaged - 1;
-    const auto [steps, objection] = checkpoints_.survey(options_.steps);
-    const std::array<int, 2> mine = objection.empty() ? steps : std::array{kObjection, kObjection};
-    const std::vector<int> all = gather_from_everyone(mine);
-    if (const auto first = std::ranges::find(all, kObjection); first != all.end()) {
-      give_up(kBadInput, static_cast<gridcast::Rank>((first - all.begin()) / std::ssize(mine)),
-              objection +
-                  ", and this run would overwrite it. Mend or move it, or choose another folder");
-    }
-    const auto [step, lacking] = starting_point(all);
-    if (!lacking.empty()) {
-      give_up(
-          kBadInput, kRoot,
-          lacking + ". Starting from step " + std::to_string(step) +
-              " would overwrite what is left. Bring those files back, or choose another folder");
-    }
-    return step;
   }
 
   void advance(int step) {
@@ -157,7 +129,7 @@ class Run {
   }
 
   std::vector<double> winds_by_tile(int step) const {
-    std::vector<double> winds(basin_.rows * basin_.columns);
+    std::vector<double> winds(world_.size() * tile_cells());
     for (int i = 0; i < std::ssize(winds); ++i) {
       const auto [row, column] = place_of(i);
       winds[i] = basin_.wind(row, column, step);
@@ -167,17 +139,18 @@ class Run {
 
   void diagnose(int step) {
     const std::vector<Cell> mine = tile_.cells();
-    std::vector<Cell> by_tile(is_root() ? basin_.rows * basin_.columns : 0);
+    std::vector<Cell> by_tile(is_root() ? world_.size() * tile_cells() : 0);
     require(world_.gather(std::span(mine), std::span(by_tile), kRoot));
     if (!is_root()) return;
 
-    std::vector<Cell> cells(by_tile.size());
+    std::vector<Cell> cells(basin_.rows * basin_.columns);
     double squares = 0;
-    for (int i = 0; i < std::ssize(cells); ++i) {
+    for (int i = 0; i < std::ssize(by_tile); ++i) {
       const auto [row, column] = place_of(i);
       cells[row * basin_.columns + column] = by_tile[i];
       squares += by_tile[i].height * by_tile[i].height;
     }
+    std::filesystem::create_directories(options_.folder);
     draw(basin_, cells, options_.folder / "sea.png");
     std::cout << "step " << step << ": variance " << squares / double(cells.size()) << " m^2, bits "
               << std::hex << digest(std::as_bytes(std::span(cells))) << std::dec << std::endl;
@@ -188,7 +161,7 @@ class Run {
   Options options_;
   Basin basin_;
   Tile tile_;
-  Checkpoints checkpoints_;
+  int step_ = 0;
 };
 
 Options parse(std::span<char*> words) {
@@ -198,40 +171,31 @@ Options parse(std::span<char*> words) {
   if (words.size() > 3) options.tile = std::atoi(words[3]);
   if (words.size() > 4) options.wait = std::atoi(words[4]);
   if (options.folder.empty() || words.size() > 5 || options.wait < 1 || options.steps < 1 ||
-      options.tile < 2 || options.tile > Checkpoints::kLargestTile) {
+      options.tile < 2 || options.tile > 512) {
     throw std::invalid_argument(
         "usage: ocean_model FOLDER [STEPS [TILE, 2 to 512 [WAIT, in seconds]]]");
   }
   return options;
 }
 
-void run_despite_faults(gridcast::Communicator& world, const Options& options) {
+void run(const Options& options) {
+  gridcast::Communicator world = gridcast::join(
+      {.defaults = {{"checkpoints", "disk"}, {"checkpoint-folder", options.folder}}});  // +
   if (world.grid().ranks_per_node != 1) throw std::invalid_argument("it takes one rank a node");
-  if (world.size() != world.grid().rows * world.grid().columns)
-    throw std::invalid_argument("it takes no spares");
-  while (true) {
-    try {
-      return Run(world, options).to_the_end();
-    } catch (const Interrupted& interrupted) {
-      const gridcast::Outcome& outcome = interrupted.outcome;
-      if (gridcast::needs_rejoin(outcome.error())) {
-        world = world.rejoin();
-      } else if (outcome.error() != gridcast::Error::membership_changed) {
-        throw std::runtime_error(outcome.message());
-      } else if (world.rank() == outcome.members().front()) {
-        std::cout << outcome << std::endl;
-      }
-    }
-  }
+  for (;;) {  // +
+    const gridcast::Outcome end = Run(world, options).to_the_end();
+    if (end || end.error() == Error::moved) return;
+    if (gridcast::needs_rejoin(end.error())) world = world.rejoin();                   // +
+    if (!gridcast::needs_rejoin(end.error()) && end.error() != Error::restore_needed)  // +
+      give_up(end.error() == Error::refused ? kBadInput : kFailed, end.message());
+  }  // +
 }
 
 }  // namespace
 }  // namespace ocean
 
 int main(int argc, char** argv) try {
-  const ocean::Options options = ocean::parse(std::span(argv, argc));
-  gridcast::Communicator world = gridcast::join();
-  ocean::run_despite_faults(world, options);
+  ocean::run(ocean::parse(std::span(argv, argc)));
 } catch (const std::exception& error) {
   std::cerr << "ocean_model: " << error.what() << '\n';
   return ocean::kFailed;

@@ -30,7 +30,7 @@ Colour colour_of(double height, double slope) {
 
 }  // namespace
 
-void draw(Basin basin, std::span<const Cell> cells, const std::filesystem::path& file) {
+void draw(const Basin& basin, std::span<const Cell> cells, const std::filesystem::path& file) {
   std::vector<Colour> pixels(cells.size(), kLand);
   for (int row = 0; row < basin.rows; ++row) {
     for (int column = 0; column < basin.columns; ++column) {

@@ -8,6 +8,6 @@
 namespace ocean {
 
 // `cells` covers the basin, row by row.
-void draw(Basin basin, std::span<const Cell> cells, const std::filesystem::path& file);
+void draw(const Basin& basin, std::span<const Cell> cells, const std::filesystem::path& file);
 
 }  // namespace ocean

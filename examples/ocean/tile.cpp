@@ -15,7 +15,7 @@ constexpr double kDrag = 2e-5;      // 1/s
 constexpr double kPi = std::numbers::pi;
 
 // From a point given in fractions of the basin, in fractions of its shorter side.
-double distance(Basin basin, int row, int column, double down, double across) {
+double distance(const Basin& basin, int row, int column, double down, double across) {
   return std::hypot(row - down * basin.rows, column - across * basin.columns) /
          std::fmin(basin.rows, basin.columns);
 }
@@ -24,6 +24,7 @@ double distance(Basin basin, int row, int column, double down, double across) {
 
 bool Basin::is_sea(int row, int column) const {
   return row >= 0 && row < rows && column >= 0 && column < columns &&
+         !shoals.contains({row / tile, column / tile}) &&
          distance(*this, row, column, 0.35, 0.35) > 0.09 &&
          distance(*this, row, column, 0.75, 0.55) > 0.05;
 }
@@ -49,8 +50,8 @@ void Tile::for_each_sea_cell(Visit visit) const {
   }
 }
 
-Tile::Tile(Basin basin, int size, int top, int left)
-    : basin_(basin), size_(size), top_(top), left_(left), cells_((size + 2) * (size + 2)) {
+Tile::Tile(const Basin& basin, int top, int left)
+    : basin_(basin), size_(basin.tile), top_(top), left_(left), cells_((size_ + 2) * (size_ + 2)) {
   for_each_sea_cell([&](int row, int column) {
     const double away = distance(basin, top + row, left + column, 0.45, 0.75) / 0.04;
     at(row, column).height = 4 * std::exp(-away * away);

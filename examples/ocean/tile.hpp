@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -20,6 +21,8 @@ struct Cell {
 struct Basin {
   int rows = 0;
   int columns = 0;
+  int tile = 1;                          // Cells along a tile's side.
+  std::set<std::pair<int, int>> shoals;  // Tiles that no rank has, by row and column. They are dry.
 
   // Nothing outside the basin is sea, so it makes no difference whether the grid wraps.
   bool is_sea(int row, int column) const;
@@ -32,8 +35,11 @@ struct Basin {
 class Tile {
  public:
   // At rest, but for a hump of water in the basin's east.
-  Tile(Basin basin, int size, int top, int left);
+  Tile(const Basin& basin, int top, int left);
 
+  const Basin& basin() const { return basin_; }
+  // All that changes.
+  std::span<Cell> state() { return cells_; }
   // Without the halo, row by row.
   std::vector<Cell> cells() const;
   void set_cells(std::span<const Cell> cells);

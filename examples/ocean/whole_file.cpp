@@ -18,15 +18,13 @@ void flush_to_disk(const std::filesystem::path& path) {
 
 }  // namespace
 
-void write_whole_file(const std::filesystem::path& file, std::string_view contents,
-                      const std::function<void()>& last_look) {
+void write_whole_file(const std::filesystem::path& file, std::string_view contents) {
   const std::filesystem::path draft = file.string() + ".new";
   std::ofstream out(draft, std::ios::binary);
   out << contents;
   out.close();
   if (!out) throw std::system_error(errno, std::generic_category(), draft);
   flush_to_disk(draft);
-  if (last_look) last_look();
   std::filesystem::rename(draft, file);
   flush_to_disk(file.parent_path());
 }

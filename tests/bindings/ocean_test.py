@@ -1,7 +1,8 @@
 """The ocean example ends with the same bits, whatever happens to its nodes on the way."""
 import re
+import sys
 
-from processes import BUILD, ProcessTest, main
+from processes import BUILD, SOURCE, ProcessTest, main
 
 
 class Ocean(ProcessTest):
@@ -45,14 +46,28 @@ class Ocean(ProcessTest):
         self.assertIn("restart node", output)
         self.check_same_ending(output, steps=1500)
 
-    def test_a_torn_checkpoint_sends_all_back_to_the_one_before(self):
+    def test_a_torn_part_is_taken_from_its_copy(self) -> None:
         self.sail("rough", steps=100)
-        with open(self.folder / "rough/tile-2.0", "r+b") as newest:
+        (part,) = self.folder.glob("rough/checkpoint-*/rank-2")
+        with open(part, "r+b") as newest:
             newest.seek(1000)
             newest.write(b"torn")
         output = self.sail("rough")
-        self.assertIn("starting from step 75", output)
+        self.assertIn("starting from step 100", output)
         self.check_same_ending(output)
+
+    def test_a_column_of_spares_changes_no_bit(self) -> None:
+        self.check_same_ending(self.sail("rough", "--spares", "column", grid="2x4"))
+
+    def test_the_tile_of_a_spare_amid_the_ranks_is_dry(self) -> None:
+        endings = {self.ending(self.sail(wrap, "--spares", "4,", f"--wrap={wrap}"))[0] for wrap in ("on", "off")}
+        self.assertEqual(len(endings), 1)
+        self.assertNotIn(self.ending(self.sail("whole"))[0], endings)
+
+    def test_every_kind_of_death_changes_no_bit_and_needs_no_disk(self) -> None:
+        self.built("examples/ocean_model")
+        output = self.execute(sys.executable, SOURCE / "tools/ocean-campaign", "--build", BUILD, "--grid", "3x4", "--deaths", 1)
+        self.assertIn("the same bits", output)
 
 
 if __name__ == "__main__":
