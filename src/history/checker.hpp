@@ -4,7 +4,7 @@
 
 #include <unordered_map>
 
-#include "history/record.hpp"
+#include "history/checkpoints.hpp"
 
 namespace gridcast::history {
 
@@ -59,6 +59,7 @@ class Checker {
   void check_bits(const HistoryLine& line, std::string& shared_bits);
 
   Record record_;
+  CheckpointHistory checkpoints_;
   std::unordered_map<std::string, Life> lives_;
   std::unordered_map<std::string, std::string> known_bits_;
   std::size_t repeated_results_ = 0;

@@ -1,1 +1,1 @@
-gridcast_tests(engine QUICK USES gridcast_sim)
+gridcast_tests(engine QUICK USES gridcast_sim gridcast_history)

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <set>
 
+#include "../checkpoint_lines.hpp"
+#include "history/checker.hpp"
 #include "sim/random.hpp"
 #include "simulated_job.hpp"
 
@@ -62,6 +64,7 @@ class Trial {
       const auto later = witness_.confirmed.upper_bound(number);
       EXPECT_TRUE(later != witness_.confirmed.begin() && std::prev(later)->second == step);
     }
+    for (const history::Breach& breach : checker_.breaches()) ADD_FAILURE() << breach.describe();
     return witness_.results;
   }
   std::size_t restores() const { return witness_.restored.size(); }
@@ -169,6 +172,12 @@ class Trial {
     }
   }
 
+  // A rank's calls may overlap those of its predecessor, which has a model of its own.
+  CheckpointLines lines(const Communicator& comm, const Model& model) {
+    return {comm.world_rank(comm.rank()), reinterpret_cast<long>(&model),
+            [this](const std::string& line) { checker_.read(line); }};
+  }
+
   // Some ranks first repeat a sum that has failed, which must go on failing.
   Outcome sum_over(Communicator& comm, Model& model) {
     if (batches_) {
@@ -177,12 +186,15 @@ class Trial {
     }
     const std::array mine{model.field.back(), static_cast<double>(model.step)};
     std::array<double, 2> total{};
-    Outcome outcome = noted(comm, comm.allreduce(mine, total, Op::sum));
+    const auto sum = [&] {
+      const Outcome outcome = noted(comm, comm.allreduce(mine, total, Op::sum));
+      return lines(comm, model).computed(comm, model.step, outcome);
+    };
+    Outcome outcome = sum();
     if (outcome) {
       EXPECT_EQ(total[1], model.step * comm.size());
     }
-    while (!outcome && random_.percent(30))
-      EXPECT_FALSE(noted(comm, comm.allreduce(mine, total, Op::sum)));
+    while (!outcome && random_.percent(30)) EXPECT_FALSE(sum());
     model.mix(total[0]);
     return outcome;
   }
@@ -215,7 +227,9 @@ class Trial {
     return outcome;
   }
 
-  Outcome noted_save(const Communicator& world, int step, const Outcome& outcome) {
+  Outcome noted_save(const Communicator& world, const Model& model, int step,
+                     const Outcome& outcome) {
+    lines(world, model).saved(step, outcome).error();
     const bool has_moved_ranks =
         outcome.error() == Error::restore_needed && !outcome.left().empty();
     if ((outcome || has_moved_ranks) && witness_.confirmed.emplace(outcome.sequence(), step).second)
@@ -245,6 +259,7 @@ class Trial {
   Outcome recover(Communicator& world, Model& model) {
     last_began_ = simulation_.now();
     Outcome outcome = noted(world, world.restore(model.state()));
+    lines(world, model).restored(model.step, model.state(), outcome).error();
     if (outcome) {
       EXPECT_EQ(model.field, witness_.saved.at({model.step, world.rank()}));
       const auto [first, is_new] = witness_.restored.emplace(outcome.sequence(), model.step);
@@ -255,7 +270,8 @@ class Trial {
     EXPECT_TRUE(may_be_lost(outcome.sequence())) << outcome;
     model = Model(world.rank());
     witness_.saved[{0, world.rank()}] = model.field;
-    return noted_save(world, 0, world.start_over(model.state()));
+    lines(world, model).offered(0, model.state());
+    return noted_save(world, model, 0, world.start_over(model.state()));
   }
 
   // Until the end or a failure.
@@ -266,13 +282,14 @@ class Trial {
       std::optional<Request> saving;
       if (step % 3 == 2) {
         witness_.saved[{step, world.rank()}] = model.field;
+        lines(world, model).offered(step, model.state());
         last_began_ = simulation_.now();
-        if (step % 2 == 0) outcome = noted_save(world, step, world.save(model.state()));
+        if (step % 2 == 0) outcome = noted_save(world, model, step, world.save(model.state()));
         if (step % 2 == 1) saving = world.start_save(model.state());
       }
       if (outcome) outcome = timestep(world, parts, model);
       if (saving) {
-        EXPECT_TRUE(noted_save(world, step, saving->wait()) || !outcome);
+        EXPECT_TRUE(noted_save(world, model, step, saving->wait()) || !outcome);
       }
       process.sleep(random_.up_to(500ms));
     }
@@ -314,6 +331,7 @@ class Trial {
   std::size_t moves_ = 0;
   std::set<NodeId> struck_;
   Witness witness_;
+  history::Checker checker_;
   sim::Simulation simulation_;
 };
 

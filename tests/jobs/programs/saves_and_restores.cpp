@@ -1,6 +1,8 @@
-// A model that keeps checkpoints, and prints a digest of its final state.
+// A model that keeps checkpoints, and prints a digest of its final state. Its output is a history.
 // usage: saves_and_restores STEPS DOUBLES [STEP:RANK[,RANK...]]...
 // Those ranks die as they first reach that step.
+#include <unistd.h>
+
 #include <bit>
 #include <cmath>
 #include <csignal>
@@ -9,6 +11,8 @@
 #include <iostream>
 #include <sstream>
 #include <vector>
+
+#include "../../checkpoint_lines.hpp"
 
 using gridcast::Error;
 using gridcast::Outcome;
@@ -19,6 +23,11 @@ struct Model {
   std::vector<double> field;
   int step = 0;
 };
+
+gridcast::CheckpointLines lines(const gridcast::Communicator& world) {
+  return {world.rank(), ::getpid(),
+          [](const std::string& line) { std::cout << line << std::endl; }};
+}
 
 void strike_if_due(std::span<char*> faults, int step, int rank) {
   for (const std::string fault : faults) {
@@ -36,13 +45,19 @@ Outcome timestep(gridcast::Communicator& world, gridcast::Communicator& rows, Mo
   const std::array mine{model.field.back()};
   std::array<double, 1> row{};
   std::array<double, 1> all{};
-  Outcome outcome = rows.allreduce(mine, row, gridcast::Op::sum);
-  if (outcome) outcome = world.allreduce(mine, all, gridcast::Op::sum);
+  Outcome outcome =
+      lines(world).computed(rows, model.step, rows.allreduce(mine, row, gridcast::Op::sum));
+  if (outcome)
+    outcome =
+        lines(world).computed(world, model.step, world.allreduce(mine, all, gridcast::Op::sum));
   double before = row[0];
   for (double& cell : model.field) before = cell = 0.5 * cell + 0.25 * before + 1 / all[0];
   ++model.step;
   if (!outcome || model.step % 5 != 0) return outcome;
-  return model.step % 2 == 0 ? world.save(model.state()) : world.start_save(model.state()).wait();
+  lines(world).offered(model.step, model.state());
+  return lines(world).saved(model.step, model.step % 2 == 0
+                                            ? world.save(model.state())
+                                            : world.start_save(model.state()).wait());
 }
 
 int main(int count, char** arguments) {
@@ -54,11 +69,13 @@ int main(int count, char** arguments) {
   std::optional<gridcast::Communicator> rows = world.reopen("rows");
   for (;;) {
     Outcome outcome = world.restore(model.state());
+    outcome = lines(world).restored(model.step, model.state(), outcome);
     if (outcome && world.rank() == 0) std::cout << "restored step " << model.step << std::endl;
     if (outcome.error() == Error::no_checkpoint) {
       if (world.rank() == 0) std::cout << outcome << std::endl;
       model = beginning();
-      outcome = world.start_over(model.state());
+      lines(world).offered(0, model.state());
+      outcome = lines(world).saved(0, world.start_over(model.state()));
     }
     if (outcome && !rows) {
       const gridcast::Split split = world.split_rows();

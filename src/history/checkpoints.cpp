@@ -1,0 +1,73 @@
+#include "history/checkpoints.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace gridcast::history {
+
+void CheckpointHistory::read(const HistoryLine& line) {
+  const std::string_view kind = line.kind();
+  if (!line.find("rank")) return;  // These words may well begin a line of the program's own.
+  if (kind == "offered" || (kind == "restored" && line.word("error") == "none")) {
+    auto& states = kind == "offered" ? offered_ : restored_;
+    states[{line.number("step"), line.number("rank")}].emplace(line.word("state"));
+  }
+  if (kind == "computed" || kind == "saved" || kind == "restored") note_call(line);
+}
+
+void CheckpointHistory::note_call(const HistoryLine& line) {
+  Call call{std::string(line.kind()), std::string(line.word("error"))};
+  if (call.error == "evicted" || call.error == "isolated" || call.error == "moved") return;
+  const std::pair name(std::string(line.find("comm").value_or("world")), line.number("seq"));
+  const auto breach = [&](Promise promise, std::string_view what) {
+    breaches_.push_back({promise, fmt::format("{} {} on world rank {}: {}", name.first, name.second,
+                                              line.word("rank"), what)});
+  };
+
+  const std::string life = fmt::format("{} {}", line.word("rank"), line.word("life"));
+  const bool has_succeeded = call.error == "none";
+  if (has_succeeded && (call.kind == "restored" || line.find("afresh"))) must_restore_.erase(life);
+  if (has_succeeded && call.kind == "computed" && must_restore_.contains(life))
+    breach(Promise::spares, "it succeeded after `restore_needed`, with no restore");
+  if (call.error == "restore_needed") must_restore_.insert(life);
+
+  // Ranks may make different calls, and different numbers of them, while all fail so.
+  if (call.error == "restore_needed") call.kind.clear();
+  if (line.find("moved")) call = {"saved", "none"};
+  if (call.error == "none") call.step = line.number("step");
+  const Call& first = calls_.try_emplace(name, call).first->second;
+  if (first.error != call.error || first.kind != call.kind) {
+    breach(Promise::one_outcome, fmt::format("{} here, and {} elsewhere", call.error, first.error));
+  } else if (first.step != call.step) {
+    breach(Promise::spares, fmt::format("it mixes steps {} and {}", first.step, call.step));
+  }
+}
+
+std::vector<Breach> CheckpointHistory::breaches() const {
+  std::vector<Breach> all = breaches_;
+  for (const auto& [place, states] : restored_) {
+    const auto offered = offered_.find(place);
+    if (offered != offered_.end() && std::ranges::includes(offered->second, states)) continue;
+    all.push_back(
+        {Promise::spares, fmt::format("world rank {} restored what it never saved as step {}",
+                                      place.second, place.first)});
+  }
+  std::optional<std::uint64_t> newest;
+  for (const auto& [name, call] : calls_) {
+    if (call.error != "none") continue;
+    if (call.kind == "saved") newest = call.step;
+    if (call.kind != "restored" || newest == call.step) continue;
+    all.push_back(
+        {Promise::spares, fmt::format("world {} restored step {}, which is not the newest "
+                                      "checkpoint",
+                                      name.second, call.step)});
+  }
+  return all;
+}
+
+void CheckpointHistory::count_outcomes(std::map<std::string, std::size_t>& by_error) const {
+  for (const auto& [name, call] : calls_) ++by_error[call.error];
+}
+
+}  // namespace gridcast::history

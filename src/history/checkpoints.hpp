@@ -1,0 +1,34 @@
+// The lines of a job that keeps checkpoints: see README.md.
+#pragma once
+
+#include "history/record.hpp"
+
+namespace gridcast::history {
+
+class CheckpointHistory {
+ public:
+  // It ignores lines of other kinds.
+  void read(const HistoryLine& line);
+  std::vector<Breach> breaches() const;
+  void count_outcomes(std::map<std::string, std::size_t>& by_error) const;
+
+ private:
+  // What the first rank to report a call said. All others must say the same.
+  struct Call {
+    std::string kind;
+    std::string error;
+    std::uint64_t step = 0;  // Only of a success.
+
+    bool operator==(const Call&) const = default;
+  };
+
+  void note_call(const HistoryLine& line);
+
+  std::map<std::pair<std::string, std::uint64_t>, Call> calls_;  // By communicator and number.
+  // By step and rank.
+  std::map<std::pair<std::uint64_t, std::uint64_t>, std::set<std::string>> offered_, restored_;
+  std::set<std::string> must_restore_;  // Lives.
+  std::vector<Breach> breaches_;
+};
+
+}  // namespace gridcast::history

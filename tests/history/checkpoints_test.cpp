@@ -1,0 +1,62 @@
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "history/checker.hpp"
+
+namespace gridcast::history {
+namespace {
+
+// Two ranks save twice. Rank 1 dies in a third save, and its successor restores the second.
+constexpr std::string_view kSound = R"(
+offered rank=0 step=1 state=a
+offered rank=1 step=1 state=b
+saved rank=0 life=a seq=1 error=none step=1
+offered rank=0 step=2 state=c
+offered rank=1 step=2 state=d
+saved rank=0 life=a seq=3 error=none step=2
+saved rank=1 life=a seq=3 error=none step=2
+offered rank=0 step=3 state=e
+saved rank=0 life=a seq=5 error=restore_needed step=3
+computed rank=0 life=a comm=pair seq=0 error=restore_needed step=3
+restored rank=0 life=a seq=100 error=none step=2 state=c
+restored rank=1 life=b seq=100 error=none step=2 state=d
+computed rank=0 life=a comm=pair seq=100 error=none step=2
+computed rank=1 life=b comm=pair seq=100 error=none step=2
+)";
+
+std::string breaches_with(const std::string& text, const std::string& replacement) {
+  std::string history(kSound);
+  history.replace(history.find(text), text.size(), replacement);
+  Checker checker;
+  std::istringstream lines(history);
+  for (std::string line; std::getline(lines, line);) checker.read(line);
+  std::string all;
+  for (const Breach& breach : checker.breaches()) all += breach.describe() + '\n';
+  return all;
+}
+
+TEST(CheckpointHistory, ShowsEachBrokenPromise) {
+  using testing::HasSubstr;
+  EXPECT_EQ(breaches_with("", ""), "");
+  EXPECT_THAT(
+      breaches_with("b seq=100 error=none step=2 state=d", "b seq=100 error=none step=2 state=c"),
+      HasSubstr("rank 1 restored what it never saved"));
+  EXPECT_THAT(
+      breaches_with("b seq=100 error=none step=2 state=d", "b seq=100 error=none step=1 state=b"),
+      HasSubstr("mixes steps 2 and 1"));
+  EXPECT_THAT(breaches_with("seq=5 error=restore_needed", "seq=5 error=none"),
+              HasSubstr("not the newest"));
+  EXPECT_THAT(breaches_with("seq=5 error=restore_needed", "seq=5 error=restore_needed moved=1"),
+              HasSubstr("not the newest"));
+  EXPECT_THAT(breaches_with("seq=0 error=restore_needed", "seq=0 error=none"),
+              HasSubstr("with no restore"));
+  EXPECT_THAT(breaches_with("1 life=a seq=3 error=none", "1 life=a seq=3 error=refused"),
+              HasSubstr("refused here, and none elsewhere"));
+  EXPECT_THAT(breaches_with("b comm=pair seq=100 error=none step=2",
+                            "b comm=pair seq=100 error=none step=3"),
+              HasSubstr("mixes steps 2 and 3"));
+}
+
+}  // namespace
+}  // namespace gridcast::history
