@@ -20,3 +20,6 @@ if(TARGET gridcast::fortran)
   add_executable(every_fortran languages/every.f90)
   target_link_libraries(every_fortran PRIVATE gridcast::fortran)
 endif()
+
+add_executable(time-saves time_saves.cpp)
+target_link_libraries(time-saves PRIVATE gridcast)

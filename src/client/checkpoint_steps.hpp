@@ -33,9 +33,9 @@ std::string pattern_name(const char* step, const std::vector<T>& agreed) {
 }
 
 // One save or restore, on one rank.
-class Steps {
+class CheckpointSteps {
  public:
-  Steps(CommHandle& handle, const RankState& state, Collective whole)
+  CheckpointSteps(CommHandle& handle, const RankState& state, Collective whole)
       : handle_(handle),
         session_(*handle.session),
         store_(session_.checkpoints()),
@@ -93,7 +93,7 @@ class Steps {
 };
 
 template <class Spell>
-Request Steps::step(const char* name, Spell spell) {
+Request CheckpointSteps::step(const char* name, Spell spell) {
   return post_step(handle_, whole_, name, [&](PendingCall& pending) {
     check_call();
     pattern_ = {};

@@ -28,7 +28,7 @@
 namespace gridcast {
 namespace client {
 
-void Steps::check_call() {
+void CheckpointSteps::check_call() {
   session_.require_no_batch("a checkpoint cannot be saved or restored");
   if (!is_world())
     throw std::invalid_argument("a checkpoint is of the whole job: call this on the world");
@@ -39,17 +39,18 @@ void Steps::check_call() {
         "this job keeps no checkpoints: run it with --checkpoints memory or disk");
 }
 
-const StateImage& Steps::image() {
+const StateImage& CheckpointSteps::image() {
   if (image_) return *image_;
   for (const RankState::Part& part : state_.parts) session_.require_unheld(part.bytes);
   return image_.emplace(state_, memory_);
 }
 
-Call Steps::exchange(std::span<const std::byte> input, std::span<std::byte> output) const {
+Call CheckpointSteps::exchange(std::span<const std::byte> input,
+                               std::span<std::byte> output) const {
   return Communicator::typed(pattern_, input, output);
 }
 
-std::vector<PeerCount> Steps::copies_to_keep(const std::vector<std::size_t>& sizes) {
+std::vector<PeerCount> CheckpointSteps::copies_to_keep(const std::vector<std::size_t>& sizes) {
   std::vector<PeerCount> copies;
   for (Rank rank = 0; rank < ranks_; ++rank) {
     if (partners()[rank] == self_) copies.push_back({rank, sizes[rank]});
@@ -57,7 +58,7 @@ std::vector<PeerCount> Steps::copies_to_keep(const std::vector<std::size_t>& siz
   return copies;
 }
 
-Outcome Steps::save() {
+Outcome CheckpointSteps::save() {
   if (disk_) {
     if (Outcome outcome = disk_->advance().wait(); failed(outcome)) return outcome;
   }
@@ -88,13 +89,13 @@ Outcome Steps::save() {
   return outcome;
 }
 
-Outcome Steps::flush() {
+Outcome CheckpointSteps::flush() {
   Outcome outcome = step("flush", [](PendingCall& /*pending*/) { return Call(); }).wait();
   return disk_ && !failed(outcome) ? disk_->flush().wait() : outcome;
 }
 
 // A request is one collective, so each partner must know already how much will come.
-Request Steps::start_save() {
+Request CheckpointSteps::start_save() {
   if (disk_) {
     if (Request request = disk_->advance(); failed(request.wait())) return request;
     disk_->write_if_due();  // The last checkpoint, since this one has yet to be confirmed.
@@ -112,7 +113,7 @@ Request Steps::start_save() {
   return request;
 }
 
-Call Steps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes) {
+Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes) {
   CheckpointShare& draft = store_.draft;
   draft.own.make_room_for({{self_, sizes[self_]}}, memory_);
   draft.copies.make_room_for(copies_to_keep(sizes), memory_);
@@ -125,7 +126,7 @@ Call Steps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes) {
 }
 
 // Memory has the newest, unless the job has just begun or has lost both of some rank's images.
-Outcome Steps::find_checkpoint() {
+Outcome CheckpointSteps::find_checkpoint() {
   if (!disk_) return survey();
   Outcome outcome = disk_->meet().wait();
   if (failed(outcome)) return outcome;
@@ -137,7 +138,7 @@ Outcome Steps::find_checkpoint() {
   return failed(outcome) ? outcome : survey();
 }
 
-Outcome Steps::restore() {
+Outcome CheckpointSteps::restore() {
   Outcome outcome = find_checkpoint();
   for (const auto& [kept, kept_on] : {std::pair(&CheckpointShare::copies, &Holding::copy_on),
                                       std::pair(&CheckpointShare::escrow, &Holding::escrow_on)}) {
@@ -148,7 +149,7 @@ Outcome Steps::restore() {
   return failed(outcome) ? outcome : remake();
 }
 
-Outcome Steps::survey() {
+Outcome CheckpointSteps::survey() {
   std::vector<Holding> held;
   Request request = step("survey", [&](PendingCall& /*pending*/) {
     image();
@@ -176,7 +177,7 @@ Outcome Steps::survey() {
 }
 
 // The others have this outcome too, so with no memory for it the rank dies.
-Outcome Steps::no_checkpoint(const OutcomeData& survey) const noexcept {
+Outcome CheckpointSteps::no_checkpoint(const OutcomeData& survey) const noexcept {
   const auto report = std::make_shared<OutcomeData>(survey);
   report->error = Error::no_checkpoint;
   report->algorithm.clear();
@@ -187,7 +188,7 @@ Outcome Steps::no_checkpoint(const OutcomeData& survey) const noexcept {
 }
 
 // A rank's copies lie end to end, so one that has several sends them all or none.
-Outcome Steps::fetch(Images CheckpointShare::*kept, std::uint64_t Holding::*kept_on) {
+Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, std::uint64_t Holding::*kept_on) {
   const Holding& own = holdings_[self_];
   const auto spell = [&](PendingCall& /*pending*/) {
     std::vector<bool> sends(ranks_);
@@ -216,7 +217,7 @@ Outcome Steps::fetch(Images CheckpointShare::*kept, std::uint64_t Holding::*kept
 }
 
 // Likewise, a rank whose copies are not just those that it should keep gets them all again.
-Outcome Steps::remake() {
+Outcome CheckpointSteps::remake() {
   const std::span<const std::byte> own = store_.confirmed.own.bytes();
   std::vector<bool> receives;
   Request request = step("remake", [&](PendingCall& /*pending*/) {
@@ -253,21 +254,23 @@ Outcome Steps::remake() {
 }  // namespace client
 
 Outcome Communicator::save(const RankState& state) {
-  return client::Steps(*handle_, state, Collective::save).save();
+  return client::CheckpointSteps(*handle_, state, Collective::save).save();
 }
 
 Request Communicator::start_save(const RankState& state) {
-  return client::Steps(*handle_, state, Collective::save).start_save();
+  return client::CheckpointSteps(*handle_, state, Collective::save).start_save();
 }
 
-Outcome Communicator::flush() { return client::Steps(*handle_, {}, Collective::save).flush(); }
+Outcome Communicator::flush() {
+  return client::CheckpointSteps(*handle_, {}, Collective::save).flush();
+}
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have
 // one outcome only if none returns those.
 Outcome Communicator::restore(const RankState& state) {
   for (;;) {
     const bool may_succeed = handle_->session->begin_restore(handle_->identity());
-    Outcome outcome = client::Steps(*handle_, state, Collective::restore).restore();
+    Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
     if (outcome.peek() != Error::restore_needed || !may_succeed) return outcome;
     outcome.error();  // Or it would be logged as one that the program overlooked.
   }
@@ -276,7 +279,7 @@ Outcome Communicator::restore(const RankState& state) {
 // It stays in the era of the restore that failed. After a further death it must fail in turn, since
 // the newcomer begins with restore().
 Outcome Communicator::start_over(const RankState& state) {
-  Outcome outcome = client::Steps(*handle_, state, Collective::restore).save();
+  Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).save();
   if (outcome.peek() == Error::none) handle_->session->finish_restore(*handle_->status, [] {});
   return outcome;
 }

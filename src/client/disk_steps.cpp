@@ -109,9 +109,9 @@ Request DiskSteps::tell(Rank teller, std::size_t size, std::optional<storage::Re
   return request;
 }
 
-// The ranks cannot go on without each other's threads, so one that has none to give dies.
-void DiskSteps::begin(DiskPhase phase, std::function<void()> task) {
-  [&]() noexcept { state_.thread.post(std::move(task)); }();
+// All ranks begin a phase together, so one that lacks the memory or a thread for it dies.
+void DiskSteps::begin(DiskPhase phase, std::function<void()> task) noexcept {
+  state_.thread.post(std::move(task));
   state_.phase = phase;
   state_.timed_from = os::clock_now();
 }
@@ -150,7 +150,7 @@ void DiskSteps::write_if_due() {
         });
 }
 
-void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) {
+void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept {
   storage::Record& record = *state_.record;
   record.stamp = stamp;
   std::erase(record.disk_sets, disks);
@@ -168,19 +168,26 @@ Request DiskSteps::record_written() {
     return Communicator::typed(Collective::allgather, std::span(state_.disk.get(), 1), disks);
   });
   if (has_failed(request)) return request;
+  const std::string objection = begin_record_of_parts(stamp_of(request), disks, partners);
+  return objection.empty() ? std::move(request) : refuse(objection);
+}
+
+// Returns why not. A rank that stayed behind in the writing phase would remove what others record.
+std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
+                                             const std::vector<storage::DiskName>& disks,
+                                             const std::vector<Rank>& partners) noexcept {
   const storage::DiskSet present = set_of(disks);
-  if (const std::string lack = lack_of_majority(*state_.record, present); !lack.empty())
-    return refuse(lack);
+  if (std::string lack = lack_of_majority(*state_.record, present); !lack.empty()) return lack;
   for (Rank rank = 0; rank < ranks_ && present.size() > 1; ++rank) {
     if (disks[rank] != disks[partners[rank]]) continue;
-    return refuse(fmt::format(
+    return fmt::format(
         "rank {} and its partner, rank {}, share one of the job's {} disks. Give all ranks one "
         "shared folder, or each machine its own and a `placement` that is true",
-        rank, partners[rank], present.size()));
+        rank, partners[rank], present.size());
   }
   state_.record->checkpoint = state_.writing;
-  begin_record(stamp_of(request), present);
-  return request;
+  begin_record(stamp, present);
+  return {};
 }
 
 Request DiskSteps::move_on(Patience patience) {
@@ -189,7 +196,9 @@ Request DiskSteps::move_on(Patience patience) {
   if (state_.phase == DiskPhase::writing) return record_written();
   std::vector<storage::DiskSet>& sets = state_.record->disk_sets;
   if (sets.size() > 1) {
-    begin_record(polled_, std::exchange(sets, {}).back());
+    const storage::DiskSet newest = std::move(sets.back());
+    sets.clear();
+    begin_record(polled_, newest);
   } else {
     begin(DiskPhase::idle, [folder = CheckpointFolder(settings_.folder), record = *state_.record] {
       folder.remove_all_before(record);

@@ -85,8 +85,11 @@ class DiskSteps {
   Request move_on(Patience patience);
   Request finish_phases();
   Request record_written();
-  void begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks);
-  void begin(DiskPhase phase, std::function<void()> task);
+  std::string begin_record_of_parts(const storage::Stamp& stamp,
+                                    const std::vector<storage::DiskName>& disks,
+                                    const std::vector<Rank>& partners) noexcept;
+  void begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept;
+  void begin(DiskPhase phase, std::function<void()> task) noexcept;
   void give_up_phase();
   static std::string lack_of_majority(const storage::Record& record, const storage::DiskSet& disks);
   static storage::DiskSet set_of(std::vector<storage::DiskName> disks);
@@ -112,7 +115,8 @@ class DiskSteps {
 template <class Spell>
 Request DiskSteps::step(const char* name, Spell spell) {
   Request request = post_step(world_, whole_, name, [&](PendingCall& /*pending*/) {
-    world_.session->latest_era();  // It throws in a forked child, which has no disk thread.
+    // It also throws in a forked child, which has no disk thread.
+    world_.session->require_no_batch("a checkpoint cannot be saved or restored");
     return spell();
   });
   if (request.wait().peek() == Error::refused) give_up_phase();

@@ -22,12 +22,12 @@
 
 namespace gridcast::client {
 
-RankTable Steps::present_ranks() const {
+RankTable CheckpointSteps::present_ranks() const {
   const RankTable& homes = handle_.identity().homes;
   return {homes.shape(), homes.per_node(), Holders(homes.holders().spares(), era_->moves)};
 }
 
-Wish Steps::own_wish() {
+Wish CheckpointSteps::own_wish() {
   const RankTable& homes = handle_.identity().homes;
   const bool speaks = whole_ == Collective::save && homes.holders().has_spares() &&
                       homes.slot(self_) == 0 && !session_.out_of_reach();
@@ -35,7 +35,7 @@ Wish Steps::own_wish() {
 }
 
 // The checkpoint is confirmed, so a step that fails only puts the move off until the next save.
-Outcome Steps::hand_over(const std::vector<Wish>& wishes, Outcome saved) {
+Outcome CheckpointSteps::hand_over(const std::vector<Wish>& wishes, Outcome saved) {
   if (std::ranges::count(wishes, Wish::stay) == ranks_) return saved;
   std::vector<NodeId> movers;
   if (!choose_movers(wishes, movers) || movers.empty() || !entrust(movers)) return saved;
@@ -56,7 +56,8 @@ Outcome Steps::hand_over(const std::vector<Wish>& wishes, Outcome saved) {
   return Access::outcome(report);
 }
 
-Outcome Steps::choose_movers(const std::vector<Wish>& wishes, std::vector<NodeId>& movers) {
+Outcome CheckpointSteps::choose_movers(const std::vector<Wish>& wishes,
+                                       std::vector<NodeId>& movers) {
   std::vector<std::byte> goes;  // By node.
   Outcome outcome =
       step("movers", [&](PendingCall& /*pending*/) {
@@ -81,7 +82,7 @@ Outcome Steps::choose_movers(const std::vector<Wish>& wishes, std::vector<NodeId
 }
 
 // The draft is not in use, so this needs no memory beyond a save's.
-Outcome Steps::entrust(const std::vector<NodeId>& movers) {
+Outcome CheckpointSteps::entrust(const std::vector<NodeId>& movers) {
   CheckpointShare& draft = store_.draft;
   const auto spell = [&](PendingCall& /*pending*/) {
     std::vector<ThirdCopy> copies =

@@ -45,6 +45,33 @@ TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHav
   }
 }
 
+TEST(Partners, AreInAnotherRackToo) {
+  std::mt19937 random(1);
+  for (const Shape shape : {Shape{8, 9}, {12, 7, false}, {32, 33}}) {
+    FailureDomains domains(Placement::row_on_each_machine(shape));
+    domains.racks = Placement::blocks(shape, 4, shape.columns);
+    for (const int takeovers : {0, 3}) {
+      const RankTable ranks = after_takeovers(shape, takeovers, random);
+      const std::vector<Rank> partners = choose_partners(ranks, domains);
+      for (Rank rank = 0; rank < ranks.size(); ++rank) {
+        const NodeId here = ranks.holder(rank);
+        const NodeId there = ranks.holder(partners[rank]);
+        ASSERT_TRUE(domains.racks.separates(here, there) &&
+                    shape.column(here) != shape.column(there))
+            << shape.describe() << ", rank " << rank;
+      }
+    }
+  }
+}
+
+TEST(Partners, ForDisksLeaveEvenAMachineWithMostOfTheNodes) {
+  const RankTable ranks(Shape{5, 3}, 1);
+  FailureDomains domains(Placement::blocks(ranks.shape(), 4, 3));
+  domains.avoids_large_ones = true;
+  const std::vector<Rank> partners = choose_partners(ranks, domains);
+  for (Rank rank = 0; rank < ranks.size(); ++rank) EXPECT_NE(rank < 12, partners[rank] < 12);
+}
+
 TEST(Partners, OnAGridWithOneRowAreStillOtherNodes) {
   EXPECT_EQ(choose_partners({Shape{1, 5, false}, 1}, {}), (std::vector{1, 0, 3, 4, 2}));
   EXPECT_EQ(choose_partners({Shape{1, 1}, 2}, {}), (std::vector{0, 1}));

@@ -1,9 +1,9 @@
-"""Checkpoints in memory, on real processes."""
+"""Checkpoints, on real processes."""
 import re
 import sys
 
 from fortran_harness import PROGRAMS, FortranTest
-from harness import SOURCE, JobTest, main, unsanitized
+from harness import BUILD, SOURCE, JobTest, main, unsanitized
 
 
 class Checkpoints(JobTest):
@@ -15,6 +15,8 @@ class Checkpoints(JobTest):
                                                    self.program("saves_and_restores"), 40, 50000, *faults)))
 
         disturbed = run(*faults)
+        (self.folder / "history").write_text(disturbed)
+        self.assertIn("'restore_needed'", self.assertEnds(self.spawn(BUILD / "check-history", "history")).replace('"', "'"))
         digests = [sorted(re.findall(r"rank \d+ ends with \d+", output)) for output in (disturbed, run())]
         self.assertGreaterEqual(len(digests[0]), 12)
         self.assertEqual(digests[0], digests[1], disturbed)
@@ -29,6 +31,11 @@ class Checkpoints(JobTest):
 
     def test_a_checkpoint_outlives_a_whole_column(self) -> None:
         self.assertIn("restored step 15", self.run_model("17:1,4,7,10"))
+
+    def test_a_checkpoint_outlives_a_rack_that_a_setting_names(self) -> None:
+        # Without the setting, rank 4 keeps the copy of rank 0.
+        flags = ("--spares", "column", "--racks", "2x2")
+        self.assertIn("restored step 10", self.run_model("12:0,1,3,4", flags=flags))
 
     def test_a_job_without_spares_waits_for_a_restart_and_restores(self) -> None:
         self.assertIn("restored step 10", self.run_model("12:5", flags=("--restarts", 1, "--emulate=off")))
@@ -46,6 +53,23 @@ class Checkpoints(JobTest):
         job = self.launch("--grid", "2x3", "--spares", 1, "--checkpoints", "memory", "--", *command)
         self.assertEqual(self.assertEnds(job).count("passed"), 5)
 
+    def test_a_disk_needs_a_folder(self) -> None:
+        job = self.launch("--grid", "1x2", "--checkpoints", "disk", "--", self.program("saves_and_restores"), 1, 1)
+        self.assertIn("needs the setting `checkpoint-folder`", self.assertEnds(job, 134))  # An uncaught JoinError.
+
+    def check_that_it_counts_its_runs_on_disk(self, *command: object) -> None:
+        for runs in 1, 2, 3:
+            job = self.launch("--grid", "2x2", "--ranks-per-node", 2, "--checkpoints", "disk", "--checkpoint-folder", "a b", "--", *command)
+            self.assertEqual(self.assertEnds(job).count(f"run {runs}"), 8, job.output())
+
+    def test_a_c_program_goes_on_from_disk(self) -> None:
+        self.check_that_it_counts_its_runs_on_disk(self.program("counts_its_runs"))
+
+    @unsanitized
+    def test_a_python_program_goes_on_from_disk(self) -> None:
+        self.built("python")
+        self.check_that_it_counts_its_runs_on_disk(sys.executable, SOURCE / "tests/jobs/python/counts_its_runs.py")
+
     @unsanitized
     def test_in_c_a_save_without_memory_is_refused_and_the_last_one_stands(self) -> None:
         self.check_binding(self.program("saves_in_c"))
@@ -60,6 +84,13 @@ class CheckpointsInFortran(FortranTest):
     def test_a_fortran_program_restores_after_a_takeover(self) -> None:
         for job in self.jobs(PROGRAMS / "saves.f90", grid="2x3", spares=1, checkpoints="memory"):
             self.assertEqual(self.assertEnds(job).count("passed"), 5)
+
+    def test_a_fortran_program_goes_on_from_disk(self) -> None:
+        runs = 0
+        for _ in range(2):
+            for job in self.jobs(PROGRAMS / "counts_its_runs.f90", grid="2x2", checkpoints="disk", **{"checkpoint-folder": "runs"}):
+                runs += 1
+                self.assertEqual(self.assertEnds(job).count(f"run {runs}"), 4, job.output())
 
 
 if __name__ == "__main__":

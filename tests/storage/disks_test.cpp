@@ -72,6 +72,15 @@ TEST(Disks, SavesAloneReachThemInTheBackground) {
   }
 }
 
+TEST(Disks, AreNotTouchedInsideABatch) {
+  const DiskJob job;
+  job.run([](Communicator& world) {
+    const Outcome ended = world.batch([&] { EXPECT_FALSE(world.restore({})); });
+    EXPECT_THAT(ended.reason(), HasSubstr("inside a batch"));
+  });
+  EXPECT_EQ(job.tree(), Tree());
+}
+
 TEST(Disks, AreFoundWhereverTheyNowAreAndOneMayBeLost) {
   DiskJob job;
   job.save(1);

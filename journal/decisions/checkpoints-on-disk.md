@@ -1,0 +1,29 @@
+# Checkpoints on disk
+
+**The problem.** A power cut or a lost majority lost the job's checkpoint. The ocean kept files of its own, in 220 lines, and one lost disk lost its whole run.
+[The manual](../../docs/checkpoints.md#on-disk) has the behaviour, and `client/disk_steps.hpp` the invariants.
+
+**What others do.** By their guides, SCR caches checkpoints on the nodes with some redundancy, and copies a subset to the parallel file system in the background. VeloC does
+that in a process on each node, with a least interval between flushes and a number of versions to keep. We took the levels, the background and the interval.
+Both count on a parallel file system for the worst faults, where we may have only local disks, and an old job that still runs behind a cut.
+
+| question | chosen | not taken |
+| --- | --- | --- |
+| When do the ranks agree that a write is done? | In the next save, by one short sum. `flush()` is for a program that must know. | A `save()` that waits costs the whole write. A communicator on a thread of the library's would have to follow eras, leaving and the simulator. |
+| What is written? | The two images that a rank holds anyway. Nothing more crosses the network, and nothing is copied. | One copy in a shared folder halves its load, but needs a second protocol, and leaves a damaged part with no copy. |
+| A slow disk | Saves are skipped on disk. The thread keeps its buffers, and the next save but one allocates others. | Waiting would put the disk's worst moment into the model's clock. |
+| Who writes a shared folder's record? | Every rank that finds it missing. | One steward for each disk's name leaves a cloned disk with stale records, from which a job could go back silently. |
+| Two jobs on one run | Each syncs its own file and then looks for the other's. | Locks do not span local disks, and outlive their owners on some shared ones. |
+| The set of disks changes | A record with both sets, and then one with the new. | Checking a disk's own older records lets a disk that returns after a long time veto for ever. Keeping the old set for good fails on the next single loss. |
+| Two disks, and one is lost | The job stops until it is given `lost-disks`. | Either half could go on alone, each with a new disk, and one would go back past the other's checkpoint. |
+| A new job's first act | It records the checkpoint that it has loaded again, as its own. | Otherwise it may not remove its predecessors' half-written ones, and a job that keeps crashing fills the disk. |
+| An incomplete checkpoint | `refused` | `no_checkpoint` sends the documented loop to `start_over()`. That was the ocean's old bug. |
+
+**A wrong guess.** The first version began to write as soon as a save had succeeded. But a draft became the checkpoint only at the start of the next call, so it
+wrote the one before, or nothing. The first test showed it.
+
+**Checking.** `tests/storage` stands in for `fsync`, and keeps what POSIX promises and no more. Before each one it takes two images of the disks: one with only what
+was synced, and one where each other change has survived by chance. A new job must restore each, often with one disk removed. This protocol has no Spin model.
+
+**For named runs.** The run's name, the claims and the sets of disks are already stored. A run's command and its ending belong in `run-NAME`, which is now empty.
+Creating it would then be an act of its own, which ends the case of unmounted disks that look like a new run.

@@ -1,0 +1,84 @@
+// Everything that reads a checkpoint's folder: names, envelopes, records, parts and images.
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/invariant.hpp"
+#include "client/state_image.hpp"
+#include "input.hpp"
+#include "storage/checkpoint_folder.hpp"
+#include "storage/stored_file.hpp"
+
+namespace gridcast::fuzz {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Scratch {
+  Scratch() { fs::create_directories(folder.file_of(storage::Part()).parent_path()); }
+  ~Scratch() { fs::remove_all(folder.path()); }
+  storage::CheckpointFolder folder{fs::temp_directory_path() /
+                                   ("fuzz-checkpoint-" + std::to_string(::getpid()))};
+};
+
+std::string text_of(std::span<const std::byte> bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// An image that fits must be the very one that its state would give.
+void read_image(const base::Bytes& bytes) {
+  std::array<char, 5> field{};
+  const RankState state{{"f", field}};
+  const client::StateImage image(state, client::ImageMemory::real());
+  image.require_fit(bytes);
+  image.unpack(bytes);
+  base::Bytes again(image.size());
+  image.pack(again);
+  GRIDCAST_ASSERT(again == bytes);
+}
+
+void read_name(const storage::CheckpointFolder& folder, Input& input) {
+  constexpr std::array kKinds = {"run-", "attempt-", "confirmed-", "checkpoint-1"};
+  std::string name = kKinds.at(input.take() % kKinds.size());
+  name += text_of(input.bytes(100));
+  std::erase_if(name, [](char letter) { return letter == '/' || letter == '\0'; });
+  std::ofstream(folder.path() / name).close();
+  folder.list();
+  fs::remove(folder.path() / name);
+}
+
+// A fuzzer guesses no checksum, so most files get a right envelope, which some then have damaged.
+void read_file(const storage::CheckpointFolder& folder, Input& input) {
+  const bool is_record = input.take() % 2 == 0;
+  const fs::path file =
+      is_record ? folder.file_of(storage::Stamp()) : folder.file_of(storage::Part());
+  const std::size_t offset = input.take();
+  const std::span damage = input.bytes(input.take() % 64);
+  const std::span header = input.bytes(input.take());
+  const std::span body = input.bytes(SIZE_MAX);
+  storage::write_stored_file(file, header, body);
+  std::fstream(file).seekp(static_cast<std::streamoff>(offset)) << text_of(damage);
+  const storage::StoredFile stored = storage::read_stored_file(file);
+  GRIDCAST_ASSERT(std::ranges::equal(stored.header, header) || offset < 48);
+  GRIDCAST_ASSERT(std::ranges::equal(stored.body, body) || offset < 48);
+  if (is_record) {
+    folder.read_record({});
+  } else {
+    read_image(folder.read_part({}));
+  }
+}
+
+}  // namespace
+}  // namespace gridcast::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) try {
+  using namespace gridcast::fuzz;
+  static const Scratch scratch;
+  Input input(data, size);
+  input.take() % 4 == 0 ? read_name(scratch.folder, input) : read_file(scratch.folder, input);
+  return 0;
+} catch (const std::runtime_error&) {
+  return 0;  // A file was refused.
+} catch (const std::invalid_argument&) {
+  return 0;  // An image was.
+}
