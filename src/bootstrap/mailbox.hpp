@@ -47,6 +47,9 @@ class Mailbox {
   static constexpr std::string_view kEnvironment = "environment";  // That ranks are started with.
   // It has signalled its ranks, and their grace period runs. They may be saving.
   static constexpr std::string_view kWarned = "warned";
+  // Ranks leave the first, and then look for the second in each blocking save.
+  static constexpr std::string_view kSavesToDisk = "saves-to-disk";
+  static constexpr std::string_view kStopAtCheckpoint = "stop-at-checkpoint";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats.
   static constexpr std::string_view kLauncherVersion = "launcher-version-6";  // Before kState.

@@ -84,19 +84,27 @@ std::string describe_job(const StatusOptions& options) {
   return options.json ? status_json(diagnosis, advice) : status_text(diagnosis, advice);
 }
 
+constexpr auto kElsewhere = "Run this on any machine of the job";
+
+std::vector<fs::path> folders_of(const fs::path& given) {
+  return given.empty() ? launch::launchers_of_only_job(kElsewhere) : std::vector{given};
+}
+
+fs::path mailbox_of(const fs::path& folder) {
+  launch::refuse_if_planted(launch::directions_in(folder));
+  return launch::read_directions(launch::directions_in(folder)).mailbox;
+}
+
 int stop(const fs::path& given) {
   using namespace std::chrono_literals;
-  constexpr auto kElsewhere = "Run this on any machine of the job";
-  const std::vector<fs::path> folders =
-      given.empty() ? launch::launchers_of_only_job(kElsewhere) : std::vector{given};
+  const std::vector<fs::path> folders = folders_of(given);
   const bootstrap::StopOrder order{kBySignal + SIGTERM,
                                    "`gridcast stop` was run on " + asio::ip::host_name()};
   // Each is told, since one that only waits for its reader no longer hears the others.
   std::vector<fs::path> told;
   std::ifstream absent_note;
   for (const fs::path& folder : folders) {
-    launch::refuse_if_planted(launch::directions_in(folder));
-    const fs::path mailbox = launch::read_directions(launch::directions_in(folder)).mailbox;
+    const fs::path mailbox = mailbox_of(folder);
     if (told.empty()) absent_note = std::ifstream(mailbox / bootstrap::Mailbox::kAbsent);
     if (bootstrap::Mailbox(mailbox).order_stop(order)) told.push_back(mailbox);
   }
@@ -128,12 +136,38 @@ int stop(const fs::path& given) {
   return 1;
 }
 
+// A save may be a long way off, so it waits without a limit.
+int stop_at_checkpoint(const fs::path& given) {
+  using bootstrap::Mailbox;
+  std::vector<fs::path> told;
+  for (const fs::path& folder : folders_of(given)) {
+    const fs::path mailbox = mailbox_of(folder);
+    if (Mailbox(mailbox).read(Mailbox::kSavesToDisk) &&
+        Mailbox(mailbox).leave(Mailbox::kStopAtCheckpoint))
+      told.push_back(mailbox);
+  }
+  if (told.empty()) {
+    throw std::invalid_argument(
+        "no rank that keeps checkpoints on disk has joined under a launcher here, so nothing was "
+        "stopped");
+  }
+  fmt::print("The job ends in its next blocking save.\n");
+  std::fflush(stdout);
+  while (std::ranges::any_of(told, launch::ScratchFolder::in_use))
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  fmt::print("The job has ended here. Its exit code is 75 if it has saved.\n");
+  return 0;
+}
+
 }  // namespace
 
 Action define_stop(CLI::App& command) {
   const auto folder = std::make_shared<fs::path>();
   add_job_folder(command, *folder);
-  return [folder] { return stop(*folder); };
+  const CLI::Option* saves =
+      command.add_flag("--at-checkpoint")
+          ->description("Let the job save to disk first, so that it can be resumed.");
+  return [folder, saves] { return *saves ? stop_at_checkpoint(*folder) : stop(*folder); };
 }
 
 Action define_status(CLI::App& command) {

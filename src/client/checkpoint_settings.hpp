@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/time.hpp"
 #include "grid/placement.hpp"
@@ -14,6 +15,9 @@ struct CheckpointSettings {
   Duration disk_interval{};
   Duration disk_timeout = std::chrono::minutes(10);
   bool lost_disks = false;
+  // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`.
+  std::function<bool()> is_asked_to_stop = [] { return false; };
+  std::function<void()> stop = [] {};
 
   bool uses_disks() const { return !folder.empty(); }
 };

@@ -63,6 +63,7 @@ class CheckpointSteps {
   const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }
 
   Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes);
+  Outcome stop();
   Outcome find_checkpoint();
   Outcome survey();
   Outcome fetch(Images CheckpointShare::*kept, std::uint64_t Holding::*kept_on);

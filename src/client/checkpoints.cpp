@@ -62,30 +62,45 @@ Outcome CheckpointSteps::save() {
   if (disk_) {
     if (Outcome outcome = disk_->advance().wait(); failed(outcome)) return outcome;
   }
-  // A rank's word is its image's size, and in the top byte its node's wish.
-  constexpr unsigned kSizeBits = 56;
+  // A rank's word is its image's size, whether it is asked to stop, and in the top byte its node's
+  // wish.
+  constexpr unsigned kWishShift = 56;
+  constexpr std::size_t kStop = std::size_t{1} << (kWishShift - 1);
+  bool stops = false;
   std::size_t word = 0;
   std::vector<Wish> wishes;
   Outcome outcome =
       step("sizes", [&](PendingCall& /*pending*/) {
-        if (image().size() >> kSizeBits != 0) throw std::bad_alloc();
-        word = image().size() | static_cast<std::size_t>(own_wish()) << kSizeBits;
+        if (image().size() >= kStop) throw std::bad_alloc();
+        word = image().size() | static_cast<std::size_t>(own_wish()) << kWishShift;
+        if (whole_ == Collective::save && store_.settings.is_asked_to_stop()) word |= kStop;
         sizes_.resize(ranks_);
         wishes.reserve(ranks_);
         return Communicator::typed(Collective::allgather, std::span(&word, 1), sizes_);
       }).wait();
   if (failed(outcome)) return outcome;
   for (std::size_t& size : sizes_) {
-    wishes.push_back(static_cast<Wish>(size >> kSizeBits));
-    size &= (std::size_t{1} << kSizeBits) - 1;
+    wishes.push_back(static_cast<Wish>(size >> kWishShift));
+    stops = stops || (size & kStop) != 0;
+    size &= kStop - 1;
   }
   outcome = step("copy", [&](PendingCall& pending) { return copy(pending, sizes_); }).wait();
   if (failed(outcome)) return outcome;
   store_.sizes = std::move(sizes_);
   store_.catch_up(handle_.identity().incarnation);
   store_.disk.has_unwritten_checkpoint = true;
+  if (stops) return stop();
   outcome = hand_over(wishes, std::move(outcome));
   if (disk_ && !failed(outcome)) disk_->write_if_due();
+  return outcome;
+}
+
+// If the flush fails, the job goes on, and its next save tries again.
+Outcome CheckpointSteps::stop() {
+  Outcome outcome = flush();
+  if (failed(outcome)) return outcome;
+  session_.leave();
+  store_.settings.stop();
   return outcome;
 }
 

@@ -258,6 +258,12 @@ constexpr std::array kTable = std::to_array<Setting>({
     // gone for good. See journal/decisions/checkpoints-on-disk.md.
     {"lost-disks", "false", "Whether to resume a run without a majority of its disks.",
      [](Settings& into, Text text) { into.lost_disks = parse_switch(text); }},
+    {"stop-signal", "none",
+     "`USR1` or `USR2`: the signal on which a job saves to disk and ends, with the exit code 75.",
+     [](Settings& into, Text text) {
+       constexpr std::array kSignals = {0, SIGUSR1, SIGUSR2};
+       into.stop_signal = kSignals.at(choose(text, std::array<Text, 3>{"none", "USR1", "USR2"}));
+     }},
     {"racks", "",
      "Which nodes fail together, written as `placement` is. A checkpoint's copy avoids them.",
      [](Settings& into, Text text) {

@@ -47,6 +47,7 @@ struct Settings {
   Duration disk_interval{};
   Duration disk_timeout{};
   bool lost_disks = false;
+  int stop_signal = 0;
   Placement racks;
   std::vector<NodeId> dead;
   std::vector<Link> cut;

@@ -13,6 +13,7 @@
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
 #include "os/poller.hpp"
+#include "runtime/checkpoint_settings.hpp"
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
 #include "runtime/meetings.hpp"
@@ -36,15 +37,6 @@ client::Warn warn_of_unchecked_failures(const config::Settings& settings) {
     if (number > kAllUpTo && !std::has_single_bit(number)) return;
     log.warning(fmt::format("{} never checked a failure ({} so far): {}", who, number, failure));
   };
-}
-
-// The program may change its working directory later.
-client::CheckpointSettings checkpoint_settings_of(const config::Settings& settings) {
-  if (!settings.checkpoints_on_disk) return {settings.racks};
-  if (settings.checkpoint_folder.empty())
-    throw std::invalid_argument("checkpoints: `disk` needs the setting `checkpoint-folder`");
-  return {settings.racks, std::filesystem::absolute(settings.checkpoint_folder),
-          settings.disk_interval, settings.disk_timeout, settings.lost_disks};
 }
 
 class RankEndpoint final : public client::Endpoint {

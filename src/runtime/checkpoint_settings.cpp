@@ -1,0 +1,55 @@
+#include "runtime/checkpoint_settings.hpp"
+
+#include <sysexits.h>
+
+#include <atomic>
+#include <csignal>
+
+#include "bootstrap/mailbox.hpp"
+
+namespace gridcast::runtime {
+namespace {
+
+using bootstrap::Mailbox;
+
+std::atomic<bool> has_had_stop_signal = false;
+
+void listen_for(int signal) {
+  struct sigaction action {};
+  action.sa_handler = [](int /*signal*/) { has_had_stop_signal = true; };
+  action.sa_flags = SA_RESTART;
+  ::sigaction(signal, &action, nullptr);
+}
+
+}  // namespace
+
+client::CheckpointSettings checkpoint_settings_of(const config::Settings& settings) {
+  if (!settings.checkpoints_on_disk) {
+    if (settings.stop_signal != 0)
+      throw std::invalid_argument("stop-signal: only a job with checkpoints on `disk` can stop so");
+    return {settings.racks};
+  }
+  if (settings.checkpoint_folder.empty())
+    throw std::invalid_argument("checkpoints: `disk` needs the setting `checkpoint-folder`");
+  if (settings.stop_signal != 0) listen_for(settings.stop_signal);
+  const Mailbox launcher(settings.mailbox);
+  if (!launcher.read(Mailbox::kSavesToDisk)) launcher.leave(Mailbox::kSavesToDisk);
+  return {
+      .racks = settings.racks,
+      // The program may change its working directory later.
+      .folder = std::filesystem::absolute(settings.checkpoint_folder),
+      .disk_interval = settings.disk_interval,
+      .disk_timeout = settings.disk_timeout,
+      .lost_disks = settings.lost_disks,
+      .is_asked_to_stop =
+          [folder = settings.mailbox] {
+            return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);
+          },
+      .stop =
+          [folder = settings.mailbox] {
+            Mailbox(folder).order_stop({EX_TEMPFAIL, "it has saved to disk, and can be resumed"});
+            std::exit(EX_TEMPFAIL);
+          }};
+}
+
+}  // namespace gridcast::runtime
