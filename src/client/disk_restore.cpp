@@ -23,7 +23,7 @@ struct DiskSteps::Loading {
   std::vector<Survey> surveys;
   storage::DiskSet disks;
   storage::Stamp newest;
-  std::optional<storage::Record> record;
+  std::optional<storage::DiskRecord> record;
   std::vector<std::uint64_t> has_own;
   std::vector<std::uint64_t> finders;  // By rank: 1 + another that has found its image.
   bool is_overtaken = false;           // An older attempt has written a record since the survey.
@@ -32,7 +32,7 @@ struct DiskSteps::Loading {
   ImagesByRank found;
   std::string flaw;  // Of the file that this rank wanted.
 
-  storage::Part part(Rank rank) const {
+  storage::PartId part(Rank rank) const {
     return {record->run, *record->checkpoint, static_cast<std::uint64_t>(rank)};
   }
 };
@@ -121,7 +121,7 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
       return lack;
   }
   if (!loading.record) return {};
-  const storage::Record& record = *loading.record;
+  const storage::DiskRecord& record = *loading.record;
   if (record.checkpoint &&
       (std::cmp_not_equal(record.ranks, ranks_) || record.layout != layout())) {
     return fmt::format(
@@ -208,8 +208,8 @@ Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
 }
 
 Request DiskSteps::claim(Loading& loading) {
-  storage::Record next = loading.record.value_or(storage::Record());
-  storage::Attempt attempt = loading.newest.attempt;
+  storage::DiskRecord next = loading.record.value_or(storage::DiskRecord());
+  storage::AttemptId attempt = loading.newest.attempt;
   for (const Survey& survey : loading.surveys) {
     attempt = std::max(attempt, survey.listing.newest_claim);
     next.run = std::max(next.run, survey.listing.run);

@@ -18,7 +18,7 @@ struct DiskState {
   }
 
   // These three change only with an outcome, so all ranks that have a record have the same.
-  std::optional<storage::Record> record;  // The last that this attempt has begun to write.
+  std::optional<storage::DiskRecord> record;  // The last that this attempt has begun to write.
   DiskPhase phase = DiskPhase::idle;
   storage::Stamp writing;
 

@@ -38,7 +38,7 @@ storage::DiskSet DiskSteps::set_of(std::vector<storage::DiskName> disks) {
   return disks;
 }
 
-std::string DiskSteps::lack_of_majority(const storage::Record& record,
+std::string DiskSteps::lack_of_majority(const storage::DiskRecord& record,
                                         const storage::DiskSet& disks) {
   for (const storage::DiskSet& recorded : record.disk_sets) {
     const std::size_t present = std::ranges::count_if(
@@ -95,7 +95,7 @@ Request DiskSteps::poll(Patience patience) {
   return request;
 }
 
-Request DiskSteps::tell(Rank teller, std::size_t size, std::optional<storage::Record>& record) {
+Request DiskSteps::tell(Rank teller, std::size_t size, std::optional<storage::DiskRecord>& record) {
   base::Bytes bytes;
   Request request = step("tell", [&] {
     bytes = self_ == teller ? base::encode(*record) : base::Bytes(size);
@@ -105,7 +105,7 @@ Request DiskSteps::tell(Rank teller, std::size_t size, std::optional<storage::Re
                 .output = self_ == teller ? mine.first(0) : mine,
                 .root = teller};
   });
-  if (!has_failed(request)) record = base::decode<storage::Record>(bytes);
+  if (!has_failed(request)) record = base::decode<storage::DiskRecord>(bytes);
   return request;
 }
 
@@ -142,7 +142,7 @@ void DiskSteps::write_if_due() {
           for (const Images* images : {&own, &copies}) {
             std::span<const std::byte> rest = images->bytes();
             for (const auto& [rank, size] : images->list()) {
-              const storage::Part part{run, stamp, static_cast<std::uint64_t>(rank)};
+              const storage::PartId part{run, stamp, static_cast<std::uint64_t>(rank)};
               folder.write_part(part, images == &copies, rest.first(size));
               rest = rest.subspan(size);
             }
@@ -151,7 +151,7 @@ void DiskSteps::write_if_due() {
 }
 
 void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept {
-  storage::Record& record = *state_.record;
+  storage::DiskRecord& record = *state_.record;
   record.stamp = stamp;
   std::erase(record.disk_sets, disks);
   record.disk_sets.push_back(disks);

@@ -81,7 +81,7 @@ class DiskSteps {
 
   Request poll(Patience patience);
   void check_thread(Patience patience);
-  Request tell(Rank teller, std::size_t size, std::optional<storage::Record>& record);
+  Request tell(Rank teller, std::size_t size, std::optional<storage::DiskRecord>& record);
   Request move_on(Patience patience);
   Request finish_phases();
   Request record_written();
@@ -91,7 +91,8 @@ class DiskSteps {
   void begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept;
   void begin(DiskPhase phase, std::function<void()> task) noexcept;
   void give_up_phase();
-  static std::string lack_of_majority(const storage::Record& record, const storage::DiskSet& disks);
+  static std::string lack_of_majority(const storage::DiskRecord& record,
+                                      const storage::DiskSet& disks);
   static storage::DiskSet set_of(std::vector<storage::DiskName> disks);
 
   Request survey(Loading& loading);

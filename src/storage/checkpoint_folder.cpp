@@ -114,7 +114,7 @@ fs::path CheckpointFolder::file_of(const Stamp& record) const {
   return path_ / name_of(kRecord, record);
 }
 
-fs::path CheckpointFolder::file_of(const Part& part) const {
+fs::path CheckpointFolder::file_of(const PartId& part) const {
   return path_ / name_of(kCheckpoint, part.checkpoint) / fmt::format("{}{}", kPart, part.rank);
 }
 
@@ -134,17 +134,17 @@ Listing CheckpointFolder::list() const {
   return found;
 }
 
-Record CheckpointFolder::read_record(const Stamp& stamp) const {
+DiskRecord CheckpointFolder::read_record(const Stamp& stamp) const {
   return file_or_its_copy(file_of(stamp), [&](const StoredFile& file) {
-    const std::optional<Record> record = base::decode<Record>(file.header);
+    const std::optional<DiskRecord> record = base::decode<DiskRecord>(file.header);
     if (!record || record->stamp != stamp) throw std::runtime_error("is another file");
     return *record;
   });
 }
 
-base::Bytes CheckpointFolder::read_part(const Part& part) const {
+base::Bytes CheckpointFolder::read_part(const PartId& part) const {
   return file_or_its_copy(file_of(part), [&](StoredFile file) {
-    if (base::decode<Part>(file.header) != part || file.body.empty())
+    if (base::decode<PartId>(file.header) != part || file.body.empty())
       throw std::runtime_error("is of another rank or checkpoint");
     return std::move(file.body);
   });
@@ -175,7 +175,7 @@ void CheckpointFolder::make_disk() const {
   if (error) fs::remove_all(draft, error);
 }
 
-Listing CheckpointFolder::require_newest(std::uint64_t run, const Attempt& attempt) const {
+Listing CheckpointFolder::require_newest(std::uint64_t run, const AttemptId& attempt) const {
   const Listing found = list();
   if (found.run != 0 && found.run != run)
     throw std::runtime_error(path_.string() + " now holds another run, which is left as it is");
@@ -187,7 +187,7 @@ Listing CheckpointFolder::require_newest(std::uint64_t run, const Attempt& attem
   return found;
 }
 
-Listing CheckpointFolder::claim(std::uint64_t run, const Attempt& attempt) const {
+Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) const {
   if (require_newest(run, attempt).disk == 0) make_disk();
   make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
   make_empty_file(path_ / name_of(kClaim, {attempt}));
@@ -198,7 +198,7 @@ Listing CheckpointFolder::claim(std::uint64_t run, const Attempt& attempt) const
   return found;
 }
 
-void CheckpointFolder::write_part(const Part& part, bool is_copy,
+void CheckpointFolder::write_part(const PartId& part, bool is_copy,
                                   std::span<const std::byte> image) const {
   fs::path file = file_of(part);
   if (is_copy) file += kCopy;
@@ -208,7 +208,7 @@ void CheckpointFolder::write_part(const Part& part, bool is_copy,
   sync_folder(path_);
 }
 
-void CheckpointFolder::write_record(const Record& record, DiskName disk) const {
+void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) const {
   const auto require_right = [&] {
     if (require_newest(record.run, record.stamp.attempt).disk != disk)
       throw std::runtime_error(path_.string() + " was emptied or replaced during a save");
@@ -225,7 +225,7 @@ void CheckpointFolder::write_record(const Record& record, DiskName disk) const {
   require_right();
 }
 
-void CheckpointFolder::remove_all_before(const Record& confirmed) const {
+void CheckpointFolder::remove_all_before(const DiskRecord& confirmed) const {
   if (require_newest(confirmed.run, confirmed.stamp.attempt).newest_record < confirmed.stamp)
     return;
   for (const std::string& name : names_in(path_)) {

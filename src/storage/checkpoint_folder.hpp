@@ -15,18 +15,18 @@ namespace gridcast::storage {
 struct Listing {
   DiskName disk = 0;
   std::uint64_t run = 0;
-  Attempt newest_claim;
+  AttemptId newest_claim;
   Stamp newest_record;
   std::uint64_t checkpoints = 0;  // Whole or not.
 };
 
 // One rank's image in one checkpoint. It is stored twice, in files that differ only in name.
-struct Part {
+struct PartId {
   std::uint64_t run = 0;
   Stamp checkpoint;
   std::uint64_t rank = 0;
 
-  bool operator==(const Part&) const = default;
+  bool operator==(const PartId&) const = default;
   auto fields() { return std::tie(run, checkpoint, rank); }
 };
 
@@ -35,31 +35,31 @@ class CheckpointFolder {
   explicit CheckpointFolder(std::filesystem::path path) : path_(std::move(path)) {}
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path file_of(const Stamp& record) const;
-  std::filesystem::path file_of(const Part& part) const;
+  std::filesystem::path file_of(const PartId& part) const;
 
   // These change nothing. A folder that does not exist is empty.
   Listing list() const;
   // Each tries the file and then its copy. What it throws follows the file's name.
-  Record read_record(const Stamp& stamp) const;
-  base::Bytes read_part(const Part& part) const;
+  DiskRecord read_record(const Stamp& stamp) const;
+  base::Bytes read_part(const PartId& part) const;
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
 
   // These return once what they made is synced.
   //
   // Makes the folder and its name if need be. Throws if a newer attempt has a claim here, or
   // another run. The listing is from after the claim.
-  Listing claim(std::uint64_t run, const Attempt& attempt) const;
-  void write_part(const Part& part, bool is_copy, std::span<const std::byte> image) const;
+  Listing claim(std::uint64_t run, const AttemptId& attempt) const;
+  void write_part(const PartId& part, bool is_copy, std::span<const std::byte> image) const;
   // Throws unless no newer attempt has a claim even afterwards, and this is still that disk.
-  void write_record(const Record& record, DiskName disk) const;
+  void write_record(const DiskRecord& record, DiskName disk) const;
 
   // These do what they can. What is left goes with the next.
-  void remove_all_before(const Record& confirmed) const;
+  void remove_all_before(const DiskRecord& confirmed) const;
   void remove_checkpoint(const Stamp& never_recorded) const;
 
  private:
   void make_disk() const;
-  Listing require_newest(std::uint64_t run, const Attempt& attempt) const;
+  Listing require_newest(std::uint64_t run, const AttemptId& attempt) const;
 
   std::filesystem::path path_;
 };

@@ -10,17 +10,17 @@
 namespace gridcast::storage {
 
 // A run is all the jobs that go on from one another's checkpoints, and each job is an attempt.
-struct Attempt {
+struct AttemptId {
   std::uint64_t number = 0;  // From 1.
   std::uint64_t nonce = 0;   // Orders two jobs that took one number at the same time.
 
-  auto operator<=>(const Attempt&) const = default;
+  auto operator<=>(const AttemptId&) const = default;
   auto fields() { return std::tie(number, nonce); }
 };
 
 // Orders all that a run writes. No two things have the same.
 struct Stamp {
-  Attempt attempt;
+  AttemptId attempt;
   std::uint64_t call = 0;  // The number of a collective of that attempt's world.
 
   auto operator<=>(const Stamp&) const = default;
@@ -31,7 +31,7 @@ struct Stamp {
 using DiskName = std::uint64_t;
 using DiskSet = std::vector<DiskName>;  // Ascending.
 
-struct Record {
+struct DiskRecord {
   std::uint64_t run = 0;
   Stamp stamp;
   std::optional<Stamp> checkpoint;  // None until the run's first.

@@ -15,7 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct Scratch {
-  Scratch() { fs::create_directories(folder.file_of(storage::Part()).parent_path()); }
+  Scratch() { fs::create_directories(folder.file_of(storage::PartId()).parent_path()); }
   ~Scratch() { fs::remove_all(folder.path()); }
   storage::CheckpointFolder folder{fs::temp_directory_path() /
                                    ("fuzz-checkpoint-" + std::to_string(::getpid()))};
@@ -51,7 +51,7 @@ void read_name(const storage::CheckpointFolder& folder, Input& input) {
 void read_file(const storage::CheckpointFolder& folder, Input& input) {
   const bool is_record = input.take() % 2 == 0;
   const fs::path file =
-      is_record ? folder.file_of(storage::Stamp()) : folder.file_of(storage::Part());
+      is_record ? folder.file_of(storage::Stamp()) : folder.file_of(storage::PartId());
   const std::size_t offset = input.take();
   const std::span damage = input.bytes(input.take() % 64);
   const std::span header = input.bytes(input.take());
