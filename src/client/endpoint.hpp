@@ -69,7 +69,7 @@ class Endpoint {
   // False if exit() may have destroyed the buffers of a call that this thread begins now.
   virtual bool may_lend_buffers() { return true; }
   // For the call that is posted next, unless that is a refusal.
-  virtual void lend(Loan /*loan*/) {}
+  virtual void lend(const Loan& /*loan*/) {}
   // Room for a request's copies, where the node can reach them even while this rank is stopped. If
   // there is no need or no such room, it gives `spare` back.
   virtual ScratchBuffer share(std::size_t /*size*/, ScratchBuffer spare) { return spare; }

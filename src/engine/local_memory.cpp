@@ -20,7 +20,9 @@ template <class T, class Operation>
 void apply(const Vectors& operands, Operation operation) {
   const auto [result, left, right, size] = operands;
   const std::size_t count = size / sizeof(T);
+#ifndef __clang__
 #pragma GCC ivdep
+#endif
   for (std::size_t i = 0; i < count; ++i) {
     T a;
     T b;

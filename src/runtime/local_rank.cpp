@@ -59,7 +59,7 @@ class LocalRank final : public NodeClient {
     if (node_.board.meeting_room == 0) return nullptr;
     return {leader_.nodes_heap, &node_.heap.as<MeetingRoom>(node_.board.meeting_room)};
   }
-  void lend(client::Loan loan) override { next_loan_ = std::move(loan); }
+  void lend(const client::Loan& loan) override { next_loan_ = loan; }
 
   void post(engine::Command command) noexcept override {
     const os::BlockedSignals blocked;

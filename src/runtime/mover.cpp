@@ -67,7 +67,8 @@ std::size_t Mover::move_in() {
   const std::size_t size = std::min(move.size - part_in_, sheet_.is_chain ? kStride : SIZE_MAX);
   make(move, part_in_, size);
   station().bytes_in.store(bytes_in_ += size, std::memory_order_release);
-  if ((part_in_ += size) == move.size) {
+  part_in_ += size;
+  if (part_in_ == move.size) {
     part_in_ = 0;
     track.done.store(++moves_in_, std::memory_order_release);
   }

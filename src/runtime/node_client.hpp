@@ -19,7 +19,7 @@ class NodeClient {
   virtual void post(engine::Command command) = 0;
   // These three are client::Endpoint's.
   virtual bool take_calls_back() { return false; }
-  virtual void lend(client::Loan /*loan*/) {}
+  virtual void lend(const client::Loan& /*loan*/) {}
   virtual client::ScratchBuffer share(std::size_t /*size*/, client::ScratchBuffer spare) {
     return spare;
   }

@@ -1,5 +1,7 @@
 #include "runtime/rank_loans.hpp"
 
+#include <sys/resource.h>
+
 #include "engine/input_copy.hpp"
 #include "engine/roles.hpp"
 #include "os/blocked_signals.hpp"
@@ -11,11 +13,18 @@ namespace {
 // Of both buffers. Up to here the node's own work costs less than setting its ranks to work.
 constexpr std::size_t kLongestShortCall = 64 << 10;
 
+// The node would have to map all its ranks' copies, probably under the same limit.
+bool is_address_space_limited() {
+  rlimit limit{};
+  return ::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY;
+}
+
 }  // namespace
 
 client::ScratchBuffer RankLoans::share(std::size_t size, client::ScratchBuffer spare) const try {
   if (size <= kLongestShortCall) return spare;
   if (spare.size < size || !heap_.offset_of(spare.bytes.get())) {
+    if (is_address_space_limited()) return spare;
     spare = {};
     const os::BlockedSignals blocked;
     // A forked child's copy of the block must not free its parent's pages.

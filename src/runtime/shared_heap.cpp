@@ -94,7 +94,8 @@ HeapOffset SharedHeap::take(std::size_t size) {
   if (found == free_.end()) throw std::bad_alloc();
   const HeapOffset offset = found->first - found->second;
   at(offset);  // It may throw.
-  if ((found->second -= size) == 0) free_.erase(found);
+  found->second -= size;
+  if (found->second == 0) free_.erase(found);
   return offset;
 }
 

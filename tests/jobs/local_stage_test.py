@@ -102,6 +102,12 @@ class LocalStage(JobTest):
         for rank in range(4):
             self.assertEnds(job[rank])
 
+    @unsanitized
+    def test_a_leader_needs_no_address_space_for_its_ranks_requests(self) -> None:
+        limited = "sh", "-c", 'ulimit -v 1000000; exec "$@"', "sh", self.program("local_stage")
+        job = self.launch("--grid", "1x1", "--ranks-per-node", 8, "--", *limited, "requests")
+        self.assertEnds(job)
+
     def test_too_low_a_limit_on_files_is_named(self) -> None:
         limited = "sh", "-c", 'ulimit -f 1000; exec "$@"', "sh", self.program("local_stage")
         job = self.launch("--grid", "1x1", "--ranks-per-node", 4, "--", *limited, "bits")

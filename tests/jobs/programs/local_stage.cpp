@@ -3,6 +3,7 @@
 //   bits              Sums are in rank order, however each rank's bytes reach its node.
 //   collectives       All that only copy, with buffers too long for the short way.
 //   memory            A long sum needs only a window.
+//   requests          A sum of 40 MB, as a request.
 //   stopped-request   Rank 1 stops with a long request open, until the others have its result.
 //   busy              Rank 1 computes beside a `zero_copy` request, until they have.
 //   in-handler        Rank 1 is in a signal handler, inside a blocking call, until they have.
@@ -149,6 +150,14 @@ void memory(Communicator& world) {
   insist(kilobytes > 0 && kilobytes < 32'000, "a sum of 64 MB took more than a window");
 }
 
+void requests(Communicator& world) {
+  const Longs mine = counting_from(0, 5'000'000);
+  Longs total(mine.size());
+  insist(world.start(world.typed(Collective::allreduce, mine, total)).wait() &&
+             is_sum_of_counting(total, world.size()),
+         "a request");
+}
+
 void sum_without_rank_one(Communicator& world, const std::string& mode) {
   const Longs mine = counting_from(0, kLong);
   Longs total(kLong);
@@ -278,6 +287,7 @@ int main(int /*count*/, char** arguments) {
       {"collectives", collectives},
       {"undumpable", collectives},
       {"memory", memory},
+      {"requests", requests},
       {"meetings", meetings},
       {"stopped-borrower", stopped_borrower},
       {"stopped-in-move", stopped_in_move}};
