@@ -15,7 +15,7 @@ std::uint64_t plan_key(const CollectiveArgs& call) {
   const std::array words = {word(call.collective), word(call.type), word(call.element),
                             word(call.op),         word(call.root), word(call.count),
                             word(call.split_by)};
-  std::uint64_t hash = XXH3_64bits(words.data(), sizeof words);
+  std::uint64_t hash = XXH3_64bits(words.data(), sizeof words) + (call.place ? 1 : 0);
   hash = XXH3_64bits_withSeed(call.counts.data(), call.counts.size() * sizeof(std::size_t), hash);
   return XXH3_64bits_withSeed(call.name.data(), call.name.size(), hash);
 }
@@ -23,8 +23,7 @@ std::uint64_t plan_key(const CollectiveArgs& call) {
 }  // namespace
 
 std::uint64_t fingerprint(const CollectiveArgs& call) {
-  return XXH3_64bits_withSeed(&call.signature, sizeof call.signature,
-                              plan_key(call) + (call.place ? 1 : 0));
+  return XXH3_64bits_withSeed(&call.signature, sizeof call.signature, plan_key(call));
 }
 
 LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self)

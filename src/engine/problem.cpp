@@ -47,6 +47,7 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
   if (!has_blocks(problem.collective)) {
     const std::size_t sides =
         call.collective == Collective::halo ? kDirections.size() * rank_map.table.per_node() : 1;
+    problem.is_in_batch = call.place && call.collective == Collective::allreduce;
     problem.bytes = sides * call.count * call.element;
     return problem;
   }

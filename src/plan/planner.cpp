@@ -64,7 +64,8 @@ struct Reductions {
   std::shared_ptr<const PlanContext> context;
   std::deque<std::pair<Problem, Estimate>> estimates;  // The latest first.
 
-  const Estimate& estimate(const Problem& problem) {
+  const Estimate& estimate(Problem problem) {
+    problem.is_in_batch = false;  // Or a batch might have another winner, and other bits.
     const auto known = std::ranges::find(estimates, problem, &std::pair<Problem, Estimate>::first);
     if (known != estimates.end()) return known->second;
     if (estimates.size() == kDecisionsKept) estimates.pop_back();
@@ -114,7 +115,7 @@ struct Planner::State {
     Decision& decision = decisions.emplace_front(problem, combines(problem.collective)
                                                               ? reductions->estimate(problem)
                                                               : winning_estimate(real, problem));
-    if (&context(problem) == &real && !homes)
+    if (&context(problem) == &real && !homes && !problem.is_in_batch)
       decision.routing = std::move(decision.estimate.routing);
     if (!topology().map.rates().slow_links().empty()) spare_bottlenecks(decision);
     return decision;

@@ -93,6 +93,8 @@ struct Problem {
   std::vector<Range> blocks;
   std::shared_ptr<const Trades> trades;  // Only for an exchange or an all-to-all.
   std::size_t unit = 1;                  // The bytes in one of their elements.
+  // Of an allreduce that no commit follows. It may change the schedule, but never the bits.
+  bool is_in_batch = false;
 
   bool operator==(const Problem&) const = default;
 };

@@ -91,6 +91,25 @@ TEST(Batches, EveryCallGivesTheBitsThatItGivesOutside) {
   }
 }
 
+TEST(Batches, AShortSumCrossesATorusOnceAndKeepsItsBits) {
+  for (const Shape shape : {Shape{16, 17}, Shape{3, 33}, Shape{2, 2}}) {
+    run({.first_map = Map(shape)}, [&](sim::Process& process, Communicator& world) {
+      std::array<double, 16> mine{};
+      for (std::size_t i = 0; i < mine.size(); ++i) mine[i] = 1 / (3.0 + i + 7 * world.rank());
+      auto outside = mine;
+      auto inside = mine;
+      EXPECT_TRUE(world.allreduce(mine, outside, Op::sum));
+      EXPECT_TRUE(world.batch([&] {
+        EXPECT_TRUE(world.allreduce(mine, inside, Op::sum));
+        const Time start = process.now();
+        for (int i = 0; i < 10; ++i) EXPECT_TRUE(world.allreduce(mine, inside, Op::sum));
+        EXPECT_LT(process.now() - start, 10 * 28us * (shape.rows / 2 + shape.columns / 2));
+      }));
+      EXPECT_EQ(inside, outside);
+    });
+  }
+}
+
 TEST(Batches, AHaloWaitsOnlyForItsNeighbours) {
   run({.first_map = Map({1, 8})}, [](sim::Process& process, Communicator& world) {
     const Time start = process.now();

@@ -1,11 +1,13 @@
 // Any collective along the tree of shortest paths. Nothing reaches the farthest member sooner, and
 // no link is shared or borrowed, so it serves the shortest messages. A scatter or a gather of any
-// length loads only the root's port to the full, and so meets its bound here too.
+// length loads only the root's port to the full, and so meets its bound here too. A short
+// allreduce on a whole torus goes by segments instead, so that a batch can halve its time.
 #include <algorithm>
 
 #include "plan/algorithm.hpp"
 #include "plan/commit_trees.hpp"
 #include "plan/patterns/nearest_tree.hpp"
+#include "plan/patterns/segments.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -104,6 +106,8 @@ void allgather(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
 }
 
 void write(Plan& plan) {
+  if (sums_by_segments(plan.context(), plan.problem()))
+    return plan.problem().is_in_batch ? sum_in_one_crossing(plan) : sum_to_hub(plan);
   const NearestTree& tree = tree_for(plan.context(), plan.problem());
   const auto up = [&] { return flows_up(plan, tree.edges, plan.problem().bytes, tree.window()); };
   const auto down = [&] {
