@@ -88,7 +88,8 @@ proctype Node(byte self) {
 end:
   do
   :: d_step { works(self) && !in_call(self) -> begun[self]++;
-              assert(begun[self] - kept_from[self] <= LEAD + 2) }  /* Memory is bounded. */
+              /* Memory is bounded. */
+              assert(begun[self] - agreed[self] <= LEAD + 1 && agreed[self] - kept_from[self] <= 1) }
   :: d_step { works(self) && in_call(self) && !is_fence(self) && has_data ->
               if
               :: own_call(self) == sum -> kept_from[self] = done[self]; agreed[self] = done[self] + 1

@@ -100,10 +100,15 @@ class LineWriter {
     return left;
   }
 
-  Terms send(const Terms& value, int from, int to) {
-    const Flow flow = plan_.flow(nodes_[from], nodes_[to], plan_.problem().bytes);
-    if (is_shown(from)) add_lane(value, {flow});
-    return is_shown(to) ? Terms{flow} : Terms();
+  // From neighbour to neighbour, since routing would take a far flow round the busy links.
+  Terms send(Terms value, int from, int to) {
+    const int step = from < to ? 1 : -1;
+    for (; from != to; from += step) {
+      const Flow flow = plan_.flow(nodes_[from], nodes_[from + step], plan_.problem().bytes);
+      if (is_shown(from)) add_lane(value, {flow});
+      value = is_shown(from + step) ? Terms{flow} : Terms();
+    }
+    return value;
   }
 
   // Each on its centre.
