@@ -9,7 +9,7 @@ namespace {
 
 // A longer one would keep each port busy for longer than a crossing takes. It fits any window.
 constexpr std::size_t kMostBytes = 1024;
-constexpr int kNodesPerRadius = 16;  // Of a line, for each hop from a segment's end to its centre.
+constexpr int kNodesPerHop = 16;  // Of a line, for each hop within a segment.
 
 // To be added from left to right. It is empty on a node that does not have that value, or is not
 // shown.
@@ -34,14 +34,15 @@ struct Rectangle {
 struct Segments {
   // An odd number of them puts the middle one in the middle of the line.
   explicit Segments(int nodes)
-      : length(nodes),
-        count(nodes < kNodesPerRadius ? nodes
-                                      : (nodes - 1) / (nodes / kNodesPerRadius * 2 + 1) + 1) {
+      : length(nodes), count((nodes - 1) / (nodes / kNodesPerHop + 1) + 1) {
     if (count < length) count |= 1;
   }
 
   int first(int segment) const { return segment * length / count; }
-  int centre(int segment) const { return (first(segment) + first(segment + 1) - 1) / 2; }
+  // Its node that is nearest to the middle of the line.
+  int head(int segment) const {
+    return std::clamp((length - 1) / 2, first(segment), first(segment + 1) - 1);
+  }
   int middle() const { return (count - 1) / 2; }
 
   int length;
@@ -61,12 +62,12 @@ class LineWriter {
     for (int segment = 0; segment <= middle; ++segment) {
       below = plus(below, sums[segment]);
       if (segment < middle)
-        below = send(below, segments_.centre(segment), segments_.centre(segment + 1));
+        below = send(below, segments_.head(segment), segments_.head(segment + 1));
     }
     Terms above;
     for (int segment = segments_.count - 1; segment > middle; --segment) {
-      above = send(plus(above, sums[segment]), segments_.centre(segment),
-                   segments_.centre(segment - 1));
+      above =
+          send(plus(above, sums[segment]), segments_.head(segment), segments_.head(segment - 1));
     }
     return plus(below, above);
   }
@@ -111,19 +112,19 @@ class LineWriter {
     return value;
   }
 
-  // Each on its centre.
+  // Each on its head.
   std::vector<Terms> sums_of_segments(const Terms& own) {
     const auto own_at = [&](int place) { return is_shown(place) ? own : Terms(); };
     std::vector<Terms> sums;
     for (int segment = 0; segment < segments_.count; ++segment) {
-      const int centre = segments_.centre(segment);
+      const int head = segments_.head(segment);
       Terms before;
-      for (int place = segments_.first(segment); place < centre; ++place)
+      for (int place = segments_.first(segment); place < head; ++place)
         before = send(plus(own_at(place), before), place, place + 1);
       Terms after;
-      for (int place = segments_.first(segment + 1) - 1; place > centre; --place)
+      for (int place = segments_.first(segment + 1) - 1; place > head; --place)
         after = send(plus(own_at(place), after), place, place - 1);
-      sums.push_back(plus(plus(own_at(centre), before), after));
+      sums.push_back(plus(plus(own_at(head), before), after));
     }
     return sums;
   }
@@ -146,7 +147,7 @@ class LineWriter {
     }
     const int self = static_cast<int>(std::ranges::find(nodes_, plan_.self()) - nodes_.begin());
     for (int segment = 0; segment < segments_.count && self < length; ++segment) {
-      const int onward = (self - segments_.centre(segment) + length) % length;
+      const int onward = (self - segments_.head(segment) + length) % length;
       const std::array<int, 2> hops = {onward, (length - onward) % length};
       Terms next;
       for (int way = 0; way < 2; ++way) {
@@ -201,7 +202,7 @@ bool sums_by_segments(const PlanContext& context, const Problem& problem) {
 
 void sum_to_hub(Plan& plan) {
   const Rectangle members(plan.context());
-  const auto middle_of = [](int nodes) { return Segments(nodes).centre(Segments(nodes).middle()); };
+  const auto middle_of = [](int nodes) { return Segments(nodes).head(Segments(nodes).middle()); };
   Terms of_row;
   for (int row = 0; row < members.rows; ++row)
     keep_if_any(of_row, row_of(plan, members, row).total_at_middle({Flow::input}));

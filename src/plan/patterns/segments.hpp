@@ -1,17 +1,17 @@
 // A short allreduce on a whole torus, in two schedules that give the same bits.
 //
 // The order of combining is along each row, and then along the column of row totals. A line is cut
-// into up to nine segments, or into single nodes if it has under 16:
+// into up to 17 segments, which are single nodes if it has under 16:
 //
-//     o → o → O ← o ← o   o → o → O ← o ← o   ...
+//     o → o → O   o → o → O   o → O ← o   O ← o ← o   O ← o ← o
 //
-// 1. A segment is summed from both its ends toward its centre.
+// 1. A segment is summed toward its head, which is its node nearest to the middle of the line.
 // 2. The segments' sums are added from both ends of the line toward the middle one.
 //
 // sum_to_hub() does step 2 once, on the way to the middle, and sends the total back out. That is
 // two crossings of the grid, and under three packets a node. sum_in_one_crossing() sends each
 // segment's sum both ways round the ring, and every node does step 2 itself. That is one crossing
-// and an eighth, for about 16 packets a node. Only a batch gains by it, since a commit takes two
+// and an eighth, for 21 packets a node on 32x32. Only a batch gains by it, since a commit takes two
 // anyway.
 #pragma once
 
