@@ -23,3 +23,6 @@ endif()
 
 add_executable(time-saves time_saves.cpp)
 target_link_libraries(time-saves PRIVATE gridcast)
+
+add_executable(time-exact-sum time_exact_sum.cpp)
+target_link_libraries(time-exact-sum PRIVATE gridcast_base)

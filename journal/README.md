@@ -25,6 +25,7 @@ Every entry has a line here.
 - [Batches, and mismatches without a recovery](decisions/batches.md)
 - [Exchanges with any peer, and all-to-alls](decisions/exchanges.md)
 - [Reproducible sums](decisions/reproducible-sums.md)
+- [Exact sums](decisions/exact-sums.md)
 - [Shallow trees for a broadcast or a reduce](decisions/shallow-trees.md)
 - [Damaged grids, meshes and odd shapes](decisions/damaged-grids.md)
 - [Rows and columns around holes](decisions/rows-and-holes.md)

@@ -92,7 +92,8 @@ typedef enum gridcast_op GRIDCAST_ANY_NUMBER {
   GRIDCAST_PROD = 1,
   GRIDCAST_MIN = 2,
   GRIDCAST_MAX = 3,
-  GRIDCAST_CUSTOM = 4
+  GRIDCAST_CUSTOM = 4,
+  GRIDCAST_EXACT = 5
 } gridcast_op;
 
 /* The order of a halo's sides. */
@@ -177,6 +178,10 @@ GRIDCAST_NODISCARD gridcast_status gridcast_reduce(gridcast_comm* comm, const vo
 GRIDCAST_NODISCARD gridcast_status gridcast_allreduce(gridcast_comm* comm, const void* mine,
                                                       void* total, size_t count, gridcast_type type,
                                                       gridcast_op op);
+/* The sum of all ranks' values, rounded once. Their counts may differ. For a request, or several
+ * totals at once, give an allreduce GRIDCAST_EXACT. */
+GRIDCAST_NODISCARD gridcast_status gridcast_exact_sum(gridcast_comm* comm, const double* values,
+                                                      size_t count, double* total);
 GRIDCAST_NODISCARD gridcast_status gridcast_reduce_scatter(gridcast_comm* comm, const void* blocks,
                                                            void* mine, size_t count,
                                                            gridcast_type type, gridcast_op op,

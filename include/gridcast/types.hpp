@@ -66,7 +66,11 @@ struct Pattern {
 enum class Type : std::uint8_t { byte, i32, i64, u32, u64, f32, f64, c64, c128 };
 
 // Integer sums and products wrap. For floats, min and max return a NaN if any input is one.
-enum class Op : std::uint8_t { sum, prod, min, max, custom };
+//
+// `exact` is for an allreduce of doubles. An output of one element gets the sum of all elements of
+// all ranks, rounded once, so no grid or split of the data changes its bits. With n elements, each
+// rank's input is n equal runs, one for each. Ranks' inputs may differ in length.
+enum class Op : std::uint8_t { sum, prod, min, max, custom, exact };
 
 // Sets into[i] = into[i] (op) from[i] for `count` elements. It must be associative and commutative,
 // and must not throw or call Gridcast. It runs on a thread of the library's, or on any that is

@@ -214,7 +214,12 @@ Result run_simulated(BenchConfig config, const SimulationOptions& options) {
   fill_in_placement(config.workload, options.noise);
   const std::set<std::uint32_t> too_large = steps_too_large(config, options.memory);
   // Nothing can copy provenance, as a call in place may have to.
-  for (const std::uint32_t step : too_large) config.script.steps[step].in_place = false;
+  for (const std::uint32_t step : too_large) {
+    config.script.steps[step].in_place = false;
+    if (config.script.steps[step].is_exact_sum())
+      throw std::invalid_argument(
+          "an exact sum needs real bytes, and these do not fit: give a larger --scale");
+  }
   return SimulatedJob(config, options, too_large).run();
 }
 

@@ -46,7 +46,7 @@ void print_row(const workload::Workload& workload, const TimestepResult& timeste
   const StepResult& together = timestep.steps[in_place];
   fmt::print(" ");
   fmt::print(kSize, step.bytes(), step.count, workload::type_name(step.type),
-             step.combines() ? workload::name_in(workload::kReduceNames, step.reduce) : "none",
+             step.combines() ? workload::reduce_name(step.reduce) : "none",
              step.rooted() ? step.root : -1);
   print_half(workload, step, apart);
   print_half(workload, step, together);

@@ -70,7 +70,9 @@ void add_sweep_options(CLI::App& command, BenchOptions& options) {
                [&](Text text) { sweep.step.type = sweep_type(text); }),
            add(command, "-o,--redop", "sum, prod, min or max.",
                [&](Text text) {
-                 sweep.step.reduce = static_cast<Op>(choice(workload::kReduceNames, text));
+                 sweep.step.reduce = workload::kReductions.at(choice(workload::kReduceNames, text));
+                 if (sweep.step.reduce == Op::exact)
+                   throw std::invalid_argument("an exact sum is timed by a workload's step");
                }),
            add(command, "-r,--root", "The root's rank: 0.",
                [&](Text text) { sweep.step.root = static_cast<Rank>(count_from(0, text)); }),

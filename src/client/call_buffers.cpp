@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/exact_sum.hpp"
 #include "engine/roles.hpp"
 #include "fabric/payload.hpp"
 
@@ -28,6 +29,15 @@ ScratchBuffer at_least(std::size_t size, ScratchBuffer spare) {
 constexpr std::size_t kAlignment = 64;
 
 std::size_t aligned(std::size_t size) { return (size + kAlignment - 1) / kAlignment * kAlignment; }
+
+void round_into(std::span<std::byte> totals, std::span<const std::byte> exact_sums) {
+  for (std::size_t at = 0; at < totals.size() / sizeof(double); ++at) {
+    base::ExactSum sum;
+    std::memcpy(&sum, &exact_sums[at * sizeof sum], sizeof sum);
+    const double total = sum.rounded();
+    std::memcpy(&totals[at * sizeof total], &total, sizeof total);
+  }
+}
 
 }  // namespace
 
@@ -99,8 +109,29 @@ CallBuffers CallBuffers::restoring(std::span<const std::byte> input, std::span<s
   return buffers;
 }
 
+CallBuffers CallBuffers::summed_exactly(std::span<const std::byte> input,
+                                        std::span<std::byte> output, bool keeps_output) {
+  CallBuffers buffers(input, output);
+  if (keeps_output) buffers.to_restore_.emplace();
+  const std::size_t totals = output.size() / sizeof(double);
+  const std::size_t run = input.size() / totals;
+  const std::size_t size = totals * sizeof(base::ExactSum);
+  buffers.scratch_ = at_least(2 * size, {});
+  std::byte* const start = buffers.scratch_.bytes.get();
+  for (std::size_t at = 0; at < totals; ++at) {
+    const auto sum = base::ExactSum::of(input.subspan(at * run, run));
+    std::memcpy(start + at * sizeof sum, &sum, sizeof sum);
+  }
+  buffers.node_input_ = {start, size};
+  buffers.node_output_ = {start + size, size};
+  buffers.holds_exact_sums_ = true;
+  return buffers;
+}
+
 ScratchBuffer CallBuffers::settle(bool success, Endpoint& endpoint) {
-  if (success) {
+  if (success && holds_exact_sums_) {
+    round_into(output_, node_output_);
+  } else if (success) {
     if (node_output_.data() != output_.data()) fabric::copy_bytes(node_output_, output_.data());
   } else if (to_restore_) {
     if (!to_restore_->empty()) fabric::copy_bytes(*to_restore_, output_.data());

@@ -30,6 +30,11 @@ class CallBuffers {
   static CallBuffers restoring(std::span<const std::byte> input, std::span<std::byte> output,
                                const std::function<ScratchBuffer(std::size_t)>& take_spare);
 
+  // The node gets a base::ExactSum of each run of the input, and settle() rounds what it gives
+  // back.
+  static CallBuffers summed_exactly(std::span<const std::byte> input, std::span<std::byte> output,
+                                    bool keeps_output);
+
   bool empty() const { return input_.empty() && output_.empty(); }
   std::span<const std::byte> input() const { return input_; }
   std::span<std::byte> output() const { return output_; }
@@ -52,6 +57,7 @@ class CallBuffers {
   ScratchBuffer scratch_;
   std::unique_ptr<engine::InputCopy> copy_;
   bool copy_is_lazy_ = false;
+  bool holds_exact_sums_ = false;
   // Set if a failure leaves the output as it was. Empty if the node never writes there.
   std::optional<std::span<const std::byte>> to_restore_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/exact_sum.hpp"
 #include "client/signature.hpp"
 #include "engine/roles.hpp"
 #include "plan/program.hpp"
@@ -40,7 +41,7 @@ std::size_t element_size(const Call& call) {
 }
 
 void check_reduction(const Call& call, std::size_t element) {
-  if (call.op > Op::custom) refuse(call, "the operation is none of gridcast::Op");
+  if (call.op > Op::exact) refuse(call, "the operation is none of gridcast::Op");
   if (call.op == Op::custom && !call.combine) refuse(call, "Op::custom needs a function");
   if (call.op == Op::custom && has_unknown_operation(call)) {
     refuse(call, "an operation whose code was made at run time needs a signature");
@@ -162,6 +163,25 @@ void check_trades(const Call& call, const CommIdentity& communicator,
   issue.count = elements / communicator.size;
 }
 
+// The node gets an allreduce of the sums' words.
+void check_exact_sum(const Call& call, const CommIdentity& communicator,
+                     engine::CollectiveArgs& issue) {
+  constexpr std::size_t kMostTotals = 4096;  // Each has two stand-ins of 424 bytes.
+  if (call.collective != Collective::allreduce || call.type != Type::f64)
+    refuse(call, "an exact sum is an allreduce of 64-bit floats");
+  if (communicator.size > base::ExactSum::kMostTerms)
+    refuse(call, "an exact sum has at most {} ranks", base::ExactSum::kMostTerms);
+  const std::size_t terms = call.input.size() / sizeof(double);
+  const std::size_t totals = call.output.size() / sizeof(double);
+  check_size(call, "input", call.input.size(), sizeof(double), terms);
+  check_size(call, "output", call.output.size(), sizeof(double), totals);
+  if (totals == 0 || totals > kMostTotals)
+    refuse(call, "an exact sum gives 1 to {} totals, and the output holds {}", kMostTotals, totals);
+  if (terms % totals != 0) refuse(call, "{} elements are not {} equal runs", terms, totals);
+  issue.type = Type::i64;
+  issue.count = totals * base::ExactSum::kWords;
+}
+
 bool is_for_a_call(Collective collective) {
   return collective <= Collective::halo || engine::has_trades(collective);
 }
@@ -199,6 +219,12 @@ CheckedCall check(const Call& call, const CommIdentity& communicator) {
   if (engine::reduces(call.collective)) {
     check_reduction(call, issue.element);
     issue.op = call.op;
+  }
+  if (issue.op == Op::exact) {
+    check_exact_sum(call, communicator, issue);
+    checked.input = call.input;
+    checked.output = call.output;
+    return checked;
   }
 
   const engine::Role role = engine::role_of(call.collective, communicator.rank == issue.root);

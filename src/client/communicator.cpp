@@ -18,6 +18,8 @@ enum class Caller : std::uint8_t { goes_on, waits, drop_in };
 CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, CallStyle style,
                         Caller caller, client::Session& session) {
   if (call.input.empty() && call.output.empty()) return {};
+  if (call.issue.op == Op::exact)
+    return CallBuffers::summed_exactly(call.input, call.output, may_be_packed);
   // A request may stay open for long, and the next large call would then need a second spare.
   constexpr std::size_t kSmall = 4096;
   const auto take_spare = [&](std::size_t needed) {

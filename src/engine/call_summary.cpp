@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/exact_sum.hpp"
+
 namespace gridcast::engine {
 namespace {
 
@@ -22,7 +24,8 @@ std::array<std::pair<std::string_view, std::string>, 5> arguments(const CallSumm
            {"type", std::string(look_up({bytes, "int32", "int64", "uint32", "uint64", "float32",
                                          "float64", "complex64", "complex128"},
                                         form.type))},
-           {"operation", std::string(look_up({"sum", "prod", "min", "max", "custom"}, form.op))},
+           {"operation",
+            std::string(look_up({"sum", "prod", "min", "max", "custom", "exact"}, form.op))},
            {"root", std::to_string(form.root)},
            {"count", fmt::format("{}{}", form.count, form.uneven ? " in all blocks" : "")}}};
 }
@@ -40,6 +43,14 @@ std::string ranks_text(const RankList& list) {
 
 CallSummary CallSummary::of(const CollectiveArgs& call) {
   if (call.part_of) return {.collective = *call.part_of, .is_in_batch = call.place.has_value()};
+  // As the program spelled it.
+  if (call.op == Op::exact) {
+    CallSummary summary = of({.collective = call.collective, .type = Type::f64, .element = 8});
+    summary.op = Op::exact;
+    summary.count = call.count / base::ExactSum::kWords;
+    summary.is_in_batch = call.place.has_value();
+    return summary;
+  }
   return {call.collective,
           call.type,
           call.element,

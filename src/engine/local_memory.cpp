@@ -47,6 +47,7 @@ void combine_as(Op op, const Vectors& operands) {
   // NOLINTBEGIN(misc-redundant-expression): a NaN differs from itself.
   switch (op) {
     case Op::sum:
+    case Op::exact:  // Of the words of base::ExactSum.
       return apply<Wrapping>(operands, keeping_left_nan(std::plus()));
     case Op::prod:
       return apply<Wrapping>(operands, keeping_left_nan(std::multiplies()));

@@ -1,1 +1,1 @@
-gridcast_layer(workload USES os grid engine config launch)
+gridcast_layer(workload USES base os grid engine config launch)

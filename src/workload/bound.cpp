@@ -39,7 +39,7 @@ std::size_t most_halo_sides(const CallParams& call) {
 // Through the busiest port.
 double port_bytes(const CallParams& call, std::size_t nodes) {
   const WorkloadStep& step = call.step();
-  const auto whole = static_cast<double>(step.bytes());
+  const auto whole = static_cast<double>(step.result_bytes());
   const double others = whole * static_cast<double>(nodes - 1) / static_cast<double>(nodes);
   switch (step.op) {
     case StepOp::scatter:
@@ -72,7 +72,7 @@ double links_of(const Map& map, NodeId node, Over over) {
 // By node: the bytes that it must send or receive, whichever are more.
 std::map<NodeId, double> own_bytes(const CallParams& call) {
   const WorkloadStep& step = call.step();
-  const auto whole = static_cast<double>(step.bytes());
+  const auto whole = static_cast<double>(step.result_bytes());
   const bool has_blocks = step.op == StepOp::scatter || step.op == StepOp::gather ||
                           step.op == StepOp::allgather || step.op == StepOp::reduce_scatter;
   const std::vector<std::size_t> counts = has_blocks ? call.counts() : std::vector<std::size_t>();

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/exact_sum.hpp"
+
 namespace gridcast::workload {
 namespace {
 
@@ -76,7 +78,7 @@ engine::CollectiveArgs CallParams::issue() const {
   return {.collective = step().collective(),
           .element = step().element(),
           .root = root(),
-          .count = step().count,
+          .count = step().is_exact_sum() ? base::ExactSum::kWords : step().count,
           .counts = step().has_blocks() ? counts() : std::vector<std::size_t>()};
 }
 

@@ -8,6 +8,10 @@ std::string_view type_name(Type type) {
   return kTypeNames.at(std::ranges::find(kTypes, type) - kTypes.begin());
 }
 
+std::string_view reduce_name(Op reduce) {
+  return kReduceNames.at(std::ranges::find(kReductions, reduce) - kReductions.begin());
+}
+
 void WorkloadStep::set_bytes(std::size_t full_size, std::size_t scale) {
   count =
       moves_data() && full_size > 0 ? std::max<std::size_t>(1, full_size / scale / element()) : 0;

@@ -38,14 +38,16 @@ enum class RootRule : std::uint8_t { named, rotate, zipf };
 
 inline constexpr std::array kTypes = {Type::f64, Type::f32, Type::i64, Type::i32};
 inline constexpr std::array<std::string_view, 4> kTypeNames = {"f64", "f32", "i64", "i32"};
-// As in Op.
-inline constexpr std::array<std::string_view, 4> kReduceNames = {"sum", "prod", "min", "max"};
+inline constexpr std::array kReductions = {Op::sum, Op::prod, Op::min, Op::max, Op::exact};
+inline constexpr std::array<std::string_view, 5> kReduceNames = {"sum", "prod", "min", "max",
+                                                                 "exact"};
 
 template <class Enum, std::size_t N>
 std::string_view name_in(const std::array<std::string_view, N>& names, Enum value) {
   return names.at(static_cast<std::size_t>(value));
 }
 std::string_view type_name(Type type);
+std::string_view reduce_name(Op reduce);
 
 struct WorkloadStep {
   static constexpr double kSkewUnit = 1e-6;
@@ -68,6 +70,9 @@ struct WorkloadStep {
 
   std::size_t element() const { return type == Type::f64 || type == Type::i64 ? 8 : 4; }
   std::size_t bytes() const { return count * element(); }
+  bool is_exact_sum() const { return op == StepOp::allreduce && reduce == Op::exact; }
+  // Of the whole vector that ranks must tell each other.
+  std::size_t result_bytes() const { return is_exact_sum() ? element() : bytes(); }
   // Rounds down to whole elements, and never to nothing.
   void set_bytes(std::size_t full_size, std::size_t scale);
   bool moves_data() const { return op != StepOp::barrier && op != StepOp::compute; }

@@ -113,7 +113,9 @@ void read_root(WorkloadStep& into, const TomlTable& step, const Workload& worklo
 WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
   WorkloadStep read{.op = static_cast<StepOp>(step.choice("op", kOpNames))};
   if (step.has("type")) read.type = kTypes.at(step.choice("type", kTypeNames));
-  if (step.has("reduce")) read.reduce = static_cast<Op>(step.choice("reduce", kReduceNames));
+  if (step.has("reduce")) read.reduce = kReductions.at(step.choice("reduce", kReduceNames));
+  if (read.reduce == Op::exact && !(read.is_exact_sum() && read.type == Type::f64))
+    step.refuse("reduce", "an exact sum is an allreduce of f64");
   if (step.has("over")) read.over = static_cast<Over>(step.choice("over", kOverNames));
   if (workload.batch && read.over != Over::all)
     step.refuse("over", "a batch has one communicator, so with `batch` every step is over \"all\"");
@@ -131,6 +133,7 @@ WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
   if (read.moves_data() || step.has("bytes")) {
     if (step.size("bytes") > kMostBytes) step.refuse("bytes", "is over 16 TiB");
     read.set_bytes(step.size("bytes"), workload.scale);
+    if (read.is_exact_sum() && read.count == 0) step.refuse("bytes", "leaves nothing to sum");
   }
   return read;
 }

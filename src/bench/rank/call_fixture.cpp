@@ -37,7 +37,7 @@ std::pair<std::size_t, std::size_t> extents(const workload::WorkloadStep& step, 
     case workload::StepOp::halo:
       return {kDirections.size() * whole, kDirections.size() * whole};
     default:
-      return {whole, whole};
+      return {whole, step.result_bytes()};
   }
 }
 

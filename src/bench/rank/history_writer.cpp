@@ -45,7 +45,7 @@ void HistoryWriter::called(const workload::RankGroup& group, Sequence sequence, 
               fmt::format("seq={}{} call={} args={}.{}{}\n", sequence,
                           place_in_batch ? fmt::format(" place={}", *place_in_batch) : "",
                           name(call.collective), static_cast<int>(call.type),
-                          workload::name_in(workload::kReduceNames, call.op),
+                          workload::reduce_name(call.op),
                           rooted ? fmt::format(" root={}", call.root) : "")));
 }
 

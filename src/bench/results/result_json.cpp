@@ -52,7 +52,7 @@ Json step_json(const workload::WorkloadStep& step) {
   Json all = {{"op", workload::name_in(workload::kOpNames, step.op)},
               {"bytes", step.bytes()},
               {"type", workload::type_name(step.type)},
-              {"reduce", workload::name_in(workload::kReduceNames, step.reduce)},
+              {"reduce", workload::reduce_name(step.reduce)},
               {"root", root},
               {"skew", static_cast<double>(step.skew) * workload::WorkloadStep::kSkewUnit},
               {"over", workload::name_in(workload::kOverNames, step.over)},

@@ -19,7 +19,7 @@ namespace {
 
 static_assert(GRIDCAST_BARRIER == int(Collective::barrier) &&
               GRIDCAST_SPLIT == int(Collective::split) && GRIDCAST_U32 == int(Type::u32) &&
-              GRIDCAST_C128 == int(Type::c128) && GRIDCAST_CUSTOM == int(Op::custom) &&
+              GRIDCAST_C128 == int(Type::c128) && GRIDCAST_EXACT == int(Op::exact) &&
               GRIDCAST_NORTH == int(Direction::north));
 
 static_assert(GRIDCAST_EXCHANGE == int(Collective::exchange) &&
@@ -59,7 +59,7 @@ void translate(const Communicator& communicator, const gridcast_call& call, Call
   result.output = bytes_at<std::byte>(call.output, call.output_bytes, "the output");
   result.type = one_of(call.type, Type::c128, "gridcast_type");
   result.element_size = call.element_size;
-  result.op = one_of(call.op, Op::custom, "gridcast_op");
+  result.op = one_of(call.op, Op::exact, "gridcast_op");
   if (call.counts != nullptr) result.counts = {call.counts, std::size_t(communicator.size())};
   if (result.collective == Collective::exchange) {
     result.sends = listed(call.pattern, true);
@@ -109,6 +109,7 @@ gridcast_status start(Communicator& communicator, Call call, gridcast_request** 
 
 // How much of a collective's data one buffer holds.
 enum class Holds {
+  one,
   count,
   count_at_root,
   all_blocks,
@@ -150,6 +151,7 @@ std::size_t traded(const Communicator& communicator, const gridcast_call& call, 
 std::size_t elements(Holds holds, const Communicator& communicator, const gridcast_call& call,
                      std::size_t count) {
   const bool at_root = holds == Holds::count_at_root || holds == Holds::all_blocks_at_root;
+  if (holds == Holds::one) return 1;
   if (at_root && communicator.rank() != call.root) return 0;
   if (holds == Holds::count || holds == Holds::count_at_root) return count;
   if (holds == Holds::four_sides) return times(count, kDirections.size());
@@ -305,6 +307,12 @@ gridcast_status gridcast_allreduce(gridcast_comm* comm, const void* mine, void* 
                                    gridcast_type type, gridcast_op op) {
   return run_sized(comm, {GRIDCAST_ALLREDUCE, type, op, 0}, count, {mine, Holds::count},
                    {total, Holds::count});
+}
+
+gridcast_status gridcast_exact_sum(gridcast_comm* comm, const double* values, size_t count,
+                                   double* total) {
+  return run_sized(comm, {GRIDCAST_ALLREDUCE, GRIDCAST_F64, GRIDCAST_EXACT, 0}, count,
+                   {values, Holds::count}, {total, Holds::one});
 }
 
 gridcast_status gridcast_reduce_scatter(gridcast_comm* comm, const void* blocks, void* mine,

@@ -29,7 +29,8 @@ module gridcast
     gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
   public :: gridcast_state, gridcast_save, gridcast_restore, gridcast_restore_needed, &
     gridcast_no_checkpoint, gridcast_moved
-  public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
+  public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max, &
+    gridcast_exact
 
   ! The last index of a halo's buffers.
   integer, parameter, public :: gridcast_east = 1, gridcast_south = 2, gridcast_west = 3, &

@@ -149,7 +149,8 @@ void define_words(py::module_& module) {
       .value("sum", Op::sum)
       .value("prod", Op::prod)
       .value("min", Op::min)
-      .value("max", Op::max);
+      .value("max", Op::max)
+      .value("exact", Op::exact);
   py::enum_<Type>(module, "Type")
       .value("byte", Type::byte)
       .value("int32", Type::i32)

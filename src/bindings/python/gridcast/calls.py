@@ -69,6 +69,12 @@ class Call:
             room = self.room_for(number)
         self.fill(room, room).reduce_with(op)
 
+    def sum_exactly(self, source: object, totals: object) -> None:
+        """With one total, any order in memory will do."""
+        if isinstance(source, numpy.ndarray) and arrays.in_fortran_order(source) and numpy.size(totals) == 1:
+            source = source.T
+        self.fill(source, totals).reduce_with("exact")
+
     def fill(self, source, target, root=0, counts=None):
         # The root and the buffers come first, so that a later refusal zeroes the right output.
         self.root = int32(root, "the root")

@@ -130,7 +130,8 @@ class Communicator:
     Wrong arguments on any rank raise Refused on all.
     Input and output may be the same array. One that only the root uses may be None elsewhere.
     `counts` gives the elements in every rank's block, on all ranks; without it, blocks are even.
-    `op` is "sum", "prod", "min" or "max".
+    `op` is "sum", "prod", "min" or "max". allreduce(array, op="exact") returns the sum of all
+    elements of all ranks, rounded once.
     Given a number, allreduce(x, op="max") and broadcast(x, root) return the resulting number.
 
     If a signal handler raises in a blocking call, as on Ctrl-C, the arrays are taken back by ending
@@ -185,7 +186,9 @@ class Communicator:
 
     @_collective
     def allreduce(self, call, mine, total=None, op="sum"):
-        if total is None:
+        if op == "exact":
+            call.sum_exactly(mine, call.room_for(0.0) if total is None else total)
+        elif total is None:
             call.reduce_number(mine, op, self.rank, self.size)
         else:
             call.fill_elementwise(mine, total).reduce_with(op)
