@@ -85,27 +85,27 @@ TEST(SeededSchedule, KeepsEveryPromiseWhenPlanningTakesTime) {
 class ExchangeSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(ExchangeSchedules, KeepEveryPromise) {
-  const std::uint64_t first = kFirstExchangeSchedule + GetParam() * 50;
-  for (std::uint64_t seed = first; seed < first + 50; ++seed) {
+  const std::uint64_t first = kFirstExchangeSchedule + GetParam() * 10;
+  for (std::uint64_t seed = first; seed < first + 10; ++seed) {
     EXPECT_THAT(run_schedule(seed).complaints, IsEmpty()) << "see: fault-schedules " << seed;
     if (seed % 5 != 0) continue;
     EXPECT_THAT(run_schedule(seed, nullptr, 100us).complaints, IsEmpty()) << seed;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Share, ExchangeSchedules, testing::Range<std::uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(Share, ExchangeSchedules, testing::Range<std::uint64_t>(0, 20));
 
 class BatchSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(BatchSchedules, KeepEveryPromise) {
-  const std::uint64_t first = kFirstBatchSchedule + GetParam() * 20;
-  for (std::uint64_t seed = first; seed < first + 20; ++seed) {
+  const std::uint64_t first = kFirstBatchSchedule + GetParam() * 8;
+  for (std::uint64_t seed = first; seed < first + 8; ++seed) {
     const Duration planning_step = seed % 5 == 0 ? 100us : 0us;
     EXPECT_THAT(run_schedule(seed, nullptr, planning_step).complaints, IsEmpty()) << seed;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Share, BatchSchedules, testing::Range<std::uint64_t>(0, 4));
+INSTANTIATE_TEST_SUITE_P(Share, BatchSchedules, testing::Range<std::uint64_t>(0, 10));
 
 class RecurringSchedules : public testing::TestWithParam<std::uint64_t> {};
 

@@ -142,7 +142,7 @@ TEST_F(OnCall, EveryLauncherHearsWhichOneHasAnotherKey) {
 
 TEST_F(OnCall, WhatACrashedMachineLeftBehindIsNotTakenForAJob) {
   EXPECT_THAT(play("start; cp -r $B/gridcast-* $A/gridcast-stale; TMPDIR=$A gridcast stop; "
-                   "touch enough; codes $a")
+                   "touch enough; codes $a; wait")
                   .output,
               HasSubstr("code 143"));
 }
