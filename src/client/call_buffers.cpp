@@ -95,7 +95,8 @@ std::size_t CallBuffers::room_to_copy(std::span<const std::byte> input,
 }
 
 CallBuffers CallBuffers::restoring(std::span<const std::byte> input, std::span<std::byte> output,
-                                   const std::function<ScratchBuffer(std::size_t)>& take_spare) {
+                                   const std::function<ScratchBuffer(std::size_t)>& take_spare,
+                                   bool copies_lazily) {
   CallBuffers buffers(input, output);
   // If the two overlap, one copy of both also serves as the input's stand-in.
   const bool overlaps = !buffers.shared_.empty();
@@ -103,6 +104,13 @@ CallBuffers CallBuffers::restoring(std::span<const std::byte> input, std::span<s
   const std::size_t size = output.size() + (overlaps ? input.size() - buffers.shared_.size() : 0);
   buffers.scratch_ = at_least(size, take_spare(size));
   std::byte* copy = buffers.scratch_.bytes.get();
+  constexpr std::size_t kShortestLazyCopy = 1 << 20;
+  if (copies_lazily && !overlaps && size >= kShortestLazyCopy) {
+    buffers.copy_ = std::make_unique<engine::InputCopy>(output, copy);
+    buffers.copy_is_lazy_ = true;
+    buffers.to_restore_.emplace();
+    return buffers;
+  }
   fabric::copy_bytes({start, size}, copy);
   if (overlaps) buffers.node_input_ = {copy + (input.data() - start), input.size()};
   buffers.to_restore_.emplace(copy + (output.data() - start), output.size());
@@ -134,6 +142,7 @@ ScratchBuffer CallBuffers::settle(bool success, Endpoint& endpoint) {
   } else if (success) {
     if (node_output_.data() != output_.data()) fabric::copy_bytes(node_output_, output_.data());
   } else if (to_restore_) {
+    if (copy_) copy_->restore(output_);
     if (!to_restore_->empty()) fabric::copy_bytes(*to_restore_, output_.data());
   } else if (shared_.empty()) {
     endpoint.zero(output_);

@@ -28,7 +28,8 @@ class CallBuffers {
 
   // The node writes the caller's output, and a failure puts back a copy of what it held.
   static CallBuffers restoring(std::span<const std::byte> input, std::span<std::byte> output,
-                               const std::function<ScratchBuffer(std::size_t)>& take_spare);
+                               const std::function<ScratchBuffer(std::size_t)>& take_spare,
+                               bool copies_lazily);
 
   // The node gets a base::ExactSum of each run of the input, and settle() rounds what it gives
   // back.
@@ -58,7 +59,8 @@ class CallBuffers {
   std::unique_ptr<engine::InputCopy> copy_;
   bool copy_is_lazy_ = false;
   bool holds_exact_sums_ = false;
-  // Set if a failure leaves the output as it was. Empty if the node never writes there.
+  // Set if a failure leaves the output as it was. Empty if the node never writes there, or `copy_`
+  // has what it wrote over.
   std::optional<std::span<const std::byte>> to_restore_;
 };
 

@@ -34,7 +34,8 @@ CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Cal
                                std::move(spare));
   }
   if (may_be_packed && client::zeroing_would_change(call.input, call.output)) {
-    return CallBuffers::restoring(call.input, call.output, take_spare);
+    return CallBuffers::restoring(call.input, call.output, take_spare,
+                                  session.follows_input_copies());
   }
   const std::size_t smaller = std::min(call.input.size(), call.output.size());
   return {call.issue.collective, call.input, call.output, [&] { return take_spare(smaller); },

@@ -146,7 +146,7 @@ bool Session::buffers_may_be_another_threads(std::size_t bytes) const {
   constexpr std::size_t kCheaperToCopy = std::size_t{256} << 10;
   const auto is_alone = [&] {
     if (std::this_thread::get_id() != joining_thread_) return false;
-    return os::count_program_threads() <= 1 ||
+    return threads_.count() <= 1 ||
            (bytes > kCheaperToCopy && os::other_threads_are_an_idle_team());
   };
   return can_copy_buffers() && !out_of_reach() && !is_alone() && endpoint_->may_lend_buffers();

@@ -13,6 +13,7 @@
 #include "client/open_calls.hpp"
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
+#include "os/library_thread.hpp"
 
 namespace gridcast::client {
 
@@ -110,6 +111,7 @@ class Session : public std::enable_shared_from_this<Session> {
   CheckpointStore checkpoints_;  // It outlives the node, which may use its memory.
   std::unique_ptr<Endpoint> endpoint_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
+  const os::ThreadCounter threads_;
   ProcessMutex mutex_;
 
   Standing standing_;

@@ -4,6 +4,9 @@
 // first time is slow. So the node reads its input from the copy, and tells this class before each
 // read and each write.
 //
+// A Fortran call, whose failure leaves its output as it was, keeps that output here in the same
+// way.
+//
 // Invariant: a page of the caller's input is either in the copy or has not been written to. A page
 // never changes once it is in the copy, so views of it may be kept and sent again.
 #pragma once

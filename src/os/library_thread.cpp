@@ -1,5 +1,6 @@
 #include "os/library_thread.hpp"
 
+#include <fcntl.h>
 #include <link.h>
 #include <pthread.h>
 #include <sys/stat.h>
@@ -25,6 +26,16 @@ std::atomic<int> library_threads = 0;
 
 [[gnu::constructor]] void count_afresh_in_forked_children() {
   ::pthread_atfork(nullptr, nullptr, [] { library_threads = 0; });
+}
+
+constexpr const char* kTasks = "/proc/self/task";
+
+// A folder has two links, and one for each folder in it.
+int count_threads_at(int folder, const char* path) {
+  const int before = library_threads;
+  struct stat tasks {};
+  if (::fstatat(folder, path, &tasks, AT_EMPTY_PATH) != 0) return INT_MAX;
+  return static_cast<int>(tasks.st_nlink) - 2 - std::min<int>(before, library_threads);
 }
 
 std::size_t size_of_thread_locals() {
@@ -76,12 +87,12 @@ std::thread start_library_thread(const char* name, std::function<void()> body) t
 CountedThread::CountedThread() { ++library_threads; }
 CountedThread::~CountedThread() { --library_threads; }
 
-// A folder has two links, and one for each folder in it.
-int count_program_threads() {
-  const int before = library_threads;
-  struct stat tasks {};
-  if (::stat("/proc/self/task", &tasks) != 0) return INT_MAX;
-  return static_cast<int>(tasks.st_nlink) - 2 - std::min<int>(before, library_threads);
+int count_program_threads() { return count_threads_at(AT_FDCWD, kTasks); }
+
+ThreadCounter::ThreadCounter() : tasks_(::open(kTasks, O_PATH | O_CLOEXEC)) {}
+
+int ThreadCounter::count() const {
+  return tasks_ ? count_threads_at(tasks_.get(), "") : count_program_threads();
 }
 
 bool program_has_another_thread() {

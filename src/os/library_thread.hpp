@@ -4,6 +4,8 @@
 #include <functional>
 #include <thread>
 
+#include "os/descriptor.hpp"
+
 namespace gridcast::os {
 
 // While it lasts, this thread rounds as IEEE 754 does by default and traps nothing, whatever the
@@ -34,6 +36,17 @@ class CountedThread {
 
 // Never too few. A thread of the library's that is just starting or ending may be counted too.
 int count_program_threads();
+
+// The same, for every call of a rank: most of that time goes on finding the folder to ask. It is of
+// no use to a forked child.
+class ThreadCounter {
+ public:
+  ThreadCounter();
+  int count() const;
+
+ private:
+  Descriptor tasks_;
+};
 // Whether the program has another thread than the caller. It is slower, but takes no thread for one
 // that the library is just starting, or that has been joined.
 bool program_has_another_thread();

@@ -52,7 +52,10 @@ class NodeLeader final : public NodeClient {
     commands_.put(std::move(command));
     const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
     if (!progress_lock || !running()) return poller_.post([] {});
+    const Time came = os::clock_now();
     work();
+    // The call may be over already, and then nobody will wait for it.
+    if (!inbox_.empty()) return stop_driving(came);
     if (!keeps_node_ || !running()) hand_node_back();
   }
 
@@ -143,18 +146,25 @@ class NodeLeader final : public NodeClient {
       if (!has_worked && !signalled) wait_and_work(latest);
       signalled = signalled || (signal_watch_.take_fired() && blocked.holds_any_back());
     }
-    const bool keeps = may_spin_ && came - left_at_ < kShortGap && !signalled;
+    // A handler may take any time.
+    stop_driving(signalled ? kNever : came);
+    return signalled ? Stop::for_a_signal : Stop::done;
+  }
+
+  void stop_driving(Time came) {
+    const bool keeps = may_spin_ && came - left_at_ < kShortGap;
     // An outcome leaves a little to tidy up, which is not worth waking the progress thread for.
     if (!keeps && running() && driver_->has_work()) work();
     caller_drives_ = false;
     left_at_ = os::clock_now();
-    keeps&& running() ? keep_node() : hand_node_back();
-    return signalled ? Stop::for_a_signal : Stop::done;
+    if (keeps && running()) return keep_node();
+    hand_node_back();
   }
 
   // If the alarm rang while this thread drove, it is found here to be past, and is set again.
   void keep_node() {
     keeps_node_ = true;
+    news_.change(0);
     if (alarm_at_ - left_at_ > kLongestAbsence / 2) return;
     alarm_at_ = left_at_ + kLongestAbsence;
     os::set_timer(alarm_, alarm_at_);
