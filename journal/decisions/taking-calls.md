@@ -75,6 +75,24 @@ A suspicion timeout of a year would also have kept silent links in the map, and 
 judged as before, and only the leader of a recovery changes: with `evict-silent` off it names the missing node, and
 proposes no map without it. Waiting cannot break agreement. A killed process still closes its sockets and is left out.
 
+## With the new data path
+
+Ratios to Open MPI as shipped, on kernel grids of an idle 32-core EPYC, with `GRIDCAST_THRESHOLD=0` and one sweep each. The stream threads were not yet placed
+([cores-for-links.md](cores-for-links.md)).
+
+| at 256 kB, 1 MB, 4 MB and 16 MB | 2x2, 1 Gbit/s | 4x4, 1 Gbit/s | 4x4, 10 Gbit/s | 2x2, 25 Gbit/s | 3x3, 25 Gbit/s |
+| --- | --- | --- | --- | --- | --- |
+| broadcast | 0.45, 0.37, 0.38 | 0.35, 0.47, 0.37 | 1.51, 1.30, 0.70, 0.84 | 2.51, 0.86, 0.81, 0.59 | 1.01, 0.59, 0.41, 0.34 |
+| reduce | 0.41, 0.36, 0.40 | 0.62, 0.52, 0.29 | 1.97, 1.03, 0.82, 0.97 | 1.58, 1.02, 0.59, 0.54 | 1.47, 0.77, 0.53, 0.43 |
+| allreduce | 0.89, 0.84, 0.60 | 1.30, 0.61, 0.46 | 2.22, 1.35, 1.35, 1.49 | 1.65, 1.35, 0.82, 0.94 | 1.24, 0.80, 0.84, 0.97 |
+| with its own operation | 1.02, 1.04, 0.75 | 4.23, 1.20, 0.65 | 4.43, 2.38, 2.87, 2.50 | 2.58, 3.19, 1.41, 1.40 | 2.61, 1.32, 1.31, 1.21 |
+| reduce-scatter | 1.02, 0.70, 0.20 | 1.33, 0.75, 0.51 | 1.79, 1.32, 0.91, 0.63 | 1.27, 0.71, 0.35, 0.58 | 1.17, 0.60, 0.55, 0.39 |
+| allgather | 0.87, 0.67, 0.65 | 1.10, 0.71, 0.37 | 2.32, 1.54, 1.28, 1.33 | 1.78, 1.51, 1.21, 1.13 | 1.88, 1.26, 1.15, 0.70 |
+
+So it takes a reduce at half the length, a reduce-scatter at all, and on fast links less than half as long a broadcast. It leaves the allreduce alone
+there. An allgather wins at 1 Gbit/s, but would lose at any length for a user who has fast links and gives no `bandwidth`. Scatter and gather never win by much.
+The rule may not look at a measured rate, since that would decide a sum's bits.
+
 ## What is left
 
 - MPICH 4.0 over UCX's TCP often hangs in `MPI_Finalize`, with or without the drop-in. The benchmark notes each time.

@@ -210,6 +210,9 @@ class Rule(MpiTest):
     def test_only_long_broadcasts_and_sums_on_compact_communicators_are_taken(self):
         self.assertEqual(self.taken(**BY_THE_RULE), ["long sum", "long broadcast", "sum on rows"])
 
+    def test_an_allreduce_is_left_to_the_host_on_fast_links(self):
+        self.assertEqual(self.taken(**BY_THE_RULE, bandwidth="10Gbit/s"), ["long broadcast"])
+
     def test_nothing_is_taken_from_ranks_that_share_memory(self):
         self.assertEqual(self.taken(emulate=None), [])
         self.assertEqual(self.taken(emulate=None, placement="columns"), ["sum on rows"])

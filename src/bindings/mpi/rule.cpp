@@ -17,6 +17,8 @@ constexpr double kMeasuredBytesPerSecond = 125e6;
 constexpr std::size_t kFewestNodes = 4;
 // A program's own operation is handed to the calling thread and back at every step.
 constexpr double kUserDefinedFactor = 4;
+// At 10 Gbit/s, Open MPI's allreduce was the faster on 4x4, and so was a program's own operation.
+constexpr double kFastestSureSpeed = 5;
 constexpr const char* kSharesMemory = "its nodes share memory";
 
 // From this length on Gridcast wins. Nothing, for a collective in which it never does reliably.
@@ -25,7 +27,8 @@ constexpr const char* kSharesMemory = "its nodes share memory";
 // commits. It must make that up by sending less through each port than the host does. A host's good
 // broadcast sends the vector once more than Gridcast's. A sum loses twice the time and saves twice
 // the bytes, so it breaks even at the same length. Open MPI sends a whole broadcast down each
-// branch of a tree, which leaves four times as much to save.
+// branch of a tree, which leaves four times as much to save. Its reduce and its reduce-scatter lose
+// more than its sum does too. MPICH's were not measured again.
 std::optional<std::size_t> measured_threshold(Collective collective, const Grid& grid) {
   constexpr std::size_t kBytesForEachHop = 128 << 10;
   constexpr int kFewestHops = 8;  // Nothing smaller than 4x4 was measured.
@@ -34,11 +37,23 @@ std::optional<std::size_t> measured_threshold(Collective collective, const Grid&
     case Collective::broadcast:
       return kForOpenMpi ? break_even / 4 : break_even;
     case Collective::reduce:
+      return kForOpenMpi ? break_even / 2 : break_even;
     case Collective::allreduce:
       return break_even;
+    case Collective::reduce_scatter:
+      return kForOpenMpi ? std::optional(2 * break_even) : std::nullopt;
     default:
       return std::nullopt;
   }
+}
+
+// Gridcast's commit takes a fixed time, which a faster link needs more bytes to make up for. From
+// 10 to 25 Gbit/s Open MPI is bound by its one core, and gets no faster.
+double growth_with(double speed) {
+  constexpr double kOfOneCore = 10;
+  constexpr double kFastestMeasured = 25;
+  const double of_open_mpi = std::min(speed, kOfOneCore * std::max(speed / kFastestMeasured, 1.0));
+  return std::max(kForOpenMpi ? of_open_mpi : speed, 1.0);
 }
 
 bool shares_memory(const RankSpread& footprint, const std::vector<std::uint64_t>& machines) {
@@ -106,8 +121,10 @@ const char* Rule::objection_to(Collective collective, std::size_t bytes,
                                bool is_user_defined) const {
   const std::optional<std::size_t> measured = measured_threshold(collective, grid_);
   if (!measured) return "the host is as fast at any length";
-  // Gridcast's commit takes a fixed time, which a faster link needs more bytes to make up for.
-  const double factor = std::max(speed_, 1.0) * (is_user_defined ? kUserDefinedFactor : 1);
+  const bool may_lose = collective == Collective::allreduce || is_user_defined;
+  if (may_lose && speed_ > kFastestSureSpeed && (takes_everything_ || !threshold_))
+    return "the host is as fast on such links";
+  const double factor = growth_with(speed_) * (is_user_defined ? kUserDefinedFactor : 1);
   const auto usual = std::size_t(double(*measured) * factor);
   const std::size_t threshold = takes_everything_ ? usual : threshold_.value_or(usual);
   return bytes < threshold ? "too short to gain" : nullptr;
