@@ -370,8 +370,10 @@ class Connector::Desk {
                                const Handshake& handshake) {
     transport::PeerSocket peer =
         co_await set_up_line(socket, handshake, side.other_machine, settings_);
+    std::optional<int> core;
+    if (!stream_cores_.empty()) core = stream_cores_[streams_made_++ % stream_cores_.size()];
     poller_.post([this, direction = side.direction, line,
-                  stream = std::make_shared<Stream>(std::move(peer), poller_)] {
+                  stream = std::make_shared<Stream>(std::move(peer), poller_, core)] {
       listener_.stream_opened(direction, line, stream);
     });
   }
@@ -629,6 +631,8 @@ class Connector::Desk {
   std::map<Direction, Time> warn_of_gate_at_;
   const std::uint64_t machine_ = os::machine_identity();
   const std::size_t streams_ = side_streams_of_link(settings_);
+  const std::vector<int> stream_cores_ = cores_for_streams(settings_);
+  std::size_t streams_made_ = 0;
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
                        [this](int error) { note_shortage(error); }};
   std::unique_ptr<os::SocketKeeper> keeper_;  // Of this node's own lifelines.

@@ -10,5 +10,7 @@ namespace gridcast::bootstrap {
 bool may_spin(const config::Settings& settings);
 // How many streams with threads of their own a fast link gets, each way.
 std::size_t side_streams_of_link(const config::Settings& settings);
+// Where those threads go, in turn. None, if they should neither be placed nor spin.
+std::vector<int> cores_for_streams(const config::Settings& settings);
 
 }  // namespace gridcast::bootstrap

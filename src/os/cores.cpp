@@ -37,18 +37,38 @@ std::size_t available_cores(pid_t process) {
   return std::min<std::size_t>(CPU_COUNT(&allowed), cores_of_machine());
 }
 
-// An interrupt takes less than kShortest, and any core is taken now and then. A thread whose offers
-// are often taken rests for so long that trying again costs it a twentieth of its time at most.
+std::vector<int> cores_of_this_thread() {
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof(allowed), &allowed);
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void go_to_core(int core) {
+  cpu_set_t allowed{};
+  cpu_set_t only{};
+  if (::sched_getcpu() == core || ::sched_getaffinity(0, sizeof(allowed), &allowed) != 0) return;
+  if (!CPU_ISSET(core, &allowed)) return;
+  CPU_SET(core, &only);
+  ::sched_setaffinity(0, sizeof(only), &only);
+  ::sched_setaffinity(0, sizeof(allowed), &allowed);
+}
+
+// An interrupt takes less than kShortest, and any core is taken now and then, even by the library's
+// own threads. So it takes eight such absences in a row, or two of a whole time slice. The thread
+// then rests for so long that trying again costs it a twentieth of its time at most.
 bool Spinner::is_crowded(Duration away, Time now) {
   constexpr Duration kShortest = std::chrono::microseconds(20);
-  constexpr int kOften = 8;
+  constexpr Duration kTimeSlice = std::chrono::microseconds(700);
+  constexpr int kEnoughSigns = 8;
   constexpr Duration kLongestRest = std::chrono::milliseconds(200);
   constexpr int kRestPerAbsence = 20;
-  if (away < kShortest) {
-    offers_since_taken_ = std::min(offers_since_taken_, kOften) + 1;
-    return false;
-  }
-  if (std::exchange(offers_since_taken_, 0) >= kOften) return false;
+  const int signs = away < kShortest ? -1 : away < kTimeSlice ? 1 : kEnoughSigns - 1;
+  signs_of_crowding_ = std::clamp(signs_of_crowding_ + signs, 0, kEnoughSigns);
+  if (signs_of_crowding_ < kEnoughSigns) return false;
   crowded_until_ = now + std::min(kRestPerAbsence * away, kLongestRest);
   return true;
 }

@@ -3,7 +3,6 @@
 
 #include <sched.h>
 
-#include <climits>
 #include <filesystem>
 #include <vector>
 
@@ -17,6 +16,9 @@ std::vector<std::filesystem::path> control_groups();
 // this thread.
 std::size_t cores_of_machine();
 std::size_t available_cores(pid_t process = 0);
+std::vector<int> cores_of_this_thread();  // Ascending.
+// Moves this thread there, and leaves the kernel free to move it on.
+void go_to_core(int core);
 
 // A wake-up takes several times as long as a packet does to cross a fast link. So a thread that
 // expects one looks for it for a moment before it sleeps. It offers its core to others meanwhile,
@@ -49,7 +51,7 @@ class Spinner {
   bool is_crowded(Duration away, Time now);
 
   Time crowded_until_;
-  int offers_since_taken_ = INT_MAX;
+  int signs_of_crowding_ = 0;
 };
 
 }  // namespace gridcast::os

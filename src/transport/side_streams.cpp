@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -21,8 +22,8 @@ constexpr Duration kLongestGap = std::chrono::seconds(1);
 
 }  // namespace
 
-SideStream::SideStream(PeerSocket line, os::Poller& poller)
-    : line_(std::move(line)), poller_(poller) {
+SideStream::SideStream(PeerSocket line, os::Poller& poller, std::optional<int> core)
+    : line_(std::move(line)), poller_(poller), core_(core) {
   const int socket = line_.socket.get();
   ::fcntl(socket, F_SETFL, ::fcntl(socket, F_GETFL) & ~O_NONBLOCK);
 }
@@ -32,8 +33,8 @@ void SideStream::stop() {
   thread_.join();
 }
 
-OutgoingStream::OutgoingStream(PeerSocket line, os::Poller& poller)
-    : SideStream(std::move(line), poller) {
+OutgoingStream::OutgoingStream(PeerSocket line, os::Poller& poller, std::optional<int> core)
+    : SideStream(std::move(line), poller, core) {
   thread_ = os::start_library_thread("gridcast-send", [this] { keep_sending(); });
 }
 
@@ -57,24 +58,28 @@ void OutgoingStream::flush() {
   {
     const std::lock_guard lock(mutex_);
     std::ranges::move(unflushed_, std::back_inserter(queue_));
+    has_queue_ = true;
   }
   unflushed_.clear();
   news_.notify_one();
 }
 
 std::vector<PlacedPacket> OutgoingStream::await_packets() {
-  std::unique_lock lock(mutex_);
-  news_.wait(lock, [this] { return closing_ || !queue_.empty(); });
+  await([this] { return has_queue_.load(); },
+        [this] {
+          std::unique_lock lock(mutex_);
+          news_.wait(lock, [this] { return closing_ || !queue_.empty(); });
+        });
+  const std::lock_guard lock(mutex_);
+  has_queue_ = false;
   if (closing_) return {};
   return std::exchange(queue_, {});
 }
 
 void OutgoingStream::keep_sending() {
+  if (core_) os::go_to_core(*core_);
   std::byte ready{};
-  ssize_t count = 0;
-  do {
-    count = ::recv(line_.socket.get(), &ready, 1, 0);
-  } while (count < 0 && errno == EINTR);
+  const ssize_t count = TEMP_FAILURE_RETRY(::recv(line_.socket.get(), &ready, 1, 0));
   state_ = count == 1 ? State::ready : State::ended;
   if (count != 1) return;
 
@@ -116,20 +121,24 @@ bool OutgoingStream::write(std::span<const std::byte> start, std::span<const std
   return true;
 }
 
-IncomingStream::IncomingStream(PeerSocket line, os::Poller& poller)
-    : SideStream(std::move(line), poller) {
+IncomingStream::IncomingStream(PeerSocket line, os::Poller& poller, std::optional<int> core)
+    : SideStream(std::move(line), poller, core) {
   thread_ = os::start_library_thread("gridcast-read", [this] { keep_receiving(); });
 }
 
 void IncomingStream::keep_receiving() {
+  if (core_) os::go_to_core(*core_);
   FrameReader reader(line_.incoming_key);
   const std::byte ready{1};
   State state =
       ::send(line_.socket.get(), &ready, 1, MSG_NOSIGNAL) == 1 ? State::ready : State::ended;
   std::vector<PlacedPacket> arrived;
   for (std::span<std::byte> space = reader.space(); state == State::ready;) {
-    const ssize_t count = ::recv(line_.socket.get(), space.data(), space.size(), 0);
-    if (count < 0 && errno == EINTR) continue;
+    // Unlike recv(), poll() does not take the socket's lock.
+    pollfd readable{.fd = line_.socket.get(), .events = POLLIN};
+    ssize_t count = 0;
+    await([&] { return ::poll(&readable, 1, 0) > 0; },
+          [&] { count = TEMP_FAILURE_RETRY(::recv(readable.fd, space.data(), space.size(), 0)); });
     reader.filled(std::max<ssize_t>(count, 0));
     const Time arrival = origin();
     while (auto packet = reader.next(arrival))

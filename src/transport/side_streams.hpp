@@ -25,6 +25,7 @@
 #include <deque>
 #include <thread>
 
+#include "os/cores.hpp"
 #include "transport/connection.hpp"
 
 namespace gridcast::transport {
@@ -46,24 +47,35 @@ class SideStream {
  protected:
   enum class State : std::uint8_t { starting, ready, ended, failed };
 
-  SideStream(PeerSocket line, os::Poller& poller);
+  SideStream(PeerSocket line, os::Poller& poller, std::optional<int> core);
   ~SideStream() = default;
 
   // Ends any call in which the thread waits, and then the thread.
   void stop();
   Time origin() const { return line_.origin(); }
+  // For the stream's own thread. `sleep` returns once has_come() would hold.
+  template <class Condition, class Sleep>
+  void await(Condition has_come, Sleep sleep) {
+    const bool stayed_awake = core_ && spinner_.spin(kNever, has_come);
+    sleep();
+    if (core_ && !stayed_awake) os::go_to_core(*core_);
+  }
 
   PeerSocket line_;
   os::Poller& poller_;
+  std::optional<int> core_;
+  os::Spinner spinner_;
   std::atomic<State> state_ = State::starting;
   std::mutex mutex_;
   std::thread thread_;
 };
 
-// The constructors of these two throw std::system_error if there is no thread to be had.
+// The constructors of these two throw std::system_error if there is no thread to be had. A thread
+// that is given a core spins briefly before it sleeps, and goes back there when it wakes: the
+// kernel tends to wake it beside its waker, where the two would only take turns.
 class OutgoingStream final : public SideStream {
  public:
-  OutgoingStream(PeerSocket line, os::Poller& poller);
+  OutgoingStream(PeerSocket line, os::Poller& poller, std::optional<int> core = {});
   ~OutgoingStream();
 
   bool is_ready() const { return state_ == State::ready; }
@@ -80,6 +92,7 @@ class OutgoingStream final : public SideStream {
 
   std::vector<PlacedPacket> unflushed_;
   std::atomic<std::size_t> waiting_bytes_ = 0;
+  std::atomic<bool> has_queue_ = false;
   std::condition_variable news_;
   std::vector<PlacedPacket> queue_;  // These two are under the mutex.
   bool closing_ = false;
@@ -87,7 +100,7 @@ class OutgoingStream final : public SideStream {
 
 class IncomingStream final : public SideStream {
  public:
-  IncomingStream(PeerSocket line, os::Poller& poller);
+  IncomingStream(PeerSocket line, os::Poller& poller, std::optional<int> core = {});
   ~IncomingStream() { stop(); }
 
   // Moves what has come to packets(). Returns false if no more will.
