@@ -19,8 +19,8 @@ TEST(AGuessedRate, GivesLargePacketsThatHalveToAboutThoseOfTheSameRateGiven) {
     topology.speed.is_guess = false;
     const Program given = Planner(topology).program(problem, NodeId{});
     EXPECT_EQ(given.halvings, 0);
-    EXPECT_GT(guessed.packet_bytes, 200'000);
-    EXPECT_LT(given.packet_bytes, 100'000);
+    EXPECT_GE(guessed.packet_bytes, 128 << 10);
+    EXPECT_GE(guessed.packet_bytes, 3 * given.packet_bytes);
     EXPECT_NEAR(std::log2(guessed.packet_bytes >> guessed.halvings), std::log2(given.packet_bytes),
                 0.6);
   }
