@@ -1,5 +1,6 @@
 // What one node spends on planning after a new map: its rank map, its commit trees and its program
-// for each step of a workload, with nothing remembered. It prints milliseconds of CPU.
+// for each step of a workload, with nothing remembered. Then what it spends on the same steps
+// with other lengths. It prints milliseconds of CPU.
 //
 //   time-planning workloads/stratus-forge.toml scale=10 dead=530 forwarding=port
 //   time-planning workloads/stratus-forge.toml slow=404-405@60,137-138@5
@@ -17,7 +18,8 @@
 namespace gridcast {
 namespace {
 
-constexpr std::size_t kTrials = 101;
+constexpr std::size_t kMostTrials = 101;
+constexpr std::size_t kNodesInAllTrials = 200'000;
 
 double cpu_milliseconds() {
   timespec now{};
@@ -52,32 +54,44 @@ std::vector<Lap> plan_afresh(const workload::Workload& workload, NodeId node) {
   });
   const workload::Script script{.seed = workload.seed, .steps = workload.steps};
   const std::vector<Rank> members = rank_map->members.expand();
+  const auto plan = [&](const engine::CollectiveArgs& issue) {
+    return rank_map->planner.program(problem_of(issue, *rank_map), node).algorithm;
+  };
+  std::vector<engine::CollectiveArgs> issues;
   for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
-    const workload::WorkloadStep& step = workload.steps[number];
-    if (!step.moves_data()) continue;
+    if (!workload.steps[number].moves_data()) continue;
     const workload::CallParams call{script, {.step = number}, {workload.ranks()}, members};
-    const engine::CollectiveArgs issue = call.issue();
-    time([&] { return rank_map->planner.program(problem_of(issue, *rank_map), node).algorithm; });
+    issues.push_back(call.issue());
+    time([&] { return plan(issues.back()); });
   }
+  time([&] {
+    for (engine::CollectiveArgs& issue : issues) {
+      issue.count += issue.count / 8;
+      for (std::size_t& count : issue.counts) count += count / 8;
+      plan(issue);
+    }
+    return "other lengths";
+  });
   return laps;
 }
 
 void report(const workload::Workload& workload) {
   const std::vector<NodeId> nodes = workload.map.live_nodes();
   std::vector<std::vector<Lap>> trials;
-  for (std::size_t trial = 0; trial < kTrials; ++trial) {
-    trials.push_back(plan_afresh(workload, nodes[trial * nodes.size() / kTrials]));
+  const std::size_t count = std::min(kNodesInAllTrials / nodes.size(), kMostTrials);
+  for (std::size_t trial = 0; trial < count; ++trial) {
+    trials.push_back(plan_afresh(workload, nodes[trial * nodes.size() / count]));
   }
   const auto total = [](const std::vector<Lap>& laps) {
     double sum = 0;
-    for (const Lap& lap : laps) sum += lap.milliseconds;
+    for (const Lap& lap : std::span(laps).first(laps.size() - 1)) sum += lap.milliseconds;
     return sum;
   };
   // The first trial also pays for the process's first touch of its memory and code.
   fmt::print("first {:.2f}", total(trials.front()));
   std::ranges::sort(trials, {}, total);
-  fmt::print(", median {:.2f}:", total(trials[kTrials / 2]));
-  for (const Lap& lap : trials[kTrials / 2]) fmt::print(" {} {:.2f}", lap.name, lap.milliseconds);
+  fmt::print(", median {:.2f}:", total(trials[count / 2]));
+  for (const Lap& lap : trials[count / 2]) fmt::print(" {} {:.2f}", lap.name, lap.milliseconds);
   fmt::print("\n");
 }
 

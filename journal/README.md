@@ -19,6 +19,8 @@ Every entry has a line here.
 - [One model of load](decisions/model-of-load.md)
 - [What a node spends on planning](decisions/planning-time.md)
 - [Packet size](decisions/packet-size.md)
+- [Plans for large and damaged grids](decisions/large-grids.md)
+- [Simulating and starting thousands of nodes](decisions/thousands-of-nodes.md)
 - [Packets for a rate that nobody gave](decisions/packets-for-any-rate.md)
 - [Long broadcasts](decisions/long-broadcasts.md)
 - [Long reductions](decisions/long-reductions.md)

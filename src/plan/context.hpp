@@ -7,6 +7,7 @@
 #include <typeindex>
 
 #include "plan/extent.hpp"
+#include "plan/known_routes.hpp"
 #include "plan/problem.hpp"
 
 namespace gridcast::plan {
@@ -60,6 +61,10 @@ class PlanContext {
   const Layout& layout_from(NodeId root, const Basis& basis) const {
     return remember<Layout>(root, [&] { return std::make_shared<Layout>(*this, basis); });
   }
+  // Over this context's map.
+  Routing route(const Demand& demand, bool borrow) const {
+    return routes_.route(topology_, demand, borrow);
+  }
 
  private:
   // No node has this number, so a layout without a root is never taken for one with.
@@ -84,6 +89,7 @@ class PlanContext {
   Extent extent_;
   bool may_borrow_;
   std::vector<int> places_;
+  mutable KnownRoutes routes_;
   mutable std::list<Memo> memos_;  // The most recently used first.
 };
 

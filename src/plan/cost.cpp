@@ -22,6 +22,7 @@ constexpr double kCpuBytesOfPacket = 10240;
 constexpr double kMostShareForPackets = 0.5;
 // So many of a machine's nodes have a core each, and need not wait for the others.
 constexpr double kCores = 32;
+constexpr double kMostNodesOfHost = 1024;
 // One machine can run a whole grid of so many nodes in the packets that suit machines of their own.
 constexpr std::size_t kMostNodesThatKeepUp = 256;
 // A node handles one packet while its port sends another, so only this share of that adds to the
@@ -39,21 +40,34 @@ constexpr double kMostMachinesMeasured = 256;  // With a node on each.
 // Two such packets outlast most late wake-ups. They may cost this share of the time in depth.
 constexpr double kSecondsOfSteadyPacket = 0.8e-3;
 constexpr double kShareForSteadyPackets = 0.04;
+// A large grid's pipelines are so deep that they grow only until all the filling takes this share.
+constexpr std::size_t kLargeGrid = 2048;
+constexpr double kMostShareForFilling = 0.05;
 constexpr double kTollsOfSteadyPacket = 28;  // Where a node has a core to itself.
 
 // On a fast link a packet costs about 12 us, in which the link could have carried so much.
 constexpr double kTollOfFastLink = 64 << 10;
 
+// Where nobody has said, as few as can hold the grid.
+double machines_of(const CommTopology& topology) {
+  const auto nodes = static_cast<double>(topology.map.shape().size());
+  return topology.placement.is_known() ? static_cast<double>(topology.placement.machines())
+                                       : std::max(nodes / kMostNodesOfHost, 1.0);
+}
+
 double whole_depth(const Cost& cost) {
   return std::max(cost.depth + cost.queued + cost.hidden_depth, 1.0);
 }
 
-// Where nodes share cores, a larger grid has more on each, as if on one host. Where they do not,
-// the slowest of more machines is slower, and it sets the pace for all.
+// Where nodes share cores, a larger grid has more on each, as if on one host, until that is full
+// and the grid takes more machines. Where they do not, the slowest of more machines is slower, and
+// it sets the pace for all.
 double toll_of_grid(const CommTopology& topology) {
   const auto nodes = static_cast<double>(topology.map.shape().size());
-  return (nodes_share_cores(topology) ? nodes : std::min(nodes, kMostMachinesMeasured)) *
-         kCpuBytesOfPacket / kPortsOfCpu;
+  const double most = nodes_share_cores(topology)
+                          ? std::max(kMostNodesOfHost, nodes / machines_of(topology))
+                          : kMostMachinesMeasured;
+  return std::min(nodes, most) * kCpuBytesOfPacket / kPortsOfCpu;
 }
 
 // Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
@@ -71,15 +85,17 @@ double packet_for_late_nodes(double packet, const Cost& cost, const CommTopology
   const double wanted = nodes_share_cores(topology)
                             ? kSecondsOfSteadyPacket * topology.speed.bytes_per_second
                             : kTollsOfSteadyPacket * toll_of_grid(topology);
-  const double affordable = packet + kShareForSteadyPackets * cost.port_bytes / whole_depth(cost);
+  const double filling_all = cost.port_bytes / whole_depth(cost);  // Would double the time.
+  double affordable = packet + kShareForSteadyPackets * filling_all;
+  if (topology.members.size() > kLargeGrid)
+    affordable = std::min(affordable, kMostShareForFilling * filling_all);
   return affordable < wanted / 3 ? packet : std::max(packet, std::min(wanted, affordable));
 }
 
 // Every node is taken to send as much as the busiest.
 double crowding(const CommTopology& topology, double port_bytes, double packet,
                 double router_bytes) {
-  const double nodes = static_cast<double>(topology.map.shape().size()) /
-                       static_cast<double>(topology.placement.machines());
+  const double nodes = static_cast<double>(topology.map.shape().size()) / machines_of(topology);
   const double toll =
       std::min(nodes * kCpuBytesOfPacket / kPortsOfCpu / packet, kMostShareForPackets);
   const double bytes = kShareOfHandlingShown * toll * (port_bytes + router_bytes / nodes) +
@@ -148,7 +164,7 @@ RoutingCost take_stock(const CommTopology& topology, const Demand& demand, const
   const ResourceLoad network = load.fullest({Kind::machine_out, Kind::machine_in});
   RoutingCost routed{.fullest = network.seconds() > port.seconds() ? network : port,
                      .port_seconds = port.seconds(),
-                     .router_bytes = passed / static_cast<double>(topology.placement.machines())};
+                     .router_bytes = passed / machines_of(topology)};
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
     const Demand::Ends& ends = demand.flows[flow];
     const double windows = static_cast<double>(ends.bytes) / static_cast<double>(ends.window);
@@ -206,7 +222,7 @@ RoutingCost least_stock(const CommTopology& topology, const Demand& demand, bool
   const Resource network{Resource::Kind::machine_in};
   const std::size_t most = std::max(std::ranges::max(leaving), std::ranges::max(entering));
   return {.fullest = {network, static_cast<double>(most), capacity(topology, network)},
-          .router_bytes = static_cast<double>(passed) / static_cast<double>(placement.machines())};
+          .router_bytes = static_cast<double>(passed) / machines_of(topology)};
 }
 
 bool nodes_share_cores(const CommTopology& topology) {

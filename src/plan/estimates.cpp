@@ -15,6 +15,9 @@ constexpr std::size_t kTinyBytes = 256;
 // A reduction may score this much worse than the best, for the sake of a cut that may never come.
 constexpr double kMostPremium = 1.03;
 
+// A bid whose rivals all score so many times as much wins without being routed.
+constexpr double kSafeLead = 2;
+
 // A few links may be far fuller than the rest, and a cut will seldom hit those. So this is one that
 // is as full as the link on which an average byte finds itself, from the middle of the grid.
 Link typical_link(const Map& map, const Load& load) {
@@ -55,6 +58,7 @@ class Contest {
 
   std::vector<Estimate> everyone() && {
     Entry& winner = run();
+    if (winner.next != Step::done) advance(winner);
     std::vector<Estimate> estimates = {std::move(winner.estimate)};
     for (Entry& entry : entries_) {
       if (&entry == &winner) continue;
@@ -88,8 +92,15 @@ class Contest {
       });
       GRIDCAST_ASSERT(leader.estimate.cost);
       if (leader.next == Step::done) return combines(problem_.collective) ? safest(leader) : leader;
+      if (leader.next == Step::routing && is_far_ahead(leader)) return leader;
       advance(leader);
     }
+  }
+
+  bool is_far_ahead(const Entry& leader) const {
+    return std::ranges::all_of(entries_, [&](const Entry& rival) {
+      return &rival == &leader || rival.estimate.score() > kSafeLead * leader.estimate.score();
+    });
   }
 
   // A cut lowers no score, so a rival that is already behind the safest need not be laid out. Its
@@ -129,7 +140,7 @@ class Contest {
           predict_with(estimate, least_stock(context_.topology(), entry.demand, borrows(estimate)));
       entry.next = Step::routing;
     } else {
-      estimate.routing.emplace(context_.topology(), entry.demand, borrows(estimate));
+      estimate.routing = context_.route(entry.demand, borrows(estimate));
       estimate.prediction =
           predict_with(estimate, take_stock(context_.topology(), entry.demand, *estimate.routing));
       entry.next = Step::done;

@@ -7,7 +7,8 @@
 //   3. Writing its flows, whose ends show the least that routers and networks must carry.
 //   4. Routing them, which gives their Load.
 //
-// The bid in the lead always takes the next step, so the first to take them all has won. All of it
+// The bid in the lead always takes the next step, so the first to take them all has won. One that
+// is far ahead is spared the last. All of it
 // looks only at `ground`. For a reduction that hides the cuts, so they cannot change its bits.
 //
 // A reduction must therefore live with its algorithm when a link is cut. So the bids that come

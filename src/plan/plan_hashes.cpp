@@ -24,13 +24,25 @@ std::uint64_t hash_of_flows(const Demand& demand, const Routing& routing) {
   std::uint64_t hash = 0;
   for (std::size_t flow = 0; flow < demand.flows.size(); ++flow) {
     const Demand::Ends& ends = demand.flows[flow];
+    // Each flow's own words are mixed apart, so that the next need not wait for them.
+    hash = mixed(hash,
+                 {mixed(0, {index(ends.from) << 32U | index(ends.to), ends.bytes, ends.window})});
+    if (!routing.ways().has_own(flow)) continue;  // Its ends say which link it takes.
     const FlowRoute& way = routing.way(flow);
-    hash = mixed(hash, {index(ends.from), index(ends.to), ends.bytes, ends.window,
-                        way.goes_on_with.value_or(flow)});
-    hash = with_route(hash, way.route, way.relayed);
+    hash = with_route(mixed(hash, {way.goes_on_with.value_or(flow)}), way.route, way.relayed);
     for (const SplitPath& path : way.split)
       hash = with_route(mixed(hash, {path.parts}), path.route, path.relayed);
   }
+  return hash;
+}
+
+std::uint64_t hash_of_demand(const Demand& demand) {
+  std::uint64_t hash = 0;
+  for (const Demand::Ends& ends : demand.flows)
+    hash = mixed(
+        hash, {mixed(0, {index(ends.from) << 32U | index(ends.to), 2 * ends.bytes + ends.light})});
+  for (const auto& [flow, route] : demand.chosen)
+    hash = with_route(mixed(hash, {flow}), route, false);
   return hash;
 }
 

@@ -95,6 +95,7 @@ struct Planner::State {
   // In a job with spares, all the above are on the grid of homes, and only routes are not.
   std::optional<Homes> homes;
   std::optional<CommTopology> on_holders;
+  mutable KnownRoutes routes;  // Over topology().
   ExchangePlanner exchanges;
   std::unique_ptr<Planner> without_homes;  // Made when it is first needed.
 
@@ -134,11 +135,15 @@ struct Planner::State {
     return plan;
   }
 
+  Routing routing_of(const Decision& decision, const Plan& plan) const {
+    return routes.route(topology(), plan.demand(), decision.borrows_on(topology()));
+  }
+
   // Over the real map. Returns what the plan takes there.
   Prediction route(Decision& decision) const {
     const CommTopology& topology = this->topology();
     const Plan plan = write(decision, topology.members.front(), nullptr);
-    decision.routing.emplace(topology, plan.demand(), decision.borrows_on(topology));
+    decision.routing = routing_of(decision, plan);
     const RoutingCost routed = take_stock(topology, plan.demand(), *decision.routing);
     return plan::predict(decision.estimate.cost.value(), topology, decision.problem, routed);
   }
@@ -219,7 +224,7 @@ Program Planner::program(const Problem& problem, NodeId member) {
   const Estimate& estimate = decision.estimate;
   Plan plan = state_->write(decision, member, decision.routing ? &*decision.routing : nullptr);
   if (!decision.routing) {
-    decision.routing.emplace(topology(), plan.demand(), decision.borrows_on(topology()));
+    decision.routing = state_->routing_of(decision, plan);
     if (decision.routing->has_forwarders()) return program(problem, member);
   }
   return std::move(plan).finish(estimate.algorithm->name, *decision.routing);

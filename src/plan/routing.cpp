@@ -46,8 +46,14 @@ class LinkUsers {
  public:
   LinkUsers(std::size_t links, std::size_t flows) : latest_(links, kNone) { uses_.reserve(flows); }
 
-  void add(std::size_t link, std::size_t flow) {
-    uses_.push_back({static_cast<std::uint32_t>(flow), latest_[link]});
+  // A search asks this of every link that it meets, so it is kept with the link.
+  struct Claim {
+    NodeId port{};           // That sends the flow over this link.
+    std::uint32_t toll = 0;  // For any other port to take the link.
+  };
+
+  void add(std::size_t link, std::size_t flow, Claim claim) {
+    uses_.push_back({static_cast<std::uint32_t>(flow), latest_[link], claim});
     latest_[link] = uses_.size() - 1;
   }
   void remove(std::size_t link, std::size_t flow) {
@@ -56,17 +62,23 @@ class LinkUsers {
     *use = uses_[*use].earlier;
   }
 
+  void change(std::size_t link, std::size_t flow, Claim claim) {
+    std::uint32_t use = latest_[link];
+    while (uses_[use].flow != flow) use = uses_[use].earlier;
+    uses_[use].claim = claim;
+  }
+
   template <class Visit>
   void for_each(std::size_t link, Visit visit) const {
     std::size_t users = 0;
     for (std::uint32_t use = latest_[link]; use != kNone; use = uses_[use].earlier, ++users)
-      visit(uses_[use].flow);
-    take_steps(users / kUsersInAStep);
+      visit(uses_[use].flow, uses_[use].claim);
+    if (users >= kUsersInAStep) take_steps(users / kUsersInAStep);
   }
   // A copy, in the order in which they came.
   boost::container::small_vector<std::size_t, 4> of(std::size_t link) const {
     boost::container::small_vector<std::size_t, 4> flows;
-    for_each(link, [&](std::size_t flow) { flows.push_back(flow); });
+    for_each(link, [&](std::size_t flow, Claim /*claim*/) { flows.push_back(flow); });
     std::ranges::reverse(flows);
     return flows;
   }
@@ -77,6 +89,7 @@ class LinkUsers {
   struct Use {
     std::uint32_t flow = 0;
     std::uint32_t earlier = kNone;
+    Claim claim;
   };
 
   std::vector<std::uint32_t> latest_;  // By link.
@@ -367,6 +380,9 @@ class Router {
       if (ways_[flow].relayed || ways_[flow].route.hops() <= 1) continue;
       congestion_.remove(flows_[flow], ways_[flow]);
       ways_.own(flow).relayed = true;
+      adjacency_.follow(flows_[flow].from, ways_[flow].route, [&](NodeId tail, Direction hop) {
+        users_.change(link_index(tail, hop), flow, claim(flow, tail));
+      });
       congestion_.add(flows_[flow], ways_[flow]);
     }
     std::vector<std::size_t> rest = waiting_.pop_all();
@@ -447,16 +463,17 @@ class Router {
   NodeId port(std::size_t flow, NodeId tail) const {
     return is_relayed(flow) ? tail : flows_[flow].from;
   }
-  std::size_t toll_for(std::size_t flow) const {
-    return gives_way(flow) ? kTollForLightFlow : kTollForHeavyFlow;
+  LinkUsers::Claim claim(std::size_t flow, NodeId tail) const {
+    const std::size_t unless_relayed = gives_way(flow) ? kTollForLightFlow : kTollForHeavyFlow;
+    return {port(flow, tail),
+            static_cast<std::uint32_t>(is_relayed(flow) ? kTollForRelay : unless_relayed)};
   }
 
   // For the worst of the flows that would have to leave the link to `sender`.
   std::size_t rivals_toll(NodeId sender, NodeId tail, Direction hop) const {
     std::size_t toll = 0;
-    users_.for_each(link_index(tail, hop), [&](std::size_t flow) {
-      if (port(flow, tail) != sender)
-        toll = std::max(toll, is_relayed(flow) ? kTollForRelay : toll_for(flow));
+    users_.for_each(link_index(tail, hop), [&](std::size_t /*flow*/, LinkUsers::Claim claim) {
+      if (claim.port != sender) toll = std::max<std::size_t>(toll, claim.toll);
     });
     return toll;
   }
@@ -475,7 +492,7 @@ class Router {
   // For a flow that has had no way yet.
   void take_hop(std::size_t flow, Direction hop) {
     ways_.set_hop(flow, hop);
-    users_.add(link_index(flows_[flow].from, hop), flow);
+    users_.add(link_index(flows_[flow].from, hop), flow, claim(flow, flows_[flow].from));
     congestion_.add(flows_[flow], hop);
   }
 
@@ -483,8 +500,9 @@ class Router {
     FlowRoute& way = ways_.own(flow);
     way.relayed = relayed && route.hops() > 1;
     way.route = std::move(route);
-    adjacency_.follow(flows_[flow].from, way.route,
-                      [&](NodeId tail, Direction hop) { users_.add(link_index(tail, hop), flow); });
+    adjacency_.follow(flows_[flow].from, way.route, [&](NodeId tail, Direction hop) {
+      users_.add(link_index(tail, hop), flow, claim(flow, tail));
+    });
     congestion_.add(flows_[flow], way);
   }
 
@@ -571,6 +589,14 @@ Routing::Routing(const CommTopology& topology, const Demand& demand, bool borrow
   take_ways(std::move(routes.ways));
   bottlenecks_ = std::move(routes.bottlenecks);
   time_for_relays_ = routes.time_for_relays;
+}
+
+std::optional<Routing> Routing::between_neighbours(const Map& map, const Demand& demand) {
+  std::optional<Ways> ways = ways_between_neighbours(map, demand);
+  if (!ways) return std::nullopt;
+  Routing routing;
+  routing.ways_ = std::move(*ways);
+  return routing;
 }
 
 Routing Routing::moved_to(const CommTopology& topology, Demand demand, bool borrow) const {

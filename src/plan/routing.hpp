@@ -48,6 +48,9 @@ class Routing {
  public:
   Routing(const CommTopology& topology, const Demand& demand, bool borrow);
 
+  // Nothing unless every flow has a sound link to its end.
+  static std::optional<Routing> between_neighbours(const Map& map, const Demand& demand);
+
   // Routes the same demand over another map. Forwarders are part of a plan's lanes, so every flow
   // keeps the forwarder that it has, and none gets a new one.
   Routing moved_to(const CommTopology& topology, Demand demand, bool borrow) const;

@@ -57,89 +57,47 @@ bool applies(const PlanContext& context, const Problem& problem) {
          (problem.collective == Collective::reduce || !is_plain);
 }
 
-// The built-in types leave room for a million packets, and are spared the count.
-bool has_room(const PlanContext& context, const Problem& problem, const PlanContext& for_totals) {
-  constexpr std::size_t kSmallElement = 16;
-  if (problem.element <= kSmallElement) return true;
-  const Combs* totals = problem.collective == Collective::reduce
-                            ? nullptr
-                            : &for_totals.layout<CombsFor<TreeDirection::from_origin>>();
-  return problem.element <= largest_element(context, combs_for_sums(context, problem), totals);
-}
-
-// What the time of a sum follows from.
-struct Measures {
-  double trees = 0;
-  double most_links = 0;
-  double trunk = 0;  // In hops, as is the tooth.
-  double tooth = 0;
-  double packets_in_piece = 1;
-  bool has_lines = false;
-};
-
-// A lane takes its teeth in turn, a piece of each. So where a port has nothing else to send, a sum
-// waits at each hop of its tooth for a piece of another. That is so in a reduce, and in the middle
-// of a line, which waits for its ends. An allreduce keeps all ports of a ring busy from the start,
-// so a tooth there adds no depth, just as in the bucket algorithm.
-Cost cost_of(const Measures& combs, const CommTopology& topology, const Problem& problem) {
-  const double share = static_cast<double>(problem.bytes) / combs.trees;
-  const double trunk = combs.trunk;
-  const double tooth = combs.tooth;
-  const double piece = std::clamp(share / kTinyPieceBytes, 1.0, combs.packets_in_piece);
-  Cost cost{.port_bytes = share * combs.most_links,
-            .depth = 2 * trunk,
-            .hops = 2 * trunk + tooth / 2,
-            .hidden_hops = 2 * tooth,
-            .largest_packet = largest_packet(share),
+// Ports are busy with the sums while the totals' pipeline fills, and the other way round. A reduce
+// has nothing else to send, and each of its forks waits for both of its twins.
+Cost cost_of(const Problem& problem, double trees, double most_links, double height) {
+  const auto bytes = static_cast<double>(problem.bytes);
+  Cost cost{.port_bytes = bytes / trees * most_links,
+            .depth = height,
+            .hops = height,
+            .subflows = trees,
+            .largest_packet = bytes / trees,
             .borrows = true};
   if (problem.collective == Collective::reduce) {
-    cost.port_bytes -= static_cast<double>(problem.bytes);
-    cost.depth = trunk + tooth;
-    cost.queued = tooth * piece;
-    cost.hops -= trunk;
-    cost.hidden_hops = tooth;
-  } else if (combs.has_lines) {
-    cost.depth += tooth;
-    cost.queued = tooth * (piece - 1);
-    cost.hops -= tooth / 2;
+    cost.port_bytes -= bytes;
+    cost.queued = height / 2;
   } else {
-    cost.depth += 2 * piece;
-    cost.least_packet = steady_ring_packet(topology, share);
+    // Lines, and rings that are opened, are what puts more than one extra share on a port.
+    cost.hidden_depth = most_links > 2 * trees + 1 ? height / 2 : 0;
+    cost.hidden_hops = height;
   }
   return cost;
 }
 
 std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
-  if (!applies(context, problem) || !has_room(context, problem, context)) return std::nullopt;
+  if (!applies(context, problem)) return std::nullopt;
   const Combs& combs = combs_for_sums(context, problem);
-  return cost_of({.trees = static_cast<double>(combs.trees()),
-                  .most_links = static_cast<double>(combs.most_links()),
-                  .trunk = static_cast<double>(combs.height() - combs.longest_tooth()),
-                  .tooth = static_cast<double>(combs.longest_tooth()),
-                  .packets_in_piece = static_cast<double>(packets_in_piece(combs)),
-                  .has_lines = combs.has_lines()},
-                 context.topology(), problem);
+  const std::size_t largest = largest_packet(combs, problem.collective == Collective::allreduce);
+  if (problem.element > largest) return std::nullopt;
+  Cost cost = cost_of(problem, static_cast<double>(combs.trees()),
+                      static_cast<double>(combs.most_links()), static_cast<double>(combs.height()));
+  cost.largest_packet = std::min(cost.largest_packet, packet_within(largest, problem));
+  return cost;
 }
 
-// The depth of a whole grid's combs. A row's line stays open unless routers can close it.
+// The depth of a whole grid's combs: half a column, and a row.
 Cost least_cost(const PlanContext& context, const Problem& problem) {
   Cost least = bound_of(context, problem);
   least.hidden_hops = std::exchange(least.hops, 0);
   if (!applies(context, problem) || !context.extent().fills_grid()) return least;
   const OrientedGrid frame(context.shape(), lie_of_rows(context));
   const double trees = std::min<double>(frame.columns(), kMostTrees);
-  const bool has_holes = context.members().size() < context.shape().size();
-  Cost whole =
-      cost_of({.trees = trees,
-               .most_links = 2 * trees,
-               .trunk = std::floor(frame.rows() / 2.0),
-               .tooth = frame.columns() - 1.0,
-               .packets_in_piece = kPacketsOnLink,
-               .has_lines = !context.shape().wrap || (has_holes && !closes_lines(context))},
-              context.topology(), problem);
-  whole.hops = least.hops;  // Holes may shorten a tooth, and short sums would show that.
-  whole.hidden_hops = least.hidden_hops;
-  return whole;
+  const double height = std::floor(frame.rows() / 2.0) + frame.columns() - 2;
+  return cost_of(problem, trees, 2 * trees, height);
 }
 
 void write(Plan& plan) {
@@ -150,8 +108,7 @@ void write(Plan& plan) {
   const bool differs = plan.actual().members_are_connected() &&
                        (closes_lines(plan.actual()) != closes_lines(plan.context()) ||
                         map_for_combs(plan.actual(), frame) != plan.context().own_map());
-  const bool follows_cuts = differs && has_room(plan.context(), plan.problem(), plan.actual());
-  const PlanContext& for_totals = follows_cuts ? plan.actual() : plan.context();
+  const PlanContext& for_totals = differs ? plan.actual() : plan.context();
   write_sums(plan, sums, &for_totals.layout<CombsFor<TreeDirection::from_origin>>());
 }
 

@@ -27,8 +27,7 @@ struct ChainLayout {
   ChainLayout(const PlanContext& context, NodeId root)
       : frame(context.shape(), lie_of_rows(context)),
         combs(pack_combs(context.own_map(),
-                         {.frame = frame, .closes_lines = context.may_borrow(), .root = root})
-                  .trees) {}
+                         {.frame = frame, .closes_lines = context.may_borrow(), .root = root})) {}
 
   OrientedGrid frame;
   Packing combs;

@@ -131,7 +131,7 @@ struct Detours {
 // The way back to row 0 doubles what crosses between rows, and so between machines. That pays only
 // where the columns' depth is a real part of the time.
 bool forks(const Shape& shape, std::size_t bytes, std::size_t packet_bytes) {
-  return shape.rows >= 4 && shape.rows / 2 * packet_bytes > bytes / 70;
+  return shape.rows >= 4 && shape.rows / 2 * packet_bytes > bytes / 100;
 }
 
 const ChainLayout& layout_for(const Plan& plan) {

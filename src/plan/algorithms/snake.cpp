@@ -2,6 +2,7 @@
 // run along the rows and step around holes, and each of its c shares jumps from row to row on a
 // track of its own (see snake/). A port carries at most (1 + 1/c) n each way.
 #include <algorithm>
+#include <utility>
 
 #include "plan/algorithm.hpp"
 #include "plan/patterns/snake/lanes.hpp"
@@ -59,30 +60,33 @@ Cost cost_of(const SnakeLayout& snake_layout, const PlanContext& context, const 
 }
 
 // The rings carry nearly all the bytes, so they show which way a snake should lie among machines.
-ResourceLoad fullest_network(const CommTopology& topology, const Snake& snake, double bytes) {
+// This is for a vector of one byte.
+ResourceLoad fullest_network(const CommTopology& topology, const Snake& snake) {
   if (topology.placement.machines() == 1) return {};
   Load load(topology);
   for (const Ring& ring : snake.rings()) {
-    for (const Stop& stop : ring) load.add(stop.node, {.route = stop.leg}, bytes);
+    for (const Stop& stop : ring) load.add(stop.node, {.route = stop.leg}, 1);
   }
   return load.fullest(Resource::Kind::machine_in);
 }
 
-double score_of(const SnakeLayout& snake_layout, const PlanContext& context,
-                const Problem& problem) {
+double score_of(const SnakeLayout& snake_layout, const PlanContext& context, const Problem& problem,
+                ResourceLoad network) {
   const Cost cost = cost_of(snake_layout, context, problem);
-  const CommTopology& topology = context.topology();
-  const RoutingCost rings{.fullest =
-                              fullest_network(topology, *snake_layout.snake, cost.port_bytes)};
-  return predict(cost, topology, problem, rings).score();
+  network.bytes *= cost.port_bytes;
+  return predict(cost, context.topology(), problem, {.fullest = network}).score();
 }
 
 const SnakeLayout* best(const PlanContext& context, const Problem& problem) {
   const SnakeLayout* best = nullptr;
   double lowest = 0;
+  const Snake* snake = nullptr;  // Layouts that share one follow each other.
+  ResourceLoad network;
   for (const SnakeLayout& snake_layout : itineraries(context, problem.collective, problem.root)) {
     if (problem.element > snake_layout.largest_packet()) continue;
-    const double score = score_of(snake_layout, context, problem);
+    if (std::exchange(snake, snake_layout.snake.get()) != snake_layout.snake.get())
+      network = fullest_network(context.topology(), *snake);
+    const double score = score_of(snake_layout, context, problem, network);
     if (best != nullptr && score >= lowest) continue;
     best = &snake_layout;
     lowest = score;

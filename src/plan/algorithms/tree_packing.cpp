@@ -122,8 +122,14 @@ double least_height(const PlanContext& context, const Problem& problem) {
 
 Cost least_cost(const PlanContext& context, const Problem& problem) {
   Cost cost = cost_of_height(context, problem, least_height(context, problem));
-  cost.port_bytes =
-      std::max(bound_of(context, problem).port_bytes, least_for_networks(context, problem));
+  // Holes all but always leave some port of a large grid a share over. Where routers give the trees
+  // close rivals, that spares laying them out.
+  const bool has_holes = context.members().size() < context.shape().size();
+  const std::size_t trees = trees_for(context);
+  const std::size_t excess =
+      context.may_borrow() && has_holes && trees < kMostTrees ? problem.bytes / trees : 0;
+  cost.port_bytes = std::max(bound_of(context, problem).port_bytes + static_cast<double>(excess),
+                             least_for_networks(context, problem));
   return cost;
 }
 

@@ -68,7 +68,7 @@ class CombPacker {
     for (const int column : columns) combs_.push_back({origin_in(column, columns.size())});
   }
 
-  PackedCombs pack() && {
+  Packing pack() && {
     for (Comb& comb : combs_) grow(comb);
     set_limit(unavoidable_excess());
     for (int pass = 0; pass < kMostPasses; ++pass) {
@@ -129,10 +129,8 @@ class CombPacker {
   // A straight comb goes along its origin's row, down its column and along one more row.
   bool winds_too_far() const {
     const int straight = frame_.rows() + 2 * frame_.columns();
-    std::vector<CombRun> runs;
-    return std::ranges::any_of(combs_, [&](const Comb& comb) {
-      return list_runs(comb, runs) > straight + kHopsWorthShare;
-    });
+    return std::ranges::any_of(
+        combs_, [&](const Comb& comb) { return height_of(comb) > straight + kHopsWorthShare; });
   }
 
   void grow(Comb& comb) {
@@ -183,7 +181,13 @@ class CombPacker {
     const int least =
         tooth.hops + (turns_back(comb, segment, segment.borders[border]) ? 2 * frame_.rows() : 0);
     Offer best;
-    for (int hops = 0; hops < segment.size() && least + hops < best.cost; ++hops) {
+    const std::vector<int>& gaps = segment.borders[border].hops_to_link;
+    const auto next = [&](int hops) {
+      return hops + std::max(std::min(gaps[segment.wrapped(tooth.entry + hops)],
+                                      gaps[segment.wrapped(tooth.entry - hops)]),
+                             1);
+    };
+    for (int hops = 0; hops < segment.size() && least + hops < best.cost; hops = next(hops)) {
       for (const int offset : {hops, -hops}) {
         const int place = segment.wrapped(tooth.entry + offset);
         if (segment.kind == Segment::Kind::line && place != tooth.entry + offset) continue;
@@ -265,55 +269,47 @@ class CombPacker {
     }
   }
 
-  PackedCombs as_trees() const {
+  Packing as_trees() const {
     AdjacencyTable adjacency(map_);
     for (const Segment& segment : segments_) {
       if (segment.kind == Segment::Kind::closed_line)
         adjacency.bridge(segment.nodes.back(), segment.onward, segment.nodes.front());
     }
     std::vector<NodeId> origins;
-    std::vector<std::vector<CombRun>> runs;
     int height = 0;
     for (const Comb& comb : combs_) {
       origins.push_back(comb.origin);
-      height = std::max(height, list_runs(comb, runs.emplace_back()));
+      height = std::max(height, height_of(comb));
     }
     std::vector<TreeSet> parents = parents_by_link(adjacency);
-    return {{std::move(adjacency), std::move(origins), std::move(parents),
-             static_cast<std::size_t>(height), root_},
-            std::move(runs)};
+    return {std::move(adjacency), std::move(origins), std::move(parents),
+            static_cast<std::size_t>(height), root_};
   }
 
-  // Returns the comb's height. A tooth waits until its parent's has been listed.
-  int list_runs(const Comb& comb, std::vector<CombRun>& runs) const {
+  // A tooth waits until its parent's depth is known.
+  int height_of(const Comb& comb) const {
     std::vector<int> depths(segments_.size(), kUnreached);  // Of each tooth's entry.
     const auto from_first = [&](std::size_t number, int place) {
       return segments_[number].wrapped(place - comb.teeth[number].first);
     };
     int height = 0;
-    runs.clear();
-    runs.reserve(3 * segments_.size());
-    const auto list = [&](const auto& self, std::size_t number) -> int {
+    const auto measure = [&](const auto& self, std::size_t number) -> int {
       if (depths[number] != kUnreached) return depths[number];
       const Segment& segment = segments_[number];
       const Tooth& tooth = comb.teeth[number];
-      const NodeId entry = segment.at(tooth.entry);
       int depth = 0;
       if (tooth.parent) {
         const std::size_t above = segments_.number_of(*tooth.parent);
         depth = self(self, above) + 1 +
                 std::abs(from_first(above, segments_.place_of(*tooth.parent)) -
                          from_first(above, comb.teeth[above].entry));
-        runs.push_back({*tooth.parent, map_.shape().direction(*tooth.parent, entry).value(), 1});
       }
       const int behind = from_first(number, tooth.entry);
       const int ahead = segment.size() - 1 - behind;
-      runs.push_back({entry, opposite(segment.onward), behind});
-      runs.push_back({entry, segment.onward, ahead});
       height = std::max(height, depth + std::max(behind, ahead));
       return depths[number] = depth;
     };
-    for (std::size_t number = 0; number < segments_.size(); ++number) list(list, number);
+    for (std::size_t number = 0; number < segments_.size(); ++number) measure(measure, number);
     return height;
   }
 
@@ -374,7 +370,7 @@ std::vector<int> trunk_columns(const Map& map, const OrientedGrid& frame) {
   return columns;
 }
 
-PackedCombs pack_combs(const Map& map, const CombOptions& options) {
+Packing pack_combs(const Map& map, const CombOptions& options) {
   return CombPacker(map, options).pack();
 }
 

@@ -23,20 +23,7 @@ struct CombOptions {
 // The column of each comb's trunk.
 std::vector<int> trunk_columns(const Map& map, const OrientedGrid& frame);
 
-// Some links of one comb that follow each other in a straight line, away from its origin.
-struct CombRun {
-  NodeId from{};
-  Direction way{};
-  int hops = 0;
-};
-
-struct PackedCombs {
-  Packing trees;
-  // By comb, all its links. Each run starts at the origin, or on an earlier run.
-  std::vector<std::vector<CombRun>> runs;
-};
-
 // Over the live nodes of a connected map.
-PackedCombs pack_combs(const Map& map, const CombOptions& options);
+Packing pack_combs(const Map& map, const CombOptions& options);
 
 }  // namespace gridcast::plan

@@ -69,6 +69,20 @@ void Segments::find_borders(const Map& map, Segment& segment) const {
       border->across[place] = neighbour;
     }
   }
+  for (Segment::Border& border : segment.borders) {
+    border.hops_to_link.assign(segment.nodes.size(), segment.size());
+    for (const int way : {1, -1}) {
+      // One lap from a link, in each direction.
+      const auto has_link = [](const auto& node) { return node.has_value(); };
+      auto place =
+          static_cast<int>(std::ranges::find_if(border.across, has_link) - border.across.begin());
+      for (int step = 0, hops = 0; step < segment.size(); ++step) {
+        hops = border.across[place] ? 0 : hops + 1;
+        border.hops_to_link[place] = std::min(border.hops_to_link[place], hops);
+        place = segment.wrapped(place + way);
+      }
+    }
+  }
 }
 
 }  // namespace gridcast::plan

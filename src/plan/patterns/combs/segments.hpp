@@ -15,6 +15,7 @@ struct Segment {
   struct Border {
     std::size_t segment = 0;
     std::vector<std::optional<NodeId>> across;  // By place in this segment.
+    std::vector<int> hops_to_link;              // Likewise: to the nearest, as if round a ring.
   };
 
   int size() const { return static_cast<int>(nodes.size()); }

@@ -1,0 +1,75 @@
+# Plans for large and damaged grids
+
+Figures are ratios to the bound, simulated at full size, from one run each. "Noise" is that of `benchmarks/damaged-machines`.
+
+## Sums
+
+With 1% of 64x64 dead, the sum took 1.27 along combs, and a forced `snake` 1.09. **Wrong guess: the cost model passes over the snake by mistake.** It does so
+on purpose. Sums are ordered for a row on each machine, where the snake's rings go through the next machine at every hole, and take two to three times as long.
+So the combs had to be mended.
+
+**Second wrong guess: their pieces are too long.** On the dead nodes of `damaged.toml`, whose fullest port allows 1.06:
+
+| a piece | the sum |
+| --- | --- |
+| 4 packets of 100 kB, as it was | 1.17 |
+| 2; 1 | 1.19; 1.33 |
+| 4 of 40 kB; 16 of 25 kB | 1.20; 1.15 |
+| Windows up to four times as wide | 0.01 less at most |
+
+A lane took its combs in a fixed order, as the bucket algorithm does. The likely cause is that a comb which damage has bent then holds up the rest in every round.
+Now each comb has its own lanes and channels, as the snake's shares have, and leaves keep a pace. [combs.md](combs.md) had tried four kinds of shared lanes, and never this.
+
+| 32x32 | shared lanes | own lanes |
+| --- | --- | --- |
+| 10 dead: on time; 1 ms late; noise; `port` | 1.17; 1.21; 1.29; 1.18 | 1.09; 1.11; 1.19; 1.09 |
+| The same with no pace, as on real links: on time; noise | | 1.14; 1.20 |
+| Two dead in a row: on time; noise | 1.15; 1.23 | 1.06; 1.14 |
+| One dead: on time; noise | 1.03; 1.13 | 1.03; 1.10 |
+| A mesh: on time; noise | 1.07; 1.19 | 1.08; 1.13 |
+| A reduce with 10 dead | 1.26 | 1.18 |
+
+With one dead node, a pace of 52, 60, 90 and 100% of a round gave 1.031, 1.031, 1.041 and 1.058. It is 60. The trees and the order within them are as they were.
+**The price is packets**: windows for each comb allow about 120 kB, where one hole had 250. Real processes were not timed.
+
+## Packets
+
+The toll grew with the grid as if one host held it all, so packets were 143 kB on 64x64 and 202 kB on 128x128. It now stops at 1,024 nodes, unless a machine is known to hold more.
+
+- That alone made the healthy 64x64 broadcast worse, from 1.067 to 1.081, since its columns were no longer forked. With the fork's threshold moved, it takes 1.047.
+- Packets still grew to 100 kB for the sake of late nodes. They now stop where all the filling takes 5%. With one dead node on 64x64 the snake's broadcast took 1.108
+  before, 1.086 at 6%, and 1.079 at 5%. On small grids that rule took a late gather from 1.39 to 1.51, so it holds only over 2,048 nodes.
+- Smaller packets cost the simulator time: a quarter more packets on a healthy 64x64, and over twice as many on 128x128.
+
+| `benchmarks/large-grids` | before | now | aim |
+| --- | --- | --- | --- |
+| 64x64: healthy; one dead; 1% dead | 1.035; 1.067; 1.171 | 1.024; 1.054; 1.083 | 1.03; 1.06; 1.11 |
+| 64x64, 1 ms late | 1.100 | 1.100 | |
+| 128x128: healthy; 1% dead | 1.101; not run | not run yet; 1.135 | 1.07; 1.20 |
+| `damaged.toml`, 1 ms late | 1.149 | **1.109** | 1.10 |
+
+The 128x128 with 1% dead was run at 6% and a pace of 75, and the 64x64 with one dead node before the sum's packets were last made a little larger.
+
+**`damaged.toml` misses.** Its broadcast and its sum each take about 1.115 when late, and 1.08 and 1.09 on time, where their fullest ports allow 1.03 and 1.06.
+No packet does better: the broadcast takes 1.28, 1.15, 1.115, 1.118 and 1.134 with 45, 70, 100, 130 and 170 kB. Its gather takes 1.4, which is the late wake-ups of its waves.
+
+## Planning
+
+Milliseconds of CPU for the main job's four plans on 128x128 with 1% dead, by `time-planning`, on a busy machine. The old and the new took turns: 298 and 197, against 105 and 84.
+
+| change | gain |
+| --- | --- |
+| With routers and holes, `tree-packing` bids one share more at first, and so is not laid out | The broadcast's 45 ms became 6 |
+| Combs need no distances for their lanes | 151 ms for the sum became 123 |
+| Routes are kept by the flows' proportions | The same steps with other lengths: 89 ms became 20 |
+| A link's claims are kept with the link, a comb's search skips to the next link across, a snake's load on networks is found once, and flows between neighbours are hashed by their ends | Together, about 20 ms, and other lengths now take 13 to 17 |
+
+A bid that is twice as good as every rival is not routed. That did not help this map, where `spanning-tree` is close, since rows in four or five pieces fill their machines' networks.
+
+## The sweep
+
+`benchmarks/choices --share 0.15 --placements "" "" rows`, before the last change to small grids' packets: 93.6% of 1,151 choices were within 10% of the fastest, and the worst was 2.3 times as slow.
+**That is short of its 99%, and was before**: of 263 reductions, `82ee616` missed 41, and this version 39. Nearly all misses are reductions with no placement, which are
+ordered for a row on each machine but simulated without networks. Against `82ee616`, 42 of those reductions are over 3% faster, and 14 slower, by up to 19%.
+
+No schedule was dropped. Each is the fastest somewhere, but for `tree` and `naive`, which are there to be asked for, and `row-column-halves`, which is for cuts that the sweep's reductions do not have.

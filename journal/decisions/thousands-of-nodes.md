@@ -1,0 +1,52 @@
+# Simulating and starting thousands of nodes
+
+Times are CPU seconds on a 32-core AMD EPYC virtual machine that others kept busy, so a repeat differs by up to a third.
+
+## The simulator
+
+One timestep of the main job took 189 s and 2.4 GB on 64x64, and over 24 GB on 128x128. A data packet cost 2 us on 4x8 and 12 us on 32x32,
+in the same code. The profile was flat, and led by functions that only follow a pointer. So the cost was waiting for memory.
+
+| change, with no packet changed | gain |
+| --- | --- |
+| The heap in huge pages, alone | 45 s to 37 s on 32x32 |
+| With that, asking for the next node's working set while the present node runs. Real nodes already listed theirs. | 45 s to 15 s |
+| A packet's communicator is looked for among the active first, the node's own cuts are kept beside what asks for them, and writes to a buffer's provenance are put off until 128 can share its misses | Each had been 2 to 6% of the profile. They were not timed apart. |
+| All of these, on 64x64 | 189 s to 65 s |
+| A call's blocks and a communicator's topology are shared through the `RankMap`, and the benchmark's ranks share their equal tables | From 80 bytes for each pair of nodes to about 18: 1.1 GB on 64x64, and 6.4 GB on 128x128 |
+
+`HASH_PACKETS=1 fault-schedules` printed the same lines before and after, for 150, 30, 25 and 4 schedules of four families.
+
+| not built | why not |
+| --- | --- |
+| Running one node through several wake-ups while it is warm | What a node does depends on which packets are already in its inbox, so any other order changes packets. |
+| Threads | They save no CPU time. |
+| One `Map` for all holders, copied on writing | It would save 6 of the 18 bytes, but maps are handed between threads. |
+
+A fifth of what is left is the prefetching itself.
+
+## Surveys
+
+The first map needs every node, and any change of a link began a survey of all that had started. On two cores, 32x32 had started 768 of its
+processes after 29 s, and slowed down from there.
+
+Before the first map, a node whose link changes now marks its survey as outdated, and leads another after a millisecond for each node of the grid,
+unless a higher ballot comes first. An outdated survey makes no map: its leader does not propose, and a node that is sent the proposal leads at once.
+So a link's news only comes later. Who may vote is as it was, and the Spin model was not changed. In a simulation of 256 nodes that start 30 ms apart, the surveys
+had 22,424 answers, and now have under 5,120. On two cores, all 1,024 processes have started after 12 s, and the job has summed and ended after 19 s.
+
+| option | verdict |
+| --- | --- |
+| Waiting until the present survey has ended | On paper. Two nodes in one survey, with a new link between them, would wait for each other. |
+| Putting off only on nodes that have run for a while | On paper. Each survey reaches the newest nodes, and each of those would begin another. |
+| Putting off from the first round | Built. It changes the start of every small job for nothing. With its timing, seed 6,000,000,149 of the blight family said "link 82-93 was dropped for no reason". **That is not explained**, and is likely to be a flaw in judging links that this timing only met. |
+| **The first 12 rounds at once** | Nodes that start together are not delayed. |
+
+## MPICH's launcher
+
+Each rank fetched each other's string, in each of the drop-in's exchanges: 7 N² requests. Now rank 0 fetches them, and the rest fetch one word in
+which each string is only what it changes in the one before. 4 ranks make 42 requests for values, where they made 112, and 16 make 186, where they made 1,792.
+
+That is linear until the word outgrows a piece of 640 characters. It takes about 12 to 30 for each node, so by calculation a rank of 4,096 nodes
+makes 100 to 200 requests. Fetching only the neighbours' addresses would need another kind of `JoinOptions::exchange`, and every node would still need the
+machine of each other node, for its plans.
