@@ -1,6 +1,6 @@
 // What checkpoints cost on real processes. Each timestep sweeps the state and sums it.
 //
-//   gridcast run --grid 2x2 --checkpoints memory -- build/benchmarks/time-saves MEGABYTES SAVES
+//   gridcast run --grid 2x2 --checkpoints memory -- build/time-saves MEGABYTES SAVES
 //   [FOLDER]
 //
 // With `--checkpoints disk`, name its folder too, to compare a flush with a plain synced write.
@@ -82,11 +82,12 @@ int main(int count, char** arguments) try {
     const std::string name = arguments[3] + ("/plain-" + std::to_string(world.rank()));
     const double plain =
         seconds(world, [&] { write_twice(name, std::as_bytes(std::span(field))); });
-    ::unlink(name.c_str());
+    const double removal = seconds(world, [&] { ::unlink(name.c_str()); });
     save();
     const double flush = seconds(world, [&] { require(bool(world.flush())); });
-    if (world.rank() == 0)
-      std::printf("a plain write takes %.3f s, and a flush %.3f s\n", plain, flush);
+    if (world.rank() != 0) continue;
+    std::printf("a plain write takes %.3f s, its removal %.3f s, and a flush, with both, %.3f s\n",
+                plain, removal, flush);
   }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "time-saves: %s\n", error.what());

@@ -24,6 +24,12 @@ wrote the one before, or nothing. The first test showed it.
 
 **Checking.** `tests/storage` stands in for `fsync`, and keeps what POSIX promises and no more. Before each one it takes two images of the disks: one with only what
 was synced, and one where each other change has survived by chance. A new job must restore each, often with one disk removed. This protocol has no Spin model.
+Of four planted bugs, one at first went uncaught: no look for a claim after the record. The rival job in the test had always removed the record's draft by then. It now has a test of its own.
+The reader took 921,587 fuzzed inputs without a finding.
+
+**Speed.** `time-saves 256` on 2x2, with one disk, on a busy 32-core machine. The first version's flush took 1.15 to 1.55 s, where a plain synced write of as many bytes took 0.44 to 0.60 s.
+It made each checksum before it wrote, the disk stood idle until `fsync`, and one rank removed all the old files, which took each of four 0.11 s. Now writing begins first, in pieces
+that start for the disk at once, and each rank removes its own. These changes were not timed apart.
 
 **For named runs.** The run's name, the claims and the sets of disks are already stored. A run's command and its ending belong in `run-NAME`, which is now empty.
 Creating it would then be an act of its own, which ends the case of unmounted disks that look like a new run.

@@ -200,9 +200,8 @@ Request DiskSteps::move_on(Patience patience) {
     sets.clear();
     begin_record(polled_, newest);
   } else {
-    begin(DiskPhase::idle, [folder = CheckpointFolder(settings_.folder), record = *state_.record] {
-      folder.remove_all_before(record);
-    });
+    begin(DiskPhase::idle, [folder = CheckpointFolder(settings_.folder), record = *state_.record,
+                            self = self_] { folder.remove_all_before(record, self); });
   }
   return request;
 }

@@ -225,15 +225,23 @@ void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) con
   require_right();
 }
 
-void CheckpointFolder::remove_all_before(const DiskRecord& confirmed) const {
+void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
+                                         std::uint64_t own_rank) const {
   if (require_newest(confirmed.run, confirmed.stamp.attempt).newest_record < confirmed.stamp)
     return;
   for (const std::string& name : names_in(path_)) {
     for (const std::string_view kind : {kClaim, kRecord, kCheckpoint, kTemporary}) {
       const std::optional<Stamp> stamp = stamp_in(name, kind);
       const Stamp first_kept = kind == kClaim ? Stamp{confirmed.stamp.attempt} : confirmed.stamp;
-      if (stamp && *stamp < first_kept && (kind != kCheckpoint || stamp != confirmed.checkpoint))
-        remove(path_ / name, confirmed.stamp);
+      if (!stamp || *stamp >= first_kept) continue;
+      if (kind == kCheckpoint) {
+        if (stamp == confirmed.checkpoint) continue;
+        // Large files are slow to remove, so all ranks help.
+        fs::path part = file_of(PartId{confirmed.run, *stamp, own_rank});
+        ::unlink(part.c_str());
+        ::unlink((part += kCopy).c_str());
+      }
+      remove(path_ / name, confirmed.stamp);
     }
   }
 }

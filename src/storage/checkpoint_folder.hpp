@@ -54,7 +54,7 @@ class CheckpointFolder {
   void write_record(const DiskRecord& record, DiskName disk) const;
 
   // These do what they can. What is left goes with the next.
-  void remove_all_before(const DiskRecord& confirmed) const;
+  void remove_all_before(const DiskRecord& confirmed, std::uint64_t own_rank) const;
   void remove_checkpoint(const Stamp& never_recorded) const;
 
  private:

@@ -9,7 +9,6 @@
 
 #include "base/checksum.hpp"
 #include "os/descriptor.hpp"
-#include "os/write_all.hpp"
 
 namespace gridcast::storage {
 namespace {
@@ -34,6 +33,22 @@ void require_written(int error, const std::filesystem::path& path) {
 
 void sync(const os::Descriptor& open, const std::filesystem::path& path) {
   require_written(::fsync(open.get()) == 0 ? 0 : errno, path);
+}
+
+// Each whole piece starts on its way to the disk while the next is copied. That is only a hint.
+void write_at(const os::Descriptor& out, std::size_t offset, std::span<const std::byte> bytes,
+              const std::filesystem::path& path) {
+  constexpr std::size_t kPiece = std::size_t{8} << 20;
+  while (!bytes.empty()) {
+    const std::size_t most = std::min(bytes.size(), kPiece - offset % kPiece);
+    const ssize_t size = ::pwrite(out.get(), bytes.data(), most, static_cast<off_t>(offset));
+    require_written(size < 0 ? errno : 0, path);
+    bytes = bytes.subspan(size);
+    offset += size;
+    if (offset % kPiece == 0)
+      ::sync_file_range(out.get(), static_cast<off_t>(offset - kPiece), kPiece,
+                        SYNC_FILE_RANGE_WRITE);
+  }
 }
 
 [[noreturn]] void fail_to_read() {
@@ -65,17 +80,16 @@ base::Bytes read_checked(const os::Descriptor& in, std::size_t size, std::uint64
 
 void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
                        std::span<const std::byte> body) {
+  const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
+  require_written(out ? 0 : errno, file);
+  // The envelope comes last, so that the disk is at work while the checksum is made.
+  write_at(out, sizeof(Envelope), header, file);
+  write_at(out, sizeof(Envelope) + header.size(), body, file);
   const Envelope envelope{.header_size = header.size(),
                           .header_checksum = base::checksum(header),
                           .body_size = body.size(),
                           .body_checksum = base::checksum(body)};
-  const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
-  require_written(out ? 0 : errno, file);
-  for (const std::span<const std::byte> piece :
-       {std::span<const std::byte>(std::as_bytes(std::span(&envelope, 1))), header, body}) {
-    const std::string_view text(reinterpret_cast<const char*>(piece.data()), piece.size());
-    require_written(os::write_all(out.get(), text), file);
-  }
+  write_at(out, 0, std::as_bytes(std::span(&envelope, 1)), file);
   sync(out, file);
 }
 

@@ -261,6 +261,28 @@ TEST(Attempts, AnOlderOneCanNeitherConfirmNorRemoveNorLoad) {
   EXPECT_EQ(job.restored(), "mark 5");
 }
 
+// The newer job has looked for records already, so it goes on from the one before.
+TEST(Attempts, AClaimThatComesWhileARecordIsBeingWrittenKeepsThatFromBeingConfirmed) {
+  DiskJob job;
+  job.shape = {3, 1};  // So that no other rank finds the claim before its own record.
+  job.save(1);
+  const fs::path last = job.find(1, "checkpoint-");
+  std::atomic<bool> is_saving = false;
+  job.on_sync([&](const fs::path& path, int /*descriptor*/) {
+    if (is_saving && path.parent_path() == job.disk(1) &&
+        path.filename().string().starts_with("temporary-"))
+      std::ofstream(job.disk(1) / "attempt-3-0000000000000001-0").close();
+    return 0;
+  });
+  job.run([&](Communicator& world) {
+    EXPECT_TRUE(world.restore(Marked(world.rank(), 0).state()));
+    is_saving = true;
+    EXPECT_TRUE(world.save(Marked(world.rank(), 2).state()));
+    EXPECT_THAT(world.flush().reason(), HasSubstr("a newer job has claimed"));
+  });
+  EXPECT_TRUE(fs::exists(last));
+}
+
 // Up to two nodes die at once, so memory often loses both of a rank's images.
 TEST(Deaths, NeverSendAJobBackPastItsLastFlush) {
   constexpr int kMarks = 40;
