@@ -188,9 +188,10 @@ Listing CheckpointFolder::require_newest(std::uint64_t run, const AttemptId& att
 }
 
 Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) const {
-  if (require_newest(run, attempt).disk == 0) make_disk();
-  make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
-  make_empty_file(path_ / name_of(kClaim, {attempt}));
+  const Listing before = require_newest(run, attempt);
+  if (before.disk == 0) make_disk();
+  if (before.run == 0) make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
+  if (before.newest_claim != attempt) make_empty_file(path_ / name_of(kClaim, {attempt}));
   sync_folder(path_);
   const Listing found = require_newest(run, attempt);
   if (found.disk == 0)
@@ -213,8 +214,8 @@ void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) con
     if (require_newest(record.run, record.stamp.attempt).disk != disk)
       throw std::runtime_error(path_.string() + " was emptied or replaced during a save");
   };
-  require_right();
   for (const std::string_view ending : {std::string_view(), kCopy}) {
+    require_right();
     const fs::path file = file_of(record.stamp) += ending;
     if (fs::exists(file)) continue;  // By a rank that shares the disk.
     const fs::path draft = path_ / temporary_name(record.stamp);

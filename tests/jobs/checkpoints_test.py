@@ -16,7 +16,7 @@ class Checkpoints(JobTest):
 
         disturbed = run(*faults)
         (self.folder / "history").write_text(disturbed)
-        self.assertIn("'restore_needed'", self.assertEnds(self.spawn(BUILD / "check-history", "history")).replace('"', "'"))
+        self.assertIn("restore_needed", self.assertEnds(self.spawn(BUILD / "check-history", "history")))
         digests = [sorted(re.findall(r"rank \d+ ends with \d+", output)) for output in (disturbed, run())]
         self.assertGreaterEqual(len(digests[0]), 12)
         self.assertEqual(digests[0], digests[1], disturbed)
@@ -59,7 +59,8 @@ class Checkpoints(JobTest):
 
     def check_that_it_counts_its_runs_on_disk(self, *command: object) -> None:
         for runs in 1, 2, 3:
-            job = self.launch("--grid", "2x2", "--ranks-per-node", 2, "--checkpoints", "disk", "--checkpoint-folder", "a b", "--", *command)
+            job = self.launch("--grid", "2x2", "--ranks-per-node", 2, "--checkpoints", "disk",
+                              "--checkpoint-folder", "a b", "--", *command)
             self.assertEqual(self.assertEnds(job).count(f"run {runs}"), 8, job.output())
 
     def test_a_c_program_goes_on_from_disk(self) -> None:
@@ -88,7 +89,8 @@ class CheckpointsInFortran(FortranTest):
     def test_a_fortran_program_goes_on_from_disk(self) -> None:
         runs = 0
         for _ in range(2):
-            for job in self.jobs(PROGRAMS / "counts_its_runs.f90", grid="2x2", checkpoints="disk", **{"checkpoint-folder": "runs"}):
+            for job in self.jobs(PROGRAMS / "counts_its_runs.f90", grid="2x2", checkpoints="disk",
+                                 **{"checkpoint-folder": "runs"}):
                 runs += 1
                 self.assertEqual(self.assertEnds(job).count(f"run {runs}"), 4, job.output())
 
