@@ -58,6 +58,16 @@ TEST_P(SpareSchedules, KeepEveryPromiseThroughTakeovers) {
 
 INSTANTIATE_TEST_SUITE_P(Share, SpareSchedules, testing::Range<std::uint64_t>(0, 4));
 
+// A rank dies as it leaves, the other leaves, and newcomers take both over.
+TEST(SeededSchedule, EndsAJobThatSparesGoOnWithAfterItsRanksHaveLeft) {
+  EXPECT_THAT(run_schedule(kFirstSpareSchedule + 2699).complaints, IsEmpty());
+}
+
+// Spares come in between a split and its subgroups, while another rank has no holder.
+TEST(SeededSchedule, HasSparesNameTheSameSubgroupsAsTheOthers) {
+  EXPECT_THAT(run_schedule(kFirstSpareSchedule + 5916).complaints, IsEmpty());
+}
+
 // Spares run out as the job ends, so some ranks leave and the rest wait.
 TEST(SeededSchedule, FindsAMismatchWhileARankHasNoHolder) {
   EXPECT_THAT(run_schedule(kFirstSpareSchedule + 667).complaints, IsEmpty());

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <stdexcept>
 
 #include "recorder.hpp"
@@ -64,10 +65,16 @@ Split ask_to_split(const ClientStep& step, Communicator& parent) {
 }
 
 // All but a few of the parent's members, which may borrow links; a row; or a few, in any order.
-std::vector<Rank> ranks_of_subgroup(const ClientStep& step, const Channel& of) {
+// A spare cannot know who the members were before it came. But then every rank comes back, so all
+// draw from the whole roster.
+std::vector<Rank> ranks_of_subgroup(const ClientStep& step, const Channel& of, bool has_spares) {
   const Communicator& parent = of.communicator;
   sim::Random random(step.draw);
   std::vector<Rank> ranks = of.agreed_members;
+  if (has_spares) {
+    ranks.resize(parent.size());
+    std::iota(ranks.begin(), ranks.end(), 0);
+  }
   const Rank kept = random.pick(ranks);
   const std::size_t kind = random.below(4);
   std::erase_if(ranks, [&](Rank rank) {
@@ -208,7 +215,8 @@ class Life {
   // back must fail until it has made a call on the parent. After that it may find that the others
   // opened the subgroup with its earlier self. If it fails, it finds one that they still hold.
   void subgroup(const ClientStep& step, Channel& parent) {
-    const std::vector<Rank> ranks = ranks_of_subgroup(step, parent);
+    const std::vector<Rank> ranks =
+        ranks_of_subgroup(step, parent, surroundings_.process().has_value());
     const bool came_back = world().communicator.rejoined();
     const bool may_be_in_step = parent.reopened_at != parent.communicator.next_sequence();
     if (std::ranges::count(ranks, parent.communicator.rank()) > 0) {

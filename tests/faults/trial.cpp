@@ -474,8 +474,9 @@ bool Trial::may_stop() const {
   if (!damage_.majority_survives()) return true;
   return std::ranges::all_of(setup_.first_map.live_nodes(), [&](NodeId node) {
     if (has_spares()) {
-      return !damage_.in_main_part(node) ||
-             simulation_.status(node).value_or(engine::Status()).member;
+      // One whose ranks have finished is not restarted, even if spares go on in their place.
+      const std::optional<engine::Status> status = simulation_.status(node);
+      return !damage_.in_main_part(node) || (status ? status->member : agreed_to_stop_);
     }
     const auto first = static_cast<gridcast::Rank>(index(node) * setup_.ranks_per_node);
     return !damage_.in_main_part(node) || std::ranges::binary_search(last_members_, first);
