@@ -63,11 +63,35 @@ class Balancer {
     relay_the_rest();
     if (borrows) relay_where_links_are_shared();
     for (const Strand& strand : strands_) lay(strand, 1);
-    balance();
   }
 
   double seconds() const { return load_.fullest().seconds(); }
   double least_seconds() const { return least_seconds_; }
+
+  // What balance() cannot get below, since it makes no route shorter.
+  double floor() const {
+    const double mean_port = load_.total(Kind::port_out) / topology_.speed.bytes_per_second /
+                             static_cast<double>(topology_.members.size());
+    return std::max(least_seconds_, borrows_ ? 0 : mean_port);
+  }
+
+  void balance() {
+    // Another route has at least two more hops.
+    const double enough = kWorthSearching * floor() + 2 * hop_seconds_;
+    const StepBudget budget(kBudgets *
+                            std::max(adjacency_.shape().size(), StepBudget::kLeastNodes));
+    for (const double aim : kAims) {
+      if (seconds() <= enough) return;
+      full_seconds_ = std::max(enough, aim * seconds());
+      const double limit = std::max(enough, kNearlyFullest * full_seconds_);
+      bool has_moved = false;
+      for (std::size_t strand = 0, end = strands_.size(); strand < end; ++strand) {
+        if (budget.is_spent()) return;
+        if (crosses_more_than(strands_[strand], limit)) has_moved |= move(strand);
+      }
+      if (!has_moved) return;
+    }
+  }
 
   TradeRoutes finish() && {
     TradeRoutes routes{.seconds = seconds()};
@@ -219,27 +243,6 @@ class Balancer {
     links_.assign(links_.size(), {});
   }
 
-  void balance() {
-    const double mean_port = load_.total(Kind::port_out) / topology_.speed.bytes_per_second /
-                             static_cast<double>(topology_.members.size());
-    // Another route has at least two more hops.
-    const double enough =
-        kWorthSearching * std::max(least_seconds_, borrows_ ? 0 : mean_port) + 2 * hop_seconds_;
-    const StepBudget budget(kBudgets *
-                            std::max(adjacency_.shape().size(), StepBudget::kLeastNodes));
-    for (const double aim : kAims) {
-      if (seconds() <= enough) return;
-      full_seconds_ = std::max(enough, aim * seconds());
-      const double limit = std::max(enough, kNearlyFullest * full_seconds_);
-      bool has_moved = false;
-      for (std::size_t strand = 0, end = strands_.size(); strand < end; ++strand) {
-        if (budget.is_spent()) return;
-        if (crosses_more_than(strands_[strand], limit)) has_moved |= move(strand);
-      }
-      if (!has_moved) return;
-    }
-  }
-
   // Visits what one hop loads, but for the ports at the trade's ends.
   template <class Visit>
   void for_each_resource(NodeId tail, Direction hop, bool relays, Visit visit) const {
@@ -353,10 +356,19 @@ TradeRoutes balanced_routes(const CommTopology& topology, const Problem& problem
   // Beside a slow port, relays seem free. But its flows wait in their queues too, and cannot make
   // that time up. So a long exchange then borrows even where the loads come out the same.
   const double margin = topology.map.rates().slow_ports().empty() ? kWorthBorrowing : 0.99;
-  const auto gains = [&](double seconds) { return margin * seconds + lease < relayed.seconds(); };
-  if (!topology.may_borrow() || !gains(relayed.least_seconds())) return std::move(relayed).finish();
-  Balancer borrowed(topology, problem, packet_bytes, true);
-  return std::move(gains(borrowed.seconds()) ? borrowed : relayed).finish();
+  const auto gains = [&](double seconds, double over) { return margin * seconds + lease < over; };
+  std::optional<Balancer> borrowed;
+  const auto borrowing_gains = [&](double over) {
+    if (!topology.may_borrow() || !gains(relayed.least_seconds(), over)) return false;
+    if (!borrowed) borrowed.emplace(topology, problem, packet_bytes, true).balance();
+    return gains(borrowed->seconds(), over);
+  };
+  // The search for better relays is most of the work, so it is made only if they could win.
+  if (!borrowing_gains(relayed.floor())) {
+    relayed.balance();
+    if (!borrowing_gains(relayed.seconds())) return std::move(relayed).finish();
+  }
+  return std::move(borrowed.value()).finish();
 }
 
 }  // namespace gridcast::plan
