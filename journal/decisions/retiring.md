@@ -18,7 +18,11 @@ and, with two deaths, a third copy that outlives its checkpoint (17,528,266). `r
 1,000 seeded schedules had 5,563 moves and 5,926 restores, with deaths aimed at two moves in five, and no complaint.
 
 **What a move costs.** With 256 MB a rank, simulated: 2.05 s for the third copies, and 4.1 s for the restore, in which the newcomer's port takes in two images.
-A port at 40% made the save itself take 5.83 s where it needs 5.12. The balancer saw relays as free beside it, and the slow flow waited in their queues. Such an exchange now borrows links, which gained 1.1 s on 32x33.
+A port at 40% made the save itself take 5.83 s where it needs 5.12. The balancer saw relays as free beside it, and the slow flow waited in their queues. Such an exchange now borrows links, which gained 1.1 s on 12x13.
+
+**On 1,056 real processes** the second death and the slow node [lost over 30 s](../../docs/performance.md#takeovers), where simulations of small grids give 24.3 and 29.0. A timestep takes 5.6 s there and not 4.8, and both faults cost
+about four. The first save after each takeover also took 5 to 7 s in place of 2.6, since 33 nodes on each core all plan its new pattern. One cause of that was the balancer, which spent 27 ms a node on relays before it chose to
+borrow. It now skips relays that cannot win. That came after the run, so its gain there is not measured.
 
 ## Finding a slow rank
 

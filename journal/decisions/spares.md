@@ -26,6 +26,9 @@ reports itself unprepared (two outcomes, after 92,925). A ring of three with two
 
 Later, seed 8,000,000,667 hung. Out of spares, a call was not even begun, so a rank that left and one that called never found that they differed. A waiting call now sends its first wave.
 
+Of 12,750 further schedules, four failed, all by faults of the tester. In three (as seed 8,000,002,699) a rank of two died as it left, newcomers took both over, and the tester waited for the node that had finished.
+In 8,000,005,916 spares drew a subgroup's ranks from the members that they had been admitted to, and the survivors from those of the split. So they waited for ranks that had no reason to call.
+
 **Speed.** The main job on 32x33 with a spare column, simulated at full size, with one placement of the deaths: 1.021 of the bound before any takeover, and 1.020, 1.027 and 1.045 after 1, 3 and 10. Each map took 3.6 ms.
 
 ## What was not built at first, and how it was to fit
