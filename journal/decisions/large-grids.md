@@ -45,7 +45,7 @@ The toll grew with the grid as if one host held it all, so packets were 143 kB o
 | --- | --- | --- | --- |
 | 64x64: healthy; one dead; 1% dead | 1.035; 1.067; 1.171 | 1.024; 1.054; 1.083 | 1.03; 1.06; 1.11 |
 | 64x64, 1 ms late | 1.100 | 1.100 | |
-| 128x128: healthy; 1% dead | 1.101; not run | not run yet; 1.135 | 1.07; 1.20 |
+| 128x128: healthy; 1% dead | 1.101; not run | 1.018; 1.135 | 1.07; 1.20 |
 | `damaged.toml`, 1 ms late | 1.149 | **1.109** | 1.10 |
 
 The 128x128 with 1% dead was run at 6% and a pace of 75, and the 64x64 with one dead node before the sum's packets were last made a little larger.

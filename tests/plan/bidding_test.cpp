@@ -108,6 +108,14 @@ TEST(Packets, OfASumOnOneHostAreNearlyAsLargeWithAHoleOrOnAMesh) {
   EXPECT_GT(packet(Map({32, 32, false})), 0.8 * packet(torus));
 }
 
+TEST(Packets, GrowWithTheGridOnlyUntilOneHostIsFull) {
+  const auto packet = [](Shape shape) {
+    return chosen(whole(shape), Collective::halo, 64'000).prediction.packet_bytes;
+  };
+  EXPECT_LT(packet({16, 16}), packet({32, 32}));
+  EXPECT_EQ(packet({32, 32}), packet({32, 64}));
+}
+
 TEST(Packets, WithoutRoutersGrowWithTheGridOnlyAsFarAsWasMeasured) {
   const auto packet = [](Shape shape) {
     return chosen(without_routers(whole(shape)), Collective::halo, 1'000'000)

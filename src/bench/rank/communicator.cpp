@@ -72,7 +72,7 @@ void BenchCommunicator::begin_batch() {
 BenchCommunicator::Settled BenchCommunicator::end_batch(std::int32_t last_call_index,
                                                         PartTotals& totals) {
   const auto end = [&] { return batch_.value().end(); };
-  const Settled settled = attempt({Collective::batch}, end, last_call_index, totals);
+  Settled settled = attempt({Collective::batch}, end, last_call_index, totals);
   if (settled.outcome) settled.noted->call_index = Return::kOpening;
   return settled;
 }
