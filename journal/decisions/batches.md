@@ -68,3 +68,9 @@ segment's centre 1,485. Summing each segment toward the middle of its line gives
 - `tests/model/batch.pml` has 2.3 and 4.5 million states in its two settings. It catches all six bugs that `tools/plant-bugs` plants in it. It
   first missed a rank that runs too far ahead, because its bound was too loose. The larger setting has not been run since that was tightened.
 - The seeded family `batches`, and `process-faults --batches`, give their histories to the checker, which knows provisional results.
+- Three runs of `process-faults --batches` had no complaint: on 5x6; with exchanges and 3 ranks a node; and with every kind of fault, 2 ranks a
+  node and 10 ranks taken over.
+- With `HASH_PACKETS=1`, 280 seeds without batches gave the same packets before and after. For that, inquests outside a batch and the two new
+  fields of a recovery's report were taken out, and the short sum's new order was not yet in. Those three change packets on purpose.
+- One seed in 200 found wrong blame. When a recovery settled a mismatch between calls inside and outside a batch, it counted all those inside
+  as one call. Reports now carry the batch's first call too.

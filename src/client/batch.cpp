@@ -5,7 +5,7 @@
 namespace gridcast {
 namespace {
 
-Outcome end_batch(std::shared_ptr<client::CommHandle> handle, std::string_view refusal) {
+Outcome end_batch(const std::shared_ptr<client::CommHandle>& handle, std::string_view refusal) {
   if (!handle) throw std::invalid_argument("this batch has ended already");
   const auto spell = [&](client::PendingCall& /*pending*/) noexcept {
     return engine::CollectiveArgs{.collective = Collective::batch, .refusal = std::string(refusal)};
@@ -27,7 +27,9 @@ Batch::~Batch() {
   if (handle_) handle_->session->drop_batch(handle_->status);
 }
 
-Outcome Batch::end() { return end_batch(std::move(handle_), ""); }
-Outcome Batch::abandon() { return end_batch(std::move(handle_), client::kBatchWasAbandoned); }
+Outcome Batch::end() { return end_batch(std::exchange(handle_, nullptr), ""); }
+Outcome Batch::abandon() {
+  return end_batch(std::exchange(handle_, nullptr), client::kBatchWasAbandoned);
+}
 
 }  // namespace gridcast

@@ -255,8 +255,7 @@ std::optional<BatchPlace> BatchRun::mismatch() const {
 }
 
 void BatchRun::move_to(std::shared_ptr<RankMap> old_map, const BatchProgress& verdict) {
-  if (verdict.reached > first_kept_)
-    planned_before_.try_emplace(verdict.reached, std::move(old_map));
+  if (verdict.reached > first_kept_) planned_before_.emplace(verdict.reached, std::move(old_map));
   if (fence_) resumption_ = {planned_on(place_), std::move(*fence_).suspend()};
   fence_.reset();
   if (state_ != State::in_transfer) state_ = State::between_calls;

@@ -328,6 +328,7 @@ void CommState::succeed() {
   hand_out_failures();
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): end_work() may destroy the original.
 void CommState::fail(Failure failure) {
   end_work();
   ++context_.failures;
@@ -476,6 +477,13 @@ CommProgress CommState::report(Time surveyed) {
   if (progress.batch) {
     progress.forms[kAnyCallOfBatch] = {.collective = Collective::batch, .is_in_batch = true};
     if (!between_calls.empty()) progress.batch->between_calls[place] = RankList(between_calls);
+    // The first call is forgotten only once all members are known to have made it.
+    if (place == 0 || batch_->passed(0) != nullptr) {
+      CommProgress first = evidence_at(0);
+      progress.batch->first_callers = std::move(first.callers);
+      progress.batch->first_refusals = std::move(first.refusals);
+      progress.forms.merge(first.forms);
+    }
   }
   return progress;
 }

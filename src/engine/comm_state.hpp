@@ -143,6 +143,7 @@ class CommState {
   bool advance_batch();
   void hand_out_result();  // Of a call of the batch that is not its last.
   void on_packet_of_batch(fabric::Packet packet);
+  CommProgress evidence_at(BatchPlace place) const;  // What this node's ranks called there.
   void open_inquest(BatchPlace place);
   void on_packet_of_inquest(fabric::Packet packet);
   bool advance_inquest();

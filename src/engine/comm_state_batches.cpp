@@ -32,7 +32,7 @@ void CommState::on_packet_of_batch(fabric::Packet packet) {
   attempt_->on_packet(std::move(packet));
 }
 
-void CommState::open_inquest(BatchPlace place) {
+CommProgress CommState::evidence_at(BatchPlace place) const {
   CommProgress evidence{.plans_differ = plans_differ()};
   const BatchHistory::Entry* const passed = batch_ ? batch_->passed(place) : nullptr;
   std::map<std::uint64_t, std::vector<Rank>> callers;
@@ -50,7 +50,11 @@ void CommState::open_inquest(BatchPlace place) {
     }
   }
   for (const auto& [call, ranks] : callers) evidence.callers[call] = RankList(ranks);
-  inquest_ = std::make_unique<Inquest>(context_, view_, next_, place, std::move(evidence));
+  return evidence;
+}
+
+void CommState::open_inquest(BatchPlace place) {
+  inquest_ = std::make_unique<Inquest>(context_, view_, next_, place, evidence_at(place));
 }
 
 // At once, since the very next packet may freeze the node.

@@ -43,13 +43,17 @@ const CommProgress* maker_of(const SplitRecord& split_record, const RecoveryRepo
 
 bool is_sound(const CommProgress& progress, int world_size) {
   const auto fits = [&](const auto& entry) { return entry.second.within(world_size); };
-  return (!progress.batch || std::ranges::all_of(progress.batch->between_calls, fits)) &&
-         progress.refusals.ranks.within(world_size) && progress.untold.within(world_size) &&
-         progress.blocked.within(world_size) && progress.blocked_elsewhere.within(world_size) &&
-         progress.refusals.reason.size() <= kLongestReason &&
-         std::ranges::all_of(progress.callers, [&](const auto& call) {
-           return call.second.within(world_size) && progress.forms.contains(call.first);
-         });
+  const auto are_sound = [&](const auto& callers, const Refusals& refusals) {
+    return refusals.ranks.within(world_size) && refusals.reason.size() <= kLongestReason &&
+           std::ranges::all_of(callers, [&](const auto& call) {
+             return fits(call) && progress.forms.contains(call.first);
+           });
+  };
+  const std::optional<BatchProgress>& batch = progress.batch;
+  return (!batch || (std::ranges::all_of(batch->between_calls, fits) &&
+                     are_sound(batch->first_callers, batch->first_refusals))) &&
+         are_sound(progress.callers, progress.refusals) && progress.untold.within(world_size) &&
+         progress.blocked.within(world_size) && progress.blocked_elsewhere.within(world_size);
 }
 
 // A subgroup may yet open unless one of its members is blocked in another that never can. No rank
@@ -85,6 +89,17 @@ void excuse_ranks_ahead(CommProgress& verdict, BatchProgress& batch) {
   }
 }
 
+// A call outside a batch differs from the batch's first, on which its ranks may disagree too.
+void compare_first_calls(CommProgress& verdict, BatchProgress& batch) {
+  const auto first_callers = std::exchange(batch.first_callers, {});
+  const Refusals refusals = std::exchange(batch.first_refusals, {});
+  if (verdict.callers.size() == verdict.callers.count(kAnyCallOfBatch)) return;
+  verdict.callers.erase(kAnyCallOfBatch);
+  for (const auto& [call, ranks] : first_callers)
+    verdict.callers[call] = united(verdict.callers[call], ranks);
+  verdict.refusals.add(refusals);
+}
+
 // Tells of the two most common calls. Of those that are equally common, the lower rank's is first.
 Failure mismatch_in(const CommProgress& verdict, const RankList& members) {
   std::vector<std::tuple<std::ptrdiff_t, Rank, std::uint64_t>> order;
@@ -115,6 +130,9 @@ void BatchProgress::add(const BatchProgress& other) {
   if (other.overdue) overdue = std::min(overdue.value_or(*other.overdue), *other.overdue);
   for (const auto& [calls, ranks] : other.between_calls)
     between_calls[calls] = united(between_calls[calls], ranks);
+  for (const auto& [call, ranks] : other.first_callers)
+    first_callers[call] = united(first_callers[call], ranks);
+  first_refusals.add(other.first_refusals);
 }
 
 void CommProgress::add(CommProgress other) {
@@ -205,7 +223,10 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
   for (auto& [id, progress] : communicators) {
     progress.all_reported_after_deadline = progress.overdue >= survey;
     if (progress.missed_deadline) *progress.missed_deadline -= survey;
-    if (progress.batch) excuse_ranks_ahead(progress, *progress.batch);
+    if (progress.batch) {
+      excuse_ranks_ahead(progress, *progress.batch);
+      compare_first_calls(progress, *progress.batch);
+    }
     if (progress.shows_failure()) continue;
     progress.callers.clear();
     progress.forms.clear();

@@ -24,9 +24,14 @@ struct BatchProgress {
   std::optional<BatchPlace> overdue;  // Of the first call whose deadline has passed.
   // The ranks that are between two of its calls, by how many they have made.
   std::map<BatchPlace, RankList> between_calls;
+  // Of its first call, by fingerprint. They count if some member has made a call outside a batch.
+  std::map<std::uint64_t, RankList> first_callers;
+  Refusals first_refusals;
 
   void add(const BatchProgress& other);
-  auto fields() { return std::tie(reached, fenced, overdue, between_calls); }
+  auto fields() {
+    return std::tie(reached, fenced, overdue, between_calls, first_callers, first_refusals);
+  }
 };
 
 // In a recovery, all calls of a batch have this fingerprint, since ranks may be at different

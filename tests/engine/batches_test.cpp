@@ -59,7 +59,7 @@ std::vector<double> results_of_all_calls(Communicator& world, std::size_t count)
                     {{(world.rank() + 7) % world.size(), count}},
                     {{(world.rank() + world.size() - 7) % world.size(), count}}};
   make(count, 0, [&] {
-    const Outcome outcome = world.broadcast(input, root);
+    Outcome outcome = world.broadcast(input, root);
     output = input;
     return outcome;
   });
@@ -188,8 +188,8 @@ TEST(Batches, ALongBroadcastBorrowsLinksAsItDoesOutside) {
 
 TEST(Batches, RequestsInsideCompleteInOrder) {
   simulate({.first_map = Map({2, 2})}, [](Communicator& world) {
-    std::vector<std::array<int, 1>> values;
-    for (int i = 0; i < 8; ++i) values.push_back({i});
+    std::vector<std::array<int, 1>> values(8);
+    for (int i = 0; auto& value : values) value = {i++};
     std::vector<Request> requests;
     EXPECT_TRUE(world.batch([&] {
       for (auto& value : values)

@@ -18,7 +18,7 @@ Outcome sum(Communicator& world, std::size_t count = 1) {
 
 Outcome halo(Communicator& world, std::size_t side = 1) {
   std::vector<int> sides(4 * side, static_cast<int>(side));
-  const Outcome outcome = world.halo(sides, sides);
+  Outcome outcome = world.halo(sides, sides);
   EXPECT_THAT(sides, Each(static_cast<int>(side)));
   return outcome;
 }
@@ -90,6 +90,22 @@ TEST(FailingBatches, ABatchThatEndsEarlyOrIsMissingIsAMismatch) {
                      {odd}, "a batch is open on rank " + std::to_string(odd));
     });
   }
+}
+
+// The cut brings a recovery before an inquest can end.
+TEST(FailingBatches, ARecoveryTellsItsFirstCallsApartWhenSomeRanksAreOutside) {
+  sim::Simulation simulation({.first_map = Map({2, 4})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    EXPECT_TRUE(world.barrier());
+    const Rank rank = world.rank();
+    process.sleep(1ms);
+    if (rank == 0) simulation.cut({node_id(0), node_id(1)});
+    const Outcome outcome =
+        rank < 3 ? sum(world) : world.batch([&] { (void)sum(world, rank < 6 ? 1 : 2); });
+    EXPECT_EQ(outcome.error(), Error::mismatch);
+    EXPECT_THAT(outcome.culprits(), ElementsAre(3, 4, 5, 6, 7));
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
 TEST(FailingBatches, AnExceptionAbandonsItAndTheRankStaysInStep) {
