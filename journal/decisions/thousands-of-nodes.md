@@ -13,6 +13,7 @@ in the same code. The profile was flat, and led by functions that only follow a 
 | With that, asking for the next node's working set while the present node runs. Real nodes already listed theirs. | 45 s to 15 s |
 | A packet's communicator is looked for among the active first, the node's own cuts are kept beside what asks for them, and writes to a buffer's provenance are put off until 128 can share its misses | Each had been 2 to 6% of the profile. They were not timed apart. |
 | All of these, on 64x64 | 189 s to 65 s |
+| Later, asking for that set in eight parts, spread over the present node's work | 28 s to 25 s for a broadcast on 48x48, side by side |
 | A call's blocks and a communicator's topology are shared through the `RankMap`, and the benchmark's ranks share their equal tables | From 80 bytes for each pair of nodes to about 18: 1.1 GB on 64x64, and 6.4 GB on 128x128 |
 
 `HASH_PACKETS=1 fault-schedules` printed the same lines before and after, for 150, 30, 25 and 4 schedules of four families.
@@ -22,8 +23,6 @@ in the same code. The profile was flat, and led by functions that only follow a 
 | Running one node through several wake-ups while it is warm | What a node does depends on which packets are already in its inbox, so any other order changes packets. |
 | Threads | They save no CPU time. |
 | One `Map` for all holders, copied on writing | It would save 6 of the 18 bytes, but maps are handed between threads. |
-
-A fifth of what is left is the prefetching itself.
 
 ## Surveys
 

@@ -47,8 +47,11 @@ class WorkingSet {
     for (std::size_t at = 0; at < kUsualRanges; at += kCacheLine / sizeof(ranges_[0]))
       __builtin_prefetch(&ranges_[at]);
   }
-  void prefetch() const {
-    for (const std::uintptr_t range : std::span(ranges_).first(count_)) {
+  // A processor has room for only so many misses. With work to do meanwhile, ask in parts.
+  void prefetch(std::size_t part = 0, std::size_t parts = 1) const {
+    const std::size_t first = count_ * part / parts;
+    const std::size_t end = count_ * (part + 1) / parts;
+    for (const std::uintptr_t range : std::span(ranges_).subspan(first, end - first)) {
       for (std::size_t line = 0; line <= range % kCacheLine; ++line) {
         __builtin_prefetch(reinterpret_cast<const void*>(range + line * kCacheLine));
         asm volatile("");  // GCC drops a loop that does nothing but prefetch.

@@ -33,6 +33,7 @@ Incarnation::~Incarnation() {
 
 void Incarnation::wake() {
   if (!core_ || killed_) return;
+  context_.prefetch_part();
   const Time next_arrival = context_.network.deliver(node_, *core_);
   for (auto& [slot, command] : commands_) core_->command(slot, std::move(command));
   commands_.clear();
@@ -40,6 +41,7 @@ void Incarnation::wake() {
   const std::uint64_t steps = plan::steps_taken();
   const Time next_work = core_->advance(context_.clock.now());
   if (killed_) return;
+  context_.prefetch_part();
   if (const Duration away = planning_since(steps); away > Duration{}) {
     Clock& clock = context_.clock;
     clock.hold(node_, std::max(clock.held_until(node_), clock.now() + away));
@@ -54,6 +56,7 @@ void Incarnation::wake() {
 }
 
 void Incarnation::list_working_set(base::WorkingSet& set) const {
+  while (context_.parts_left > 0) context_.prefetch_part();
   set.clear();
   set.add_bytes(this, reinterpret_cast<const char*>(&ranks_) - reinterpret_cast<const char*>(this));
   context_.network.list_working_set(node_, set);
@@ -83,6 +86,7 @@ std::optional<engine::Status> Incarnation::status() const {
 void Incarnation::transmit(Direction direction, fabric::Packet packet, Time needed_by) {
   if (killed_ || packets_left_ == 0) return;
   --packets_left_;
+  context_.prefetch_part();
   if (context_.setup.tamper) context_.setup.tamper(packet);
   context_.network.send(node_, direction, std::move(packet), needed_by);
 }

@@ -22,6 +22,13 @@ struct SimContext {
   std::vector<Observer> observers;
   // By node. Empty on a grid that fits in the cache.
   std::vector<base::WorkingSet> working_sets;
+  // That of the node which wakes next is fetched in parts, while the present one works.
+  static constexpr std::size_t kPrefetchParts = 8;
+  const base::WorkingSet* next_set = nullptr;
+  std::size_t parts_left = 0;
+  void prefetch_part() {
+    if (parts_left > 0) next_set->prefetch(--parts_left, kPrefetchParts);
+  }
   std::map<NodeId, double> port_shares;  // Of emulated ports that have been slowed.
 
   std::size_t running_ranks = 0;
@@ -56,6 +63,7 @@ class Incarnation final : public engine::Host,
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override;
   void warn(std::string_view text) override;
+  void keep_in_touch() override { context_.prefetch_part(); }
   void end_node(const std::string& why) override;
   void plan_aside(std::function<void()> work, std::function<void()> hand_over) override;
 

@@ -50,7 +50,8 @@ class Simulation::World {
     if (!context.working_sets.empty()) {
       const auto [next, after_next] = context.clock.upcoming();
       context.working_sets[index(after_next)].prefetch_list();
-      context.working_sets[index(next)].prefetch();
+      context.next_set = &context.working_sets[index(next)];
+      context.parts_left = SimContext::kPrefetchParts;
     }
     nodes[index(node)]->wake();
   }
