@@ -22,7 +22,11 @@ BlockedSignals::BlockedSignals() {
   pthread_sigmask(SIG_BLOCK, &blocked, &before_);
 }
 
-BlockedSignals::~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+BlockedSignals::~BlockedSignals() { end(); }
+
+void BlockedSignals::end() {
+  if (!std::exchange(has_ended_, true)) pthread_sigmask(SIG_SETMASK, &before_, nullptr);
+}
 
 bool BlockedSignals::holds_any_back() const {
   sigset_t pending{};

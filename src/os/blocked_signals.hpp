@@ -14,11 +14,15 @@ class BlockedSignals {
   BlockedSignals(const BlockedSignals&) = delete;
   ~BlockedSignals();
 
+  // Ends it early. A handler that runs now may throw, which it may not out of the destructor.
+  void end();
+
   // Whether a signal is pending that the thread would otherwise have taken.
   bool holds_any_back() const;
 
  private:
   sigset_t before_{};
+  bool has_ended_ = false;
 };
 
 // A signalfd, which shows each signal that becomes pending for the thread that polls it. It is

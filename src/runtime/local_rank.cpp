@@ -73,18 +73,18 @@ class LocalRank final : public NodeClient {
     send(std::move(command));
   }
 
-  // Signals get through each millisecond, and during a sleep.
-  void help_until(Time latest) noexcept override {
+  // Signals get through every 5 ms, and during a sleep. Their handlers may throw out of this.
+  void help_until(Time latest) override {
     while (inbox_.empty()) {
-      std::optional<std::uint32_t> ticket;
-      {
-        const os::BlockedSignals blocked;
-        os::end_if_forked_from(process_);
-        seat_.is_attended = true;
-        ticket = work_until(std::min(latest, os::clock_now() + 1ms), spinner_,
-                            [this] { return !inbox_.empty(); });
-        if (!inbox_.empty() || os::clock_now() >= latest) return stop_attending();
-      }
+      os::BlockedSignals blocked;
+      os::end_if_forked_from(process_);
+      seat_.is_attended = true;
+      const std::optional<std::uint32_t> ticket = work_until(
+          std::min(latest, os::clock_now() + 5ms), spinner_, [this] { return !inbox_.empty(); });
+      const bool is_over = !inbox_.empty() || os::clock_now() >= latest;
+      if (is_over) stop_attending();
+      blocked.end();
+      if (is_over) return;
       if (ticket) seat_.bell.sleep(*ticket, latest);
     }
     collect_notices();
@@ -149,12 +149,24 @@ class LocalRank final : public NodeClient {
     return (!is_halting_ && loans_.make_moves()) || has_heard;
   }
 
+  // The node wakes its ranks one by one. If the first gave up before the last had been woken and
+  // had called, all would sleep through every call from then on. So a fuller node's ranks spin
+  // longer.
+  template <class Condition>
+  bool spin(Time latest, os::Spinner& spinner, Condition has_news) const {
+    constexpr std::size_t kWakesPerSpin = 4;
+    for (std::size_t woken = 0; woken <= settings_.ranks_per_node; woken += kWakesPerSpin) {
+      if (spinner.spin(latest, has_news)) return true;
+    }
+    return false;
+  }
+
   // Gives a ticket to sleep with, if it ran out of work before it was done or the time had come.
   template <class Done>
   std::optional<std::uint32_t> work_until(Time latest, os::Spinner& spinner, Done done) {
     const auto has_news = [&] { return work() || done(); };
     do {
-      if (node_.board.ranks_may_spin ? spinner.spin(latest, has_news) : has_news()) continue;
+      if (node_.board.ranks_may_spin ? spin(latest, spinner, has_news) : has_news()) continue;
       const std::uint32_t ticket = seat_.bell.arm();
       if (!has_news()) return ticket;
     } while (!done() && os::clock_now() < latest);

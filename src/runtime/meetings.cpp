@@ -73,7 +73,7 @@ bool Meetings::all_arrive(std::span<Place> places, std::uint64_t arrived) {
   });
 }
 
-bool Meetings::meet(const client::Meeting& meeting) {
+bool Meetings::meet(const client::Meeting& meeting) noexcept {
   const engine::CollectiveArgs& call = meeting.call;
   const std::optional<std::size_t> number = table_for(meeting);
   if (!number || !room_->is_open) return false;

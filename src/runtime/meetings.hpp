@@ -57,7 +57,9 @@ class Meetings {
  public:
   explicit Meetings(std::shared_ptr<MeetingRoom> room) : room_(std::move(room)) {}
 
-  bool meet(const client::Meeting& meeting);  // See client::Endpoint.
+  // See client::Endpoint. A signal handler that throws out of it ends the rank, which could
+  // otherwise miss a call that the others count.
+  bool meet(const client::Meeting& meeting) noexcept;
   // What the node must be told before any other command.
   bool has_news() const { return untold_ > 0; }
   std::vector<engine::Met> take_news();
