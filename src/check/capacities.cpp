@@ -52,15 +52,16 @@ std::map<std::size_t, MachineCapacity> find_machines(const Measurements& measure
     machine.late_share += node.late_wake_ups / std::max(wake_ups[node.machine], 1.0);
     machine.latest_wake_up = std::max(machine.latest_wake_up, node.latest_wake_up);
   }
-  // Paths in one direction were loaded at the same time, so they add up.
+  // Paths in one direction were loaded at the same time, so they add up. With four ports, all were.
   std::map<std::pair<std::size_t, Direction>, double> in;
   std::map<std::pair<std::size_t, Direction>, double> out;
   for (const MachinePath& path : paths) {
     if (path.carrier != Carrier::network) continue;
     MachineCapacity& to = machines[path.to];
     MachineCapacity& from = machines[path.from];
-    to.rate_in = std::max(to.rate_in, in[{path.to, path.travel}] += path.rate);
-    from.rate_out = std::max(from.rate_out, out[{path.from, path.travel}] += path.rate);
+    const Direction load = measurements.ports > 1 ? Direction{} : path.travel;
+    to.rate_in = std::max(to.rate_in, in[{path.to, load}] += path.rate);
+    from.rate_out = std::max(from.rate_out, out[{path.from, load}] += path.rate);
   }
   return machines;
 }
@@ -69,13 +70,15 @@ std::optional<LinkSpeed> find_speed(const Measurements& measurements) {
   std::vector<double> ports;
   std::map<bool, std::vector<Duration>> round_trips;  // By whether the link leaves its machine.
   for (const auto& [number, node] : measurements.nodes) {
-    double port = rate_inside(node);
+    double port = measurements.ports > 1 ? 0 : rate_inside(node);
     std::vector<double> from_outside;
     for (const auto& [side, link] : node.sides) {
       if (!works(measurements, {number, side})) continue;
       round_trips[link.carrier != Carrier::inside].push_back(link.round_trip);
       if (link.carrier != Carrier::inside) from_outside.push_back(link.rate_in);
     }
+    if (measurements.ports > 1 && from_outside.empty() && !node.sides.empty())
+      port = rate_inside(node) / static_cast<double>(node.sides.size());
     if (!from_outside.empty()) port = std::max(port, median(from_outside));
     if (port > 0) ports.push_back(port);
   }

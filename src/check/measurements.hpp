@@ -60,6 +60,7 @@ struct Measurements {
   std::vector<std::string> machine_names;
   std::map<NodeId, NodeMeasurement> nodes;  // All live ones, unless there are troubles.
   std::vector<std::string> troubles;        // Whatever kept the measuring from its end.
+  std::size_t ports = 1;                    // Of each node, by the settings.
 };
 
 }  // namespace gridcast::check

@@ -284,9 +284,11 @@ class Probe {
   }
 
   // With a direction, the links that leave the machine that way. Without, all that stay inside.
+  // Nodes that are said to have four ports must show it, so the first direction stands for all.
   // Returns the share of the CPU that was stolen meanwhile, if there were any such links.
   Coroutine<std::optional<double>> load(std::optional<Direction> travel) {
     const auto chosen = [&](Direction side, Direction its_travel) {
+      if (ports_of(job_.settings.forwarding) > 1) its_travel = kDirections.front();
       return result_.sides[side].carrier == Carrier::inside ? !travel : travel == its_travel;
     };
     std::vector<Coroutine<>> tasks;

@@ -11,6 +11,7 @@
 //   rest     Sees how late timers fire, and who is on each wire.
 //   4 loads  Every node sends east, as fast as it can, if that leaves its machine. Then south, west
 //            and north. Each port sends one stream and receives one, as in a long collective.
+//            With four ports, the first of these loads all four directions at once.
 //   4 more   The same, for those links alone that seemed slow.
 //   inside   All links inside a machine at once, which loads its CPU.
 //

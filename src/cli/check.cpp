@@ -30,6 +30,7 @@ int run_check(CheckOptions options) {
   if (!options.file.empty()) {
     workload = workload::read_workload(options.file, {.scale = options.scale, .settings = texts});
     texts.merge(config::grid_texts(workload->map, workload->ranks_per_node));
+    texts.emplace("ports", std::to_string(ports_of(workload->forwarding)));
   }
   const config::Settings settings = config::read_settings(texts);
   options.job.map = settings.first_map();
@@ -38,6 +39,7 @@ int run_check(CheckOptions options) {
   check::CheckRun survey = check::take_survey(options.job, options.load_time);
   if (survey.signal != 0) return kBySignal + survey.signal;
   if (workload) workload->placement = workload->placement.with_machines_of(survey.placement);
+  survey.measurements.ports = ports_of(settings.forwarding);
   const check::CheckReport verdict(std::move(survey.measurements), settings, workload);
   if (survey.reports) fmt::print("{}", verdict.text());
   if (survey.reports && !options.json.empty()) {

@@ -87,6 +87,7 @@ void Execution::survey_lane(Index lane) {
       send_channels_[sink].lane = lane;
       if (!context_.config.emulated && program_->send_channels[sink].peer != self_)
         real_bytes_to_send_ += step.bytes_over(loop.rounds);
+      send_channels_[sink].total += step.bytes_over(loop.rounds);
       auto& known = cursors_[lane].send_channels;
       if (std::ranges::find(known, sink) == known.end()) known.push_back(sink);
     }
@@ -222,10 +223,20 @@ void Execution::post(Index send_channel, Kept packet) {
   }
   if (router_.ports() == 1)
     return outboxes_.push(route->front(), {send_channel, path, std::move(packet)});
-  // The stream that is furthest behind goes first. In the order of arrival, a tree's leaves, which
-  // always have a window ready, would hold up the packets that others are waiting for.
-  const std::size_t position = packet.position;
-  outboxes_.push_ranked(route->front(), position, {send_channel, path, std::move(packet)});
+  const std::uint64_t rank = rank_of(send_channel, packet);
+  outboxes_.push_ranked(route->front(), rank, {send_channel, path, std::move(packet)});
+}
+
+// With four ports. Of the lanes with the highest priority, the stream that is furthest behind goes
+// first, so that all end together. In the order of arrival, a tree's leaves, which always have a
+// window ready, would hold up the packets that others are waiting for.
+std::uint64_t Execution::rank_of(Index to, const Kept& packet) const {
+  constexpr std::uint64_t kWhole = 1ULL << 32U;
+  const SendChannel& send_channel = send_channels_[to];
+  const double progress =
+      static_cast<double>(packet.position) / static_cast<double>(send_channel.total);
+  return (UINT16_MAX - program_->lanes[send_channel.lane].priority) * kWhole +
+         static_cast<std::uint64_t>(progress * kWhole);
 }
 
 // Paths are dealt in the order of sending, so those that wait are dealt theirs again.

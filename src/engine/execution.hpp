@@ -105,6 +105,7 @@ class Execution {
     std::optional<std::size_t> unsent_output_offset;  // If the output holds them all, in a row.
     base::Fifo<Kept>
         kept;  // A packet each, up to `sent`. Those that are wholly credited are dropped.
+    std::size_t total = 0;      // That the stream will ever carry.
     std::size_t left_port = 0;  // The furthest position that has ever gone out.
     bool awaits_resend = false;
     std::size_t written = 0;
@@ -157,6 +158,7 @@ class Execution {
   void grant(NodeId from, const fabric::Label& label);
   fabric::Label label_of(Index send_channel, const Kept& packet) const;
   void post(Index send_channel, Kept packet);
+  std::uint64_t rank_of(Index send_channel, const Kept& packet) const;
   void post_first(Index send_channel, Kept packet);
   bool empty_outboxes();
   fabric::LinkSet try_to_send(Direction link, Outgoing& outgoing);

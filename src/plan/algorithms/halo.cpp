@@ -8,11 +8,19 @@
 namespace gridcast::plan {
 namespace {
 
+// With four ports, a side whose link is cut is spread over three ways round, of up to 9 hops. That
+// takes many packets, and each waits behind a few others at every hop.
+constexpr std::size_t kWindowForRelays = 32;
+
 std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
   const auto bytes = static_cast<double>(problem.bytes);
-  const double sides_a_port = context.topology().has_four_ports() ? 1 : 4;
-  return Cost{.port_bytes = bytes / 4 * sides_a_port,
-              .depth = sides_a_port,
+  if (!context.topology().has_four_ports())
+    return Cost{.port_bytes = bytes, .depth = 4, .hops = 1, .largest_packet = bytes / 4};
+  const bool may_be_relayed =
+      context.topology().spares || context.map() != context.map().without_cuts().at_full_rates();
+  return Cost{.port_bytes = bytes / 4,
+              .depth = 1,
+              .hidden_depth = may_be_relayed ? 16.0 : 0.0,
               .hops = 1,
               .largest_packet = bytes / 4};
 }
@@ -27,7 +35,12 @@ std::optional<NodeId> beside(const PlanContext& context, NodeId member, Directio
 
 void write(Plan& plan) {
   const PlanContext& context = plan.context();
-  if (context.topology().has_four_ports()) plan.allow_split_relays();
+  std::size_t window = Plan::kWindowPackets;
+  if (context.topology().has_four_ports()) {
+    window = kWindowForRelays;
+    plan.limit_packet_bytes(kMaxWindowBytes / kDirections.size() / window);
+    plan.allow_split_relays();
+  }
   const std::size_t side = plan.problem().bytes / 4;
   for (const Direction direction : kDirections) {
     const Range quarter{index(direction) * side, side};
@@ -38,7 +51,7 @@ void write(Plan& plan) {
         plan.lane(member).add({.range = quarter, .from = {Flow::input}, .keep = true});
         continue;
       }
-      const Flow flow = plan.flow(member, *neighbour, side);
+      const Flow flow = plan.flow(member, *neighbour, side, window);
       plan.lane(member).add({.range = quarter, .from = {Flow::input}, .to = {flow}});
       plan.lane(*neighbour).add({.range = quarter, .from = {flow}, .keep = true});
     }

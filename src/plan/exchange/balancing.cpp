@@ -6,6 +6,8 @@
 //    route that adds least to the sum of all resources' loads, each raised to a high power.
 // 3. Step 2 is repeated while it gains, and while its budget of steps lasts.
 //
+// With four ports the links are what fills, so in step 1 a long trade takes both plain routes.
+//
 // That is done once with every far trade relayed. Where links may be borrowed, it is done again
 // with each trade taking links of its own if it can, the heaviest first. A shift to the diagonal
 // neighbour then passes through no port but its ends':
@@ -47,6 +49,7 @@ class Balancer {
       : topology_(topology),
         adjacency_(topology.map),
         trades_(problem.trades->list),
+        unit_(problem.unit),
         packet_bytes_(packet_bytes),
         borrows_(borrows),
         hop_seconds_(std::chrono::duration<double>(topology.speed.latency).count() +
@@ -61,6 +64,7 @@ class Balancer {
     least_seconds_ = seconds_at_ends();
     if (borrows) take_private_routes();
     relay_the_rest();
+    if (topology.has_four_ports()) take_both_plain_routes();
     if (borrows) relay_where_links_are_shared();
     for (const Strand& strand : strands_) lay(strand, 1);
   }
@@ -70,8 +74,9 @@ class Balancer {
 
   // What balance() cannot get below, since it makes no route shorter.
   double floor() const {
-    const double mean_port = load_.total(Kind::port_out) / topology_.speed.bytes_per_second /
-                             static_cast<double>(topology_.members.size());
+    const std::size_t ports = topology_.members.size() * ports_of(topology_.forwarding);
+    const double mean_port =
+        load_.total(Kind::port_out) / topology_.speed.bytes_per_second / static_cast<double>(ports);
     return std::max(least_seconds_, borrows_ ? 0 : mean_port);
   }
 
@@ -104,8 +109,8 @@ class Balancer {
         return path.route == strand.route && path.relayed == strand.relayed;
       });
       if (same == routes.paths.end()) {
-        routes.paths.push_back({std::move(strand.route), strand.relayed});
-      } else if (++same->parts > first->parts) {
+        routes.paths.push_back({std::move(strand.route), strand.relayed, parts_of(strand)});
+      } else if ((same->parts += parts_of(strand)) > first->parts) {
         std::iter_swap(first, same);
       }
     }
@@ -129,6 +134,12 @@ class Balancer {
 
   NodeId from(const Strand& strand) const { return trades_[strand.trade].from; }
   NodeId to(const Strand& strand) const { return trades_[strand.trade].to; }
+  // A trade's strands are equal, unless it began on two routes and only one of those was split.
+  std::size_t parts_of(const Strand& strand) const {
+    if (!topology_.has_four_ports()) return 1;
+    const auto whole = static_cast<double>(trades_[strand.trade].elements * unit_);
+    return std::max<std::size_t>(std::lround(8 * kMostStrands * strand.bytes / whole), 1);
+  }
   bool needs_route(const Strand& strand) const {
     return strand.route.empty() && from(strand) != to(strand);
   }
@@ -226,6 +237,18 @@ class Balancer {
     }
   }
 
+  void take_both_plain_routes() {
+    for (std::size_t number = 0; number < trades_.size(); ++number) {
+      Strand& strand = strands_[number];
+      const std::optional<std::array<Route, 2>> both =
+          both_plain_routes(adjacency_, from(strand), to(strand));
+      if (!both || strand.bytes < static_cast<double>(kPacketsToSplit * packet_bytes_)) continue;
+      strand.bytes /= 2;
+      give(strand, both->front(), true);
+      give(strands_.emplace_back(Strand(strand)), both->back(), true);
+    }
+  }
+
   // A relay needs the links of the ports on its way. Whoever had borrowed one is relayed too, and
   // so may take further links from other trades of its own sender.
   void relay_where_links_are_shared() {
@@ -248,6 +271,7 @@ class Balancer {
   void for_each_resource(NodeId tail, Direction hop, bool relays, Visit visit) const {
     const Placement& placement = topology_.placement;
     const NodeId head = adjacency_.head(tail, hop);
+    if (topology_.has_four_ports()) return visit(Resource{Kind::link, link_index(tail, hop)});
     // A link carries no more than its one port does, so it counts only if it may be slower.
     if (!topology_.map.rates().all_full()) visit(Resource{Kind::link, link_index(tail, hop)});
     if (relays) {
@@ -335,6 +359,7 @@ class Balancer {
   const CommTopology& topology_;
   AdjacencyTable adjacency_;
   const std::vector<Trade>& trades_;
+  std::size_t unit_;
   std::size_t packet_bytes_;
   bool borrows_;
   double hop_seconds_;  // That a relay holds a packet up.

@@ -27,7 +27,7 @@ Cost cost_of(const CommTopology& topology, const Problem& problem) {
   for (const Trade& trade : trades.is_whole ? std::span(trades.list) : std::span<const Trade>())
     hops = std::max(hops, fewest_hops(shape, trade.from, trade.to));
   const auto bytes = static_cast<double>(problem.bytes);
-  return {.port_bytes = bytes,
+  return {.port_bytes = bytes / static_cast<double>(ports_of(topology.forwarding)),
           .depth = static_cast<double>(3 + hops),
           .largest_packet = std::min(bytes, packet_within(largest_window(trades), problem))};
 }
@@ -38,7 +38,10 @@ std::size_t window_for(const CommTopology& topology, const Trades& trades, const
   const Shape& shape = topology.map.shape();
   const double longest_round_trip = std::chrono::duration<double>(topology.speed.latency).count() *
                                     2 * (shape.rows + shape.columns);
-  const std::size_t packets = kWindowPackets + 2 * fewest_hops(shape, trade.from, trade.to);
+  const std::size_t hops = fewest_hops(shape, trade.from, trade.to);
+  // With four ports, the ways round a full link are long, and every link on them is busy.
+  const bool may_detour = topology.has_four_ports() && trades.is_whole;
+  const std::size_t packets = may_detour ? 4 * (kWindowPackets + hops) : kWindowPackets + 2 * hops;
   const double wanted = static_cast<double>(packets * packet_bytes) +
                         longest_round_trip * topology.speed.bytes_per_second;
   return static_cast<std::size_t>(std::min(wanted, static_cast<double>(largest_window(trades))));
@@ -120,6 +123,23 @@ void take_direct_routes(Program& program, const Map& map, NodeId member) {
   }
 }
 
+// With four ports. A node that has many peers spreads their trades over its links anyway, and on a
+// mesh, rows first is the best for all of them together.
+void split_long_trades(Program& program, const Map& map, const Trades& trades, NodeId member) {
+  constexpr std::size_t kMostPeers = 8;
+  if (trades.most_peers > kMostPeers) return;
+  const AdjacencyTable adjacency(map);
+  for (const Lane& lane : program.lanes) {
+    const Step& step = lane.steps.front();
+    if (step.sinks.empty() || step.range.size < kPacketsToSplit * program.packet_bytes) continue;
+    ChannelEnd& channel = program.send_channels[step.sinks.front()];
+    if (const auto both = both_plain_routes(adjacency, member, channel.peer)) {
+      channel.split = program.splits.size();
+      program.splits.push_back({{both->front(), true}, {both->back(), true}});
+    }
+  }
+}
+
 // Lanes are no way to a neighbour, and borrowing them may cost two more crossings of the grid.
 bool takes_express_lanes(const CommTopology& topology, const Problem& problem) {
   const Shape& shape = topology.map.shape();
@@ -171,8 +191,12 @@ Program ExchangePlanner::program(const CommTopology& topology, const Problem& pr
   } else {
     take_direct_routes(program, topology.map, member);
     if (takes_express_lanes(topology, problem)) take_express_lanes(program, topology.map, member);
+    if (topology.has_four_ports())
+      split_long_trades(program, topology.map, *problem.trades, member);
   }
-  send_far_trades_first(program, topology.map.shape(), member);
+  // Routes that fill all links need each trade to keep its share of them from first to last.
+  if (!topology.has_four_ports() || !problem.trades->is_whole)
+    send_far_trades_first(program, topology.map.shape(), member);
   program.channels_hash = hash_of_channels(program, member);
   return std::move(program);
 }

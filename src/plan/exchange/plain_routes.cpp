@@ -33,4 +33,12 @@ std::array<Route, 2> plain_routes(const Shape& shape, NodeId from, NodeId to) {
   return {joined(row, column), joined(column, row)};
 }
 
+std::optional<std::array<Route, 2>> both_plain_routes(const AdjacencyTable& adjacency, NodeId from,
+                                                      NodeId to) {
+  std::array<Route, 2> routes = plain_routes(adjacency.shape(), from, to);
+  const bool are_two = routes[0] != routes[1] && adjacency.leads(from, routes[0], to) &&
+                       adjacency.leads(from, routes[1], to);
+  return are_two ? std::optional(std::move(routes)) : std::nullopt;
+}
+
 }  // namespace gridcast::plan

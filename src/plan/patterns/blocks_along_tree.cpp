@@ -58,13 +58,18 @@ void move_blocks_along(Plan& plan, Range range, const TreeFlows& up, const TreeF
                        const ChildToward& child_toward, std::size_t window) {
   const NodeId self = plan.self();
   Turn turn{plan.lane(self), plan.lane(self), plan.local(window), up, down};
+  // One lane has only the pieces of the node's subtree, so its progress says nothing of how urgent
+  // they are, and the whole tree waits for each.
+  const bool gathers = plan.problem().collective == Collective::allgather;
+  if (plan.context().topology().has_four_ports())
+    (gathers ? turn.inward : turn.outward).with_priority(1);
   for (const auto& [owner, piece] : pieces_of(plan, range)) {
     const std::optional<std::size_t> child = child_toward(owner);
     turn.range = piece;
     turn.is_below = child || owner == self;
     turn.from_owner = child ? std::optional(up.children[*child]) : std::nullopt;
     turn.to_owner = child ? std::optional(down.children[*child]) : std::nullopt;
-    plan.problem().collective == Collective::allgather ? spread(turn) : sum(turn);
+    gathers ? spread(turn) : sum(turn);
   }
 }
 
