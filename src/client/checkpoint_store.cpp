@@ -56,7 +56,7 @@ const std::vector<Rank>& CheckpointStore::partners(const engine::NewEra& era,
   if (partners_.empty() || partners_era_ != era.number) {
     const RankTable ranks(homes.shape(), homes.per_node(),
                           Holders(homes.holders().spares(), era.moves));
-    partners_ = choose_partners(ranks, domains(era));
+    partners_ = choose_partners(ranks, domains(era), era.ports);
     partners_era_ = era.number;
   }
   return partners_;

@@ -178,7 +178,8 @@ struct NewEra {
   Era number = 0;
   Holders::Moves moves;
   std::vector<std::uint16_t> machines;  // By node.
-  auto fields() { return std::tie(number, moves, machines); }
+  std::uint8_t ports = 1;               // Of each node.
+  auto fields() { return std::tie(number, moves, machines, ports); }
 };
 
 // A rank's join() waits for this. The world comes first, and then all that have a name for it.

@@ -17,6 +17,7 @@ void tell_ranks_of_era(const NodeContext& context, Era era) {
   NewEra news{era, context.ranks.holders().moves()};
   for (std::size_t node = 0; node < config.first_map.shape().size(); ++node)
     news.machines.push_back(static_cast<std::uint16_t>(config.placement.machine(node_id(node))));
+  news.ports = static_cast<std::uint8_t>(ports_of(config.forwarding));
   for (Slot slot = 0; slot < config.ranks_per_node; ++slot) context.host.notify(slot, news);
 }
 

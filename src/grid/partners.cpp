@@ -11,15 +11,28 @@ namespace {
 using Home = std::size_t;
 constexpr Home kNobody = SIZE_MAX;
 
+std::size_t left_over(const std::vector<Home>& partners) {
+  return static_cast<std::size_t>(std::ranges::count(partners, kNobody));
+}
+
 // The rows or the columns that have homes in them.
 struct Axis {
   std::vector<int> places;
   bool is_ring = false;
 
   int length() const { return static_cast<int>(places.size()); }
+  bool closes_evenly() const { return is_ring && length() % 2 == 0; }
+  int number_of(int place) const {
+    return static_cast<int>(std::ranges::lower_bound(places, place) - places.begin());
+  }
+  // Nothing beyond the ends, unless the colours of a chessboard match across them.
+  std::optional<int> numbered(int number) const {
+    if (closes_evenly()) return places[(number + length()) % length()];
+    return number >= 0 && number < length() ? std::optional(places[number]) : std::nullopt;
+  }
   // A line is cut into short cycles, of which the last takes what is left over.
   int after(int place, int stride) const {
-    const auto at = static_cast<int>(std::ranges::lower_bound(places, place) - places.begin());
+    const int at = number_of(place);
     const int last_cycle = is_ring ? 0 : std::max(length() / (2 * stride) - 1, 0);
     const int cycle = std::min(at / (2 * stride), last_cycle);
     const int first = cycle * 2 * stride;
@@ -31,7 +44,7 @@ struct Axis {
 class Matching {
  public:
   Matching(const RankTable& ranks, const FailureDomains& domains);
-  std::vector<Home> complete();
+  std::vector<Home> complete(std::size_t ports);
 
  private:
   int shared(Home one, Home other) const { return overlap_(nodes_[one], nodes_[other]); }
@@ -39,6 +52,7 @@ class Matching {
   bool suits(Home home, Home partner) const { return shared(home, partner) == least_shared_[home]; }
   std::vector<Home> shifted(int rows, int columns) const;
   std::vector<Home> best_shift() const;
+  std::vector<Home> across_squares() const;
   std::vector<Home> nearest_first(Home home) const;
   bool augment(Home home);
 
@@ -93,9 +107,6 @@ std::vector<Home> Matching::shifted(int rows, int columns) const {
 
 // A longer stride loads every link more, so it is not worth taking for a few moved ranks.
 std::vector<Home> Matching::best_shift() const {
-  const auto left_over = [](const std::vector<Home>& partners) {
-    return static_cast<std::size_t>(std::ranges::count(partners, kNobody));
-  };
   std::vector<Home> best = shifted(1, 1);
   const int longest = std::max(rows_.length(), columns_.length()) / 2;
   for (int stride = 2; stride <= longest && 8 * left_over(best) > nodes_.size(); ++stride) {
@@ -104,6 +115,22 @@ std::vector<Home> Matching::best_shift() const {
     }
   }
   return best;
+}
+
+std::vector<Home> Matching::across_squares() const {
+  std::vector<Home> partners(nodes_.size(), kNobody);
+  for (Home home = 0; home < nodes_.size(); ++home) {
+    const NodeId from = holders_.home_numbered(home);
+    const int y = rows_.number_of(shape_.row(from));
+    const int x = columns_.number_of(shape_.column(from));
+    const std::optional<int> row = rows_.numbered(x % 2 == 0 ? y + 1 : y - 1);
+    const std::optional<int> column = columns_.numbered(y % 2 == 0 ? x + 1 : x - 1);
+    if (!row || !column) continue;
+    const NodeId to = shape_.node(*row, *column);
+    if (!holders_.is_spare(to) && suits(home, holders_.number_of(to)))
+      partners[home] = holders_.number_of(to);
+  }
+  return partners;
 }
 
 std::vector<Home> Matching::nearest_first(Home home) const {
@@ -138,18 +165,23 @@ bool Matching::augment(Home home) {
   return false;
 }
 
-std::vector<Home> Matching::complete() {
+std::vector<Home> Matching::complete(std::size_t ports) {
   partner_of_ = best_shift();
+  // Where the colours match across neither pair of edges, the corners that are left load links more.
+  if (ports > 1 && (rows_.closes_evenly() || columns_.closes_evenly())) {
+    const std::vector<Home> crossed = across_squares();
+    if (left_over(crossed) <= left_over(partner_of_) + nodes_.size() / 8) partner_of_ = crossed;
+  }
   kept_by_.assign(nodes_.size(), kNobody);
-  std::vector<Home> left_over;
+  std::vector<Home> unmatched;
   for (Home home = 0; home < nodes_.size(); ++home) {
     if (partner_of_[home] != kNobody) kept_by_[partner_of_[home]] = home;
   }
   for (Home home = 0; home < nodes_.size(); ++home) {
-    if (partner_of_[home] == kNobody && !augment(home)) left_over.push_back(home);
+    if (partner_of_[home] == kNobody && !augment(home)) unmatched.push_back(home);
   }
   std::vector<int> extra_copies(nodes_.size());
-  for (const Home home : left_over) {
+  for (const Home home : unmatched) {
     partner_of_[home] =
         std::ranges::min(nearest_first(home), {}, [&](Home other) { return extra_copies[other]; });
     ++extra_copies[partner_of_[home]];
@@ -186,10 +218,10 @@ int Overlap::operator()(NodeId one, NodeId other) const {
          (racks_[index(one)] == racks_[index(other)] ? 1 : 0);
 }
 
-std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains) {
+std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains, std::size_t ports) {
   std::vector<Rank> partners;
   partners.reserve(ranks.size());
-  for (const Home partner : Matching(ranks, domains).complete()) {
+  for (const Home partner : Matching(ranks, domains).complete(ports)) {
     for (Slot slot = 0; slot < ranks.per_node(); ++slot)
       partners.push_back(ranks.rank_from(ranks.holders().home_numbered(partner), slot));
   }

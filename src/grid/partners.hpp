@@ -10,6 +10,9 @@
 //
 //        ring: 0 > 1 > 2 > 3 > 4 > 0        line: 0 <> 1,  2 > 3 > 4 > 2
 //
+//    A shift leaves the links west and north idle. So with four ports, the squares of the grid are
+//    coloured as on a chessboard, and two opposite corners of each black one trade places. Their
+//    images then load the square's four links evenly, and every link is in one black square.
 // 2. A choice is dropped if the nodes that now hold the two ranks share too much.
 // 3. Those left over get the nearest partner, by the shortest chain of others that give way: an
 //    augmenting path, as in any bipartite matching. If there is none, one node keeps two copies.
@@ -47,6 +50,6 @@ class Overlap {
 };
 
 // By rank. A rank's partner is in the same slot. With only one node, it is the rank itself.
-std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains);
+std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains, std::size_t ports = 1);
 
 }  // namespace gridcast
