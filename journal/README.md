@@ -33,6 +33,7 @@ Every entry has a line here.
 - [Rows and columns around holes](decisions/rows-and-holes.md)
 - [Keeping damage inside its machine](decisions/combs.md)
 - [Long collectives where passing a packet on spends the port](decisions/ports-without-routers.md)
+- [Filling all four links](decisions/four-ports.md)
 - [Planning with links that are slow](decisions/slow-links.md)
 - [Sharing links between communicators](decisions/sharing-links.md)
 - [Late nodes](decisions/late-nodes.md)

@@ -167,7 +167,8 @@ bool Matching::augment(Home home) {
 
 std::vector<Home> Matching::complete(std::size_t ports) {
   partner_of_ = best_shift();
-  // Where the colours match across neither pair of edges, the corners that are left load links more.
+  // Where the colours match across neither pair of edges, the corners that are left load links
+  // more.
   if (ports > 1 && (rows_.closes_evenly() || columns_.closes_evenly())) {
     const std::vector<Home> crossed = across_squares();
     if (left_over(crossed) <= left_over(partner_of_) + nodes_.size() / 8) partner_of_ = crossed;
@@ -218,7 +219,8 @@ int Overlap::operator()(NodeId one, NodeId other) const {
          (racks_[index(one)] == racks_[index(other)] ? 1 : 0);
 }
 
-std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains, std::size_t ports) {
+std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,
+                                  std::size_t ports) {
   std::vector<Rank> partners;
   partners.reserve(ranks.size());
   for (const Home partner : Matching(ranks, domains).complete(ports)) {

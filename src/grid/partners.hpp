@@ -50,6 +50,7 @@ class Overlap {
 };
 
 // By rank. A rank's partner is in the same slot. With only one node, it is the rank itself.
-std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains, std::size_t ports = 1);
+std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,
+                                  std::size_t ports = 1);
 
 }  // namespace gridcast

@@ -76,5 +76,25 @@ TEST(CallParams, RootsRotateOverLiveRanksAndGetStandIns) {
   EXPECT_THAT(params({.step = 1}).counts(), testing::UnorderedElementsAre(800, 200, 0, 0));
 }
 
+TEST(Bound, WithFourPortsGoesByEachNodesOwnLinks) {
+  constexpr double kWhole = 1.2e6 / kSecond;
+  const std::tuple<const char*, const char*, double> cases[] = {
+      {"shape = '3x4'", "op = 'broadcast'", 1. / 4},
+      {"shape = '3x4'", "op = 'gather'", 11. / 12 / 4},
+      {"shape = '3x4'", "op = 'allgather'", 11. / 12 / 4},
+      {"shape = '3x4'", "op = 'allreduce'", 22. / 12 / 4},
+      {"shape = '3x4'", "op = 'broadcast', over = 'rows'", 1. / 2},
+      {"shape = '3x4', cut = [[5, 6]]", "op = 'reduce'", 1. / 3},
+      {"shape = '3x4', cut = [[5, 6]]", "op = 'halo'", 4. / 3},
+      {"shape = '3x4', wrap = false", "op = 'halo'", 1},
+      {"shape = '3x4', wrap = false", "op = 'allreduce'", 22. / 34}};
+  for (const auto& [grid, op, share] : cases) {
+    EXPECT_NEAR(
+        bound(fmt::format("{}, ports = 4", grid), fmt::format("{{{}, bytes = '1.2MB'}}", op)),
+        share * kWhole, 1e-12)
+        << grid << ", " << op;
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::bench

@@ -75,6 +75,16 @@ TEST_F(Judgement, PassesSoundLinksAndSaysWhatToPlanWith) {
   EXPECT_THAT(verdict(false).json()["timestep_s"].get<double>(), testing::DoubleNear(5.1, 0.2));
 }
 
+TEST_F(Judgement, ExpectsAQuarterOfTheTimeWhereFourPortsCarriedTheirLoadsAtOnce) {
+  deal(64, 96);
+  found_.ports = 4;
+  const config::SettingTexts texts = {{"grid", "8x8"}, {"emulate", "off"}, {"ports", "4"}};
+  const CheckReport four(found_, config::read_settings(texts),
+                         workload::read_workload(GRIDCAST_SOURCE "/workloads/stratus-forge.toml",
+                                                 {.scale = 10, .settings = texts}));
+  EXPECT_THAT(four.json()["timestep_s"].get<double>(), testing::DoubleNear(1.3, 0.1));
+}
+
 TEST_F(Judgement, FailsAWorkloadThatTheLinksAreAllTooSlowFor) {
   deal(64, 80);
   EXPECT_THAT(findings(), ElementsAre(StartsWith("missed window")));

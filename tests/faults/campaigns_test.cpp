@@ -68,6 +68,24 @@ TEST(SeededSchedule, HasSparesNameTheSameSubgroupsAsTheOthers) {
   EXPECT_THAT(run_schedule(kFirstSpareSchedule + 5916).complaints, IsEmpty());
 }
 
+class FourPortSchedules : public testing::TestWithParam<std::uint64_t> {
+  void SetUp() override { setenv("FOUR_PORTS", "1", 1); }
+  void TearDown() override { unsetenv("FOUR_PORTS"); }
+};
+
+TEST_P(FourPortSchedules, KeepEveryPromise) {
+  std::size_t packed = 0;
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + 20; ++seed) {
+    Verdict verdict = run_schedule(seed);
+    EXPECT_THAT(verdict.complaints, IsEmpty()) << "see: FOUR_PORTS=1 fault-schedules " << seed;
+    packed += verdict.tally["runs.with.link-packing"];
+  }
+  EXPECT_GE(packed, 8);
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, FourPortSchedules,
+                         testing::Values(0, kFirstLinkSchedule, kFirstSpareSchedule));
+
 // Spares run out as the job ends, so some ranks leave and the rest wait.
 TEST(SeededSchedule, FindsAMismatchWhileARankHasNoHolder) {
   EXPECT_THAT(run_schedule(kFirstSpareSchedule + 667).complaints, IsEmpty());

@@ -29,9 +29,10 @@ TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHav
     for (const Placement& placement :
          {Placement::row_on_each_machine(shape), Placement::blocks(shape, 2, 2),
           Placement::blocks(shape, shape.rows, 1), Placement::spread(shape, 4)}) {
-      for (const int takeovers : {0, 1, 3, 300}) {
+      for (const auto& [takeovers, ports] :
+           {std::pair(0, 1), {1, 1}, {3, 1}, {300, 1}, {0, 4}, {3, 4}}) {
         const RankTable ranks = after_takeovers(shape, takeovers, random);
-        const std::vector<Rank> partners = choose_partners(ranks, placement);
+        const std::vector<Rank> partners = choose_partners(ranks, placement, ports);
         EXPECT_EQ(std::ssize(std::set(partners.begin(), partners.end())), ranks.size());
         for (Rank rank = 0; rank < ranks.size(); ++rank) {
           const NodeId here = ranks.holder(rank);

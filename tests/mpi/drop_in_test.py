@@ -67,6 +67,9 @@ class Differential(MpiTest):
     def test_random_calls_on_real_links_match_the_host(self):
         self.compare(seed=2, ranks=5, grid="1x5", wrap="off", emulate="off", threshold=0)
 
+    def test_random_calls_on_four_ports_match_the_host(self):
+        self.compare(seed=4, ranks=6, grid="2x3", ports=4)
+
     def test_random_calls_with_two_ranks_a_node_match_the_host(self):
         self.compare(seed=3, ranks=6, grid="3x1")
 

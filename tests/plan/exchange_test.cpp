@@ -281,5 +281,24 @@ TEST(exchange_plans, the_verifier_rejects_a_message_that_lands_in_anothers_place
   }
 }
 
+TEST(exchange_plans, with_four_ports_any_pattern_is_proved_on_damaged_maps) {
+  MapRandom random(2);
+  for (int trial = 0; trial < 40; ++trial) {
+    SCOPED_TRACE(trial);
+    CommTopology topology = random_topology(random);
+    topology.forwarding = Forwarding::links;
+    proved(topology, at_random(topology, random), trial % 2 == 0);
+  }
+}
+
+TEST(exchange_plans, with_four_ports_a_long_trade_takes_both_ways_round_its_corner) {
+  CommTopology topology = whole(Shape{6, 6});
+  topology.forwarding = Forwarding::links;
+  for (const bool knows_all : {false, true}) {
+    const Amounts one = {{{node_id(0), node_id(14)}, 16 * kSide}};
+    EXPECT_LE(proved(topology, one, knows_all).traffic.busiest_link().bytes, 8 * 8 * kSide);
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::plan

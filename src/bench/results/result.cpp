@@ -53,7 +53,7 @@ std::uint64_t Result::steps_under_their_bound() const {
   std::uint64_t count = 0;
   for (const TimestepResult& timestep : timesteps) {
     count += std::ranges::count_if(timestep.steps, [](const StepResult& step) {
-      return !step.lacks_a_time && !step.is_in_batch &&
+      return !step.lacks_a_time && !step.is_in_batch && !step.may_leave_its_row &&
              step.seconds < step.bound_seconds * (1 - kRounding);
     });
   }

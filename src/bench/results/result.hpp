@@ -21,7 +21,9 @@ struct StepResult {
   bool digest_is_whole = false;  // Not if it lacks a result whose rank did not report in time.
   Rank root = 0;                 // The last one.
   bool is_in_batch = false;      // It may then overlap other steps, and so beat its bound.
-  bool lacks_a_time = false;     // A rank left meanwhile, and may have been the slowest.
+  // With four ports, round damage. The bound counts only the links within the row or column.
+  bool may_leave_its_row = false;
+  bool lacks_a_time = false;  // A rank left meanwhile, and may have been the slowest.
   // Of the parts that the step ran in, so they are its own only if steps are kept apart.
   std::uint64_t wrong_results = 0;
   std::uint64_t link_conflicts = 0;

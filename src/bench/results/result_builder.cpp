@@ -68,6 +68,24 @@ Map best_of(const Map& one, const Map& other) {
   return best;
 }
 
+// A map also drops a link that is very slow or corrupts too much. With four ports that would raise
+// the bound, which such a link must not.
+Map with_only_true_cuts(Map map, const workload::Workload& workload) {
+  if (ports_of(workload.forwarding) == 1) return map;
+  std::set<Link> cuts;
+  for (const Link& link : workload.map.cuts()) cuts.insert(std::minmax(link.first, link.second));
+  for (const workload::ScheduledFault& scheduled : workload.faults) {
+    if (scheduled.fault.kind != launch::FaultKind::cut) continue;
+    for (const Link& link : scheduled.fault.links)
+      cuts.insert(std::minmax(link.first, link.second));
+  }
+  Map counted = map.without_cuts();
+  for (const Link& link : map.cuts()) {
+    if (cuts.contains(std::minmax(link.first, link.second))) counted.cut(link);
+  }
+  return counted;
+}
+
 // A machine may have begun late, but the last call's commit ends the part on all at once.
 void enter_delays(const PartTotals& totals, Duration length, Delays& timestep) {
   for (const auto& [machine, delays] : totals.delays.machines) {
@@ -266,6 +284,8 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
   for (const workload::Part::Run& run : script_.part(number).runs) {
     const workload::WorkloadStep& step = script_.steps[run.step];
     timestep.steps[run.step].digest_is_whole = undigested[run.step].empty();
+    timestep.steps[run.step].may_leave_its_row =
+        ports_of(workload_.forwarding) > 1 && step.over != workload::Over::all && !map_.is_whole();
     double largest = 0;
     // A step of a loop has many runs.
     for (const auto& [group, bound] : std::exchange(bounds[run.step], {}))
@@ -329,7 +349,7 @@ void ResultBuilder::enter_map(const PartTotals& totals, TimestepResult& timestep
       map_.set_live(workload_.ranks().home(rank), false);
     }
   }
-  bound_.set_map(best_of(before, map_));
+  bound_.set_map(with_only_true_cuts(best_of(before, map_), workload_));
   timestep.live_nodes = map_.live_count();
   timestep.live_ranks = (map_.live_count() - map_.idle_nodes().size()) * workload_.ranks_per_node;
   timestep.epoch = totals.epoch;

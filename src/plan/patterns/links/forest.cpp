@@ -41,8 +41,8 @@ void Forest::measure_height(const MemberGraph& graph) {
   }
 }
 
-// At each relay a packet waits for a few others, of which few are its own tree's. Relays go ahead of
-// a node's own packets, so a window that is larger than need be holds those up.
+// At each relay a packet waits for a few others, of which few are its own tree's. Relays go ahead
+// of a node's own packets, so a window that is larger than need be holds those up.
 std::size_t window_of(const Forest::Bundle& bundle, std::size_t trees) {
   constexpr std::size_t kPacketsAtRelay = 4;
   const std::size_t more = divide_up((bundle.route.hops() - 1) * kPacketsAtRelay, trees);

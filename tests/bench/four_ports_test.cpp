@@ -1,0 +1,57 @@
+// Whole jobs on nodes with four ports. Simulated times are exact.
+#include "rehearsal.hpp"
+
+namespace gridcast::bench {
+namespace {
+
+constexpr const char* kLongSteps =
+    "{op = 'broadcast', bytes = '8MB', root = 7}, {op = 'scatter', bytes = '8MB'},"
+    "{op = 'gather', bytes = '8MB', skew = 1.0}, {op = 'allreduce', bytes = '8MB'},"
+    "{op = 'allgather', bytes = '8MB'}, {op = 'halo', bytes = '2MB'},"
+    "{op = 'exchange', bytes = '2MB'}, {op = 'exchange', bytes = '4MB', peers = 'all'}";
+
+TEST(FourPorts, BringEveryLongCallNearItsBound) {
+  for (const char* grid : {"shape = '4x4', ports = 4", "shape = '3x5', wrap = false, ports = 4"}) {
+    const Result result = rehearse(workload_text(grid, kLongSteps, "", 1), {.memory = 0});
+    EXPECT_TRUE(result.promises_held());
+    for (const StepResult& step : result.timesteps.at(0).steps)
+      EXPECT_LT(step.seconds, 1.25 * step.bound_seconds) << grid << ", " << step.algorithm;
+  }
+}
+
+TEST(FourPorts, GiveTheSameBitsThroughACutInTheMiddleOfASumWithAndWithoutEmulation) {
+  const auto run = [](std::string_view faults, bool emulated) {
+    BenchConfig config = produce(
+        workload_text("shape = '4x5', ports = 4", "{op = 'allreduce', bytes = '2MB'}", faults));
+    config.emulated = emulated;
+    const Result result = run_simulated(config);
+    EXPECT_TRUE(result.promises_held());
+    EXPECT_EQ(result.timesteps.at(1).steps.at(0).algorithm, "link-packing");
+    return std::pair(digests(result.timesteps[0]), digests(result.timesteps[1]));
+  };
+  const char* cut = "{kind = 'cut', timestep = 0, after = '3ms', links = [[6, 7]]}";
+  EXPECT_EQ(run(cut, true), run("", true));
+  EXPECT_EQ(run(cut, false), run("", true));
+}
+
+TEST(FourPorts, SaveACheckpointInHalfTheTimeThatOneLinkNeeds) {
+  const Result result =
+      rehearse(workload_text("shape = '4x5', ports = 4, spares = 'column'", "{op = 'barrier'}") +
+               "checkpoint = {bytes = '2.5MB', every = 1}\n");
+  EXPECT_TRUE(result.promises_held());
+  EXPECT_LT(result.timesteps.at(0).seconds, 0.6 * 2.5e6 / 125e6);
+}
+
+// Its relays leave by other rows, whose links the bound does not count.
+TEST(FourPorts, LetADamagedRowBeatItsBound) {
+  const Result result =
+      rehearse(workload_text("shape = '5x3', ports = 4, cut = [[6, 7]]",
+                             "{op = 'reduce', bytes = '4MB', over = 'rows'}", "", 1),
+               {.memory = 0});
+  const StepResult& step = result.timesteps.at(0).steps.at(0);
+  EXPECT_LT(step.seconds, step.bound_seconds);
+  EXPECT_TRUE(result.promises_held());
+}
+
+}  // namespace
+}  // namespace gridcast::bench
