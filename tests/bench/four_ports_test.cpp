@@ -45,7 +45,7 @@ TEST(FourPorts, SaveACheckpointInHalfTheTimeThatOneLinkNeeds) {
 // Its relays leave by other rows, whose links the bound does not count.
 TEST(FourPorts, LetADamagedRowBeatItsBound) {
   const Result result =
-      rehearse(workload_text("shape = '5x3', ports = 4, cut = [[6, 7]]",
+      rehearse(workload_text("shape = '5x3', ports = 4, cut = [[7, 8]]",
                              "{op = 'reduce', bytes = '4MB', over = 'rows'}", "", 1),
                {.memory = 0});
   const StepResult& step = result.timesteps.at(0).steps.at(0);

@@ -126,7 +126,9 @@ std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
 // Round a hole or a cut every algorithm must relay, and no other minds what the relays' own
 // communicators are doing. A whole row of a mesh may be carrying such relays, which the long pieces
 // of `row-column` would hold up, and it has no other way round a cut of its own.
+// With four ports, a row that is in one piece has its links to itself, and trees fill those better.
 bool is_only_choice(const PlanContext& context) {
+  if (context.topology().has_four_ports() && context.members_are_connected()) return false;
   const Axis axis(context);
   return !axis.is_ring() || std::ssize(context.members()) < axis.length() ||
          context.own_map() != context.own_map().without_cuts();
