@@ -39,6 +39,7 @@ struct Situation {
   const bootstrap::AdminReply& reply(NodeId node) const { return replies.at(index(node)); }
   Replies ask(const std::vector<NodeId>& whom, const bootstrap::AdminRequest& request) const {
     std::vector<bootstrap::AdminQuestion> questions;
+    questions.reserve(whom.size());
     for (const NodeId node : whom) questions.push_back({node, request});
     return bootstrap::ask_nodes(addresses, config::Key::read(options.key_file), questions,
                                 options.patience, options.job);
@@ -166,7 +167,7 @@ int restart(RepairOptions& options) {
 }
 
 std::shared_ptr<RepairOptions> add_repair_options(CLI::App& command) {
-  const auto options = std::make_shared<RepairOptions>();
+  auto options = std::make_shared<RepairOptions>();
   command.add_option("nodes", options->nodes, "Such as 5,77, or a host for all its nodes.")
       ->required();
   add_running_job(command, *options);
