@@ -110,8 +110,9 @@ class Balancer {
       });
       if (same == routes.paths.end()) {
         routes.paths.push_back({std::move(strand.route), strand.relayed, parts_of(strand)});
-      } else if ((same->parts += parts_of(strand)) > first->parts) {
-        std::iter_swap(first, same);
+      } else {
+        same->parts += parts_of(strand);
+        if (same->parts > first->parts) std::iter_swap(first, same);
       }
     }
     routes.starts.push_back(routes.paths.size());

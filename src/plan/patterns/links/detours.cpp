@@ -96,7 +96,7 @@ Detours::Detours(const Forest& at_homes, const MemberGraph& held, bool totals)
   const auto is_at_home = [&](NodeId node) { return holders.home_held_by(node) == node; };
   std::vector<Forest::Bundle> bundles;
   std::vector<Forest::Bundle> displaced;
-  for (Forest::Bundle bundle : at_homes.bundles()) {
+  for (const Forest::Bundle& bundle : at_homes.bundles()) {
     const NodeId from = held.node(bundle.child);
     const NodeId to = held.node(bundle.parent);
     std::optional<Route> route;
