@@ -43,12 +43,12 @@ The toll grew with the grid as if one host held it all, so packets were 143 kB o
 
 | `benchmarks/large-grids` | before | now | aim |
 | --- | --- | --- | --- |
-| 64x64: healthy; one dead; 1% dead | 1.035; 1.067; 1.171 | 1.024; 1.054; 1.083 | 1.03; 1.06; 1.11 |
+| 64x64: healthy; one dead; 1% dead | 1.035; 1.067; 1.171 | 1.024; 1.055; 1.083 | 1.03; 1.06; 1.11 |
 | 64x64, 1 ms late | 1.100 | 1.100 | |
 | 128x128: healthy; 1% dead | 1.101; not run | 1.018; 1.135 | 1.07; 1.20 |
 | `damaged.toml`, 1 ms late | 1.149 | **1.109** | 1.10 |
 
-The 128x128 with 1% dead was run at 6% and a pace of 75, and the 64x64 with one dead node before the sum's packets were last made a little larger.
+The 128x128 with 1% dead was run at 6% and a pace of 75.
 
 **`damaged.toml` misses.** Its broadcast and its sum each take about 1.115 when late, and 1.08 and 1.09 on time, where their fullest ports allow 1.03 and 1.06.
 No packet does better: the broadcast takes 1.28, 1.15, 1.115, 1.118 and 1.134 with 45, 70, 100, 130 and 170 kB. Its gather takes 1.4, which is the late wake-ups of its waves.

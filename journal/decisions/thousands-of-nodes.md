@@ -16,6 +16,8 @@ in the same code. The profile was flat, and led by functions that only follow a 
 | Later, asking for that set in eight parts, spread over the present node's work | 28 s to 25 s for a broadcast on 48x48, side by side |
 | A call's blocks and a communicator's topology are shared through the `RankMap`, and the benchmark's ranks share their equal tables | From 80 bytes for each pair of nodes to about 18: 1.1 GB on 64x64, and 6.4 GB on 128x128 |
 
+The [smaller packets](large-grids.md) that came next gave some of that back. Side by side, 64x64 now takes 94 s, and `82ee616` 197 s. **That is 0.48, where the aim was 0.4.**
+
 `HASH_PACKETS=1 fault-schedules` printed the same lines before and after, for 150, 30, 25 and 4 schedules of four families.
 
 | not built | why not |
@@ -32,7 +34,7 @@ processes after 29 s, and slowed down from there.
 Before the first map, a node whose link changes now marks its survey as outdated, and leads another after a millisecond for each node of the grid,
 unless a higher ballot comes first. An outdated survey makes no map: its leader does not propose, and a node that is sent the proposal leads at once.
 So a link's news only comes later. Who may vote is as it was, and the Spin model was not changed. In a simulation of 256 nodes that start 30 ms apart, the surveys
-had 22,424 answers, and now have under 5,120. On two cores, all 1,024 processes have started after 12 s, and the job has summed and ended after 19 s.
+had 22,424 answers, and now have under 5,120. On two cores, all 1,024 processes have started after 12 and 14 s in two runs, and the job has summed and ended after 19 and 25 s. Other work shared those cores.
 
 | option | verdict |
 | --- | --- |
