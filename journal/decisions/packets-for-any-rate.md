@@ -34,3 +34,9 @@ Microseconds for a sum over loopback TCP on a busy 32-core EPYC, before and afte
 | 3x3 | 675; 504 | 1,073; 620 | 1,566; 1,087 |
 
 `placement` mattered only through the toll, which was lowest where nodes share a machine. It need not be given either.
+
+## A wrong guess: that halving the packets is all that a slow link needs
+
+The windows stay large. On a 4x4 kernel grid at 100 Mbit/s, the first timestep took 8.8 to 9.8 s against 5.9 to 6.5 with the old default, since the port
+sent whole windows at the guessed rate until it had been seen to be full. Believing TCP's rate only up to 12 times what a link has carried
+for 20 ms guards against bursts, but did not cure that. Holding each link to 5 ms of data at the measured rate did: 6.6 s, and then 4.66 s as before.

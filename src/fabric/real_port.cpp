@@ -6,6 +6,8 @@ namespace {
 // At the full rate. A slow link is measured by its backlog, which must then outlast a tick (see
 // membership::BacklogTest).
 constexpr double kMostSecondsOnLink = 0.03;
+// Plans for a guessed rate have the windows of a fast link, and this one may be far slower.
+constexpr double kMostSecondsAtGuessedRate = 0.005;
 
 }  // namespace
 
@@ -28,8 +30,11 @@ Time RealPort::next_turn(Direction link, Time now) {
 // that then turns slow would hold a whole window, and the next map would wait behind it.
 bool RealPort::holds_too_much(Direction link) const {
   const double rate = pacers_.front().speed().bytes_per_second;
-  if (rate >= setting_.bytes_per_second) return false;
-  const auto most = static_cast<std::size_t>(rate * kMostSecondsOnLink);
+  const bool is_slow = rate < setting_.bytes_per_second;
+  if (!is_slow && !setting_.is_guess) return false;
+  const auto most = static_cast<std::size_t>(
+      is_slow ? rate * kMostSecondsOnLink
+              : std::max(rate, links_.wire().measured_rate()) * kMostSecondsAtGuessedRate);
   // The session hears of acknowledgements late, but costs no system call.
   return links_.session(link).unacknowledged_data_bytes() > most &&
          links_.wire().unacknowledged_bytes_on(link) > most;

@@ -279,7 +279,9 @@ std::size_t Links::bytes_arriving(Direction direction) const {
 
 void Links::watch_delivery(Time now) {
   if (now < next_sample_) return;
-  next_sample_ = now + transport::DeliveryWatch::kPeriod;
+  const Duration period = transport::DeliveryWatch::kPeriod;
+  const std::chrono::duration<double> since =
+      now - std::exchange(next_sample_, now + period) + period;
   measured_rate_ /= 2;  // One slow sample may only show that the neighbour was late.
   for (Side& side : sides_) {
     if (!side.connection) continue;
@@ -288,7 +290,15 @@ void Links::watch_delivery(Time now) {
     if (!delivery) continue;
     side.delivery.sample(now, *delivery, side.connection->unacknowledged_bytes());
     measured_rate_ = std::max(measured_rate_, static_cast<double>(delivery->bytes_per_second));
+    const std::uint64_t before =
+        std::exchange(side.acknowledged_bytes, delivery->acknowledged_bytes);
+    const std::uint64_t more = side.acknowledged_bytes - std::min(before, side.acknowledged_bytes);
+    lasting_rate_ = std::max(lasting_rate_, static_cast<double>(more) / since.count());
   }
+  // A slow link may pass a burst at any rate, so TCP is believed only so far beyond what has
+  // lasted.
+  constexpr double kMostBeyondLasting = 12;
+  measured_rate_ = std::min(measured_rate_, kMostBeyondLasting * lasting_rate_);
 }
 
 // A socket that closes with bytes unread is reset, which loses what it had still to send. So each

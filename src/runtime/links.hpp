@@ -73,7 +73,8 @@ class Links {
     Time stalled_until;
     std::vector<fabric::Packet> stalled;
     transport::DeliveryWatch delivery;
-    Time burst_began;  // See note_bulk().
+    std::uint64_t acknowledged_bytes = 0;  // At the last sample.
+    Time burst_began;                      // See note_bulk().
     std::size_t burst_bytes = 0;
     bootstrap::ConnectionId streams_asked_beside = bootstrap::ConnectionId::none;
   };
@@ -103,6 +104,7 @@ class Links {
   Time last_arrival_;  // Of anything sent.
   Time next_sample_;
   double measured_rate_ = 0;
+  double lasting_rate_ = 0;  // The most that a link has ever carried between two samples.
   std::minstd_rand random_;
 };
 

@@ -78,7 +78,7 @@ class Connection {
   virtual void leave_last_word(const fabric::Packet& /*packet*/) {}
   // See side_streams.hpp.
   virtual bool can_use_side_streams() const { return false; }
-  virtual void add(AnySideStream /*stream*/) {}
+  virtual void add(AnySideStream&& /*stream*/) {}
   virtual void list_working_set(base::WorkingSet& set) const { set.add(*this); }
 };
 

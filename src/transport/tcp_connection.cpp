@@ -97,7 +97,7 @@ class TcpConnection final : public Connection {
   // Links that share a path have its window to keep to, and between them keep many cores busy.
   bool can_use_side_streams() const override { return !window_ || !window_->is_shared(); }
 
-  void add(AnySideStream stream) override {
+  void add(AnySideStream&& stream) override {
     std::visit([this](auto& either) { side_streams_.add(std::move(either)); }, stream);
   }
 
