@@ -63,6 +63,14 @@ segment's centre 1,485. Summing each segment toward the middle of its line gives
 | Batches | 492 ms | 2.08 |
 | And sums in one crossing | 277 ms | 1.13 |
 
+## Against Open MPI
+
+    benchmarks/against-peers 2x2 --ops mitgcm --bytes 240 gridcast gridcast,NO_BATCH=1 openmpi
+
+The aim was 1.3 over loopback TCP, and it is missed. On 32 cores at a load of 80, the medians of five runs were 159 ms in a batch, 253 without
+one, and 22 for Open MPI. At higher loads the ratio was 1.8 and 3.5. It has not been measured on an idle machine. A call costs about 65,000
+instructions, and 11 system calls that move no bytes.
+
 ## Checks
 
 - `tests/model/batch.pml` has 2.3 and 4.5 million states in its two settings. It catches all six bugs that `tools/plant-bugs` plants in it. It
