@@ -12,7 +12,6 @@
 #include "engine/era.hpp"
 #include "grid/movers.hpp"
 #include "grid/rank_table.hpp"
-#include "membership/messages.hpp"
 
 namespace gridcast::engine {
 
@@ -152,8 +151,15 @@ struct Met {
   auto fields() { return std::tie(communicator, next); }
 };
 
-using Command =
-    std::variant<CollectiveArgs, NodeRequest, membership::Bulletin, Blocked, GiveUp, Met>;
+// A rank's word to all ranks, whatever they are doing.
+struct Bulletin {
+  static constexpr std::size_t kLongest = 128;
+
+  std::string text;
+  auto fields() { return std::tie(text); }
+};
+
+using Command = std::variant<CollectiveArgs, NodeRequest, Bulletin, Blocked, GiveUp, Met>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

@@ -202,8 +202,9 @@ void Node::Parts::obey(Slot slot, Command command) {
     return comms_.issue(slot, std::move(*call));
   if (const auto* give_up = std::get_if<GiveUp>(&command)) return comms_.give_up(slot, *give_up);
   if (const auto* met = std::get_if<Met>(&command)) return comms_.note_met(slot, *met);
-  if (const auto* bulletin = std::get_if<membership::Bulletin>(&command)) {
-    return agreement_.spread(*bulletin, std::nullopt);
+  if (const auto* bulletin = std::get_if<Bulletin>(&command)) {
+    static_assert(Bulletin::kLongest == membership::Bulletin::kLongest);
+    return agreement_.spread({bulletin->text}, std::nullopt);
   }
   if (const auto* blocked = std::get_if<Blocked>(&command)) {
     return comms_.note_blocked(slot, blocked->subgroup);

@@ -16,6 +16,7 @@
 #include <functional>
 
 #include "engine/node.hpp"
+#include "membership/messages.hpp"
 
 namespace gridcast::engine {
 
