@@ -17,6 +17,9 @@ made a job 9.5 times slower while `status` blamed nobody. [The manual](../../doc
 and, with two deaths, a third copy that outlives its checkpoint (17,528,266). `recovery.pml` needed no change, since it already lets any member end at any moment.
 1,000 seeded schedules had 5,563 moves and 5,926 restores, with deaths aimed at two moves in five, and no complaint.
 
+**An independent check** found three faults. An idle spare that retired ended as at the job's end, so its launcher restarted no node again. Homes that held each other's ranks stayed so for good, since none was idle. A home now first hands another's ranks to a spare. And only a mover's first rank asked its node to go,
+so another of its ranks could get `restore_needed` from a second mover's going. Each now asks.
+
 **What a move costs.** With 256 MB a rank, simulated: 2.05 s for the third copies, and 4.1 s for the restore, in which the newcomer's port takes in two images.
 A port at 40% made the save itself take 5.83 s where it needs 5.12. The balancer saw relays as free beside it, and the slow flow waited in their queues. Such an exchange now borrows links, which gained 1.1 s on 12x13.
 

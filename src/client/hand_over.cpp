@@ -44,7 +44,8 @@ Outcome CheckpointSteps::hand_over(const std::vector<Wish>& wishes, Outcome save
   const auto moves = [&](Rank rank) {
     return std::ranges::binary_search(movers, ranks.holder(rank));
   };
-  if (moves(self_) && ranks.slot(self_) == 0) session_.hand_over(wishes[self_]);
+  // Each of its ranks asks, or another node's going could fail that rank's call first.
+  if (moves(self_)) session_.hand_over(wishes[ranks.rank_from(ranks.home(self_))]);
   Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
   Outcome outcome = request.wait();
   if (needs_rejoin(outcome.peek())) return outcome;

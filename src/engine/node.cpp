@@ -146,10 +146,7 @@ Wish Node::Parts::wish() const {
     return Wish::retire;
   if (home == config_.node)
     return is_too_slow(context_.stragglers.speed()) ? Wish::retire : Wish::stay;
-  const bool is_home_ready = config_.keeps_checkpoints && home && map.live(*home) &&
-                             !map.holders().home_held_by(*home) &&
-                             map.rates().of(*home) >= map.rates().of(config_.node);
-  return is_home_ready ? Wish::go_home : Wish::stay;
+  return config_.keeps_checkpoints && may_go_home(map, config_.node) ? Wish::go_home : Wish::stay;
 }
 
 void Node::Parts::hand_over(Wish why) {
@@ -160,14 +157,18 @@ void Node::Parts::hand_over(Wish why) {
   }
   const std::optional<NodeId> home = map.holders().home_held_by(config_.node);
   const std::string ranks = home ? context_.ranks.describe_ranks_from(*home) : "no rank";
-  context_.host.warn(why == Wish::go_home
-                         ? fmt::format("gives {} back to node {}", ranks, index(home.value()))
-                         : fmt::format("retires {}, and gives up {}",
-                                       is_told_to_retire_ ? "as it was told" : "by `retire-below`",
-                                       ranks));
-  context_.host.observe({membership::EventKind::moved, context_.epoch,
-                         index(home.value_or(config_.node)), home.has_value(),
-                         static_cast<std::uint32_t>(why)});
+  const bool is_home_idle = home && map.live(*home) && !map.holders().home_held_by(*home);
+  if (why == Wish::retire) {
+    context_.host.warn(fmt::format("retires {}, and gives up {}",
+                                   is_told_to_retire_ ? "as it was told" : "by `retire-below`",
+                                   ranks));
+  } else {
+    context_.host.warn(is_home_idle ? fmt::format("gives {} back to node {}", ranks, index(*home))
+                                    : fmt::format("gives up {}, to make room for its own", ranks));
+  }
+  context_.host.observe(
+      {membership::EventKind::moved, context_.epoch, index(home.value_or(config_.node)),
+       why == Wish::retire ? home.has_value() : is_home_idle, static_cast<std::uint32_t>(why)});
   agreement_.retire(Error::moved);
 }
 

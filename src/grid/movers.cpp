@@ -13,6 +13,16 @@ bool can_do_without(const Map& map, NodeId node) {
   return rest.connected();
 }
 
+bool may_go_home(const Map& map, NodeId node) {
+  const Holders& holders = map.holders();
+  const std::optional<NodeId> home = holders.home_held_by(node);
+  if (!home || home == node) return false;
+  const std::vector<NodeId> idle = map.idle_nodes();
+  if (std::ranges::binary_search(idle, *home)) return map.rates().of(*home) >= map.rates().of(node);
+  return !holders.is_spare(node) && !idle.empty() &&
+         std::ranges::all_of(idle, [&](NodeId other) { return holders.is_spare(other); });
+}
+
 std::vector<NodeId> choose_movers(Map map, const RankTable& ranks, std::span<const Wish> wishes,
                                   std::span<const Rank> partners) {
   const std::vector<NodeId> idle = map.idle_nodes();
@@ -25,7 +35,7 @@ std::vector<NodeId> choose_movers(Map map, const RankTable& ranks, std::span<con
       const NodeId node = ranks.holder(rank);
       const NodeId keeper = ranks.holder(partners[rank]);
       if (wishes[rank] != wish || keepers.contains(node) || movers.contains(keeper)) continue;
-      if (wish == Wish::go_home && !std::ranges::binary_search(idle, ranks.home(rank))) continue;
+      if (wish == Wish::go_home && !may_go_home(map, node)) continue;
       if (keeper == node || !map.live(node) || !can_do_without(map, node)) continue;
       map.set_live(node, false);
       movers.insert(node);

@@ -12,13 +12,18 @@ namespace gridcast {
 
 enum class Wish : std::uint8_t {
   stay,
-  go_home,  // Its ranks' home is idle. The node is then restarted as a spare.
+  go_home,  // See may_go_home(). The node is then restarted as a spare.
   retire,   // It then stays out until somebody restarts it.
 };
 
 // Whether the job goes on without this node: the rest are connected and a majority, and an idle one
 // is there for any ranks that it holds.
 bool can_do_without(const Map& map, NodeId node);
+
+// Whether ranks come nearer to their homes if this node gives up another's. Either their home is
+// idle, or this is a home that makes room for its own. That also ends a circle of homes that hold
+// each other's ranks. It waits while any home is idle, or the ranks might only move there.
+bool may_go_home(const Map& map, NodeId node);
 
 // Ascending. `wishes` and `partners` are by rank, and a node's wish is that of its first. Those
 // that retire come first. The rest wait for a later save if they would

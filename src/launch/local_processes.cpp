@@ -430,7 +430,6 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bool stayed_out = !was_a_member && !had_left && !outsider &&
                           (was_joining || job_had_a_map_ || mailbox.any_joined());
   const bool had_not_left = was_a_member || stayed_out;
-  finishing_ = finishing_ || (clean && !had_not_left && !retired);
   if (ranks_.holders().has_spares()) {
     learn_rank(slot);
     mailbox.take(bootstrap::Mailbox::given_rank(slot.process.number));
@@ -443,6 +442,8 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     // That must not pass for its rank having finished.
     if (exit.status() == 0 && (had_not_left || outsider)) slot.process.rank = ProcessInfo::kNoRank;
   }
+  // A spare that retires ends as one does that was never needed, but the job goes on.
+  finishing_ = finishing_ || (clean && !had_not_left && !retired && node.wish == Wish::stay);
   if (exit.lost_its_rank) {
     if (!exit.expected && !finishing_ && !node.running() && node.wish != Wish::retire)
       node.restart = Disk::kept;

@@ -139,8 +139,7 @@ std::string spares_text(const Diagnosis& diagnosis) {
               ? ""
               : section("Next save", diagnosis.wishes, [&](const auto& wish) {
                   return fmt::format("{} {}", map.shape().describe(wish.first),
-                                     wish.second == Wish::go_home
-                                         ? "gives its ranks back to their home"
+                                     wish.second == Wish::go_home ? "gives up the ranks of another"
                                      : can_do_without(map, wish.first)
                                          ? "retires"
                                          : "would retire, but the job cannot do without it");

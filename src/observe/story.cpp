@@ -97,6 +97,8 @@ class Listener {
         if (epoch == 1 && node_id(moment.subject) == recording_.node) return {};
         return "took over " + ranks_from(moment);
       case EventKind::moved:
+        if (static_cast<Wish>(moment.detail) == Wish::go_home && moment.number == 0)
+          return fmt::format("gave up {} in a save, to make room for its own", ranks_from(moment));
         if (static_cast<Wish>(moment.detail) == Wish::go_home)
           return fmt::format("gave {} back to {}, in a save", ranks_from(moment), subject);
         if (moment.number == 0) return "retired, as an idle spare";

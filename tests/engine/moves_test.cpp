@@ -80,6 +80,7 @@ class Job {
         if (outcome && ++step % 4 == 0) outcome = world.save(state);
       }
       if (!outcome && process.id().slot == 0) failures.insert(outcome.message());
+      EXPECT_EQ(std::ranges::count(outcome.left(), world.rank()), 0) << outcome;
       if (outcome.error() != Error::restore_needed) break;
       outcome = world.restore(state);
     }
@@ -124,6 +125,39 @@ TEST(Moves, NodesThatAreToldToRetireGoInASaveAndAnIdleOneAtOnce) {
   EXPECT_EQ(job.last_holder[0], 3U);
   EXPECT_EQ(job.last_holder[5], 7U);
   EXPECT_EQ(job.timesteps, 40);
+}
+
+TEST(Moves, EveryRankOfAMoverGetsMovedThoughAnotherNodeGoesFirst) {
+  sim::Setup setup = with_spares();
+  setup.ranks_per_node = 3;
+  setup.jitter = 20ms;
+  for (setup.seed = 0; setup.seed < 10; ++setup.seed) {
+    Job job(setup);
+    job.work = [](NodeId, Rank, int step) { return step == 0 ? 10s : 0s; };
+    job.simulation.after(5s, [&] {
+      for (const std::size_t node : {0, 6}) job.simulation.retire(node_id(node));
+    });
+    EXPECT_THAT(job.run().moves, testing::SizeIs(2));
+  }
+}
+
+// With no spare left, node 1 is repaired first and takes the ranks of node 0, which then takes its.
+TEST(Moves, RanksComeHomeThoughTheirHomesHoldEachOthers) {
+  Job job(with_spares({3, 4}, 11));
+  job.simulation.after(1500ms, [&] { job.simulation.kill(node_id(11)); });
+  job.simulation.after(2500ms, [&] { job.simulation.kill(node_id(1)); });
+  job.simulation.after(3500ms, [&] { job.simulation.restart(node_id(11)); });
+  job.simulation.after(8s, [&] { job.simulation.kill(node_id(0)); });
+  job.simulation.after(9s, [&] { job.simulation.restart(node_id(1)); });
+  job.simulation.after(14s, [&] { job.simulation.kill(node_id(11)); });
+  job.simulation.after(15s, [&] { job.simulation.restart(node_id(0)); });
+  job.simulation.after(20s, [&] {
+    EXPECT_THAT(job.simulation.status(node_id(5))->moves,
+                ElementsAre(Pair(node_id(0), node_id(1)), Pair(node_id(1), node_id(0))));
+    job.simulation.restart(node_id(11));
+  });
+  for (const auto& [rank, node] : job.run().last_holder) EXPECT_EQ(node, rank);
+  EXPECT_EQ(job.results, Job(with_spares({3, 4}, 11)).run().results);
 }
 
 TEST(Moves, ANodeStaysIfNoSpareIsLeftOrTheGridWouldFallApart) {

@@ -51,6 +51,8 @@ class Retiring(JobTest):
         self.assertIn("not in the job", self.command("retire", 3, code=1))
         self.assertIn("has not ended", self.command("restart", 4, code=1))
         self.command("retire", 12, code=2)
+        self.command("restart", 3)
+        self.assertTrue(within(PATIENCE, lambda: self.status()["spares"]["left"] == [3, 7, 11]))
         self.assertNotIn("restore()", self.finish(job))
 
     def test_status_and_the_log_name_a_slow_rank(self) -> None:
