@@ -21,6 +21,8 @@ struct StopOrder {
   std::string why;
   std::uint32_t told_of = 0;  // The aborting rank's note of that name.
 
+  // From ranks that have left the job, and are all exiting. The code is EX_TEMPFAIL.
+  static StopOrder at_checkpoint() { return {75, "it has saved to disk, and can be resumed"}; }
   // Launchers that were given different orders all end with the one that comes first by this.
   bool precedes(const StopOrder& other) const {
     return std::tie(told_of, code, why) < std::tie(other.told_of, other.code, other.why);

@@ -143,7 +143,8 @@ class Launcher::Parts {
   }
 
   void stop() {
-    if (!std::exchange(own_.stopped, true)) signals_.end_processes(SIGTERM);
+    if (std::exchange(own_.stopped, true)) return;
+    signals_.end_processes(own_.order == bootstrap::StopOrder::at_checkpoint() ? SIGCONT : SIGTERM);
   }
 
  private:

@@ -63,7 +63,7 @@ void Signals::end_processes(int signal) {
   const Time now = Time::clock::now();
   const Duration grace = launcher_.processes.grace_period();
   const double seconds = std::chrono::duration<double>(grace).count();
-  const std::string name = observe::signal_name(signal);
+  const std::string name = signal == SIGCONT ? "the checkpoint" : observe::signal_name(signal);
   // Most programs end at once, and then there is nothing to say.
   if (constexpr Duration kPrompt = std::chrono::seconds(1); grace > kPrompt) {
     launcher_.at(now + kPrompt, [=, this] {

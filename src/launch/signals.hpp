@@ -25,7 +25,8 @@ class Signals {
   int interruption() const { return interruption_; }
   // Whether any process may have ended since the last call.
   bool take_news_of_children() { return std::exchange(children_ended_, false); }
-  // Sends them `signal`, unless they have had it, and SIGKILL after the grace period.
+  // Sends them `signal`, unless they have had it, and SIGKILL after the grace period. SIGCONT is
+  // for processes that are ending by themselves.
   void end_processes(int signal);
 
  private:

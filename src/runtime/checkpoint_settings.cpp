@@ -1,7 +1,5 @@
 #include "runtime/checkpoint_settings.hpp"
 
-#include <sysexits.h>
-
 #include <atomic>
 #include <csignal>
 
@@ -34,22 +32,22 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
   if (settings.stop_signal != 0) listen_for(settings.stop_signal);
   const Mailbox launcher(settings.mailbox);
   if (!launcher.read(Mailbox::kSavesToDisk)) launcher.leave(Mailbox::kSavesToDisk);
-  return {
-      .racks = settings.racks,
-      // The program may change its working directory later.
-      .folder = std::filesystem::absolute(settings.checkpoint_folder),
-      .disk_interval = settings.disk_interval,
-      .disk_timeout = settings.disk_timeout,
-      .lost_disks = settings.lost_disks,
-      .is_asked_to_stop =
-          [folder = settings.mailbox] {
-            return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);
-          },
-      .stop =
-          [folder = settings.mailbox] {
-            Mailbox(folder).order_stop({EX_TEMPFAIL, "it has saved to disk, and can be resumed"});
-            std::exit(EX_TEMPFAIL);
-          }};
+  return {.racks = settings.racks,
+          // The program may change its working directory later.
+          .folder = std::filesystem::absolute(settings.checkpoint_folder),
+          .disk_interval = settings.disk_interval,
+          .disk_timeout = settings.disk_timeout,
+          .lost_disks = settings.lost_disks,
+          .is_asked_to_stop =
+              [folder = settings.mailbox] {
+                return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);
+              },
+          .stop =
+              [folder = settings.mailbox] {
+                const auto order = bootstrap::StopOrder::at_checkpoint();
+                Mailbox(folder).order_stop(order);
+                std::exit(order.code);
+              }};
 }
 
 }  // namespace gridcast::runtime

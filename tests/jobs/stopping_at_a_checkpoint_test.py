@@ -48,6 +48,14 @@ class StoppingAtACheckpoint(JobTest):
         self.assertEqual(codes, 2 * [NOT_FINISHED, NOT_FINISHED, 0], job.output())
         self.check_that_it_resumes(job.output())
 
+    def test_every_rank_has_the_time_to_exit(self) -> None:
+        job = self.launch(
+            *("--grid", "2x2", "--ranks-per-node", 2, "--restarts", 1, "--stop-signal", "USR1"),
+            *("--checkpoints", "disk", "--checkpoint-folder", "saved"),
+            *("--", self.program("stops_and_tidies_up")),
+        )
+        self.assertEqual(self.assertEnds(job, NOT_FINISHED).count("tidied up"), 8, job.output())
+
     def test_the_command_leaves_a_job_without_a_disk_running(self) -> None:
         job = self.under_way("--state", "state", "--checkpoints", "memory")
         refusal = self.spawn(GRIDCAST, "stop", "--at-checkpoint", "state")
