@@ -20,7 +20,8 @@ Both count on a parallel file system for the worst faults, where we may have onl
 | An incomplete checkpoint | `refused` | `no_checkpoint` sends the documented loop to `start_over()`. That was the ocean's old bug. |
 
 **A wrong guess.** The first version began to write as soon as a save had succeeded. But a draft became the checkpoint only at the start of the next call, so it
-wrote the one before, or nothing. The first test showed it.
+wrote the one before, or nothing. The first test showed it. An independent check found two more. A rank removed a half-written checkpoint as soon as
+its step was refused, but inside a batch it may be alone in that, and the others' writes then failed. And after a stop at a checkpoint, the first rank's exit had the launcher end the rest.
 
 **Checking.** `tests/storage` stands in for `fsync`, and keeps what POSIX promises and no more. Before each one it takes two images of the disks: one with only what
 was synced, and one where each other change has survived by chance. A new job must restore each, often with one disk removed. This protocol has no Spin model.

@@ -22,6 +22,7 @@ struct DiskState {
   DiskPhase phase = DiskPhase::idle;
   storage::Stamp writing;
 
+  std::optional<storage::Stamp> abandoned;  // Its parts are to be removed.
   bool has_unwritten_checkpoint = false;
   std::optional<Time> last_write;
   storage::DiskThread thread;

@@ -89,6 +89,7 @@ Request DiskSteps::poll(Patience patience) {
     state_.has_unwritten_checkpoint = true;
     all_.is_busy = 1;
   }
+  remove_abandoned();
   if (all_.is_new != 0 && all_.teller != 0)
     request = tell(static_cast<Rank>(all_.teller - 1), all_.record_size, state_.record);
   if (is_open()) polled_ = stamp_of(request);
@@ -120,10 +121,17 @@ void DiskSteps::begin(DiskPhase phase, std::function<void()> task) noexcept {
 void DiskSteps::give_up_phase() {
   if (state_.phase == DiskPhase::idle) return;
   state_.has_unwritten_checkpoint = true;
-  if (std::exchange(state_.phase, DiskPhase::idle) != DiskPhase::writing) return;
-  begin(DiskPhase::idle, [folder = CheckpointFolder(settings_.folder), stamp = state_.writing] {
+  if (std::exchange(state_.phase, DiskPhase::idle) == DiskPhase::writing)
+    state_.abandoned = state_.writing;
+}
+
+// Only after a poll have all given up. A rank may have been alone in the call that was refused.
+void DiskSteps::remove_abandoned() {
+  if (!state_.abandoned) return;
+  begin(DiskPhase::idle, [folder = CheckpointFolder(settings_.folder), stamp = *state_.abandoned] {
     folder.remove_checkpoint(stamp);
   });
+  state_.abandoned.reset();
 }
 
 void DiskSteps::write_if_due() {

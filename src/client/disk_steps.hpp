@@ -91,6 +91,7 @@ class DiskSteps {
   void begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept;
   void begin(DiskPhase phase, std::function<void()> task) noexcept;
   void give_up_phase();
+  void remove_abandoned();
   static std::string lack_of_majority(const storage::DiskRecord& record,
                                       const storage::DiskSet& disks);
   static storage::DiskSet set_of(std::vector<storage::DiskName> disks);

@@ -248,6 +248,27 @@ TEST(BadDisks, AHungOneHoldsUpNoSaveAndWritesWhatItWasGivenWhenItWakes) {
   EXPECT_EQ(job.restored(), "mark 2");
 }
 
+TEST(Disks, AreNotFailedByOneRanksSaveInsideABatchWhileOthersWrite) {
+  DiskJob job;
+  job.disk_of_row = {0, 0, 0};
+  std::promise<void> wakes = hang_a_disk(job);
+  job.run([&](Communicator& world) {
+    EXPECT_TRUE(world.save(Marked(world.rank(), 2).state()));
+    EXPECT_FALSE(world.batch([&] {
+      if (world.rank() == 0) std::this_thread::sleep_for(100ms);  // For the write to begin.
+      if (world.rank() == 0) (void)bool(world.save({}));
+    }));
+    EXPECT_TRUE(world.barrier());
+    if (world.rank() == 0) {
+      std::this_thread::sleep_for(100ms);  // For a removal, if there is one, to end.
+      wakes.set_value();
+    }
+    const Outcome flushed = world.flush();
+    EXPECT_TRUE(flushed) << flushed;
+  });
+  EXPECT_EQ(job.restored(), "mark 2");
+}
+
 TEST(Attempts, AnOlderOneCanNeitherConfirmNorRemoveNorLoad) {
   const DiskJob job;
   job.run([&](Communicator& world) {
