@@ -100,6 +100,7 @@ Every entry has a line here.
 - [Two seams: transfer and commit, and the port](decisions/transfer-commit-and-port.md)
 - [A manual that can be read](decisions/manual.md)
 - [One outside checker](decisions/one-outside-checker.md)
+- [A quicker build, and CI](decisions/quick-build.md)
 
 ## Measurements
 

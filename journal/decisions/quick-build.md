@@ -1,0 +1,34 @@
+# A quicker build, and CI
+
+**The problem.** A build of `82ee616` took two minutes of 32 cores, and CI half an hour. Most of that went to compiling fmt, Asio and the standard library again for each file, and to tests
+that reserved cores on which they only waited.
+
+| change | what it gained | kept |
+| --- | --- | --- |
+| Compiled fmt and Asio, and precompiled headers | 51.5 to 36.6 core-minutes. They were measured only together. | Yes |
+| `ccache`, with paths relative to the checkout | Nothing when cold. A second checkout of a commit only links. | Yes |
+| `-O1` for tests and the command line | About 22% on those files | Yes |
+| Unity builds | Not measured: names in anonymous namespaces collide. | No |
+| One core for each script's test | The whole suite on a busy machine, 517 to 401 s | Yes |
+| The engine's commands no longer include the agreement's messages | A change to a message rebuilds 27 files, and not 239. | Yes |
+
+`membership/timeouts.hpp` and `event.hpp` still reach a third of all files, through the settings and `engine/node.hpp`.
+
+## Against `82ee616`
+
+On an idle machine of 32 EPYC cores, with cold caches.
+
+| | `82ee616` | later | ratio | aim |
+| --- | --- | --- | --- | --- |
+| A clean build, median of 3 in turn, at `c2a64faf` | 126.7 s (117.8 to 150.7) | 76.3 s (76.0 to 87.5) | 0.60 | 0.65 |
+| `.ci/run`, once, at `07c2d776` | 1,776 s | over 1,200 s, when the time allowed ran out | over 0.68 | 0.6 |
+
+The old run was 305 s of lint, 902 of the address sanitizer, 172 of the thread sanitizer and 397 of tests. The new one built for 119 s, took 567 for the tests with lint and both sanitizers' builds beside
+them, 55 for the other toolchains and 119 for the races, and was still in the address sanitizer's tests. By then it had 15% more tests, and three more checks. The cause is CPU: clang-tidy and two more builds
+fill all cores for nine minutes, whatever is laid beside them.
+
+## Failures that are not explained
+
+- `HinderedJob.AStoppedRankIsNamedAndNotThoseThatWaitedForIt` failed in that run, with the builds beside it. Its output was not kept.
+- `HinderedJob.ABlackoutIsNamedAsRetransmissionsOnItsPath` failed once at `ab4e1a0f`, under the address sanitizer at a load of 150. Its ranks had waited 3 s for a core during a blackout of 2 s, so
+  there may have been nothing to retransmit.
