@@ -74,6 +74,7 @@ Every entry has a line here.
 - [Leaving or dying](decisions/leaving-or-dying.md)
 - [Forked children](decisions/forks.md)
 - [A typed Fortran module](decisions/typed-fortran.md)
+- [A node's ranks move their own bytes](decisions/local-stage.md)
 - [Calls in place](decisions/in-place-calls.md)
 - [A refused call takes its number](decisions/refused-calls.md)
 - [A failure that nobody looks at](decisions/unchecked-failures.md)
