@@ -77,7 +77,10 @@ Only these were measured apart. Each was one run, and equal runs differed by up 
 ## Wrong guesses, and what was found on the way
 
 - **200 us of spinning is not enough for 24 ranks.** A wake-up costs the node about 17 us here, so the first rank was asleep again before the last had called. That kept itself up,
-  and is the 0.4 to 0.6 ms above. Ranks now spin 50 us longer for each rank of their node. The table is from before that.
+  and is the 0.4 to 0.6 ms above. Ranks now spin 50 us longer for each rank of their node. The table is from before that. With it (`48c328a7`, three runs), 24 ranks
+  sum 8 B in 2.5 us each time and 8 kB in 186, and 1x2 with 12 ranks sums 8 B in 188 (148 to 208), where Open MPI takes 53.
+- **But spinning longer in a long call takes the cores of the links' threads**, it seems: 64 MB on 1x2 with 12 ranks then took 135 ms (101 to 156), and twice the CPU.
+  So a long call spins as it did for the table. That last step was not timed again.
 - **A stopped rank could keep borrowed links** from other communicators, which it could not while the leader read its memory. Its node now asks for a new map, and the call is relayed.
   It still delays its own long call. Only a whole copy could avoid that.
 - **Which of two NaNs a sum kept** depended on the element's place in its packet, since the compiler swapped the operands in a loop's tail. Comparing bits with `82ee616` showed it.

@@ -146,6 +146,7 @@ class LocalRank final : public NodeClient {
     if (entering_ > 0) return std::this_thread::yield(), true;
     const Lock lock(mutex_);
     const bool has_heard = hear_all();
+    has_stages_.store(loans_.has_stages(), std::memory_order_relaxed);
     return (!is_halting_ && loans_.make_moves()) || has_heard;
   }
 
@@ -157,6 +158,7 @@ class LocalRank final : public NodeClient {
     constexpr std::size_t kWakesPerSpin = 4;
     for (std::size_t woken = 0; woken <= settings_.ranks_per_node; woken += kWakesPerSpin) {
       if (spinner.spin(latest, has_news)) return true;
+      if (has_stages_) break;  // In a long call, the links' threads need the cores.
     }
     return false;
   }
@@ -323,6 +325,7 @@ class LocalRank final : public NodeClient {
   os::Spinner spinner_;     // The session lets one of the program's threads wait at a time.
   os::Bell movers_bell_;
   std::atomic<int> entering_ = 0;
+  std::atomic<bool> has_stages_ = false;  // As of the last work().
   std::atomic<bool> closing_ = false;
   std::atomic<bool> is_halting_ = false;
   std::atomic<bool> halted_ = false;
