@@ -12,6 +12,7 @@ from harness import GRIDCAST, PATIENCE, CannotRun, JobTest, known_issue, main, u
 
 WAITS = "half of the nodes have ended, and the rest wait for them"
 KEPT_OUT = "is of an earlier run"
+LET_IN = "this machine rejoins"
 
 
 def freeze(pids):
@@ -29,7 +30,7 @@ def kill_together(pids):
 
 
 def has_an_answer(launcher):
-    return any(text in launcher.output() for text in (KEPT_OUT, "cannot rejoin", "this machine rejoins"))
+    return any(text in launcher.output() for text in (KEPT_OUT, "cannot rejoin", LET_IN))
 
 
 # journal/bugs/half-the-nodes-restart.md
@@ -186,16 +187,23 @@ class HalfUnderALauncher(JobTest):
         self.assertIn("whole again", launcher.output())
 
     def test_are_not_taken_for_ended_because_a_spare_machine_calls(self):
+        self.call_from_a_spare_machine(names_the_run=False)
+
+    def test_are_not_given_up_because_a_spare_machine_names_their_run(self):
+        self.call_from_a_spare_machine(names_the_run=True)
+
+    def call_from_a_spare_machine(self, names_the_run):
         self.grid = ("--grid", "2x1", "--job-name", "spared")
         launchers = [self.machine(number, *self.cluster(number, 2)) for number in (0, 1)]
         for rank, launcher in enumerate(launchers):
             launcher.must_say(f"[{rank}] whole")
+        flags = self.rejoin() if names_the_run else []
         (cut_off,) = self.pids_of(1, [1])
         freeze([cut_off, launchers[1].pid])
         launchers[0].must_say("has fallen silent")
         # On loopback the spare cannot have the same address.
-        spare = self.machine(2, "--hosts", f"{self.network}.1,{self.network}.3", *self.cluster(1, 2)[2:])
-        spare.must_say(KEPT_OUT)
+        spare = self.machine(2, "--hosts", f"{self.network}.1,{self.network}.3", *self.cluster(1, 2)[2:], *flags)
+        spare.must_say(LET_IN if names_the_run else KEPT_OUT)
         self.assertIsNone(launchers[0].exit_code(10), launchers[0].output())
         self.assertNotIn("no majority can ever form", launchers[0].output())
         spare.end()
@@ -351,9 +359,16 @@ class HalfUnderALauncher(JobTest):
         self.assertFinishes(*launchers[:3], launchers[4], *back)
 
     def test_are_awaited_though_a_machine_was_once_refused(self):
+        self.come_back_twice(names_the_run=False)
+
+    def test_are_awaited_though_a_machine_once_named_their_run_while_it_had_no_majority(self):
+        self.come_back_twice(names_the_run=True)
+
+    def come_back_twice(self, names_the_run):
         launchers = [self.machine(number, *self.cluster(number, 4)) for number in range(4)]
         for rank, launcher in enumerate(launchers):
             launcher.must_say(f"[{rank}] whole")
+        flags = self.rejoin() if names_the_run else []
         (paused,), (lost,) = self.pids_of(2, [2]), self.pids_of(3, [3])
         freeze([paused, lost, launchers[2].pid, launchers[3].pid])
         for launcher in launchers[:2]:
@@ -364,9 +379,9 @@ class HalfUnderALauncher(JobTest):
         os.kill(lost, signal.SIGKILL)
         select.select([ended], [], [], PATIENCE)
         launchers[3].end()
-        refused = self.machine(4, *self.cluster(3, 4))
-        refused.must_say(KEPT_OUT)
-        refused.end()
+        early = self.machine(4, *self.cluster(3, 4), *flags)
+        early.must_say(LET_IN if names_the_run else KEPT_OUT)
+        early.end()
         for pid in (paused, launchers[2].pid):
             os.kill(pid, signal.SIGCONT)
         self.machine(5, *self.cluster(3, 4), *self.rejoin()).must_say("[3] whole again")
@@ -374,6 +389,12 @@ class HalfUnderALauncher(JobTest):
         self.assertTrue(launchers[0].says(WAITS), launchers[0].output())
 
     def test_are_awaited_though_a_machine_outside_the_map_is_refused(self):
+        self.call_from_outside_the_map(names_the_run=False)
+
+    def test_are_awaited_though_a_machine_outside_the_map_names_their_run(self):
+        self.call_from_outside_the_map(names_the_run=True)
+
+    def call_from_outside_the_map(self, names_the_run):
         self.grid = ("--grid", "3x1", "--evict-silent=false")
         launchers = [self.machine(number, *self.cluster(number, 3), "--state", f"state-{number}") for number in range(3)]
         for rank, launcher in enumerate(launchers):
@@ -386,12 +407,13 @@ class HalfUnderALauncher(JobTest):
         wait_until(lambda: self.spawn(GRIDCAST, "status", "state-0").says("torus without node 2"), "a map without it")
         self.kill_ranks(1, [1])
         launchers[1].must_say("was ended by SIGKILL")
-        launchers[2] = self.machine(3, *self.cluster(2, 3))
-        launchers[2].must_say(KEPT_OUT)
+        launchers[2] = self.machine(3, *self.cluster(2, 3), *(self.rejoin() if names_the_run else []))
+        launchers[2].must_say(LET_IN if names_the_run else KEPT_OUT)
         self.assertIsNone(launchers[0].exit_code(10), launchers[0].output())
         self.assertEnds(self.machine(4, *self.cluster(1, 3), *self.rejoin()))
-        launchers[2].end()
-        launchers[2] = self.machine(3, *self.cluster(2, 3), *self.rejoin())
+        if not names_the_run:
+            launchers[2].end()
+            launchers[2] = self.machine(3, *self.cluster(2, 3), *self.rejoin())
         self.assertFinishes(*launchers)
 
 

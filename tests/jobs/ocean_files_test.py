@@ -201,6 +201,7 @@ class OceanFiles(JobTest):
     def test_the_job_ends_when_a_rank_has_used_up_its_restarts(self):
         job = self.sail("sea", 60, 8, 1, restarts=0, strike="kill:prepared:100")
         self.assertIn("the deadline passed", self.assertEnds(job, 1))
+        self.assertIn("no spare is left for rank 0", job.output())
 
 
 if __name__ == "__main__":
