@@ -118,6 +118,7 @@ Every entry has a line here.
 - [Beside Open MPI, on links that the kernel enforces](measurements/peers.md)
 - [A verdict for every promise](measurements/promise-verdicts.md)
 - [What the first five audits found](measurements/audit-findings.md)
+- [The tests that changed after `82ee616`](measurements/changed-tests.md)
 - [The main job on real machines, one node on each](measurements/real-links.md)
 - [What was asked for, and what was measured](measurements/scorecard.md)
 - [The main job on links that wear out and heal](measurements/slow-grid.md)

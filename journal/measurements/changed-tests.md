@@ -1,0 +1,26 @@
+# The tests that changed after `82ee616`
+
+An independent check, by a model that wrote none of the changes, read the differences up to `d915df32` and compared the names and marks of all tests.
+It did not read the rewritten Fortran programs or the audit's client, and it compared the moved set pieces by name only.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| Seeds dealt to more tests | as strict | The same 1,000, 500, 40, 200, 80 and 100 seeds run. |
+| Two faults of the tester with spares | sound | A finished node is excused only once ranks leave, and [a rank that leaves early is replaced](../../docs/spares.md). Subgroups now also name absent ranks. |
+| The checker in jobs with spares | new, and looser than without | Departures are held against the total of faults, and only one rank must stay. Evictions are still counted for each process. |
+| `TwoAnswersOfOneNode` | sound | It skips one warning line, and the process must still get in. The old expected failure became two tests. |
+| `FaultsInTurn` | as strict | Both seeds stay, and a scripted scene was added. |
+| `CheckpointSchedules` counts faults by era; `PowerCuts` counts cuts, not distinct images | sound | The first is still two faults since all copies were made. The second count depended on threads, and every image is still restored. |
+| Names, unwinding, runs, `SlowVerdicts` | replaced | Each rule that went has a test of the new one. Those of snapshots and stop notes went with their code. |
+| CI, Spin models, planted bugs | as strict | No step was dropped. |
+| Three tests of `HalfUnderALauncher` | **weaker, restored** | Their third machine named no run, so it was turned away before it could disturb the waiting half. Each now also runs with `--rejoin`. |
+| The ocean's used-up restarts | **weaker, partly restored** | It again demands that the lost rank is named, but only the log does. The error says that "all had called in good time". |
+| Row and column steps with four ports may beat their bound | **too wide** | A damaged row rightly may. But any damage exempts every row and column, and no lower bound stands in. |
+| Steps in a batch may beat their bound | **unchecked** | They overlap, but nothing holds the whole batch to a bound. |
+| `random_names` forces a recovery before it looks for leftovers | **weaker** | A communicator with no name [now stays until then](../decisions/names-are-paths.md). Fewer failures cause one, since a mismatch no longer does. |
+| `LocalRankMemory`, two tests | **weaker** | No message is demanded, buffers under 64 KiB are not tried, and they skip sanitizers. Other nodes may succeed, with the exact sum. |
+| `LostPartner`, "many" | **weaker** | A rank that was stopped may wait for its last output, which had to be there already. |
+| `Spares.AColumnOfIdleSpares...` | **weaker** | Equal traffic became within 1,000 bytes, and only a bound for sums without routers. |
+| The ocean's files | **weaker** | A read error is tried only on the old format. The kill before the last picture, and the unwritable picture, run without a disk. |
+| The audit's faults | **weaker** | [No corruption by the kernel, and fewer different victims in a job](../decisions/one-outside-checker.md). |
+| Expected failures that went with no fix | **narrowed** | Fortran's derived and polymorphic buffers, and requests on what is no target, do not compile. Its failed calls keep their output. A blocking call beside a thread still copies, and a table is copied as its operation is made. |
