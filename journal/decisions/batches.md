@@ -3,7 +3,7 @@
 ## The problem
 
 A commit crosses the grid twice, which on 32x32 is 1.3 ms. A halo of 8 B needs one hop. MITgcm's solver makes hundreds of halos and short sums
-a timestep, so its commits cost more than its bytes. Promise 9 gives a run of calls one commit.
+a timestep, so its commits cost more than its bytes. A batch gives a run of calls one commit.
 
 All times are simulated on 32x32, at 1 Gbit/s and 20 us, unless they say otherwise.
 

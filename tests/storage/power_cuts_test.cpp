@@ -1,4 +1,4 @@
-// Promise 12: whenever the power goes, and one machine's disk with it, nothing confirmed is lost.
+// Promise 13: whenever the power goes, and one machine's disk with it, nothing confirmed is lost.
 #include <gmock/gmock.h>
 
 #include <future>
