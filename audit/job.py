@@ -14,6 +14,7 @@ import time
 import by_hand
 import machines
 
+REPAIRS = pathlib.Path(__file__).with_name("steps") / "repairs.py"
 LAST_FAULT = 60  # Seconds. A job that has not reached its strikes by then is stuck.
 
 
@@ -33,6 +34,8 @@ class Scenario:
     strikes: dict = dataclasses.field(default_factory=dict)
     signals: tuple = ()  # (seconds, rank, signal), for one process. Rank -1 is the launcher.
     orders: tuple = ()  # (seconds, rank, one of client/orders.hpp).
+    commands: tuple = ()  # (seconds, node, seconds): `gridcast retire`, and so much later `restart`.
+    endless: bool = False  # Its clients are never told to stop, so a signal must end it.
     by_hand: dict = None  # If given, by_hand.py starts the job. These are fields of its Plan.
     nap_seconds: float = 0  # How long a `stop` strike lasts.
     cut_off: tuple = ()  # Nodes that may be evicted although nothing kills them.
@@ -114,7 +117,8 @@ class Scenario:
 
     def arithmetic(self):
         steering = [self.settings.get(key) for key in ("bandwidth", "latency", "emulate",
-                                                       "forwarding", "algorithms", "placement")]
+                                                       "forwarding", "algorithms", "placement",
+                                                       "ports")]
         steering.append(self.spares)
         return self.rows, self.columns, self.ranks_per_node, self.wrap, self.machines, *steering
 
@@ -243,13 +247,23 @@ def _send_due_signals(scenario, pending, events, folder, launcher):
                 os.kill(running[rank]["pid"], number)
 
 
-def _watch(scenario, launcher, folder):
+def _give_due_commands(pending, events, folder, gridcast):
+    while pending and events and time.monotonic() > events[0]["time_ns"] / 1e9 + pending[0][0]:
+        _, node, seconds = pending.pop(0)
+        with open(folder / "answers", "a") as answers:
+            yield subprocess.Popen([sys.executable, REPAIRS, gridcast, folder, str(node), str(seconds)],
+                                   stdout=answers, stderr=answers)
+
+
+def _watch(scenario, launcher, folder, gridcast):
     """Lets the clients stop once the faults are over, and says how the job ended."""
     began, calm_since, asleep = time.monotonic(), None, {}
     signals = sorted([*scenario.signals, *scenario.orders], key=lambda each: each[0])
+    commands, given = sorted(scenario.commands), []
     while launcher.poll() is None:
         time.sleep(0.1)
         events = _events(folder)
+        given += _give_due_commands(commands, events, folder, gridcast)
         _send_due_signals(scenario, signals, events, folder, launcher)
         if scenario.nap_seconds:
             _wake_sleepers(scenario, events, asleep, folder)
@@ -259,10 +273,11 @@ def _watch(scenario, launcher, folder):
         armed = scenario.restarts and any(
             starts[node] <= "".join(points).count("kill") * scenario.ranks_per_node
             for node, points in scenario.strikes.items())
+        armed = armed or commands or any(each.poll() is None for each in given)
         if calm_since is None and struck >= len(scenario.faults) and not signals and not armed:
             calm_since = time.monotonic()
         calm = time.monotonic() - calm_since if calm_since else -1
-        if calm > (1 if scenario.faults or scenario.orders else 0):
+        if calm > (1 if scenario.faults or scenario.orders else 0) and not scenario.endless:
             (folder / "stop").touch()
         if calm > scenario.patience or time.monotonic() - began > scenario.patience + LAST_FAULT:
             return "stalled" if scenario.stalls else "hung"
@@ -285,13 +300,15 @@ def _all_end_soon(pids, folder):
 def play(scenario, gridcast, clients, folder):
     folder.mkdir(parents=True)
     (folder / "stops").touch()
+    (folder / "commands").touch()
     with open(folder / "output", "w") as output:
         launcher = subprocess.Popen(scenario.command(gridcast, clients, folder),
                                     env={**os.environ, "TMPDIR": str(folder)},
                                     stdin=subprocess.DEVNULL, stdout=output, stderr=output)
         try:
-            ending = _watch(scenario, launcher, folder)
-            if ending == "hung":
+            ending = _watch(scenario, launcher, folder, gridcast)
+            # Addresses inside a job's own network namespaces mean other hosts out here.
+            if ending == "hung" and scenario.machines == 1 and scenario.by_hand is None:
                 subprocess.run([gridcast, "status", folder / "state"], stdout=output, stderr=output)
         finally:
             launcher.kill()
@@ -299,6 +316,8 @@ def play(scenario, gridcast, clients, folder):
     pids = [event["pid"] for event in _events(folder) if event["event"] == "start"]
     if not _all_end_soon(pids, folder):
         ending = "processes left behind"
+    elif scenario.endless and ending == -signal.SIGKILL:
+        pass  # The launcher had no chance to tidy up.
     elif isinstance(ending, int) and scenario.machines == 1 and any(folder.glob("gridcast-*")):
         ending = "a temporary folder left behind"
     (folder / "ending").write_text(json.dumps(ending))

@@ -52,7 +52,8 @@ class Machine:
         log.touch()
         # One that comes back is given no faults: those of the plan are its first launcher's.
         unwanted = ("--event-log=", "--faults=") if self.logs else "--event-log="
-        gridcast, run, *rest = (word for word in self.command if not word.startswith(unwanted))
+        gridcast, run, *rest = (word.replace("{machine}", str(self.index))
+                                for word in self.command if not word.startswith(unwanted))
         if self.logs:
             rest.insert(0, f"--rejoin={(self.folder / 'state/run').read_text()}")
         self.logs.append(log.open("rb"))

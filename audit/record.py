@@ -13,7 +13,7 @@ def _expand(edges):
     return tuple(rank for at in range(0, len(edges), 2) for rank in range(*edges[at:at + 2]))
 
 
-def _read(path):
+def read_lines(path):
     for text in path.read_text().splitlines(keepends=True):
         if text.endswith("\n"):  # A SIGKILL may cut the last line short.
             line = json.loads(text)
@@ -74,8 +74,8 @@ class Record:
         self.ending = json.loads((folder / "ending").read_text())
         has_twin = (folder / "calm").exists()
         self.calm = Record(folder / "calm", scenario.without_faults()) if has_twin else None
-        self.events = list(_read(folder / "events"))
-        self.stops = list(_read(folder / "stops"))
+        self.events = list(read_lines(folder / "events"))
+        self.stops = list(read_lines(folder / "stops"))
         self.calls = []
         self.lines = collections.defaultdict(list)  # The other lines, by event.
         for path in sorted(folder.glob("*.jsonl")):
@@ -93,7 +93,7 @@ class Record:
     def _add_process(self, path):
         rank, start = map(int, path.stem.split("."))
         joins, comms, calls, me = 0, {}, {}, None
-        for line in _read(path):
+        for line in read_lines(path):
             event, key = line["event"], (line.get("comm"), line.get("seq"))
             joins += event == "joined"
             line["life"] = (rank, start, joins)
