@@ -1,0 +1,66 @@
+# Verdicts on batches, checkpoints, moves and the new wirings
+
+Each of these was built and tested alone. An independent check, by someone who wrote none of the code, listed [what they promise](../../audit/PROMISES.md)
+(R7 to R9, K and G), and wrote a model that uses them all at once (`audit/steps`). Every rank was a process, and recorded what it got, saved and was given back.
+Nodes were killed, paused, cut off, restarted and retired, and links were spoiled. The host had 32 cores, and a load of 70 to 500.
+
+| commits | jobs | faults | breaches |
+| --- | --- | --- | --- |
+| `4a888813` to `017e26ed` | 211 | 3,635 | The seven below |
+| `017e26ed`, 32x33 with a column of spares, four ports and checkpoints | 1 | 6, and a retirement | None. It made only two timesteps, both batches, seven saves and three restores. |
+| `5319a9cd`, after the fixes, with 19 earlier jobs again | 67 | 1,323 | None |
+| `82b8e9c6`, with fresh seeds | 40 | 624 | Only the seventh, in three jobs, and on leaders alone |
+
+Faults are those of the event logs, so kills by a signal or at a named point come on top. **No job gave a wrong or partial result, two outcomes or a link conflict,
+and none lost a checkpoint that it had to keep.** The new checks caught all 36 forged records. *Held* means that no breach showed in what was tried, and no more.
+
+| promise | verdict | what was tried |
+| --- | --- | --- |
+| 1 to 8, on four ports, link threads and crowded nodes (G6) | Held | The older families of jobs with those settings. Calls on link threads had 3 to 8 MB. |
+| 2, memory | **Not shown** | Breach 7. |
+| 9, runs | Not tried again | |
+| 10, spares, moves and retiring (R1 to R9) | Held after fixes | Breaches 2, 3 and 5. Two nodes retire and are repaired in each such job, during its other faults. |
+| 11, checkpoints in memory (K1 to K4) | Held | Deaths in saves and restores; six whole rows or columns in turn; a machine's power. |
+| K7, numbers | **Weakened** | Breach 4. |
+| 12, batches (G1 to G3) | Held | Deaths and takeovers inside; requests; ranks that abandon, differ or save. Float sums had the same bits inside and outside. |
+| G4, deadlines and memory in a batch | Not tried | |
+| 13, on disk (K5, K6) | Held after fixes | Breaches 1 and 6. Jobs killed outright, then a part removed or damaged, or one machine's disk wiped. |
+| K8, rival jobs and bad disks | Not tried | |
+| G5, exact sums | Held | Terms near 1e300 that cancel across ranks, against `math.fsum`, through takeovers, in batches and on rows. |
+
+## Breaches
+
+1. After a stop at a checkpoint, the launcher sent SIGTERM as soon as one rank had exited, so the others lost their exit handlers. Fixed in `61170622`.
+2. Nodes that held one another's ranks never got their own back, though spares were idle. Fixed in `d0a77e18`.
+3. A moved node's local rank got `restore_needed` from the save, and `moved` only from its next call. Likewise.
+4. While a restore is needed, `next_sequence()` is not the number of `restore()` or `start_over()`, and differs between ranks. That is now documented, and the
+   check asks only after a restore that succeeded.
+5. **A hang.** Once an idle spare with several ranks had retired, the launcher never restarted any node again. Fixed in `d0a77e18`.
+6. A save that was refused inside a batch, on one rank, removed the folder that the others were writing. Their next right save was then refused. Fixed in `d915df32`.
+7. **Open.** A leader's peak resident size has grown since `82ee616`: from 39 to 80 MiB with six ranks of 14 MiB each, and from 72 to 120 with three of 35. It now maps its local
+   ranks' copies, so those pages probably count twice, as the manual now says. Nobody measured a node's real total. `memory_is_bounded` is unchanged, and fails in a few `wiring-*` jobs.
+
+## The checker's own mistakes
+
+- It first named a save by `next_sequence()`. Through breach 4, that looked like restores of different checkpoints. In each of the four records all ranks had the same save.
+- It blamed a launcher that it had killed for leaving a temporary folder.
+- One job hung after a launcher got SIGHUP, which Gridcast never sends by itself. That came within a second of the end of the shell that had started the audit, while the launcher was stopped.
+  The cause is not proved. The job has passed twice since.
+- On that hang, the audit ran `gridcast status` outside the job's network namespaces, where their addresses mean other hosts. It no longer does.
+
+## Not covered
+
+A power cut that loses unsynced writes; `--racks`, `--retire-below`, `--rank-timeout` and `gridcast stop --at-checkpoint` (the signal was used); NaNs and infinities in exact sums;
+any language but C++. A lost checkpoint is excused whenever the lost holders lie in no one row, column or machine, as often happened under fast faults.
+The host was too busy for a node's ranks to settle calls without their node: that happened for 22 ranks' calls in seven jobs made for it, so that path is all but unchecked.
+
+## Changed tests
+
+Four fault tests were changed after they had failed, and the check read each change. All four stand.
+
+| test | why it is as strict |
+| --- | --- |
+| The tester's `may_stop()` | It excuses only a node whose processes have ended, and only once ranks have agreed to stop. |
+| The tester's subgroups with spares | They are drawn from the whole roster, which is what any success in such a job has. |
+| `PowerCuts.AtEveryStepOfASave...` | It still restores every distinct image. Its guard now counts cuts, and wants an image for each confirmed mark. |
+| `TwoAnswersOfOneNode` | It ignores only the node's own warning of its eviction. |
