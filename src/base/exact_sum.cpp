@@ -80,27 +80,35 @@ void add_each(ExactSum& sum, std::span<const std::byte> doubles) {
   }
 }
 
-// Sums the significands of each head first, which takes one addition a term. Returns false, with
-// nothing added, if a term is not finite.
+// Sums the significands of each head first, which takes one addition a term. A field's neighbours
+// mostly share a head, so they take turns at two bins, and wait less for each other's store.
+// Returns false, with nothing added, if a term is not finite.
 bool add_by_bins(Digits& digits, std::span<const std::byte> doubles) {
-  std::vector<Bits> bins(kHeads);
+  constexpr std::size_t kLanes = 2;
+  std::vector<Bits> bins(kHeads * kLanes);
   Digits total = digits;
   bool all_finite = true;
-  const auto empty = [&](unsigned head) {
+  const auto empty = [&](std::size_t bin) {
+    const unsigned head = bin / kLanes;
     all_finite &= !is_special(head);
-    if (!is_special(head)) add(total, head, bins[head]);
-    bins[head] = 0;
+    if (!is_special(head)) add(total, head, bins[bin]);
+    bins[bin] = 0;
   };
-#pragma GCC unroll 4
-  for (std::size_t index = 0; index < doubles.size() / sizeof(Bits); ++index) {
+  const auto put = [&](std::size_t index, std::size_t lane) {
     const Bits bits = bits_at(doubles, index);
-    const unsigned head = bits >> kFractionBits;
-    bins[head] += significand(bits);
-    if ((bins[head] & kSign) != 0) [[unlikely]]
-      empty(head);
+    const std::size_t bin = (bits >> kFractionBits) * kLanes + lane;
+    bins[bin] += significand(bits);
+    if ((bins[bin] & kSign) != 0) [[unlikely]]
+      empty(bin);
+  };
+  const std::size_t count = doubles.size() / sizeof(Bits);
+  for (std::size_t index = 1; index < count; index += kLanes) {
+    put(index - 1, 0);
+    put(index, 1);
   }
-  for (unsigned head = 0; head < kHeads; ++head) {
-    if (bins[head] != 0) empty(head);
+  if (count % kLanes != 0) put(count - 1, 0);
+  for (std::size_t bin = 0; bin < bins.size(); ++bin) {
+    if (bins[bin] != 0) empty(bin);
   }
   if (all_finite) digits = total;
   return all_finite;
@@ -132,7 +140,7 @@ Bits nearest_double(const Digits& digits) {
 
 ExactSum ExactSum::of(std::span<const std::byte> doubles) {
   // Clearing and reading the bins takes as long as this many terms do without them.
-  constexpr std::size_t kWorthBins = 768 * sizeof(Bits);
+  constexpr std::size_t kWorthBins = 1536 * sizeof(Bits);
   // No digit can overflow within a block.
   constexpr std::size_t kBlock = kMostTerms * sizeof(Bits);
   ExactSum sum;
