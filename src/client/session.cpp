@@ -333,12 +333,12 @@ void Session::retire(const CommIdentity& communicator) {
 }
 
 void Session::post_bulletin(std::string_view text) {
-  if (text.size() > engine::Bulletin::kLongest) {
+  if (text.size() > engine::BulletinPost::kLongest) {
     throw std::invalid_argument("a bulletin has at most 128 bytes");
   }
   const Lock lock(mutex_);
   if (!standing_.ended && !standing_.halted && !standing_.leaving)
-    endpoint_->post(engine::Bulletin{std::string(text)});
+    endpoint_->post(engine::BulletinPost{std::string(text)});
 }
 
 std::shared_ptr<const engine::NewEra> Session::latest_era() {

@@ -155,7 +155,8 @@ void read_timeout(Settings& into, Text text) {
 template <std::optional<Duration> membership::Timeouts::*kTime>
 void read_time_or_off(Settings& into, Text text) {
   if (text == "off") return;
-  if ((into.timeouts.*kTime = parse_time(text)) < std::chrono::milliseconds(1)) {
+  into.timeouts.*kTime = parse_time(text);
+  if (into.timeouts.*kTime < std::chrono::milliseconds(1)) {
     throw std::invalid_argument(fmt::format("\"{}\" is under 1ms. For none, say `off`", text));
   }
 }

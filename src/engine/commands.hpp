@@ -152,14 +152,14 @@ struct Met {
 };
 
 // A rank's word to all ranks, whatever they are doing.
-struct Bulletin {
+struct BulletinPost {
   static constexpr std::size_t kLongest = 128;
 
   std::string text;
   auto fields() { return std::tie(text); }
 };
 
-using Command = std::variant<CollectiveArgs, NodeRequest, Bulletin, Blocked, GiveUp, Met>;
+using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

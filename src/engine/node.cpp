@@ -203,8 +203,8 @@ void Node::Parts::obey(Slot slot, Command command) {
     return comms_.issue(slot, std::move(*call));
   if (const auto* give_up = std::get_if<GiveUp>(&command)) return comms_.give_up(slot, *give_up);
   if (const auto* met = std::get_if<Met>(&command)) return comms_.note_met(slot, *met);
-  if (const auto* bulletin = std::get_if<Bulletin>(&command)) {
-    static_assert(Bulletin::kLongest == membership::Bulletin::kLongest);
+  if (const auto* bulletin = std::get_if<BulletinPost>(&command)) {
+    static_assert(BulletinPost::kLongest == membership::Bulletin::kLongest);
     return agreement_.spread({bulletin->text}, std::nullopt);
   }
   if (const auto* blocked = std::get_if<Blocked>(&command)) {

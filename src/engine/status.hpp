@@ -6,6 +6,14 @@
 
 namespace gridcast::engine {
 
+// See straggler_watch.hpp.
+struct SlowRank {
+  Rank rank = 0;
+  std::uint8_t percent_lost = 0;  // Of the job's recent time.
+  double share_lost() const { return percent_lost / 100.0; }
+  auto fields() { return std::tie(rank, percent_lost); }
+};
+
 struct Status {
   struct Neighbour {
     NodeId node{};
@@ -44,14 +52,6 @@ struct Status {
     Duration without{};
     std::string text;
     auto fields() { return std::tie(kind, node, with, without, text); }
-  };
-
-  // See straggler_watch.hpp.
-  struct SlowRank {
-    Rank rank = 0;
-    std::uint8_t percent_lost = 0;  // Of the job's recent time.
-    double share_lost() const { return percent_lost / 100.0; }
-    auto fields() { return std::tie(rank, percent_lost); }
   };
 
   NodeId node{};

@@ -120,7 +120,7 @@ void StragglerWatch::judge(const Sample& sample, Time now) {
     slowest_ = {rank, static_cast<std::uint8_t>(lost)};
     is_still_slow_ = 100 * habits_[slot].away_since_judged >= kSlowPercent * seconds(kBetweenWords);
   }
-  const std::optional<Status::SlowRank> slow = slow_rank();
+  const std::optional<SlowRank> slow = slow_rank();
   if (!slow || (warned_at_ && now - *warned_at_ < kBetweenWarnings)) return;
   warned_at_ = now;
   host_.observe({EventKind::slow_rank, sample.epoch, static_cast<std::uint64_t>(slow->rank),
@@ -130,7 +130,7 @@ void StragglerWatch::judge(const Sample& sample, Time now) {
                   slow->rank, slow->percent_lost));
 }
 
-std::optional<Status::SlowRank> StragglerWatch::slow_rank() const {
+std::optional<SlowRank> StragglerWatch::slow_rank() const {
   return slowest_ && is_still_slow_ && slowest_->percent_lost >= kSlowPercent ? slowest_
                                                                               : std::nullopt;
 }

@@ -44,7 +44,7 @@ class StragglerWatch {
   // The share of its speed that the slowest rank here leaves the job.
   double speed() const { return 1 - (slowest_ ? slowest_->share_lost() : 0); }
   // If the job loses half of its time to that rank, and that has not stopped in the last second.
-  std::optional<Status::SlowRank> slow_rank() const;
+  std::optional<SlowRank> slow_rank() const;
 
  private:
   static constexpr Duration kBetweenSamples = std::chrono::milliseconds(20);
@@ -75,7 +75,7 @@ class StragglerWatch {
   std::uint64_t failures_ = 0;
   Time outcome_at_;
   std::array<std::optional<Heard>, kDirections.size()> heard_;
-  std::optional<Status::SlowRank> slowest_;
+  std::optional<SlowRank> slowest_;
   bool is_still_slow_ = false;
   std::optional<Time> warned_at_;
 };

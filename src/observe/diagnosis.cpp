@@ -304,7 +304,7 @@ class Examination {
   }
 
   void blame_slow_rank(const Status& status) {
-    const std::optional<Status::SlowRank>& slow = status.slow_rank;
+    const std::optional<engine::SlowRank>& slow = status.slow_rank;
     if (!slow || std::ranges::count(found_.culprits, slow->rank, &Culprit::rank) > 0) return;
     blame(Culprit::Kind::slow_rank, status.node,
           fmt::format("rank {} on {} is slow: the others have lately waited for it {}% of the time",

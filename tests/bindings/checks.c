@@ -116,7 +116,7 @@ static void wrong_calls_on_one_rank_are_refused_on_all(void) {
   EXPECT_REFUSAL(gridcast_broadcast(world, &x, 1, (gridcast_type)9, 0), "gridcast_type");
   EXPECT_REFUSAL(gridcast_broadcast(world, &x, 1, (gridcast_type)255, 0), "gridcast_type");
   EXPECT_REFUSAL(gridcast_allreduce(world, &x, &x, 1, GRIDCAST_F64, GRIDCAST_CUSTOM), "function");
-  EXPECT_REFUSAL(gridcast_allreduce(world, &x, &y, 1, GRIDCAST_F64, (gridcast_op)5), "gridcast_op");
+  EXPECT_REFUSAL(gridcast_allreduce(world, &x, &y, 1, GRIDCAST_F64, (gridcast_op)6), "gridcast_op");
   EXPECT(x == 1 && y == (rank == 3 ? 0 : 1));
   EXPECT_REFUSAL(gridcast_run(world, NULL), "the call");
   EXPECT_REFUSAL(start_and_wait(NULL), "the call");

@@ -181,7 +181,7 @@ class Trial {
   // Some ranks first repeat a sum that has failed, which must go on failing.
   Outcome sum_over(Communicator& comm, Model& model) {
     if (batches_) {
-      const Outcome solved = noted(comm, comm.batch([&] { solve(comm, model); }));
+      Outcome solved = noted(comm, comm.batch([&] { solve(comm, model); }));
       if (!solved) return solved;
     }
     const std::array mine{model.field.back(), static_cast<double>(model.step)};
