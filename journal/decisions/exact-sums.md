@@ -24,9 +24,15 @@ its own operation in the engine and the local stage, and a packet could not end 
 | | one exponent | normal | a third are zeros | the whole range |
 | --- | --- | --- | --- | --- |
 | Each term into its three digits | 8.7 to 11.7 | 10.6 to 11.5 | 10.3 to 10.8 | 10.2 to 10.5 |
-| **A bin for each sign and exponent** | 1.5 to 1.7 | 1.8 to 2.1 | 1.9 to 2.2 | 1.6 to 1.9 |
-| Two sets of bins, in turn | 1.7 to 2.3 | 1.8 to 2.3 | 1.9 to 2.3 | 1.9 to 2.7 |
+| A bin for each sign and exponent | 1.5 to 1.7 | 1.8 to 2.1 | 1.9 to 2.2 | 1.6 to 1.9 |
+| **Two sets of bins, in turn** | 1.7 to 2.3 | 1.8 to 2.3 | 1.9 to 2.3 | 1.9 to 2.7 |
 | Four sets | 1.6 to 2.1 | 1.6 to 2.0 | 1.7 to 2.0 | 2.5 to 2.8 |
 
-The wrong guess was that terms with one exponent would wait for each other's store, so that several sets of bins were needed. On this processor they gain nothing, and cost cache.
+Those figures said that one set is enough, which was wrong. On an idle machine, whose plain loop takes 0.93 ms, terms with one exponent do wait for each other's store:
+
+| | one exponent | normal | a third are zeros | the whole range |
+| --- | --- | --- | --- | --- |
+| One set | 2.5 to 2.6 | 1.1 to 1.2 | 1.2 to 1.3 | 1.0 to 1.6 |
+| **Two sets** | 1.4 to 1.9 | 1.2 to 1.7 | 1.2 to 1.7 | 1.3 to 1.9 |
+
 Splitting terms with floating-point additions would vectorize, but was not built: its bits depend on the rounding mode and on flush-to-zero, which a model's compiler flags may set.

@@ -21,6 +21,7 @@ On an idle machine of 32 EPYC cores, with cold caches.
 | | `82ee616` | later | ratio | aim |
 | --- | --- | --- | --- | --- |
 | A clean build, median of 3 in turn, at `c2a64faf` | 126.7 s (117.8 to 150.7) | 76.3 s (76.0 to 87.5) | 0.60 | 0.65 |
+| The same, once, at `7b24a1f1`, which has the new features too | 155 s | 95 s | 0.61 | 0.65 |
 | `.ci/run`, once, at `07c2d776` | 1,776 s | over 1,200 s, when the time allowed ran out | over 0.68 | 0.6 |
 
 The old run was 305 s of lint, 902 of the address sanitizer, 172 of the thread sanitizer and 397 of tests. The new one built for 119 s, took 567 for the tests with lint and both sanitizers' builds beside
