@@ -17,7 +17,7 @@ It did not read the rewritten Fortran programs or the audit's client, and it com
 | The ocean's used-up restarts | **weaker, partly restored** | It again demands that the lost rank is named, but only the log does. The error says that "all had called in good time". |
 | Row and column steps with four ports may beat their bound | **too wide** | A damaged row rightly may. But any damage exempts every row and column, and no lower bound stands in. |
 | Steps in a batch may beat their bound | **unchecked** | They overlap, but nothing holds the whole batch to a bound. |
-| `random_names` forces a recovery before it looks for leftovers | **weaker** | A communicator with no name [now stays until then](../decisions/names-are-paths.md). Fewer failures cause one, since a mismatch no longer does. |
+| `random_names` forces a recovery before it looks for leftovers | **weaker** | A communicator with no name [now stays until then](../decisions/names-are-paths.md). Fewer failures cause one, since a mismatch no longer does. They cannot pile up, since each takes a rank's loss, whose recovery closes the earlier ones: `those_of_lost_ranks_do_not_pile_up_behind_later_namesakes` forces none. |
 | `LocalRankMemory`, two tests | **weaker** | No message is demanded, buffers under 64 KiB are not tried, and they skip sanitizers. Other nodes may succeed, with the exact sum. |
 | `LostPartner`, "many" | **weaker** | A rank that was stopped may wait for its last output, which had to be there already. |
 | `Spares.AColumnOfIdleSpares...` | **weaker** | Equal traffic became within 1,000 bytes, and only a bound for sums without routers. |

@@ -17,7 +17,7 @@ and none lost a checkpoint that it had to keep.** The new checks caught all 36 f
 | promise | verdict | what was tried |
 | --- | --- | --- |
 | 1 to 8, on four ports, link threads and crowded nodes (G6) | Held | The older families of jobs with those settings. Calls on link threads had 3 to 8 MB. |
-| 2, memory | **Not shown** | Breach 7. |
+| 2, memory | Held by a node's total, and not by the audit's measure | Breach 7. |
 | 9, runs | Not tried again | |
 | 10, spares, moves and retiring (R1 to R9) | Held after fixes | Breaches 2, 3 and 5. Two nodes retire and are repaired in each such job, during its other faults. |
 | 11, checkpoints in memory (K1 to K4) | Held | Deaths in saves and restores; six whole rows or columns in turn; a machine's power. |
@@ -38,7 +38,23 @@ and none lost a checkpoint that it had to keep.** The new checks caught all 36 f
 5. **A hang.** Once an idle spare with several ranks had retired, the launcher never restarted any node again. Fixed in `d0a77e18`.
 6. A save that was refused inside a batch, on one rank, removed the folder that the others were writing. Their next right save was then refused. Fixed in `d915df32`.
 7. **Open.** A leader's peak resident size has grown since `82ee616`: from 39 to 80 MiB with six ranks of 14 MiB each, and from 72 to 120 with three of 35. It now maps its local
-   ranks' copies, so those pages probably count twice, as the manual now says. Nobody measured a node's real total. `memory_is_bounded` is unchanged, and fails in a few `wiring-*` jobs.
+   ranks' copies, so those pages count twice, as the manual now says. [A node's real total](#a-nodes-real-memory) has changed far less. `memory_is_bounded` is unchanged, and fails in a few `wiring-*` jobs.
+
+## A node's real memory
+
+Two of the jobs of breach 7 ran for 8 s, with one pause of 1 ms as their only fault, three times on each build and both builds at once. Every 0.2 s we summed `Pss_Anon` and `Pss_Shmem`
+over each node's processes, which counts a shared page once. Each figure is a run's largest, over nodes and samples, in MiB. Sampling can miss a short peak.
+
+| job | measure | `82ee616` | with shared copies | buffers and one copy of each |
+| --- | --- | --- | --- | --- |
+| `wiring-local-11`, six ranks of 14 MiB | the leader's resident size | 49, 49, 51 | 87, 93, 95 | |
+| | the node's total | 170, 185, 201 | 155, 164, 169 | 168 |
+| `wiring-threads-8`, three of 35 | the leader's resident size | 60, 76, 86 | 123, 139, 140 | |
+| | the node's total | 130, 164, 179 | 169, 181, 178 | 210 |
+
+So the guess holds for most of the growth: leaders gained about 40 and 60 MiB, while their nodes lost 23 and gained 18 on average. The second job's gain is not explained. With `link-streams` at 0 it had
+196, 207 and 212, so those are not the cause. The jobs run for a time and not for a number of calls, so a faster one may meet more of its largest buffers. No total came near the audit's allowance,
+which adds 48 MiB a process to the last column, so this is no known issue. The audit still counts by process.
 
 ## The checker's own mistakes
 
