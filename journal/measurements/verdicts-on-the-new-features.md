@@ -10,6 +10,7 @@ Nodes were killed, paused, cut off, restarted and retired, and links were spoile
 | `017e26ed`, 32x33 with a column of spares, four ports and checkpoints | 1 | 6, and a retirement | None. It made only two timesteps, both batches, seven saves and three restores. |
 | `5319a9cd`, after the fixes, with 19 earlier jobs again | 67 | 1,323 | None |
 | `82b8e9c6`, with fresh seeds | 40 | 624 | Only the seventh, in three jobs, and on leaders alone |
+| `7691c10d`, after the last fixes, by a second checker, at a load of about 30: seeds 400 to 403, and the 8 jobs of breaches 1 to 6 | 69 | 1,064 | Only the seventh, on seven leaders of `wiring-threads-401` and `wiring-local-402` |
 
 Faults are those of the event logs, so kills by a signal or at a named point come on top. **No job gave a wrong or partial result, two outcomes or a link conflict,
 and none lost a checkpoint that it had to keep.** The new checks caught all 36 forged records. *Held* means that no breach showed in what was tried, and no more.
@@ -80,3 +81,6 @@ Four fault tests were changed after they had failed, and the check read each cha
 | The tester's subgroups with spares | They are drawn from the whole roster, which is what any success in such a job has. |
 | `PowerCuts.AtEveryStepOfASave...` | It still restores every distinct image. Its guard now counts cuts, and wants an image for each confirmed mark. |
 | `TwoAnswersOfOneNode` | It ignores only the node's own warning of its eviction. |
+
+The second checker read the tests' changes from `e0d0813b` to `f3421728`, and none is weaker. `tests/bindings/checks.c` now gives 6 as an unknown operation, since 5 became `GRIDCAST_EXACT`.
+That is still the first number past the last valid one, and the same refusal is due.
