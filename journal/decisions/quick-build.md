@@ -28,6 +28,9 @@ The old run was 305 s of lint, 902 of the address sanitizer, 172 of the thread s
 them, 55 for the other toolchains and 119 for the races, and was still in the address sanitizer's tests. By then it had 15% more tests, and three more checks. The cause is CPU: clang-tidy and two more builds
 fill all cores for nine minutes, whatever is laid beside them.
 
+`make quick`, after a change to `engine/commit.cpp` at `7691c10d`, took 138 s once, against an aim of 90. The seeded schedules of exchanges and batches set that: schedule 12,000,000,018 alone makes
+220,000 calls, and its test takes 91 s, or 474 s under the address sanitizer on a busy machine.
+
 ## Failures that are not explained
 
 - `HinderedJob.AStoppedRankIsNamedAndNotThoseThatWaitedForIt` failed in that run, with the builds beside it. Its output was not kept.
