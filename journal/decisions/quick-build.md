@@ -31,6 +31,13 @@ fill all cores for nine minutes, whatever is laid beside them.
 `make quick`, after a change to `engine/commit.cpp` at `7691c10d`, took 138 s once, against an aim of 90. The seeded schedules of exchanges and batches set that: schedule 12,000,000,018 alone makes
 220,000 calls, and its test takes 91 s, or 474 s under the address sanitizer on a busy machine.
 
+## Builds beside the tests
+
+Lint and the sanitizers' builds first ran beside `make test`, at the lowest priority. In two of three such runs a test of `HinderedJob` failed, so CI now does one thing at a time.
+
+One of the two is explained. In `AMachineWhoseCoresOthersKeepBusyIsNamed`, machine 1's cores were 100% busy, but the job ran at 1.07 of its bound, so there was no slow timestep to explain. The kernel shares cores
+between sessions first. The ranks have their own, and the hogs were in the caller's, whose share the builds had spread over all 32 cores. The hogs now have a session too, and the assertion is the same.
+
 ## Failures that are not explained
 
 - `HinderedJob.AStoppedRankIsNamedAndNotThoseThatWaitedForIt` failed in that run, with the builds beside it. Its output was not kept.
