@@ -35,11 +35,15 @@ fill all cores for nine minutes, whatever is laid beside them.
 
 Lint and the sanitizers' builds first ran beside `make test`, at the lowest priority. In two of three such runs a test of `HinderedJob` failed, so CI now does one thing at a time.
 
-One of the two is explained. In `AMachineWhoseCoresOthersKeepBusyIsNamed`, machine 1's cores were 100% busy, but the job ran at 1.07 of its bound, so there was no slow timestep to explain. The kernel shares cores
-between sessions first. The ranks have their own, and the hogs were in the caller's, whose share the builds had spread over all 32 cores. The hogs now have a session too, and the assertion is the same.
+In `AMachineWhoseCoresOthersKeepBusyIsNamed`, machine 1's cores were 100% busy, but the job ran at 1.07 of its bound, so there was rightly no slow timestep to explain. Beside the same builds, 12 more runs
+were all slowed, though unevenly: from 1.1 to 3.6 of the bound with `82ee616`, and from 1.6 to 3.4 with this version.
+
+The wrong guess was that the ranks had a session of their own, and so a share of the cores that the hogs could not take. They have only a process group. Giving the hogs a session left the job at 1.04 in three
+runs of three, and was undone. The test is as it was.
 
 ## Failures that are not explained
 
 - `HinderedJob.AStoppedRankIsNamedAndNotThoseThatWaitedForIt` failed in that run, with the builds beside it. Its output was not kept.
 - `HinderedJob.ABlackoutIsNamedAsRetransmissionsOnItsPath` failed once at `ab4e1a0f`, under the address sanitizer at a load of 150. Its ranks had waited 3 s for a core during a blackout of 2 s, so
   there may have been nothing to retransmit.
+- Why the scheduler let ranks of priority 10 past 16 hogs, in the run above.
