@@ -5,7 +5,7 @@ CMAKE_FLAGS ?=
 TARGETS ?= all
 SANITIZED = BUILD=$(BUILD)-sanitize CMAKE_FLAGS=-DGRIDCAST_SANITIZE=address,undefined
 
-.PHONY: build quick test run deb sanitize build-for-sanitize races build-for-races lint clean packages
+.PHONY: build quick test run deb sanitize races build-for-races lint clean packages
 
 build: packages
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
@@ -22,9 +22,6 @@ test: build
 
 sanitize:
 	$(MAKE) test $(SANITIZED)
-
-build-for-sanitize:
-	$(MAKE) build $(SANITIZED)
 
 races: build-for-races
 	tools/check-races $(BUILD)-threads $(JOBS)

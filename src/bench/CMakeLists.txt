@@ -1,2 +1,2 @@
-gridcast_layer(bench USES base os grid membership observe config runtime sim history launch
+gridcast_layer(bench USES base os grid observe config runtime sim history launch
                workload)

@@ -10,7 +10,6 @@
 #include "bench/results/core_history.hpp"
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
-#include "launch/cores.hpp"
 #include "launch/launcher.hpp"
 #include "launch/spool.hpp"
 #include "os/cores.hpp"
@@ -201,7 +200,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
   std::multiset<NodeId> running_;
   std::optional<RankReport> unpublished_;
   std::deque<std::string> unechoed_;  // Published, and not yet heard.
-  CoreHistory cores_{launch::allowed_cores()};
+  CoreHistory cores_{os::cores_of_this_thread()};
   Loads held_loads_;
   Time loads_published_ = now();
 };

@@ -12,7 +12,7 @@ namespace gridcast::bench {
 struct BenchConfig {
   workload::Workload workload;
   workload::Script script;
-  membership::Timeouts timeouts;
+  Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   bool emulated = true;
   std::optional<launch::FaultMix> random_faults;

@@ -43,9 +43,8 @@ class SimulatedJob final : public JobControls {
         steps_without_bits_(std::move(steps_without_bits)),
         simulation_(setup(), [this](sim::Process& process) { play(process); }),
         runner_(config, *this) {
-    simulation_.observe([this](NodeId node, const membership::Event& event) {
-      if (event.kind == membership::EventKind::moved &&
-          static_cast<Wish>(event.detail) == Wish::retire)
+    simulation_.observe([this](NodeId node, const Event& event) {
+      if (event.kind == EventKind::moved && static_cast<Wish>(event.detail) == Wish::retire)
         retired_.insert(node);
     });
   }

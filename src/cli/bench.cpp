@@ -100,7 +100,7 @@ class Bench {
 
   void keep_checkpoints() {
     const workload::Workload& workload = production_.workload;
-    membership::Timeouts& timeouts = production_.timeouts;
+    Timeouts& timeouts = production_.timeouts;
     if (timeouts.retire_below == 0 && !options_.job.settings.contains("retire-below"))
       timeouts.retire_below = 0.5;
     if (workload.window)

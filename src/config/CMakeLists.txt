@@ -1,1 +1,1 @@
-gridcast_layer(config USES base os grid plan membership observe LIBRARIES ${SODIUM_ARCHIVE})
+gridcast_layer(config USES base os grid plan observe LIBRARIES ${SODIUM_ARCHIVE})

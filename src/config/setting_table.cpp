@@ -140,11 +140,11 @@ void read_strike(Settings& into, Text text) {
     throw std::invalid_argument(fmt::format("\"{}\" is not like kill:prepared:3", text));
   }
   const bool kill = choose(parts[0], std::array<Text, 2>{"kill", "stop"}) == 0;
-  into.strike = {static_cast<membership::EventKind>(choose(parts[1], membership::kEventNames)),
-                 parse_count(parts[2]), kill ? SIGKILL : SIGSTOP};
+  into.strike = {static_cast<EventKind>(choose(parts[1], kEventNames)), parse_count(parts[2]),
+                 kill ? SIGKILL : SIGSTOP};
 }
 
-template <Duration membership::Timeouts::*kTimeout>
+template <Duration Timeouts::*kTimeout>
 void read_timeout(Settings& into, Text text) {
   into.timeouts.*kTimeout = parse_time(text);
   if (into.timeouts.*kTimeout < std::chrono::milliseconds(1)) {
@@ -152,7 +152,7 @@ void read_timeout(Settings& into, Text text) {
   }
 }
 
-template <std::optional<Duration> membership::Timeouts::*kTime>
+template <std::optional<Duration> Timeouts::*kTime>
 void read_time_or_off(Settings& into, Text text) {
   if (text == "off") return;
   into.timeouts.*kTime = parse_time(text);
@@ -230,8 +230,6 @@ void read_log(Settings& into, Text text) {
   into.log =
       static_cast<LogLevel>(choose(text, std::array<Text, 4>{"debug", "info", "warning", "off"}));
 }
-
-using membership::Timeouts;
 
 // Settings are read in this order, so each may depend on those above it.
 constexpr std::array kTable = std::to_array<Setting>({

@@ -11,12 +11,12 @@
 
 #include "config/impairment.hpp"
 #include "config/run_id.hpp"
+#include "grid/event.hpp"
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
 #include "grid/rank_table.hpp"
-#include "membership/event.hpp"
-#include "membership/timeouts.hpp"
+#include "grid/timeouts.hpp"
 #include "observe/wording.hpp"
 
 namespace gridcast::config {
@@ -26,7 +26,7 @@ enum class LogLevel : std::uint8_t { debug, info, warning, off };
 
 // The process signals itself when its node passes `point` for the `count`th time.
 struct FaultInjection {
-  membership::EventKind kind{};
+  EventKind kind{};
   std::size_t count = 1;
   int signal = 0;
 };
@@ -52,7 +52,7 @@ struct Settings {
   std::vector<NodeId> dead;
   std::vector<Link> cut;
   std::map<Collective, std::string> algorithms;
-  membership::Timeouts timeouts;
+  Timeouts timeouts;
   Transport transport = Transport::automatic;
   std::size_t path_window = 0;  // 0 if links do not share one.
   std::filesystem::path window_table;

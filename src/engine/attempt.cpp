@@ -5,8 +5,6 @@
 namespace gridcast::engine {
 namespace {
 
-using membership::EventKind;
-
 constexpr Duration kLongCollective = std::chrono::milliseconds(10);
 
 }  // namespace

@@ -8,8 +8,6 @@
 
 namespace gridcast::engine {
 
-using membership::EventKind;
-
 BatchRun::BatchRun(NodeContext& context, LocalView& view, Sequence sequence,
                    KnownPatterns& patterns)
     : view_(view),

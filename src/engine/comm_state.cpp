@@ -11,8 +11,6 @@
 namespace gridcast::engine {
 namespace {
 
-using membership::EventKind;
-
 LocalView view_on(NodeContext& context, const Map& map, CommunicatorId id, const RankList& roster) {
   const NodeConfig& config = context.config;
   return {id, freed_aside(context.host, config.rank_maps->rank_map(config, map, roster)),

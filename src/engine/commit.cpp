@@ -7,8 +7,6 @@
 namespace gridcast::engine {
 namespace {
 
-using membership::EventKind;
-
 // The lowest bit of a `called` packet's amount. The others hold its subtree's channels' hash.
 constexpr std::uint32_t kDiffer = 1;
 

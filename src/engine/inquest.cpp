@@ -44,7 +44,7 @@ bool Inquest::advance() {
   const bool more = round_trip_.advance();
   if (!findings_ && round_trip_.answer() != nullptr && !round_trip_.answer()->bytes().empty()) {
     findings_ = unwrap<Failure>(*round_trip_.answer());
-    waves_.announce(membership::EventKind::prepared);
+    waves_.announce(EventKind::prepared);
   }
   const plan::Branch& tree = waves_.view.calls;
   if (findings_ && !said_prepared_ && children_prepared_ == tree.children.size()) {

@@ -16,7 +16,7 @@ void LinkLease::advance(bool all_agree) {
     return;
   }
   state_ = State::cleared;
-  waves_.announce(membership::EventKind::borrowed);
+  waves_.announce(EventKind::borrowed);
   if (!waves_.send_up(waves_.view.calls, Opcode::links_cleared)) on_go(false);
 }
 

@@ -36,8 +36,8 @@ class Node::Parts {
                [this](Direction to, base::Bytes bytes) {
                  agreement_.send_register_news(to, std::move(bytes));
                }),
-        agreement_(config_.first_map, config_.placement, config_.node, config_.timeouts,
-                   config_.nonce, router_, comms_, host),
+        agreement_(config_.first_map, config_.placement, config_.node, timers_, config_.nonce,
+                   router_, comms_, host),
         asked_(config_.ranks_per_node) {
     agreement_.set_time(now);
     if (config_.merges_wake_ups) router_.merge_wake_ups();
@@ -79,6 +79,7 @@ class Node::Parts {
   NodeCounters::LinkCount count_of(Direction link) const;
 
   NodeConfig config_;
+  membership::Timers timers_{config_.timeouts};
   fabric::Router router_;
   NodeContext context_;
   CommTable comms_;
@@ -114,8 +115,7 @@ Time Node::Parts::work(Time now) {
   if (before != std::pair(agreement_.recovering(), agreement_.member_state())) return now;
   const Time work_wake = std::min(needs.wake_at, router_wake);
   const Time watch_wake = agreement_.wake_at();
-  const bool watch_waits =
-      config_.merges_wake_ups && work_wake - watch_wake < config_.timeouts.tick() / 4;
+  const bool watch_waits = config_.merges_wake_ups && work_wake - watch_wake < timers_.tick() / 4;
   return std::max(now, watch_waits ? work_wake : std::min(work_wake, watch_wake));
 }
 
@@ -166,9 +166,9 @@ void Node::Parts::hand_over(Wish why) {
     context_.host.warn(is_home_idle ? fmt::format("gives {} back to node {}", ranks, index(*home))
                                     : fmt::format("gives up {}, to make room for its own", ranks));
   }
-  context_.host.observe(
-      {membership::EventKind::moved, context_.epoch, index(home.value_or(config_.node)),
-       why == Wish::retire ? home.has_value() : is_home_idle, static_cast<std::uint32_t>(why)});
+  context_.host.observe({EventKind::moved, context_.epoch, index(home.value_or(config_.node)),
+                         why == Wish::retire ? home.has_value() : is_home_idle,
+                         static_cast<std::uint32_t>(why)});
   agreement_.retire(Error::moved);
 }
 
@@ -228,7 +228,7 @@ void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
   }
   asked_[slot] = ask;
   if (ask != NodeRequest::leave) return;
-  context_.host.observe({membership::EventKind::leaving, agreement_.epoch(), slot});
+  context_.host.observe({EventKind::leaving, agreement_.epoch(), slot});
   comms_.give_up_all(slot);
 }
 
@@ -394,7 +394,7 @@ Status Node::Parts::status() const {
 }
 
 void Node::Parts::list_working_set(base::WorkingSet& set) const {
-  set.add(config_.timeouts, config_.merges_wake_ups);
+  set.add(timers_.link, config_.merges_wake_ups);
   set.add(inbox_, finished_);
   set.add_items(inbox_);
   set.add(context_, comms_);

@@ -10,11 +10,11 @@
 #include "engine/memory.hpp"
 #include "engine/status.hpp"
 #include "fabric/packet.hpp"
+#include "grid/event.hpp"
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
-#include "membership/event.hpp"
-#include "membership/timeouts.hpp"
+#include "grid/timeouts.hpp"
 
 namespace gridcast::engine {
 
@@ -30,7 +30,7 @@ struct NodeConfig {
   bool emulated = true;
   Forwarding forwarding = default_forwarding(emulated);
   LinkSpeed speed;
-  membership::Timeouts timeouts;
+  Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;
   bool keeps_checkpoints = false;  // See era.hpp.
@@ -47,7 +47,7 @@ struct NodeConfig {
   RankTable ranks_on(const Map& map) const { return {map, ranks_per_node}; }
 };
 
-class Host : public fabric::Wire, public membership::EventSink {
+class Host : public fabric::Wire, public EventSink {
  public:
   virtual void notify(Slot slot, Notice notice) = 0;
   // Whether the rank has yet to return from a custom operation on the communicator of `next`. The

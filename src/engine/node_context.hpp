@@ -45,7 +45,7 @@ struct NodeContext {
   StragglerWatch stragglers{config, host};
   CheckpointClock checkpoint_clock{config.timeouts.checkpoint_window};
 
-  void announce(membership::EventKind kind, CommunicatorId communicator, Sequence sequence,
+  void announce(EventKind kind, CommunicatorId communicator, Sequence sequence,
                 std::uint32_t detail = 0) const {
     host.observe({kind, epoch, static_cast<std::uint64_t>(communicator), sequence, detail});
   }

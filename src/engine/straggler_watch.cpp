@@ -8,8 +8,6 @@
 namespace gridcast::engine {
 namespace {
 
-using membership::EventKind;
-using membership::Timeouts;
 using membership::Waiting;
 using namespace std::chrono_literals;
 

@@ -29,7 +29,7 @@ void note_checkpoint(NodeContext& context, const Map& map) {
   const auto speaker = std::ranges::find_if(nodes, founder);
   if (speaker == nodes.end() || *speaker != context.config.node) return;
   const Duration behind = context.checkpoint_clock.most_behind(context.now).value_or(Duration());
-  context.host.observe({membership::EventKind::behind, context.epoch, 0,
+  context.host.observe({EventKind::behind, context.epoch, 0,
                         static_cast<std::uint64_t>(behind / std::chrono::milliseconds(1))});
 }
 
@@ -38,8 +38,7 @@ void tell_of_takeovers(const NodeContext& context, const membership::Decision& d
   const NodeId self = context.config.node;
   const std::optional<NodeId> home = map.holders().home_held_by(self);
   const bool takes_ranks = home && std::ranges::binary_search(decision.takers, self);
-  if (takes_ranks)
-    context.host.observe({membership::EventKind::took_ranks, decision.epoch, index(*home)});
+  if (takes_ranks) context.host.observe({EventKind::took_ranks, decision.epoch, index(*home)});
   if (takes_ranks && home != self) {
     context.host.warn(fmt::format(
         "takes over {} from node {}; spares left: {}", context.ranks.describe_ranks_from(*home),

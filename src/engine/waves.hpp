@@ -33,7 +33,7 @@ struct Waves {
     for (const Route& shortcut : branch.shortcuts) send(shortcut, message);
   }
 
-  void announce(membership::EventKind kind, std::uint32_t detail = 0) const {
+  void announce(EventKind kind, std::uint32_t detail = 0) const {
     if (!is_silent) context.announce(kind, view.id, sequence, detail);
   }
 

@@ -1,9 +1,9 @@
 #include "launch/cores.hpp"
 
-#include <sched.h>
-
 #include <fstream>
 #include <thread>
+
+#include "os/cores.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -27,20 +27,10 @@ bool machine_is_idle() {
 
 }  // namespace
 
-std::vector<int> allowed_cores() {
-  cpu_set_t allowed{};
-  ::sched_getaffinity(0, sizeof(allowed), &allowed);
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
-  }
-  return cores;
-}
-
 std::vector<std::optional<int>> choose_cores(std::size_t processes,
                                              const config::Settings& settings) {
   constexpr std::size_t kCrowd = 16;
-  const std::vector<int> cores = allowed_cores();
+  const std::vector<int> cores = os::cores_of_this_thread();
   const bool pin =
       settings.pin ? *settings.pin : processes >= kCrowd * cores.size() && machine_is_idle();
   std::vector<std::optional<int>> chosen(processes);

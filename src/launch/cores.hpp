@@ -10,9 +10,6 @@
 
 namespace gridcast::launch {
 
-// Those that this process may run on.
-std::vector<int> allowed_cores();
-
 // For each of this machine's processes, in rank order.
 std::vector<std::optional<int>> choose_cores(std::size_t processes,
                                              const config::Settings& settings);

@@ -39,7 +39,7 @@ void merge(Findings& all, Findings more, OpenCollectives& collectives) {
 }  // namespace
 
 Agreement::Agreement(const Map& first_map, const Placement& placement, NodeId self,
-                     const Timeouts& timeouts, std::uint64_t nonce, fabric::Router& router,
+                     const Timers& timeouts, std::uint64_t nonce, fabric::Router& router,
                      OpenCollectives& collectives, EventSink& event_sink)
     : self_(self),
       timeouts_(timeouts),

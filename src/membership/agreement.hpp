@@ -18,7 +18,7 @@
 #include <map>
 #include <set>
 
-#include "membership/event.hpp"
+#include "grid/event.hpp"
 #include "membership/neighbours.hpp"
 #include "membership/open_collectives.hpp"
 #include "membership/planning_debt.hpp"
@@ -34,7 +34,7 @@ enum class MemberState : std::uint8_t {
 
 class Agreement {
  public:
-  Agreement(const Map& first_map, const Placement& placement, NodeId self, const Timeouts& timeouts,
+  Agreement(const Map& first_map, const Placement& placement, NodeId self, const Timers& timeouts,
             std::uint64_t nonce, fabric::Router& router, OpenCollectives& collectives,
             EventSink& event_sink);
 
@@ -47,7 +47,7 @@ class Agreement {
   // Asks for a decision, unless one is being made.
   void recover();
   // Takes back a healed link, its rate or a restarted neighbour: between collectives, when that
-  // costs least, or else once it has waited for Timeouts::return_wait(). For a link, or a rate
+  // costs least, or else once it has waited for Timers::return_wait(). For a link, or a rate
   // that has fallen, a collective is interrupted only as PlanningDebt allows.
   void consider_changes(bool is_between_collectives, bool awaits_plan);
   void retire(Error why = Error::evicted);
@@ -143,7 +143,7 @@ class Agreement {
   void announce(EventKind kind);
 
   NodeId self_;
-  Timeouts timeouts_;
+  Timers timeouts_;
   std::uint64_t nonce_;
   fabric::Router& router_;
   OpenCollectives& collectives_;

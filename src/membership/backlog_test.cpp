@@ -40,7 +40,7 @@ bool BacklogTest::is_port_full(double rate, Share port) const {
 }
 
 void BacklogTest::on_tick(Time now) {
-  if (backlog_.train && now - backlog_.train->ping.at > Timeouts::kMemory) cancel();
+  if (backlog_.train && now - backlog_.train->ping.at > Timers::kMemory) cancel();
   const fabric::LinkSession& session = prober_.session();
   if (backlog_.train || session.unacknowledged_data_bytes() == 0) return;
   if (prober_.router().bytes_out_of_sight() == 0 || prober_.shares_network()) return;
@@ -72,8 +72,7 @@ std::optional<Evidence> BacklogTest::on_pong(const Pong& pong, Share expected, T
   const double share = traffic.link / traffic.seconds / port_.full_rate();
   const bool had_work = pong.has_overtaken(before->ping);
   backlog_.dry_spells = had_work ? 0 : backlog_.dry_spells + 1;
-  if (backlog_.dry_spells > kMostDrySpells ||
-      pong.ping.at - before->ping.at > Timeouts::kWorthAMap ||
+  if (backlog_.dry_spells > kMostDrySpells || pong.ping.at - before->ping.at > Timers::kWorthAMap ||
       (!had_work && share >= kNearlyAll * fraction(expected)) ||
       is_port_full(traffic.in / traffic.seconds, prober_.ports().second)) {
     backlog_ = {.last = pong};
@@ -83,7 +82,7 @@ std::optional<Evidence> BacklogTest::on_pong(const Pong& pong, Share expected, T
     return finding_;
   } else if (had_work) {
     backlog_.slowest_answer = std::max(backlog_.slowest_answer, now - pong.ping.at);
-    add(traffic, now - pong.ping.at < Timeouts::kPromptAnswer, expected, now);
+    add(traffic, now - pong.ping.at < Timers::kPromptAnswer, expected, now);
     return Evidence{Evidence::Cause::slowness, share, port_.full_rate()};
   }
   return std::nullopt;
@@ -107,7 +106,7 @@ void BacklogTest::add(const Traffic& traffic, bool was_prompt, Share expected, T
 void BacklogTest::send_train(double bytes, Time now) {
   const std::vector<Route>& ways = prober_.ways_around();
   if (backlog_.way >= ways.size()) {
-    rests_until_ = now + Timeouts::kMemory;
+    rests_until_ = now + Timers::kMemory;
     excused_rate_ = backlog_.traffic.link / backlog_.traffic.seconds;
     return cancel();
   }
@@ -123,12 +122,12 @@ void BacklogTest::on_train_answered(const Pong& pong, Time now) {
   const Traffic usual = backlog_.traffic;
   const double rate = usual.link / usual.seconds;
   const double last_bytes =
-      std::clamp(std::max(usual.out, usual.in) / usual.seconds * seconds(Timeouts::kTrain),
+      std::clamp(std::max(usual.out, usual.in) / usual.seconds * seconds(Timers::kTrain),
                  kLastTrainBytes, kMostTrainBytes);
   const bool has_outrun_link = train.bytes >= kLastTrainBytes &&
                                train.bytes >= kFarFaster * rate * loaded.seconds &&
                                kClearRise * loaded.link >= rate * loaded.seconds;
-  if (!has_outrun_link && train.bytes < last_bytes && now - train.ping.at < 2 * Timeouts::kTrain) {
+  if (!has_outrun_link && train.bytes < last_bytes && now - train.ping.at < 2 * Timers::kTrain) {
     send_train(std::min(4 * train.bytes, last_bytes), now);
     return;
   }
@@ -153,7 +152,7 @@ void BacklogTest::on_train_answered(const Pong& pong, Time now) {
   const bool was_seen_unqueued = unqueued.deliveries >= kLeastDeliveries;
   const bool were_ports_idle =
       was_seen_unqueued && have_ports_risen(unqueued, arrived, kRiseFromIdle);
-  if (were_ports_idle || (ports_had_room && backlog_.slowest_answer < Timeouts::kPromptAnswer)) {
+  if (were_ports_idle || (ports_had_room && backlog_.slowest_answer < Timers::kPromptAnswer)) {
     port_.note_loaded(train.bytes / loaded.seconds, rate_out);
   }
   // If the link has sped up too, the rise shows only that some hardship has passed.
@@ -163,12 +162,12 @@ void BacklogTest::on_train_answered(const Pong& pong, Time now) {
   const bool is_own_limit = (ports_had_room && !may_be_port) || were_ports_idle;
   if (is_own_limit && is_still_slow && port_.is_slow_for_a_link(rate)) {
     cancel();
-    const bool is_second = now < std::exchange(suspected_until_, now + Timeouts::kMemory);
+    const bool is_second = now < std::exchange(suspected_until_, now + Timers::kMemory);
     if (!was_seen_unqueued && !is_second) return;
     backlog_.last = pong;
     backlog_.last->ping = prober_.ping(Ping::Way::around, now);
     finding_ = {Evidence::Cause::slowness, rate / port_.full_rate(), port_.full_rate(), true};
-    finding_lapses_ = now + Timeouts::kMemory / 5;
+    finding_lapses_ = now + Timers::kMemory / 5;
     return;
   }
   ++backlog_.way;

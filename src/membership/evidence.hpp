@@ -2,7 +2,7 @@
 #pragma once
 
 #include "grid/rates.hpp"
-#include "membership/timeouts.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::membership {
 
@@ -44,7 +44,7 @@ class Shortfall {
     if (mean >= kNearlyAll * fraction(expected) || lost_ <= 0) *this = {};
   }
   bool has_begun() const { return lost_ > 0; }
-  bool is_worth_a_map() const { return timed_ > 0 && lost_ >= seconds(Timeouts::kWorthAMap); }
+  bool is_worth_a_map() const { return timed_ > 0 && lost_ >= seconds(Timers::kWorthAMap); }
   double share() const { return carried_ / timed_; }
 
  private:

@@ -38,7 +38,7 @@ bool FullSizeTest::count_losses() {
 // for ever. A link that has lately come out of such a run is given longer.
 bool FullSizeTest::has_failed() const {
   constexpr std::uint64_t kConclusiveLosses = 100;
-  const bool is_lossy = recovered_at_ && lost_at_ - *recovered_at_ < Timeouts::kHalfLife;
+  const bool is_lossy = recovered_at_ && lost_at_ - *recovered_at_ < Timers::kHalfLife;
   const Duration least = (is_lossy ? 4 : 1) * timeouts_.lost_data();
   return !is_proven() && lasted_ >= (losses_ >= kConclusiveLosses ? least : 2 * least);
 }

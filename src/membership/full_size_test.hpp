@@ -19,7 +19,7 @@
 #pragma once
 
 #include "membership/prober.hpp"
-#include "membership/timeouts.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::membership {
 
@@ -28,7 +28,7 @@ inline constexpr std::uint32_t kIsATrial = 1;
 
 class FullSizeTest {
  public:
-  FullSizeTest(Prober& prober, const Timeouts& timeouts) : prober_(prober), timeouts_(timeouts) {}
+  FullSizeTest(Prober& prober, const Timers& timeouts) : prober_(prober), timeouts_(timeouts) {}
 
   // Returns whether the link has just begun to fail.
   bool count_losses();
@@ -53,7 +53,7 @@ class FullSizeTest {
   void end_failure();
 
   Prober& prober_;
-  const Timeouts& timeouts_;
+  const Timers& timeouts_;
   std::size_t owed_ = kJumboFrame;  // The length of the packet that has yet to cross.
   std::optional<Time> tried_at_;
   std::optional<Time> recovered_at_;  // When it last stopped failing, by the real clock.

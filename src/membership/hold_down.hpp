@@ -11,9 +11,9 @@
 //   barred   It was needed, and kept falling without ever working for long. It stays down until
 //            the next map, and counts as silent.
 //   shunned  The neighbour itself keeps stalling or dying. The link stays down until the neighbour
-//            has run for Timeouts::kMemory, and counts as silent.
+//            has run for Timers::kMemory, and counts as silent.
 //
-// A link is steady once one session's hellos have come for Timeouts::kMemory with no outage.
+// A link is steady once one session's hellos have come for Timers::kMemory with no outage.
 // A survey that finds no majority makes any link needed. One that misses nodes behind others does
 // that for a shunned link, since they may be healthy. To the agreement a link that is kept down is
 // one that is down, so no vote changes.

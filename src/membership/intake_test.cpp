@@ -19,11 +19,11 @@ std::optional<IntakeTest::Result> IntakeTest::on_heartbeat(const Beat& beat, Tim
   const bool fails = state == Load::State::full && (load || beat.is_pressed) &&
                      loaded < kSlow * beat.expected_rate;
   const std::optional<double> before = std::exchange(failed_with_, std::nullopt);
-  const bool is_slow = fails && before && (confirms || now < rests_until_ + Timeouts::kMemory);
+  const bool is_slow = fails && before && (confirms || now < rests_until_ + Timers::kMemory);
   // A timed load takes seconds by itself.
-  const Duration between_tests = Timeouts::kMemory / (load ? 5 : 2);
+  const Duration between_tests = Timers::kMemory / (load ? 5 : 2);
   state_ = State::resting;
-  rests_until_ = now + (fails ? between_tests : Timeouts::kMemory);
+  rests_until_ = now + (fails ? between_tests : Timers::kMemory);
   if (is_slow) return Result{(loaded + *before) / 2, true};
   if (fails) failed_with_ = loaded;
   return Result{loaded, false};

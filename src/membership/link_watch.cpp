@@ -19,7 +19,7 @@ bool of_one_process(std::uint64_t earlier_name, std::uint64_t later_name) {
 
 }  // namespace
 
-LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Timeouts& timeouts,
+LinkWatch::LinkWatch(const Map& map, NodeId self, Direction direction, const Timers& timeouts,
                      std::uint64_t nonce, fabric::Router& router, PortWatch& port,
                      const OwnStalls& stalls)
     : timeouts_(timeouts),
@@ -111,7 +111,7 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
   const bool is_replaced =
       their_last_name_ != 0 && !of_one_process(their_last_name_, hello.session);
   const bool keeps_dying = is_replaced && hold_.in_recovery() && replaced_at_ &&
-                           now - *replaced_at_ < 2 * Timeouts::kMemory;
+                           now - *replaced_at_ < 2 * Timers::kMemory;
   if (is_replaced) replaced_at_ = now;
   // The connections that a rebooting machine lost were no fault of the link.
   if (is_replaced) rate_.forget_losses();
@@ -120,7 +120,7 @@ void LinkWatch::watch_neighbour(const Hello& hello, Time now) {
                               hello.relapses != 0 && !own_stalls_.has_slept_long(now);
   // A link that was cut meanwhile has not been steady, which says nothing against the neighbour.
   const bool has_run_for_long =
-      hello.relapses == 0 && (!replaced_at_ || now - *replaced_at_ >= Timeouts::kMemory);
+      hello.relapses == 0 && (!replaced_at_ || now - *replaced_at_ >= Timers::kMemory);
   if (has_run_for_long || hello.relapses == OwnStalls::kAsksForPardon) {
     news_.changed |= hold_.pardon();
   } else if ((keeps_dying || keeps_stalling) && timeouts_.evicts_silent_nodes) {
@@ -171,8 +171,8 @@ void LinkWatch::note_cut() {
 
 // A neighbour that keeps pausing says few hellos, and so takes longer to show an outage.
 bool LinkWatch::is_steady(Time now) const {
-  return now - steady_since_ >= Timeouts::kMemory &&
-         steady_hellos_ >= 3 * (Timeouts::kMemory / timeouts_.heartbeat) / 4;
+  return now - steady_since_ >= Timers::kMemory &&
+         steady_hellos_ >= 3 * (Timers::kMemory / timeouts_.heartbeat) / 4;
 }
 
 // A wave that waits for one more outage loses less than one that begins again. And
@@ -401,7 +401,7 @@ void LinkWatch::on_heartbeat(bool is_last_link, Time now) {
 // To fall at once would cut off a node whose links all fail together, if only for a moment.
 void LinkWatch::watch_long_packets(Time now) {
   if (full_size_.count_losses() && up()) {
-    penalty_.relapse(Timeouts::kFirstBackOff, now);
+    penalty_.relapse(Timers::kFirstBackOff, now);
     trusted_at_ = now + penalty_.wait();
     state_ = LinkState::on_probation;
     news_.is_bad = true;
@@ -425,8 +425,7 @@ void LinkWatch::on_unreached(HoldDown::Lack lack, Time now) {
 // The map may have left this link out or lowered its share on the other end's word, whose hello was
 // then lost. Asking for it back before the next hello would bring the same map again and again.
 void LinkWatch::on_new_map(Time now) {
-  if (hold_.in_recovery())
-    calm_until_ = now + std::min(now - recovery_began_, 2 * Timeouts::kMemory);
+  if (hold_.in_recovery()) calm_until_ = now + std::min(now - recovery_began_, 2 * Timers::kMemory);
   prober_.on_new_map();
   their_share_ = {};
   hold_.on_new_map(prober_.has_live_neighbour());
@@ -479,7 +478,7 @@ void LinkWatch::come_up(Time now) {
                                                                    : LinkState::up;
   // A link whose first fault was a long one has been mended, and is not flapping.
   const bool was_mended =
-      penalty_.wait() == Timeouts::kFirstBackOff && now - penalty_.since() >= Timeouts::kMemory;
+      penalty_.wait() == Timers::kFirstBackOff && now - penalty_.since() >= Timers::kMemory;
   came_up_at_ = now;
   trusted_at_ = was_mended ? now : now + penalty_.wait();
   news_.changed = true;
@@ -490,7 +489,7 @@ void LinkWatch::go_down(Time now, Fault fault) {
   state_ = LinkState::down;
   news_.changed = news_.fell = true;
   rate_.cancel_tests();
-  penalty_.relapse(Timeouts::kFirstBackOff, now);
+  penalty_.relapse(Timers::kFirstBackOff, now);
   hold_.on_fall(
       {.is_links_fault = fault == Fault::of_link || flaps_,
        .is_only_way = is_only_way(),

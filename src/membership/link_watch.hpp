@@ -72,7 +72,7 @@ class LinkWatch {
   };
 
   // `map` is the node's latest, whichever that is at the time.
-  LinkWatch(const Map& map, NodeId self, Direction direction, const Timeouts& timeouts,
+  LinkWatch(const Map& map, NodeId self, Direction direction, const Timers& timeouts,
             std::uint64_t nonce, fabric::Router& router, PortWatch& port, const OwnStalls& stalls);
   LinkWatch(const LinkWatch&) = delete;
 
@@ -164,7 +164,7 @@ class LinkWatch {
   void go_down(Time now, Fault fault = Fault::unknown);
   void set_gone(Time now);
 
-  const Timeouts& timeouts_;
+  const Timers& timeouts_;
   PortWatch& port_;
   const OwnStalls& own_stalls_;
   Prober prober_;

@@ -24,7 +24,7 @@ std::optional<Evidence> LossGauge::on_loss(Loss loss, Share expected, Time now) 
   const bool competes =
       prober_.shares_network() || prober_.ports() != std::pair(Share::full, Share::full);
   if (loss == Loss::replacement || (loss == Loss::stall && competes)) return std::nullopt;
-  std::erase_if(recent_, [&](const auto& old) { return now - old.first > Timeouts::kMemory; });
+  std::erase_if(recent_, [&](const auto& old) { return now - old.first > Timers::kMemory; });
   count_loss();
   if (recent_.empty()) history_ = {};
   // One reset may show as a closed connection and then as a gap.
@@ -34,7 +34,7 @@ std::optional<Evidence> LossGauge::on_loss(Loss loss, Share expected, Time now) 
   const auto alike = std::ranges::count(recent_, loss, &std::pair<Time, Loss>::second);
   if (alike < (loss == Loss::stall ? kTooManyStalls : kTooManyLosses)) return std::nullopt;
   const double full_rate = prober_.router().speed().bytes_per_second;
-  const bool is_worse = history_.losses >= kLeastLosses && history_.cost >= Timeouts::kWorthAMap &&
+  const bool is_worse = history_.losses >= kLeastLosses && history_.cost >= Timers::kWorthAMap &&
                         share() < kNearlyAll * fraction(expected);
   if (is_worse) history_.cost = {};
   return Evidence{Evidence::Cause::losses, is_worse ? share() : kShareOfLossyLink, full_rate, true};

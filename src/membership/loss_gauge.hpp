@@ -18,11 +18,11 @@ enum class Loss : std::uint8_t {
 
 class LossGauge {
  public:
-  LossGauge(Prober& prober, const Timeouts& timeouts) : prober_(prober), timeouts_(timeouts) {}
+  LossGauge(Prober& prober, const Timers& timeouts) : prober_(prober), timeouts_(timeouts) {}
 
   // While the link has work. Times are on the node's awake clock.
   void on_tick(bool is_stalled);
-  // Three losses or six stalls within Timeouts::kMemory make a link lossy, at the step below its
+  // Three losses or six stalls within Timers::kMemory make a link lossy, at the step below its
   // full share. It goes lower only by what many more of them show.
   std::optional<Evidence> on_loss(Loss loss, Share expected, Time now);
   void forget() { recent_.clear(); }
@@ -41,7 +41,7 @@ class LossGauge {
   double share() const;
 
   Prober& prober_;
-  const Timeouts& timeouts_;
+  const Timers& timeouts_;
   std::vector<std::pair<Time, Loss>> recent_;
   History history_;
   std::uint32_t delivered_ = 0;  // By the link's session, as of the last loss.

@@ -53,7 +53,7 @@ void MachineWatch::watch_card(Duration since_backlog, Time now) {
     return IntakeTest::kSlow * std::ranges::min(sample) > slow_rate_;
   };
   if (std::ranges::all_of(samples_, is_far_faster)) slow_rate_ = 0;
-  if (since_backlog > Timeouts::kLongestBackOff) {
+  if (since_backlog > Timers::kLongestBackOff) {
     backlog_at_.reset();
     slow_rate_ = 0;
   }

@@ -19,7 +19,7 @@ namespace gridcast::membership {
 class MachineWatch {
  public:
   // `map` is the node's latest, whichever that is at the time.
-  MachineWatch(const Map& map, Placement placement, NodeId self, const Timeouts& timeouts,
+  MachineWatch(const Map& map, Placement placement, NodeId self, const Timers& timeouts,
                fabric::Router& router)
       : map_(map),
         placement_(std::move(placement)),
@@ -46,7 +46,7 @@ class MachineWatch {
   const Map& map_;
   Placement placement_;
   NodeId self_;
-  const Timeouts& timeouts_;
+  const Timers& timeouts_;
   fabric::Router& router_;
   std::array<std::uint64_t, 4> sent_{};       // By link, as of the last heartbeat.
   std::map<std::size_t, Route> to_watchers_;  // By machine.

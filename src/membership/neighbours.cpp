@@ -24,7 +24,7 @@ HoldDown::Lack lack_of(const Stalled& stalled, const Map& map) {
 }  // namespace
 
 Neighbours::Neighbours(const Map& map, const Placement& placement, NodeId self,
-                       const Timeouts& timeouts, std::uint64_t nonce, fabric::Router& router)
+                       const Timers& timeouts, std::uint64_t nonce, fabric::Router& router)
     : shape_(map.shape()),
       self_(self),
       timeouts_(timeouts),

@@ -14,7 +14,7 @@ class Neighbours {
 
   // `map` is the node's latest, whichever that is at the time. Links that it cuts at first are
   // never tried.
-  Neighbours(const Map& map, const Placement& placement, NodeId self, const Timeouts& timeouts,
+  Neighbours(const Map& map, const Placement& placement, NodeId self, const Timers& timeouts,
              std::uint64_t nonce, fabric::Router& router);
   Neighbours(const Neighbours&) = delete;
 
@@ -82,7 +82,7 @@ class Neighbours {
 
   Shape shape_;
   NodeId self_;
-  Timeouts timeouts_;
+  Timers timeouts_;
   fabric::Router& router_;
   std::optional<Time> now_;
   Time awake_;

@@ -8,14 +8,14 @@
 
 #include <utility>
 
-#include "membership/timeouts.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::membership {
 
 class OwnPauses {
  public:
   // `now` is by the real clock. `last_heard` only shows whether the silence is the same one.
-  Duration on_heartbeat(Time last_heard, const Timeouts& timeouts, Time now) {
+  Duration on_heartbeat(Time last_heard, const Timers& timeouts, Time now) {
     constexpr int kBeatsOnTime = 3;
     const Duration slept = now - std::exchange(beat_at_, now) - 2 * timeouts.heartbeat;
     if (std::exchange(last_heard_, last_heard) != last_heard) {

@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "membership/timeouts.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::membership {
 
@@ -36,7 +36,7 @@ class OwnStalls {
   static constexpr int kMostRelapses = kAsksForPardon - 1;
 
   static bool is_recent(std::optional<Time> moment, Time now) {
-    return moment && now - *moment < Timeouts::kMemory;
+    return moment && now - *moment < Timers::kMemory;
   }
 
   std::optional<Time> last_stall_;

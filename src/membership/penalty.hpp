@@ -1,7 +1,7 @@
 // How long a link or a port must be well before it gets back its place in the map, or its share.
 #pragma once
 
-#include "membership/timeouts.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::membership {
 
@@ -12,8 +12,8 @@ namespace gridcast::membership {
 class Penalty {
  public:
   void relapse(Duration least, Time now) {
-    const auto halvings = std::min<Duration::rep>((now - since_) / Timeouts::kHalfLife, 32);
-    wait_ = std::clamp(4 * Duration(wait_.count() >> halvings), least, Timeouts::kLongestBackOff);
+    const auto halvings = std::min<Duration::rep>((now - since_) / Timers::kHalfLife, 32);
+    wait_ = std::clamp(4 * Duration(wait_.count() >> halvings), least, Timers::kLongestBackOff);
     since_ = now;
   }
   // Both are as of the last relapse.

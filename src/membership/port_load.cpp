@@ -95,7 +95,7 @@ IntakeTest::Load PortLoad::on_heartbeat(std::span<const Direction> links,
     // A port that sends at its rate, as a broadcast's root does, holds padding up all the same.
     const bool is_full =
         has_witnesses && round_.time > Duration() && rate_of(round_.out, round_.time) < enough;
-    if (is_full) full_until_ = now + Timeouts::kMemory;
+    if (is_full) full_until_ = now + Timers::kMemory;
     return {is_full ? full : had_room, rate_of(round_.in, round_.time)};
   }
   // The links' padding must meet at the port, or each would have to fill it alone.

@@ -68,7 +68,7 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
   if (full_rate() < kAlike * asked) test_.forget_failure();
   const double share = result->rate / full_rate();
   if (!result->is_slow || share >= IntakeTest::kSlow * fraction(share_)) return false;
-  penalty_.relapse(Timeouts::kMemory, now);
+  penalty_.relapse(Timers::kMemory, now);
   share_ = step_below(share);
   return true;
 }
@@ -83,7 +83,7 @@ bool PortWatch::read_transmitter(Time now) {
     share_ = Share::full;
   shortfall_.add(share, busy, share_);
   if (!shortfall_.is_worth_a_map()) return false;
-  penalty_.relapse(Timeouts::kMemory, now);
+  penalty_.relapse(Timers::kMemory, now);
   share_ = step_below(std::exchange(shortfall_, {}).share());
   return true;
 }
@@ -107,8 +107,8 @@ std::size_t PortWatch::own_backlog() const {
 // share would keep that for good, though nothing speaks for it any longer.
 void PortWatch::forget_unused_share(double rate, Time now) {
   if (rate < IntakeTest::kSlow * fraction(share_) * full_rate()) had_room_at_ = now;
-  if (share_ == Share::full || now - had_room_at_ >= Timeouts::kRetest) share_used_at_ = now;
-  if (now - share_used_at_ >= Timeouts::kLongestBackOff) share_ = Share::full;
+  if (share_ == Share::full || now - had_room_at_ >= Timers::kRetest) share_used_at_ = now;
+  if (now - share_used_at_ >= Timers::kLongestBackOff) share_ = Share::full;
 }
 
 // A rate counts once it has lasted for two heartbeats, since a burst follows every stall.

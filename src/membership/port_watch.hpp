@@ -28,7 +28,7 @@ class PortWatch {
     std::uint32_t port = 0;
   };
 
-  PortWatch(fabric::Router& router, const Timeouts& timeouts)
+  PortWatch(fabric::Router& router, const Timers& timeouts)
       : router_(router), timeouts_(timeouts), load_(router) {}
 
   // `links` are those that are up. Returns whether the port's share was lowered.
@@ -58,7 +58,7 @@ class PortWatch {
   bool bears_out_setting() const;
 
   fabric::Router& router_;
-  const Timeouts& timeouts_;
+  const Timers& timeouts_;
   Time sampled_at_;
   std::array<std::uint64_t, 4> bytes_in_{};
   std::int64_t bytes_out_ = 0;

@@ -1,7 +1,7 @@
 #include "membership/prober.hpp"
 
 #include "grid/paths.hpp"
-#include "membership/timeouts.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::membership {
 namespace {
@@ -80,7 +80,7 @@ bool PingPace::allows_ping(Time now) {
   const Duration pause = now - sent_at_;
   if (answered_ >= sent_at_ || pause > 2 * kLongestPause) waiting_since_ = now;
   const Duration wait = now - std::max(waiting_since_, answered_);
-  if (wait > Timeouts::kWorthAMap && pause < std::min(wait / kPingsInAWait, kLongestPause))
+  if (wait > Timers::kWorthAMap && pause < std::min(wait / kPingsInAWait, kLongestPause))
     return false;
   sent_at_ = now;
   return true;

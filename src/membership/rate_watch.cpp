@@ -63,7 +63,7 @@ std::optional<Evidence> RateWatch::read_transmitter() {
 void RateWatch::weigh(const std::optional<Evidence>& evidence, Time now) {
   if (!evidence) return;
   if (evidence->is_conclusive && step_below(evidence->share) < share_) {
-    if (!fault_) penalty_.relapse(Timeouts::kMemory, now);
+    if (!fault_) penalty_.relapse(Timers::kMemory, now);
     fault_ = evidence;
     share_ = step_below(evidence->share);
     slowed_ = true;
@@ -77,7 +77,7 @@ void RateWatch::weigh(const std::optional<Evidence>& evidence, Time now) {
 // link.
 void RateWatch::put_off_retest(Time now) {
   retest_.reset();
-  retest_at_ = now + std::max(penalty_.wait(), Timeouts::kMemory);
+  retest_at_ = now + std::max(penalty_.wait(), Timers::kMemory);
 }
 
 LinkHealth RateWatch::health() const {

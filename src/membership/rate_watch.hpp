@@ -26,7 +26,7 @@ namespace gridcast::membership {
 
 class RateWatch {
  public:
-  RateWatch(Prober& prober, const Timeouts& timeouts, PortWatch& port, Penalty& penalty)
+  RateWatch(Prober& prober, const Timers& timeouts, PortWatch& port, Penalty& penalty)
       : prober_(prober),
         timeouts_(timeouts),
         penalty_(penalty),
@@ -57,7 +57,7 @@ class RateWatch {
   void put_off_retest(Time now);
 
   Prober& prober_;
-  const Timeouts& timeouts_;
+  const Timers& timeouts_;
   Penalty& penalty_;
 
   Share share_ = Share::full;

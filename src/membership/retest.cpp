@@ -16,16 +16,16 @@ constexpr double kMostShareIfLossy = 0.2;
 // A lossy link has only to lose nothing.
 double Retest::share_asked(const Evidence& fault) {
   if (fault.cause == Evidence::Cause::slowness) return share_to_show(step_below(fault.share));
-  return std::min(kMostShareIfLossy, kLeastBytes / seconds(Timeouts::kRetest) / fault.full_rate);
+  return std::min(kMostShareIfLossy, kLeastBytes / seconds(Timers::kRetest) / fault.full_rate);
 }
 
-Retest::Retest(Prober& prober, const Timeouts& timeouts, const Evidence& fault, Time now)
+Retest::Retest(Prober& prober, const Timers& timeouts, const Evidence& fault, Time now)
     : prober_(prober),
       timeouts_(timeouts),
       cause_(fault.cause),
       rate_(share_asked(fault) * fault.full_rate),
-      ends_at_(now + std::max(Timeouts::kRetest, LinkSpeed{rate_}.transmission(
-                                                     static_cast<std::size_t>(kLeastBytes)))),
+      ends_at_(now + std::max(Timers::kRetest, LinkSpeed{rate_}.transmission(
+                                                   static_cast<std::size_t>(kLeastBytes)))),
       ticked_at_(now),
       answered_(now),
       data_bytes_(data_bytes()) {}
@@ -45,7 +45,7 @@ Retest::Outcome Retest::on_tick(Time now) {
   const std::uint64_t data = data_bytes();
   bytes_due_ +=
       rate_ * seconds(time) - static_cast<double>(data - std::exchange(data_bytes_, data));
-  const double each = std::max(kLeastBytes, rate_ * seconds(Timeouts::kRetest)) / kLeastPackets;
+  const double each = std::max(kLeastBytes, rate_ * seconds(Timers::kRetest)) / kLeastPackets;
   bytes_due_ -= send_padding(prober_.router(), Route(prober_.link()), bytes_due_, each);
   return Outcome::running;
 }

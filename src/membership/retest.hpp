@@ -18,7 +18,7 @@ class Retest {
   static double share_asked(const Evidence& fault);
 
   // Times are on the node's awake clock.
-  Retest(Prober& prober, const Timeouts& timeouts, const Evidence& fault, Time now);
+  Retest(Prober& prober, const Timers& timeouts, const Evidence& fault, Time now);
   Outcome on_tick(Time now);
   void on_pong(const Pong& pong) { answered_ = std::max(answered_, pong.ping.at); }
 
@@ -26,7 +26,7 @@ class Retest {
   std::uint64_t data_bytes() const;
 
   Prober& prober_;
-  const Timeouts& timeouts_;
+  const Timers& timeouts_;
   Evidence::Cause cause_;
   double rate_;
   Time ends_at_;

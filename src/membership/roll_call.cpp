@@ -2,7 +2,7 @@
 
 namespace gridcast::membership {
 
-RollCall::RollCall(const Map& first_map, Placement placement, NodeId self, const Timeouts& timeouts)
+RollCall::RollCall(const Map& first_map, Placement placement, NodeId self, const Timers& timeouts)
     : first_map_(first_map),
       placement_(std::move(placement)),
       self_(self),

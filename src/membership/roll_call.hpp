@@ -19,13 +19,13 @@
 #include "base/working_set.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
-#include "membership/timeouts.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::membership {
 
 class RollCall {
  public:
-  RollCall(const Map& first_map, Placement placement, NodeId self, const Timeouts& timeouts);
+  RollCall(const Map& first_map, Placement placement, NodeId self, const Timers& timeouts);
 
   void on_new_map(const Map& map);
   void hear(const std::vector<NodeId>& nodes, Time now);

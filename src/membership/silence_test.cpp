@@ -36,7 +36,7 @@ bool SilenceTest::on_pong_around(const Pong& pong, Time now) {
   if (!is_still_stuck()) return false;
   count(pong, now);
   if (!wait_->first_asked_around || pong.ping.at < *wait_->first_asked_around) return false;
-  if (pong.ping.at > wait_->last_answered && now - pong.ping.at < Timeouts::kPromptAnswer) {
+  if (pong.ping.at > wait_->last_answered && now - pong.ping.at < Timers::kPromptAnswer) {
     wait_->last_answered = pong.ping.at;
     if (++wait_->prompt_answers >= timeouts_.suspicion / timeouts_.tick()) return true;
   }

@@ -22,13 +22,13 @@
 #pragma once
 
 #include "membership/prober.hpp"
-#include "membership/timeouts.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::membership {
 
 class SilenceTest {
  public:
-  SilenceTest(Prober& prober, const Timeouts& timeouts) : prober_(prober), timeouts_(timeouts) {}
+  SilenceTest(Prober& prober, const Timers& timeouts) : prober_(prober), timeouts_(timeouts) {}
 
   // Times are on the node's awake clock.
   void on_tick(Time now);
@@ -75,7 +75,7 @@ class SilenceTest {
   void redial(Time now);
 
   Prober& prober_;
-  const Timeouts& timeouts_;
+  const Timers& timeouts_;
   std::optional<Wait> wait_;
   std::optional<Time> reached_at_;
   Time next_replacement_;

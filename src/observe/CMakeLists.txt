@@ -1,2 +1,2 @@
-gridcast_layer(observe USES base grid membership engine LIBRARIES nlohmann_json::nlohmann_json
+gridcast_layer(observe USES base grid engine LIBRARIES nlohmann_json::nlohmann_json
                PRECOMPILED json)

@@ -29,9 +29,9 @@ EventRing::EventRing(Recording blank, std::size_t length)
   for (Loop<Burst>& link : bursts_) link.set_capacity(length);
 }
 
-void EventRing::observe(const membership::Event& event, Time now) {
-  if (event.kind == membership::EventKind::took_ranks) blank_.home = node_id(event.subject);
-  (event.kind <= membership::EventKind::failed ? routine_ : incidents_).push_back({event, now});
+void EventRing::observe(const Event& event, Time now) {
+  if (event.kind == EventKind::took_ranks) blank_.home = node_id(event.subject);
+  (event.kind <= EventKind::failed ? routine_ : incidents_).push_back({event, now});
 }
 
 void EventRing::issued(engine::Slot slot, const engine::CollectiveArgs& issue, Time now) {

@@ -15,7 +15,7 @@ class EventRing {
   // `blank` says whose tape this is. It has room for about `length` collectives.
   EventRing(Recording blank, std::size_t length);
 
-  void observe(const membership::Event& event, Time now);
+  void observe(const Event& event, Time now);
   void issued(engine::Slot slot, const engine::CollectiveArgs& issue, Time now);
   void finished(engine::Slot slot, const engine::Finished& outcome, Time now);
   void opened(const engine::Opened& communicator);

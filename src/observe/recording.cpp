@@ -32,7 +32,7 @@ void forget_old_incarnations(const fs::path& folder, std::size_t kept) {
 bool makes_sense(const Recording& recording) {
   const Shape& shape = recording.shape;
   const auto known_point = [](const TimedEvent& moment) {
-    return static_cast<std::size_t>(moment.kind) < membership::kEventNames.size();
+    return static_cast<std::size_t>(moment.kind) < kEventNames.size();
   };
   const auto known_call = [&](const RecordedCall& call) {
     return call.slot < recording.ranks_per_node && call.collective <= Collective::batch &&

@@ -4,11 +4,11 @@
 #include <filesystem>
 
 #include "engine/commands.hpp"
-#include "membership/event.hpp"
+#include "grid/event.hpp"
 
 namespace gridcast::observe {
 
-struct TimedEvent : membership::Event {
+struct TimedEvent : Event {
   Time at;
   auto fields() { return std::tie(kind, epoch, subject, number, detail, at); }
 };

@@ -11,8 +11,6 @@
 namespace gridcast::observe {
 namespace {
 
-using membership::EventKind;
-
 // Reports of one thing that lie further apart than this are of two occasions.
 constexpr Duration kSameOccasion = std::chrono::seconds(1);
 

@@ -56,7 +56,7 @@ class TraceWriter {
     emit({{"ph", "i"},
           {"s", "t"},
           {"tid", track("protocol")},
-          {"name", membership::kEventNames[static_cast<std::size_t>(moment.kind)]},
+          {"name", kEventNames[static_cast<std::size_t>(moment.kind)]},
           {"ts", microseconds(moment.at)},
           {"args",
            {{"epoch", moment.epoch}, {"subject", moment.subject}, {"number", moment.number}}}});

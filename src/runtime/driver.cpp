@@ -217,10 +217,10 @@ bool Driver::shares_network(Direction link) const {
   return !own_wires_.contains(link) && links_.cross_machines_in_part();
 }
 
-void Driver::observe(const membership::Event& event) {
+void Driver::observe(const Event& event) {
   // What follows a new map is slow: planning, zeroing, or a wait for the disk. The neighbours hear
   // of the map first, or every hop of its way would add that time.
-  if (std::exchange(map_is_new_, event.kind == membership::EventKind::installed)) links_.settle({});
+  if (std::exchange(map_is_new_, event.kind == EventKind::installed)) links_.settle({});
   if (map_is_new_) {
     epoch_ = event.epoch;
     connector_.confirm_recent_deaths();
@@ -229,22 +229,21 @@ void Driver::observe(const membership::Event& event) {
     save_map_at_ =
         std::min(save_map_at_, os::clock_now() + delay_to_save(event.epoch, settings_.node()));
   }
-  const bool up = event.kind == membership::EventKind::link_up;
-  if (up || event.kind == membership::EventKind::link_down) {
+  const bool up = event.kind == EventKind::link_up;
+  if (up || event.kind == EventKind::link_down) {
     const auto side = settings_.shape.direction(settings_.node(), node_id(event.subject));
     if (side) links_.link_changed(*side, up);
   }
-  if (event.kind == membership::EventKind::admitted) enter_run(event);
-  if (event.kind == membership::EventKind::moved)
-    note_move(settings_, static_cast<Wish>(event.detail));
+  if (event.kind == EventKind::admitted) enter_run(event);
+  if (event.kind == EventKind::moved) note_move(settings_, static_cast<Wish>(event.detail));
   update_claims(event);
   ranks_.observe(event.kind);
   recorder_.observe(event);
   strike(event.kind);
 }
 
-void Driver::update_claims(const membership::Event& event) {
-  using enum membership::EventKind;
+void Driver::update_claims(const Event& event) {
+  using enum EventKind;
   if (event.kind == installed) connector_.claims().note_map(event.epoch);
   if (event.kind == admitted || event.kind == evicted || event.kind == isolated ||
       event.kind == moved)
@@ -258,7 +257,7 @@ void Driver::was_replaced(Epoch by) {
 }
 
 // Invariant 4 of bootstrap/run_gate.hpp. This comes before any rank hears of its admission.
-void Driver::enter_run(const membership::Event& event) {
+void Driver::enter_run(const Event& event) {
   const bool is_first_map = event.epoch == Epoch{1};
   if (is_first_map && settings_.rejoin != config::RunId::none) {
     return refuse(fmt::format("run {} is over. To found a new one, leave GRIDCAST_REJOIN out",
@@ -276,7 +275,7 @@ void Driver::enter_run(const membership::Event& event) {
   if (settings_.mailbox.empty()) folder_.write_text("run", run_text(run_) + '\n');
 }
 
-void Driver::strike(membership::EventKind kind) {
+void Driver::strike(EventKind kind) {
   const std::optional<config::FaultInjection>& strike = settings_.strike;
   if (strike && strike->kind == kind && ++strike_passes_ == strike->count) {
     std::raise(strike->signal);

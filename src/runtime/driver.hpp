@@ -43,11 +43,11 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void look_after_woken_ranks();
   void command(engine::Slot slot, engine::Command command);
   void save_map();
-  void update_claims(const membership::Event& event);
-  void enter_run(const membership::Event& event);
+  void update_claims(const Event& event);
+  void enter_run(const Event& event);
   void refuse(const std::string& why);
   std::string troubles() const;
-  void strike(membership::EventKind kind);
+  void strike(EventKind kind);
   void add_delays(engine::NodeCounters& counted) const;
   engine::Status status() const;
 
@@ -63,7 +63,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   std::array<double, 2> sample_shared_network() override {
     return network_.sample(os::clock_now());
   }
-  void observe(const membership::Event& event) override;
+  void observe(const Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   bool is_behind(engine::Slot slot, const engine::CollectiveArgs& next) const override {
     return ranks_.is_behind(slot, next.communicator);

@@ -8,7 +8,6 @@ namespace gridcast::runtime {
 namespace {
 
 using namespace std::chrono_literals;
-using membership::EventKind;
 
 constexpr std::size_t kShortRing = 128;
 constexpr std::size_t kLongRing = 16384;
@@ -50,7 +49,7 @@ FlightRecorder::~FlightRecorder() {
   if (save_at_end_) save();
 }
 
-void FlightRecorder::observe(const membership::Event& event) {
+void FlightRecorder::observe(const Event& event) {
   ring_.observe(event, os::clock_now());
   log_event(event);
   leaving_ |= event.kind == EventKind::leaving;
@@ -100,7 +99,7 @@ void FlightRecorder::transmit(Direction direction, const fabric::Packet& packet)
   ring_.transmitted(direction, begin, emulated_ ? packet.tail : begin, packet.payload.size);
 }
 
-void FlightRecorder::log_event(const membership::Event& event) {
+void FlightRecorder::log_event(const Event& event) {
   const auto epoch = static_cast<std::uint32_t>(event.epoch);
   switch (event.kind) {
     case EventKind::evicted:
@@ -133,7 +132,7 @@ void FlightRecorder::log_event(const membership::Event& event) {
     default:
       if (!log_.shows(config::LogLevel::debug)) return;
       log_.debug(fmt::format("{}: epoch {}, subject {}, number {}, detail {}",
-                             membership::kEventNames[static_cast<std::size_t>(event.kind)], epoch,
+                             kEventNames[static_cast<std::size_t>(event.kind)], epoch,
                              event.subject, event.number, event.detail));
   }
 }

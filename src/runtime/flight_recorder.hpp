@@ -9,13 +9,13 @@
 
 namespace gridcast::runtime {
 
-class FlightRecorder : public membership::EventSink {
+class FlightRecorder : public EventSink {
  public:
   // Both must outlive it.
   FlightRecorder(const config::Settings& settings, StateFolder& folder);
   ~FlightRecorder() override;
 
-  void observe(const membership::Event& event) override;
+  void observe(const Event& event) override;
   // If one has been installed since the last save. That is in no hurry, so the driver says when.
   void save_new_map();
   // Just before `signal` ends the process.
@@ -30,7 +30,7 @@ class FlightRecorder : public membership::EventSink {
   }
 
  private:
-  void log_event(const membership::Event& event);
+  void log_event(const Event& event);
   void save();
   void save_and_wait();
 

@@ -261,7 +261,7 @@ class LocalRank final : public NodeClient {
   // and then has its calls fail. If the program still needs the leader after as long again, it
   // ends.
   void bear_silence(Duration more) {
-    const membership::Timeouts& timeouts = settings_.timeouts;
+    const Timeouts& timeouts = settings_.timeouts;
     const Duration before = std::exchange(silence_, silence_ + more);
     if (!timeouts.evicts_silent_nodes || answers_owed_ == answers_forgone_) return;
     if (before < timeouts.suspicion + timeouts.isolation) return;

@@ -133,7 +133,7 @@ void LocalRanks::look_after(Slot slot) {
 // A thread of the library reads the rank's line, whatever its program does. Silence is counted in
 // looks, so a pause of this process adds one at most.
 void LocalRanks::note_silence(Slot slot) {
-  const membership::Timeouts& timeouts = settings_.timeouts;
+  const Timeouts& timeouts = settings_.timeouts;
   Duration& silence = ranks_.at(slot).silence;
   const Duration before = std::exchange(silence, silence + kRankHeartbeat);
   if (timeouts.evicts_silent_nodes || before > timeouts.suspicion ||
@@ -146,8 +146,8 @@ void LocalRanks::note_silence(Slot slot) {
                   settings_.who(slot)));
 }
 
-void LocalRanks::observe(membership::EventKind event) {
-  using enum membership::EventKind;
+void LocalRanks::observe(EventKind event) {
+  using enum EventKind;
   if (!shared_ || !shared_->room) return;
   if (event == admitted || event == evicted || event == isolated) is_member_ = event == admitted;
   if (event == admitted || event == installed) shared_->room->is_open = is_member_;

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "engine/memory.hpp"
-#include "membership/event.hpp"
+#include "grid/event.hpp"
 #include "os/poller.hpp"
 #include "runtime/inbox.hpp"
 #include "runtime/local_stage.hpp"
@@ -39,7 +39,7 @@ class LocalRanks final : public engine::LocalMemory {
   void notify(engine::Slot slot, engine::Notice notice);
   // Null unless the ranks may meet. It is open only between recoveries.
   std::shared_ptr<MeetingRoom> meeting_room() const { return shared_ ? shared_->room : nullptr; }
-  void observe(membership::EventKind event);
+  void observe(EventKind event);
   // These three are engine::Host's.
   bool is_silent(engine::Slot slot) const;
   bool is_behind(engine::Slot slot, engine::CommunicatorId communicator) const;

@@ -117,7 +117,7 @@ void Incarnation::redial(Direction link, fabric::Redial request) {
   if (!killed_) context_.network.redial(node_, link, request);
 }
 
-void Incarnation::observe(const membership::Event& event) {
+void Incarnation::observe(const Event& event) {
   for (const Observer& observer : context_.observers) {
     if (!killed_) observer(node_, event);
   }

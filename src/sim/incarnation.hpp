@@ -59,7 +59,7 @@ class Incarnation final : public engine::Host,
   std::size_t bytes_arriving(Direction link) const override;
   bool shares_network(Direction link) const override;
   void redial(Direction link, fabric::Redial request) override;
-  void observe(const membership::Event& event) override;
+  void observe(const Event& event) override;
   void notify(engine::Slot slot, engine::Notice notice) override;
   engine::Memory& memory() override;
   void warn(std::string_view text) override;

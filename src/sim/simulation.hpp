@@ -32,7 +32,7 @@ struct Setup {
   std::optional<LinkSpeed> real_speed;
   // What a node takes its links to carry, each time that it asks. See plan::Program::halvings.
   std::function<double()> measured_rate;
-  membership::Timeouts timeouts;
+  Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;
   bool keeps_checkpoints = false;
@@ -81,7 +81,7 @@ class Process {
 };
 
 using RankProgram = std::function<void(Process&)>;
-using Observer = std::function<void(NodeId, const membership::Event&)>;
+using Observer = std::function<void(NodeId, const Event&)>;
 
 // Faults may be called for at any moment: from after(), an Observer or a rank's program. One that
 // makes no sense then, such as pausing a dead node, does nothing.

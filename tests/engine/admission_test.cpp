@@ -42,9 +42,9 @@ TEST(Admission, ToTheFirstMapTakesFewSurveysThoughNodesStartOneByOne) {
     EXPECT_TRUE(world.barrier());
   });
   std::size_t answers = 0;
-  simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
-    answers += event.kind == membership::EventKind::reported ? 1 : 0;
-    if (event.kind == membership::EventKind::installed) {
+  simulation.observe([&](NodeId /*node*/, const Event& event) {
+    answers += event.kind == EventKind::reported ? 1 : 0;
+    if (event.kind == EventKind::installed) {
       EXPECT_EQ(event.epoch, Epoch{1});
     }
   });

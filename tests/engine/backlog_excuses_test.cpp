@@ -69,7 +69,7 @@ class BackloggedLink : public testing::Test, fabric::Wire {
   bool has_sent_padding_ = false;
   int trains_ = 0;
   Map map_{{4, 4}};
-  Timeouts timeouts_;
+  Timers timeouts_;
   fabric::Router router_{map_.shape(), NodeId{}, kSpeed, false, Forwarding::port, *this};
   Prober prober_{map_, NodeId{}, Direction::east, router_};
   PortWatch port_{router_, timeouts_};

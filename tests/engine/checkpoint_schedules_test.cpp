@@ -15,7 +15,6 @@ namespace gridcast {
 namespace {
 
 using namespace std::chrono_literals;
-using membership::EventKind;
 
 constexpr int kSteps = 18;
 
@@ -53,7 +52,7 @@ class Trial {
         faults_left_(faults),
         batches_(batches),
         simulation_(setup_, [this](sim::Process& process) { play(process); }) {
-    simulation_.observe([this](NodeId node, const membership::Event& event) { on(node, event); });
+    simulation_.observe([this](NodeId node, const Event& event) { on(node, event); });
     arm();
   }
 
@@ -98,7 +97,7 @@ class Trial {
     countdown_ = random_.between(1, is_in_recovery ? 4 : random_.pick(std::array{45, 400}));
   }
 
-  void on(NodeId node, const membership::Event& event) {
+  void on(NodeId node, const Event& event) {
     if (event.kind == EventKind::moved) ++moves_;
     const bool is_aimed_at_a_move = event.kind == EventKind::moved && random_.percent(40);
     if (is_aimed_at_a_move) node = random_.pick(setup_.first_map.live_nodes());

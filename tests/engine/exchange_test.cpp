@@ -290,8 +290,8 @@ TEST(exchange, cuts_and_lost_packets_at_any_moment_only_delay_a_new_pattern) {
       expect_no_conflict(world);
     });
     int starts = 0;
-    simulation.observe([&](NodeId node, const membership::Event& event) {
-      using enum membership::EventKind;
+    simulation.observe([&](NodeId node, const Event& event) {
+      using enum EventKind;
       if (node != node_id(5) || (event.kind != started && event.kind != resumed)) return;
       if (++starts == 2 && event.number == 0) simulation.cut({node_id(10), node_id(11)});
       if (starts > 1) return;
@@ -353,9 +353,8 @@ double times_the_bound(const sim::Setup& setup, const Letters& letters) {
     EXPECT_TRUE(trade(world, letters, "peers"));
     expect_no_conflict(world);
   });
-  simulation.observe([&](NodeId, const membership::Event& event) {
-    if (event.kind == membership::EventKind::delivered && event.number == 1)
-      delivered = simulation.now();
+  simulation.observe([&](NodeId, const Event& event) {
+    if (event.kind == EventKind::delivered && event.number == 1) delivered = simulation.now();
   });
   EXPECT_EQ(simulation.run(), std::nullopt);
   const double ratio =

@@ -12,8 +12,8 @@ TEST(Farewell, OutlivesADamagedPacketAtAnyMoment) {
     sim::Simulation simulation(
         {.first_map = Map({1, 4, false}), .patience = 20s},
         [](sim::Process& process) { EXPECT_TRUE(process.join().barrier()); });
-    simulation.observe([&](NodeId node, const membership::Event& event) {
-      if (node != node_id(0) || event.kind != membership::EventKind::leaving) return;
+    simulation.observe([&](NodeId node, const Event& event) {
+      if (node != node_id(0) || event.kind != EventKind::leaving) return;
       simulation.after(moment, [&] { simulation.corrupt(middle, 1); });
       simulation.after(moment + 20us, [&] { simulation.heal(middle); });
     });

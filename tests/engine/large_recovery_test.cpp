@@ -23,9 +23,9 @@ TEST(LargeRecovery, OfMoreThanAPacketHoldsEnds) {
       EXPECT_TRUE(world.barrier());
     });
     bool has_struck = false;
-    simulation.observe([&](NodeId node, const membership::Event& event) {
+    simulation.observe([&](NodeId node, const Event& event) {
       // A reset loses some pieces of a report.
-      if (event.kind != membership::EventKind::reported || event.epoch != Epoch{1}) return;
+      if (event.kind != EventKind::reported || event.epoch != Epoch{1}) return;
       if (node == node_id(1) || std::exchange(has_struck, true)) return;
       simulation.after(1us, [&, node] { simulation.abort({node, node_id(1)}); });
     });

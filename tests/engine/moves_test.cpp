@@ -10,7 +10,6 @@ namespace gridcast {
 namespace {
 
 using namespace std::chrono_literals;
-using membership::EventKind;
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
@@ -32,7 +31,7 @@ class Job {
  public:
   explicit Job(sim::Setup setup = with_spares())
       : simulation(logged(std::move(setup)), [this](sim::Process& process) { play(process); }) {
-    simulation.observe([this](NodeId node, const membership::Event& event) {
+    simulation.observe([this](NodeId node, const Event& event) {
       if (event.kind == EventKind::moved) moves.emplace_back(index(node), Wish(event.detail));
     });
   }
@@ -178,7 +177,7 @@ TEST(Moves, TheCheckpointOutlivesAnyRowOrNodeThatDiesAsARankMoves) {
     SCOPED_TRACE(victim);
     Job job(with_spares({5, 4}));
     job.simulation.after(1500ms, [&] { job.simulation.retire(node_id(5)); });
-    job.simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
+    job.simulation.observe([&](NodeId /*node*/, const Event& event) {
       if (event.kind != EventKind::moved || job.moves.size() > 1) return;
       for (std::size_t node = 0; node < 20; ++node) {
         if (node != 5 && (node == victim || 20 + node / 4 == victim))

@@ -50,7 +50,7 @@ class PortPadding : public testing::Test, fabric::Wire {
   std::array<std::size_t, 4> held_{};
   std::array<double, 4> own_padding_{};  // In bytes.
   std::vector<std::pair<Direction, Ping>> pings_;
-  Timeouts timeouts_;
+  Timers timeouts_;
   fabric::Router router_{Shape{4, 4}, NodeId{}, kSpeed, false, Forwarding::port, *this};
 };
 

@@ -20,8 +20,8 @@ TEST(SilentNodes, ANodeThatIsStoppedForAMinuteIsNamedAndWaitedFor) {
       }
     });
     std::set<std::uint64_t> named;
-    simulation.observe([&](NodeId, const membership::Event& event) {
-      if (event.kind == membership::EventKind::waits_for_node) named.insert(event.subject);
+    simulation.observe([&](NodeId, const Event& event) {
+      if (event.kind == EventKind::waits_for_node) named.insert(event.subject);
     });
     simulation.after(100ms, [&] { simulation.pause(node_id(3), 60s); });
     EXPECT_EQ(simulation.run(), std::nullopt);
@@ -48,8 +48,8 @@ TEST(SilentNodes, AreNotTakenForGoneOnNewsOfAnEarlierProcess) {
     simulation.after(2s, [&] { simulation.restart(node_id(4)); });
     simulation.after(20s, [&] { simulation.pause(node_id(4), 10s); });
     simulation.after(40s, [&] { simulation.stop(); });
-    simulation.observe([&](NodeId node, const membership::Event& event) {
-      EXPECT_FALSE(node == node_id(4) && event.kind == membership::EventKind::evicted);
+    simulation.observe([&](NodeId node, const Event& event) {
+      EXPECT_FALSE(node == node_id(4) && event.kind == EventKind::evicted);
     });
     EXPECT_EQ(simulation.run(), std::nullopt);
   }

@@ -7,7 +7,6 @@ namespace gridcast {
 namespace {
 
 using namespace std::chrono_literals;
-using membership::EventKind;
 
 // Each plan of 16 nodes then takes many times the suspicion timeout.
 constexpr Duration kStep = 1s;
@@ -56,7 +55,7 @@ TEST_F(SlowPlanning, NeitherReroutingNorPredictingMakesAMapBeyondThatOfACut) {
   bool has_cut = false;
   std::size_t resumed = 0;
   run([&](sim::Simulation& simulation) {
-    simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
+    simulation.observe([&](NodeId /*node*/, const Event& event) {
       resumed += event.kind == EventKind::resumed ? 1 : 0;
       if (event.kind == EventKind::matched && !std::exchange(has_cut, true))
         simulation.cut({node_id(5), node_id(6)});
@@ -99,7 +98,7 @@ TEST_F(SlowPlanning, ALinkThatCostsLessThanPlanningDidInterruptsNoCollective) {
   std::size_t distrusted = 0;
   std::size_t resumed = 0;
   run([&](sim::Simulation& simulation) {
-    simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
+    simulation.observe([&](NodeId /*node*/, const Event& event) {
       distrusted += event.kind == EventKind::link_distrusted ? 1 : 0;
       resumed += event.kind == EventKind::resumed && event.number == 0 ? 1 : 0;
       if (event.kind == EventKind::matched && !std::exchange(has_slowed, true))

@@ -7,8 +7,8 @@
 
 namespace gridcast::faults {
 
-void Alibis::observe(NodeId node, const membership::Event& event) {
-  using enum membership::EventKind;
+void Alibis::observe(NodeId node, const Event& event) {
+  using enum EventKind;
   if (event.kind == evicted || event.kind == isolated || event.kind == leaving) take_away(node);
   if (event.kind != link_down && event.kind != link_distrusted) return;
   const Link link(node, node_id(event.subject));
@@ -18,7 +18,7 @@ void Alibis::observe(NodeId node, const membership::Event& event) {
 }
 
 bool Alibis::read(NodeId node, std::string_view line) {
-  using enum membership::EventKind;
+  using enum EventKind;
   static const std::regex of_link(R"(: the link to node (\d+).* is (down|slow|lossy)$)");
   static const std::regex of_port(R"(: the port of node (\d+).* carries )");
   std::cmatch found;

@@ -9,8 +9,8 @@
 
 #include <set>
 
+#include "grid/event.hpp"
 #include "grid/map.hpp"
-#include "membership/event.hpp"
 
 namespace gridcast::faults {
 
@@ -22,7 +22,7 @@ class Alibis {
   void slow_port(NodeId node) { ports_.insert(node); }
   void take_away(NodeId node) { away_.insert(node); }
 
-  void observe(NodeId node, const membership::Event& event);
+  void observe(NodeId node, const Event& event);
   // The same from a line of a real node's log. Returns whether it tells of a link's or port's
   // fault.
   bool read(NodeId node, std::string_view line);

@@ -8,7 +8,6 @@
 
 namespace gridcast::faults {
 
-using membership::EventKind;
 using namespace std::chrono_literals;
 
 Blight::Blight(Trial& trial, const sim::Setup& setup, std::uint64_t seed)
@@ -31,8 +30,7 @@ Blight::Blight(Trial& trial, const sim::Setup& setup, std::uint64_t seed)
   }
   trial_.expect_fault();
   trial_.on_start([this] { begin(); });
-  trial_.simulation().observe(
-      [this](NodeId node, const membership::Event& event) { observe(node, event); });
+  trial_.simulation().observe([this](NodeId node, const Event& event) { observe(node, event); });
 }
 
 std::vector<Link> Blight::shuffled_links() {
@@ -103,7 +101,7 @@ void Blight::wait_until_whole(Duration waited) {
 
 // A real link that needs the timeout for a packet, if it now holds about as much as that. Or one
 // that has been found slow, and at its true rate needs the whole timeout for what it now holds.
-bool Blight::may_be_given_up(NodeId node, const membership::Event& drop) {
+bool Blight::may_be_given_up(NodeId node, const Event& drop) {
   const NodeId other = node_id(drop.subject);
   if (drops_to_follow_.erase({node, other}) > 0) return true;
   const Link link = std::minmax(node, other);
@@ -117,7 +115,7 @@ bool Blight::may_be_given_up(NodeId node, const membership::Event& drop) {
   return true;
 }
 
-void Blight::observe(NodeId node, const membership::Event& event) {
+void Blight::observe(NodeId node, const Event& event) {
   if (event.kind == EventKind::installed) last_epoch_ = std::max(last_epoch_, event.epoch);
   const bool is_dropped = event.kind == EventKind::link_down;
   if (!is_watching_ || (!is_dropped && event.kind != EventKind::link_distrusted)) return;

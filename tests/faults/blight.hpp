@@ -23,8 +23,8 @@ class Blight {
   void strike_wave(Duration at);
   std::vector<Link> shuffled_links();
   void wait_until_whole(Duration waited);
-  bool may_be_given_up(NodeId node, const membership::Event& drop);
-  void observe(NodeId node, const membership::Event& event);
+  bool may_be_given_up(NodeId node, const Event& drop);
+  void observe(NodeId node, const Event& event);
 
   Trial& trial_;
   Map first_map_;

@@ -195,10 +195,10 @@ TEST(Alibis, ComplainOfAHealthyLinkOrPortThatIsBlamedOrDropped) {
   alibis.trouble({NodeId{1}, NodeId{0}});
   alibis.slow_port(NodeId{2});
   alibis.take_away(NodeId{8});
-  alibis.observe(NodeId{0}, {.kind = membership::EventKind::link_distrusted, .subject = 1});
-  alibis.observe(NodeId{7}, {.kind = membership::EventKind::link_down, .subject = 8});
-  alibis.observe(NodeId{7}, {.kind = membership::EventKind::link_distrusted, .subject = 8});
-  alibis.observe(NodeId{2}, {.kind = membership::EventKind::link_down, .subject = 5});
+  alibis.observe(NodeId{0}, {.kind = EventKind::link_distrusted, .subject = 1});
+  alibis.observe(NodeId{7}, {.kind = EventKind::link_down, .subject = 8});
+  alibis.observe(NodeId{7}, {.kind = EventKind::link_distrusted, .subject = 8});
+  alibis.observe(NodeId{2}, {.kind = EventKind::link_down, .subject = 5});
   Rates rates;
   for (const NodeId node : {NodeId{1}, NodeId{2}}) rates.set(node, Share{50});
   alibis.judge(rates);

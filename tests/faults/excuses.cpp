@@ -6,8 +6,6 @@
 
 namespace gridcast::faults {
 
-using membership::EventKind;
-
 void Excuses::set_in_reach(NodeId node, bool in_reach, Time now) {
   Time& lapses_at = lapses_at_[node];
   lapses_at = in_reach ? std::min(lapses_at, now + grace_) : kNever;
@@ -24,8 +22,7 @@ bool Excuses::majority_can_vote() const {
   return 2 * static_cast<std::size_t>(voters) > nodes_.size() - left_out_.size();
 }
 
-void Excuses::observe(NodeId node, const membership::Event& event, const std::vector<NodeId>& dead,
-                      Time now) {
+void Excuses::observe(NodeId node, const Event& event, const std::vector<NodeId>& dead, Time now) {
   const EventKind point = event.kind;
   if (point == EventKind::admitted) members_.insert(node);
   if (point == EventKind::isolated && !is_excused(node, now) && majority_can_vote()) {

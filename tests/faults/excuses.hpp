@@ -8,8 +8,8 @@
 #include <set>
 #include <string>
 
+#include "grid/event.hpp"
 #include "grid/map.hpp"
-#include "membership/event.hpp"
 
 namespace gridcast::faults {
 
@@ -21,8 +21,7 @@ class Excuses {
   void set_in_reach(NodeId node, bool in_reach, Time now);
   void note_death(NodeId node) { members_.erase(node); }
   // `dead` is needed only for EventKind::installed.
-  void observe(NodeId node, const membership::Event& event, const std::vector<NodeId>& dead,
-               Time now);
+  void observe(NodeId node, const Event& event, const std::vector<NodeId>& dead, Time now);
 
   const std::vector<std::string>& complaints() const { return complaints_; }
 

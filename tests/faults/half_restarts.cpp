@@ -5,7 +5,6 @@
 namespace gridcast::faults {
 namespace {
 
-using membership::EventKind;
 using enum EventKind;
 using namespace std::chrono_literals;
 
@@ -24,7 +23,7 @@ HalfRestarts::HalfRestarts(Trial& trial, const Map& first_map, std::uint64_t see
   trial_.expect_fault();
   trial_.on_start([this] { lie_in_wait(); });
   trial_.simulation().observe(
-      [this](NodeId node, const membership::Event& event) { observe(node, event.kind); });
+      [this](NodeId node, const Event& event) { observe(node, event.kind); });
 }
 
 void HalfRestarts::lie_in_wait() {

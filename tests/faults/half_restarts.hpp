@@ -18,13 +18,13 @@ class HalfRestarts {
 
  private:
   struct Ambush {
-    membership::EventKind point{};
+    EventKind point{};
     std::size_t to_let_pass = 0;
     std::function<void()> strike;
   };
 
   void lie_in_wait();
-  void observe(NodeId node, membership::EventKind point);
+  void observe(NodeId node, EventKind point);
   void strike_half();
   void strike_again();
   void restart_later(NodeId node, Duration wait);

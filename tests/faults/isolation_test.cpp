@@ -31,7 +31,7 @@ TEST(Isolation, ACallWaitsOutALongPauseOfHalfTheNodesAndSaysWhy) {
     EXPECT_EQ(total, Values(kCount, 21));
   });
   std::multiset<int> waiting;
-  simulation.observe([&](NodeId node, const membership::Event& event) {
+  simulation.observe([&](NodeId node, const Event& event) {
     if (event.kind != EventKind::no_majority) return;
     waiting.insert(static_cast<int>(node));
     EXPECT_EQ(event.number, 3U);

@@ -18,7 +18,7 @@ struct SumJob {
   std::uint64_t sums = 1;
   bool in_place = false;
   std::uint64_t seed = 0;
-  membership::Timeouts timeouts;
+  Timeouts timeouts;
   Placement placement;
 };
 
@@ -48,7 +48,7 @@ class LongSums {
                      statistics[world.rank()] = world.statistics();
                    }),
         job_(job) {
-    simulation.observe([this](NodeId node, const membership::Event& event) {
+    simulation.observe([this](NodeId node, const Event& event) {
       if (event.kind == EventKind::installed && !maps.contains(event.epoch)) {
         rates.push_back(status(static_cast<int>(node)).rates.describe());
       }

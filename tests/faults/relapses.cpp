@@ -4,7 +4,6 @@
 
 namespace gridcast::faults {
 
-using membership::EventKind;
 using namespace std::chrono_literals;
 
 Relapses::Relapses(Trial& trial, Map first_map, std::uint64_t seed)
@@ -14,7 +13,7 @@ Relapses::Relapses(Trial& trial, Map first_map, std::uint64_t seed)
       random_(seed) {
   trial_.expect_fault();
   trial_.on_start([this] { begin(); });
-  trial_.simulation().observe([this](NodeId node, const membership::Event& event) {
+  trial_.simulation().observe([this](NodeId node, const Event& event) {
     const Call call{event.subject, event.number};
     if (event.kind == EventKind::started) note_call(node, call);
     if (event.kind == EventKind::committed || event.kind == EventKind::failed) {

@@ -1,5 +1,6 @@
 // When restarted nodes are taken back.
 #include "long_sums.hpp"
+#include "membership/timers.hpp"
 
 namespace gridcast::faults {
 namespace {
@@ -34,7 +35,7 @@ TEST(Returns, ARestartedNodeWaitsNoLongerThanTheBound) {
   LongSums run({.speed = {.bytes_per_second = 0.25e6}, .sums = 1});
   const LongSums::Sum open = restart_during_a_sum(run);
   EXPECT_EQ(open.error, Error::membership_changed);
-  const Duration bound = membership::Timeouts().return_wait();
+  const Duration bound = membership::Timers().return_wait();
   EXPECT_GE(open.ended, kRestart + bound);
   EXPECT_LT(open.ended, kRestart + bound + 500ms);
 }

@@ -5,7 +5,6 @@
 namespace gridcast::faults {
 namespace {
 
-using membership::EventKind;
 using enum EventKind;
 using namespace std::chrono_literals;
 
@@ -34,7 +33,7 @@ Saboteur::Saboteur(Trial& trial, Map first_map, Malice malice, std::uint64_t see
       faults_left_(random_.between(1, random_.percent(20) ? 8 : 4)) {
   if (focus_) faults_left_ += random_.between(1, 4);
   trial_.simulation().observe(
-      [this](NodeId node, const membership::Event& event) { observe(node, event.kind); });
+      [this](NodeId node, const Event& event) { observe(node, event.kind); });
   trial_.expect_fault();
   if (random_.percent(92)) {
     trial_.on_start([this] { lie_in_wait(); });
@@ -85,8 +84,7 @@ void Saboteur::observe(NodeId node, EventKind point) {
     ambush_.reset();
     return trial_.later(some_time(2ms), [this] { spring(random_.pick(nodes_)); });
   }
-  if (spring(node))
-    ++points_struck_[std::string(membership::kEventNames.at(static_cast<int>(point)))];
+  if (spring(node)) ++points_struck_[std::string(kEventNames.at(static_cast<int>(point)))];
 }
 
 bool Saboteur::spring(NodeId node) {

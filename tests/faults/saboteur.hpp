@@ -27,13 +27,13 @@ class Saboteur {
 
  private:
   struct Ambush {
-    membership::EventKind point{};
+    EventKind point{};
     std::size_t to_let_pass = 0;
   };
 
   void lie_in_wait();
-  membership::EventKind draw_point();
-  void observe(NodeId node, membership::EventKind point);
+  EventKind draw_point();
+  void observe(NodeId node, EventKind point);
   bool spring(NodeId node);
 
   // Each returns false if the malice does not allow it, or there is nothing to strike.
@@ -68,9 +68,8 @@ class Saboteur {
   bool hunts_leaders_;
   int faults_left_;
   std::optional<Ambush> ambush_;
-  std::optional<membership::EventKind>
-      expected_;              // What the last troubled link is likely to lead to.
-  bool in_recovery_ = false;  // Or likely to be soon.
+  std::optional<EventKind> expected_;  // What the last troubled link is likely to lead to.
+  bool in_recovery_ = false;           // Or likely to be soon.
   std::set<NodeId> admitted_;
   bool at_shutdown_ = false;
   std::size_t ambushes_ = 0;

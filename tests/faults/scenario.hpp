@@ -7,7 +7,6 @@
 
 namespace gridcast::faults {
 
-using membership::EventKind;
 using namespace std::chrono_literals;
 
 inline Link link(int from, int to) { return {node_id(from), node_id(to)}; }
@@ -19,7 +18,7 @@ class Scenario : public Trial {
       : Trial({.first_map = Map(shape), .timeouts = {.isolation = 30s}, .seed = seed},
               ClientScript(seed, 8 << 10, Twists::none), nullptr) {
     allow_any_blame();
-    simulation().observe([this](NodeId node, const membership::Event& event) {
+    simulation().observe([this](NodeId node, const Event& event) {
       events_.push_back({simulation().now() - sim::kStart, node, event.kind});
     });
   }
@@ -36,7 +35,7 @@ class Scenario : public Trial {
 
   EventCounts play() {
     on_start([this] { started_ = true; });
-    simulation().observe([this](NodeId node, const membership::Event& event) {
+    simulation().observe([this](NodeId node, const Event& event) {
       if (!started_ || sprung_ == ambushes_.size() || ambushes_[sprung_].first != event.kind)
         return;
       ambushes_[sprung_++].second(node);

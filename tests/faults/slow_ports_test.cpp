@@ -46,7 +46,7 @@ TEST_P(ASlowPort, IsNamedAloneAndKeepsItsLinks) {
                              run_timesteps);
   bool is_named = false;
   std::set<std::string> wrongs;
-  simulation.observe([&](NodeId node, const membership::Event& event) {
+  simulation.observe([&](NodeId node, const Event& event) {
     if (event.kind == EventKind::link_down || event.kind == EventKind::link_distrusted) {
       wrongs.insert(fmt::format("node {} blamed its link to {}", index(node), event.subject));
     }
@@ -129,7 +129,7 @@ TEST(APortThatTakesInAFewKilobytes, KeepsItsLinks) {
       }
     });
     int falls = 0;
-    simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
+    simulation.observe([&](NodeId /*node*/, const Event& event) {
       falls += event.kind == EventKind::link_down ? 1 : 0;
     });
     simulation.after(from, [&] { simulation.slow_port(kSlowNode, 0.0005, 1); });
@@ -148,7 +148,7 @@ TEST(AFarSlowerLink, IsFoundBesideASlowPort) {
       ASSERT_TRUE(world.broadcast(std::span(forcing), 0));
   });
   bool is_found = false;
-  simulation.observe([&](NodeId node, const membership::Event& event) {
+  simulation.observe([&](NodeId node, const Event& event) {
     if (event.kind != EventKind::installed) return;
     is_found |=
         simulation.status(node).value_or(engine::Status()).rates.of(link(5, 6)) < Share::full;

@@ -12,7 +12,6 @@
 namespace gridcast::faults {
 namespace {
 
-using membership::EventKind;
 using namespace std::chrono_literals;
 
 constexpr Duration kHarmlessPause = 2s;
@@ -22,12 +21,12 @@ std::string describe(Link link) {
 }
 
 // The longest that a node which is cut off for good can take to end.
-Duration longest_agony(const membership::Timeouts& timeouts) {
+Duration longest_agony(const Timeouts& timeouts) {
   return 2 * timeouts.isolation + timeouts.start + 4 * timeouts.suspicion;
 }
 
 // By then a node that is in reach again knows whether it is still in the map.
-Duration time_to_settle(const membership::Timeouts& timeouts) { return 3 * timeouts.suspicion; }
+Duration time_to_settle(const Timeouts& timeouts) { return 3 * timeouts.suspicion; }
 
 std::uint64_t hash_of(const fabric::Packet& packet, std::uint64_t seed) {
   const fabric::Label& label = packet.label;
@@ -116,8 +115,7 @@ Trial::Trial(const sim::Setup& setup, const ClientScript& script, std::ostream* 
       alibis_(setup.first_map),
       bottlenecks_(setup.speed),
       simulation_(setup_, [this](sim::Process& process) { Rank(*this, process).run(); }) {
-  simulation_.observe(
-      [this](NodeId node, const membership::Event& event) { observe(node, event); });
+  simulation_.observe([this](NodeId node, const Event& event) { observe(node, event); });
   simulation_.extend_patience([this](Time since) {
     return extension(setup_.patience, bottlenecks_.least_time(damage_, since));
   });
@@ -160,10 +158,10 @@ void Trial::joined(NodeId node, bool job_was_running) {
   in_job_.insert(node);
 }
 
-void Trial::observe(NodeId node, const membership::Event& event) {
+void Trial::observe(NodeId node, const Event& event) {
   if (story_) {
     tell(fmt::format("node {} {} epoch={} subject={} number={} detail={}", index(node),
-                     membership::kEventNames.at(static_cast<std::size_t>(event.kind)),
+                     kEventNames.at(static_cast<std::size_t>(event.kind)),
                      static_cast<std::uint32_t>(event.epoch), event.subject, event.number,
                      event.detail));
   }

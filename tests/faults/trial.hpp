@@ -77,8 +77,8 @@ class Trial {
   void tell(const std::string& line);
   void record(const std::string& line);
   void joined(NodeId node, bool job_was_running);
-  void observe(NodeId node, const membership::Event& event);
-  void follow_incarnation(NodeId node, membership::EventKind point);
+  void observe(NodeId node, const Event& event);
+  void follow_incarnation(NodeId node, EventKind point);
   void striking(const std::string& kind, const std::string& where);
   void work_during(Duration duration);
   void excuse(NodeId node);

@@ -11,7 +11,6 @@ namespace gridcast::observe {
 namespace {
 
 using namespace std::chrono_literals;
-using membership::EventKind;
 using testing::ElementsAre;
 using testing::EndsWith;
 using testing::HasSubstr;

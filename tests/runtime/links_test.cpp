@@ -19,7 +19,7 @@ using namespace std::chrono_literals;
 // Links need these, and nothing here makes them speak.
 struct Bystanders final : engine::Host, bootstrap::Connector::Listener {
   void transmit(Direction /*to*/, fabric::Packet /*packet*/, Time /*needed_by*/) override {}
-  void observe(const membership::Event& /*event*/) override {}
+  void observe(const Event& /*event*/) override {}
   void notify(engine::Slot /*slot*/, engine::Notice /*notice*/) override {}
   engine::Memory& memory() override { return bytes; }
   void warn(std::string_view /*text*/) override {}

@@ -336,8 +336,8 @@ TEST(Deaths, NeverSendAJobBackPastItsLastFlush) {
       }
     });
     Time calm_until;
-    simulation.observe([&](NodeId node, const membership::Event& event) {
-      if (event.kind != membership::EventKind::prepared || simulation.now() < calm_until ||
+    simulation.observe([&](NodeId node, const Event& event) {
+      if (event.kind != EventKind::prepared || simulation.now() < calm_until ||
           flushed >= kMarks - 8 || random.below(300) != 0) {
         return;
       }

@@ -3,13 +3,13 @@
 #pragma once
 
 #include "bench/results/result.hpp"
-#include "membership/timeouts.hpp"
+#include "grid/timeouts.hpp"
 
 namespace gridcast::bench {
 
 class FaultTimeline {
  public:
-  explicit FaultTimeline(const membership::Timeouts& timeouts) : timeouts_(timeouts) {}
+  explicit FaultTimeline(const Timeouts& timeouts) : timeouts_(timeouts) {}
 
   void struck(InjectedFault strike);
   void installed(Epoch epoch, Interval when) { installs_[epoch].cover(when); }
@@ -37,7 +37,7 @@ class FaultTimeline {
   std::set<NodeId> evicted() const;
   void charge(std::vector<Interval> stalls, Result& result) const;
 
-  membership::Timeouts timeouts_;
+  Timeouts timeouts_;
   std::vector<InjectedFault> strikes_;
   std::map<Epoch, Interval> installs_;
   std::vector<std::pair<NodeId, Time>> departures_;

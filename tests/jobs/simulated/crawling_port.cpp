@@ -23,8 +23,8 @@ int main() {
                                 .merges_wake_ups = true,
                                 .patience = 2000s},
                                program);
-    simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
-      if (event.kind != membership::EventKind::installed || event.number == 9) return;
+    simulation.observe([&](NodeId /*node*/, const Event& event) {
+      if (event.kind != EventKind::installed || event.number == 9) return;
       is_left_out = true;
       simulation.stop();
     });

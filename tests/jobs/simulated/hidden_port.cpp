@@ -37,8 +37,8 @@ int main(int count, char** arguments) {
                               .patience = 2000s},
                              program);
   bool is_named = false;
-  simulation.observe([&](NodeId node, const membership::Event& event) {
-    if (event.kind != membership::EventKind::installed) return;
+  simulation.observe([&](NodeId node, const Event& event) {
+    if (event.kind != EventKind::installed) return;
     const Rates rates = simulation.status(node).value_or(engine::Status()).rates;
     is_named |= rates.of(kSlowNode) < Share::full;
   });

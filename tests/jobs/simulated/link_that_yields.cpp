@@ -34,7 +34,7 @@ int main() {
   constexpr Flow kUsual{770'000, 1'550'000, 1'680'000};
   constexpr Flow kWithTrain{0, 2'510'000, 2'160'000};
   const Map map({4, 4});
-  const Timeouts timeouts;
+  const Timers timeouts;
   Sockets sockets;
   fabric::Router router(map.shape(), NodeId{}, {34.6e6}, false, Forwarding::port, sockets);
   Prober prober(map, NodeId{}, Direction::east, router);

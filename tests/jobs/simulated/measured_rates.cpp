@@ -25,8 +25,8 @@ int main(int count, char** arguments) {
                               .seed = seed,
                               .delay = is_far ? 120ms : 0ms},
                              program);
-  simulation.observe([&](NodeId node, const membership::Event& event) {
-    if (event.kind != membership::EventKind::installed || node != NodeId{0}) return;
+  simulation.observe([&](NodeId node, const Event& event) {
+    if (event.kind != EventKind::installed || node != NodeId{0}) return;
     const Rates rates = simulation.status(node).value_or(engine::Status()).rates;
     if (!rates.all_full()) std::cout << rates.describe() << '\n';
   });

@@ -66,7 +66,7 @@ class Trial {
                                 .jitter = random_.between(0, 1) * 200us,
                                 .delay = random_.between(0, 1) * 1ms},
                                [&](sim::Process& process) { live(process, simulation); });
-    simulation.observe([&](NodeId, const membership::Event&) {
+    simulation.observe([&](NodeId, const Event&) {
       const Time now = simulation.now();
       if (now >= next_fault_ && now < kCalm && random_.below(500) == 0) strike(simulation);
     });

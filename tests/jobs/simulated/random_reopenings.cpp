@@ -74,7 +74,7 @@ class Trial {
     for (int count = dice_.below(4); count > 0; --count) moments.insert(dice_.below(150 * nodes));
     for (const Duration at : {3s, 6s, 9s}) simulation.after(at + dice_.some_time(), strike);
     int moment = 0;
-    simulation.observe([&](NodeId, const membership::Event&) {
+    simulation.observe([&](NodeId, const Event&) {
       const Time now = simulation.now();
       if (now >= kBeginning && now < kCalm && moments.contains(moment++)) strike();
     });

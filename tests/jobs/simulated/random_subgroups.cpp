@@ -66,7 +66,7 @@ class Trial {
     for (int count = dice_.below(3); count > 0; --count)
       simulation.after(1s + dice_.some_time(), strike);
     int moment = 0;
-    simulation.observe([&](NodeId, const membership::Event&) {
+    simulation.observe([&](NodeId, const Event&) {
       if (simulation.now() >= kBeginning && moments.contains(moment++)) strike();
     });
     if (std::optional<std::string> complaint = simulation.run()) return complaint;

@@ -61,8 +61,8 @@ int main(int /*count*/, char** arguments) {
                               .speed = {.bytes_per_second = job.bytes_per_second}},
                              program);
   std::set<Epoch> maps;
-  simulation.observe([&](NodeId /*node*/, const membership::Event& event) {
-    if (event.kind == membership::EventKind::installed) maps.insert(event.epoch);
+  simulation.observe([&](NodeId /*node*/, const Event& event) {
+    if (event.kind == EventKind::installed) maps.insert(event.epoch);
   });
   simulation.after(5ms, [&] {
     for (const Link& link : job.slow) simulation.slow(link, std::stod(arguments[2]));

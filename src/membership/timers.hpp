@@ -1,48 +1,13 @@
+// The waits that the protocols derive from a job's timeouts.
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
-#include "grid/shape.hpp"
+#include "grid/timeouts.hpp"
 
 namespace gridcast::membership {
 
-// All but `heartbeat` count only the time for which the observer was itself awake.
-struct Timeouts {
-  Duration heartbeat = std::chrono::milliseconds(100);
-  // A link is dropped if it delivers nothing for this long while its neighbour answers by another
-  // way.
-  Duration link = std::chrono::milliseconds(250);
-  // A link that is silent for this long is dropped, and a node that is out of reach is left out.
-  Duration suspicion = std::chrono::seconds(3);
-  // If not, a node that is out of reach is waited for, and only one that is known to be gone is
-  // left out.
-  bool evicts_silent_nodes = true;
-  // Without a majority for this long, a node ends its incarnation, and its calls give `isolated`.
-  Duration isolation = std::chrono::minutes(10);
-  // Nothing restarts this job's processes, and it is lost once one has ended. A node beside one
-  // that is gone then waits only for give_up() for a majority, if that wait would otherwise be
-  // endless. Nobody waits for a first map that lacks only nodes which are gone.
-  // That gains a failure after three suspicion timeouts, where the drop-in waited for a year. Off
-  // because other jobs' nodes may be restarted. Turn it on only where none can be, as a job on
-  // standby does. See journal/bugs/mpi-waits-a-year-after-deaths.md.
-  bool deaths_are_final = false;
-  // For a map that admits the node.
-  Duration start = std::chrono::seconds(120);
-  // A node ends if one of its ranks makes no call for this long while the others wait for it. That
-  // gains a job which goes on, where it would hang. Off because a long step looks the same. Turn it
-  // on, well above the longest, where nobody is on call. See journal/decisions/retiring.md.
-  std::optional<Duration> hang;
-  // A node retires if it holds the job below this share of its speed. That gains the job's speed
-  // back, for a spare. Off because the node then stays out until somebody restarts it. Turn it on
-  // where nobody is on call. See the same entry.
-  double retire_below = 0;
-  // What the program allows itself from one checkpoint to the next.
-  std::optional<Duration> checkpoint_window;
-
-  bool isolation_is_endless() const { return isolation >= std::chrono::days(365); }
-  // A neighbour on standby that refuses calls for this long counts as gone.
-  Duration give_up() const { return 3 * suspicion; }
+struct Timers : Timeouts {
   // The longest that a healed link or a restarted node waits for an open collective to end.
   Duration return_wait() const { return std::min<Duration>(std::chrono::seconds(5), start / 4); }
   // The nodes of a machine that is coming back wait so long for each next one to start, and at most

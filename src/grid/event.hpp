@@ -6,7 +6,7 @@
 
 #include "grid/shape.hpp"
 
-namespace gridcast::membership {
+namespace gridcast {
 
 // Each is announced after the node's state has changed and before it has told anyone.
 enum class EventKind : std::uint8_t {
@@ -65,4 +65,4 @@ class EventSink {
   virtual void observe(const Event& event) = 0;
 };
 
-}  // namespace gridcast::membership
+}  // namespace gridcast
