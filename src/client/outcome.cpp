@@ -43,6 +43,7 @@ std::string explain(const client::OutcomeData& report) {
       return fmt::format("failed: {} made a different call: {}", named(report.culprits),
                          report.reason);
     case Error::deadline_missed:
+      if (!report.reason.empty()) return "failed: the deadline passed: " + report.reason;
       if (report.culprits.empty())
         return "failed: all had called in good time, but the deadline passed";
       return fmt::format("failed: the deadline passed before {} called", named(report.culprits));

@@ -528,6 +528,8 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
     failure = fate_of_subgroup(failure, map, verdict, spent);
   }
   if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
+  if (failure && failure->error == Error::deadline_missed)
+    failure->reason = why_calls_wait(context_, map);
   if (!failure && verdict && verdict->is_deadlocked && is_pending_subgroup()) {
     failure = deadlock(*view_.rank_map, *verdict);
   }

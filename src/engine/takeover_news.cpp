@@ -11,6 +11,16 @@ std::vector<NodeId> awaited_homes(const NodeConfig& config, const Map& map) {
   return map.unheld_homes();
 }
 
+std::string why_calls_wait(const NodeContext& context, const Map& map) {
+  const std::vector<NodeId> unheld = awaited_homes(context.config, map);
+  if (unheld.empty()) return {};
+  const std::size_t more = (unheld.size() - 1) * context.ranks.per_node();
+  return fmt::format("no spare is left for {}{}, so calls wait until {} restarted",
+                     context.ranks.describe_ranks_from(unheld.front()),
+                     more == 0 ? "" : fmt::format(" and {} more", more),
+                     more == 0 ? "a node is" : fmt::format("{} nodes are", unheld.size()));
+}
+
 void tell_ranks_of_era(const NodeContext& context, Era era) {
   const NodeConfig& config = context.config;
   if (!config.keeps_checkpoints) return;
@@ -44,14 +54,9 @@ void tell_of_takeovers(const NodeContext& context, const membership::Decision& d
         "takes over {} from node {}; spares left: {}", context.ranks.describe_ranks_from(*home),
         index(context.ranks.holders().holder(*home)), map.idle_nodes().size()));
   }
-  const std::vector<NodeId> unheld = awaited_homes(context.config, map);
-  if (unheld.size() <= context.unheld_homes || self != map.live_nodes().front()) return;
-  const std::size_t more = (unheld.size() - 1) * context.ranks.per_node();
-  context.host.warn(
-      fmt::format("no spare is left for {}{}, so calls wait until {} restarted",
-                  context.ranks.describe_ranks_from(unheld.front()),
-                  more == 0 ? "" : fmt::format(" and {} more", more),
-                  more == 0 ? "a node is" : fmt::format("{} nodes are", unheld.size())));
+  if (awaited_homes(context.config, map).size() > context.unheld_homes &&
+      self == map.live_nodes().front())
+    context.host.warn(why_calls_wait(context, map));
 }
 
 }  // namespace gridcast::engine
