@@ -31,10 +31,14 @@ endif()
 
 find_path(STB_INCLUDE_DIR stb/stb_image_write.h)
 if(STB_INCLUDE_DIR)
-  add_executable(ocean_model ocean/main.cpp ocean/picture.cpp ocean/tile.cpp ocean/tile_files.cpp
-                             ocean/whole_file.cpp)
-  target_include_directories(ocean_model SYSTEM PRIVATE ${STB_INCLUDE_DIR})
-  target_link_libraries(ocean_model PRIVATE gridcast::gridcast)
+  add_library(ocean OBJECT ocean/basin.cpp ocean/earlier_checkpoints.cpp ocean/halo.cpp
+                           ocean/model.cpp ocean/options.cpp ocean/picture.cpp ocean/tile.cpp
+                           ocean/tiling.cpp ocean/whole_file.cpp)
+  target_include_directories(ocean PUBLIC ocean)
+  target_include_directories(ocean SYSTEM PRIVATE ${STB_INCLUDE_DIR})
+  target_link_libraries(ocean PUBLIC gridcast::gridcast)
+  add_executable(ocean_model ocean/main.cpp)
+  target_link_libraries(ocean_model PRIVATE ocean)
 else()
   message(STATUS "Skipping the ocean example: stb_image_write.h was not found")
 endif()

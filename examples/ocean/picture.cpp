@@ -30,13 +30,15 @@ Colour colour_of(double height, double slope) {
 
 }  // namespace
 
-void draw(const Basin& basin, std::span<const Cell> cells, const std::filesystem::path& file) {
+void draw(const Tiling& tiling, const Basin& basin, std::span<const Cell> cells,
+          const std::filesystem::path& file) {
+  const auto [rows, columns] = basin.size;
   std::vector<Colour> pixels(cells.size(), kLand);
-  for (int row = 0; row < basin.rows; ++row) {
-    for (int column = 0; column < basin.columns; ++column) {
-      if (!basin.is_sea(row, column)) continue;
-      const int here = row * basin.columns + column;
-      const int lit_from = basin.is_sea(row - 1, column - 1) ? here - basin.columns - 1 : here;
+  for (int row = 0; row < rows; ++row) {
+    for (int column = 0; column < columns; ++column) {
+      if (!is_sea(tiling, basin, row, column)) continue;
+      const int here = row * columns + column;
+      const int lit_from = is_sea(tiling, basin, row - 1, column - 1) ? here - columns - 1 : here;
       pixels[here] = colour_of(cells[here].height, cells[here].height - cells[lit_from].height);
     }
   }
@@ -45,7 +47,7 @@ void draw(const Basin& basin, std::span<const Cell> cells, const std::filesystem
   const auto keep = [](void* text, void* bytes, int size) {
     static_cast<std::string*>(text)->append(static_cast<const char*>(bytes), size);
   };
-  if (stbi_write_png_to_func(keep, &png, basin.columns, basin.rows, 3, pixels.data(), 0) == 0) {
+  if (stbi_write_png_to_func(keep, &png, columns, rows, 3, pixels.data(), 0) == 0) {
     throw std::runtime_error("cannot draw " + file.string());
   }
   write_whole_file(file, png);

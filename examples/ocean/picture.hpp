@@ -8,6 +8,7 @@
 namespace ocean {
 
 // `cells` covers the basin, row by row.
-void draw(const Basin& basin, std::span<const Cell> cells, const std::filesystem::path& file);
+void draw(const Tiling& tiling, const Basin& basin, std::span<const Cell> cells,
+          const std::filesystem::path& file);
 
 }  // namespace ocean

@@ -1,8 +1,5 @@
 #include "tile.hpp"
 
-#include <cmath>
-#include <numbers>
-
 namespace ocean {
 namespace {
 
@@ -12,124 +9,90 @@ constexpr double kCellWidth = 5e3;  // m
 constexpr double kTimestep = 25;    // s, in which a wave crosses half a cell
 constexpr double kCoriolis = 1e-4;  // 1/s
 constexpr double kDrag = 2e-5;      // 1/s
-constexpr double kPi = std::numbers::pi;
-
-// From a point given in fractions of the basin, in fractions of its shorter side.
-double distance(const Basin& basin, int row, int column, double down, double across) {
-  return std::hypot(row - down * basin.rows, column - across * basin.columns) /
-         std::fmin(basin.rows, basin.columns);
-}
+constexpr double kCoupling =
+    kGravity * kDepth * kTimestep * kTimestep / (4 * kCellWidth * kCellWidth);
 
 }  // namespace
 
-bool Basin::is_sea(int row, int column) const {
-  return row >= 0 && row < rows && column >= 0 && column < columns &&
-         !shoals.contains({row / tile, column / tile}) &&
-         distance(*this, row, column, 0.35, 0.35) > 0.09 &&
-         distance(*this, row, column, 0.75, 0.55) > 0.05;
+State::State(const Tiling& tiling, gridcast::Rank rank) : basin{tiling.basin()} {
+  const Area& area = tiling.tiles()[rank];
+  cells.resize(area.field_size());
+  area.for_each_cell([&](int row, int column) {
+    if (!basin.is_land(row, column))
+      cells[area.index(row, column)].height = basin.first_height(row, column);
+  });
 }
 
-std::vector<double> Basin::tide(int step) const {
-  std::vector<double> heights(rows);
-  for (int row = 0; row < rows; ++row) {
-    heights[row] = 0.3 * std::sin(2 * kPi * step / 60) * std::sin(kPi * row / rows);
+Tile::Tile(const Tiling& tiling, gridcast::Rank rank, State& state)
+    : area_(tiling.tiles()[rank]), cells_(state.cells) {
+  area_.with_halo().for_each_cell(
+      [&](int row, int column) { is_wet_.push_back(is_sea(tiling, state.basin, row, column)); });
+  area_.for_each_cell([&](int row, int column) {
+    if (is_wet(area_.index(row, column))) sea_.push_back(area_.index(row, column));
+  });
+}
+
+Field Tile::inflow() const {
+  Field inflow(cells_.size());
+  for (const int i : sea_) {
+    const double outflow =
+        cells_[i].east - cells_[i - 1].east + cells_[i].south - cells_[i - area_.stride()].south;
+    inflow[i] = -kTimestep * kDepth * outflow / kCellWidth;
   }
+  return inflow;
+}
+
+Field Tile::inflow_for(const Field& rise) const {
+  Field inflow(cells_.size());
+  for (const int i : sea_) {
+    inflow[i] = rise[i];
+    for (const int next : {i + 1, i + area_.stride(), i - 1, i - area_.stride()}) {
+      if (is_wet(next)) inflow[i] += kCoupling * (rise[i] - rise[next]);
+    }
+  }
+  return inflow;
+}
+
+void Tile::move_surface(const Field& rise, std::span<const double> tide) {
+  area_.for_each_cell([&](int row, int column) {
+    const int i = area_.index(row, column);
+    if (is_wet(i)) cells_[i].height = column == 0 ? tide[row] : cells_[i].height + rise[i];
+  });
+}
+
+// Coriolis turns each flow by the mean of the four flows that cross it.
+void Tile::accelerate(std::span<const double> wind) {
+  const std::vector<Cell> old(cells_.begin(), cells_.end());
+  const int down = area_.stride();
+  area_.for_each_cell([&](int row, int column) {
+    const int i = area_.index(row, column);
+    const auto downhill = [&](int next) {
+      return kGravity * (old[i].height - old[next].height) / kCellWidth;
+    };
+    if (is_wet(i) && is_wet(i + 1)) {
+      const double south =
+          (old[i].south + old[i + 1].south + old[i - down].south + old[i - down + 1].south) / 4;
+      const double push = wind[(row - area_.top) * area_.columns + column - area_.left];
+      cells_[i].east +=
+          kTimestep * (downhill(i + 1) - kCoriolis * south - kDrag * old[i].east + push);
+    }
+    if (is_wet(i) && is_wet(i + down)) {
+      const double east =
+          (old[i].east + old[i - 1].east + old[i + down].east + old[i + down - 1].east) / 4;
+      cells_[i].south += kTimestep * (downhill(i + down) + kCoriolis * east - kDrag * old[i].south);
+    }
+  });
+}
+
+std::vector<double> Tile::heights() const {
+  std::vector<double> heights;
+  heights.reserve(sea_.size());
+  for (const int i : sea_) heights.push_back(cells_[i].height);
   return heights;
 }
 
-double Basin::wind(int row, int column, int step) const {
-  return -2e-6 * std::cos(2 * kPi * row / rows) * (1 + std::sin(0.01 * (step + column)));
-}
-
-template <class Visit>
-void Tile::for_each_sea_cell(Visit visit) const {
-  for (int row = 0; row < size_; ++row) {
-    for (int column = 0; column < size_; ++column) {
-      if (is_sea(row, column)) visit(row, column);
-    }
-  }
-}
-
-Tile::Tile(const Basin& basin, int top, int left)
-    : basin_(basin), size_(basin.tile), top_(top), left_(left), cells_((size_ + 2) * (size_ + 2)) {
-  for_each_sea_cell([&](int row, int column) {
-    const double away = distance(basin, top + row, left + column, 0.45, 0.75) / 0.04;
-    at(row, column).height = 4 * std::exp(-away * away);
-  });
-}
-
-std::vector<Cell> Tile::cells() const {
-  std::vector<Cell> inner(size_ * size_);
-  for (int i = 0; i < size_ * size_; ++i) inner[i] = at(i / size_, i % size_);
-  return inner;
-}
-
-void Tile::set_cells(std::span<const Cell> cells) {
-  for (int i = 0; i < size_ * size_; ++i) at(i / size_, i % size_) = cells[i];
-}
-
-std::vector<Cell> Tile::edges() const {
-  std::vector<Cell> sides(4 * size_);
-  for (int i = 0; i < size_; ++i) {
-    sides[i] = at(i, size_ - 1);
-    sides[size_ + i] = at(size_ - 1, i);
-    sides[2 * size_ + i] = at(i, 0);
-    sides[3 * size_ + i] = at(0, i);
-  }
-  return sides;
-}
-
-void Tile::set_halo(std::span<const Cell> sides) {
-  const auto fill = [&](int row, int column, const Cell& cell) {
-    at(row, column) = is_sea(row, column) ? cell : Cell{};
-  };
-  for (int i = 0; i < size_; ++i) {
-    fill(i, size_, sides[i]);
-    fill(size_, i, sides[size_ + i]);
-    fill(i, -1, sides[2 * size_ + i]);
-    fill(-1, i, sides[3 * size_ + i]);
-  }
-}
-
-void Tile::move_surface(std::span<const double> tide) {
-  for_each_sea_cell([&](int row, int column) {
-    Cell& cell = at(row, column);
-    const double outflow =
-        cell.east - at(row, column - 1).east + cell.south - at(row - 1, column).south;
-    cell.height -= kTimestep * kDepth * outflow / kCellWidth;
-    if (left_ + column == 0) cell.height = tide[top_ + row];
-  });
-}
-
-// Coriolis couples only the two flows of one cell, since a halo has no corners.
-void Tile::accelerate(std::span<const double> wind) {
-  for_each_sea_cell([&](int row, int column) {
-    Cell& cell = at(row, column);
-    const auto downhill = [&](const Cell& next) {
-      return kGravity * (cell.height - next.height) / kCellWidth;
-    };
-    if (is_sea(row, column + 1)) {
-      cell.east += kTimestep * (downhill(at(row, column + 1)) - kCoriolis * cell.south -
-                                kDrag * cell.east + wind[row * size_ + column]);
-    }
-    if (is_sea(row + 1, column)) {
-      cell.south +=
-          kTimestep * (downhill(at(row + 1, column)) + kCoriolis * cell.east - kDrag * cell.south);
-    }
-  });
-}
-
-std::array<double, 2> Tile::heights_and_cells() const {
-  std::array<double, 2> sums{};
-  for_each_sea_cell([&](int row, int column) {
-    sums[0] += at(row, column).height;
-    sums[1] += 1;
-  });
-  return sums;
-}
-
 void Tile::raise(double height) {
-  for_each_sea_cell([&](int row, int column) { at(row, column).height += height; });
+  for (const int i : sea_) cells_[i].height += height;
 }
 
 }  // namespace ocean

@@ -1,13 +1,16 @@
-// One node's square of a shallow-water ocean. It knows physics, and nothing of communication.
+// One rank's rectangle of a shallow-water ocean. It knows physics, and nothing of communication.
 //
-// The linear equations on a rotating plane, on Arakawa's C grid, stepped forward-backward. A cell
-// holds its height, and the flow through its east and south faces.
+// The linear equations on a rotating plane, on Arakawa's C grid. A cell holds its height, and the
+// flow through its east and south faces. The surface is implicit, so each timestep solves an
+// equation for the rise of the whole sea, and with it the pressure:
+//
+//   rise - (g H dt^2 / 4) laplacian(rise) = inflow
 #pragma once
 
-#include <array>
-#include <set>
 #include <span>
 #include <vector>
+
+#include "basin.hpp"
 
 namespace ocean {
 
@@ -17,56 +20,49 @@ struct Cell {
   double south = 0;
 };
 
-// The whole ocean, in cells.
-struct Basin {
-  int rows = 0;
-  int columns = 0;
-  int tile = 1;                          // Cells along a tile's side.
-  std::set<std::pair<int, int>> shoals;  // Tiles that no rank has, by row and column. They are dry.
+// A number for each cell of a tile and its halo, by Area::index(). It is 0 on land.
+using Field = std::vector<double>;
 
-  // Nothing outside the basin is sea, so it makes no difference whether the grid wraps.
-  bool is_sea(int row, int column) const;
-  // The height that the tide imposes on each row of the western edge.
-  std::vector<double> tide(int step) const;
-  // The eastward push of the wind, in m/s^2.
-  double wind(int row, int column, int step) const;
+// All that a rank needs in order to go on.
+struct State {
+  // Before the first step.
+  State(const Tiling& tiling, gridcast::Rank rank);
+
+  int step = 0;
+  std::vector<Cell> cells;  // They lie as a Field's numbers do.
+  Basin basin;
 };
+
+// What no rank has is dry, so it makes no difference whether the grid wraps.
+inline bool is_sea(const Tiling& tiling, const Basin& basin, int row, int column) {
+  return tiling.owner(row, column) && !basin.is_land(row, column);
+}
 
 class Tile {
  public:
-  // At rest, but for a hump of water in the basin's east.
-  Tile(const Basin& basin, int top, int left);
+  // It works on the cells of `state`.
+  Tile(const Tiling& tiling, gridcast::Rank rank, State& state);
 
-  const Basin& basin() const { return basin_; }
-  // All that changes.
-  std::span<Cell> state() { return cells_; }
-  // Without the halo, row by row.
-  std::vector<Cell> cells() const;
-  void set_cells(std::span<const Cell> cells);
-  // Both are four rows of `size` cells: east, south, west, north.
-  std::vector<Cell> edges() const;
-  void set_halo(std::span<const Cell> sides);
+  const Area& area() const { return area_; }
+  bool is_wet(int index) const { return is_wet_[index]; }  // In the halo too.
+  const std::vector<int>& sea() const { return sea_; }     // The indices of its own wet cells.
 
-  // Both read the halo.
-  void move_surface(std::span<const double> tide);
+  // The two sides of the equation. Both read the halo.
+  Field inflow() const;
+  Field inflow_for(const Field& rise) const;
+
+  void move_surface(const Field& rise, std::span<const double> tide);
+  // It reads the halo, with its corners. `wind` is row by row, and has no halo.
   void accelerate(std::span<const double> wind);
 
-  // The sum of the sea's heights, and the number of its cells.
-  std::array<double, 2> heights_and_cells() const;
+  std::vector<double> heights() const;  // Of sea().
   void raise(double height);
 
  private:
-  Cell& at(int row, int column) { return cells_[(row + 1) * (size_ + 2) + column + 1]; }
-  const Cell& at(int row, int column) const { return cells_[(row + 1) * (size_ + 2) + column + 1]; }
-  bool is_sea(int row, int column) const { return basin_.is_sea(top_ + row, left_ + column); }
-  template <class Visit>
-  void for_each_sea_cell(Visit visit) const;
-
-  Basin basin_;
-  int size_;
-  int top_;
-  int left_;
-  std::vector<Cell> cells_;
+  Area area_;
+  std::span<Cell> cells_;
+  std::vector<bool> is_wet_;
+  std::vector<int> sea_;
 };
 
 }  // namespace ocean

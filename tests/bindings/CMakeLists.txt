@@ -12,6 +12,13 @@ foreach(language c cpp)
   target_link_libraries(careless_${language} PRIVATE gridcast)
   target_compile_options(careless_${language} PRIVATE -Wno-unused-result -Wno-unused-value)
 endforeach()
+if(TARGET ocean)
+  set(ocean_main ${PROJECT_SOURCE_DIR}/examples/ocean/main.cpp)
+  add_custom_command(OUTPUT mortal_ocean.cpp DEPENDS ${ocean_main} VERBATIM
+                     COMMAND grep -v "// +$" ${ocean_main} > mortal_ocean.cpp)
+  add_executable(mortal_ocean mortal_ocean.cpp)
+  target_link_libraries(mortal_ocean PRIVATE ocean)
+endif()
 
 gridcast_script_tests(bindings languages_test.py)
 gridcast_script_tests(bindings departures_test.py)

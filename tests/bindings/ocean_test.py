@@ -18,18 +18,39 @@ class Ocean(ProcessTest):
         self.assertEqual((self.folder / "rough/sea.png").read_bytes(),
                          (self.folder / "calm/sea.png").read_bytes())
 
-    def test_tiles_and_halos_give_the_sea_that_one_node_computes(self):
-        whole, _ = self.ending(self.sail("whole", grid="1x1", tile=48))
-        tiled, _ = self.ending(self.sail("tiled", grid="3x3"))
-        self.assertGreater(float(whole), 1e-3)
-        self.assertAlmostEqual(float(tiled), float(whole), places=6)
-        self.assertTrue((self.folder / "tiled/sea.png").read_bytes().startswith(b"\x89PNG"))
+    def test_any_number_of_ranks_gives_the_bits_of_one(self) -> None:
+        """On 3x4 a rank has only land. No grid divides this basin evenly."""
+        sea = {"steps": 30, "tile": "47x61"}
+        whole = self.ending(self.sail("whole", grid="1x1", **sea))
+        self.assertGreater(float(whole[0]), 1e-3)
+        picture = (self.folder / "whole/sea.png").read_bytes()
+        self.assertTrue(picture.startswith(b"\x89PNG"))
+        for grid, per_node in ("3x4", 1), ("2x2", 3), ("1x1", 5):
+            tiled = self.sail(grid, "--ranks-per-node", per_node, grid=grid, **sea)
+            self.assertEqual(self.ending(tiled), whole, grid)
+            self.assertEqual((self.folder / grid / "sea.png").read_bytes(), picture)
+
+    def test_surviving_takes_at_most_15_lines_and_changes_no_bit(self) -> None:
+        lines = (SOURCE / "examples/ocean/main.cpp").read_text().splitlines()
+        self.assertLessEqual(sum(line.endswith("// +") for line in lines), 15)
+        without_them = self.built("tests/mortal_ocean")
+        self.check_same_ending(self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--", without_them, "rough", 30, 16), steps=30)
+        self.assertEqual([file.name for file in (self.folder / "rough").iterdir()], ["sea.png"])
+
+    def test_takeovers_of_nodes_with_several_ranks_give_the_bits_of_one_rank(self) -> None:
+        # The root's node dies near step 30. Near step 60 one follows that has a rank of only land.
+        strike = 'case $GRIDCAST_PROCESS in 0) export $0:40;; 12) export $0:80;; esac; exec "$@"'
+        output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--spares", "column", "--ranks-per-node", 3,
+                              "--checkpoints", "memory", "--", "sh", "-c", strike, "GRIDCAST_STRIKE=kill:prepared",
+                              self.built("examples/ocean_model"), "rough", 100, "47x61")
+        self.assertEqual(re.findall(r"starting from step (\d+)", output), ["0", "25", "50"], output)
+        self.check_same_ending(output, grid="1x1", steps=100, tile="47x61")
 
     def check_kill(self, rank):
-        # Only the first incarnation strikes itself, in its 300th collective, near step 60.
+        # Only the first incarnation strikes itself, in its 75th collective, near step 60.
         once = f'[ $GRIDCAST_RANK = {rank} ] && mkdir struck 2>/dev/null && export $0; exec "$@"'
         output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--restarts", 1, "--",
-                              "sh", "-c", once, "GRIDCAST_STRIKE=kill:prepared:300",
+                              "sh", "-c", once, "GRIDCAST_STRIKE=kill:prepared:75",
                               self.built("examples/ocean_model"), "rough", 150, 16)
         self.assertIn("starting from step 50", output)
         self.check_same_ending(output)

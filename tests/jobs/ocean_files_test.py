@@ -35,8 +35,8 @@ class OceanFiles(JobTest):
 
     def test_a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result(self):
         calm = self.assertEnds(self.sail("calm", 50))
-        # In memory, four calls begin a run. Five a step and two a save come before the last gather.
-        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{4 + 5 * 50 + 2 * 2 + 1}",
+        # In memory, four commits begin a run. The halo's first exchange has one, and so has a step. A save has two.
+        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{4 + 1 + 50 + 2 * 2 + 1}",
                                           variables={"GRIDCAST_CHECKPOINTS": "memory"}))
         if "starting from step 50" not in rough:
             raise CannotRun(f"the kill did not strike there:\n{rough}")
@@ -57,6 +57,7 @@ class OceanFiles(JobTest):
         saved = self.files("sea", "rank-*")
         for reason, other in (("past the last", {"steps": 60}),
                               ("where the checkpoint has `cells`", {"steps": 100, "tile": 17}),
+                              ("another basin", {"steps": 100, "tile": "20x50"}),  # With as many cells.
                               ("another grid", {"steps": 100, "grid": "1x4"})):
             self.assertIn(reason, self.assertEnds(self.sail("sea", **other), 2))
             self.assertEqual(self.files("sea", "rank-*"), saved)
@@ -173,6 +174,22 @@ class OceanFiles(JobTest):
             file.unlink()
         self.assertIn("starting from step 50", self.assertEnds(self.sail("sea", 100, 6)))
 
+    def test_checkpoints_of_version_2_still_open_and_keep_their_coast(self) -> None:
+        stored = SOURCE / "tests/jobs/stored/ocean-2"
+        for folder in "sea", "straight":
+            shutil.copytree(stored, self.folder / folder, ignore=shutil.ignore_patterns("*.png"))
+        self.assertIn("where the checkpoint has `cells`", self.assertEnds(self.sail("sea", 50, 7), 2))
+        output = self.assertEnds(self.sail("sea", 50, 6))
+        self.assertIn("starting from step 50", output)
+        self.assertIn("bits 41bafee8525974c7", output)  # As the run that saved them printed, and drew.
+        self.assertEqual(self.files("sea", "*.png"), self.files(stored, "*.png"))
+        # It dies before it has saved anything of its own, and later goes on from such a save.
+        output = self.assertEnds(self.sail("sea", 75, 6, strike="kill:prepared:30"))
+        self.assertEqual(output.count("starting from step 50"), 2, output)
+        resumed, straight = (self.assertEnds(self.sail(folder, 100, 6)) for folder in ("sea", "straight"))
+        self.assertIn("starting from step 75", resumed)
+        self.assertIn(re.findall(r"step 100: variance.*", straight)[0], resumed)
+
     def test_a_checkpoint_that_is_only_in_the_others_place_is_not_overwritten(self):
         self.write_tile_files("sea", 75)
         (self.folder / "sea/tile-2.1").replace(self.folder / "sea/tile-2.0")
@@ -199,9 +216,13 @@ class OceanFiles(JobTest):
         self.assertEqual(self.files("sea")["sea.png"], picture)
 
     def test_the_job_ends_when_a_rank_has_used_up_its_restarts(self):
-        job = self.sail("sea", 60, 8, 1, restarts=0, strike="kill:prepared:100")
-        self.assertIn("the deadline passed", self.assertEnds(job, 1))
-        self.assertIn("no spare is left for rank 0", job.output())
+        job = self.sail("sea", 60, 8, 1, restarts=0, strike="kill:prepared:25")
+        self.assertIn("(restore) failed: the deadline passed: no spare is left for rank 0", self.assertEnds(job, 1))
+
+    def test_a_wrong_argument_is_named(self) -> None:
+        for message, arguments in (('STEPS is "1e3"', ["1e3"]), ('COLUMNS is ""', [5, "8x"]), ('TILE is "513"', [5, 513]),
+                                   ('WAIT is "30s"', [5, 8, "30s"]), ("a basin of at least 2x2", [5, "1x9"])):
+            self.assertIn(message, self.assertEnds(self.sail("sea", *arguments, restarts=0), 1))
 
 
 if __name__ == "__main__":

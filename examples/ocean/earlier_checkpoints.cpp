@@ -1,4 +1,4 @@
-#include "tile_files.hpp"
+#include "earlier_checkpoints.hpp"
 
 #include <algorithm>
 #include <cerrno>
@@ -6,6 +6,8 @@
 #include <cstring>
 #include <iostream>
 #include <memory>
+
+#include "digest.hpp"
 
 namespace ocean {
 namespace {
@@ -17,6 +19,21 @@ constexpr int kLargestTile = 512;
 constexpr int kMissing = 0;
 constexpr int kDamaged = -1;
 constexpr int kObjection = -2;
+
+// Both versions had only square tiles, all alike. This gives their side, or else 0.
+int side_of(const Tiling& tiling) {
+  const int side = tiling.tiles().front().rows;
+  const auto is_alike = [&](const Area& tile) { return tile.rows == side && tile.columns == side; };
+  return std::ranges::all_of(tiling.tiles(), is_alike) ? side : 0;
+}
+
+// The basin's rows and columns, and a tile's side. Version 1 had no spares amid its tiles.
+std::array<int, 3> shape_of(const Tiling& tiling) {
+  const auto [rows, columns] = tiling.basin();
+  const int side = side_of(tiling);
+  const bool is_covered = std::ssize(tiling.tiles()) * side * side == std::int64_t{rows} * columns;
+  return {rows, columns, is_covered ? side : 0};
+}
 
 int slot_of(int step) { return step / kInterval % 2; }
 
@@ -38,11 +55,8 @@ std::uint64_t digest_of(const std::array<int, 3>& shape, int rank) {
 // One rank's two files.
 class TileFiles {
  public:
-  // They were never written for a basin with shoals.
-  TileFiles(std::filesystem::path folder, int rank, const Basin& basin)
-      : folder_(std::move(folder)),
-        rank_(rank),
-        shape_{basin.shoals.empty() ? basin.rows : 0, basin.columns, basin.tile} {}
+  TileFiles(std::filesystem::path folder, int rank, const Tiling& tiling)
+      : folder_(std::move(folder)), rank_(rank), shape_(shape_of(tiling)) {}
 
   struct Survey {
     // By file: the steps that can be loaded, each once, or else kMissing or kDamaged.
@@ -179,6 +193,13 @@ StartingPoint starting_point(std::span<const int> steps) {
   return start;
 }
 
+void take_up(int step, const std::vector<Cell>& cells, const Area& tile, State& state) {
+  auto next = cells.begin();
+  tile.for_each_cell([&](int row, int column) { state.cells[tile.index(row, column)] = *next++; });
+  state.step = step;
+  state.basin.coast = Coast::islands;
+}
+
 // It aborts, since a rank that only failed would be restarted.
 [[noreturn]] void stop(int code, const std::string& why) {
   std::cerr << "ocean_model: " + why + '\n';
@@ -187,29 +208,30 @@ StartingPoint starting_point(std::span<const int> steps) {
 
 }  // namespace
 
-// FNV-1a.
-std::uint64_t digest(std::span<const std::byte> bytes) {
-  std::uint64_t hash = 0xcbf29ce484222325;
-  for (const std::byte byte : bytes) hash = (hash ^ std::uint64_t(byte)) * 0x100000001b3;
-  return hash;
+gridcast::Outcome restore_version_2(gridcast::Communicator& world, const Tiling& tiling,
+                                    State& state, const gridcast::Outcome& refusal) {
+  if (side_of(tiling) == 0) return refusal;
+  gridcast::Outcome restored = world.restore({{"step", state.step}, {"cells", state.cells}});
+  if (restored) state.basin.coast = Coast::islands;
+  return restored.error() == gridcast::Error::refused ? refusal : restored;
 }
 
-int load_tile_files(gridcast::Communicator& world, const std::filesystem::path& folder,
-                    int last_step, Tile& tile) {
-  const TileFiles files(folder, world.rank(), tile.basin());
-  const auto [steps, objection] = files.survey(last_step);
+void load_version_1(gridcast::Communicator& world, const Tiling& tiling, const Options& options,
+                    State& state) {
+  const TileFiles files(options.folder, world.rank(), tiling);
+  const auto [steps, objection] = files.survey(options.steps);
   const std::array<int, 2> mine = objection.empty() ? steps : std::array{kObjection, kObjection};
   std::vector<int> all(mine.size() * world.size());
   // After a death no call succeeds until the job has started over, which these ranks then prevent.
   if (!world.allgather(mine, all)) {
-    if (mine == std::array{kMissing, kMissing}) return 0;
+    if (mine == std::array{kMissing, kMissing}) return;
     stop(1, "a node was lost before the tile files were taken up. Run the job again");
   }
   const auto first = std::ranges::find(all, kObjection);
   const auto [step, lacking] = starting_point(all);
   if (first == all.end() && lacking.empty()) {
-    if (step > 0) tile.set_cells(files.load(step));
-    return step;
+    if (step > 0) take_up(step, files.load(step), tiling.tiles()[world.rank()], state);
+    return;
   }
   const std::string why = first == all.end()
                               ? lacking + ". Bring those files back, or choose another folder"

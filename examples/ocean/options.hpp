@@ -1,0 +1,26 @@
+// The command line, which main.cpp explains.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "tiling.hpp"
+
+namespace ocean {
+
+struct Options {
+  std::filesystem::path folder;
+  int steps = 400;
+  std::optional<Size> basin;
+  int tile = 96;  // Cells along a side, unless the basin is given.
+  int wait = 30;  // Seconds.
+
+  Size basin_for(Size tiles) const {
+    return basin.value_or(Size{tiles.rows * tile, tiles.columns * tile});
+  }
+};
+
+// Throws std::invalid_argument.
+Options parse(std::span<char*> words);
+
+}  // namespace ocean
