@@ -11,4 +11,6 @@ if(NOT GRIDCAST_SANITIZE)
                    quick-* long-quick subtle-mismatches wrong-calls colliding-names
                    piece-held-output piece-differing-functions piece-precedence piece-second-join
                    piece-forms-of-operations piece-doomed-tables piece-harmless-exception)
+  set_tests_properties(audit.promises_hold_while_nodes_are_killed_and_forgeries_are_caught
+                       PROPERTIES COST 120)  # It is long, so it starts first.
 endif()

@@ -11,8 +11,8 @@ that reserved cores on which they only waited.
 | Unity builds | Not measured: names in anonymous namespaces collide. | No |
 | One core for each script's test | The whole suite on a busy machine, 517 to 401 s | Yes |
 | The engine's commands no longer include the agreement's messages | A change to a message rebuilds 27 files, and not 239. | Yes |
-
-`membership/timeouts.hpp` and `event.hpp` still reach a third of all files, through the settings and `engine/node.hpp`.
+| The protocols' timers are apart from a job's timeouts, which moved to `grid` with the events | A change to a timer rebuilds 22 files, and not 286. A new timeout or event still rebuilds a third of all. | Yes |
+| Shorter stack traces of allocations under the address sanitizer | Nothing that showed on a busy machine: 9.3 to 13.5 s of CPU for one test, against 11.0 to 13.8. | No |
 
 ## Against `82ee616`
 

@@ -59,3 +59,9 @@ file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.
 foreach(script ${scripts})
   gridcast_script_tests(jobs ${script})
 endforeach()
+# These wait longest, so they start first even before CTest has timed them.
+set_tests_properties(
+  jobs.ALostMachine.whose_script_has_gone_on_waits_beyond_its_usual_patience_for_the_others_to_follow
+  jobs.Leaving.a_stop_that_meets_a_launcher_as_it_leaves_ends_the_job_or_says_that_it_did_not
+  jobs.FailingAllocations.in_rejoin_on_a_rank_that_dies_slowly
+  PROPERTIES COST 120)
