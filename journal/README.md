@@ -130,7 +130,7 @@ Every entry has a line here.
 One that is marked **open** is so in whole or in part, and is among the [known issues](../docs/known-issues.md).
 
 - [Failures that nothing explains](bugs/unsettled.md)
-- [Finished ranks are replaced, and the job runs again](bugs/finished-ranks-are-replaced.md) **open**
+- [Finished ranks are replaced, and the job runs again](bugs/finished-ranks-are-replaced.md)
 
 ### Plans
 

@@ -16,7 +16,7 @@ using asio::use_awaitable;
 using base::Bytes;
 
 struct Opening {
-  std::array<char, 8> protocol = {'g', 'r', 'i', 'd', 'c', 's', 't', '2'};
+  std::array<char, 8> protocol = {'g', 'r', 'i', 'd', 'c', 's', 't', '3'};
   config::Digest nonce{};
 };
 

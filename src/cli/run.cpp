@@ -24,6 +24,7 @@ struct RunOptions {
   std::filesystem::path faults;
   std::filesystem::path event_log;
   bool unlabelled = false;
+  bool needs_every_rank = false;
 };
 
 // A plain MPI program that `mpirun` did not start is a job of one rank, so each copy would do all
@@ -236,7 +237,11 @@ class Run : public launch::LauncherObserver {
                   fmt::format("{} failed; first, {}", observe::counted(failures.size(), "rank"),
                               failures.front().story));
     }
-    return code != 0 || ends_.any_finished() ? code : fail(1, "faults left no rank to finish");
+    if (code != 0) return code;
+    if (!ends_.any_finished()) return fail(1, "faults left no rank to finish");
+    if (!options_.needs_every_rank || std::cmp_equal(ends_.finished(), ranks.size())) return 0;
+    return fail(1, fmt::format("the job is unfinished: only {} of its {} ranks exited with 0",
+                               ends_.finished(), ranks.size()));
   }
 
   const RunOptions& options_;
@@ -291,6 +296,7 @@ Action define_run(CLI::App& command) {
       throw std::invalid_argument(
           "--fail-fast would end the job before any spare took over: leave out one of the two");
     }
+    options->needs_every_rank = settings.keeps_checkpoints || settings.spares.has_spares();
     options->job.map = settings.first_map();
     options->job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
     if (options->job.state.empty()) options->job.state = settings.state;

@@ -1,5 +1,7 @@
 #include "engine/comm_table.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <numeric>
 #include <ranges>
@@ -15,6 +17,10 @@ constexpr Duration kBetweenLooks = std::chrono::milliseconds(500);
 const CommProgress* verdict_on(const RecoveryReport& verdicts, CommunicatorId id) {
   const auto found = verdicts.communicators.find(id);
   return found == verdicts.communicators.end() ? nullptr : &found->second;
+}
+
+bool needs_every_rank(const NodeConfig& config) {
+  return config.keeps_checkpoints || config.first_map.holders().has_spares();
 }
 
 // See CommTable::start_cool_down().
@@ -292,7 +298,7 @@ CommTable::Needs CommTable::advance() {
   }
   decision_due = std::max(decision_due, cool_down_ends_);
   needs.wake_at = std::min(needs.wake_at, decision_due);
-  needs.decision = decision_due <= context_.now;
+  needs.decision = decision_due <= context_.now || has_early_leaver_;
   if (std::ranges::any_of(active_, &CommState::has_ended)) drop_ended();
   // One that has just finished a call may have a `leave` to begin.
   std::erase_if(active_, [&](const CommState* comm) {
@@ -316,9 +322,9 @@ void CommTable::on_outcome(const CommState& comm, Collective collective, Error e
   if (error == Error::none && comm.id() == CommunicatorId::world) ending_ = Ending::all_left;
   // The others may never call on the world again, and would repeat this failure for ever.
   const auto is_member = [&](Slot leaver) { return comm.opened().contains(leaver); };
-  if (error == Error::mismatch && std::ranges::any_of(leavers_, is_member)) {
-    ending_ = Ending::others_go_on;
-  }
+  if (error != Error::mismatch || std::ranges::none_of(leavers_, is_member)) return;
+  has_early_leaver_ = needs_every_rank(context_.config);
+  if (!has_early_leaver_) ending_ = Ending::others_go_on;
 }
 
 CommState& CommTable::open(const CommState::Start& start, const Map& map) {
@@ -384,6 +390,7 @@ base::Bytes CommTable::report() {
     }
   }
   report_blocked(recovery);
+  if (has_early_leaver_) recovery.early_leavers = RankList({world_rank(*leavers_.begin())});
   for (const CommunicatorId id : invitations_) {
     if (subgroups_.is_spent(id))
       recovery.spent_subgroups[id] = subgroups_.failure_of(id).value_or(Failure{});
@@ -419,6 +426,7 @@ base::Bytes CommTable::judge(const base::Bytes& merged, bool admits_anyone) {
 void CommTable::install(const membership::Decision& decision, const Map& map) {
   if (ending_ != Ending::none) return;
   const RecoveryReport verdicts = RecoveryReport::decode(decision.verdicts, world_size());
+  if (end_job_by(verdicts)) return;
   if (interrupted_a_bystander(verdicts)) start_cool_down();
   tell_of_takeovers(context_, decision, map);
   const auto& newcomers = map.holders().has_spares() ? decision.takers : decision.admitted;
@@ -454,6 +462,26 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
     if (!register_.lists(comm->id())) comm->on_closed();
   }
   activate_all();
+}
+
+// Returns whether the job is over for this node, which then takes no ranks.
+bool CommTable::end_job_by(const RecoveryReport& verdicts) {
+  const std::vector<Rank> early_leavers = verdicts.early_leavers.expand();
+  const CommProgress* const world = verdict_on(verdicts, CommunicatorId::world);
+  if (!early_leavers.empty()) {
+    if (!comms_.empty()) settle(verdicts);
+    ending_ = Ending::cut_short;
+    if (context_.ranks.holder(early_leavers.front()) == context_.config.node) {
+      context_.host.warn(
+          fmt::format("the job ends, because rank {} has left it while others still make calls{}",
+                      early_leavers.front(),
+                      verdicts.era > 0 ? ". No lost rank can be restored without it" : ""));
+    }
+  } else if (comms_.empty() && needs_every_rank(context_.config) && world && world->is_last &&
+             world->all_prepared) {
+    ending_ = Ending::all_left;
+  }
+  return job_is_over();
 }
 
 plan::Branch CommTable::tree_of_all_nodes(const Map& map) const {

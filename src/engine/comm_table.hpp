@@ -17,6 +17,10 @@
 // 2. No node is prepared for that `leave` while it lists the communicator. So one that still has
 //    its name keeps its numbers, whichever members have given it up.
 // 3. What an admitted rank is told follows from the verdict alone.
+// 4. In a job with spares or checkpoints, a rank that leaves is never replaced. If its `leave`
+// meets
+//    another call, its node stays and reports that to a recovery. That decision is the last:
+//    whoever installs it takes no rank, and never votes again. tests/model/leaving.pml checks this.
 //
 // A recovery is freeze(), report(), merge() towards the leader, judge() there, and install(). From
 // the first to the last, no call advances and the register is silent.
@@ -39,7 +43,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
     bool is_between_collectives = false;
     bool awaits_plan = false;
   };
-  enum class Ending : std::uint8_t { none, all_left, others_go_on };
+  enum class Ending : std::uint8_t { none, all_left, others_go_on, cut_short };
 
   CommTable(NodeContext& context, Register::Send send_register_news);
 
@@ -53,6 +57,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Needs advance();
 
   Ending ending() const { return ending_; }
+  bool job_is_over() const { return ending_ == Ending::all_left || ending_ == Ending::cut_short; }
   bool has_held_ranks() const { return has_held_ranks_; }
   Error why_out() const { return why_out_; }
   // On the awake clock.
@@ -75,7 +80,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void on_waiting(Direction from, const membership::Waiting& word) override {
     context_.stragglers.hear(from, word, context_.now);
   }
-  void job_ended() override { ending_ = Ending::all_left; }
+  void job_ended() override {
+    if (ending_ != Ending::cut_short) ending_ = Ending::all_left;
+  }
 
  private:
   // See subgroup_ledger.hpp.
@@ -113,6 +120,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void settle(const RecoveryReport& verdicts);
   void move_to(const Map& map, const std::vector<NodeId>& newcomers,
                const RecoveryReport& verdicts);
+  bool end_job_by(const RecoveryReport& verdicts);
   void end_era(const Map& map);
   void admit(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
   void activate_all();
@@ -142,6 +150,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Time cool_down_ends_;
   bool just_finished_ = false;
   bool has_held_ranks_ = false;
+  bool has_early_leaver_ = false;
   Ending ending_ = Ending::none;
   Error why_out_ = Error::evicted;  // What calls get, from evict() until the next admission.
   std::vector<std::pair<Epoch, Time>> recent_maps_;

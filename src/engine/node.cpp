@@ -233,7 +233,7 @@ void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
 }
 
 void Node::Parts::see_to_life() {
-  if (comms_.ending() == CommTable::Ending::all_left) return see_to_end();
+  if (comms_.job_is_over()) return see_to_end();
   if (comms_.ending() == CommTable::Ending::others_go_on ||
       (all_asked(NodeRequest::leave) && hopeless())) {
     agreement_.retire();
@@ -274,11 +274,12 @@ void Node::Parts::rejoin() {
   agreement_.rejoin();
 }
 
-// A job can end without a node that has not asked to leave only by having left it out. Its ranks
-// are told so as usual, and may then leave or try to rejoin.
+// All can have left without a node that has not asked to only by having left it out. Its ranks are
+// told so as usual, and may then leave or try to rejoin.
 void Node::Parts::see_to_end() {
   agreement_.say_farewell();
-  if (agreement_.member_state() != MemberState::joiner && !awaits_ranks() &&
+  if (comms_.ending() == CommTable::Ending::all_left && comms_.has_held_ranks() &&
+      agreement_.member_state() != MemberState::joiner &&
       std::ranges::count(asked_, std::optional<NodeRequest>()) > 0) {
     return agreement_.retire();
   }
@@ -318,9 +319,9 @@ std::string Node::Parts::why_not_admitted() const {
 
 void Node::Parts::finish(const std::string& refusal) {
   finished_ = true;
-  const bool joining = agreement_.member_state() == MemberState::joiner || awaits_ranks();
-  const bool was_not_needed = awaits_ranks() && (comms_.ending() == CommTable::Ending::all_left ||
-                                                 comms_.why_out() == Error::moved);
+  const bool joining = agreement_.member_state() == MemberState::joiner || !comms_.has_held_ranks();
+  const bool was_not_needed =
+      awaits_ranks() && (comms_.job_is_over() || comms_.why_out() == Error::moved);
   comms_.evict(Error::evicted);
   router_.close();
   for (Slot slot = 0; slot < asked_.size(); ++slot) {

@@ -181,7 +181,8 @@ bool CommProgress::may_hide_a_late_rank(Duration survey) const {
 RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) {
   RecoveryReport recovery = base::decode<RecoveryReport>(bytes).value_or(RecoveryReport{});
   const auto sound = [&](const auto& entry) { return is_sound(entry.second, world_size); };
-  if (std::ranges::all_of(recovery.communicators, sound) &&
+  if (recovery.early_leavers.within(world_size) &&
+      std::ranges::all_of(recovery.communicators, sound) &&
       std::ranges::all_of(recovery.split_records, sound) &&
       std::ranges::all_of(recovery.families, sound) &&
       std::ranges::all_of(recovery.pending_subgroups, sound)) {
@@ -192,6 +193,7 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
 
 void RecoveryReport::add(RecoveryReport other) {
   era = std::max(era, other.era);
+  early_leavers = united(early_leavers, other.early_leavers);
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);
   intersect(families, other.families);

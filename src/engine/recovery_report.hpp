@@ -119,6 +119,8 @@ struct RecoveryReport {
   // The error of one that was opened is `none`.
   std::map<CommunicatorId, Failure> spent_subgroups;
   Era era = 0;  // Before the decision.
+  // World ranks whose leaving has met another call. Any makes this map the last (comm_table.hpp).
+  RankList early_leavers;
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static RecoveryReport decode(const base::Bytes& bytes, int world_size);
@@ -129,7 +131,7 @@ struct RecoveryReport {
 
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, pending_subgroups,
-                    spent_subgroups, era);
+                    spent_subgroups, era, early_leavers);
   }
 };
 

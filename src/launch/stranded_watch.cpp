@@ -76,15 +76,17 @@ std::size_t StrandedWatch::fewest_to_begin(bool has_incomplete_node) const {
 // as it would for a majority, since a node that is paused or cut off may still come back.
 void StrandedWatch::watch_spares() {
   LocalProcesses& processes = launcher_.processes;
-  processes.follow_the_map(!expects_restarts() && !processes.finishing());
+  processes.follow_the_map(!expects_restarts());
   const std::size_t spares = launcher_.job.map.holders().spares().size();
   const std::size_t lost = processes.nodes_out_of_the_map();
   const Time now = std::chrono::steady_clock::now();
   out_of_spares_since_ = lost > spares ? std::min(out_of_spares_since_, now) : kNever;
   if (lost <= spares || now - out_of_spares_since_ < processes.isolation_timeout()) return;
-  launcher_.mailbox.order_stop({1, fmt::format("it had lost {} nodes and has only {}, and nothing "
-                                               "here restarts a node (see --restarts)",
-                                               lost, observe::counted(spares, "spare"))});
+  launcher_.mailbox.order_stop(
+      {1, fmt::format("it had lost {} nodes and has only {}, and {}", lost,
+                      observe::counted(spares, "spare"),
+                      processes.finishing() ? "no node is restarted once a rank has finished"
+                                            : "nothing here restarts a node (see --restarts)")});
 }
 
 // If all nodes still run, each will time out and be restarted, and they can then begin afresh. But

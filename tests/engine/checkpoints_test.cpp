@@ -105,6 +105,43 @@ TEST(Checkpoints, ARestoreRemakesTheCopiesSoTheNextDeathNeedsNoSave) {
   EXPECT_EQ(restores, 18);
 }
 
+// Rank 4 dies at each of many moments round the end of the job.
+TEST(Checkpoints, ADeathAfterTheLastCallEndsTheJobAndNoFinishedRankIsReplaced) {
+  int mismatches = 0;
+  for (Duration at = 1s - 500us; at < 1s + 2ms; at += 20us) {
+    sim::Setup setup = keeping_checkpoints();
+    setup.first_map.set_holders(Holders({node_id(5), node_id(6), node_id(7), node_id(8)}));
+    int finished = 0;
+    sim::Simulation simulation(setup, [&](sim::Process& process) {
+      try {
+        Communicator world = process.join();
+        int value = 0;
+        if (world.rejoined()) {
+          EXPECT_EQ(world.rank(), 4);
+          EXPECT_EQ(finished, 0);
+          EXPECT_EQ(world.restore({{"value", value}}).error(), Error::mismatch);
+          ++mismatches;
+          while (world.restore({{"value", value}}).error() == Error::mismatch) process.sleep(1ms);
+          EXPECT_EQ(world.barrier().error(), Error::evicted);
+          return;
+        }
+        EXPECT_TRUE(world.save({{"value", value}}));
+        if (world.rank() == 4) simulation.after(at, [&] { simulation.kill(node_id(4)); });
+        process.sleep(1s);
+        world.leave();
+        finished += world.rank() == 4 ? 0 : 1;
+      } catch (const JoinError& error) {
+        EXPECT_THAT(error.what(), HasSubstr("the job has ended"));
+      }
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+    ASSERT_EQ(finished, 4);
+    ASSERT_FALSE(HasFailure()) << at.count();
+  }
+  EXPECT_GT(mismatches, 10);
+  EXPECT_LT(mismatches, 100);
+}
+
 TEST(Checkpoints, ARestoreWaitsForARankWithNoHolderSaysWhyAndHonoursDeadlines) {
   std::vector<std::string> log;
   int deadlines_missed = 0;

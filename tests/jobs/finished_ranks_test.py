@@ -1,9 +1,23 @@
-"""A death after the last call of a job with spares and checkpoints."""
+"""Faults after the last call of a job that keeps checkpoints."""
+import os
+import signal
 import sys
 
-from harness import GRIDCAST, SOURCE, JobTest, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, SOURCE, JobTest, main, unsanitized, wait_until
+
+LEFT_OUT_AS_IT_LEAVES = """
+import os, pathlib, time, gridcast
+world = gridcast.join()
+if world.rank == 2:
+    pathlib.Path("leaver").write_text(str(os.getpid()))
+else:
+    while not os.path.exists("go"):
+        time.sleep(0.02)
+    world.restore({})
+"""
 
 
+@unsanitized
 class FinishedRanks(JobTest):
     def status(self) -> str:
         asked = self.spawn(GRIDCAST, "status")
@@ -11,15 +25,6 @@ class FinishedRanks(JobTest):
         return str(asked.output())
 
     # journal/bugs/finished-ranks-are-replaced.md
-    @unsanitized
-    @known_issue(
-        "lost job or node",
-        trigger="In a job with spares and `--restarts`, a rank dies after the last call, and is taken over "
-                "before the others leave.",
-        effect="Spares replace the finished ranks too. If they suffice for all, the job runs again from its "
-               "checkpoint on disk, or else from the start, overwrites its results and exits with 0. "
-               "If not, it fails, or keeps waiting for a spare, also without `--restarts`.",
-        way_round="Save to disk and flush after the last timestep, and let results be safe to write twice.")
     def test_ranks_that_have_finished_do_not_run_again(self) -> None:
         self.built("python")
         job = self.launch("--grid", "1x5", "--spares", 2, "--restarts", 5, "--checkpoints", "memory", "--",
@@ -28,7 +33,24 @@ class FinishedRanks(JobTest):
         wait_until(lambda: "2 left: nodes 2" in self.status(), "the dead node to return as a spare")
         (self.folder / "go").touch()
         job.must_say("rank 2 gives up")
-        self.assertFalse(job.says("overwrites its result"), job.output())
+        wait_until(lambda: job.output().count("join() is over") >= 6, "both spares to end or be given ranks")
+        (self.folder / "enough").touch()
+        self.assertEqual([file.name for file in self.folder.glob("replaced-*")], ["replaced-2"], job.output())
+        output = self.assertEnds(job, 1)
+        self.assertNotIn("overwrites its result", output)
+        self.assertIn("has left it while others still make calls", output)
+
+    def test_a_wait_for_a_spare_ends_although_a_rank_has_finished(self) -> None:
+        self.built("python")
+        job = self.launch("--grid", "1x3", "--checkpoints", "memory", "--isolation-timeout", "5s", "--",
+                          sys.executable, "-c", LEFT_OUT_AS_IT_LEAVES)
+        wait_until(lambda: "(leave)" in self.status(), "rank 2 to begin leaving")
+        leaver = int((self.folder / "leaver").read_text())
+        os.kill(leaver, signal.SIGSTOP)
+        job.must_say("no spare is left for rank 2")
+        os.kill(leaver, signal.SIGCONT)
+        (self.folder / "go").touch()
+        self.assertIn("the job was ended, because it had lost", self.assertEnds(job, 1))
 
 
 if __name__ == "__main__":

@@ -115,7 +115,7 @@ with open("addresses", "w") as file:
 status = subprocess.Popen(sys.argv[2:], stderr=subprocess.DEVNULL)
 try:
     length = 64 << 20
-    stranger.accept()[0].sendall(b"gridcst2" + bytes(32) + struct.pack("I", length) + bytes(length))
+    stranger.accept()[0].sendall(b"gridcst3" + bytes(32) + struct.pack("I", length) + bytes(length))
     print("swallowed")
 except OSError:
     print("hung up")

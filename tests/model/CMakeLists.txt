@@ -18,6 +18,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model checkpoints 2)
   add_test(NAME model.KeepsTheCheckpointThroughAMoveAndADeath
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model moves 1)
+  add_test(NAME model.ReplacesNoFinishedRankThroughSixDeaths
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model leaving 6)
   add_test(NAME model.ABatchHasOneOutcomeThroughAStrayRankAndAFault
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model batch 1)
   add_test(NAME model.AMeetingHoldsForAllOfANodesRanksOrForNone

@@ -46,7 +46,7 @@ TEST(Strangers, GarbageChangesNothing) {
     std::string garbage(random() % 6000, '\0');
     for (char& byte : garbage) byte = static_cast<char>(random());
     // Half get past the opening, and half of those have a length that could be.
-    const std::string opening = "gridcst2" + std::string(32, 'n');
+    const std::string opening = "gridcst3" + std::string(32, 'n');
     if (round % 2 == 0) garbage.insert(0, opening + std::string("\x10\0\0\0", round % 4 * 2));
     say(dial(job.addresses[random() % 4].main), garbage);
     if (round % 50 == 0) {

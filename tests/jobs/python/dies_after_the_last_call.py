@@ -18,10 +18,13 @@ def wait_for(*names: str) -> None:
         time.sleep(0.02)
 
 
-world = gridcast.join()
-rank, is_newcomer = world.rank, world.rejoined
-if is_newcomer:
-    Path(f"replaced-{rank}").touch()
+try:
+    world = gridcast.join()
+    rank, is_newcomer = world.rank, world.rejoined
+    if is_newcomer:
+        Path(f"replaced-{rank}").touch()
+finally:
+    print("join() is over", flush=True)
 step = numpy.array(0)
 state = {"step": step}
 while True:
@@ -39,7 +42,7 @@ while True:
         pass
     except gridcast.Failure as failure:
         print(f"rank {rank} gives up: {failure}", flush=True)
-        wait_for("replaced-0", "replaced-1")  # An earlier exit would cost the job its majority.
+        wait_for("enough")  # An earlier exit would cost the job its majority.
         sys.exit(1)
 
 if rank == 2 and not is_newcomer:
