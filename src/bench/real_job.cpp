@@ -26,32 +26,6 @@ constexpr Duration kLoadsPeriod = 20s;
 // By which one rank may begin a part before another that reported it sooner.
 constexpr Duration kLongestLag = 10s;
 
-launch::JobSpec complete(launch::JobSpec job, const BenchConfig& config) {
-  const workload::Workload& workload = config.workload;
-  job.map = workload.map;
-  job.ranks_per_node = workload.ranks_per_node;
-  job.settings["forwarding"] = name(workload.forwarding);
-  job.settings["ports"] = std::to_string(ports_of(workload.forwarding));
-  job.settings["bandwidth"] = config::rate_text(workload.speed.bytes_per_second);
-  job.settings["latency"] = config::time_text(workload.speed.latency);
-  job.settings["machine-bandwidth"] =
-      config::rate_text(workload.placement.bytes_per_second(workload.speed));
-  job.settings["checkpoints"] = workload.checkpoints ? "memory" : "none";
-  if (const double share = config.timeouts.retire_below; share > 0)
-    job.settings["retire-below"] = fmt::format("{:.0f}%", 100 * share);
-  if (const std::optional<Duration> window = config.timeouts.checkpoint_window)
-    job.settings["checkpoint-window"] = config::time_text(*window);
-  job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
-                                         kRankCommand, to_line(config.script)});
-  // Ranks that drew their inputs from different scripts would take each other's sums for wrong.
-  workload::Script shared = config.script;
-  shared.keeps_history = false;
-  job.terms = fmt::format("{} {}", to_line(shared), job.settings["bandwidth"]);
-  for (const workload::ScheduledFault& due : workload.faults) job.terms += due.fault.describe();
-  if (config.random_faults) job.terms += std::to_string(config.random_faults->seed);
-  return job;
-}
-
 // SIGKILL is a fault from outside, which the job must survive. Any other end is Gridcast's own bug.
 RankReport report_of(const launch::ProcessInfo& process, const launch::Exit& exit) {
   if (exit.signal == SIGKILL) return {.killed = {process.node}};
@@ -62,10 +36,8 @@ RankReport report_of(const launch::ProcessInfo& process, const launch::Exit& exi
 
 class RealJob final : public launch::LauncherObserver, public JobControls {
  public:
-  RealJob(const BenchConfig& config, launch::JobSpec job)
-      : config_(config),
-        launcher_(complete(std::move(job), config), *this),
-        runner_(config, *this, launcher_.machine()) {}
+  RealJob(const BenchConfig& config, const launch::JobSpec& job)
+      : config_(config), launcher_(job, *this), runner_(config, *this, launcher_.machine()) {}
 
   MachineShare share() const {
     return {launcher_.nodes().size() * config_.workload.ranks_per_node, launcher_.reports(),
@@ -207,9 +179,35 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
 
 }  // namespace
 
-std::optional<Result> run_on_processes(const BenchConfig& config, launch::JobSpec job,
+launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config) {
+  const workload::Workload& workload = config.workload;
+  job.map = workload.map;
+  job.ranks_per_node = workload.ranks_per_node;
+  job.settings["forwarding"] = name(workload.forwarding);
+  job.settings["ports"] = std::to_string(ports_of(workload.forwarding));
+  job.settings["bandwidth"] = config::rate_text(workload.speed.bytes_per_second);
+  job.settings["latency"] = config::time_text(workload.speed.latency);
+  job.settings["machine-bandwidth"] =
+      config::rate_text(workload.placement.bytes_per_second(workload.speed));
+  job.settings["checkpoints"] = workload.checkpoints ? "memory" : "none";
+  if (const double share = config.timeouts.retire_below; share > 0)
+    job.settings["retire-below"] = fmt::format("{:.0f}%", 100 * share);
+  if (const std::optional<Duration> window = config.timeouts.checkpoint_window)
+    job.settings["checkpoint-window"] = config::time_text(*window);
+  job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
+                                         kRankCommand, to_line(config.script)});
+  // Ranks that drew their inputs from different scripts would take each other's sums for wrong.
+  workload::Script shared = config.script;
+  shared.keeps_history = false;
+  job.terms = fmt::format("{} {}", to_line(shared), job.settings["bandwidth"]);
+  for (const workload::ScheduledFault& due : workload.faults) job.terms += due.fault.describe();
+  if (config.random_faults) job.terms += std::to_string(config.random_faults->seed);
+  return job;
+}
+
+std::optional<Result> run_on_processes(const BenchConfig& config, const launch::JobSpec& job,
                                        const std::function<void(const MachineShare&)>& ready) {
-  RealJob real(config, std::move(job));
+  RealJob real(config, job);
   ready(real.share());
   Result result = real.run();
   if (real.share().reports) return result;

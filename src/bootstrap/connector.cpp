@@ -85,10 +85,12 @@ class Connector::Desk {
       for (const auto& [direction, address] : job_.neighbours) {
         auto side = std::make_shared<Side>(Side{direction, address, asio::steady_timer(context_)});
         side->may_be_asleep = job_.neighbours_stand_by;
+        side->host = first_host_of(neighbour(direction));
         sides_[direction] = side;
         spawn_for_good(keep_line(std::move(side)));
       }
       if (job_.neighbours_stand_by) spawn_for_good(let_standby_lifelines_go());
+      if (has_standby_machines_) spawn_for_good(keep_following_neighbours());
       open_ = true;
     });
   }
@@ -157,6 +159,7 @@ class Connector::Desk {
     Duration retry_after = kFirstRetry;
     ConnectionId being_replaced = ConnectionId::none;
     std::weak_ptr<Socket> lifeline;  // The neighbour's.
+    std::string host;  // With standby machines: the only one from which the neighbour may call.
   };
 
   // Asio starts a thread for the first name that it looks up. A node that is only ever called would
@@ -251,6 +254,18 @@ class Connector::Desk {
     }
   }
 
+  std::string first_host_of(NodeId node) const {
+    return has_standby_machines_ ? settings_.hosts.at(index(node)) : "";
+  }
+
+  // A machine that has lost its place may wake, and keep its lines alive.
+  Coroutine<> keep_following_neighbours() {
+    for (;;) {
+      co_await pause_for(1s);
+      follow_neighbours();
+    }
+  }
+
   // The launcher rewrites its address file if a machine's name comes to mean another computer.
   void follow_neighbours() try {
     const std::filesystem::path file = Mailbox(settings_.mailbox).place_of(Mailbox::kAddresses);
@@ -258,8 +273,14 @@ class Connector::Desk {
     const auto written = last_write_time(file);
     if (written == addresses_written_) return;
     const std::vector<config::NodeAddress> addresses = config::read_addresses(file);
-    for (const auto& [direction, side] : sides_)
-      side->address = addresses.at(index(neighbour(direction))).facing(opposite(direction));
+    for (const auto& [direction, side] : sides_) {
+      const config::NodeAddress& now = addresses.at(index(neighbour(direction)));
+      side->address = now.facing(opposite(direction));
+      if (!has_standby_machines_ || std::exchange(side->host, now.host_name) == now.host_name)
+        continue;
+      side->line = ConnectionId::none;
+      side->timer.cancel();
+    }
     addresses_written_ = written;
   } catch (const std::exception& error) {  // The next call tries again.
     config::Log::of_node(settings_).debug(fmt::format("no new addresses: {}", error.what()));
@@ -397,9 +418,14 @@ class Connector::Desk {
   }
 
   NeighbourGreeting greeting_for(const Side& side) const {
-    return {job_.terms(),       settings_.node(), neighbour(side.direction),
-            side.direction,     machine_,         gate_.credentials(side.direction),
-            claims_.member_of()};
+    return {job_.terms(),
+            settings_.node(),
+            neighbour(side.direction),
+            side.direction,
+            machine_,
+            gate_.credentials(side.direction),
+            claims_.member_of(),
+            first_host_of(settings_.node())};
   }
 
   // The caller makes both, since a firewall may let only its calls through.
@@ -532,6 +558,10 @@ class Connector::Desk {
     const bool belongs = !welcome.astray && passes_gate(side, call.credentials);
     if (welcome.astray || belongs) welcome.refusal = refusal(call);
     welcome.ready = open_ && belongs && welcome.refusal.empty();
+    if (welcome.ready && has_standby_machines_) {
+      follow_neighbours();
+      if (call.host != sides_.at(side)->host) co_return;
+    }
     if (welcome.ready && sides_.at(side)->line != ConnectionId::none &&
         claims_.keeps_out(side, call.credentials.process, call.member_of, os::clock_now())) {
       welcome.ready = false;
@@ -626,6 +656,8 @@ class Connector::Desk {
   os::Poller& poller_;
   Listener& listener_;
   StandbyLifelines standby_lifelines_;
+  const bool has_standby_machines_ =
+      !settings_.hosts.empty() && Mailbox(settings_.mailbox).read(Mailbox::kStandby);
   RunGate gate_{settings_};
   LinkClaims claims_{settings_.timeouts.suspicion};
   std::map<Direction, Time> warn_of_gate_at_;

@@ -37,8 +37,11 @@ struct NeighbourGreeting {
   Direction direction{};  // Of `to`, as `from` sees it.
   std::uint64_t machine = 0;
   Credentials credentials;
-  Epoch member_of{};  // See link_claims.hpp.
-  auto fields() { return std::tie(terms, from, to, direction, machine, credentials, member_of); }
+  Epoch member_of{};      // See link_claims.hpp.
+  std::string host = {};  // Only in a job with standby machines.
+  auto fields() {
+    return std::tie(terms, from, to, direction, machine, credentials, member_of, host);
+  }
 };
 
 struct RankGreeting {

@@ -11,6 +11,7 @@
 #include "cli/output_file.hpp"
 #include "launch/capacity.hpp"
 #include "launch/log_file.hpp"
+#include "launch/standby.hpp"
 #include "os/cores.hpp"
 #include "os/read_text.hpp"
 
@@ -76,7 +77,13 @@ class Bench {
   }
 
   int run() {
-    std::optional<bench::Result> own = options_.simulate ? simulate() : launch();
+    if (options_.simulate) return conclude(simulate());
+    return launch::in_a_place(bench::job_of_benchmark(options_.job, production_),
+                              [this](const launch::JobSpec& job) { return conclude(launch(job)); });
+  }
+
+ private:
+  int conclude(std::optional<bench::Result> own) {
     if (!own) return 0;
     bench::Result& result = *own;
     if (result.interrupted != 0 && result.timesteps.empty()) {
@@ -95,7 +102,6 @@ class Bench {
     return result.promises_held() ? 0 : 1;
   }
 
- private:
   bool sweeping() const { return options_.file.empty(); }
 
   void keep_checkpoints() {
@@ -126,14 +132,13 @@ class Bench {
                       .noise = options_.noise});
   }
 
-  std::optional<bench::Result> launch() {
-    return bench::run_on_processes(
-        production_, options_.job, [this](const bench::MachineShare& share) {
-          bench::check_memory(source_, scale_, share.processes, machine_);
-          production_.workload.placement = share.placement;
-          prepare();
-          if (share.reports) announce();
-        });
+  std::optional<bench::Result> launch(const launch::JobSpec& job) {
+    return bench::run_on_processes(production_, job, [this](const bench::MachineShare& share) {
+      bench::check_memory(source_, scale_, share.processes, machine_);
+      production_.workload.placement = share.placement;
+      prepare();
+      if (share.reports) announce();
+    });
   }
 
   void prepare() {

@@ -163,6 +163,7 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   add_sweep_options(command, options);
   add_grid_options(command, options.job);
   add_job_options(command, options.job);
+  add_standby_option(command, options.job);
   add_random_fault_options(command, options.random);
 }
 

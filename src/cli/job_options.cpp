@@ -170,6 +170,13 @@ void add_job_options(CLI::App& command, launch::JobSpec& job) {
   add_settings(command, job, false);
 }
 
+void add_standby_option(CLI::App& command, launch::JobSpec& job) {
+  command
+      .add_option("--standby", job.cluster.standby,
+                  "Further machines, which run the same command and take a lost one's place.")
+      ->group("Many machines");
+}
+
 void add_grid_options(CLI::App& command, launch::JobSpec& job) { add_settings(command, job, true); }
 
 void add_wrapper_option(CLI::App& command, launch::JobSpec& job) {

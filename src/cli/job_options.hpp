@@ -10,6 +10,7 @@ namespace gridcast::cli {
 
 // Fills in the job's cluster, state, restarts, and the settings that no workload file holds.
 void add_job_options(CLI::App& command, launch::JobSpec& job);
+void add_standby_option(CLI::App& command, launch::JobSpec& job);
 // The rest of the settings: those that describe the grid, and choose algorithms.
 void add_grid_options(CLI::App& command, launch::JobSpec& job);
 // Fills in the first words of the job's program.

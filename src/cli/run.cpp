@@ -12,6 +12,7 @@
 #include "launch/event_log.hpp"
 #include "launch/rank_ends.hpp"
 #include "launch/spool.hpp"
+#include "launch/standby.hpp"
 #include "observe/story.hpp"
 #include "workload/workload.hpp"
 
@@ -276,6 +277,7 @@ Action define_run(CLI::App& command) {
   command.add_option_function<std::string>("-n,--np", point_to_grid)->group("");  // As for mpirun.
   add_grid_options(command, options->job);
   add_job_options(command, options->job);
+  add_standby_option(command, options->job);
   command.add_option("--faults", options->faults, "A TOML file of [[fault]] tables.")
       ->group("Faults");
   add_random_fault_options(command, options->random);
@@ -304,7 +306,11 @@ Action define_run(CLI::App& command) {
     if (options->job.map.shape().size() * settings.ranks_per_node > 1) {
       warn_of_plain_mpi(options->job.program.front());
     }
-    return Run(*options).run();
+    return launch::in_a_place(options->job, [&](const launch::JobSpec& job) {
+      RunOptions there = *options;
+      there.job = job;
+      return Run(there).run();
+    });
   };
 }
 

@@ -14,6 +14,7 @@
 #include "config/quantities.hpp"
 #include "launch/job_locator.hpp"
 #include "launch/scratch.hpp"
+#include "launch/standby.hpp"
 #include "launch/way_back.hpp"
 #include "observe/status_formats.hpp"
 
@@ -45,7 +46,8 @@ observe::RunAdvice advice_for(const launch::JobLocator& directions, config::RunI
   }
   const launch::WaysBack ways = launch::read_ways_back(bootstrap::Mailbox(directions.mailbox));
   return {run_text(run),
-          [=](const auto& host) { return launch::advice_on_return(ways, host, run); }};
+          [=](const auto& host) { return launch::advice_on_return(ways, host, run); },
+          launch::read_standby_report(directions.mailbox)};
 }
 
 std::string name_of_run(const StatusOptions& options) {

@@ -1,2 +1,2 @@
-gridcast_layer(launch USES base os grid observe config transport bootstrap runtime
+gridcast_layer(launch USES base os grid storage observe config transport bootstrap runtime
                PRECOMPILED asio)

@@ -1,5 +1,7 @@
 #include "launch/channel.hpp"
 
+#include <fmt/format.h>
+
 #include <asio/write.hpp>
 #include <cstring>
 
@@ -20,6 +22,16 @@ void append(base::Bytes& bytes, const T& value) {
 }
 
 }  // namespace
+
+asio::ip::tcp::acceptor listen_for_launchers(asio::io_context& io,
+                                             const config::HostPort& address) try {
+  return {io, asio::ip::tcp::endpoint(asio::ip::make_address(address.host), address.port)};
+} catch (const std::system_error& error) {
+  throw config::PortTaken(
+      fmt::format("cannot listen on {}: {}; check --machine, end an earlier job with `gridcast "
+                  "stop`, or choose another --port",
+                  address.text(), error.code().message()));
+}
 
 LauncherChannel::LauncherChannel(asio::ip::tcp::socket socket, const config::Key& key)
     : socket_(std::move(socket)), key_(key), length_key_(key.subkey("sizes")) {}

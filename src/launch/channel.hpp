@@ -2,14 +2,19 @@
 // fresh challenges and its own number, so none can be forged, replayed or dropped unseen.
 #pragma once
 
+#include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <functional>
 #include <memory>
 
 #include "base/codec.hpp"
+#include "config/addresses.hpp"
 #include "config/key.hpp"
 
 namespace gridcast::launch {
+
+// Throws config::PortTaken.
+asio::ip::tcp::acceptor listen_for_launchers(asio::io_context& io, const config::HostPort& address);
 
 class LauncherChannel : public std::enable_shared_from_this<LauncherChannel> {
  public:

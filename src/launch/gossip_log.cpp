@@ -49,16 +49,7 @@ GossipLog::GossipLog(asio::io_context& io, const JobLayout& layout, const config
 }
 
 void GossipLog::listen() {
-  const config::HostPort& address = layout_.machines[layout_.self].address;
-  try {
-    const std::string& host = layout_.everywhere.empty() ? address.host : layout_.everywhere;
-    acceptor_ = tcp::acceptor(io_, endpoint({host, address.port}));
-  } catch (const std::system_error& error) {
-    throw config::PortTaken(
-        fmt::format("cannot listen on {}: {}; check --machine, end an earlier job with `gridcast "
-                    "stop`, or choose another --port",
-                    address.text(), error.code().message()));
-  }
+  acceptor_ = listen_for_launchers(io_, layout_.listening_address());
   accept();
 }
 
@@ -157,6 +148,17 @@ bool GossipLog::is_of_this_gathering(const Peer& peer) const {
   return have_met || std::ranges::none_of(peer.heard, &LauncherStatus::left);
 }
 
+// A host that has lost its place to a standby may not know it yet.
+bool GossipLog::is_displaced(const Introduction& who) const {
+  return !layout_.pool.empty() && who.host != layout_.machines[who.machine].host;
+}
+
+void GossipLog::hang_up_on(std::size_t machine) {
+  for (const auto& peer : peers_) {
+    if (peer->called == machine || (peer->who && is_displaced(*peer->who))) peer->channel->close();
+  }
+}
+
 bool GossipLog::was_there(const Introduction& who) const {
   return launcher_statuses_[who.machine].life == who.life;
 }
@@ -214,7 +216,7 @@ std::map<RunId, std::size_t> GossipLog::runs_of_peers() const {
 }
 
 void GossipLog::take(Peer& from, const Introduction& who) {
-  if (who.machine >= launcher_statuses_.size()) return from.channel->close();
+  if (who.machine >= launcher_statuses_.size() || is_displaced(who)) return from.channel->close();
   from.who = who;
   if (of_this_run(from) && who.variables != variables_) other_variables_ = who.variables;
   start_afresh(from);
@@ -243,7 +245,7 @@ std::optional<GossipLog::Message> GossipLog::next_for(Peer& peer) {
     const LauncherStatus& mine = launcher_statuses_[layout_.self];
     return Introduction{
         layout_.self, life_,        run_,      layout_.rejoin, layout_.schedulers_job,
-        mine.job,     mine.command, mine.port, variables_};
+        mine.job,     mine.command, mine.port, variables_,     layout_.machines[layout_.self].host};
   }
   // One that has just come back itself may not have heard yet what that machine had run.
   if (run_ != RunId::none && peer.who && peer.who->run == RunId::none && peer.who->rejoin == run_ &&

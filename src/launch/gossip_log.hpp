@@ -49,8 +49,10 @@ struct Introduction {
   std::uint64_t command = 0;
   std::uint64_t port = 0;
   std::string variables;  // Too long for a status, which every machine passes on for all.
+  std::string host;
   auto fields() {
-    return std::tie(machine, life, run, rejoin, schedulers_job, job, command, port, variables);
+    return std::tie(machine, life, run, rejoin, schedulers_job, job, command, port, variables,
+                    host);
   }
 };
 
@@ -141,6 +143,7 @@ class GossipLog {
   // Entries that came when they were already held.
   std::size_t repeats() const { return repeats_; }
 
+  void hang_up_on(std::size_t machine);  // Once it has moved.
   void tick();
   // Gives the listener the lines that it has not had.
   void deliver();
@@ -204,6 +207,7 @@ class GossipLog {
   bool of_this_run(const Peer& peer) const;
   bool is_of_this_gathering(const Peer& peer) const;
   std::string objection(const Introduction& who) const;
+  bool is_displaced(const Introduction& who) const;
   bool was_there(const Introduction& who) const;
   bool replaces(const Peer& peer, std::size_t machine) const;
   void note_freeze();

@@ -2,7 +2,9 @@
 
 #include <asio/post.hpp>
 
+#include "base/printable.hpp"
 #include "launch/hosts.hpp"
+#include "launch/standby.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -13,14 +15,35 @@ constexpr Duration kLongestCached = std::chrono::minutes(10);
 
 }  // namespace
 
+// Returns the host that each machine is to have.
+std::vector<std::string> HostWatch::follow_places() {
+  const std::optional<Seat>& seat = launcher_.job.cluster.seat;
+  if (!seat) return {};
+  if (launcher_.own.finishing || launcher_.own.stopped) seat->keeper->note_finishing();
+  std::vector<std::string> hosts = seat->keeper->keep_place();
+  const observe::StandbyReport report = seat->keeper->report();
+  if (report != noted_ &&
+      launcher_.mailbox.leave(bootstrap::Mailbox::kStandby, base::to_printable(report)))
+    noted_ = report;
+  return hosts;
+}
+
 void HostWatch::tick() {
+  if (++ticks_ % 2 != 0) return;
   const JobLayout& layout = launcher_.layout;
   const Time now = Time::clock::now();
-  if (layout.tasks || now < next_look_) return;
+  const std::vector<std::string> hosts = follow_places();
+  const bool has_news =
+      !hosts.empty() && next_look_ != kNever && std::exchange(hosts_, hosts) != hosts;
+  if (layout.tasks || (now < next_look_ && !has_news)) return;
   next_look_ = now + kBetweenLooks;
   std::map<std::size_t, Machine> watched;
   for (std::size_t at = 0; at < layout.machines.size(); ++at) {
     const Machine& machine = layout.machines[at];
+    if (!hosts.empty() && hosts[at] != machine.host) {
+      watched[at] = {.host = hosts[at]};
+      continue;
+    }
     if (machine.host == machine.address.host || machine.host == layout.machines[layout.self].host)
       continue;
     const std::uint64_t life = launcher_.statuses()[at].life;
@@ -35,7 +58,7 @@ void HostWatch::tick() {
     for (const auto& [at, machine] : watched) {
       const auto address = look_up_address(machine.host, machine.address.host);
       if (address && address != machine.address.host)
-        asio::post(launcher_.io, std::bind_front(moved_, at, *address));
+        asio::post(launcher_.io, std::bind_front(moved_, at, machine.host, *address));
     }
     asio::post(launcher_.io, [this] { next_look_ = Time::clock::now() + kBetweenLooks; });
   });

@@ -2,10 +2,15 @@
 // still work if the user's own are replaced.
 #pragma once
 
+#include "config/key.hpp"
 #include "config/settings.hpp"
 #include "launch/layout.hpp"
 
 namespace gridcast::launch {
+
+// The launcher overrides `state` and `key-file` for its ranks, so it must heed the settings itself.
+JobSpec with_paths_from_settings(JobSpec job);
+config::Key read_shared_key(const JobSpec& job);  // Throws std::invalid_argument.
 
 // Returns the settings that lead to them. Throws std::invalid_argument.
 config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout,

@@ -3,12 +3,22 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "grid/rank_table.hpp"
 
 namespace gridcast::launch {
+
+class Standby;
+
+// In a job with standby machines: the place that this one has been given (standby.hpp).
+struct Seat {
+  std::vector<std::string> hosts;  // By place.
+  std::size_t place = 0;
+  Standby* keeper = nullptr;
+};
 
 // How the command line names the machines. With none of it, and outside Slurm and mpirun, the whole
 // job runs on this machine.
@@ -20,6 +30,9 @@ struct Cluster {
   int first_port = 0;  // 0: any free ports on one machine, and layout.cpp's choice on many.
   Duration patience = std::chrono::seconds(120);  // For a machine that has not come yet.
   bool patience_given = false;  // If not, it counts from the end of any earlier run on these hosts.
+  std::string standby;          // Further hosts, in the same forms.
+  bool is_named = false;        // The command names its run, and so is of any attempt of that.
+  std::optional<Seat> seat;
 };
 
 struct JobSpec {

@@ -14,6 +14,7 @@
 #include "launch/rerun.hpp"
 #include "launch/signals.hpp"
 #include "launch/spool.hpp"
+#include "launch/standby.hpp"
 #include "launch/start_watch.hpp"
 #include "launch/stranded_watch.hpp"
 
@@ -36,14 +37,6 @@ constexpr char kWayBack = 'w';
 std::size_t checked_size(const JobLayout& layout) {
   check_capacity(layout.ranks.size());
   return layout.ranks.size();
-}
-
-// The launcher overrides these two for its ranks, so it must heed the settings file itself.
-JobSpec with_paths_from_settings(JobSpec job) {
-  if (job.state.empty()) job.state = config::given_text(job.settings, "state");
-  if (job.cluster.key_file.empty())
-    job.cluster.key_file = config::given_text(job.settings, "key-file");
-  return job;
 }
 
 // Made from the job's name too, so that a launcher of another job with the same key is not heard.
@@ -187,12 +180,15 @@ class Launcher::Parts {
   }
 
   // Nodes read the address file again before their next call.
-  void move_machine(std::size_t machine, const std::string& address) {
-    layout_.move(machine, address);
+  void move_machine(std::size_t machine, const std::string& host, const std::string& address) {
+    const std::string before = layout_.machines[machine].host;
+    layout_.move(machine, host, address);
+    gossip_log_.hang_up_on(machine);
     mailbox_.leave(Mailbox::kAddresses, config::addresses_text(layout_.addresses));
     leave_all_directions();
     share_.use(layout_.addresses);
-    tell(fmt::format("{} is now at {}", layout_.machines[machine].name, address));
+    tell(host == before ? fmt::format("{} is now at {}", layout_.machines[machine].name, address)
+                        : fmt::format("{} takes the place of {}", host, before));
   }
 
   // For `gridcast status` and `stop`.
@@ -207,6 +203,7 @@ class Launcher::Parts {
     if (phase_ != Phase::closing) take_orders();
     // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
     if (signals_.take_news_of_children() || share_.holds_an_end()) share_.collect();
+    if (phase_ != Phase::closing && !is_interrupted()) host_watch_.tick();
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
     // Should this launcher be ended now, only those that have answered are known to have its order.
@@ -287,6 +284,7 @@ class Launcher::Parts {
       gossip_log_.publish(kWayBack + way_back(job_.own_command, run));
     }
     stranded_watch_.name_run(run);
+    if (job_.cluster.seat) job_.cluster.seat->keeper->note_begun(run);
     share_.start(run);
     faults_.open();
   }
@@ -304,7 +302,6 @@ class Launcher::Parts {
       if (order && mailbox_.order_stop(*order)) take_orders();
     }
     if (!own_.stopped && !is_interrupted()) lost_machines_.tick();
-    host_watch_.tick();
     if (share_.idle() && !own_.idle) observer_.idle();
     gossip_log_.deliver();
     own_.idle = share_.idle();
@@ -329,6 +326,7 @@ class Launcher::Parts {
       if (!context_.statuses()[machine].idle) own_.ended_without.push_back(machine);
     }
     own_.saw_the_end = true;
+    if (job_.cluster.seat) job_.cluster.seat->keeper->note_end();
     gossip_log_.stand(own_);
     close();
   }

@@ -102,6 +102,46 @@ std::vector<Machine> list_machines(const Hosts& hosts, std::size_t count, std::s
   return machines;
 }
 
+Hosts find_pool(const JobSpec& job, const config::Settings& given, bool tasks) {
+  const auto require = [](bool holds, const char* otherwise) {
+    if (!holds) throw std::invalid_argument(std::string("--standby ") + otherwise);
+  };
+  require(job.cluster.wiring.empty(), "cannot go with --wiring: no machine has another's cables");
+  require(!job.cluster.hosts.empty(), "needs --hosts");
+  require(!tasks, "needs --machine under srun or mpirun, with one task on each machine");
+  require(!job.fail_fast, "cannot go with --fail-fast, which ends a job that loses a machine");
+  require(!given.programs_differ, "cannot go with --programs-differ: any machine may run any rank");
+  require(given.listen.empty(), "cannot go with `listen`: name each machine by the address to use");
+  Hosts pool = expand_hosts(job.cluster.hosts);
+  require(pool.size() > 1, "needs two --hosts or more: a job on one machine ends with that");
+  std::ranges::copy(expand_hosts(job.cluster.standby), std::back_inserter(pool));
+  std::set<std::string> seen;
+  for (const std::string& host : pool) {
+    if (!seen.insert(host).second)
+      throw std::invalid_argument(host + " is named twice in --hosts and --standby");
+  }
+  return pool;
+}
+
+// A lost machine's name may have gone with it. No call to the address that it then gets is ever
+// made.
+std::vector<Machine> list_places(const Seat& seat, std::size_t port) {
+  std::vector<Machine> machines;
+  for (const std::string& host : seat.hosts) {
+    const std::string address = look_up_address(host).value_or("255.255.255.255");
+    machines.push_back({host, {address, static_cast<std::uint16_t>(port + machines.size())}, host});
+  }
+  return machines;
+}
+
+// To check the job with, while this machine has no place.
+Seat any_seat(Hosts hosts, const Hosts& pool, std::size_t self) {
+  const std::size_t place = self < hosts.size() ? self : 0;
+  hosts[place] = pool[self];
+  numeric_address(pool[self]);
+  return {std::move(hosts), place};
+}
+
 // Only one machine would fail to listen, and all the others would wait for it.
 void refuse_launchers_ports(const Wiring& wiring, const Hosts& hosts, std::size_t machines,
                             std::size_t first_port) {
@@ -159,12 +199,6 @@ Placement by_host(const Hosts& hosts, std::size_t machines,
   return Placement(std::move(host_of_node));
 }
 
-config::Settings given_settings(const JobSpec& job) {
-  config::SettingTexts texts = config::grid_texts(job.map, job.ranks_per_node);
-  texts.insert(job.settings.begin(), job.settings.end());
-  return config::read_settings(texts);
-}
-
 bool on_loopback(const Machine& machine) {
   return asio::ip::make_address(machine.address.host).is_loopback();
 }
@@ -198,6 +232,12 @@ Wiring addresses_at(const std::string& listen, std::size_t nodes) {
 
 }  // namespace
 
+config::Settings given_settings(const JobSpec& job) {
+  config::SettingTexts texts = config::grid_texts(job.map, job.ranks_per_node);
+  texts.insert(job.settings.begin(), job.settings.end());
+  return config::read_settings(texts);
+}
+
 JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   const std::size_t nodes = job.map.shape().size();
   std::optional<SchedulerTask> task = config::this_task();
@@ -211,6 +251,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   if (tasks && rejoin != RunId::none) {
     throw std::invalid_argument("the tasks of srun or mpirun found a run, and cannot --rejoin one");
   }
+  if (!job.cluster.standby.empty()) pool = find_pool(job, given, tasks);
   Hosts hosts = find_hosts(job.cluster, addresses, task, given);
   const bool alone = hosts.empty();
   if (given.ranks().processes() == 1 && alone && job.terms.empty() &&
@@ -228,7 +269,14 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   // Each launcher has a port of its own, and each host's nodes have the ports after all those.
   const std::size_t first_port =
       choose_first_port(job.cluster, given.job_name + (tasks ? schedulers_job : ""));
-  machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
+  if (pool.empty()) {
+    machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
+  } else {
+    self_in_pool = find_self(pool, job.cluster, task);
+    const Seat seat = job.cluster.seat ? *job.cluster.seat : any_seat(hosts, pool, self_in_pool);
+    machines = list_places(seat, first_port);
+    self = seat.place;
+  }
   if (!job.cluster.wiring.empty())
     refuse_launchers_ports(addresses, hosts, machines.size(), first_port);
   job_name = given.job_name;
@@ -237,7 +285,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
     job_name = config::job_name_from(fmt::format("{} {} {}", fmt::join(hosts, ","), first_port,
                                                  config::addresses_text(addresses)));
   }
-  self = find_self(hosts, job.cluster, task);
+  if (pool.empty()) self = find_self(hosts, job.cluster, task);
   if (on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback)) {
     const auto is_ipv6 = [](const Machine& it) { return config::is_ipv6(it.address.host); };
     everywhere = std::ranges::any_of(machines, is_ipv6) ? "::" : "0.0.0.0";
@@ -258,7 +306,10 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   std::map<std::string, std::size_t> ports_taken;
   for (std::size_t node = addresses.size(); node < nodes; ++node) {
     const std::string& host = machines[machine_of_node[node]].address.host;
-    const std::size_t port = first_port + machines.size() + ports_taken[host]++;
+    // A place has the same ports on any host, after the roster's.
+    const std::size_t port =
+        first_port + machines.size() +
+        (pool.empty() ? ports_taken[host]++ : ++ports_taken[hosts[machine_of_node[node]]]);
     if (port > UINT16_MAX) {
       throw std::invalid_argument(
           fmt::format("--port {} leaves too few ports above it", first_port));
@@ -268,7 +319,7 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   }
   for (std::size_t node = 0; node < nodes && hosts.size() > 1; ++node) {
     std::string& name = addresses[node].host_name;
-    if (name.empty()) name = hosts[machine_of_node[node] / (machines.size() / hosts.size())];
+    if (name.empty()) name = machines[machine_of_node[node]].host;
   }
   for (ProcessNumber number = 0; number < std::ssize(machine_of); ++number) {
     if (machine_of[number] == self && job.map.live(job.ranks().process(number).node)) {
@@ -277,11 +328,23 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   }
 }
 
-void JobLayout::move(std::size_t machine, const std::string& address) {
+config::HostPort JobLayout::listening_address() const {
+  const config::HostPort& own = machines[self].address;
+  return {everywhere.empty() ? own.host : everywhere, own.port};
+}
+
+config::HostPort JobLayout::roster_address() const {
+  return {listening_address().host, static_cast<std::uint16_t>(machines.back().address.port + 1)};
+}
+
+void JobLayout::move(std::size_t machine, const std::string& host, const std::string& address) {
+  const bool is_another = std::exchange(machines[machine].host, host) != host;
+  if (is_another) machines[machine].name = host;
   const std::string before = std::exchange(machines[machine].address.host, address);
   for (std::size_t node = 0; node < addresses.size(); ++node) {
-    std::string& host = addresses[node].main.host;
-    if (machine_of_node[node] == machine && host == before) host = address;
+    if (machine_of_node[node] != machine) continue;
+    if (addresses[node].main.host == before) addresses[node].main.host = address;
+    if (is_another) addresses[node].host_name = host;
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "config/addresses.hpp"
 #include "config/run_id.hpp"
+#include "config/settings.hpp"
 #include "grid/placement.hpp"
 #include "launch/job_spec.hpp"
 
@@ -18,15 +19,21 @@ struct Machine {
   std::string host;          // As it was written.
 };
 
+config::Settings given_settings(const JobSpec& job);
+
 struct JobLayout {
   // Throws std::invalid_argument.
   explicit JobLayout(const JobSpec& job);
 
-  // A machine's name has come to mean this numeric address.
-  void move(std::size_t machine, const std::string& address);
+  // A machine's name has come to mean this numeric address, or another host has its place.
+  void move(std::size_t machine, const std::string& host, const std::string& address);
+  config::HostPort listening_address() const;
+  config::HostPort roster_address() const;  // With standby machines.
 
   std::vector<Machine> machines;
   std::size_t self = 0;
+  std::vector<std::string> pool;  // With standby machines: the hosts, and then those.
+  std::size_t self_in_pool = 0;
   bool tasks = false;  // Slurm or mpirun started the launchers, and joins their output.
   bool has_picked_ports =
       false;  // They were free, but others may take them until they are reserved.

@@ -23,8 +23,8 @@ constexpr std::string_view kShortAnswer = "restarted-some";
 // The key is no part of it, since the user's file may have been replaced since the job began.
 std::string identity(const JobSpec& job) {
   const JobLayout layout(job);
-  return fmt::format("{} {} {} {} {}", layout.job_name, layout.self, job.map.shape().describe(),
-                     job.terms,
+  return fmt::format("{} {} {} {} {}", layout.job_name, layout.machines[layout.self].name,
+                     job.map.shape().describe(), job.terms,
                      job.terms.empty() ? fmt::to_string(fmt::join(job.program, " ")) : "");
 }
 

@@ -181,6 +181,16 @@ std::vector<Item> first_few(const std::vector<Item>& all) {
   return {all.begin(), all.begin() + std::min(all.size(), kSlowestShown)};
 }
 
+std::string standby_text(const StandbyReport& standby) {
+  std::string text = fmt::format("{:12}{} ready", "Standby", standby.ready.size());
+  if (!standby.ready.empty()) text += fmt::format(": {}", fmt::join(standby.ready, ", "));
+  if (!standby.missing.empty())
+    text += fmt::format("; missing: {}", fmt::join(standby.missing, ", "));
+  for (const auto& [place, host] : standby.stand_ins)
+    text += fmt::format("\n{:12}{} has the place of {}", "", host, place);
+  return text + '\n';
+}
+
 }  // namespace
 
 std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
@@ -191,6 +201,7 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
   std::string text = to_do(diagnosis, advice);
   if (!advice.run.empty()) text += fmt::format("{:12}{}\n", "Run", advice.run);
   text += fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
+  if (advice.standby) text += standby_text(*advice.standby);
   text += spares_text(diagnosis) + checkpoint_text(diagnosis);
   text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
   if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
@@ -233,6 +244,8 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
                       {"weak_spots", ordered_json::array()},
                       {"culprits", ordered_json::array()}};
   if (diagnosis.map.holders().has_spares()) all["spares"] = spares_json(diagnosis);
+  if (const std::optional<StandbyReport>& it = advice.standby)
+    all["standby"] = {{"ready", it->ready}, {"missing", it->missing}, {"stand_ins", it->stand_ins}};
   if (diagnosis.checkpoint_age)
     all["seconds_since_checkpoint"] = seconds(*diagnosis.checkpoint_age);
   if (diagnosis.behind) all["seconds_behind"] = seconds(*diagnosis.behind);

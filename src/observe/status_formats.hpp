@@ -4,12 +4,14 @@
 #include <functional>
 
 #include "observe/diagnosis.hpp"
+#include "observe/standby_report.hpp"
 
 namespace gridcast::observe {
 
 struct RunAdvice {
   std::string run;                                                // Empty before it has begun.
   std::function<std::string(const std::string& host)> on_return;  // What brings its nodes back.
+  std::optional<StandbyReport> standby = {};
 };
 
 std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice);

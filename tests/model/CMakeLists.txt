@@ -20,6 +20,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model moves 1)
   add_test(NAME model.ReplacesNoFinishedRankThroughSixDeaths
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model leaving 6)
+  add_test(NAME model.EachPlaceEndsWithOneHostThroughCutsAndReboots
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model places 3)
   add_test(NAME model.ABatchHasOneOutcomeThroughAStrayRankAndAFault
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model batch 1)
   add_test(NAME model.AMeetingHoldsForAllOfANodesRanksOrForNone

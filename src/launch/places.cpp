@@ -1,0 +1,133 @@
+#include "launch/places.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+namespace gridcast::launch {
+
+bool Places::is_alive(HostNumber host) const {
+  return hosts_[host].standing.life != 0 && hosts_[host].silent_for < lost_after_;
+}
+
+std::uint64_t Places::latest_tenure() const {
+  std::uint64_t latest = 0;
+  for (const HeardHost& host : hosts_)
+    latest = std::max({latest, host.standing.tenure, host.standing.latest_tenure});
+  return latest;
+}
+
+std::size_t Places::launchers_in(RunId run) const {
+  std::size_t count = 0;
+  for (HostNumber host = 0; host < hosts_.size(); ++host) {
+    const Standing& it = hosts_[host].standing;
+    if (is_alive(host) && it.run == run && it.has_begun && !it.exit_code) ++count;
+  }
+  return count;
+}
+
+RunId Places::largest_run() const {
+  std::set<RunId> runs{RunId::none};
+  for (const HeardHost& host : hosts_) runs.insert(host.standing.run);
+  return *std::ranges::max_element(runs, {}, [this](RunId run) { return launchers_in(run); });
+}
+
+RunId Places::run_founded_with(std::uint64_t life) const {
+  for (const HeardHost& host : hosts_) {
+    if (std::ranges::count(host.standing.standbys, life) > 0) return host.standing.run;
+  }
+  return RunId::none;
+}
+
+std::optional<int> Places::exit_code_of(RunId run) const {
+  if (launchers_in(run) > 0) return std::nullopt;
+  // One that was cut off may have ended long before the rest.
+  const auto last = std::ranges::min_element(hosts_, {}, [run](const HeardHost& it) {
+    return it.standing.run == run && it.standing.exit_code ? it.silent_for : Duration::max();
+  });
+  return last->standing.run == run ? last->standing.exit_code : std::nullopt;
+}
+
+std::vector<HostNumber> Places::founders(const Founding& terms) const {
+  if (largest_run() != RunId::none) return {};
+  std::vector<HostNumber> waiting;
+  for (HostNumber host = 0; host < hosts_.size(); ++host) {
+    if (is_alive(host) && hosts_[host].standing.run == RunId::none) {
+      waiting.push_back(host);
+    } else if (hosts_[host].silent_for <
+               (host < nodes_.size() ? terms.wait_for_host : terms.wait_for_standby)) {
+      return {};
+    }
+  }
+  // Standbys that are cut off from the rest must not found a run of their own.
+  const bool are_enough =
+      waiting.size() >= nodes_.size() &&
+      (waiting[nodes_.size() - 1] < nodes_.size() || 2 * waiting.size() > hosts_.size());
+  if (terms.may_lack_some ? 2 * waiting.size() <= nodes_.size() : !are_enough) return {};
+  std::vector<std::size_t> places(nodes_.size());
+  std::iota(places.begin(), places.end(), 0);
+  std::vector<HostNumber> founders;
+  for (const auto& host : share_out(places, waiting))
+    founders.push_back(host.value_or(founders.size()));
+  return founders;
+}
+
+std::optional<HostNumber> Places::holder(RunId run, std::size_t place) const {
+  std::optional<HostNumber> best;
+  for (HostNumber host = 0; host < hosts_.size(); ++host) {
+    const Standing& it = hosts_[host].standing;
+    if (it.run == run && it.place == place && (!best || it.tenure > hosts_[*best].standing.tenure))
+      best = host;
+  }
+  return best;
+}
+
+std::optional<std::size_t> Places::vacancy_for(HostNumber waiting) const {
+  const RunId run = hosts_[waiting].standing.run;
+  if (launchers_in(run) == 0) return std::nullopt;
+  std::vector<std::size_t> vacant;
+  std::vector<std::size_t> silent;
+  std::size_t nodes_heard = 0;
+  for (std::size_t place = 0; place < nodes_.size(); ++place) {
+    const std::optional<HostNumber> host = holder(run, place);
+    // A founder may not have heard yet that the run has begun.
+    const std::optional<HostNumber> founder = holder(RunId::none, place);
+    if (host && is_alive(*host)) {
+      if (hosts_[*host].standing.is_finishing) return std::nullopt;
+      nodes_heard += nodes_[place];
+    } else if (!founder || !is_alive(*founder)) {
+      (host ? silent : vacant).push_back(place);
+    }
+  }
+  if (2 * nodes_heard > std::reduce(nodes_.begin(), nodes_.end()))
+    vacant.insert(vacant.end(), silent.begin(), silent.end());
+
+  std::vector<HostNumber> rivals;
+  for (HostNumber host = 0; host < hosts_.size(); ++host) {
+    const Standing& it = hosts_[host].standing;
+    if (is_alive(host) && it.run == run && !it.place) rivals.push_back(host);
+  }
+  const std::vector<std::optional<HostNumber>> takers = share_out(vacant, rivals);
+  const auto own = std::ranges::find(takers, std::optional(waiting));
+  return own == takers.end() ? std::nullopt : std::optional(vacant[own - takers.begin()]);
+}
+
+// Those with the newest disks get one, and each that can gets the one that --hosts gives it.
+std::vector<std::optional<HostNumber>> Places::share_out(const std::vector<std::size_t>& places,
+                                                         std::vector<HostNumber> waiting) const {
+  std::ranges::stable_sort(waiting, std::greater(), [&](HostNumber host) {
+    return std::pair(hosts_[host].standing.newest_record, std::ranges::count(places, host));
+  });
+  waiting.resize(std::min(waiting.size(), places.size()));
+  std::vector<std::optional<HostNumber>> takers(places.size());
+  for (std::size_t at = 0; at < places.size(); ++at) {
+    if (std::erase(waiting, places[at]) > 0) takers[at] = places[at];
+  }
+  auto next = waiting.begin();
+  for (std::optional<HostNumber>& taker : takers) {
+    if (!taker && next != waiting.end()) taker = *next++;
+  }
+  return takers;
+}
+
+}  // namespace gridcast::launch

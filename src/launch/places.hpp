@@ -1,0 +1,98 @@
+// Which host has which place, in a job with standby machines. A *place* is one launcher's share of
+// the grid. There are as many as --hosts, and any of those or of --standby may have any.
+//
+// The one message is a host's Standing, which all pass on (roster.hpp). Nothing is stored, and no
+// host leads: each works out the same rules from what it has heard, and acts only for itself.
+//
+// 1. To found a run, the hosts with the newest disks get the places. So a machine that was replaced
+//    while it held part of the only checkpoint is put back once it returns.
+// 2. In a run, a place belongs to the claim with the highest tenure. It is vacant if that host is
+//    silent, or has been started again. Hosts that wait share the vacant places out by rule 1.
+// 3. A host that hears of a higher claim to its place kills its ranks, and waits.
+//
+// Invariants, which tests/model/places.pml checks:
+//
+// - The claims to a place are ordered alike on every host, and a new one outranks all that its host
+//   has heard of. So of any two holders that hear each other, exactly one stays.
+// - A silent host is replaced only by one that hears the holders of most nodes. So the smaller side
+//   of a cut takes nobody's place.
+// - No vote or rank depends on any of this. A newcomer's nodes are new incarnations, which only a
+//   map admits, and a map has one of each node. A host that is paused or cut off may still believe
+//   in its claim, but then its nodes are out of the map, or the newcomer's are. Once
+//   their neighbours have heard of the new claim, they get no link (bootstrap/connector.cpp).
+#pragma once
+
+#include <string>
+
+#include "base/time.hpp"
+#include "config/run_id.hpp"
+#include "storage/record.hpp"
+
+namespace gridcast::launch {
+
+using config::RunId;
+using HostNumber = std::size_t;  // Over --hosts, and then --standby.
+
+struct Standing {
+  std::uint64_t life = 0;  // Random. 0: it has not been heard of.
+  std::uint64_t job = 0;   // A fingerprint of its grid and command.
+  storage::Stamp newest_record = {};
+  RunId run = RunId::none;  // In which it has a place, or for which it stands by.
+  std::optional<std::size_t> place = {};
+  std::uint64_t tenure = 0;  // 0 for a founder.
+  std::uint64_t latest_tenure =
+      0;                      // That it has heard of, since a claim goes with its host's life.
+  bool has_begun = false;     // Its launcher is in the run.
+  bool is_finishing = false;  // Some rank there has, so a newcomer would be too late.
+  // The lives that were left without a place at the founding. They are of the run, unnamed.
+  std::vector<std::uint64_t> standbys = {};
+  std::optional<int> exit_code = {};  // It has seen the run end.
+
+  bool operator==(const Standing&) const = default;
+  auto fields() {
+    return std::tie(life, job, newest_record, run, place, tenure, latest_tenure, has_begun,
+                    is_finishing, standbys, exit_code);
+  }
+};
+
+struct HeardHost {
+  Standing standing;
+  Duration silent_for{};
+};
+
+// The rules, over what one host has heard at one moment.
+class Places {
+ public:
+  // `nodes` has each place's number of them.
+  Places(std::vector<HeardHost> hosts, std::vector<std::size_t> nodes, Duration lost_after)
+      : hosts_(std::move(hosts)), nodes_(std::move(nodes)), lost_after_(lost_after) {}
+
+  const std::vector<HeardHost>& hosts() const { return hosts_; }
+  bool is_alive(HostNumber host) const;
+  std::uint64_t latest_tenure() const;
+
+  std::size_t launchers_in(RunId run) const;  // That are alive, and have not seen its end.
+  RunId largest_run() const;                  // By that count, or none.
+  RunId run_founded_with(std::uint64_t life) const;
+  std::optional<int> exit_code_of(RunId run) const;  // Once it has no launcher left.
+
+  struct Founding {
+    Duration wait_for_host{};  // For how long one that is missing must have been silent.
+    Duration wait_for_standby{};
+    bool may_lack_some = false;  // A named run's disks say whether it has enough machines.
+  };
+  // By place. Empty while a run is alive, or too few hosts are.
+  std::vector<HostNumber> founders(const Founding& terms) const;
+  std::optional<HostNumber> holder(RunId run, std::size_t place) const;
+  std::optional<std::size_t> vacancy_for(HostNumber waiting) const;
+
+ private:
+  std::vector<std::optional<HostNumber>> share_out(const std::vector<std::size_t>& places,
+                                                   std::vector<HostNumber> waiting) const;
+
+  std::vector<HeardHost> hosts_;
+  std::vector<std::size_t> nodes_;
+  Duration lost_after_;
+};
+
+}  // namespace gridcast::launch

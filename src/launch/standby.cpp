@@ -1,0 +1,302 @@
+#include "launch/standby.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <numeric>
+
+#include "base/printable.hpp"
+#include "bootstrap/admin.hpp"
+#include "launch/child.hpp"
+#include "launch/gathering.hpp"
+#include "launch/job_files.hpp"
+#include "launch/rerun.hpp"
+#include "storage/checkpoint_folder.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBetweenLooks = 100ms;
+constexpr int kLooksToSettle = 25;
+constexpr int kLooksIfAllAreHeard = 3;
+constexpr int kFirstReminderLook = 20;
+constexpr int kReminderLooks = 200;
+constexpr Duration kLeastSilence = 5s;
+
+// Unlike fmt, this does not throw if standard error cannot be written.
+void say(const std::string& news) { std::fprintf(stderr, "gridcast: %s\n", news.c_str()); }
+
+// A disk that cannot be read is as good as an empty one, and the ranks say why if it gets a place.
+storage::Stamp newest_record_in(const std::filesystem::path& folder) try {
+  return folder.empty() ? storage::Stamp() : storage::CheckpointFolder(folder).list().newest_record;
+} catch (const std::runtime_error&) {
+  return {};
+}
+
+int looks_to_settle(const Places& places) {
+  for (HostNumber host = 0; host < places.hosts().size(); ++host) {
+    if (!places.is_alive(host)) return kLooksToSettle;
+  }
+  return kLooksIfAllAreHeard;
+}
+
+}  // namespace
+
+int in_a_place(const JobSpec& given, const std::function<int(const JobSpec&)>& launch) {
+  if (given.cluster.standby.empty()) return launch(given);
+  const JobSpec job = with_paths_from_settings(given);
+  std::optional<Standby> host;
+  try {
+    host.emplace(job);
+  } catch (const config::PortTaken&) {
+    if (!hand_over_to_earlier_launcher(job)) throw;
+    host.emplace(job);
+  }
+  return host->run(launch);
+}
+
+std::optional<observe::StandbyReport> read_standby_report(const std::filesystem::path& mailbox) {
+  return base::from_printable<observe::StandbyReport>(
+      bootstrap::Mailbox(mailbox).read(bootstrap::Mailbox::kStandby).value_or(""));
+}
+
+Standby::Standby(const JobSpec& job) : Standby(job, JobLayout(job)) {}
+
+Standby::Standby(const JobSpec& job, const JobLayout& layout)
+    : job_(job),
+      names_(layout.pool),
+      self_(layout.self_in_pool),
+      key_(read_shared_key(job)),
+      nodes_(layout.machines.size()),
+      holders_(layout.machines.size()) {
+  find_program(job.program.at(0));  // Now, and not on the night when it is needed.
+  for (const NodeId node : job.map.live_nodes()) ++nodes_[layout.machine_of_node[index(node)]];
+  std::iota(holders_.begin(), holders_.end(), 0);
+  const config::Settings settings = given_settings(job);
+  if (settings.checkpoints_on_disk) checkpoint_folder_ = settings.checkpoint_folder;
+  lost_after_ = std::max(kLeastSilence, settings.timeouts.suspicion);
+  isolation_timeout_ = settings.timeouts.isolation;
+  const LauncherStatus status = first_status(job, layout);
+  own_ = {.life = storage::random_name(),
+          .job = status.job ^ status.command,
+          .newest_record = newest_record_in(checkpoint_folder_),
+          .run = layout.rejoin};
+  const std::string pool = fmt::format("{} {}", layout.job_name, fmt::join(names_, ","));
+  roster_ = std::make_unique<Roster>(names_, self_, layout.roster_address(),
+                                     key_.subkey("roster", std::as_bytes(std::span(pool))), own_);
+}
+
+int Standby::run(const std::function<int(const JobSpec&)>& launch) {
+  for (;;) {
+    if (const std::optional<int> code = wait_for_place()) return tell_of_end(*code);
+    try {
+      const int code = launch(job_in(own_.place.value_or(0)));
+      return saw_the_end_ ? tell_of_end(code) : code;
+    } catch (const PlaceLost& lost) {
+      say(lost.what());
+    }
+    own_.place.reset();
+    own_.has_begun = own_.is_finishing = false;
+    own_.newest_record = newest_record_in(checkpoint_folder_);
+  }
+}
+
+Places Standby::look() {
+  roster_->stand(own_);
+  Places places(roster_->heard(), nodes_, lost_after_);
+  own_.latest_tenure = places.latest_tenure();
+  return places;
+}
+
+// Returns the run's exit code, if that ends first.
+std::optional<int> Standby::wait_for_place() {
+  // A scheduler's warning is for the ranks.
+  for (const int signal : {SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
+  founders_ = {};
+  vacancy_ = {};
+  is_in_vain_ = {};
+  RunId announced = RunId::none;
+  for (int idle_looks = 0;; std::this_thread::sleep_for(kBetweenLooks)) {
+    const Places before = look();
+    if (const std::optional<int> code = before.exit_code_of(own_.run)) return code;
+    follow_run(before);
+    const Places places = look();
+    if (own_.run == RunId::none ? try_to_found(places) : try_to_replace(places)) {
+      roster_->stand(own_);
+      return std::nullopt;
+    }
+    if (places.launchers_in(own_.run) > 0) {
+      idle_looks = 0;
+      if (!vacancy_.last && std::exchange(announced, own_.run) != own_.run)
+        say("this machine stands by for run " + run_text(own_.run));
+      continue;
+    }
+    const Duration patience = announced == RunId::none
+                                  ? job_.cluster.patience
+                                  : std::max(job_.cluster.patience, isolation_timeout_);
+    if (++idle_looks * kBetweenLooks > patience && !job_.cluster.is_named)
+      throw std::runtime_error("this machine gives up, because " + why_waiting(places));
+    if (idle_looks % kReminderLooks == kFirstReminderLook)
+      say("waiting, because " + why_waiting(places));
+  }
+}
+
+// As for a launcher, a run is one that this host has helped to found, or has named.
+void Standby::follow_run(const Places& places) {
+  if (job_.cluster.is_named) {
+    own_.run = places.largest_run();
+  } else if (own_.run == RunId::none) {
+    own_.run = places.run_founded_with(own_.life);
+  }
+  for (HostNumber host = 0; host < names_.size(); ++host) {
+    const Standing& other = places.hosts()[host].standing;
+    if (other.run != own_.run || !other.has_begun || other.job == own_.job) continue;
+    throw std::invalid_argument(fmt::format(
+        "this machine cannot stand by for run {}, since the grid, the program or its arguments "
+        "differ from those on {}",
+        run_text(own_.run), names_[host]));
+  }
+}
+
+bool Standby::try_to_found(const Places& places) {
+  // Somebody who starts the hosts one by one does not mean the last to be replaced.
+  const Duration wait = 2 * lost_after_;
+  const Duration for_host = job_.cluster.is_named ? wait : job_.cluster.patience / 2;
+  const std::vector<HostNumber> founders =
+      places.founders({for_host, std::min(wait, for_host), job_.cluster.is_named});
+  const auto own = std::ranges::find(founders, self_);
+  if (!founders_.is(founders, looks_to_settle(places)) || own == founders.end()) return false;
+  holders_ = founders;
+  own_.place = own - founders.begin();
+  own_.tenure = 0;
+  return true;
+}
+
+bool Standby::try_to_replace(const Places& places) {
+  const std::optional<std::size_t> place = places.vacancy_for(self_);
+  if (!vacancy_.is(place, looks_to_settle(places)) || !place) return false;
+  follow_holders(places);
+  const bool is_in_use = holders_[*place] != self_ && nodes_answer(*place);
+  if (is_in_use || look().vacancy_for(self_) != place) {
+    vacancy_.looks = 0;
+    return false;
+  }
+  say(holders_[*place] == self_ ? "this machine takes its place again"
+                                : "this machine takes the place of " + names_[holders_[*place]]);
+  holders_[*place] = self_;
+  own_.place = place;
+  own_.tenure = own_.latest_tenure + 1;
+  return true;
+}
+
+// A launcher may be stopped, or wait for its disk, while its ranks run on.
+bool Standby::nodes_answer(std::size_t place) {
+  constexpr std::size_t kMostAsked = 16;
+  const JobLayout layout(job_in(place));
+  std::vector<bootstrap::AdminQuestion> questions;
+  for (const NodeId node : job_.map.live_nodes()) {
+    if (layout.machine_of_node[index(node)] == place && questions.size() < kMostAsked)
+      questions.push_back({node});
+  }
+  return std::ranges::any_of(
+      bootstrap::ask_nodes(layout.addresses, key_, questions, 1s, {own_.run}),
+      [](const bootstrap::AdminReply& it) { return it.status && it.status->member; });
+}
+
+void Standby::follow_holders(const Places& places) {
+  for (std::size_t place = 0; place < holders_.size(); ++place)
+    holders_[place] = places.holder(own_.run, place).value_or(holders_[place]);
+}
+
+std::string Standby::why_waiting(const Places& places) const {
+  if (own_.run != RunId::none)
+    return fmt::format("no launcher of run {} answers", run_text(own_.run));
+  if (const RunId earlier = places.largest_run(); earlier != RunId::none) {
+    return fmt::format(
+        "a run has begun without this machine, and this command founds a new one. To stand by for "
+        "that run, add `--rejoin {}`",
+        run_text(earlier));
+  }
+  std::vector<std::string> missing;
+  for (HostNumber host = 0; host < names_.size(); ++host) {
+    if (!places.is_alive(host) || places.hosts()[host].standing.run != RunId::none)
+      missing.push_back(names_[host]);
+  }
+  if (missing.empty()) return "the machines that have the places have not begun";
+  return fmt::format(
+      "these machines have not come: {}. Any {} will do, if they are most of the {}. Each needs "
+      "the same key, --hosts, --standby and --port",
+      first_few(missing), holders_.size(), names_.size());
+}
+
+std::vector<std::string> Standby::holders_names() const {
+  std::vector<std::string> names;
+  names.reserve(holders_.size());
+  for (const HostNumber host : holders_) names.push_back(names_[host]);
+  return names;
+}
+
+JobSpec Standby::job_in(std::size_t place) {
+  JobSpec job = job_;
+  job.cluster.seat = {holders_names(), place, this};
+  if (own_.run != RunId::none) job.settings["rejoin"] = run_text(own_.run);
+  return job;
+}
+
+void Standby::note_begun(RunId run) {
+  const Places places = look();
+  for (HostNumber host = 0; host < names_.size() && own_.run == RunId::none; ++host) {
+    if (places.is_alive(host) && std::ranges::count(holders_, host) == 0)
+      own_.standbys.push_back(places.hosts()[host].standing.life);
+  }
+  own_.run = run;
+  own_.has_begun = true;
+  roster_->stand(own_);
+}
+
+std::vector<std::string> Standby::keep_place() {
+  const Places places = look();
+  if (own_.run != RunId::none) follow_holders(places);
+  if (const HostNumber holder = holders_[own_.place.value_or(0)]; holder != self_)
+    throw PlaceLost(names_[holder] + " has taken this machine's place, so its ranks are ended");
+  // A named run's launcher would wait for ever for hosts that have gone, or gone elsewhere.
+  if (!own_.has_begun && job_.cluster.is_named) {
+    const bool is_in_vain = own_.run == RunId::none
+                                ? places.founders({.may_lack_some = true}) != holders_
+                                : places.launchers_in(own_.run) == 0;
+    if (is_in_vain_.is(is_in_vain, kLooksToSettle) && is_in_vain)
+      throw PlaceLost("machines have come or gone, so the places are shared out again");
+  }
+  return holders_names();
+}
+
+observe::StandbyReport Standby::report() const {
+  const Places places(roster_->heard(), nodes_, lost_after_);
+  observe::StandbyReport report;
+  for (HostNumber host = 0; host < names_.size(); ++host) {
+    if (host < holders_.size() && holders_[host] != host)
+      report.stand_ins[names_[host]] = names_[holders_[host]];
+    if (std::ranges::count(holders_, host) > 0) continue;
+    const bool is_ready = places.is_alive(host) && places.hosts()[host].standing.run == own_.run;
+    (is_ready ? report.ready : report.missing).push_back(names_[host]);
+  }
+  return report;
+}
+
+// Hosts without a place have no other way to hear of it.
+int Standby::tell_of_end(int code) {
+  own_.exit_code = code;
+  for (int looks = 0; looks < kLooksToSettle; ++looks) {
+    const Places places = look();
+    std::this_thread::sleep_for(kBetweenLooks);
+    const auto is_untold = [&](const HeardHost& it) {
+      return it.standing.run == own_.run && !it.standing.exit_code && it.silent_for < lost_after_;
+    };
+    if (std::ranges::none_of(places.hosts(), is_untold)) break;
+  }
+  return code;
+}
+
+}  // namespace gridcast::launch

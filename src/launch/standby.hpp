@@ -1,0 +1,84 @@
+// A host of a job with standby machines waits for a place, runs a launcher there, and waits again
+// if it loses that. places.hpp has the rules.
+#pragma once
+
+#include <functional>
+
+#include "launch/job_spec.hpp"
+#include "launch/roster.hpp"
+#include "observe/standby_report.hpp"
+
+namespace gridcast::launch {
+
+// Calls `launch` for each place that this machine gets, with the job as it is there, or at once if
+// there are no standby machines. Returns its exit code, or the run's if this machine is waiting
+// then.
+int in_a_place(const JobSpec& given, const std::function<int(const JobSpec&)>& launch);
+
+// From the launcher with this folder, if its job has standby machines.
+std::optional<observe::StandbyReport> read_standby_report(const std::filesystem::path& mailbox);
+
+// Thrown through the launcher, whose ranks then die unreported: it no longer speaks for the place.
+struct PlaceLost : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+struct JobLayout;
+
+class Standby {
+ public:
+  explicit Standby(const JobSpec& job);
+
+  int run(const std::function<int(const JobSpec&)>& launch);
+
+  // The rest are for the launcher.
+  void note_begun(RunId run);
+  void note_finishing() { own_.is_finishing = true; }
+  void note_end() { saw_the_end_ = true; }
+  // Each place's host by now. Call it a few times a second. Throws PlaceLost.
+  std::vector<std::string> keep_place();
+  observe::StandbyReport report() const;
+
+ private:
+  // A condition that must hold at so many looks in a row, since hosts hear of a change one by one.
+  template <class T>
+  struct Settled {
+    T last{};
+    int looks = 0;
+    bool is(const T& now, int wanted) {
+      looks = std::exchange(last, now) == now ? looks + 1 : 1;
+      return looks >= wanted;
+    }
+  };
+
+  Standby(const JobSpec& job, const JobLayout& layout);
+  Places look();
+  std::optional<int> wait_for_place();
+  void follow_run(const Places& places);
+  bool try_to_found(const Places& places);
+  bool try_to_replace(const Places& places);
+  bool nodes_answer(std::size_t place);
+  void follow_holders(const Places& places);
+  std::string why_waiting(const Places& places) const;
+  std::vector<std::string> holders_names() const;
+  JobSpec job_in(std::size_t place);
+  int tell_of_end(int code);
+
+  const JobSpec& job_;
+  const std::vector<std::string> names_;
+  const HostNumber self_;
+  const config::Key key_;
+  std::vector<std::size_t> nodes_;  // How many each place has.
+  std::filesystem::path checkpoint_folder_;
+  Duration lost_after_{};
+  Duration isolation_timeout_{};
+  Standing own_;
+  std::vector<HostNumber> holders_;  // By place: the last that it had.
+  Settled<std::vector<HostNumber>> founders_;
+  Settled<std::optional<std::size_t>> vacancy_;
+  Settled<bool> is_in_vain_;
+  bool saw_the_end_ = false;
+  std::unique_ptr<Roster> roster_;
+};
+
+}  // namespace gridcast::launch

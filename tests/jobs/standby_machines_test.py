@@ -1,0 +1,163 @@
+"""Machines that wait, and take the place of one that is lost."""
+import json
+import os
+import signal
+from pathlib import Path
+from typing import Any
+
+from harness import GRIDCAST, JobTest, Process, main, wait_until, within
+
+
+class Pool(JobTest):
+    """Each place is a row of three nodes, of which the last is a spare."""
+
+    places = 3
+    standbys = 1
+    spares = "column"
+
+    def host(self, number: int) -> str:
+        return f"{self.network}.{number + 1}"
+
+    def flags(self, number: int) -> list[object]:
+        standby = ",".join(self.host(self.places + at) for at in range(self.standbys))
+        return [*self.cluster(number, self.places), "--standby", standby, "--state", f"state-{number}"]
+
+    def boot(self, number: int, *flags: object) -> Process:
+        return self.launch("--grid", f"{self.places}x3", "--spares", self.spares, "--checkpoints", "memory",
+                           "--transport", "tcp", *self.flags(number), *flags, "--", self.program("saves_until_told"))
+
+    def begin(self) -> None:
+        self.machines = [self.boot(number) for number in range(self.places + self.standbys)]
+        self.machines[0].must_say("is in process")
+        for machine in self.machines[self.places:]:
+            machine.must_say("stands by")
+
+    def status(self, number: int = 0, *flags: object) -> dict[str, Any]:
+        asked = self.spawn(GRIDCAST, "status", "--json", f"state-{number}", *flags)
+        return json.loads(asked.output()) if asked.exit_code() == 0 else {}
+
+    def ranks_of(self, number: int) -> list[int]:
+        pid = self.machines[number].pid
+        return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+
+    def assert_says(self, number: int, text: str) -> None:
+        self.assertTrue(self.machines[number].says(text), "\n".join(it.output() for it in self.machines))
+
+    def assert_all_come_home(self) -> None:
+        def is_whole() -> bool:
+            status = self.status()
+            return bool(status) and status["answered"] == 3 * self.places and not (
+                status["map"]["dead"] or status["map"]["cut"] or status["spares"]["moved"])
+
+        self.assertTrue(within(120, is_whole), self.status())
+
+    def assert_all_finish(self, *numbers: int) -> None:
+        (self.folder / "end").touch()
+        output = "".join(self.assertEnds(self.machines[number]) for number in numbers)
+        self.assertEqual(output.count("] passed"), 2 * self.places, output)
+
+
+class ALostMachine(Pool):
+    spares = "3"  # Enough for a whole place.
+
+    def test_ranks_go_to_spares_and_then_home_and_the_lost_machine_returns_as_the_standby(self) -> None:
+        self.begin()
+        self.assertEqual(self.status()["standby"]["ready"], [self.host(3)])
+        rejoin = self.rejoin()
+        self.machines[1].end()
+        self.assert_says(2, "rank 3 is in process")
+        self.assert_says(3, "rank 3 is in process 3.")
+        self.assert_all_come_home()
+        self.machines[1] = self.boot(1, *rejoin)
+        self.assert_says(1, "stands by")
+        text = self.assertEnds(self.spawn(GRIDCAST, "status", "state-3"))
+        self.assertIn(f"Standby     1 ready: {self.host(1)}\n", text)
+        self.assertIn(f"{self.host(3)} has the place of {self.host(1)}", text)
+        self.assert_all_finish(0, 1, 2, 3)
+        self.assertNotIn("is in process", self.machines[1].output())
+
+
+class TwoLostMachines(Pool):
+    places, standbys = 5, 2
+
+    def test_a_job_with_too_few_spares_waits_for_two_standbys(self) -> None:
+        self.begin()
+        self.machines[1].end()
+        self.machines[2].end()
+        self.assert_says(5, "takes the place of " + self.host(1))
+        self.assert_says(6, "takes the place of " + self.host(2))
+        self.assert_all_come_home()
+        self.assert_all_finish(0, 3, 4, 5, 6)
+
+    def boot(self, number: int, *flags: object) -> Process:
+        """Memory outlives the loss of only one."""
+        return self.launch("--grid", "5x3", "--spares", "column", "--checkpoints", "disk", "--checkpoint-folder", "disk",
+                           "--transport", "tcp", *self.flags(number), "--", self.program("saves_until_told"))
+
+    def begin(self) -> None:
+        super().begin()
+        seen: set[Path] = set()
+        wait_until(lambda: seen.update(self.folder.glob("disk/checkpoint-*")) or len(seen) > 2, "checkpoints")
+
+
+class AFrozenMachine(Pool):
+    def test_its_place_is_taken_only_once_its_ranks_stop_too_and_it_stands_by_when_it_wakes(self) -> None:
+        self.begin()
+        self.machines[1].signal(signal.SIGSTOP)
+        self.machines[0].must_say("has fallen silent")
+        self.assertNotIn("takes the place", self.machines[3].output())
+        ranks = self.ranks_of(1)
+        for rank in ranks:
+            os.kill(rank, signal.SIGSTOP)
+        self.assert_says(3, "is in process")
+        for rank in ranks:
+            os.kill(rank, signal.SIGCONT)
+        self.assert_all_come_home()
+        self.machines[1].signal(signal.SIGCONT)
+        self.assert_says(1, "has taken this machine's place")
+        self.assert_says(1, "stands by")
+        self.assertEqual(self.ranks_of(1), [])
+        self.assert_all_finish(0, 1, 2, 3)
+
+
+class ABenchmark(Pool):
+    def test_a_standby_finishes_one_that_has_too_few_spares(self) -> None:
+        (self.folder / "load.toml").write_text(
+            'name = "load"\nseed = 1\ntimesteps = 40\n[grid]\nshape = "3x3"\nspares = 1\n'
+            '[checkpoint]\nbytes = "100kB"\nevery = 2\n[[step]]\nop = "allreduce"\nbytes = "4MB"\n')
+        self.machines = [self.spawn(GRIDCAST, "bench", "load.toml", "--scale", 1, "--json", f"{number}.json",
+                                    *self.flags(number)) for number in range(4)]
+        wait_until(lambda: "seconds_since_checkpoint" in self.status(0, "--patience", "0.1s"), "a checkpoint")
+        self.machines[1].end()
+        for number in 0, 2, 3:
+            self.assertEnds(self.machines[number])
+            self.assertEqual(len(json.loads((self.folder / f"{number}.json").read_text())["timesteps"]), 40)
+
+
+class Beginnings(Pool):
+    def test_a_standby_founds_the_run_in_place_of_a_host_that_never_comes(self) -> None:
+        self.machines = [self.boot(number, "--patience", "30s") for number in (0, 2, 3)]
+        self.assert_says(2, "rank 2 is in process 3.")
+        late = self.boot(1, "--patience", "3s")
+        self.assertIn("add `--rejoin", self.assertEnds(late, 1))
+        self.assertIn("differ", self.assertEnds(self.boot(1, *self.rejoin(), "--ranks-per-node", 2), 2))
+        self.assert_all_finish(0, 1, 2)
+
+    def test_a_stop_ends_the_standby_too(self) -> None:
+        self.begin()
+        self.assertIn("already running here", self.assertEnds(self.boot(1, *self.rejoin()), 2))
+        self.assertEnds(self.spawn(GRIDCAST, "stop", "state-0"))
+        for machine in self.machines:
+            self.assertEnds(machine, 143)
+
+    def test_what_cannot_work_is_refused(self) -> None:
+        for flags, why in [(["--standby", "a"], "needs --hosts"),
+                           ([*self.cluster(0, 3), "--standby", self.host(1)], "named twice"),
+                           ([*self.flags(3), "--fail-fast"], "--fail-fast"),
+                           ([*self.flags(3), "--programs-differ"], "--programs-differ")]:
+            self.assertIn(why, self.assertEnds(self.launch("--grid", "3x3", *flags, "--", "true"), 2))
+        self.assertIn("no-such", self.assertEnds(self.launch("--grid", "3x3", *self.flags(3), "--", "no-such"), 2))
+
+
+if __name__ == "__main__":
+    main()

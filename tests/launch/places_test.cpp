@@ -1,0 +1,80 @@
+#include "launch/places.hpp"
+
+#include <gmock/gmock.h>
+
+namespace gridcast::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr auto kRun = static_cast<RunId>(7);
+
+// Four places, and two standbys.
+struct SixHosts : testing::Test {
+  SixHosts() {
+    for (std::uint64_t life = 1; life <= 6; ++life) hosts.push_back({{.life = life}});
+  }
+  void begin() {
+    for (HostNumber host = 0; host < hosts.size(); ++host) {
+      Standing& it = hosts[host].standing;
+      it.run = kRun;
+      it.has_begun = host < 4;
+      if (it.has_begun) it.place = host;
+    }
+  }
+  Places places() const { return {hosts, {3, 3, 3, 3}, 5s}; }
+
+  std::vector<HeardHost> hosts;
+};
+
+TEST_F(SixHosts, FoundWithTheNewestDisksWhereverTheyAreListed) {
+  EXPECT_THAT(places().founders({}), ElementsAre(0, 1, 2, 3));
+  for (const HostNumber host : {0, 3, 5}) hosts[host].standing.newest_record = {{2, 0}, 0};
+  hosts[2].standing.newest_record = {{1, 0}, 9};
+  EXPECT_THAT(places().founders({}), ElementsAre(0, 5, 2, 3));
+}
+
+TEST_F(SixHosts, FoundWithoutOneOnlyAfterItsWait) {
+  hosts[1] = {{}, 9s};
+  EXPECT_THAT(places().founders({10s, 0s}), IsEmpty());
+  EXPECT_THAT(places().founders({9s, 20s}), ElementsAre(0, 4, 2, 3));
+}
+
+TEST_F(SixHosts, LeavePlacesEmptyOnlyInANamedRun) {
+  for (const HostNumber host : {1, 2, 4}) hosts[host].silent_for = 1min;
+  EXPECT_THAT(places().founders({}), IsEmpty());
+  EXPECT_THAT(places().founders({.may_lack_some = true}), ElementsAre(0, 5, 2, 3));
+}
+
+TEST_F(SixHosts, FoundNothingWithStandbysThatAreCutOff) {
+  for (const HostNumber host : {0, 1, 2}) hosts[host].silent_for = 1min;
+  EXPECT_THAT(Places(hosts, {3, 3, 3}, 5s).founders({}), IsEmpty());
+}
+
+TEST_F(SixHosts, ReplaceNobodyWhileHalfOfTheNodesMayOnlyBeCutOff) {
+  begin();
+  hosts[2].silent_for = hosts[3].silent_for = 1min;
+  EXPECT_EQ(places().vacancy_for(4), std::nullopt);
+  hosts[3].silent_for = {};
+  EXPECT_EQ(places().vacancy_for(4), 2);
+  EXPECT_EQ(places().vacancy_for(5), std::nullopt);
+}
+
+TEST_F(SixHosts, LeaveAPlaceToItsHostIfThatIsBackInTime) {
+  begin();
+  hosts[2].standing = {.life = 9, .run = kRun};
+  EXPECT_EQ(places().vacancy_for(2), 2);
+  EXPECT_EQ(places().vacancy_for(4), std::nullopt);
+}
+
+TEST_F(SixHosts, ReplaceNobodyOnceTheJobIsFinishing) {
+  begin();
+  hosts[2].silent_for = 1min;
+  hosts[3].standing.is_finishing = true;
+  EXPECT_EQ(places().vacancy_for(4), std::nullopt);
+}
+
+}  // namespace
+}  // namespace gridcast::launch
