@@ -121,7 +121,6 @@ class Stepper {
     const Head before = head_;
     const std::uint32_t field = digest_of_words(field_);
     const Outcome outcome = world_.restore(state());
-    restored_ = outcome.sequence();
     AuditLine line(file_, "restore");
     describe(line, world_, outcome);
     describe_state(line);
@@ -131,7 +130,7 @@ class Stepper {
   }
 
   void announce_save(std::string_view kind) {
-    head_.save = {options_.number("attempt"), std::max(world_.next_sequence(), restored_ + 1)};
+    head_.save = {options_.number("attempt"), world_.next_sequence()};
     head_.nonce = now_ns();
     AuditLine line(file_, "saving");
     describe_state(line("kind", kind)("step", head_.step));
@@ -287,7 +286,6 @@ class Stepper {
   std::map<std::uint64_t, std::vector<ScriptLine>> turns_;
   Head head_;
   std::vector<std::uint64_t> field_;
-  gridcast::Sequence restored_ = 0;
   bool stops_ = false;
 };
 

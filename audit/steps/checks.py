@@ -225,7 +225,7 @@ def nothing_confirmed_is_lost(record: StepRecord) -> Breaches:
 
 def numbers_go_forward(record: StepRecord) -> Breaches:
     for line in record.lines["restore"]:
-        if line["error"] == "none" and line["next"] <= line["seq"]:
+        if line["error"] not in ENDINGS and line["next"] <= line["seq"]:
             yield f"after {where(line)}, next_sequence() is {line['next']}"
 
 

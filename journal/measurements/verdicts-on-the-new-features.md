@@ -34,8 +34,9 @@ and none lost a checkpoint that it had to keep.** The new checks caught all 36 f
 1. After a stop at a checkpoint, the launcher sent SIGTERM as soon as one rank had exited, so the others lost their exit handlers. Fixed in `61170622`.
 2. Nodes that held one another's ranks never got their own back, though spares were idle. Fixed in `d0a77e18`.
 3. A moved node's local rank got `restore_needed` from the save, and `moved` only from its next call. Likewise.
-4. While a restore is needed, `next_sequence()` is not the number of `restore()` or `start_over()`, and differs between ranks. That is now documented, and the
-   check asks only after a restore that succeeded.
+4. While a restore is needed, `next_sequence()` is not the number of `restore()` or `start_over()`, and differs between ranks. That was first only documented.
+   It now gives the number of the next call that can succeed, from when the rank has had `restore_needed`, and the check asks after failed restores again. One number cannot also be that of
+   a further failing call: ranks make different numbers of those, and to give them the restore's number would give that two outcomes.
 5. **A hang.** Once an idle spare with several ranks had retired, the launcher never restarted any node again. Fixed in `d0a77e18`.
 6. A save that was refused inside a batch, on one rank, removed the folder that the others were writing. Their next right save was then refused. Fixed in `d915df32`.
 7. **Open.** A leader's peak resident size has grown since `82ee616`: from 39 to 80 MiB with six ranks of 14 MiB each, and from 72 to 120 with three of 35. It now maps its local

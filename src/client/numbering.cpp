@@ -35,7 +35,14 @@ void Numbering::bring_up_to_date(CommStatus& status) const {
   status.next = engine::first_number_of(restored_);
 }
 
+Sequence Numbering::next_number(CommStatus status, bool is_world) const {
+  bring_up_to_date(status);
+  if (known_ == restored_ || status.batch) return status.next;
+  return is_world && restoring_ == known_ ? next_step_ : engine::first_number_of(known_);
+}
+
 void Numbering::begin_restore(engine::Era era) {
+  known_ = era;
   if (era == restoring_) return;
   restoring_ = era;
   next_step_ = engine::first_number_of(era);

@@ -10,17 +10,24 @@ class Numbering {
   void number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore);
   void begin_batch(CommStatus& status);
   bool has_open_batch() const { return open_batches_ > 0; }  // On any communicator.
-  // Moves a communicator on to the era of the last restore, if it has not been used since.
-  void bring_up_to_date(CommStatus& status) const;
+  // Of the next call that can succeed. Once the program knows that a restore is needed, that is a
+  // step of the restore, or comes after it.
+  Sequence next_number(CommStatus status, bool is_world) const;
 
   // For a new incarnation, beside which the old one's batches may still be open.
-  void forget_eras() { restored_ = restoring_ = 0; }
+  void forget_eras() { restored_ = restoring_ = known_ = 0; }
+  // The program has been given `restore_needed`, or has just joined.
+  void note_known(engine::Era era) { known_ = era; }
   // From here until the restore has succeeded, only its own steps bear the new era.
   void begin_restore(engine::Era era);
   void finish_restore(CommStatus& world);
 
  private:
+  // Moves a communicator on to the era of the last restore, if it has not been used since.
+  void bring_up_to_date(CommStatus& status) const;
+
   int open_batches_ = 0;
+  engine::Era known_ = 0;
   engine::Era restored_ = 0;
   engine::Era restoring_ = 0;
   Sequence next_step_ = 0;  // Of the world, while those two differ.

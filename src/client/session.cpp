@@ -68,6 +68,7 @@ void Session::on_notice(engine::Notice notice) noexcept {
     world_ = names_.admit(*admitted);
     admitted_ = std::move(*admitted);
     numbering_.forget_eras();
+    if (latest_era_) numbering_.note_known(latest_era_->number);
   } else if (auto* era = std::get_if<engine::NewEra>(&notice)) {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
@@ -138,7 +139,7 @@ CommStatus Session::snapshot(const CommStatus& status) {
   if (out_of_reach()) return status;
   const Lock lock(mutex_);
   CommStatus copy = status;
-  numbering_.bring_up_to_date(copy);
+  copy.next = numbering_.next_number(status, &status == world_.get());
   return copy;
 }
 
@@ -211,6 +212,8 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
       pending.status->next > pending.report.sequence + 1 || pending.report.place;
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
+  if (pending.outcome && pending.outcome->error == Error::restore_needed)
+    numbering_.note_known(latest_era_->number);
   return pending.outcome;
 }
 

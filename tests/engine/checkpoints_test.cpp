@@ -73,6 +73,22 @@ TEST(Checkpoints, ARankAndItsCopyBothLostFailAllAlikeUntilTheJobStartsOver) {
   });
 }
 
+TEST(Checkpoints, NextSequenceSaysWhereAllRanksGoOnWhileARestoreIsNeeded) {
+  std::set<Sequence> before_restore;
+  after_restarting({0, 4}, [&](Communicator& world, int& value) {
+    Communicator rows = world.reopen("rows").value();
+    for (int tries = 0; tries < world.rank(); ++tries)
+      EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+    before_restore.insert({world.next_sequence(), rows.next_sequence()});
+    const Outcome lost = world.restore({{"value", value}});
+    EXPECT_EQ(lost.error(), Error::no_checkpoint);
+    EXPECT_THAT(before_restore, ElementsAre(lost.sequence()));
+    EXPECT_EQ(world.next_sequence(), lost.sequence() + 1);
+    EXPECT_TRUE(world.start_over({{"value", value}}));
+    EXPECT_EQ(rows.barrier().sequence(), lost.sequence());
+  });
+}
+
 TEST(Checkpoints, ARestoreIntoOtherPartsIsRefusedOnAllAndWritesNothing) {
   after_restarting({4}, [](Communicator& world, int& value) {
     const Outcome wrong = world.restore({{world.rank() == 4 ? "other" : "value", value}});
