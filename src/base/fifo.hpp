@@ -54,10 +54,15 @@ class Fifo {
     items_.clear();
     first_ = 0;
   }
-  // The next item to leave, and the place of the next to come.
+  // Where the next item to come will lie.
+  Lines next_place() const {
+    if (items_.size() < items_.capacity())
+      return lines_of(items_.data() + items_.size(), sizeof(T));
+    return lines_of(items_.data(), items_.size() * sizeof(T));  // All are about to be moved.
+  }
   void list_working_set(WorkingSet& set) const {
     if (!empty()) set.add(front());
-    if (items_.size() < items_.capacity()) set.add_bytes(items_.data() + items_.size(), sizeof(T));
+    set.add_lines(next_place());
   }
 
  private:

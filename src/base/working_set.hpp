@@ -9,21 +9,40 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 namespace gridcast::base {
 
 inline constexpr std::size_t kCacheLine = 64;
 
+// A range of memory in one word: the address of its first line, plus the number of lines that
+// follow it. Beyond a page or so, the rest is left out.
+enum class Lines : std::uintptr_t { none };
+
+inline Lines lines_of(const void* start, std::size_t size) {
+  if (size == 0) return Lines::none;
+  const auto first = reinterpret_cast<std::uintptr_t>(start);
+  const std::size_t more_lines = (first % kCacheLine + size - 1) / kCacheLine;
+  return Lines{first / kCacheLine * kCacheLine + std::min(more_lines, kCacheLine - 1)};
+}
+
+inline void prefetch(Lines lines) {
+  const auto range = static_cast<std::uintptr_t>(lines);
+  const std::uintptr_t last = range + range % kCacheLine * kCacheLine;
+  for (std::uintptr_t line = range; line <= last; line += kCacheLine) {
+    __builtin_prefetch(reinterpret_cast<const void*>(line));
+    asm volatile("");  // GCC drops a loop that does nothing but prefetch.
+  }
+}
+
 class WorkingSet {
  public:
-  // Beyond a page or so of one range, and beyond the list's capacity, the rest is left out.
-  void add_bytes(const void* start, std::size_t size) {
-    if (size == 0 || count_ == ranges_.size()) return;
-    const auto first = reinterpret_cast<std::uintptr_t>(start);
-    const std::size_t more_lines = (first % kCacheLine + size - 1) / kCacheLine;
-    ranges_[count_++] = first / kCacheLine * kCacheLine + std::min(more_lines, kCacheLine - 1);
+  // Beyond the list's capacity, the rest is left out.
+  void add_lines(Lines lines) {
+    if (lines != Lines::none && count_ < ranges_.size()) ranges_[count_++] = lines;
   }
+  void add_bytes(const void* start, std::size_t size) { add_lines(lines_of(start, size)); }
   template <class T>
   void add(const T& object) {
     add_bytes(&object, sizeof(T));
@@ -33,6 +52,11 @@ class WorkingSet {
   void add(const First& first, const Last& last) {
     add_bytes(&first,
               reinterpret_cast<const char*>(&last + 1) - reinterpret_cast<const char*>(&first));
+  }
+  // Only whether it has a value, which is noted behind that.
+  template <class T>
+  void add_presence(const std::optional<T>& optional) {
+    add_bytes(reinterpret_cast<const char*>(&optional) + sizeof(T), 1);
   }
   // A vector's items, and the place of the next.
   template <class Vector>
@@ -51,20 +75,14 @@ class WorkingSet {
   void prefetch(std::size_t part = 0, std::size_t parts = 1) const {
     const std::size_t first = count_ * part / parts;
     const std::size_t end = count_ * (part + 1) / parts;
-    for (const std::uintptr_t range : std::span(ranges_).subspan(first, end - first)) {
-      for (std::size_t line = 0; line <= range % kCacheLine; ++line) {
-        __builtin_prefetch(reinterpret_cast<const void*>(range + line * kCacheLine));
-        asm volatile("");  // GCC drops a loop that does nothing but prefetch.
-      }
-    }
+    for (const Lines lines : std::span(ranges_).subspan(first, end - first)) base::prefetch(lines);
   }
 
  private:
-  static constexpr std::size_t kUsualRanges = 56;
+  static constexpr std::size_t kUsualRanges = 72;
 
   std::size_t count_ = 0;
-  // The address of a range's first line, plus the number of lines that follow it.
-  std::array<std::uintptr_t, 96> ranges_;
+  std::array<Lines, 111> ranges_;
 };
 
 }  // namespace gridcast::base

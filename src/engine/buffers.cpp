@@ -268,7 +268,9 @@ void Buffers::list_working_set(base::WorkingSet& set) const {
   for (const std::vector<Mapping>* mappings : {&inputs_, &outputs_}) {
     if (mappings->empty()) continue;
     set.add(mappings->front());
-    set.add_bytes(mappings->front().data(), sizeof(Extent));
+    if (mappings->front().empty()) continue;
+    set.add(mappings->front().front());
+    memory_.list_working_set(mappings->front().front().address, set);
   }
 }
 

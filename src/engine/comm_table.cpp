@@ -602,6 +602,8 @@ std::vector<Status::Open> CommTable::status() const {
 }
 
 void CommTable::list_working_set(base::WorkingSet& set) const {
+  set.add(*this, active_);
+  set.add(invitations_, ending_);
   set.add_bytes(active_.data(), std::span(active_).size_bytes());
   for (const CommState* comm : active_) comm->list_working_set(set);
 }

@@ -304,6 +304,7 @@ void Execution::take_turn(Index lane) {
   unflushed_.clear();
   cursors_[lane].queued = false;
   wake(lane);
+  note_next_uses(lane);
 }
 
 void Execution::fire(Index lane) {
@@ -415,7 +416,11 @@ void Execution::write_output(Index lane, plan::Range range, const Payload& value
   const auto overlaps = [&](std::optional<std::size_t> offset, std::size_t size) {
     return offset && *offset < range.end() && range.offset < *offset + size;
   };
-  for (const Index to : cursors_[lane].send_channels) {
+  Cursor& cursor = cursors_[lane];
+  const bool is_new = range.offset >= cursor.output_end;
+  cursor.output_end = std::max(cursor.output_end, range.end());
+  if (is_new) return buffers_.write_output(range.offset, value);
+  for (const Index to : cursor.send_channels) {
     SendChannel& send_channel = send_channels_[to];
     if (overlaps(send_channel.unsent_output_offset, send_channel.written - send_channel.sent))
       send_channel.unsent_output_offset.reset();
@@ -443,21 +448,29 @@ void Execution::write(Index to, const Payload& payload, std::optional<std::size_
   } else if (first && output_offset != *first + (send_channel.written - send_channel.sent)) {
     first.reset();
   }
-  send_channel.unsent.push_back(payload);
   send_channel.written += payload.size;
   send_channel.awaited = awaited;
-  if (awaited || send_channel.written - send_channel.sent == program_->packet_bytes)
-    return flush(to);
+  const bool is_due = awaited || send_channel.written - send_channel.sent == program_->packet_bytes;
+  if (is_due && send_channel.unsent.empty()) return send(to, payload);
+  send_channel.unsent.push_back(payload);
+  if (is_due) return flush(to);
   if (send_channel.unsent.size() == 1) unflushed_.push_back(to);
 }
 
 void Execution::flush(Index to) {
+  auto& unsent = send_channels_[to].unsent;
+  if (unsent.empty()) return;
+  Payload payload = buffers_.join({unsent.data(), unsent.size()});
+  unsent.clear();
+  send(to, std::move(payload));
+}
+
+// All that has been written and not yet sent.
+void Execution::send(Index to, Payload payload) {
   SendChannel& send_channel = send_channels_[to];
-  if (send_channel.unsent.empty()) return;
-  Kept packet{.payload = buffers_.join({send_channel.unsent.data(), send_channel.unsent.size()}),
+  Kept packet{.payload = std::move(payload),
               .position = send_channel.sent,
               .awaited = send_channel.awaited};
-  send_channel.unsent.clear();
   send_channel.sent = send_channel.written;
   if (program_->send_channels[to].peer == self_)
     return deliver(self_, label_of(to, packet), packet.payload);
@@ -538,14 +551,21 @@ void Execution::note_routes() {
   dealt_.clear();
   for (const std::vector<plan::SplitPath>& paths : program_->splits)
     dealt_.emplace_back(paths.size());
-  first_uses_.assign(recv_channels_.size(), {});
-  for (Index lane = 0; lane < cursors_.size(); ++lane) {
-    for (const plan::Step& step : program_->lanes[lane].steps | std::views::reverse) {
-      for (const plan::Source source : step.sources) {
-        if (source >= 0)
-          first_uses_[source] = {lane, step.sinks.empty() ? 0 : step.sinks[0], &step};
-      }
-    }
+  next_uses_.assign(recv_channels_.size(), {});
+  for (Index lane = 0; lane < cursors_.size(); ++lane) note_next_uses(lane);
+}
+
+void Execution::note_next_uses(Index lane) {
+  if (cursors_[lane].rest.size == 0) return;
+  const plan::Step& step = step_of(lane);
+  const std::size_t steps = &step == &program_->lanes[lane].steps.back() ? 1 : 2;
+  NextUse use{.lane = lane, .steps = base::lines_of(&step, steps * sizeof(step))};
+  if (!step.sinks.empty()) {
+    use.send_channel = step.sinks.front();
+    use.kept = send_channels_[use.send_channel].kept.next_place();
+  }
+  for (const plan::Source source : step.sources) {
+    if (source >= 0) next_uses_[source] = use;
   }
 }
 
@@ -557,19 +577,20 @@ void Execution::list_working_set(base::WorkingSet& set) const {
                 recv_channels_.size() * sizeof(ByName::value_type));
   set.add_bytes(std::to_address(send_channel_by_name_.begin()),
                 send_channels_.size() * sizeof(ByName::value_type));
-  set.add_items(first_uses_);
+  set.add_items(next_uses_);
   set.add_items(unflushed_);
   ready_for_port_.list_working_set(set);
   outboxes_.list_working_set(set);
   for (const fabric::Packet& packet : router_.expected_data()) {
     const auto found = recv_channel_by_name_.find(channel_name(packet.source, packet.label.tag));
     if (found == recv_channel_by_name_.end()) continue;
-    const auto& [lane, send_channel, step] = first_uses_[found->second];
+    const auto& [lane, send_channel, steps, kept] = next_uses_[found->second];
     set.add(recv_channels_[found->second]);
     set.add(program_->recv_channels[found->second]);
     set.add(cursors_[lane]);
     set.add(program_->lanes[lane]);
-    set.add_bytes(step, sizeof(*step));
+    set.add_lines(steps);
+    set.add_lines(kept);
     if (send_channels_.empty()) continue;
     set.add(send_channels_[send_channel]);
     set.add(program_->send_channels[send_channel]);

@@ -73,12 +73,13 @@ class Execution {
   using Index = std::uint32_t;
   using ByName = boost::container::flat_map<std::uint64_t, Index>;
 
-  // Where an inlet's bytes go first. A broadcast has dozens of lanes, each of which is out of the
-  // cache by its next turn, so this lets its state be listed without being read.
-  struct FirstUse {
+  // What an inlet's next bytes will need. A broadcast has dozens of lanes, each of which is out of
+  // the cache by its next turn, so this lets its state be listed without being read.
+  struct NextUse {
     Index lane = 0;
     Index send_channel = 0;
-    const plan::Step* step = nullptr;
+    base::Lines steps{};  // The one that reads them, and the one after it.
+    base::Lines kept{};
   };
   struct RecvChannel {
     Index lane = 0;
@@ -124,7 +125,8 @@ class Execution {
     plan::Range rest;               // Of the current step. Empty once the lane is through.
     std::optional<Index> awaiting;  // The step whose delivery it waits for.
     boost::container::small_vector<Index, 4> send_channels;  // All that the lane writes to.
-    Combined combined;  // The next fragment, once its sources have been read.
+    std::size_t output_end = 0;  // Of all that the lane has written there.
+    Combined combined;           // The next fragment, once its sources have been read.
     bool queued = false;
     bool awaits_ranks = false;
     bool finished = false;
@@ -132,6 +134,7 @@ class Execution {
 
   void survey_lane(Index lane);
   void note_routes();
+  void note_next_uses(Index lane);
   void seek(Index lane);
   const plan::Step& step_of(Index lane) const;
   bool can_fire(Index lane);
@@ -153,6 +156,7 @@ class Execution {
   void write_output(Index lane, plan::Range range, const Payload& value);
   Kept with_its_bytes(const Kept& kept);
   void flush(Index send_channel);
+  void send(Index send_channel, Payload payload);
   void deliver(NodeId from, const fabric::Label& label, Payload payload);
   void on_resend(const fabric::Packet& packet);
   void grant(NodeId from, const fabric::Label& label);
@@ -177,7 +181,7 @@ class Execution {
   std::vector<SendChannel> send_channels_;
   ByName recv_channel_by_name_;
   ByName send_channel_by_name_;
-  std::vector<FirstUse> first_uses_;                        // By inlet.
+  std::vector<NextUse> next_uses_;                          // By inlet.
   std::map<std::pair<Index, std::size_t>, Arrived> ahead_;  // Of their turn, by inlet and position.
   std::vector<std::vector<std::size_t>> dealt_;             // Bytes, by split and then by path.
   std::vector<Cursor> cursors_;

@@ -53,6 +53,7 @@ class Lender {
   void advance() {
     if (clearing_for_ && router_.quiet()) say_links_are_lent();
   }
+  void list_working_set(base::WorkingSet& set) const { set.add(clearing_for_); }
 
  private:
   struct Borrower {

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/working_set.hpp"
 #include "engine/staging.hpp"
 
 namespace gridcast::engine {
@@ -46,6 +47,8 @@ class Memory {
                                                 bool /*combines*/, std::size_t /*output_size*/) {
     return nullptr;
   }
+  // What it takes to reach this buffer, besides the bytes.
+  virtual void list_working_set(Address /*buffer*/, base::WorkingSet& /*set*/) const {}
 };
 
 // Real bytes, with every rank in this process.

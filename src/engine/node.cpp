@@ -395,10 +395,12 @@ Status Node::Parts::status() const {
 }
 
 void Node::Parts::list_working_set(base::WorkingSet& set) const {
-  set.add(timers_.link, config_.merges_wake_ups);
+  set.add(config_.first_map.holders(), config_.speed);
+  set.add(config_.merges_wake_ups);
+  if (config_.merges_wake_ups) set.add(timers_);
   set.add(inbox_, finished_);
   set.add_items(inbox_);
-  set.add(context_, comms_);
+  context_.list_working_set(set);
   router_.list_working_set(set);
   agreement_.list_working_set(set);
   set.add_items(asked_);

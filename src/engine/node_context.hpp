@@ -45,6 +45,12 @@ struct NodeContext {
   StragglerWatch stragglers{config, host};
   CheckpointClock checkpoint_clock{config.timeouts.checkpoint_window};
 
+  void list_working_set(base::WorkingSet& set) const {
+    set.add(*this, generation);
+    lender.list_working_set(set);
+    slowdown_reporter.list_working_set(set);
+    stragglers.list_working_set(set);
+  }
   void announce(EventKind kind, CommunicatorId communicator, Sequence sequence,
                 std::uint32_t detail = 0) const {
     host.observe({kind, epoch, static_cast<std::uint64_t>(communicator), sequence, detail});

@@ -27,6 +27,10 @@ class SlowdownReporter {
   // Asks for one prediction at a time, so that a call's plan never waits behind more.
   void advance(const Measured& measured, Time now);
   std::vector<Status::Weakness> status() const;
+  void list_working_set(base::WorkingSet& set) const {
+    set.add(speed_, slow_machine_rate_);
+    set.add(appraisals_);
+  }
 
  private:
   struct Call {

@@ -45,6 +45,7 @@ class StragglerWatch {
   double speed() const { return 1 - (slowest_ ? slowest_->share_lost() : 0); }
   // If the job loses half of its time to that rank, and that has not stopped in the last second.
   std::optional<SlowRank> slow_rank() const;
+  void list_working_set(base::WorkingSet& set) const { set.add(sampled_at_); }
 
  private:
   static constexpr Duration kBetweenSamples = std::chrono::milliseconds(20);

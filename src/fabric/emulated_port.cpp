@@ -51,9 +51,12 @@ void EmulatedPort::send_data(Direction link, Packet&& packet, std::size_t bytes,
 }
 
 void EmulatedPort::pass_data(Direction link, Packet&& packet, Time now) {
-  queues_[index(link)].push_data(std::move(packet), now);
+  LinkQueue& queue = queues_[index(link)];
+  if (!links_.session(link).is_catching_up() && queue.pass_if_free(packet, now))
+    return links_.transmit(link, std::move(packet));
+  queue.push_data(std::move(packet), now);
   drain(link, now);
-  if (queues_[index(link)].holds_data()) queues_[index(link)].own_payloads();
+  if (queue.holds_data()) queue.own_payloads();
 }
 
 void EmulatedPort::send_control(Direction link, Packet&& packet, Duration patience, Time now) {
@@ -143,7 +146,7 @@ std::span<const Packet> EmulatedPort::expected_data() const {
 
 void EmulatedPort::list_working_set(base::WorkingSet& set) const {
   set.add(*this);
-  for (const Card& card : cards_) card.receiving.waiting().list_working_set(set);
+  for (const Card& card : cards_) card.receiving.list_working_set(set);
   for (const Packet& packet : expected_data()) {
     if (packet.payload.block) set.add_bytes(packet.payload.block.get(), base::kCacheLine);
   }

@@ -10,12 +10,24 @@ constexpr Duration kSlowestUsefulHeader = std::chrono::seconds(3);
 
 }  // namespace
 
-void LinkQueue::push_data(Packet&& packet, Time now) {
+std::size_t LinkQueue::admit(const Packet& packet) {
   dropped_data_ends_ = kNever;
   count_conflict(packet);
-  auto flow = std::ranges::find(flows_, packet.port, &Flow::port);
-  if (flow == flows_.end()) flow = flows_.insert(flow, Flow{packet.port});
-  flow->waiting.push_back({std::move(packet), now});
+  const std::size_t flow = std::ranges::find(flows_, packet.port, &Flow::port) - flows_.begin();
+  if (flow == flows_.size()) flows_.push_back({packet.port});
+  return flow;
+}
+
+bool LinkQueue::pass_if_free(Packet& packet, Time now) {
+  if (waiting_ > 0 || !data_.has_room(now)) return false;
+  turn_ = admit(packet);
+  time_data(flows_[turn_], packet, false, now);
+  return true;
+}
+
+void LinkQueue::push_data(Packet&& packet, Time now) {
+  const std::size_t flow = admit(packet);
+  flows_[flow].waiting.push_back({std::move(packet), now});
   ++waiting_;
 }
 
@@ -44,15 +56,18 @@ std::optional<Packet> LinkQueue::pop_data(Time now) {
   Flow& flow = flows_[turn_];
   auto [packet, since] = flow.waiting.pop_front();
   --waiting_;
+  time_data(flow, packet, since != now, now);
+  return std::move(packet);
+}
 
-  // A packet that has waited here has had its slack already: the packets scheduled ahead of it.
+// A packet that has waited here has had its slack already: the packets scheduled ahead of it.
+void LinkQueue::time_data(Flow& flow, Packet& packet, bool has_waited, Time now) {
   const Duration length = speed_.transmission(wire_size(packet));
-  const Time earliest = since == now ? now - kSlackPackets * length : now;
+  const Time earliest = has_waited ? now : now - kSlackPackets * length;
   flow.leaves_at = transmit(packet, std::max(earliest, data_.free_at()));
   data_.occupy_until(flow.leaves_at);
   counters_.data_bytes += wire_size(packet);
   counters_.busy += length;
-  return std::move(packet);
 }
 
 void LinkQueue::time_control(Packet& packet, Time now) {
@@ -112,7 +127,7 @@ bool LinkQueue::holds_data_from(NodeId port) const {
 void LinkQueue::list_working_set(base::WorkingSet& set) const {
   if (flows_.empty()) return;
   set.add(flows_[turn_]);
-  flows_[turn_].waiting.list_working_set(set);
+  if (waiting_ > 0) flows_[turn_].waiting.list_working_set(set);
 }
 
 }  // namespace gridcast::fabric

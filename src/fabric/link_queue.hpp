@@ -24,6 +24,8 @@ class LinkQueue {
   explicit LinkQueue(LinkSpeed speed = {}) : speed_(speed) {}
 
   void set_speed(LinkSpeed speed) { speed_ = speed; }
+  // Times a packet that need not wait, as pushing and popping it would. Otherwise false.
+  bool pass_if_free(Packet& packet, Time now);
   void push_data(Packet&& packet, Time now);
   // The next packet whose turn has come. Senders take turns, packet by packet.
   std::optional<Packet> pop_data(Time now);
@@ -62,6 +64,8 @@ class LinkQueue {
     Time leaves_at;  // When its last transmitted packet is off the link.
   };
 
+  std::size_t admit(const Packet& packet);  // Returns its flow.
+  void time_data(Flow& flow, Packet& packet, bool has_waited, Time now);
   void count_conflict(const Packet& packet);
   void break_off_dropped_data();
   Time transmit(Packet& packet, Time earliest);

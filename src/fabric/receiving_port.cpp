@@ -43,4 +43,12 @@ std::optional<Packet> ReceivingPort::pop(Time now) {
   return packet;
 }
 
+void ReceivingPort::list_working_set(base::WorkingSet& set) const {
+  constexpr std::size_t kUsuallyCompared = 3;
+  set.add_lines(waiting_.next_place());
+  if (waiting_.empty()) return;
+  set.add(waiting_.front(), waiting_[std::min(waiting_.size(), kUsuallyCompared) - 1]);
+  if (waiting_.size() > kUsuallyCompared) set.add(waiting_[waiting_.size() - 1].head);
+}
+
 }  // namespace gridcast::fabric

@@ -675,10 +675,13 @@ void Agreement::announce(EventKind kind) {
 }
 
 void Agreement::list_working_set(base::WorkingSet& set) const {
-  set.add(map_);
+  set.add(map_.rates());
   roll_call_.list_working_set(set);
   neighbours_.list_working_set(set);
-  set.add(member_state_, is_cut_);
+  set.add(member_state_, was_member_);
+  set.add(ended_);
+  set.add_presence(wave_);
+  set.add(isolation_, is_cut_);
 }
 
 }  // namespace gridcast::membership

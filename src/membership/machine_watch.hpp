@@ -33,6 +33,7 @@ class MachineWatch {
   void on_new_map() { to_watchers_.clear(); }
   // In bytes a second. 0 unless this node has found the card slow.
   double slow_rate() const { return slow_rate_; }
+  void list_working_set(base::WorkingSet& set) const { set.add(slow_rate_); }
 
  private:
   using InAndOut = std::array<double, 2>;  // In bytes a second.

@@ -74,7 +74,11 @@ class Neighbours {
     return watches_[index(link)] && watches_[index(link)]->has_heard_farewell();
   }
   bool awaits_farewells() const;
-  void list_working_set(base::WorkingSet& set) const { set.add(shape_, changed_); }
+  void list_working_set(base::WorkingSet& set) const {
+    set.add(shape_, changed_);
+    port_.list_working_set(set);
+    machine_.list_working_set(set);
+  }
 
  private:
   void send_bytes(Direction to, std::span<const std::byte> message);

@@ -45,6 +45,7 @@ class PortWatch {
   // Whether a link at this rate is slower than links are here. On a machine with a card for each
   // link, every one of them falls short of the port.
   bool is_slow_for_a_link(double rate) const;
+  void list_working_set(base::WorkingSet& set) const { set.add(*this, has_been_full_); }
 
  private:
   static Peaks higher(const Peaks& one, const Peaks& other) {

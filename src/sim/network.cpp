@@ -135,6 +135,7 @@ std::size_t Network::bytes_arriving(NodeId to, Direction from) {
 void Network::send(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by) {
   if (end(from, direction).known == Connection::none) return;
   if (!packet.payload.block) packet.payload = packet.payload.owned();
+  if (has_data(packet)) stations_[index(from)].sent_data_to = direction;
   if (real_links_) return real_links_->send(from, direction, std::move(packet));
   carry(from, direction, std::move(packet), needed_by);
 }
@@ -209,6 +210,10 @@ void Network::list_working_set(NodeId node, base::WorkingSet& set) const {
   const Station& station = stations_[index(node)];
   set.add(station);
   set.add_bytes(station.inbox.data(), 2 * sizeof(Arrival));
+  if (const std::optional<NodeId> reader = station.ends[index(station.sent_data_to)].neighbour) {
+    set.add(stations_[index(*reader)].inbox);
+    set.add(stations_[index(*reader)].ends[index(opposite(station.sent_data_to))]);
+  }
 }
 
 void Network::hand_over(NodeId to, Arrival& arrival, engine::Node& node) {

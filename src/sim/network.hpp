@@ -75,6 +75,7 @@ class Network {
   };
   struct Station {
     Presence presence = Presence::silent;
+    Direction sent_data_to{};  // Last. It is likely to do so again.
     std::vector<Arrival> inbox;
     std::array<End, 4> ends;
   };

@@ -90,6 +90,11 @@ class Provenance::Buffer {
     if (put_off_.size() == kMostPutOff) settle();
   }
 
+  void list_working_set(base::WorkingSet& set) const {
+    set.add(*this);
+    set.add_bytes(put_off_.empty() ? placed_.data() : &put_off_.back() + 1, sizeof(Placed));
+  }
+
  private:
   static constexpr std::size_t kMostPutOff = 128;
 
@@ -167,7 +172,8 @@ std::span<std::byte> Provenance::reserve(std::size_t size) {
   if (granules > kArenaBytes / kGranuleBytes) {
     throw std::runtime_error("the simulated ranks' buffers exceed 32 TiB");
   }
-  granules_.resize(granules, std::make_shared<Buffer>(address_of(start), size));
+  granules_.resize(granules, buffers_.size());
+  buffers_.emplace_back(address_of(start), size);
   return {start, size};
 }
 
@@ -176,7 +182,13 @@ bool Provenance::reserved(const void* address) const {
 }
 
 Provenance::Buffer& Provenance::buffer(Address address) const {
-  return *granules_.at((address - address_of(arena_)) / kGranuleBytes);
+  return buffers_[granules_.at((address - address_of(arena_)) / kGranuleBytes)];
+}
+
+void Provenance::list_working_set(Address address, base::WorkingSet& set) const {
+  if (!reserved(reinterpret_cast<void*>(address))) return;
+  set.add_bytes(&granules_[(address - address_of(arena_)) / kGranuleBytes], base::kCacheLine);
+  buffer(address).list_working_set(set);
 }
 
 void Provenance::fill(std::span<const std::byte> bytes, std::uint64_t name, std::size_t offset) {

@@ -57,13 +57,15 @@ class Provenance final : public engine::LocalMemory, public client::ImageMemory 
   fabric::Payload combine(engine::Slot slot, const engine::CollectiveArgs& call,
                           fabric::Payload left, const fabric::Payload& right) override;
   fabric::Payload join(std::span<const fabric::Payload> parts) override;
+  void list_working_set(engine::Address address, base::WorkingSet& set) const override;
 
  private:
   class Buffer;
   Buffer& buffer(engine::Address address) const;
 
   std::byte* arena_;
-  std::vector<std::shared_ptr<Buffer>> granules_;  // The buffer in each stretch of the arena.
+  mutable std::vector<Buffer> buffers_;  // Reading one carries out the writes that were put off.
+  std::vector<std::uint32_t> granules_;  // The buffer in each stretch of the arena.
 };
 
 }  // namespace gridcast::sim

@@ -50,6 +50,7 @@ class Simulation::World {
     if (!context.working_sets.empty()) {
       const auto [next, after_next] = context.clock.upcoming();
       context.working_sets[index(after_next)].prefetch_list();
+      __builtin_prefetch(&nodes[index(next)]);
       context.next_set = &context.working_sets[index(next)];
       context.parts_left = SimContext::kPrefetchParts;
     }
