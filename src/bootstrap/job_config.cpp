@@ -8,8 +8,8 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "bootstrap/attempt_note.hpp"
 #include "bootstrap/local_socket.hpp"
-#include "bootstrap/mailbox.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "config/spares_text.hpp"
@@ -71,6 +71,10 @@ config::Settings with_run(config::Settings settings) {
   settings.rejoin = config::RunId::none;
   settings.key_file = launcher.place_of(Mailbox::kKey);
   settings.job_name += '/' + run_text(settings.run);
+  if (const auto attempt = AttemptNote::read(launcher); attempt && settings.checkpoints_on_disk) {
+    settings.is_too_late_to_found = !AttemptNote::take_founders_place(launcher, settings.process);
+    if (!settings.is_too_late_to_found) settings.absent = attempt->absent;
+  }
   return settings;
 }
 

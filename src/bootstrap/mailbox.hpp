@@ -55,7 +55,7 @@ class Mailbox {
   static constexpr std::string_view kStopAtCheckpoint = "stop-at-checkpoint";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-6";  // Before kState.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-7";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 

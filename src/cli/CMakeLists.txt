@@ -1,4 +1,4 @@
-gridcast_layer(cli USES os observe config bootstrap sim launch workload bench report check
+gridcast_layer(cli USES os storage observe config bootstrap sim launch workload bench report check
                PRECOMPILED command)
 target_compile_options(gridcast_cli PRIVATE $<$<CONFIG:Release>:-O1>)  # It only reads options.
 

@@ -17,6 +17,8 @@ inline constexpr int kBySignal = 128;
 
 // Each adds its options to its own subcommand.
 Action define_run(CLI::App& command);
+Action define_create(CLI::App& command);
+Action define_resume(CLI::App& command);
 Action define_check(CLI::App& command);
 Action define_check_probe(CLI::App& command);
 Action define_plan(CLI::App& command);

@@ -6,6 +6,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
+#include "cli/named_run.hpp"
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
 #include "launch/child.hpp"
@@ -24,6 +25,7 @@ struct RunOptions {
   RandomFaultOptions random;
   std::filesystem::path faults;
   std::filesystem::path event_log;
+  bool follows_an_attempt = false;
   bool unlabelled = false;
   bool needs_every_rank = false;
 };
@@ -66,10 +68,19 @@ class Run : public launch::LauncherObserver {
     }
     if (options_.random.wanted)
       launcher_.strike_at_random(options_.random.mix_for(emulated()), options_.random.count);
-    return conclude(launcher_.run());
+    const launch::Ending ending = launcher_.run();
+    if (!options_.job.named || ending.signal != 0) return conclude(ending);
+    return conclude_attempt(*options_.job.named, ending, ends_, has_finished(),
+                            launcher_.reports());
   }
 
-  void beginning(bool job_is_new) override { log_.beginning(job_is_new); }
+  bool has_finished() const override {
+    return std::cmp_equal(ends_.finished(), options_.job.ranks().size());
+  }
+
+  void beginning(bool job_is_new) override {
+    log_.beginning(job_is_new && !options_.follows_an_attempt);
+  }
 
   void started(const launch::ProcessInfo& process) override {
     if (!began_) began_ = std::chrono::steady_clock::now();
@@ -126,7 +137,8 @@ class Run : public launch::LauncherObserver {
     if (options_.job.fail_fast && exit.had_a_call_open && !exit.expected) {
       return failed(process, exit, "exited with a call open");
     }
-    ends_.succeeded(process.rank);
+    // A program may exit with 0 on SIGTERM, and its run must then go on.
+    if (!options_.job.named || !exit.expected) ends_.succeeded(process.rank);
   }
 
   void found_dead(const launch::ProcessInfo& process, const launch::Exit& exit) override {
@@ -227,7 +239,7 @@ class Run : public launch::LauncherObserver {
     if (ending.order) return ending.order->code;
     // Spares have then made good whatever was lost.
     const RankTable ranks = options_.job.ranks();
-    if (ranks.holders().has_spares() && std::cmp_equal(ends_.finished(), ranks.size())) return 0;
+    if (ranks.holders().has_spares() && has_finished()) return 0;
     if (const auto deaths = ends_.deaths();
         !ending.stranded.empty() && !ending.had_finished && !deaths.empty()) {
       return fail(deaths.front().code, "first, " + deaths.front().story);
@@ -240,7 +252,7 @@ class Run : public launch::LauncherObserver {
     }
     if (code != 0) return code;
     if (!ends_.any_finished()) return fail(1, "faults left no rank to finish");
-    if (!options_.needs_every_rank || std::cmp_equal(ends_.finished(), ranks.size())) return 0;
+    if (!options_.needs_every_rank || has_finished()) return 0;
     return fail(1, fmt::format("the job is unfinished: only {} of its {} ranks exited with 0",
                                ends_.finished(), ranks.size()));
   }
@@ -258,10 +270,8 @@ class Run : public launch::LauncherObserver {
   bool owes_newline_ = false;  // To standard output, but only if more follows.
 };
 
-}  // namespace
-
-Action define_run(CLI::App& command) {
-  const auto options = std::make_shared<RunOptions>();
+std::shared_ptr<RunOptions> add_run_options(CLI::App& command) {
+  auto options = std::make_shared<RunOptions>();
   command.add_option("program", options->job.program, "With its arguments, after --.")->required();
   command.positionals_at_end();
   // Gains output just as the program wrote it. Off so that each line says whose it is. Turn it on
@@ -284,32 +294,75 @@ Action define_run(CLI::App& command) {
   command
       .add_option("--event-log", options->event_log, "Write faults, starts and ends as JSON lines.")
       ->group("Faults");
+  return options;
+}
+
+void check_and_complete(RunOptions& options) {
+  const config::Settings settings = config::read_settings(options.job.settings);
+  const bool moves_ranks = settings.keeps_checkpoints && settings.spares.has_spares();
+  if (settings.timeouts.retire_below > 0 && !moves_ranks) {
+    throw std::invalid_argument(
+        "retire-below: a node retires in a save, so the job needs `checkpoints` and `spares`");
+  }
+  if (settings.timeouts.checkpoint_window && !settings.keeps_checkpoints) {
+    throw std::invalid_argument("checkpoint-window: the job needs `checkpoints` too");
+  }
+  if (options.job.fail_fast && settings.spares.has_spares()) {
+    throw std::invalid_argument(
+        "--fail-fast would end the job before any spare took over: leave out one of the two");
+  }
+  options.needs_every_rank = settings.keeps_checkpoints || settings.spares.has_spares();
+  options.job.map = settings.first_map();
+  options.job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
+  if (options.job.state.empty()) options.job.state = settings.state;
+  options.job.terminal_output = true;
+  if (options.job.map.shape().size() * settings.ranks_per_node > 1) {
+    warn_of_plain_mpi(options.job.program.front());
+  }
+}
+
+int run_job(const RunOptions& options) {
+  return launch::in_a_place(options.job, [&](const launch::JobSpec& job) {
+    RunOptions there = options;
+    there.job = job;
+    return Run(there).run();
+  });
+}
+
+}  // namespace
+
+Action define_run(CLI::App& command) {
+  return [options = add_run_options(command)] {
+    check_and_complete(*options);
+    return run_job(*options);
+  };
+}
+
+// It takes all that `resume` does, so that the two commands differ in one word.
+Action define_create(CLI::App& command) {
+  const auto options = add_run_options(command);
+  add_resume_options(command, options->job);
+  const CLI::Option* adopts =
+      command.add_flag("--from-checkpoint")
+          ->description("Record this command for the run in the folder, even one that has ended.");
+  return [options, adopts] {
+    name_the_run(options->job);
+    check_and_complete(*options);
+    create_run(options->job, adopts->count() > 0);
+    return 0;
+  };
+}
+
+Action define_resume(CLI::App& command) {
+  const auto options = add_run_options(command);
+  add_resume_options(command, options->job);
   return [options] {
-    const config::Settings settings = config::read_settings(options->job.settings);
-    const bool moves_ranks = settings.keeps_checkpoints && settings.spares.has_spares();
-    if (settings.timeouts.retire_below > 0 && !moves_ranks) {
-      throw std::invalid_argument(
-          "retire-below: a node retires in a save, so the job needs `checkpoints` and `spares`");
-    }
-    if (settings.timeouts.checkpoint_window && !settings.keeps_checkpoints) {
-      throw std::invalid_argument("checkpoint-window: the job needs `checkpoints` too");
-    }
-    if (options->job.fail_fast && settings.spares.has_spares()) {
-      throw std::invalid_argument(
-          "--fail-fast would end the job before any spare took over: leave out one of the two");
-    }
-    options->needs_every_rank = settings.keeps_checkpoints || settings.spares.has_spares();
-    options->job.map = settings.first_map();
-    options->job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
-    if (options->job.state.empty()) options->job.state = settings.state;
-    options->job.terminal_output = true;
-    if (options->job.map.shape().size() * settings.ranks_per_node > 1) {
-      warn_of_plain_mpi(options->job.program.front());
-    }
-    return launch::in_a_place(options->job, [&](const launch::JobSpec& job) {
-      RunOptions there = *options;
-      there.job = job;
-      return Run(there).run();
+    name_the_run(options->job);
+    check_and_complete(*options);
+    return run_attempts([&] {
+      const int code = run_job(*options);
+      options->follows_an_attempt = true;
+      return code;
     });
   };
 }

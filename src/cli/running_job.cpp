@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "bootstrap/mailbox.hpp"
+#include "bootstrap/attempt_note.hpp"
 #include "launch/job_locator.hpp"
 
 namespace gridcast::cli {
@@ -53,6 +53,11 @@ config::Settings settings_told(const JobToAsk& options, const Replies& replies) 
     config::SettingTexts texts = told->job;
     texts.emplace("rejoin", "");
     return config::read_settings(texts);
+  }
+  const auto attempt = bootstrap::AttemptNote::read(bootstrap::Mailbox(directions.mailbox));
+  if (attempt && !attempt->waits_because.empty()) {
+    throw std::runtime_error(
+        fmt::format("run {} waits here, because {}", attempt->name, attempt->waits_because));
   }
   const auto absent = bootstrap::Mailbox(directions.mailbox).read(bootstrap::Mailbox::kAbsent);
   if (absent && !absent->empty()) {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "bootstrap/admin.hpp"
-#include "bootstrap/mailbox.hpp"
+#include "bootstrap/attempt_note.hpp"
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
 #include "cli/running_job.hpp"
@@ -81,8 +81,13 @@ std::string describe_job(const StatusOptions& options) {
                                   .hosts = config::host_names(addresses)};
   const observe::Diagnosis diagnosis = observe::diagnose(survey);
   if (options.prometheus) return observe::status_metrics(survey, diagnosis);
-  const observe::RunAdvice advice =
-      advice_for(launch::read_directions(options.addresses), job.rejoin);
+  const launch::JobLocator directions = launch::read_directions(options.addresses);
+  observe::RunAdvice advice = advice_for(directions, job.rejoin);
+  if (const auto attempt = bootstrap::AttemptNote::read(bootstrap::Mailbox(directions.mailbox))) {
+    advice.run = attempt->name;
+    advice.attempt = attempt->number;
+    advice.on_return = [](const std::string& host) { return "run `gridcast resume` on " + host; };
+  }
   return options.json ? status_json(diagnosis, advice) : status_text(diagnosis, advice);
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "grid/placement.hpp"
+#include "storage/record.hpp"
 
 namespace gridcast::client {
 
@@ -15,6 +16,9 @@ struct CheckpointSettings {
   Duration disk_interval{};
   Duration disk_timeout = std::chrono::minutes(10);
   bool lost_disks = false;
+  // Of a named run, whose launchers have claimed this attempt. Otherwise these are zero.
+  std::uint64_t named_run = 0;
+  storage::AttemptId attempt;
   // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`.
   std::function<bool()> is_asked_to_stop = [] { return false; };
   std::function<void()> stop = [] {};

@@ -106,11 +106,17 @@ Request DiskSteps::survey(Loading& loading) {
 
 std::string DiskSteps::objection_to(const Loading& loading) const {
   std::uint64_t run = is_open() ? state_.record->run : loading.record ? loading.record->run : 0;
+  const bool is_named = settings_.named_run != 0;
+  if (is_named) run = settings_.named_run;
+  if (is_named && !loading.record)
+    return "no rank finds the run's record: is their `checkpoint-folder` that of the command?";
   for (Rank rank = 0; rank < ranks_; ++rank) {
     const storage::Listing& listing = loading.surveys[rank].listing;
     if (run == 0) run = listing.run;
     if (listing.run != 0 && listing.run != run)
       return fmt::format("the folder of rank {} holds another run than the others", rank);
+    if (!is_named && listing.newest_run_record != storage::Stamp())
+      return "the folder holds a named run, which only `gridcast resume` may go on with";
     if (!loading.record && listing.checkpoints > 0)
       return "the folder holds checkpoints, but no `confirmed-` file says which is whole";
     if (is_open() && listing.newest_claim > state_.record->stamp.attempt)
@@ -215,6 +221,7 @@ Request DiskSteps::claim(Loading& loading) {
     next.run = std::max(next.run, survey.listing.run);
   }
   attempt = {attempt.number + 1, loading.surveys.front().nonce};
+  if (settings_.named_run != 0) attempt = settings_.attempt;
   if (next.run == 0) next.run = attempt.nonce;
   if (settings_.lost_disks) next.disk_sets.clear();
 

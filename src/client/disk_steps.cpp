@@ -38,20 +38,6 @@ storage::DiskSet DiskSteps::set_of(std::vector<storage::DiskName> disks) {
   return disks;
 }
 
-std::string DiskSteps::lack_of_majority(const storage::DiskRecord& record,
-                                        const storage::DiskSet& disks) {
-  for (const storage::DiskSet& recorded : record.disk_sets) {
-    const std::size_t present = std::ranges::count_if(
-        recorded, [&](storage::DiskName disk) { return std::ranges::binary_search(disks, disk); });
-    if (2 * present > recorded.size()) continue;
-    return fmt::format(
-        "only {} of the run's {} disks are here, and the others may hold a newer checkpoint. Bring "
-        "them back, or if they are gone for good, start the job with --lost-disks",
-        present, recorded.size());
-  }
-  return {};
-}
-
 // A thread that hangs is reported once for each timeout. Saves in between succeed, in memory.
 void DiskSteps::check_thread(Patience patience) {
   const Duration left = state_.timed_from + settings_.disk_timeout - os::clock_now();

@@ -14,8 +14,9 @@
 // A job's first restore opens the run (disk_restore.cpp). It *surveys* the disks, *loads* the
 // newest record's checkpoint, *claims* the next attempt on every disk, and records that checkpoint
 // again as its own. A later restore only loads, and only if memory has lost some rank's image.
+// In a named run the launchers have claimed the attempt already, and the ranks repeat that claim.
 //
-// Invariants, which tests/storage checks by cutting the power at every step:
+// Invariants, which tests/model/disks.pml checks, and tests/storage by cutting the power:
 //
 // 1. A record is written only once all its parts are synced. So the newest that is found anywhere
 //    is whole, and lacking parts are a loss to report. No older one takes its place.
@@ -92,8 +93,6 @@ class DiskSteps {
   void begin(DiskPhase phase, std::function<void()> task) noexcept;
   void give_up_phase();
   void remove_abandoned();
-  static std::string lack_of_majority(const storage::DiskRecord& record,
-                                      const storage::DiskSet& disks);
   static storage::DiskSet set_of(std::vector<storage::DiskName> disks);
 
   Request survey(Loading& loading);

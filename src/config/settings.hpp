@@ -83,6 +83,9 @@ struct Settings {
   // Nor is this: the launcher's run, the exchange's, or `rejoin`. A founder has none.
   RunId run = RunId::none;
   std::uint32_t stage = 0;  // Nor is this, which join() counts (runtime/stage.hpp).
+  // Nor these two, which are for named runs (bootstrap/attempt_note.hpp).
+  std::vector<NodeId> absent;
+  bool is_too_late_to_found = false;
 
   // For warnings: "node 5 at (1,1) of rack2-03".
   std::string describe(NodeId any) const { return observe::describe_node(shape, any, hosts); }

@@ -39,6 +39,7 @@ class Node::Parts {
         agreement_(config_.first_map, config_.placement, config_.node, timers_, config_.nonce,
                    router_, comms_, host),
         asked_(config_.ranks_per_node) {
+    agreement_.begin_without(config_.absent);
     agreement_.set_time(now);
     if (config_.merges_wake_ups) router_.merge_wake_ups();
   }

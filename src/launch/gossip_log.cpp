@@ -138,6 +138,8 @@ bool GossipLog::of_this_run(const Peer& peer) const {
 }
 
 bool GossipLog::is_of_this_gathering(const Peer& peer) const {
+  // Any launcher of a named run may found with any other.
+  if (launcher_statuses_[layout_.self].named.command != 0) return !finishing_since_;
   const auto agree = [](const LauncherStatus& one, const LauncherStatus& other) {
     return one.beat == 0 || other.beat == 0 || one.life == other.life;
   };
@@ -170,6 +172,40 @@ void GossipLog::enter(RunId run, Duration age) {
     peer->introduction_due = true;
     peer->refusal.clear();
     start_afresh(*peer);
+    peer->channel->wake();
+  }
+}
+
+bool GossipLog::came_back() const {
+  if (offer_) return offer_->founders[layout_.self] != life_;
+  return run_ != RunId::none && run_ == layout_.rejoin;
+}
+
+std::optional<GossipLog::HeardOffer> GossipLog::newest_offer() const {
+  const HeardOffer* newest = nullptr;
+  for (const auto& peer : peers_) {
+    if (!peer->offer || of_this_run(*peer) || !peer->channel->open()) continue;
+    if (newest == nullptr || peer->offer->offer.attempt > newest->offer.attempt)
+      newest = &*peer->offer;
+  }
+  return newest != nullptr ? std::optional(*newest) : std::nullopt;
+}
+
+void GossipLog::enter_attempt(const AttemptOffer& offer, Time began) {
+  for (std::size_t machine = 0; machine < launcher_statuses_.size(); ++machine) {
+    if (machine == layout_.self) continue;
+    launcher_statuses_[machine] =
+        offer.founders[machine] == 0 ? LauncherStatus{.beat = 1, .left = true} : LauncherStatus();
+    heard_at_[machine] = ticks_;
+  }
+  offer_ = offer;
+  enter(static_cast<RunId>(offer.attempt.nonce), Time::clock::now() - began);
+}
+
+void GossipLog::make_offer(const AttemptOffer& offer) {
+  if (std::exchange(offer_, offer) == offer) return;
+  for (const auto& peer : peers_) {
+    peer->offer_due = true;
     peer->channel->wake();
   }
 }
@@ -230,6 +266,13 @@ void GossipLog::take(Peer& /*from*/, const Invitation& invitation) {
 
 void GossipLog::take(Peer& from, Refusal refusal) { from.refusal = std::move(refusal.why); }
 
+void GossipLog::take(Peer& from, Offer offer) const {
+  if (from.who && from.who->schedulers_job == layout_.schedulers_job &&
+      offer.offer.founders.size() == launcher_statuses_.size()) {
+    from.offer = {std::move(offer.offer), Time::clock::now() - offer.age};
+  }
+}
+
 void GossipLog::take(Peer& from, News news) {
   if (of_this_run(from)) std::visit([&](auto& held) { take(from, std::move(held)); }, news);
 }
@@ -256,6 +299,8 @@ std::optional<GossipLog::Message> GossipLog::next_for(Peer& peer) {
     peer.invited = true;
     return Invitation{run_, Time::clock::now() - began_};
   }
+  if (offer_ && !of_this_run(peer) && std::exchange(peer.offer_due, false))
+    return Offer{*offer_, Time::clock::now() - began_};
   if (!of_this_run(peer)) return std::nullopt;
   if (std::optional<News> news = news_for(peer)) return std::move(*news);
   if (std::exchange(peer.farewell_answer_due, false)) return News(Farewell{.is_answer = true});

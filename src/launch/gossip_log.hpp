@@ -14,6 +14,7 @@
 //
 //   Introduction          who the sender is, and of which run; first, and again once it has one
 //   Invitation, Refusal   a run's answers to a launcher that names it (gathering.hpp)
+//   Offer                 in their place, in a named run (attempt_gathering.hpp)
 //   Entry, Holdings       one line of the log; how many of each life's the sender holds
 //   statuses, Beats       how every machine stands, as far as the sender knows
 //   Farewell              the sender ends. A connection may break with the last statuses in it, so
@@ -36,6 +37,7 @@
 #include "launch/channel.hpp"
 #include "launch/layout.hpp"
 #include "launch/majority_check.hpp"
+#include "launch/named_run.hpp"
 
 namespace gridcast::launch {
 
@@ -84,11 +86,12 @@ struct LauncherStatus {
   std::vector<std::uint32_t> refused_by;
   bool saw_the_end = false;
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
+  AttemptStatus named;
   auto fields() {
     return std::tie(beat, life, job, command, command_less_folder, programs_differ, variables, port,
                     has_met_all, began, joining, joined, left, idle, finishing, stopped, cut_short,
                     any_ended, had_a_last_life, has_a_survivor, census, stranded, order, refused_by,
-                    saw_the_end, ended_without);
+                    saw_the_end, ended_without, named);
   }
   bool operator==(const LauncherStatus&) const = default;
 };
@@ -134,11 +137,24 @@ class GossipLog {
   // When the run began, on this machine's clock.
   Time began() const { return began_; }
   // Whether this launcher was admitted to a run that had begun without it.
-  bool came_back() const { return run_ != RunId::none && run_ == layout_.rejoin; }
+  bool came_back() const;
   // Why the run that it names will not have it, if that is known.
   std::string refusal() const;
   // Each with the machine of one such peer.
   std::map<RunId, std::size_t> runs_of_peers() const;
+
+  // The rest of this group is for named runs.
+  struct HeardOffer {
+    AttemptOffer offer;
+    Time began;
+  };
+  // That of the newest attempt that any peer is of, other than this launcher's own.
+  std::optional<HeardOffer> newest_offer() const;
+  // It forgets all that it has heard of the others. Those that are no founders count as having
+  // left.
+  void enter_attempt(const AttemptOffer& offer, Time began);
+  const std::optional<AttemptOffer>& offer() const { return offer_; }
+  void make_offer(const AttemptOffer& offer);
 
   // Entries that came when they were already held.
   std::size_t repeats() const { return repeats_; }
@@ -170,12 +186,17 @@ class GossipLog {
     std::string why;
     auto fields() { return std::tie(why); }
   };
+  struct Offer {
+    AttemptOffer offer;
+    Duration age{};
+    auto fields() { return std::tie(offer, age); }
+  };
   struct Farewell {
     bool is_answer = false;
     auto fields() { return std::tie(is_answer); }
   };
   using News = std::variant<Entry, std::vector<LauncherStatus>, Beats, Holdings, Farewell>;
-  using Message = std::variant<Introduction, Invitation, Refusal, News>;
+  using Message = std::variant<Introduction, Invitation, Refusal, News, Offer>;
 
   struct Peer {
     std::shared_ptr<LauncherChannel> channel;
@@ -193,6 +214,8 @@ class GossipLog {
     bool introduction_due = true;
     bool invited = false;
     std::string refusal;  // To it, or from it.
+    std::optional<HeardOffer> offer;
+    bool offer_due = true;
     bool farewell_said = false;
     bool farewell_answer_due = false;
   };
@@ -221,6 +244,7 @@ class GossipLog {
   void take(Peer& from, const Introduction& who);
   void take(Peer& from, const Invitation& invitation);
   static void take(Peer& from, Refusal refusal);
+  void take(Peer& from, Offer offer) const;
   void take(Peer& from, News news);
   void take(Peer& from, Farewell farewell);
   void take(Peer& from, Entry entry);
@@ -242,6 +266,7 @@ class GossipLog {
   std::uint64_t life_;
   RunId run_ = RunId::none;
   Time began_;
+  std::optional<AttemptOffer> offer_;
   std::deque<Entry> log_;
   std::size_t delivered_ = 0;
   Holdings next_number_;

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,6 +36,8 @@ struct Cluster {
   std::optional<Seat> seat;
 };
 
+struct NamedRun;
+
 struct JobSpec {
   Map map;  // The grid, less the nodes that never start and the links that never work.
   int ranks_per_node = 1;
@@ -46,7 +49,8 @@ struct JobSpec {
   // The launcher's own words, from which the others say how to bring its machine back.
   std::vector<std::string> own_command;
   Cluster cluster;
-  std::filesystem::path state;  // Holds the nodes' state folders. Empty: temporary.
+  std::shared_ptr<NamedRun> named;  // If the job is an attempt of one.
+  std::filesystem::path state;      // Holds the nodes' state folders. Empty: temporary.
   // Gives up address space randomization if the job stays on loopback. Processes that share a core
   // then share its branch predictions too, which saves a tenth of the CPU.
   // The main job took 64.7 CPU seconds a timestep against 71.0. Off because it weakens a user's

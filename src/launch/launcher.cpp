@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "config/quantities.hpp"
+#include "launch/attempt.hpp"
 #include "launch/capacity.hpp"
 #include "launch/gathering.hpp"
 #include "launch/host_watch.hpp"
@@ -40,13 +41,9 @@ std::size_t checked_size(const JobLayout& layout) {
 }
 
 // Made from the job's name too, so that a launcher of another job with the same key is not heard.
-config::Key launchers_key(const config::SettingTexts& files) {
+config::Key launchers_key(const JobSpec& job, const config::SettingTexts& files) {
   return config::Key::read(files.at("key-file"))
-      .subkey("launchers", std::as_bytes(std::span(files.at("job-name"))));
-}
-
-bool is_stop(const std::optional<bootstrap::StopOrder>& order) {
-  return order && order->code == Exit{.signal = SIGTERM}.status();
+      .subkey(job.named ? "attempts" : "launchers", std::as_bytes(std::span(files.at("job-name"))));
 }
 
 }  // namespace
@@ -88,11 +85,11 @@ class Launcher::Parts {
         scratch_(std::make_shared<ScratchFolder>(checked_size(layout_))),
         files_(write_job_files(job_, layout_, scratch_->folder())),
         share_(io_, job_, layout_, *scratch_, files_, observer),
-        gossip_log_(io_, layout_, launchers_key(files_), std::bind_front(&Parts::hear, this),
-                    launchers_variables(layout_, launchers_key(files_))),
+        gossip_log_(io_, layout_, launchers_key(job_, files_), std::bind_front(&Parts::hear, this),
+                    launchers_variables(layout_, launchers_key(job_, files_))),
         own_(first_status(job_, layout_)) {
     note_run(layout_.rejoin);
-    if (layout_.machines.size() > 1) accept_reruns(job_, mailbox_);
+    if (layout_.machines.size() > 1 || job_.named) accept_reruns(job_, mailbox_);
     // By now the share has made the state folder, and checked who controls it.
     leave_all_directions();
     if (mailbox_.leave(Mailbox::kLauncherVersion))
@@ -100,6 +97,7 @@ class Launcher::Parts {
     mailbox_.leave(Mailbox::kGracePeriod, config::time_text(share_.grace_period()));
     mailbox_.open_stop_pipe();
     note_absent({});
+    if (job_.named) attempt_.emplace(context_);
   }
 
   const JobLayout& layout() const { return layout_; }
@@ -126,6 +124,8 @@ class Launcher::Parts {
     io_.run();
     signals_.stop_listening();
     ending_.signal = signals_.interruption();
+    if (attempt_) attempt_->pass_on_requests();
+    if (attempt_) ending_.gave_up = attempt_->why_given_up();
     if (is_stop(own_.order) || is_stop(mailbox_.stop_order()) || is_interrupted()) {
       give_up_on_stalled_readers();
     } else if (job_.spools_output) {
@@ -144,6 +144,7 @@ class Launcher::Parts {
   enum class Phase : std::uint8_t { gathering, running, closing };
 
   bool is_interrupted() const { return signals_.interruption() != 0; }
+  bool has_given_up() const { return attempt_ && !attempt_->why_given_up().empty(); }
 
   void tell(const std::string& news) const {
     if (reports()) fmt::print(stderr, "gridcast: {}\n", news);
@@ -225,7 +226,7 @@ class Launcher::Parts {
   }
 
   bool farewell_is_over() const {
-    const bool hurried = is_interrupted() || gossip_log_.run() == RunId::none;
+    const bool hurried = is_interrupted() || has_given_up() || gossip_log_.run() == RunId::none;
     return Clock::now() > closed_at_ + (hurried ? kHurriedFarewell : kLongestFarewell);
   }
 
@@ -259,7 +260,7 @@ class Launcher::Parts {
 
   void gather() {
     if (is_interrupted()) return leave();
-    const auto [outcome, why] = gathering_.tick();
+    const auto [outcome, why] = attempt_ ? attempt_->gather() : gathering_.tick();
     if (outcome == Gathering::Outcome::waiting) return;
     if (outcome == Gathering::Outcome::begun) return start();
     (outcome == Gathering::Outcome::refused ? refusal_ : ending_.never_came) = why;
@@ -269,10 +270,8 @@ class Launcher::Parts {
   void start() {
     const RunId run = gossip_log_.run();
     rejoins_ = gossip_log_.came_back() && context_.any(&LauncherStatus::joined);
-    if (rejoins_) {
-      tell("this machine rejoins the running job");
-      share_.note_first_map();
-    }
+    if (rejoins_ && !attempt_) tell("this machine rejoins the running job");
+    if (rejoins_) share_.note_first_map();
     faults_.note_start();
     gossip_log_.deliver();  // What is heard before the start is old, and the rest is news.
     observer_.beginning(!gossip_log_.came_back());
@@ -281,7 +280,7 @@ class Launcher::Parts {
     note_run(run);
     leave_all_directions();
     if (!gossip_log_.came_back() && !layout_.tasks && !job_.own_command.empty()) {
-      gossip_log_.publish(kWayBack + way_back(job_.own_command, run));
+      gossip_log_.publish(kWayBack + way_back(job_.own_command, attempt_ ? RunId::none : run));
     }
     stranded_watch_.name_run(run);
     if (job_.cluster.seat) job_.cluster.seat->keeper->note_begun(run);
@@ -292,7 +291,10 @@ class Launcher::Parts {
   void supervise() {
     if (context_.any(&LauncherStatus::stopped)) stop();
     if (ticks_ % kTendTicks == 0) share_.tend(context_.any(&LauncherStatus::finishing));
-    if (const auto verdict = stranded_watch_.tick(); verdict && ending_.stranded.empty()) {
+    if (attempt_) {
+      if (!is_interrupted()) attempt_->supervise(observer_.has_finished());
+      if (has_given_up()) share_.end(SIGKILL);
+    } else if (const auto verdict = stranded_watch_.tick(); verdict && ending_.stranded.empty()) {
       ending_.stranded = verdict->why;
       ending_.had_finished = verdict->had_finished;
       stop();
@@ -307,7 +309,10 @@ class Launcher::Parts {
     own_.idle = share_.idle();
     own_.finishing = share_.finishing();
     if (is_interrupted()) return own_.idle ? leave() : void();
+    const bool is_recording_end = attempt_ && attempt_->is_recording_end(observer_.has_finished());
+    if (has_given_up() && !is_recording_end) return own_.idle ? leave() : void();
     gossip_log_.stand(own_);
+    if (is_recording_end) return;
 
     const auto busy = [&](const LauncherStatus& it, auto at) {
       return !it.idle && !gossip_log_.lost(at);
@@ -367,6 +372,7 @@ class Launcher::Parts {
   StrandedWatch stranded_watch_{context_, faults_, config::Key::read(files_.at("key-file"))};
   LostMachines lost_machines_{context_};
   HostWatch host_watch_{context_, std::bind_front(&Parts::move_machine, this)};
+  std::optional<NamedAttempt> attempt_;
   Phase phase_ = Phase::gathering;
   Time closed_at_;
   Ending ending_;
@@ -380,6 +386,7 @@ class Launcher::Parts {
 Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
   const JobSpec job = with_paths_from_settings(given);
   if (job.spools_output) listen_for_stop_while_finishing(nullptr);  // An earlier job's folder goes.
+  if (job.named) refuse_if_resumed_here(job);
   const auto make_parts = [&] {
     constexpr int kMostPicks = 100;
     for (int picks = 1;; ++picks) {
@@ -394,7 +401,7 @@ Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
     parts_ = make_parts();
   } catch (const std::exception&) {
     // Its ports are taken if an earlier launcher runs. But a full disk stops it before it knows.
-    if (!hand_over_to_earlier_launcher(job)) throw;
+    if (job.named || !hand_over_to_earlier_launcher(job)) throw;
     parts_ = make_parts();
   }
 }

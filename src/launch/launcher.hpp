@@ -79,6 +79,8 @@ class LauncherObserver {
   virtual void missed(const Fault& /*fault*/) {}
   // Whether it has set a time for a restart, other than with Launcher::strike_at().
   virtual bool has_restart_due() const { return false; }
+  // Whether every rank has exited with 0 by itself, somewhere. That ends a named run for good.
+  virtual bool has_finished() const { return false; }
   // This machine's last process has ended. What is published now still reaches the others.
   virtual void idle() {}
   // What a machine published, this one included: once, and in that machine's order.
@@ -93,6 +95,7 @@ struct Ending {
   bool too_late = false;  // It came back to a run that ended without admitting any of its ranks.
   std::string stranded;   // Why the job was ended, if it could never have gone on.
   bool had_finished = false;  // It was stranded by ranks that had finished, and not by deaths.
+  std::string gave_up;        // Why this machine has left an attempt of a named run, if it has.
 
   // All but the signal, for the user. Empty if there is nothing to tell.
   std::string trouble() const;

@@ -27,6 +27,8 @@ void LostMachines::tell_of_loss(std::size_t machine) const {
   const std::string& name = launcher_.layout.machines[machine].name;
   const std::vector<NodeId> nodes = nodes_on(machine);
   const bool left = launcher_.statuses()[machine].left;
+  if (launcher_.statuses()[machine].life == 0) return;  // The attempt began without it.
+  const RunId to_name = launcher_.job.named ? RunId::none : launcher_.gossip.run();
   const std::string loss =
       fmt::format("{} {}{}", name, left ? "was interrupted" : "has fallen silent",
                   nodes.empty() ? "" : ", with " + observe::listed_nodes(nodes));
@@ -35,7 +37,7 @@ void LostMachines::tell_of_loss(std::size_t machine) const {
   launcher_.tell(
       fmt::format("{}. {}, {}", loss,
                   left ? "To bring it back" : "If it is up, check the network. If it went down",
-                  advice_on_return(ways_back_, name, launcher_.gossip.run())));
+                  advice_on_return(ways_back_, name, to_name)));
 }
 
 std::vector<NodeId> LostMachines::nodes_on(std::size_t machine) const {

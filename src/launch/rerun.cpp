@@ -6,6 +6,7 @@
 
 #include "launch/job_locator.hpp"
 #include "launch/layout.hpp"
+#include "launch/named_run.hpp"
 #include "launch/scratch.hpp"
 #include "observe/wording.hpp"
 
@@ -32,10 +33,34 @@ std::optional<std::string> take_answer(const bootstrap::Mailbox& mailbox) {
   return mailbox.take(kShortAnswer) ? "the nodes that had ended" : mailbox.take(kAnswer);
 }
 
+std::string identity(const NamedRun& named) { return named.folder.string() + '\n'; }
+
+std::string named_identity(const JobSpec& job) {
+  const Cluster& cluster = job.cluster;
+  return fmt::format("{}{} {}\n", identity(*job.named), cluster.hosts, JobLayout(job).self);
+}
+
+void refuse_if_any_begins_with(const std::string& identity, const NamedRun& named) {
+  for (const std::filesystem::path& folder : running_launchers()) {
+    if (!bootstrap::Mailbox(folder).read(kIdentity).value_or("").starts_with(identity)) continue;
+    throw std::invalid_argument(
+        fmt::format("`gridcast resume` already runs here on {}. `gridcast status` says how it is",
+                    named.folder.string()));
+  }
+}
+
 }  // namespace
 
+void refuse_if_resumed_here(const JobSpec& job) {
+  refuse_if_any_begins_with(named_identity(job), *job.named);
+}
+
+void refuse_if_in_use_here(const NamedRun& named) {
+  refuse_if_any_begins_with(identity(named), named);
+}
+
 void accept_reruns(const JobSpec& job, const bootstrap::Mailbox& mailbox) {
-  mailbox.leave(kIdentity, identity(job));
+  mailbox.leave(kIdentity, job.named ? named_identity(job) : identity(job));
 }
 
 void refuse_reruns(const bootstrap::Mailbox& mailbox) { mailbox.take(kIdentity); }

@@ -31,4 +31,9 @@ void answer_reruns(const bootstrap::Mailbox& mailbox,
 // Returns true if that launcher ends instead, and false if there is none or it does not answer.
 bool hand_over_to_earlier_launcher(const JobSpec& job);
 
+// These throw std::invalid_argument if a launcher here uses the folder of this named run. The first
+// minds only one that stands for the same machine.
+void refuse_if_resumed_here(const JobSpec& job);
+void refuse_if_in_use_here(const NamedRun& named);
+
 }  // namespace gridcast::launch

@@ -31,6 +31,10 @@ void Signals::take(int signal) {
   children_ended_ = true;
   if (signal == SIGCHLD) return;
   if (signal == SIGUSR1 || signal == SIGUSR2) {
+    if (const auto& named = launcher_.job.named; named && named->stop_signal == signal) {
+      named->has_had_stop_signal = true;
+      if (!launcher_.own.began) return;
+    }
     if (launcher_.own.began) {
       begin_grace_period();
       return launcher_.processes.pass_on(signal);

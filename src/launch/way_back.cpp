@@ -20,7 +20,7 @@ std::string quoted_for_shell(const std::string& word) {
 
 std::string way_back(std::vector<std::string> command, config::RunId run) {
   for (std::string& word : command) word = quoted_for_shell(word);
-  command.at(1) += " --rejoin " + run_text(run);
+  if (run != config::RunId::none) command.at(1) += " --rejoin " + run_text(run);
   return fmt::to_string(fmt::join(command, " "));
 }
 
@@ -36,6 +36,7 @@ WaysBack read_ways_back(const bootstrap::Mailbox& mailbox) {
 std::string advice_on_return(const WaysBack& ways, const std::string& host, config::RunId run) {
   const auto way = ways.find(host);
   if (way != ways.end()) return fmt::format("run this on {}: {}", host, way->second);
+  if (run == config::RunId::none) return "run the job's command on " + host;
   return fmt::format("run the job's command on {} with --rejoin {}", host, run_text(run));
 }
 

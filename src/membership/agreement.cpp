@@ -53,6 +53,10 @@ Agreement::Agreement(const Map& first_map, const Placement& placement, NodeId se
       neighbours_(map_, placement, self, timeouts, nonce, router),
       roll_call_(first_map_, placement, self, timeouts) {}
 
+void Agreement::begin_without(const std::vector<NodeId>& absent) {
+  for (const NodeId node : absent) map_.set_live(node, false);
+}
+
 void Agreement::on_arrival(const fabric::Arrival& arrival) {
   if (const auto* change = std::get_if<fabric::LinkChange>(&arrival.what)) {
     neighbours_.on_change(arrival.from, *change);

@@ -38,6 +38,8 @@ class Agreement {
             std::uint64_t nonce, fabric::Router& router, OpenCollectives& collectives,
             EventSink& event_sink);
 
+  // Before anything else. The first map may lack these nodes (tests/model/founders.pml).
+  void begin_without(const std::vector<NodeId>& absent);
   void set_time(Time now) { neighbours_.set_time(now); }
   void on_arrival(const fabric::Arrival& arrival);
   void advance();

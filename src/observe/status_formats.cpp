@@ -199,7 +199,9 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
           ? "none agreed yet"
           : fmt::format("epoch {}", static_cast<std::uint32_t>(diagnosis.epoch));
   std::string text = to_do(diagnosis, advice);
-  if (!advice.run.empty()) text += fmt::format("{:12}{}\n", "Run", advice.run);
+  const std::string attempt =
+      advice.attempt == 0 ? "" : fmt::format(", attempt {}", advice.attempt);
+  if (!advice.run.empty()) text += fmt::format("{:12}{}{}\n", "Run", advice.run, attempt);
   text += fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
   if (advice.standby) text += standby_text(*advice.standby);
   text += spares_text(diagnosis) + checkpoint_text(diagnosis);
@@ -233,6 +235,7 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
                         {"dead", diagnosis.map.dead_nodes()},
                         {"cut", diagnosis.map.cuts()}}},
                       {"run", advice.run},
+                      {"attempt", advice.attempt},
                       {"answered", diagnosis.answered},
                       {"recovering", diagnosis.recovering},
                       {"unanswered_but_heard", diagnosis.unanswered_but_heard},

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <csignal>
 
-#include "bootstrap/mailbox.hpp"
+#include "bootstrap/attempt_note.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -32,12 +32,15 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
   if (settings.stop_signal != 0) listen_for(settings.stop_signal);
   const Mailbox launcher(settings.mailbox);
   if (!launcher.read(Mailbox::kSavesToDisk)) launcher.leave(Mailbox::kSavesToDisk);
+  const auto named = bootstrap::AttemptNote::read(launcher).value_or(bootstrap::AttemptNote());
   return {.racks = settings.racks,
           // The program may change its working directory later.
           .folder = std::filesystem::absolute(settings.checkpoint_folder),
           .disk_interval = settings.disk_interval,
           .disk_timeout = settings.disk_timeout,
-          .lost_disks = settings.lost_disks,
+          .lost_disks = settings.lost_disks || named.lost_disks,
+          .named_run = named.run,
+          .attempt = {named.number, named.nonce},
           .is_asked_to_stop =
               [folder = settings.mailbox] {
                 return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);

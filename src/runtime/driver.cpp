@@ -263,6 +263,11 @@ void Driver::enter_run(const Event& event) {
     return refuse(fmt::format("run {} is over. To found a new one, leave GRIDCAST_REJOIN out",
                               run_text(settings_.rejoin)));
   }
+  if (is_first_map && settings_.is_too_late_to_found) {
+    return refuse(
+        "an attempt of a named run begins only once, with each rank's first process and its "
+        "first join()");
+  }
   if (run_ == config::RunId::none) {
     if (!is_first_map) return refuse(kRunBeganWithout);
     const std::uint64_t nonce = node_->map_nonce();

@@ -18,6 +18,7 @@ constexpr std::string_view kDisk = "disk";
 constexpr std::string_view kRun = "run-";
 constexpr std::string_view kClaim = "attempt-";
 constexpr std::string_view kRecord = "confirmed-";
+constexpr std::string_view kRunRecord = "named-";
 constexpr std::string_view kCheckpoint = "checkpoint-";
 constexpr std::string_view kTemporary = "temporary-";
 constexpr std::string_view kPart = "rank-";
@@ -94,6 +95,18 @@ auto file_or_its_copy(fs::path file, Read read) {
   }
 }
 
+template <class Record>
+Record read_stamped(const fs::path& name, const Stamp& stamp) {
+  return file_or_its_copy(name, [&](const StoredFile& file) {
+    const std::optional<Record> record = base::decode<Record>(file.header);
+    if (!record || record->stamp != stamp) throw std::runtime_error("is another file");
+    return *record;
+  });
+}
+
+// For a draft that no rank of this attempt will take for litter.
+Stamp after_all_of(const AttemptId& attempt) { return {attempt, UINT64_MAX}; }
+
 // Of all the ranks that share a disk, the one whose renaming succeeds does the work.
 void remove(const fs::path& entry, const Stamp& now) {
   const fs::path doomed = entry.parent_path() / temporary_name(now);
@@ -130,16 +143,21 @@ Listing CheckpointFolder::list() const {
         std::max(found.newest_claim, stamp_in(name, kClaim).value_or(Stamp()).attempt);
     found.newest_record = std::max(found.newest_record, stamp_in(name, kRecord).value_or(Stamp()));
     found.checkpoints += stamp_in(name, kCheckpoint) ? 1 : 0;
+    found.newest_run_record =
+        std::max(found.newest_run_record, stamp_in(name, kRunRecord).value_or(Stamp()));
   }
   return found;
 }
 
 DiskRecord CheckpointFolder::read_record(const Stamp& stamp) const {
-  return file_or_its_copy(file_of(stamp), [&](const StoredFile& file) {
-    const std::optional<DiskRecord> record = base::decode<DiskRecord>(file.header);
-    if (!record || record->stamp != stamp) throw std::runtime_error("is another file");
-    return *record;
-  });
+  return read_stamped<DiskRecord>(file_of(stamp), stamp);
+}
+
+RunRecord CheckpointFolder::read_run_record(const Stamp& stamp) const {
+  auto record = read_stamped<RunRecord>(path_ / name_of(kRunRecord, stamp), stamp);
+  if (stamp.call > static_cast<std::uint64_t>(RunState::finished))
+    throw std::runtime_error("tells of a state that needs a later release");
+  return record;
 }
 
 base::Bytes CheckpointFolder::read_part(const PartId& part) const {
@@ -209,21 +227,48 @@ void CheckpointFolder::write_part(const PartId& part, bool is_copy,
   sync_folder(path_);
 }
 
-void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) const {
+void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
+                                   std::span<const std::byte> header, DiskName disk) const {
   const auto require_right = [&] {
-    if (require_newest(record.run, record.stamp.attempt).disk != disk)
+    if (require_newest(run, stamp.attempt).disk != disk)
       throw std::runtime_error(path_.string() + " was emptied or replaced during a save");
   };
   for (const std::string_view ending : {std::string_view(), kCopy}) {
     require_right();
-    const fs::path file = file_of(record.stamp) += ending;
+    const fs::path file = path_ / name_of(kind, stamp) += ending;
     if (fs::exists(file)) continue;  // By a rank that shares the disk.
-    const fs::path draft = path_ / temporary_name(record.stamp);
-    write_stored_file(draft, base::encode(record), {});
+    const fs::path draft =
+        path_ / temporary_name(kind == kRecord ? stamp : after_all_of(stamp.attempt));
+    write_stored_file(draft, header, {});
     fs::rename(draft, file);
   }
   sync_folder(path_);
   require_right();
+}
+
+void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) const {
+  write_twice(kRecord, record.run, record.stamp, base::encode(record), disk);
+}
+
+void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) const {
+  write_twice(kRunRecord, record.run, record.stamp, base::encode(record), disk);
+  for (const std::string& name : names_in(path_)) {
+    if (stamp_in(name, kRunRecord).value_or(record.stamp) < record.stamp)
+      ::unlink((path_ / name).c_str());
+  }
+}
+
+void CheckpointFolder::prove_writable() const {
+  const Listing found = list();
+  if (found.disk == 0) make_disk();
+  const fs::path draft = path_ / temporary_name(after_all_of(found.newest_claim));
+  try {
+    write_stored_file(draft, {}, {});
+  } catch (const std::system_error& error) {
+    ::unlink(draft.c_str());
+    throw std::system_error(error.code(), "cannot write in " + path_.string());
+  }
+  ::unlink(draft.c_str());
 }
 
 void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/codec.hpp"
-#include "storage/record.hpp"
+#include "storage/run_record.hpp"
 
 namespace gridcast::storage {
 
@@ -18,6 +18,12 @@ struct Listing {
   AttemptId newest_claim;
   Stamp newest_record;
   std::uint64_t checkpoints = 0;  // Whole or not.
+  Stamp newest_run_record;
+
+  bool operator==(const Listing&) const = default;
+  auto fields() {
+    return std::tie(disk, run, newest_claim, newest_record, checkpoints, newest_run_record);
+  }
 };
 
 // One rank's image in one checkpoint. It is stored twice, in files that differ only in name.
@@ -41,6 +47,7 @@ class CheckpointFolder {
   Listing list() const;
   // Each tries the file and then its copy. What it throws follows the file's name.
   DiskRecord read_record(const Stamp& stamp) const;
+  RunRecord read_run_record(const Stamp& stamp) const;
   base::Bytes read_part(const PartId& part) const;
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
 
@@ -52,6 +59,10 @@ class CheckpointFolder {
   void write_part(const PartId& part, bool is_copy, std::span<const std::byte> image) const;
   // Throws unless no newer attempt has a claim even afterwards, and this is still that disk.
   void write_record(const DiskRecord& record, DiskName disk) const;
+  // Likewise. It then removes the older ones.
+  void write_run_record(const RunRecord& record, DiskName disk) const;
+  // Makes the folder and its name if need be, and throws unless a file can be written there.
+  void prove_writable() const;
 
   // These do what they can. What is left goes with the next.
   void remove_all_before(const DiskRecord& confirmed, std::uint64_t own_rank) const;
@@ -59,6 +70,8 @@ class CheckpointFolder {
 
  private:
   void make_disk() const;
+  void write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
+                   std::span<const std::byte> header, DiskName disk) const;
   Listing require_newest(std::uint64_t run, const AttemptId& attempt) const;
 
   std::filesystem::path path_;

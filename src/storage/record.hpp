@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -42,5 +43,8 @@ struct DiskRecord {
 
   auto fields() { return std::tie(run, stamp, checkpoint, ranks, layout, disk_sets); }
 };
+
+// Empty if `disks` hold a majority of each of the record's sets.
+std::string lack_of_majority(const DiskRecord& record, const DiskSet& disks);
 
 }  // namespace gridcast::storage

@@ -26,6 +26,10 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model batch 1)
   add_test(NAME model.AMeetingHoldsForAllOfANodesRanksOrForNone
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model meetings 3)
+  add_test(NAME model.TwoAttemptsNeverUndoEachOtherAsTheirDisksChange
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model disks 2 2 1)
+  add_test(NAME model.AnAttemptHasOneFirstMapThoughItLacksANode
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model founders)
   get_directory_property(models TESTS)
   set_tests_properties(${models} PROPERTIES COST 60)  # They are long, so they start first.
 endif()

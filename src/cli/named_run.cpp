@@ -1,0 +1,134 @@
+#include "cli/named_run.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/commands.hpp"
+#include "cli/job_options.hpp"
+#include "config/settings.hpp"
+#include "launch/attempt.hpp"
+#include "launch/rerun.hpp"
+
+namespace gridcast::cli {
+namespace {
+
+// Those that say what the ranks are, or can change the order of a sum. They are stored as they were
+// given, since a later release may write the same value in another way.
+constexpr const char* kRecordedSettings[] = {
+    "grid",       "wrap",      "ranks-per-node", "spares",     "emulate",   "ports",
+    "forwarding", "bandwidth", "latency",        "algorithms", "placement", "machine-bandwidth"};
+
+constexpr int kTryAgain = -1;
+
+}  // namespace
+
+void add_resume_options(CLI::App& command, launch::JobSpec& job) {
+  job.named = std::make_shared<launch::NamedRun>();
+  job.restarts = 3;
+  command.get_option("--restarts")->default_val(job.restarts);
+  command
+      .add_option("--attempts", job.named->most_fruitless_attempts,
+                  "Give up once the program has failed so often with no new checkpoint on disk.")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  add_time(command, "--give-up-after", job.named->give_up_after,
+           "How long an attempt may lack a majority, before the next begins from disk.");
+}
+
+void name_the_run(launch::JobSpec& job) {
+  launch::NamedRun& named = *job.named;
+  if (config::given_text(job.settings, "checkpoints").empty()) job.settings["checkpoints"] = "disk";
+  const config::Settings settings = config::read_settings(job.settings);
+  if (settings.job_name.empty() || settings.checkpoint_folder.empty())
+    throw std::invalid_argument("a named run needs a --job-name and a --checkpoint-folder");
+  if (!settings.checkpoints_on_disk)
+    throw std::invalid_argument("checkpoints: a named run keeps them on `disk`");
+  if (settings.rejoin != config::RunId::none)
+    throw std::invalid_argument("rejoin: `gridcast resume` finds the run by its name");
+  named.command = {settings.job_name, job.program, {}};
+  for (const char* setting : kRecordedSettings) {
+    if (std::string text = config::given_text(job.settings, setting); !text.empty())
+      named.command.settings[setting] = std::move(text);
+  }
+  named.folder =
+      std::filesystem::absolute(settings.checkpoint_folder / "").lexically_normal().parent_path();
+  job.cluster.is_named = true;
+  named.stop_signal = settings.stop_signal;
+  named.lost_disks = settings.lost_disks;
+  // Ranks must use this very folder, wherever their script goes. They hear of lost disks from the
+  // attempt, since a machine that joins later may not have been told.
+  job.settings["checkpoint-folder"] = named.folder;
+  job.settings["lost-disks"] = "false";
+}
+
+// The run's own record comes last. So if the power fails before, the same command can be repeated.
+void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
+  const launch::NamedRun& named = *job.named;
+  launch::refuse_if_in_use_here(named);
+  const storage::CheckpointFolder folder(named.folder);
+  const storage::Listing found = folder.list();
+  const bool is_used = found.newest_run_record != storage::Stamp() ||
+                       found.newest_claim.number > 0 || found.newest_record.attempt.number > 0 ||
+                       found.checkpoints > 0;
+  if (is_used && !from_checkpoint) {
+    throw std::invalid_argument(fmt::format(
+        "{} holds a run already, and nothing was changed. Use `gridcast resume`, or another "
+        "folder, or --from-checkpoint to go on from its checkpoint with this command",
+        named.folder.string()));
+  }
+  if (from_checkpoint && (!is_used || found.run == 0))
+    throw std::invalid_argument("--from-checkpoint: " + named.folder.string() + " holds no run");
+
+  const std::uint64_t run = found.run != 0 ? found.run : storage::random_name();
+  // The same on each of the run's disks, if they are up to date.
+  const storage::AttemptId attempt{is_used ? found.newest_claim.number + 1 : 0, run};
+  const storage::DiskName disk = folder.claim(run, attempt).disk;
+  if (!is_used) folder.write_record({.run = run, .stamp = {attempt}, .disk_sets = {{disk}}}, disk);
+  folder.write_run_record({run, stamp_of(attempt, storage::RunState::open), named.command}, disk);
+  fmt::print(
+      "The run {} is recorded in {}. Now run this command on every machine, with `resume` in place "
+      "of `create{}`.\n",
+      named.command.name, named.folder.string(), from_checkpoint ? " --from-checkpoint" : "");
+} catch (const std::runtime_error& error) {
+  throw std::invalid_argument(error.what());
+}
+
+int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
+                     const launch::RankEnds& ends, bool has_finished, bool reports) {
+  const auto say = [&](int code, const std::string& news) {
+    if (reports) fmt::print(stderr, "gridcast: run {} {}\n", named.command.name, news);
+    return code;
+  };
+  if (named.state == storage::RunState::finished) return say(0, "has finished");
+  if (named.state == storage::RunState::stopped)
+    return say(kBySignal + SIGTERM, "was stopped for good");
+  if (has_finished)
+    return say(0, "has finished, but no disk could record that: do not resume it again");
+  const std::optional<bootstrap::StopOrder>& order = ending.order;
+  if (launch::is_stop(order)) {
+    return say(order->code,
+               "was stopped here, but not for good, since too few of its disks are in reach");
+  }
+  if (order && (order->code == bootstrap::StopOrder::at_checkpoint().code ||
+                order->code == launch::NamedRun::kLacksMachines))
+    return say(order->code, "has ended for now, because " + order->why);
+  if (!ending.never_came.empty()) return say(1, "was given up, because " + ending.never_came);
+  named.has_failed = order || !ends.deaths().empty();
+  std::string why = order ? order->why : ending.gave_up;
+  if (why.empty()) why = "not every rank has finished";
+  if (const auto deaths = ends.deaths(); !deaths.empty() && ending.gave_up.empty())
+    why += "; last, " + deaths.back().story;
+  return say(kTryAgain, "leaves its attempt for the next, because " + why);
+}
+
+int run_attempts(const std::function<int()>& run_one) {
+  const off_t input_begins = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+  for (;;) {
+    if (const int code = run_one(); code != kTryAgain) return code;
+    if (input_begins >= 0) ::lseek(STDIN_FILENO, input_begins, SEEK_SET);
+  }
+}
+
+}  // namespace gridcast::cli

@@ -1,0 +1,23 @@
+// What `gridcast create` and `gridcast resume` do beyond `gridcast run`.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "launch/rank_ends.hpp"
+
+namespace gridcast::cli {
+
+void add_resume_options(CLI::App& command, launch::JobSpec& job);
+
+// After parsing: fills in `job.named`, and gives the job the settings that a named run implies.
+void name_the_run(launch::JobSpec& job);
+
+// Writes the run's first records, and starts nothing.
+void create_run(const launch::JobSpec& job, bool from_checkpoint);
+
+// Gives the command's exit code, or else one for which run_attempts() goes on.
+int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
+                     const launch::RankEnds& ends, bool has_finished, bool reports);
+int run_attempts(const std::function<int()>& run_one);
+
+}  // namespace gridcast::cli

@@ -1,0 +1,143 @@
+#include "launch/attempt.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "bootstrap/attempt_note.hpp"
+#include "launch/founders.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using bootstrap::AttemptNote;
+using bootstrap::Mailbox;
+using bootstrap::StopOrder;
+using storage::RunState;
+using Outcome = Gathering::Outcome;
+
+// When to say what it waits for: after 4 s, and then every minute.
+constexpr std::size_t kFirstReminderTick = 80;
+constexpr std::size_t kReminderTicks = 1200;
+constexpr std::size_t kLookTicks = 100;
+
+int code_of_stop() { return Exit{.signal = SIGTERM}.status(); }
+
+}  // namespace
+
+bool is_stop(const std::optional<StopOrder>& order) {
+  return order && order->code == code_of_stop();
+}
+
+NamedAttempt::NamedAttempt(const LauncherContext& launcher)
+    : launcher_(launcher), named_(*launcher.job.named) {
+  if (named_.order) launcher.mailbox.order_stop(*std::exchange(named_.order, std::nullopt));
+  if (named_.stops_at_checkpoint) launcher.mailbox.leave(Mailbox::kStopAtCheckpoint);
+  note_wait("its disk has not answered yet");
+}
+
+void NamedAttempt::pass_on_requests() const {
+  const std::optional<StopOrder> order = launcher_.mailbox.stop_order();
+  if (is_stop(order) && !ending_) named_.order = order;
+  named_.stops_at_checkpoint = launcher_.mailbox.read(Mailbox::kStopAtCheckpoint).has_value();
+}
+
+void NamedAttempt::note_wait(const std::string& why) {
+  if (why.empty()) return;
+  if (std::exchange(waits_because_, why) != why)
+    AttemptNote{named_.command.name, why}.leave(launcher_.mailbox);
+  if (ticks_ % kReminderTicks == kFirstReminderTick) launcher_.tell("waiting, because " + why);
+}
+
+void NamedAttempt::note_start() const {
+  const AttemptOffer& offer = launcher_.gossip.offer().value();
+  const std::vector<bool> founders(offer.founders.begin(), offer.founders.end());
+  const AttemptNote note{.name = named_.command.name,
+                         .run = offer.run,
+                         .number = offer.attempt.number,
+                         .nonce = offer.attempt.nonce,
+                         .lost_disks = offer.lost_disks,
+                         .absent = nodes_outside(founders, launcher_.job, launcher_.layout)};
+  bool is_noted = note.leave(launcher_.mailbox);
+  const bool is_founder = !launcher_.gossip.came_back();
+  for (const Rank process : launcher_.layout.ranks) {
+    if (is_founder && !AttemptNote::leave_founders_place(launcher_.mailbox, process))
+      is_noted = false;
+  }
+  if (!is_noted)
+    throw std::runtime_error("cannot write in " + launcher_.mailbox.place_of("").string());
+  named_.last_attempt = offer.attempt;
+  const auto absent = launcher_.machines_that([&](const auto&, auto at) { return !founders[at]; });
+  const std::string which = fmt::format("attempt {} of run {}", note.number, note.name);
+  launcher_.tell(!is_founder      ? "this machine joins " + which
+                 : absent.empty() ? which + " begins"
+                                  : which + " begins without " + first_few(absent));
+}
+
+void NamedAttempt::end_run(RunState state) {
+  if (ending_) return;
+  const AttemptOffer offer = launcher_.gossip.offer().value_or(AttemptOffer());
+  ending_.emplace(launcher_, disk_, offer.run, offer.attempt, state, false);
+}
+
+void NamedAttempt::watch() {
+  const LauncherStatus& own = launcher_.own;
+  if (is_stop(own.order)) end_run(RunState::stopped);
+  if (ending_) ending_->tick();
+  std::optional<AttemptOffer> offer = launcher_.gossip.offer();
+  if (!offer) return;
+  if (why_given_up_.empty() && !own.stopped) why_given_up_ = watch_.tick();
+  offer->admits = own.began && own.joined && !own.stopped && !ending_ && why_given_up_.empty() &&
+                  !watch_.is_doubtful() && !launcher_.any(&LauncherStatus::finishing);
+  offer->state = named_.state;
+  launcher_.gossip.make_offer(*offer);
+}
+
+Gathering::Verdict NamedAttempt::gather() {
+  ++ticks_;
+  if (named_.has_had_stop_signal) {
+    launcher_.mailbox.order_stop(
+        {StopOrder::at_checkpoint().code, "it had its stop signal, and can be resumed"});
+  }
+  watch();
+  Gathering::Verdict verdict;
+  if (ending_ || launcher_.own.stopped || !why_given_up_.empty()) {
+    if (!is_recording_end(false)) verdict.outcome = Outcome::given_up;
+  } else if (launcher_.gossip.offer()) {
+    verdict = gathering_.claim();
+    if (verdict.outcome == Outcome::given_up) why_given_up_ = std::exchange(verdict.why, "");
+  } else {
+    verdict = gathering_.seek();
+    if (const auto& found = gathering_.ending()) {
+      const auto& [run, stamp] = *found;
+      ending_.emplace(launcher_, disk_, run, stamp.attempt, static_cast<RunState>(stamp.call),
+                      true);
+    }
+  }
+  launcher_.gossip.stand(launcher_.own);
+  if (verdict.outcome == Outcome::waiting) note_wait(verdict.why);
+  if (verdict.outcome == Outcome::begun) note_start();
+  return verdict;
+}
+
+// Others may share the folder. What ranks write there is not reported, since each change of a
+// status goes to every machine.
+void NamedAttempt::look_at_disk() {
+  if (!disk_.is_idle()) return;
+  const storage::AttemptId& attempt = launcher_.gossip.offer().value().attempt;
+  const DiskReport& report = disk_.view().report;
+  if (report.listing.newest_claim > attempt) launcher_.own.named.disk = report;
+  if (report.listing.newest_record.attempt == attempt) named_.lost_disks = false;
+  if (report.listing.newest_run_record == stamp_of(attempt, RunState::stopped))
+    launcher_.mailbox.order_stop({code_of_stop(), "its folder says that it was stopped for good"});
+  if (ticks_ % kLookTicks == 0) disk_.read();
+}
+
+void NamedAttempt::supervise(bool has_finished) {
+  ++ticks_;
+  if (has_finished) end_run(RunState::finished);
+  if (!ending_) look_at_disk();
+  watch();
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,48 @@
+// All that a launcher does only in a named run. It has one attempt at most.
+#pragma once
+
+#include "launch/attempt_gathering.hpp"
+#include "launch/attempt_watch.hpp"
+#include "launch/run_ending.hpp"
+
+namespace gridcast::launch {
+
+class NamedAttempt {
+ public:
+  explicit NamedAttempt(const LauncherContext& launcher);
+
+  // Once a tick, until its ranks start.
+  Gathering::Verdict gather();
+  // From then on. `has_finished` is whether every rank has.
+  void supervise(bool has_finished);
+  // Why this machine leaves the attempt, for the next. Empty while it does not.
+  const std::string& why_given_up() const { return why_given_up_; }
+  // While it is, or has yet to begin, the launcher must not end by itself.
+  bool is_recording_end(bool has_finished) const {
+    return ending_ ? !ending_->is_over() : has_finished;
+  }
+  // As the launcher ends: keeps for the next one what it was asked too late.
+  void pass_on_requests() const;
+
+ private:
+  void watch();
+  void note_wait(const std::string& why);
+  void note_start() const;
+  void end_run(storage::RunState state);
+  void look_at_disk();
+
+  const LauncherContext& launcher_;
+  NamedRun& named_;
+  RunDisk disk_{launcher_};
+  AttemptGathering gathering_{launcher_, disk_};
+  AttemptWatch watch_{launcher_};
+  std::optional<RunEnding> ending_;
+  std::string why_given_up_;
+  std::string waits_because_;
+  std::size_t ticks_ = 0;
+};
+
+// Whether it is that of `gridcast stop`.
+bool is_stop(const std::optional<bootstrap::StopOrder>& order);
+
+}  // namespace gridcast::launch

@@ -1,0 +1,280 @@
+#include "launch/attempt_gathering.hpp"
+
+#include <fmt/format.h>
+
+#include "launch/founders.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Outcome = Gathering::Outcome;
+using storage::RunState;
+
+// Every launcher that runs has been heard of by then. Until then, an old disk decides nothing.
+constexpr Duration kSettling = 3s;
+// To begin without a machine costs little, since it can join later.
+constexpr Duration kWaitForTheRest = 8s;
+constexpr std::size_t kReadTicks = 40;
+
+bool describes_better(const DiskReport& one, const DiskReport& other) {
+  return std::pair(one.listing.newest_run_record, one.command != 0) >
+         std::pair(other.listing.newest_run_record, other.command != 0);
+}
+
+// The longest still lets a run compute within 30 s of having its machines.
+Duration back_off(std::uint64_t fruitless_attempts) {
+  return fruitless_attempts == 0 ? 0s
+                                 : 1s * (1 << std::min<std::uint64_t>(fruitless_attempts - 1, 4));
+}
+
+}  // namespace
+
+AttemptGathering::AttemptGathering(const LauncherContext& launcher, RunDisk& disk)
+    : launcher_(launcher),
+      named_(*launcher.job.named),
+      own_(launcher.own.named),
+      disk_(disk),
+      first_beats_(launcher.layout.machines.size()) {
+  own_.command = checksum_of(named_.command);
+}
+
+// Nothing is written until some machine has shown that there is such a run.
+void AttemptGathering::tend_disk(bool has_heard_of_run) {
+  if (!disk_.is_idle()) return;
+  own_.disk = disk_.view().report;
+  const bool needs_proof = has_heard_of_run && own_.disk.is_read && !own_.disk.is_writable;
+  if (ticks_ < next_read_ && !(needs_proof && disk_.view().failure.empty())) return;
+  next_read_ = ticks_ + kReadTicks;
+  needs_proof ? disk_.prove_writable() : disk_.read();
+}
+
+AttemptGathering::Survey AttemptGathering::take_survey() {
+  const std::vector<LauncherStatus>& statuses = launcher_.statuses();
+  Survey survey{.present = std::vector<bool>(statuses.size())};
+  // Of two runs with one name, that with more attempts is meant, or else that with more disks.
+  std::map<std::uint64_t, std::pair<std::uint64_t, std::size_t>> runs;
+  for (const LauncherStatus& status : statuses) {
+    const storage::Listing& listing = status.named.disk.listing;
+    if (listing.newest_run_record == storage::Stamp()) continue;
+    auto& [attempts, disks] = runs[listing.run];
+    attempts = std::max(attempts, listing.newest_claim.number);
+    ++disks;
+  }
+  if (!runs.empty())
+    survey.run = std::ranges::max_element(runs, {}, [](auto& it) { return it.second; })->first;
+  bool all_have_come = true;
+  for (std::size_t at = 0; at < statuses.size(); ++at) {
+    const LauncherStatus& status = statuses[at];
+    const DiskReport& disk = status.named.disk;
+    all_have_come = all_have_come && disk.is_read;
+    if (first_beats_[at] == 0) first_beats_[at] = status.beat;
+    if (disk.listing.run != 0 && disk.listing.run != survey.run) continue;
+    if (describes_better(disk, survey.described)) survey.described = disk;
+    survey.newest_claim = std::max(survey.newest_claim, disk.listing.newest_claim);
+    survey.last_fruitful = std::max(survey.last_fruitful, disk.last_fruitful);
+    // The others pass on the last status of a launcher that has died, too.
+    survey.present[at] = is_in_reach(launcher_.gossip, at) && status.beat > first_beats_[at] &&
+                         disk.is_writable && status.named.command == own_.command &&
+                         status.job == launcher_.own.job;
+    if (survey.present[at])
+      survey.newest_record = std::max(survey.newest_record, disk.listing.newest_record);
+  }
+  survey.is_settled = all_have_come || elapsed() >= kSettling;
+  return survey;
+}
+
+std::string AttemptGathering::another_command() const {
+  const std::optional<storage::RunRecord>& record = disk_.view().run_record;
+  std::string recorded;
+  if (record && record->command != named_.command) {
+    recorded = ": --job-name " + record->command.name;
+    for (const auto& [setting, text] : record->command.settings)
+      recorded += fmt::format(" --{} {}", setting, text);
+    recorded += fmt::format(" -- {}", fmt::join(record->command.program, " "));
+  }
+  return fmt::format(
+      "the run was created with another command{}. To go on from its checkpoint with this one, "
+      "first use `gridcast create --from-checkpoint`",
+      recorded);
+}
+
+std::string AttemptGathering::another_run() const {
+  return fmt::format(
+      "{} holds another run than the other machines' folders. A run is created on one machine "
+      "only, and the others begin with empty folders",
+      named_.folder.string());
+}
+
+std::optional<Gathering::Verdict> AttemptGathering::consider_offers() {
+  const std::optional<GossipLog::HeardOffer> heard = launcher_.gossip.newest_offer();
+  if (!heard) return std::nullopt;
+  const AttemptOffer& offer = heard->offer;
+  if (offer.command != own_.command) return Verdict{Outcome::refused, another_command()};
+  if (own_.disk.listing.run != 0 && own_.disk.listing.run != offer.run)
+    return Verdict{Outcome::refused, another_run()};
+  if (offer.state != RunState::open) {
+    ending_ = {offer.run, stamp_of(offer.attempt, offer.state)};
+    return Verdict{.why = "the run has ended"};
+  }
+  const std::size_t self = launcher_.layout.self;
+  const bool is_founder = offer.founders[self] == launcher_.statuses()[self].life;
+  if (!is_founder && !(offer.admits && own_.disk.is_writable)) return std::nullopt;
+  launcher_.gossip.enter_attempt(offer, heard->began);
+  return Verdict();
+}
+
+std::string AttemptGathering::objection(const Survey& survey) const {
+  const bool all_have_come = std::ranges::all_of(
+      launcher_.statuses(), [](const LauncherStatus& it) { return it.named.disk.is_read; });
+  const DiskReport& described = survey.described;
+  if (described.command == 0) {
+    if (!all_have_come) return "";
+    if (survey.run != 0) {
+      return "no disk has the run's record whole" +
+             (disk_.view().damage.empty() ? "" : ": " + disk_.view().damage);
+    }
+    return fmt::format(
+        "there is no record of the run {} in {}{}. If its disks are not mounted, mount them. If it "
+        "is new, use `gridcast create` first",
+        named_.command.name, named_.folder.string(),
+        survey.present.size() > 1 ? ", or on any other machine" : "");
+  }
+  if (own_.disk.listing.run != 0 && own_.disk.listing.run != survey.run) return another_run();
+  if (described.command != own_.command) return another_command();
+  // With a shared folder, two sets of hosts would otherwise take the run from each other for ever.
+  if (named_.last_attempt.number != 0 && described.machines != disk_.machines() &&
+      described.listing.newest_run_record.attempt > named_.last_attempt) {
+    return "the run has been resumed on other machines, or created again, so it ends here";
+  }
+  return "";
+}
+
+// Gives what it waits for.
+std::string AttemptGathering::try_to_found(const Survey& survey) {
+  const std::optional<Duration> had_enough_since = std::exchange(has_enough_since_, std::nullopt);
+  const JobLayout& layout = launcher_.layout;
+  const RunDisk::View& view = disk_.view();
+  if (!view.failure.empty()) return view.failure;
+  const std::string away =
+      first_few(launcher_.machines_that([&](const auto&, auto at) { return !survey.present[at]; }));
+  const auto for_machines = [&](const std::string& why) {
+    if (away.empty()) return why;
+    return fmt::format("these machines have not come, or cannot use their disks{}: {}; {}",
+                       launcher_.gossip.refused_by().empty() ? "" : ", or have another key", away,
+                       why);
+  };
+  if (survey.described.command == 0) return for_machines("none here has the run's record");
+  if (const std::string lack = lack_of_nodes(survey.present, launcher_.job, layout); !lack.empty())
+    return for_machines(lack);
+
+  std::size_t leader = 0;
+  for (const LauncherStatus& status : launcher_.statuses()) {
+    const DiskReport& disk = status.named.disk;
+    if (survey.present[leader] && disk.has_record &&
+        disk.listing.newest_record == survey.newest_record) {
+      break;
+    }
+    ++leader;
+  }
+  if (leader == layout.machines.size()) {
+    return for_machines(view.damage.empty() ? "none here can read the newest `confirmed-` file"
+                                            : view.damage);
+  }
+  if (leader != layout.self)
+    return for_machines(layout.machines[leader].name + " has yet to begin an attempt");
+  if (const std::string lack = disk_.lack_of_majority(survey.present, named_.lost_disks);
+      !lack.empty()) {
+    return for_machines(lack);
+  }
+  has_enough_since_ = had_enough_since.value_or(elapsed());
+  // With standby machines, it has waited for the rest before it was given its place.
+  const Duration wait = launcher_.job.cluster.seat ? kSettling : kWaitForTheRest;
+  if (!away.empty() && elapsed() < *has_enough_since_ + wait)
+    return for_machines("the next attempt will soon begin without them");
+  if (const Duration pause = back_off(survey.fruitless()); pause > 0s) {
+    std::string why = fmt::format("it backs off for {} s, after {} with no new checkpoint",
+                                  pause / 1s, observe::counted(survey.fruitless(), "attempt"));
+    if (!std::exchange(has_told_of_back_off_, true)) launcher_.tell("waiting, because " + why);
+    if (elapsed() < pause) return why;
+  }
+
+  std::set<storage::DiskName> disks;
+  for (const storage::DiskSet& set : view.record.value().disk_sets)
+    disks.insert(set.begin(), set.end());
+  std::vector<bool> recorded;
+  for (const LauncherStatus& status : launcher_.statuses())
+    recorded.push_back(disks.contains(status.named.disk.listing.disk));
+  const std::vector<bool> founders =
+      choose_founders(survey.present, recorded, launcher_.job, layout);
+  AttemptOffer offer{.run = survey.run,
+                     .command = own_.command,
+                     .attempt = {survey.newest_claim.number + 1, storage::random_name()},
+                     .lost_disks = named_.lost_disks};
+  for (std::size_t at = 0; at < founders.size(); ++at)
+    offer.founders.push_back(founders[at] ? launcher_.statuses()[at].life : 0);
+  launcher_.gossip.enter_attempt(offer, Time::clock::now());
+  return "";
+}
+
+Gathering::Verdict AttemptGathering::seek() {
+  ++ticks_;
+  const Survey survey = take_survey();
+  tend_disk(survey.described.command == own_.command || launcher_.gossip.newest_offer());
+  if (const std::optional<Verdict> verdict = consider_offers()) return *verdict;
+  if (const std::string why = objection(survey); !why.empty())
+    return {survey.is_settled ? Outcome::refused : Outcome::waiting, why};
+  if (survey.described.state() != RunState::open) {
+    if (survey.is_settled) ending_ = {survey.run, survey.described.listing.newest_run_record};
+    return {.why = "the run has ended"};
+  }
+  if (named_.has_failed && survey.fruitless() >= named_.most_fruitless_attempts) {
+    return {survey.is_settled ? Outcome::given_up : Outcome::waiting,
+            fmt::format("{} in a row ended with no new checkpoint on disk (see --attempts)",
+                        observe::counted(survey.fruitless(), "attempt"))};
+  }
+  const std::string why = try_to_found(survey);
+  const Cluster& cluster = launcher_.job.cluster;
+  // No scheduler brings a task back, but a new job of its may have all of them.
+  const bool is_impatient = cluster.patience_given || launcher_.layout.tasks;
+  if (!why.empty() && is_impatient && elapsed() >= cluster.patience) {
+    launcher_.mailbox.order_stop(
+        {NamedRun::kLacksMachines, "no attempt could begin within --patience: " + why});
+  }
+  return {.why = why};
+}
+
+Gathering::Verdict AttemptGathering::claim() {
+  const AttemptOffer& offer = launcher_.gossip.offer().value();
+  const Verdict waiting{.why = fmt::format("attempt {} is being claimed", offer.attempt.number)};
+  if (!disk_.is_idle()) return waiting;
+  if (step_ == Step::seeking) {
+    disk_.claim(offer.run, offer.attempt);
+    step_ = Step::claiming;
+    return waiting;
+  }
+  // The report stays as it was after the claim, since others may yet judge by it.
+  if (step_ == Step::claiming) own_.disk = disk_.view().report;
+  if (!disk_.view().failure.empty()) return {Outcome::given_up, disk_.view().failure};
+  if (step_ == Step::recording) return {Outcome::begun};
+  step_ = Step::claimed;
+  own_.has_claimed = true;
+
+  std::vector<bool> claimed;
+  DiskReport described;
+  for (const LauncherStatus& status : launcher_.statuses()) {
+    own_.is_won = own_.is_won || status.named.is_won;
+    claimed.push_back(status.named.has_claimed);
+    if (claimed.back() && describes_better(status.named.disk, described))
+      described = status.named.disk;
+  }
+  if (!own_.is_won && !disk_.lack_of_majority(claimed, offer.lost_disks).empty()) return waiting;
+  if (!own_.is_won && (described.command != own_.command || described.state() != RunState::open))
+    return waiting;
+  own_.is_won = true;
+  disk_.record(offer.run, offer.attempt, RunState::open);
+  step_ = Step::recording;
+  return waiting;
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,85 @@
+// How a launcher of a named run comes to be of an attempt: it joins the live one, or founds the
+// next.
+//
+// Messages (named_run.hpp): each launcher's AttemptStatus, and the AttemptOffer that a launcher of
+// an attempt makes to all its other peers.
+//
+// 1. *Seeking.* Launchers that are of no attempt report their disks to each other. They refuse if
+//    the newest record of the run has another command, or if all have come and none has a record.
+// 2. The *leader* is the first machine in reach that has the newest checkpoint's record. It needs a
+//    majority of that record's disks, and enough nodes for all ranks. It then waits a little for
+//    the rest, and for the back-off, and offers an attempt whose number is above every claim.
+// 3. A launcher enters an attempt that names it as a founder, or that is running and admits others.
+// 4. *Claiming.* Each syncs the claim on its disk, and then reports that disk afresh. The attempt
+//    is *won* once those reports are a majority by the newest record among them, and the newest
+//    record of the run among them is still open and has this command.
+// 5. Each writes the run's record again as this attempt's, and starts its ranks.
+//
+// A launcher that gives an attempt up ends, and `gridcast resume` makes another.
+//
+// Invariants (tests/model/disks.pml):
+//
+// - No rank starts in an attempt that is not won. So none starts without the run's record, or once
+//   a majority of the disks has its ending, and no older attempt can confirm anything more.
+// - Nothing rests on there being one leader. Of two attempts, the older gives way.
+#pragma once
+
+#include "launch/gathering.hpp"
+#include "launch/run_disk.hpp"
+
+namespace gridcast::launch {
+
+class AttemptGathering {
+ public:
+  using Verdict = Gathering::Verdict;
+
+  AttemptGathering(const LauncherContext& launcher, RunDisk& disk);
+
+  // Until it is of an attempt. It gives up only for good: at the end of --attempts.
+  Verdict seek();
+  // From then on. It has begun once its ranks may start.
+  Verdict claim();
+  // A record of the run's end that it has heard of while it sought, with the run that it is of.
+  const std::optional<std::pair<std::uint64_t, storage::Stamp>>& ending() const { return ending_; }
+
+ private:
+  enum class Step : std::uint8_t { seeking, claiming, claimed, recording };
+  // All that the seekers have reported of this run.
+  struct Survey {
+    std::uint64_t run = 0;
+    std::vector<bool> present;  // In reach, and ready to found.
+    DiskReport described;       // The one with the newest record of the run.
+    storage::Stamp newest_record;
+    storage::AttemptId newest_claim;
+    std::uint64_t last_fruitful = 0;
+    bool is_settled = false;  // All have come, or have had the time to.
+
+    // How many attempts in a row have confirmed no checkpoint of their own.
+    std::uint64_t fruitless() const {
+      return newest_claim.number - std::min(last_fruitful, newest_claim.number);
+    }
+  };
+
+  void tend_disk(bool has_heard_of_run);
+  Survey take_survey();
+  std::optional<Verdict> consider_offers();
+  std::string objection(const Survey& survey) const;
+  std::string another_command() const;
+  std::string another_run() const;
+  std::string try_to_found(const Survey& survey);
+  Duration elapsed() const { return GossipLog::kTick * ticks_; }
+
+  const LauncherContext& launcher_;
+  NamedRun& named_;
+  AttemptStatus& own_;
+  RunDisk& disk_;
+  Step step_ = Step::seeking;
+  bool has_told_of_back_off_ = false;
+  std::size_t ticks_ = 0;
+  std::size_t next_read_ = 0;                 // A tick.
+  std::optional<Duration> has_enough_since_;  // As the leader.
+  std::vector<std::uint64_t> first_beats_;    // By machine.
+  std::optional<std::pair<std::uint64_t, storage::Stamp>> ending_;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,22 @@
+// With which machines an attempt of a named run begins. Sets of machines have a flag for each.
+#pragma once
+
+#include "launch/layout.hpp"
+
+namespace gridcast::launch {
+
+// The nodes of all other machines, less those that were declared dead.
+std::vector<NodeId> nodes_outside(const std::vector<bool>& machines, const JobSpec& job,
+                                  const JobLayout& layout);
+
+// Why these machines cannot hold every rank between them. Empty if they can.
+std::string lack_of_nodes(const std::vector<bool>& machines, const JobSpec& job,
+                          const JobLayout& layout);
+
+// Only ranks read checkpoints. So if a `recorded` disk is on a machine that has only spares, then
+// machines whose disks are old or empty wait for a later map, and their ranks begin on spares.
+// Otherwise all that are `present` are founders.
+std::vector<bool> choose_founders(std::vector<bool> present, const std::vector<bool>& recorded,
+                                  const JobSpec& job, const JobLayout& layout);
+
+}  // namespace gridcast::launch

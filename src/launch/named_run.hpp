@@ -1,0 +1,83 @@
+// A run that `gridcast create` has recorded, and what its launchers tell each other of it.
+#pragma once
+
+#include "bootstrap/mailbox.hpp"
+#include "storage/checkpoint_folder.hpp"
+
+namespace gridcast::launch {
+
+// `gridcast resume` makes a launcher for each attempt, and this outlives them all.
+struct NamedRun {
+  static constexpr int kLacksMachines = 69;  // An exit code, EX_UNAVAILABLE.
+
+  storage::RunCommand command;
+  std::filesystem::path folder;
+  int stop_signal = 0;
+  Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.
+  std::uint64_t most_fruitless_attempts = 10;
+  bool lost_disks = false;  // Until an attempt has had its first map.
+
+  storage::AttemptId last_attempt;  // In which this machine started ranks,
+  bool has_failed = false;          // and whether a rank failed in it, or aborted.
+  storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
+  // What a launcher was asked too late to do itself.
+  std::optional<bootstrap::StopOrder> order;
+  bool stops_at_checkpoint = false;
+  bool has_had_stop_signal = false;
+};
+
+// What a launcher has found on its disk.
+struct DiskReport {
+  bool is_read = false;
+  storage::Listing listing;
+  bool has_record = false;          // It can read the listing's newest,
+  std::uint64_t last_fruitful = 0;  // whose checkpoint is of the attempt with this number.
+  std::uint64_t command = 0;        // A checksum of the run's, or 0 if it cannot read that,
+  std::uint64_t machines = 0;       // and this, as in storage::RunRecord.
+  bool is_writable = false;
+
+  storage::RunState state() const {
+    return command == 0 ? storage::RunState::open
+                        : static_cast<storage::RunState>(listing.newest_run_record.call);
+  }
+  bool operator==(const DiskReport&) const = default;
+  auto fields() {
+    return std::tie(is_read, listing, has_record, last_fruitful, command, machines, is_writable);
+  }
+};
+
+// What a machine's nodes say. See attempt_watch.hpp.
+enum class Health : std::uint8_t { unknown, well, lacks_majority, has_no_member };
+
+// Part of a LauncherStatus.
+struct AttemptStatus {
+  std::uint64_t command = 0;  // A checksum of the one that this launcher was given.
+  DiskReport disk;
+  bool has_claimed = false;  // `disk` is from after that.
+  bool is_won = false;       // A majority of the disks have the claim. All repeat it.
+  Health health = Health::unknown;
+  bool is_ending = false;  // `disk` is from after it learned that the run is to end,
+  bool has_ended = false;  // and now from after it has tried to record that.
+
+  bool operator==(const AttemptStatus&) const = default;
+  auto fields() {
+    return std::tie(command, disk, has_claimed, is_won, health, is_ending, has_ended);
+  }
+};
+
+// What the launchers of an attempt tell any that is not of it.
+struct AttemptOffer {
+  std::uint64_t run = 0;
+  std::uint64_t command = 0;
+  storage::AttemptId attempt;           // Its nonce is the launchers' RunId.
+  std::vector<std::uint64_t> founders;  // By machine, a launcher's life. 0: it begins without.
+  bool lost_disks = false;
+  // Only these two change.
+  bool admits = false;  // Launchers that are no founders.
+  storage::RunState state = storage::RunState::open;
+
+  bool operator==(const AttemptOffer&) const = default;
+  auto fields() { return std::tie(run, command, attempt, founders, lost_disks, admits, state); }
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,116 @@
+#include "launch/run_disk.hpp"
+
+#include <fmt/format.h>
+
+#include "base/checksum.hpp"
+#include "launch/hosts.hpp"
+#include "os/machine.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using storage::CheckpointFolder;
+
+constexpr std::size_t kInReachTicks = 50;
+
+std::uint64_t checksum_of_machines(const Cluster& cluster, const JobLayout& layout) {
+  if (layout.machines.size() == 1) return os::machine_identity();
+  const auto hosts =
+      cluster.hosts.empty() ? std::vector<std::string>() : expand_hosts(cluster.hosts);
+  return base::checksum(fmt::format("{} {}", fmt::join(hosts, ","), layout.schedulers_job));
+}
+
+void read_into(RunDisk::View& view, const CheckpointFolder& folder) {
+  DiskReport& report = view.report;
+  report.listing = folder.list();
+  report.is_read = true;
+  const auto try_to = [&](std::string_view kind, const storage::Stamp& stamp, auto read) {
+    try {
+      if (stamp != storage::Stamp()) read(stamp);
+    } catch (const std::runtime_error& error) {
+      view.damage =
+          fmt::format("the newest `{}` file in {} {}", kind, folder.path().string(), error.what());
+    }
+  };
+  try_to("confirmed-", report.listing.newest_record, [&](const storage::Stamp& stamp) {
+    view.record = folder.read_record(stamp);
+    report.has_record = true;
+    report.last_fruitful = view.record->checkpoint.value_or(storage::Stamp()).attempt.number;
+  });
+  try_to("named-", report.listing.newest_run_record, [&](const storage::Stamp& stamp) {
+    view.run_record = folder.read_run_record(stamp);
+    report.command = checksum_of(view.run_record->command);
+    report.machines = view.run_record->machines;
+  });
+}
+
+}  // namespace
+
+std::uint64_t checksum_of(const storage::RunCommand& command) {
+  return base::checksum(base::encode(command)) | 1;
+}
+
+bool is_in_reach(const GossipLog& gossip, std::size_t machine) {
+  const LauncherStatus& status = gossip.launcher_statuses()[machine];
+  return status.beat > 0 && !status.left && gossip.silent_ticks(machine) < kInReachTicks;
+}
+
+RunDisk::RunDisk(const LauncherContext& launcher)
+    : launcher_(launcher), machines_(checksum_of_machines(launcher.job.cluster, launcher.layout)) {}
+
+bool RunDisk::is_idle() {
+  if (next_ && thread_.wait({})) view_ = std::move(*std::exchange(next_, nullptr));
+  return !next_;
+}
+
+void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
+  next_ = std::make_shared<View>();
+  next_->report.is_writable = !write && view_.report.is_writable;
+  thread_.post([view = next_, folder = CheckpointFolder(launcher_.job.named->folder),
+                write = std::move(write)] {
+    try {
+      if (write) write(folder);
+      if (write) view->report.is_writable = true;
+    } catch (const std::runtime_error& error) {
+      view->failure = error.what();
+    }
+    try {
+      read_into(*view, folder);
+    } catch (const std::runtime_error& error) {
+      view->failure = error.what();
+    }
+    if (view->report.listing.disk == 0) view->report.is_writable = false;
+  });
+}
+
+void RunDisk::read() { post(nullptr); }
+
+void RunDisk::prove_writable() { post(&CheckpointFolder::prove_writable); }
+
+void RunDisk::claim(std::uint64_t run, const storage::AttemptId& attempt) {
+  post([=](const CheckpointFolder& folder) { folder.claim(run, attempt); });
+}
+
+void RunDisk::record(std::uint64_t run, const storage::AttemptId& attempt,
+                     storage::RunState state) {
+  const storage::RunRecord record{run, stamp_of(attempt, state), launcher_.job.named->command,
+                                  machines_};
+  post([=](const CheckpointFolder& folder) {
+    folder.write_run_record(record, folder.claim(run, attempt).disk);
+  });
+}
+
+std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const {
+  if (!view_.record) return "this machine's disk has no record of the run";
+  storage::DiskSet disks;
+  for (std::size_t machine = 0; machine < machines.size(); ++machine) {
+    if (!machines[machine]) continue;
+    const storage::Listing& listing = launcher_.statuses()[machine].named.disk.listing;
+    if (listing.newest_record > view_.record->stamp) return "another disk has a newer record";
+    disks.push_back(listing.disk);
+  }
+  std::ranges::sort(disks);
+  return lost_disks ? "" : storage::lack_of_majority(*view_.record, disks);
+}
+
+}  // namespace gridcast::launch

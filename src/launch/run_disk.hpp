@@ -1,0 +1,51 @@
+// A launcher's use of its own disk of a named run. The disk may hang, so nothing here waits for it.
+#pragma once
+
+#include "launch/launcher_context.hpp"
+#include "storage/disk_thread.hpp"
+
+namespace gridcast::launch {
+
+std::uint64_t checksum_of(const storage::RunCommand& command);
+
+// Whether that launcher was heard just now. That is over long before it counts as lost.
+bool is_in_reach(const GossipLog& gossip, std::size_t machine);
+
+class RunDisk {
+ public:
+  struct View {
+    DiskReport report;
+    std::optional<storage::DiskRecord> record;
+    std::optional<storage::RunRecord> run_record;
+    std::string failure;  // Of the last task.
+    std::string damage;   // Why a record cannot be read.
+  };
+
+  explicit RunDisk(const LauncherContext& launcher);
+
+  // Whether the last task has finished. Its result is then in view().
+  bool is_idle();
+  const View& view() const { return view_; }
+  std::uint64_t machines() const { return machines_; }  // As in storage::RunRecord.
+
+  // The tasks. Each ends by reading the folder afresh.
+  void read();
+  void prove_writable();
+  void claim(std::uint64_t run, const storage::AttemptId& attempt);
+  void record(std::uint64_t run, const storage::AttemptId& attempt, storage::RunState state);
+
+  // Whether these machines' disks may speak for the run: none has a newer record than this disk,
+  // and they are a majority of each of its sets. It gives why not, or nothing.
+  std::string lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const;
+
+ private:
+  void post(std::function<void(const storage::CheckpointFolder&)> write);
+
+  const LauncherContext& launcher_;
+  const std::uint64_t machines_;
+  storage::DiskThread thread_;
+  std::shared_ptr<View> next_;
+  View view_;
+};
+
+}  // namespace gridcast::launch

@@ -1,0 +1,69 @@
+#include "launch/run_ending.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+constexpr std::size_t kTicksForOthers = 100;
+constexpr std::size_t kTicksForDisk = 400;
+
+}  // namespace
+
+RunEnding::RunEnding(const LauncherContext& launcher, RunDisk& disk, std::uint64_t run,
+                     storage::AttemptId attempt, storage::RunState state,
+                     bool is_recorded_elsewhere)
+    : launcher_(launcher), disk_(disk), run_(run), attempt_(attempt), state_(state) {
+  if (is_recorded_elsewhere) launcher.job.named->state = state;
+}
+
+bool RunEnding::may_write() {
+  std::vector<bool> ending;
+  storage::Listing newest;
+  bool is_written = launcher_.job.named->state == state_;
+  for (const LauncherStatus& status : launcher_.statuses()) {
+    const DiskReport& disk = status.named.disk;
+    ending.push_back(status.named.is_ending);
+    is_written = is_written || (status.named.has_ended && disk.state() == state_);
+    if (disk.listing.newest_claim > newest.newest_claim) newest = disk.listing;
+  }
+  if (state_ == storage::RunState::stopped && !is_written &&
+      (disk_.view().report.command != launcher_.own.named.command ||
+       !disk_.lack_of_majority(ending, false).empty())) {
+    return false;
+  }
+  if (run_ == 0) std::tie(run_, attempt_) = std::pair(newest.run, newest.newest_claim);
+  return true;
+}
+
+void RunEnding::tick() {
+  if (is_over()) return;
+  AttemptStatus& own = launcher_.own.named;
+  const bool is_late = ++ticks_ > kTicksForOthers;
+  bool all_have_written = true;
+  for (std::size_t at = 0; at < launcher_.statuses().size(); ++at) {
+    const AttemptStatus& status = launcher_.statuses()[at].named;
+    if (status.has_ended && status.disk.state() == state_) launcher_.job.named->state = state_;
+    if (!status.has_ended && is_in_reach(launcher_.gossip, at)) all_have_written = false;
+  }
+  if (!disk_.is_idle()) {
+    if (ticks_ > kTicksForDisk) step_ = Step::over;
+  } else if (step_ == Step::beginning) {
+    disk_.read();
+    step_ = Step::reading;
+  } else if (step_ == Step::reading) {
+    own.disk = disk_.view().report;
+    own.is_ending = true;
+    if (may_write()) {
+      disk_.record(run_, attempt_, state_);
+      step_ = Step::writing;
+    } else if (is_late) {
+      step_ = Step::over;
+    }
+  } else if (!std::exchange(own.has_ended, true)) {
+    // A record that a newer claim has overtaken counts for nothing.
+    if (disk_.view().failure.empty()) own.disk = disk_.view().report;
+  } else if (all_have_written || is_late) {
+    step_ = Step::over;
+  }
+}
+
+}  // namespace gridcast::launch

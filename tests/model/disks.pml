@@ -1,0 +1,138 @@
+// Attempts of one run on its disks: src/client/disk_steps.hpp, src/launch/attempt_gathering.hpp
+// and run_ending.hpp.
+//
+// Attempts run all at once, and each reaches only some of the disks, which may be other ones for
+// each save. That stands for cuts, for lost disks and for empty new ones. Each step touches one
+// disk, and writing a file is apart from looking for a rival's. An attempt that is never scheduled
+// again has lost its power. Any attempt may have any number, since one that is too low only fails
+// its claim. It checks that:
+//
+// 1. No attempt begins from a checkpoint that is older than one which an older attempt confirms,
+//    even later. None begins without the run's record.
+// 2. Once an attempt has begun, no older one confirms a record that it had yet to start writing.
+// 3. The newest confirmed checkpoint is on every disk that it was written to. So is the one from
+//    which the newest attempt began, until that attempt confirms another.
+// 4. An attempt never begins after an older one's ending, if that counts as recorded.
+#define DISKS 4
+#define HAS(set, disk) (((set) >> (disk)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
+// The sets of disks that an attempt may reach. A record's list of sets has a bit for each. The run
+// begins on set 0. Sets 1 and 2 are majorities of it, and sets 3 and 4 are not.
+#define SET(n) ((n) == 0 -> 14 : ((n) == 1 -> 12 : ((n) == 2 -> 7 : ((n) == 3 -> 3 : 1))))
+#define SUFFICES(some, list, n) (!HAS(list, n) || 2 * COUNT((some) & SET(n)) > COUNT(SET(n)))
+#define IS_QUORUM(some, list) \
+  (SUFFICES(some, list, 0) && SUFFICES(some, list, 1) && SUFFICES(some, list, 2) && \
+   SUFFICES(some, list, 3) && SUFFICES(some, list, 4))
+#define HERE SET(reach)
+#define EACH_DISK(steps) \
+  do :: atomic { disk < DISKS && !HAS(HERE, disk) -> disk++ } \
+     :: disk < DISKS && HAS(HERE, disk) -> steps; disk++ \
+     :: atomic { disk == DISKS -> disk = 0 }; break od
+
+// A checkpoint has the number of the attempt that wrote it, and the run begins with checkpoint 0.
+typedef Record { byte stamp; byte checkpoint; byte sets }
+#define STAMP(call) (8 * self + (call))
+#define COPY(to, from) to.stamp = from.stamp; to.checkpoint = from.checkpoint; to.sets = from.sets
+// A run's record is twice the number of its attempt, plus 1 if it tells of the ending.
+#define HAS_ENDED(named) ((named) % 2)
+
+byte claim[DISKS], parts[DISKS], named[DISKS];
+Record record[DISKS];
+// Only the checks read these.
+byte written_to[ATTEMPTS + 1], confirmed, newest_begun, began_from, ended_by;
+
+#define IS_ON(checkpoint, disk) (!HAS(written_to[checkpoint], disk) || HAS(parts[disk], checkpoint))
+#define IS_WHOLE(c) (IS_ON(c, 0) && IS_ON(c, 1) && IS_ON(c, 2) && IS_ON(c, 3))
+
+inline raise(number, to) { number = (number < to -> to : number) }
+inline require_newest() { if :: claim[disk] > self -> goto end :: else fi }
+
+inline claim_and_list() {
+  raise(claim[disk], self);
+  atomic {
+    require_newest();
+    if :: record[disk].stamp > own.stamp -> COPY(own, record[disk]) :: else fi;
+    raise(newest_named, named[disk])
+  }
+}
+
+inline write_record() {
+  atomic { if :: own.stamp > record[disk].stamp -> COPY(record[disk], own) :: else fi };
+  require_newest()  // after the record
+}
+
+inline confirm() {
+  atomic { own.stamp++; was_superseded = newest_begun > self };
+  EACH_DISK(write_record());
+  atomic {
+    assert(!was_superseded);
+    assert(newest_begun == self || began_from >= own.checkpoint);
+    raise(confirmed, own.checkpoint);
+    assert(IS_WHOLE(confirmed))
+  }
+}
+
+// It does not look for a newer claim, which might come just after the look.
+inline remove_older() {
+  atomic {
+    parts[disk] = parts[disk] & (255 << self | 1 << own.checkpoint) & 255;
+    assert(IS_WHOLE(confirmed) && (began_from < confirmed || IS_WHOLE(began_from)))
+  }
+}
+
+inline write_part() { parts[disk] = parts[disk] | 1 << self }
+
+inline write_named(has_ended) {
+  raise(named[disk], 2 * self + has_ended);
+  require_newest()  // after the run's record
+}
+
+proctype attempt(byte self) {
+  byte reach, disk, newest_named;
+  bool was_superseded;
+  Record own;
+  select(reach : 0 .. 4);
+  EACH_DISK(claim_and_list());
+  atomic {
+    if
+    :: own.stamp > 0 && IS_QUORUM(HERE, own.sets) && !HAS_ENDED(newest_named)
+    :: else -> goto end
+    fi;
+    assert(own.stamp > 0 && (ended_by == 0 || ended_by > self));
+    assert(own.checkpoint >= confirmed || newest_begun > self);
+    if :: self > newest_begun -> newest_begun = self; began_from = own.checkpoint :: else fi;
+    own.stamp = STAMP(0);
+    newest_named = 0
+  }
+  EACH_DISK(write_named(0));
+
+  // First it records what it has loaded as its own, and then perhaps a new checkpoint.
+record_it:
+  own.sets = own.sets | 1 << reach;
+  confirm();
+  if :: own.sets != 1 << reach -> own.sets = 0; goto record_it :: else fi;
+  EACH_DISK(remove_older());
+  if
+  :: own.checkpoint != self && self <= SAVERS ->
+    atomic {
+      if :: MOVES -> select(reach : 0 .. 4) :: else fi;
+      if :: IS_QUORUM(HERE, own.sets) :: else -> goto end fi;
+      written_to[self] = HERE; own.checkpoint = self
+    }
+    EACH_DISK(write_part());
+    goto record_it
+  :: EACH_DISK(write_named(1));
+    atomic { assert(newest_begun == self); ended_by = self }
+  fi;
+end:
+  atomic { reach = 0; disk = 0; newest_named = 0; was_superseded = 0; own.stamp = 0; own.checkpoint = 0; own.sets = 0 }
+}
+
+init {
+  byte n;
+  atomic {
+    written_to[0] = SET(0);
+    for (n : 1 .. 3) { record[n].stamp = 1; record[n].sets = 1; parts[n] = 1 }
+    for (n : 1 .. ATTEMPTS) { run attempt(n) }
+  }
+}
