@@ -30,6 +30,9 @@ add_library(fork_fails MODULE libraries/fork_fails.cpp)
 set_target_properties(fork_fails PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(fork_fails PRIVATE ${CMAKE_DL_LIBS})
 
+add_library(sync_hangs MODULE libraries/sync_hangs.cpp)
+set_target_properties(sync_hangs PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
 add_library(fork_kills MODULE libraries/fork_kills.cpp)
 set_target_properties(fork_kills PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(fork_kills PRIVATE ${CMAKE_DL_LIBS})
