@@ -78,8 +78,8 @@ class Bench {
 
   int run() {
     if (options_.simulate) return conclude(simulate());
-    return launch::in_a_place(bench::job_of_benchmark(options_.job, production_),
-                              [this](const launch::JobSpec& job) { return conclude(launch(job)); });
+    return launch::Host(bench::job_of_benchmark(options_.job, production_))
+        .in_a_place([this](const launch::JobSpec& job) { return conclude(launch(job)); });
   }
 
  private:

@@ -54,7 +54,6 @@ void name_the_run(launch::JobSpec& job) {
   }
   named.folder =
       std::filesystem::absolute(settings.checkpoint_folder / "").lexically_normal().parent_path();
-  job.cluster.is_named = true;
   named.stop_signal = settings.stop_signal;
   named.lost_disks = settings.lost_disks;
   // Ranks must use this very folder, wherever their script goes. They hear of lost disks from the

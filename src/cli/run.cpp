@@ -321,8 +321,8 @@ void check_and_complete(RunOptions& options) {
   }
 }
 
-int run_job(const RunOptions& options) {
-  return launch::in_a_place(options.job, [&](const launch::JobSpec& job) {
+int run_job(launch::Host& host, const RunOptions& options) {
+  return host.in_a_place([&](const launch::JobSpec& job) {
     RunOptions there = options;
     there.job = job;
     return Run(there).run();
@@ -334,7 +334,8 @@ int run_job(const RunOptions& options) {
 Action define_run(CLI::App& command) {
   return [options = add_run_options(command)] {
     check_and_complete(*options);
-    return run_job(*options);
+    launch::Host host(options->job);
+    return run_job(host, *options);
   };
 }
 
@@ -359,8 +360,9 @@ Action define_resume(CLI::App& command) {
   return [options] {
     name_the_run(options->job);
     check_and_complete(*options);
+    launch::Host host(options->job);
     return run_attempts([&] {
-      const int code = run_job(*options);
+      const int code = run_job(host, *options);
       options->follows_an_attempt = true;
       return code;
     });

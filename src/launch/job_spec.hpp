@@ -32,7 +32,6 @@ struct Cluster {
   Duration patience = std::chrono::seconds(120);  // For a machine that has not come yet.
   bool patience_given = false;  // If not, it counts from the end of any earlier run on these hosts.
   std::string standby;          // Further hosts, in the same forms.
-  bool is_named = false;        // The command names its run, and so is of any attempt of that.
   std::optional<Seat> seat;
 };
 

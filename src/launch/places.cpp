@@ -48,11 +48,28 @@ std::optional<int> Places::exit_code_of(RunId run) const {
   return last->standing.run == run ? last->standing.exit_code : std::nullopt;
 }
 
+std::optional<DiskReport> Places::ending() const {
+  const DiskReport& newest = std::ranges::max_element(hosts_, {}, [](const HeardHost& it) {
+                               return it.standing.disk.report.listing.newest_run_record;
+                             })->standing.disk.report;
+  if (newest.state() == storage::RunState::open || largest_run() != RunId::none)
+    return std::nullopt;
+  return newest;
+}
+
+bool Places::has_fit_standby(RunId run) const {
+  return std::ranges::any_of(hosts_, [&](const HeardHost& it) {
+    return it.silent_for < lost_after_ && it.standing.run == run && !it.standing.place &&
+           it.standing.disk.fitness == Fitness::fit;
+  });
+}
+
 std::vector<HostNumber> Places::founders(const Founding& terms) const {
   if (largest_run() != RunId::none) return {};
   std::vector<HostNumber> waiting;
   for (HostNumber host = 0; host < hosts_.size(); ++host) {
     if (is_alive(host) && hosts_[host].standing.run == RunId::none) {
+      if (hosts_[host].standing.disk.fitness == Fitness::unknown) return {};
       waiting.push_back(host);
     } else if (hosts_[host].silent_for <
                (host < nodes_.size() ? terms.wait_for_host : terms.wait_for_standby)) {
@@ -91,11 +108,13 @@ std::optional<std::size_t> Places::vacancy_for(HostNumber waiting) const {
   for (std::size_t place = 0; place < nodes_.size(); ++place) {
     const std::optional<HostNumber> host = holder(run, place);
     // A founder may not have heard yet that the run has begun.
-    const std::optional<HostNumber> founder = holder(RunId::none, place);
+    const auto is_coming = [&](const HeardHost& it) {
+      return it.silent_for < lost_after_ && it.standing.place == place && !it.standing.has_begun;
+    };
     if (host && is_alive(*host)) {
       if (hosts_[*host].standing.is_finishing) return std::nullopt;
       nodes_heard += nodes_[place];
-    } else if (!founder || !is_alive(*founder)) {
+    } else if (std::ranges::none_of(hosts_, is_coming)) {
       (host ? silent : vacant).push_back(place);
     }
   }
@@ -116,7 +135,9 @@ std::optional<std::size_t> Places::vacancy_for(HostNumber waiting) const {
 std::vector<std::optional<HostNumber>> Places::share_out(const std::vector<std::size_t>& places,
                                                          std::vector<HostNumber> waiting) const {
   std::ranges::stable_sort(waiting, std::greater(), [&](HostNumber host) {
-    return std::pair(hosts_[host].standing.newest_record, std::ranges::count(places, host));
+    const DiskCondition& disk = hosts_[host].standing.disk;
+    return std::tuple(disk.fitness != Fitness::unfit, disk.report.listing.newest_record,
+                      std::ranges::count(places, host));
   });
   waiting.resize(std::min(waiting.size(), places.size()));
   std::vector<std::optional<HostNumber>> takers(places.size());

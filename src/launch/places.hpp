@@ -5,7 +5,8 @@
 // host leads: each works out the same rules from what it has heard, and acts only for itself.
 //
 // 1. To found a run, the hosts with the newest disks get the places. So a machine that was replaced
-//    while it held part of the only checkpoint is put back once it returns.
+//    while it held part of the only checkpoint is put back once it returns. One whose disk is
+//    unfit comes last.
 // 2. In a run, a place belongs to the claim with the highest tenure. It is vacant if that host is
 //    silent, or has been started again. Hosts that wait share the vacant places out by rule 1.
 // 3. A host that hears of a higher claim to its place kills its ranks, and waits.
@@ -26,17 +27,27 @@
 
 #include "base/time.hpp"
 #include "config/run_id.hpp"
-#include "storage/record.hpp"
+#include "launch/named_run.hpp"
 
 namespace gridcast::launch {
 
 using config::RunId;
 using HostNumber = std::size_t;  // Over --hosts, and then --standby.
 
+enum class Fitness : std::uint8_t { unfit, unknown, fit };  // Unfit: it hangs, fails or is full.
+
+struct DiskCondition {
+  DiskReport report = {};
+  Fitness fitness = Fitness::fit;
+
+  bool operator==(const DiskCondition&) const = default;
+  auto fields() { return std::tie(report, fitness); }
+};
+
 struct Standing {
   std::uint64_t life = 0;  // Random. 0: it has not been heard of.
   std::uint64_t job = 0;   // A fingerprint of its grid and command.
-  storage::Stamp newest_record = {};
+  DiskCondition disk = {};
   RunId run = RunId::none;  // In which it has a place, or for which it stands by.
   std::optional<std::size_t> place = {};
   std::uint64_t tenure = 0;  // 0 for a founder.
@@ -50,8 +61,8 @@ struct Standing {
 
   bool operator==(const Standing&) const = default;
   auto fields() {
-    return std::tie(life, job, newest_record, run, place, tenure, latest_tenure, has_begun,
-                    is_finishing, standbys, exit_code);
+    return std::tie(life, job, disk, run, place, tenure, latest_tenure, has_begun, is_finishing,
+                    standbys, exit_code);
   }
 };
 
@@ -75,6 +86,9 @@ class Places {
   RunId largest_run() const;                  // By that count, or none.
   RunId run_founded_with(std::uint64_t life) const;
   std::optional<int> exit_code_of(RunId run) const;  // Once it has no launcher left.
+  // Of a named run that has no launcher: the disk whose record is the newest, if that has ended it.
+  std::optional<DiskReport> ending() const;
+  bool has_fit_standby(RunId run) const;
 
   struct Founding {
     Duration wait_for_host{};  // For how long one that is missing must have been silent.

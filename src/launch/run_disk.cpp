@@ -20,6 +20,8 @@ std::uint64_t checksum_of_machines(const Cluster& cluster, const JobLayout& layo
   return base::checksum(fmt::format("{} {}", fmt::join(hosts, ","), layout.schedulers_job));
 }
 
+}  // namespace
+
 void read_into(RunDisk::View& view, const CheckpointFolder& folder) {
   DiskReport& report = view.report;
   report.listing = folder.list();
@@ -43,8 +45,6 @@ void read_into(RunDisk::View& view, const CheckpointFolder& folder) {
     report.machines = view.run_record->machines;
   });
 }
-
-}  // namespace
 
 std::uint64_t checksum_of(const storage::RunCommand& command) {
   return base::checksum(base::encode(command)) | 1;

@@ -48,4 +48,7 @@ class RunDisk {
   View view_;
 };
 
+// It may block, and throw std::runtime_error.
+void read_into(RunDisk::View& view, const storage::CheckpointFolder& folder);
+
 }  // namespace gridcast::launch

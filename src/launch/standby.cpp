@@ -11,7 +11,7 @@
 #include "launch/gathering.hpp"
 #include "launch/job_files.hpp"
 #include "launch/rerun.hpp"
-#include "storage/checkpoint_folder.hpp"
+#include "launch/run_disk.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -28,12 +28,7 @@ constexpr Duration kLeastSilence = 5s;
 // Unlike fmt, this does not throw if standard error cannot be written.
 void say(const std::string& news) { std::fprintf(stderr, "gridcast: %s\n", news.c_str()); }
 
-// A disk that cannot be read is as good as an empty one, and the ranks say why if it gets a place.
-storage::Stamp newest_record_in(const std::filesystem::path& folder) try {
-  return folder.empty() ? storage::Stamp() : storage::CheckpointFolder(folder).list().newest_record;
-} catch (const std::runtime_error&) {
-  return {};
-}
+volatile std::sig_atomic_t last_warning = 0;
 
 int looks_to_settle(const Places& places) {
   for (HostNumber host = 0; host < places.hosts().size(); ++host) {
@@ -44,17 +39,21 @@ int looks_to_settle(const Places& places) {
 
 }  // namespace
 
-int in_a_place(const JobSpec& given, const std::function<int(const JobSpec&)>& launch) {
-  if (given.cluster.standby.empty()) return launch(given);
-  const JobSpec job = with_paths_from_settings(given);
-  std::optional<Standby> host;
+Host::Host(const JobSpec& job)
+    : job_(job.cluster.standby.empty() ? job : with_paths_from_settings(job)) {
+  if (job_.cluster.standby.empty()) return;
   try {
-    host.emplace(job);
+    standby_ = std::make_unique<Standby>(job_);
   } catch (const config::PortTaken&) {
-    if (!hand_over_to_earlier_launcher(job)) throw;
-    host.emplace(job);
+    if (job_.named || !hand_over_to_earlier_launcher(job_)) throw;
+    standby_ = std::make_unique<Standby>(job_);
   }
-  return host->run(launch);
+}
+
+Host::~Host() = default;
+
+int Host::in_a_place(const std::function<int(const JobSpec&)>& launch) {
+  return standby_ ? standby_->run(launch) : launch(job_);
 }
 
 std::optional<observe::StandbyReport> read_standby_report(const std::filesystem::path& mailbox) {
@@ -75,13 +74,12 @@ Standby::Standby(const JobSpec& job, const JobLayout& layout)
   for (const NodeId node : job.map.live_nodes()) ++nodes_[layout.machine_of_node[index(node)]];
   std::iota(holders_.begin(), holders_.end(), 0);
   const config::Settings settings = given_settings(job);
-  if (settings.checkpoints_on_disk) checkpoint_folder_ = settings.checkpoint_folder;
   lost_after_ = std::max(kLeastSilence, settings.timeouts.suspicion);
   isolation_timeout_ = settings.timeouts.isolation;
   const LauncherStatus status = first_status(job, layout);
   own_ = {.life = storage::random_name(),
           .job = status.job ^ status.command,
-          .newest_record = newest_record_in(checkpoint_folder_),
+          .disk = disk_.look(false),
           .run = layout.rejoin};
   const std::string pool = fmt::format("{} {}", layout.job_name, fmt::join(names_, ","));
   roster_ = std::make_unique<Roster>(names_, self_, layout.roster_address(),
@@ -90,20 +88,21 @@ Standby::Standby(const JobSpec& job, const JobLayout& layout)
 
 int Standby::run(const std::function<int(const JobSpec&)>& launch) {
   for (;;) {
+    if (std::exchange(own_.place, std::nullopt)) disk_.forget();
+    own_.has_begun = own_.is_finishing = saw_the_end_ = false;
     if (const std::optional<int> code = wait_for_place()) return tell_of_end(*code);
     try {
       const int code = launch(job_in(own_.place.value_or(0)));
-      return saw_the_end_ ? tell_of_end(code) : code;
+      const bool has_ended = job_.named && job_.named->state != storage::RunState::open;
+      return (saw_the_end_ || has_ended) && code >= 0 ? tell_of_end(code) : code;
     } catch (const PlaceLost& lost) {
       say(lost.what());
     }
-    own_.place.reset();
-    own_.has_begun = own_.is_finishing = false;
-    own_.newest_record = newest_record_in(checkpoint_folder_);
   }
 }
 
 Places Standby::look() {
+  if (!own_.has_begun) own_.disk = disk_.look(own_.run != RunId::none);
   roster_->stand(own_);
   Places places(roster_->heard(), nodes_, lost_after_);
   own_.latest_tenure = places.latest_tenure();
@@ -112,14 +111,15 @@ Places Standby::look() {
 
 // Returns the run's exit code, if that ends first.
 std::optional<int> Standby::wait_for_place() {
-  // A scheduler's warning is for the ranks.
-  for (const int signal : {SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
+  for (const int signal : {SIGUSR1, SIGUSR2})
+    std::signal(signal, [](int number) { last_warning = number; });
   founders_ = {};
   vacancy_ = {};
   is_in_vain_ = {};
   RunId announced = RunId::none;
   for (int idle_looks = 0;; std::this_thread::sleep_for(kBetweenLooks)) {
     const Places before = look();
+    if (const std::optional<int> code = end_of_named_run(before)) return code;
     if (const std::optional<int> code = before.exit_code_of(own_.run)) return code;
     follow_run(before);
     const Places places = look();
@@ -136,16 +136,34 @@ std::optional<int> Standby::wait_for_place() {
     const Duration patience = announced == RunId::none
                                   ? job_.cluster.patience
                                   : std::max(job_.cluster.patience, isolation_timeout_);
-    if (++idle_looks * kBetweenLooks > patience && !job_.cluster.is_named)
+    if (++idle_looks * kBetweenLooks > patience && !job_.named)
       throw std::runtime_error("this machine gives up, because " + why_waiting(places));
     if (idle_looks % kReminderLooks == kFirstReminderLook)
       say("waiting, because " + why_waiting(places));
   }
 }
 
+std::optional<int> Standby::end_of_named_run(const Places& places) {
+  if (!job_.named) return std::nullopt;
+  const NamedRun& named = *job_.named;
+  if (named.has_had_stop_signal || (last_warning != 0 && last_warning == named.stop_signal)) {
+    own_.run = RunId::none;  // That says nothing of the others.
+    return bootstrap::StopOrder::at_checkpoint().code;
+  }
+  // This disk may be older than one on which the run has been created again.
+  const std::optional<DiskReport> ending = places.ending();
+  const bool is_sure = ending_.is(ending, kLooksToSettle) || places.exit_code_of(own_.run);
+  if (!is_sure || !ending || ending->command != checksum_of(named.command)) return std::nullopt;
+  disk_.record_ending(*ending);
+  const bool has_finished = ending->state() == storage::RunState::finished;
+  say(fmt::format("run {} {}", named.command.name,
+                  has_finished ? "has finished" : "was stopped for good"));
+  return has_finished ? 0 : Exit{.signal = SIGTERM}.status();
+}
+
 // As for a launcher, a run is one that this host has helped to found, or has named.
 void Standby::follow_run(const Places& places) {
-  if (job_.cluster.is_named) {
+  if (job_.named) {
     own_.run = places.largest_run();
   } else if (own_.run == RunId::none) {
     own_.run = places.run_founded_with(own_.life);
@@ -163,9 +181,9 @@ void Standby::follow_run(const Places& places) {
 bool Standby::try_to_found(const Places& places) {
   // Somebody who starts the hosts one by one does not mean the last to be replaced.
   const Duration wait = 2 * lost_after_;
-  const Duration for_host = job_.cluster.is_named ? wait : job_.cluster.patience / 2;
+  const Duration for_host = job_.named ? wait : job_.cluster.patience / 2;
   const std::vector<HostNumber> founders =
-      places.founders({for_host, std::min(wait, for_host), job_.cluster.is_named});
+      places.founders({for_host, std::min(wait, for_host), job_.named != nullptr});
   const auto own = std::ranges::find(founders, self_);
   if (!founders_.is(founders, looks_to_settle(places)) || own == founders.end()) return false;
   holders_ = founders;
@@ -241,13 +259,14 @@ std::vector<std::string> Standby::holders_names() const {
 JobSpec Standby::job_in(std::size_t place) {
   JobSpec job = job_;
   job.cluster.seat = {holders_names(), place, this};
-  if (own_.run != RunId::none) job.settings["rejoin"] = run_text(own_.run);
+  if (own_.run != RunId::none && !job.named) job.settings["rejoin"] = run_text(own_.run);
   return job;
 }
 
 void Standby::note_begun(RunId run) {
   const Places places = look();
-  for (HostNumber host = 0; host < names_.size() && own_.run == RunId::none; ++host) {
+  for (HostNumber host = 0; host < names_.size() && own_.run == RunId::none && !job_.named;
+       ++host) {
     if (places.is_alive(host) && std::ranges::count(holders_, host) == 0)
       own_.standbys.push_back(places.hosts()[host].standing.life);
   }
@@ -262,10 +281,12 @@ std::vector<std::string> Standby::keep_place() {
   if (const HostNumber holder = holders_[own_.place.value_or(0)]; holder != self_)
     throw PlaceLost(names_[holder] + " has taken this machine's place, so its ranks are ended");
   // A named run's launcher would wait for ever for hosts that have gone, or gone elsewhere.
-  if (!own_.has_begun && job_.cluster.is_named) {
-    const bool is_in_vain = own_.run == RunId::none
-                                ? places.founders({.may_lack_some = true}) != holders_
-                                : places.launchers_in(own_.run) == 0;
+  if (!own_.has_begun && job_.named) {
+    const bool is_in_vain =
+        own_.run == RunId::none
+            ? places.founders({.may_lack_some = true}) != holders_
+            : places.launchers_in(own_.run) == 0 ||
+                  (own_.disk.fitness == Fitness::unfit && places.has_fit_standby(own_.run));
     if (is_in_vain_.is(is_in_vain, kLooksToSettle) && is_in_vain)
       throw PlaceLost("machines have come or gone, so the places are shared out again");
   }
@@ -287,14 +308,17 @@ observe::StandbyReport Standby::report() const {
 
 // Hosts without a place have no other way to hear of it.
 int Standby::tell_of_end(int code) {
-  own_.exit_code = code;
+  disk_.forget();
+  while (disk_.look(false).fitness == Fitness::unknown) std::this_thread::sleep_for(10ms);
+  own_.disk = disk_.look(false);
+  if (own_.run != RunId::none) own_.exit_code = code;
   for (int looks = 0; looks < kLooksToSettle; ++looks) {
     const Places places = look();
     std::this_thread::sleep_for(kBetweenLooks);
     const auto is_untold = [&](const HeardHost& it) {
       return it.standing.run == own_.run && !it.standing.exit_code && it.silent_for < lost_after_;
     };
-    if (std::ranges::none_of(places.hosts(), is_untold)) break;
+    if (!own_.exit_code || std::ranges::none_of(places.hosts(), is_untold)) break;
   }
   return code;
 }

@@ -4,16 +4,27 @@
 
 #include <functional>
 
-#include "launch/job_spec.hpp"
+#include "launch/host_disk.hpp"
 #include "launch/roster.hpp"
 #include "observe/standby_report.hpp"
 
 namespace gridcast::launch {
 
-// Calls `launch` for each place that this machine gets, with the job as it is there, or at once if
-// there are no standby machines. Returns its exit code, or the run's if this machine is waiting
-// then.
-int in_a_place(const JobSpec& given, const std::function<int(const JobSpec&)>& launch);
+// It outlasts a named run's attempts, and so need not find out again which machines are lost.
+class Host {
+ public:
+  explicit Host(const JobSpec& job);
+  ~Host();
+
+  // Calls `launch` for each place that this machine gets, with the job as it is there, or at once
+  // if there are no standby machines. Returns its exit code, or the run's if this machine is
+  // waiting then. A negative code ends nothing on other machines.
+  int in_a_place(const std::function<int(const JobSpec&)>& launch);
+
+ private:
+  const JobSpec job_;
+  std::unique_ptr<Standby> standby_;
+};
 
 // From the launcher with this folder, if its job has standby machines.
 std::optional<observe::StandbyReport> read_standby_report(const std::filesystem::path& mailbox);
@@ -54,6 +65,7 @@ class Standby {
   Standby(const JobSpec& job, const JobLayout& layout);
   Places look();
   std::optional<int> wait_for_place();
+  std::optional<int> end_of_named_run(const Places& places);
   void follow_run(const Places& places);
   bool try_to_found(const Places& places);
   bool try_to_replace(const Places& places);
@@ -69,7 +81,7 @@ class Standby {
   const HostNumber self_;
   const config::Key key_;
   std::vector<std::size_t> nodes_;  // How many each place has.
-  std::filesystem::path checkpoint_folder_;
+  HostDisk disk_{job_};
   Duration lost_after_{};
   Duration isolation_timeout_{};
   Standing own_;
@@ -77,6 +89,7 @@ class Standby {
   Settled<std::vector<HostNumber>> founders_;
   Settled<std::optional<std::size_t>> vacancy_;
   Settled<bool> is_in_vain_;
+  Settled<std::optional<DiskReport>> ending_;
   bool saw_the_end_ = false;
   std::unique_ptr<Roster> roster_;
 };

@@ -258,6 +258,22 @@ void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) 
   }
 }
 
+std::uintmax_t CheckpointFolder::room_for_next_checkpoint() const {
+  std::uintmax_t largest = 0;
+  std::uintmax_t all = 0;
+  for (const std::string& name : names_in(path_)) {
+    if (!stamp_in(name, kCheckpoint)) continue;
+    std::uintmax_t size = 0;
+    for (const std::string& part : names_in(path_ / name)) {
+      struct stat status {};
+      if (::stat((path_ / name / part).c_str(), &status) == 0) size += status.st_blocks * 512;
+    }
+    largest = std::max(largest, size);
+    all += size;
+  }
+  return 2 * largest - std::min(all, 2 * largest);
+}
+
 void CheckpointFolder::prove_writable() const {
   const Listing found = list();
   if (found.disk == 0) make_disk();

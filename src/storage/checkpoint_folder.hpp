@@ -50,6 +50,7 @@ class CheckpointFolder {
   RunRecord read_run_record(const Stamp& stamp) const;
   base::Bytes read_part(const PartId& part) const;
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
+  std::uintmax_t room_for_next_checkpoint() const;  // In bytes, if it is like the largest here.
 
   // These return once what they made is synced.
   //

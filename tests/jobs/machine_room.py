@@ -103,10 +103,9 @@ class Machine:
         """`main`, or `apart`."""
         self.room.on_switch("ip", "link", "set", self.cable, "master", switch)
 
-    def fill_disk(self) -> None:
+    def fill_disk(self, but_for: int) -> None:
         with contextlib.suppress(OSError), open(self.path("disk") / "filler", "ab", buffering=0) as filler:
-            while True:
-                filler.write(bytes(1 << 16))
+            filler.write(bytes(max(0, shutil.disk_usage(self.path("disk")).free - but_for)))
 
     def lose_cache_and_processes(self) -> None:
         kept = self.image.read_bytes()

@@ -41,6 +41,7 @@ class Week:
         self.longest_wait = 0.0
         self.waits: dict[str, float] = {}  # That, by fault.
         self.may_end = False
+        self.filling: Callable[[], None] | None = None
 
     def tell(self, news: str) -> None:
         self.story.append(f"{time.monotonic() - self.began:7.1f} {news}")
@@ -56,6 +57,8 @@ class Week:
             self.test.assertGreaterEqual(self.step, self.safe_step, "it went back past a checkpoint on disk")
 
     def look(self) -> None:
+        if self.filling:
+            self.filling()
         for machine in self.room.machines:
             machine.supervise()
         for at, (name, service) in enumerate(self.room.services):
@@ -89,7 +92,7 @@ class Week:
     def records(self) -> set[str]:
         return {file.stem for it in self.room.with_power() for file in it.path("disk").glob("sea/confirmed-*")}
 
-    def see_it_recover(self, meanwhile: Callable[[], None] = lambda: None) -> None:
+    def see_it_recover(self) -> None:
         """Of three new records, the second is of a later save, and the third shows that it was confirmed."""
         self.quiet_since = since = self.quiet_since or time.monotonic()
         self.until("a step", lambda: self.quiet_since != since)
@@ -98,7 +101,6 @@ class Week:
 
         def has_saved() -> bool:
             nonlocal step
-            meanwhile()
             step = min(step, self.step)
             seen.update(self.records())
             return len(seen) >= wanted
@@ -191,6 +193,7 @@ class Week:
         machine = self.dice.choice(self.holders())
         self.tell(f"-- the disk of {machine.name} hangs")
         (machine.path("tmp") / "sync-hangs").touch()
+        self.until("a write", (machine.path("tmp") / "sync-has-hung").exists)
         self.see_it_recover()
         for name in "sync-hangs", "sync-has-hung":
             (machine.path("tmp") / name).unlink()
@@ -198,7 +201,12 @@ class Week:
     def full_disk(self) -> None:
         machine = self.dice.choice(self.holders())
         self.tell(f"-- the disk of {machine.name} is full")
-        self.see_it_recover(meanwhile=machine.fill_disk)
+        room_left = self.dice.choice([0, 16 << 10])
+        told = len(self.story)
+        self.filling = lambda: machine.fill_disk(room_left)
+        self.until("a failed write", lambda: any("No space left" in line for line in self.story[told:]))
+        self.see_it_recover()
+        self.filling = None
         (machine.path("disk") / "filler").unlink()
 
     def old_attempt_behind_a_cut(self) -> None:

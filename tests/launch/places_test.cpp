@@ -31,9 +31,17 @@ struct SixHosts : testing::Test {
 
 TEST_F(SixHosts, FoundWithTheNewestDisksWhereverTheyAreListed) {
   EXPECT_THAT(places().founders({}), ElementsAre(0, 1, 2, 3));
-  for (const HostNumber host : {0, 3, 5}) hosts[host].standing.newest_record = {{2, 0}, 0};
-  hosts[2].standing.newest_record = {{1, 0}, 9};
+  for (const HostNumber host : {0, 3, 5})
+    hosts[host].standing.disk.report.listing.newest_record = {{2, 0}, 0};
+  hosts[2].standing.disk.report.listing.newest_record = {{1, 0}, 9};
   EXPECT_THAT(places().founders({}), ElementsAre(0, 5, 2, 3));
+}
+
+TEST_F(SixHosts, FoundWithoutAnUnfitDiskHoweverNew) {
+  hosts[1].standing.disk = {{.listing = {.newest_record = {{2, 0}, 0}}}, Fitness::unknown};
+  EXPECT_THAT(places().founders({}), IsEmpty());
+  hosts[1].standing.disk.fitness = Fitness::unfit;
+  EXPECT_THAT(places().founders({}), ElementsAre(0, 4, 2, 3));
 }
 
 TEST_F(SixHosts, FoundWithoutOneOnlyAfterItsWait) {

@@ -1,0 +1,60 @@
+#include "launch/host_disk.hpp"
+
+#include "launch/run_disk.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using storage::CheckpointFolder;
+
+constexpr Duration kBetweenLooks = std::chrono::seconds(2);
+constexpr Duration kHungAfter = std::chrono::seconds(3);
+
+}  // namespace
+
+HostDisk::HostDisk(const JobSpec& job) : named_(job.named) {
+  const config::Settings settings = given_settings(job);
+  if (settings.checkpoints_on_disk) folder_ = settings.checkpoint_folder;
+  forget();
+}
+
+void HostDisk::forget() {
+  known_ = {{.fitness = folder_.empty() ? Fitness::fit : Fitness::unknown}, std::nullopt};
+  next_.reset();
+  asked_at_ = {};
+}
+
+const DiskCondition& HostDisk::look(bool is_wanted) {
+  const Time now = Time::clock::now();
+  if (next_ && thread_.wait({})) known_ = *std::exchange(next_, nullptr);
+  if (next_ && now > asked_at_ + kHungAfter) known_.condition.fitness = Fitness::unfit;
+  if (next_ || folder_.empty() || now < asked_at_ + kBetweenLooks) return known_.condition;
+  asked_at_ = now;
+  next_ = std::make_shared<Finding>(Finding{{.fitness = Fitness::unfit}, known_.room_needed});
+  // Whatever it throws leaves the disk unfit.
+  thread_.post(
+      [found = next_, folder = CheckpointFolder(folder_), is_named = named_ != nullptr, is_wanted] {
+        RunDisk::View view;
+        read_into(view, folder);
+        found->condition.report = view.report;
+        if (is_named && (is_wanted || view.report.listing.run != 0)) {
+          folder.prove_writable();
+          if (!found->room_needed) found->room_needed = folder.room_for_next_checkpoint();
+          if (space(folder.path()).available < found->room_needed) return;
+        }
+        found->condition.fitness = Fitness::fit;
+      });
+  return known_.condition;
+}
+
+void HostDisk::record_ending(const DiskReport& other) {
+  if (known_.condition.report.listing.newest_run_record == other.listing.newest_run_record) return;
+  const storage::RunRecord record{other.listing.run, other.listing.newest_run_record,
+                                  named_->command, other.machines};
+  thread_.post([record, folder = CheckpointFolder(folder_)] {
+    folder.write_run_record(record, folder.claim(record.run, record.stamp.attempt).disk);
+  });
+  thread_.wait(kHungAfter);
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,34 @@
+// What a host that has no launcher yet knows of its own disk. That may hang, so nothing waits long.
+#pragma once
+
+#include "launch/job_spec.hpp"
+#include "launch/places.hpp"
+#include "storage/disk_thread.hpp"
+
+namespace gridcast::launch {
+
+class HostDisk {
+ public:
+  explicit HostDisk(const JobSpec& job);
+
+  // Call it a few times a second. With `is_wanted`, even a folder without a run is written to.
+  const DiskCondition& look(bool is_wanted);
+  void forget();  // After a launcher has used it.
+  // Copies the end of a named run from another host's disk, if it can.
+  void record_ending(const DiskReport& other);
+
+ private:
+  struct Finding {
+    DiskCondition condition;
+    std::optional<std::uintmax_t> room_needed;
+  };
+
+  const std::shared_ptr<NamedRun> named_;
+  std::filesystem::path folder_;  // Empty if the job uses none.
+  storage::DiskThread thread_;
+  std::shared_ptr<Finding> next_;
+  Finding known_;
+  Time asked_at_;
+};
+
+}  // namespace gridcast::launch
