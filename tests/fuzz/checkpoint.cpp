@@ -38,20 +38,21 @@ void read_image(const base::Bytes& bytes) {
 }
 
 void read_name(const storage::CheckpointFolder& folder, Input& input) {
-  constexpr std::array kKinds = {"run-", "attempt-", "confirmed-", "checkpoint-1"};
+  constexpr std::array kKinds = {"run-", "attempt-", "confirmed-", "checkpoint-1", "named-"};
   std::string name = kKinds.at(input.take() % kKinds.size());
   name += text_of(input.bytes(100));
   std::erase_if(name, [](char letter) { return letter == '/' || letter == '\0'; });
   std::ofstream(folder.path() / name).close();
   folder.list();
+  folder.room_for_next_checkpoint();
   fs::remove(folder.path() / name);
 }
 
 // A fuzzer guesses no checksum, so most files get a right envelope, which some then have damaged.
 void read_file(const storage::CheckpointFolder& folder, Input& input) {
-  const bool is_record = input.take() % 2 == 0;
-  const fs::path file =
-      is_record ? folder.file_of(storage::Stamp()) : folder.file_of(storage::PartId());
+  const std::array files = {folder.file_of(storage::Stamp()), folder.path() / "named-0-0000000000000000-0",
+                            folder.file_of(storage::PartId())};
+  const fs::path& file = files.at(input.take() % files.size());
   const std::size_t offset = input.take();
   const std::span damage = input.bytes(input.take() % 64);
   const std::span header = input.bytes(input.take());
@@ -61,8 +62,10 @@ void read_file(const storage::CheckpointFolder& folder, Input& input) {
   const storage::StoredFile stored = storage::read_stored_file(file);
   GRIDCAST_ASSERT(std::ranges::equal(stored.header, header) || offset < 48);
   GRIDCAST_ASSERT(std::ranges::equal(stored.body, body) || offset < 48);
-  if (is_record) {
+  if (file == files[0]) {
     folder.read_record({});
+  } else if (file == files[1]) {
+    folder.read_run_record({});
   } else {
     read_image(folder.read_part({}));
   }
