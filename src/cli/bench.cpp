@@ -78,7 +78,7 @@ class Bench {
 
   int run() {
     if (options_.simulate) return conclude(simulate());
-    return launch::Host(bench::job_of_benchmark(options_.job, production_))
+    return launch::JobHost(bench::job_of_benchmark(options_.job, production_))
         .in_a_place([this](const launch::JobSpec& job) { return conclude(launch(job)); });
   }
 

@@ -321,7 +321,7 @@ void check_and_complete(RunOptions& options) {
   }
 }
 
-int run_job(launch::Host& host, const RunOptions& options) {
+int run_job(launch::JobHost& host, const RunOptions& options) {
   return host.in_a_place([&](const launch::JobSpec& job) {
     RunOptions there = options;
     there.job = job;
@@ -334,7 +334,7 @@ int run_job(launch::Host& host, const RunOptions& options) {
 Action define_run(CLI::App& command) {
   return [options = add_run_options(command)] {
     check_and_complete(*options);
-    launch::Host host(options->job);
+    launch::JobHost host(options->job);
     return run_job(host, *options);
   };
 }
@@ -360,7 +360,7 @@ Action define_resume(CLI::App& command) {
   return [options] {
     name_the_run(options->job);
     check_and_complete(*options);
-    launch::Host host(options->job);
+    launch::JobHost host(options->job);
     return run_attempts([&] {
       const int code = run_job(host, *options);
       options->follows_an_attempt = true;

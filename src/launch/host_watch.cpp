@@ -17,7 +17,7 @@ constexpr Duration kLongestCached = std::chrono::minutes(10);
 
 // Returns the host that each machine is to have.
 std::vector<std::string> HostWatch::follow_places() {
-  const std::optional<Seat>& seat = launcher_.job.cluster.seat;
+  const std::optional<GivenPlace>& seat = launcher_.job.cluster.seat;
   if (!seat) return {};
   if (launcher_.own.finishing || launcher_.own.stopped) seat->keeper->note_finishing();
   std::vector<std::string> hosts = seat->keeper->keep_place();

@@ -12,13 +12,13 @@
 
 namespace gridcast::launch {
 
-class Standby;
+class PlaceKeeper;
 
 // In a job with standby machines: the place that this one has been given (standby.hpp).
-struct Seat {
+struct GivenPlace {
   std::vector<std::string> hosts;  // By place.
   std::size_t place = 0;
-  Standby* keeper = nullptr;
+  PlaceKeeper* keeper = nullptr;
 };
 
 // How the command line names the machines. With none of it, and outside Slurm and mpirun, the whole
@@ -32,7 +32,7 @@ struct Cluster {
   Duration patience = std::chrono::seconds(120);  // For a machine that has not come yet.
   bool patience_given = false;  // If not, it counts from the end of any earlier run on these hosts.
   std::string standby;          // Further hosts, in the same forms.
-  std::optional<Seat> seat;
+  std::optional<GivenPlace> seat;
 };
 
 struct NamedRun;

@@ -125,7 +125,7 @@ Hosts find_pool(const JobSpec& job, const config::Settings& given, bool tasks) {
 
 // A lost machine's name may have gone with it. No call to the address that it then gets is ever
 // made.
-std::vector<Machine> list_places(const Seat& seat, std::size_t port) {
+std::vector<Machine> list_places(const GivenPlace& seat, std::size_t port) {
   std::vector<Machine> machines;
   for (const std::string& host : seat.hosts) {
     const std::string address = look_up_address(host).value_or("255.255.255.255");
@@ -135,7 +135,7 @@ std::vector<Machine> list_places(const Seat& seat, std::size_t port) {
 }
 
 // To check the job with, while this machine has no place.
-Seat any_seat(Hosts hosts, const Hosts& pool, std::size_t self) {
+GivenPlace any_seat(Hosts hosts, const Hosts& pool, std::size_t self) {
   const std::size_t place = self < hosts.size() ? self : 0;
   hosts[place] = pool[self];
   numeric_address(pool[self]);
@@ -273,7 +273,8 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
     machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
   } else {
     self_in_pool = find_self(pool, job.cluster, task);
-    const Seat seat = job.cluster.seat ? *job.cluster.seat : any_seat(hosts, pool, self_in_pool);
+    const GivenPlace seat =
+        job.cluster.seat ? *job.cluster.seat : any_seat(hosts, pool, self_in_pool);
     machines = list_places(seat, first_port);
     self = seat.place;
   }

@@ -20,7 +20,7 @@ std::uint64_t Places::latest_tenure() const {
 std::size_t Places::launchers_in(RunId run) const {
   std::size_t count = 0;
   for (HostNumber host = 0; host < hosts_.size(); ++host) {
-    const Standing& it = hosts_[host].standing;
+    const HostStanding& it = hosts_[host].standing;
     if (is_alive(host) && it.run == run && it.has_begun && !it.exit_code) ++count;
   }
   return count;
@@ -92,7 +92,7 @@ std::vector<HostNumber> Places::founders(const Founding& terms) const {
 std::optional<HostNumber> Places::holder(RunId run, std::size_t place) const {
   std::optional<HostNumber> best;
   for (HostNumber host = 0; host < hosts_.size(); ++host) {
-    const Standing& it = hosts_[host].standing;
+    const HostStanding& it = hosts_[host].standing;
     if (it.run == run && it.place == place && (!best || it.tenure > hosts_[*best].standing.tenure))
       best = host;
   }
@@ -123,7 +123,7 @@ std::optional<std::size_t> Places::vacancy_for(HostNumber waiting) const {
 
   std::vector<HostNumber> rivals;
   for (HostNumber host = 0; host < hosts_.size(); ++host) {
-    const Standing& it = hosts_[host].standing;
+    const HostStanding& it = hosts_[host].standing;
     if (is_alive(host) && it.run == run && !it.place) rivals.push_back(host);
   }
   const std::vector<std::optional<HostNumber>> takers = share_out(vacant, rivals);

@@ -1,8 +1,8 @@
 // Which host has which place, in a job with standby machines. A *place* is one launcher's share of
 // the grid. There are as many as --hosts, and any of those or of --standby may have any.
 //
-// The one message is a host's Standing, which all pass on (roster.hpp). Nothing is stored, and no
-// host leads: each works out the same rules from what it has heard, and acts only for itself.
+// The one message is a host's HostStanding, which all pass on (roster.hpp). Nothing is stored, and
+// no host leads: each works out the same rules from what it has heard, and acts only for itself.
 //
 // 1. To found a run, the hosts with the newest disks get the places. So a machine that was replaced
 //    while it held part of the only checkpoint is put back once it returns. One whose disk is
@@ -44,7 +44,7 @@ struct DiskCondition {
   auto fields() { return std::tie(report, fitness); }
 };
 
-struct Standing {
+struct HostStanding {
   std::uint64_t life = 0;  // Random. 0: it has not been heard of.
   std::uint64_t job = 0;   // A fingerprint of its grid and command.
   DiskCondition disk = {};
@@ -59,7 +59,7 @@ struct Standing {
   std::vector<std::uint64_t> standbys = {};
   std::optional<int> exit_code = {};  // It has seen the run end.
 
-  bool operator==(const Standing&) const = default;
+  bool operator==(const HostStanding&) const = default;
   auto fields() {
     return std::tie(life, job, disk, run, place, tenure, latest_tenure, has_begun, is_finishing,
                     standbys, exit_code);
@@ -67,7 +67,7 @@ struct Standing {
 };
 
 struct HeardHost {
-  Standing standing;
+  HostStanding standing;
   Duration silent_for{};
 };
 

@@ -20,7 +20,7 @@ constexpr std::ptrdiff_t kMostUnprovenCallers = 64;
 }  // namespace
 
 Roster::Roster(std::vector<std::string> names, HostNumber self, const config::HostPort& own,
-               const config::Key& key, const Standing& first)
+               const config::Key& key, const HostStanding& first)
     : names_(std::move(names)), self_(self), port_(own.port), key_(key), hosts_(names_.size()) {
   acceptor_ = listen_for_launchers(io_, own);
   stand(first);
@@ -37,7 +37,7 @@ Roster::~Roster() {
   for (const Peer& peer : peers_) peer.channel->close();
 }
 
-void Roster::stand(const Standing& standing) {
+void Roster::stand(const HostStanding& standing) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(hosts_[self_].standing, standing) == standing) return;
   ++hosts_[self_].beat;
@@ -106,7 +106,7 @@ void Roster::call(HostNumber host) {
 // A channel is closed before its peer is dropped, and uses neither function once closed.
 void Roster::open(tcp::socket socket, std::optional<HostNumber> called,
                   const std::string& address) {
-  const std::vector<Standing> none(names_.size());
+  const std::vector<HostStanding> none(names_.size());
   Peer& peer = peers_.emplace_back(
       Peer{std::make_shared<LauncherChannel>(std::move(socket), key_), called, none, none});
   const auto receiver = [this, &peer](std::span<const std::byte> bytes) { take(peer, bytes); };

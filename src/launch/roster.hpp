@@ -2,7 +2,8 @@
 // or a run. Each calls those 1, 2, 4, ... after it, and looks the name up for every call.
 //
 // One message, on a signed connection (channel.hpp), at each beat and after any change: for every
-// host its beat, for how long that has not risen, and its Standing unless the peer has had that.
+// host its beat, for how long that has not risen, and its HostStanding unless the peer has had
+// that.
 //
 // Invariants:
 //
@@ -29,29 +30,29 @@ class Roster {
  public:
   // All hosts listen on the port of `own`. Throws config::PortTaken.
   Roster(std::vector<std::string> names, HostNumber self, const config::HostPort& own,
-         const config::Key& key, const Standing& first);
+         const config::Key& key, const HostStanding& first);
   ~Roster();
 
-  void stand(const Standing& standing);
+  void stand(const HostStanding& standing);
   std::vector<HeardHost> heard() const;
 
  private:
   struct Row {
     std::uint64_t beat = 0;
     std::uint64_t silent_ticks = 0;
-    std::optional<Standing> standing;
+    std::optional<HostStanding> standing;
     auto fields() { return std::tie(beat, silent_ticks, standing); }
   };
   struct Host {
     std::uint64_t beat = 0;
     std::uint64_t silent_ticks = 0;
-    Standing standing;
+    HostStanding standing;
   };
   struct Peer {
     std::shared_ptr<LauncherChannel> channel;
     std::optional<HostNumber> called;
-    std::vector<Standing> told;
-    std::vector<Standing> heard;
+    std::vector<HostStanding> told;
+    std::vector<HostStanding> heard;
     bool is_due = true;
   };
 

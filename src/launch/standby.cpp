@@ -39,20 +39,20 @@ int looks_to_settle(const Places& places) {
 
 }  // namespace
 
-Host::Host(const JobSpec& job)
+JobHost::JobHost(const JobSpec& job)
     : job_(job.cluster.standby.empty() ? job : with_paths_from_settings(job)) {
   if (job_.cluster.standby.empty()) return;
   try {
-    standby_ = std::make_unique<Standby>(job_);
+    standby_ = std::make_unique<PlaceKeeper>(job_);
   } catch (const config::PortTaken&) {
     if (job_.named || !hand_over_to_earlier_launcher(job_)) throw;
-    standby_ = std::make_unique<Standby>(job_);
+    standby_ = std::make_unique<PlaceKeeper>(job_);
   }
 }
 
-Host::~Host() = default;
+JobHost::~JobHost() = default;
 
-int Host::in_a_place(const std::function<int(const JobSpec&)>& launch) {
+int JobHost::in_a_place(const std::function<int(const JobSpec&)>& launch) {
   return standby_ ? standby_->run(launch) : launch(job_);
 }
 
@@ -61,9 +61,9 @@ std::optional<observe::StandbyReport> read_standby_report(const std::filesystem:
       bootstrap::Mailbox(mailbox).read(bootstrap::Mailbox::kStandby).value_or(""));
 }
 
-Standby::Standby(const JobSpec& job) : Standby(job, JobLayout(job)) {}
+PlaceKeeper::PlaceKeeper(const JobSpec& job) : PlaceKeeper(job, JobLayout(job)) {}
 
-Standby::Standby(const JobSpec& job, const JobLayout& layout)
+PlaceKeeper::PlaceKeeper(const JobSpec& job, const JobLayout& layout)
     : job_(job),
       names_(layout.pool),
       self_(layout.self_in_pool),
@@ -86,7 +86,7 @@ Standby::Standby(const JobSpec& job, const JobLayout& layout)
                                      key_.subkey("roster", std::as_bytes(std::span(pool))), own_);
 }
 
-int Standby::run(const std::function<int(const JobSpec&)>& launch) {
+int PlaceKeeper::run(const std::function<int(const JobSpec&)>& launch) {
   for (;;) {
     if (std::exchange(own_.place, std::nullopt)) disk_.forget();
     own_.has_begun = own_.is_finishing = saw_the_end_ = false;
@@ -101,7 +101,7 @@ int Standby::run(const std::function<int(const JobSpec&)>& launch) {
   }
 }
 
-Places Standby::look() {
+Places PlaceKeeper::look() {
   if (!own_.has_begun) own_.disk = disk_.look(own_.run != RunId::none);
   roster_->stand(own_);
   Places places(roster_->heard(), nodes_, lost_after_);
@@ -110,7 +110,7 @@ Places Standby::look() {
 }
 
 // Returns the run's exit code, if that ends first.
-std::optional<int> Standby::wait_for_place() {
+std::optional<int> PlaceKeeper::wait_for_place() {
   for (const int signal : {SIGUSR1, SIGUSR2})
     std::signal(signal, [](int number) { last_warning = number; });
   founders_ = {};
@@ -143,7 +143,7 @@ std::optional<int> Standby::wait_for_place() {
   }
 }
 
-std::optional<int> Standby::end_of_named_run(const Places& places) {
+std::optional<int> PlaceKeeper::end_of_named_run(const Places& places) {
   if (!job_.named) return std::nullopt;
   const NamedRun& named = *job_.named;
   if (named.has_had_stop_signal || (last_warning != 0 && last_warning == named.stop_signal)) {
@@ -162,14 +162,14 @@ std::optional<int> Standby::end_of_named_run(const Places& places) {
 }
 
 // As for a launcher, a run is one that this host has helped to found, or has named.
-void Standby::follow_run(const Places& places) {
+void PlaceKeeper::follow_run(const Places& places) {
   if (job_.named) {
     own_.run = places.largest_run();
   } else if (own_.run == RunId::none) {
     own_.run = places.run_founded_with(own_.life);
   }
   for (HostNumber host = 0; host < names_.size(); ++host) {
-    const Standing& other = places.hosts()[host].standing;
+    const HostStanding& other = places.hosts()[host].standing;
     if (other.run != own_.run || !other.has_begun || other.job == own_.job) continue;
     throw std::invalid_argument(fmt::format(
         "this machine cannot stand by for run {}, since the grid, the program or its arguments "
@@ -178,7 +178,7 @@ void Standby::follow_run(const Places& places) {
   }
 }
 
-bool Standby::try_to_found(const Places& places) {
+bool PlaceKeeper::try_to_found(const Places& places) {
   // Somebody who starts the hosts one by one does not mean the last to be replaced.
   const Duration wait = 2 * lost_after_;
   const Duration for_host = job_.named ? wait : job_.cluster.patience / 2;
@@ -192,7 +192,7 @@ bool Standby::try_to_found(const Places& places) {
   return true;
 }
 
-bool Standby::try_to_replace(const Places& places) {
+bool PlaceKeeper::try_to_replace(const Places& places) {
   const std::optional<std::size_t> place = places.vacancy_for(self_);
   if (!vacancy_.is(place, looks_to_settle(places)) || !place) return false;
   follow_holders(places);
@@ -210,7 +210,7 @@ bool Standby::try_to_replace(const Places& places) {
 }
 
 // A launcher may be stopped, or wait for its disk, while its ranks run on.
-bool Standby::nodes_answer(std::size_t place) {
+bool PlaceKeeper::nodes_answer(std::size_t place) {
   constexpr std::size_t kMostAsked = 16;
   const JobLayout layout(job_in(place));
   std::vector<bootstrap::AdminQuestion> questions;
@@ -223,12 +223,12 @@ bool Standby::nodes_answer(std::size_t place) {
       [](const bootstrap::AdminReply& it) { return it.status && it.status->member; });
 }
 
-void Standby::follow_holders(const Places& places) {
+void PlaceKeeper::follow_holders(const Places& places) {
   for (std::size_t place = 0; place < holders_.size(); ++place)
     holders_[place] = places.holder(own_.run, place).value_or(holders_[place]);
 }
 
-std::string Standby::why_waiting(const Places& places) const {
+std::string PlaceKeeper::why_waiting(const Places& places) const {
   if (own_.run != RunId::none)
     return fmt::format("no launcher of run {} answers", run_text(own_.run));
   if (const RunId earlier = places.largest_run(); earlier != RunId::none) {
@@ -249,21 +249,21 @@ std::string Standby::why_waiting(const Places& places) const {
       first_few(missing), holders_.size(), names_.size());
 }
 
-std::vector<std::string> Standby::holders_names() const {
+std::vector<std::string> PlaceKeeper::holders_names() const {
   std::vector<std::string> names;
   names.reserve(holders_.size());
   for (const HostNumber host : holders_) names.push_back(names_[host]);
   return names;
 }
 
-JobSpec Standby::job_in(std::size_t place) {
+JobSpec PlaceKeeper::job_in(std::size_t place) {
   JobSpec job = job_;
   job.cluster.seat = {holders_names(), place, this};
   if (own_.run != RunId::none && !job.named) job.settings["rejoin"] = run_text(own_.run);
   return job;
 }
 
-void Standby::note_begun(RunId run) {
+void PlaceKeeper::note_begun(RunId run) {
   const Places places = look();
   for (HostNumber host = 0; host < names_.size() && own_.run == RunId::none && !job_.named;
        ++host) {
@@ -275,7 +275,7 @@ void Standby::note_begun(RunId run) {
   roster_->stand(own_);
 }
 
-std::vector<std::string> Standby::keep_place() {
+std::vector<std::string> PlaceKeeper::keep_place() {
   const Places places = look();
   if (own_.run != RunId::none) follow_holders(places);
   if (const HostNumber holder = holders_[own_.place.value_or(0)]; holder != self_)
@@ -293,7 +293,7 @@ std::vector<std::string> Standby::keep_place() {
   return holders_names();
 }
 
-observe::StandbyReport Standby::report() const {
+observe::StandbyReport PlaceKeeper::report() const {
   const Places places(roster_->heard(), nodes_, lost_after_);
   observe::StandbyReport report;
   for (HostNumber host = 0; host < names_.size(); ++host) {
@@ -307,7 +307,7 @@ observe::StandbyReport Standby::report() const {
 }
 
 // Hosts without a place have no other way to hear of it.
-int Standby::tell_of_end(int code) {
+int PlaceKeeper::tell_of_end(int code) {
   disk_.forget();
   while (disk_.look(false).fitness == Fitness::unknown) std::this_thread::sleep_for(10ms);
   own_.disk = disk_.look(false);

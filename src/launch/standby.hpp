@@ -11,10 +11,10 @@
 namespace gridcast::launch {
 
 // It outlasts a named run's attempts, and so need not find out again which machines are lost.
-class Host {
+class JobHost {
  public:
-  explicit Host(const JobSpec& job);
-  ~Host();
+  explicit JobHost(const JobSpec& job);
+  ~JobHost();
 
   // Calls `launch` for each place that this machine gets, with the job as it is there, or at once
   // if there are no standby machines. Returns its exit code, or the run's if this machine is
@@ -23,7 +23,7 @@ class Host {
 
  private:
   const JobSpec job_;
-  std::unique_ptr<Standby> standby_;
+  std::unique_ptr<PlaceKeeper> standby_;
 };
 
 // From the launcher with this folder, if its job has standby machines.
@@ -36,9 +36,9 @@ struct PlaceLost : std::runtime_error {
 
 struct JobLayout;
 
-class Standby {
+class PlaceKeeper {
  public:
-  explicit Standby(const JobSpec& job);
+  explicit PlaceKeeper(const JobSpec& job);
 
   int run(const std::function<int(const JobSpec&)>& launch);
 
@@ -62,7 +62,7 @@ class Standby {
     }
   };
 
-  Standby(const JobSpec& job, const JobLayout& layout);
+  PlaceKeeper(const JobSpec& job, const JobLayout& layout);
   Places look();
   std::optional<int> wait_for_place();
   std::optional<int> end_of_named_run(const Places& places);
@@ -84,7 +84,7 @@ class Standby {
   HostDisk disk_{job_};
   Duration lost_after_{};
   Duration isolation_timeout_{};
-  Standing own_;
+  HostStanding own_;
   std::vector<HostNumber> holders_;  // By place: the last that it had.
   Settled<std::vector<HostNumber>> founders_;
   Settled<std::optional<std::size_t>> vacancy_;

@@ -14,7 +14,7 @@ from pathlib import Path
 from harness import BUILD, CannotRun, JobTest, Process
 
 # As tools/gridcast@.service has them.
-RESTART_SECONDS = 5
+RESTART_SECONDS = 10
 FINAL_CODES = {0, 2, 75, 143, -signal.SIGTERM}
 
 

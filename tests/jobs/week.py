@@ -19,18 +19,21 @@ FAULTS = ["dead_node", "dead_machine", "replacement", "half_reboot", "power_cut"
           "full_disk", "lost_disk", "old_attempt_behind_a_cut", "cut_in_halves", "time_limit"]
 BASIN = "48x48"
 STEPS_FOR_A_FAULT = 900
-# The latency keeps the ocean from finishing before its faults do, and from using much CPU.
 JOB = ("--job-name sea --checkpoint-folder disk/sea --grid 4x4 --spares column --hosts sea[0-3] --standby sea4 "
-       "--key-file job.key --latency 300us --retire-below 50% --disk-timeout 5s --stop-signal USR1").split()
+       "--key-file job.key --retire-below 50% --disk-timeout 5s --stop-signal USR1").split()
 
 
 class Week:
-    def __init__(self, test: JobTest, seed: int, faults: list[str], limit: float = PATIENCE) -> None:
+    """The links' latency keeps the ocean from finishing before its faults do."""
+
+    def __init__(self, test: JobTest, seed: int, faults: list[str], limit: float = PATIENCE,
+                 latency: str = "300us") -> None:
         self.test, self.dice, self.limit = test, random.Random(seed), limit
         self.faults = self.dice.sample(faults, len(faults))
         self.steps = STEPS_FOR_A_FAULT * len(faults)
         self.ocean = [test.built("examples/ocean_model"), "pictures", self.steps, BASIN]
-        self.room = MachineRoom(test, [f"sea{at}" for at in range(5)], [GRIDCAST, "resume", *JOB, "--", *self.ocean])
+        self.room = MachineRoom(test, [f"sea{at}" for at in range(5)],
+                                [GRIDCAST, "resume", *JOB, "--latency", latency, "--", *self.ocean])
         self.began = time.monotonic()
         self.story: list[str] = []
         self.lines_read: dict[int, int] = {}  # By service.
@@ -40,6 +43,7 @@ class Week:
         self.quiet_since: float | None = None  # None while there are too few machines.
         self.longest_wait = 0.0
         self.waits: dict[str, float] = {}  # That, by fault.
+        self.struck = 0
         self.may_end = False
         self.filling: Callable[[], None] | None = None
 
@@ -68,7 +72,7 @@ class Week:
                 self.read(line)
             self.lines_read[at] = len(lines)
         if self.step == self.steps:
-            if len(self.waits) < len(self.faults):
+            if self.struck < len(self.faults):
                 raise CannotRun("the ocean finished before its faults")
             return
         for machine in self.room.with_power():
@@ -81,7 +85,7 @@ class Week:
     def until(self, what: str, condition: Callable[[], object]) -> None:
         latest = time.monotonic() + min(PATIENCE, 3 * self.limit)
         while not condition():
-            self.test.assertLess(time.monotonic(), latest, f"it never came to {what}")
+            self.test.assertTrue(time.monotonic() < latest, f"it never came to {what}")
             time.sleep(0.05)
             self.look()
 
@@ -103,7 +107,7 @@ class Week:
             nonlocal step
             step = min(step, self.step)
             seen.update(self.records())
-            return len(seen) >= wanted
+            return len(seen) >= wanted or self.step == self.steps
 
         self.until("new checkpoints on disk", has_saved)
         self.safe_step = step
@@ -269,8 +273,9 @@ class Week:
             for fault in self.faults:
                 self.let_pass(0, 2)
                 self.tell(f"== {fault}")
-                self.longest_wait, self.quiet_since = 0, time.monotonic()
+                self.longest_wait, self.quiet_since = 0.0, time.monotonic()
                 getattr(self, fault)()
+                self.struck += 1
                 self.quiet_since = self.quiet_since or time.monotonic()
                 self.see_all_places_taken()
                 self.see_it_recover()

@@ -7,14 +7,14 @@ from week import Week
 class AShortWeek(JobTest):
     @unsanitized
     def test_the_ocean_keeps_its_bits_through_a_dead_machine_and_a_power_cut_that_loses_a_disk(self) -> None:
-        week = Week(self, 1, ["dead_machine", "lost_disk"])
+        week = Week(self, 1, ["dead_machine", "lost_disk"], latency="150us")
         self.assertEqual(week.faults[0], "dead_machine")  # So the standby's disk is needed.
         self.addCleanup(lambda: print("\n".join(week.story)))
         week.play()
 
     @unsanitized
     def test_a_power_cut_drops_what_was_not_synced(self) -> None:
-        room = MachineRoom(self, ["one"], ["sh", "-c", "echo synced >> disk/file; sync disk/file; echo not >> disk/file"])
+        room = MachineRoom(self, ["one"], ["sh", "-c", "cd disk; echo synced > file; sync file; echo not >> file"])
         machine = room.machines[0]
         machine.boot()
         self.assertEnds(machine.service)

@@ -18,7 +18,7 @@ struct SixHosts : testing::Test {
   }
   void begin() {
     for (HostNumber host = 0; host < hosts.size(); ++host) {
-      Standing& it = hosts[host].standing;
+      HostStanding& it = hosts[host].standing;
       it.run = kRun;
       it.has_begun = host < 4;
       if (it.has_begun) it.place = host;

@@ -3,7 +3,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-extern "C" int fsync(int fd) {
+extern "C" [[gnu::visibility("default")]] int fsync(int fd) {
   if (::access("tmp/sync-hangs", F_OK) == 0) ::close(::creat("tmp/sync-has-hung", 0600));
   while (::access("tmp/sync-hangs", F_OK) == 0) ::usleep(50'000);
   return static_cast<int>(::syscall(SYS_fsync, fd));
