@@ -50,7 +50,8 @@ void read_name(const storage::CheckpointFolder& folder, Input& input) {
 
 // A fuzzer guesses no checksum, so most files get a right envelope, which some then have damaged.
 void read_file(const storage::CheckpointFolder& folder, Input& input) {
-  const std::array files = {folder.file_of(storage::Stamp()), folder.path() / "named-0-0000000000000000-0",
+  const std::array files = {folder.file_of(storage::Stamp()),
+                            folder.path() / "named-0-0000000000000000-0",
                             folder.file_of(storage::PartId())};
   const fs::path& file = files.at(input.take() % files.size());
   const std::size_t offset = input.take();

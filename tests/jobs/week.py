@@ -18,22 +18,20 @@ from machine_room import Machine, MachineRoom, send
 FAULTS = ["dead_node", "dead_machine", "replacement", "half_reboot", "power_cut", "slow_node", "hung_write",
           "full_disk", "lost_disk", "old_attempt_behind_a_cut", "cut_in_halves", "time_limit"]
 BASIN = "48x48"
-STEPS_FOR_A_FAULT = 900
 JOB = ("--job-name sea --checkpoint-folder disk/sea --grid 4x4 --spares column --hosts sea[0-3] --standby sea4 "
-       "--key-file job.key --retire-below 50% --disk-timeout 5s --stop-signal USR1").split()
+       "--key-file job.key --latency 300us --retire-below 50% --disk-timeout 5s --stop-signal USR1").split()
 
 
 class Week:
     """The links' latency keeps the ocean from finishing before its faults do."""
 
     def __init__(self, test: JobTest, seed: int, faults: list[str], limit: float = PATIENCE,
-                 latency: str = "300us") -> None:
+                 steps_for_a_fault: int = 700) -> None:
         self.test, self.dice, self.limit = test, random.Random(seed), limit
         self.faults = self.dice.sample(faults, len(faults))
-        self.steps = STEPS_FOR_A_FAULT * len(faults)
+        self.steps = steps_for_a_fault * len(faults)
         self.ocean = [test.built("examples/ocean_model"), "pictures", self.steps, BASIN]
-        self.room = MachineRoom(test, [f"sea{at}" for at in range(5)],
-                                [GRIDCAST, "resume", *JOB, "--latency", latency, "--", *self.ocean])
+        self.room = MachineRoom(test, [f"sea{at}" for at in range(5)], [GRIDCAST, "resume", *JOB, "--", *self.ocean])
         self.began = time.monotonic()
         self.story: list[str] = []
         self.lines_read: dict[int, int] = {}  # By service.

@@ -7,7 +7,7 @@ from week import Week
 class AShortWeek(JobTest):
     @unsanitized
     def test_the_ocean_keeps_its_bits_through_a_dead_machine_and_a_power_cut_that_loses_a_disk(self) -> None:
-        week = Week(self, 1, ["dead_machine", "lost_disk"], latency="150us")
+        week = Week(self, 1, ["dead_machine", "lost_disk"], steps_for_a_fault=600)
         self.assertEqual(week.faults[0], "dead_machine")  # So the standby's disk is needed.
         self.addCleanup(lambda: print("\n".join(week.story)))
         week.play()

@@ -20,7 +20,8 @@ std::string loss_in(const Tree& tree, int written) try {
   if (found.newest_run_record == Stamp()) return "";
   if (found.run != kRun || found.disk == 0 || found.newest_claim < found.newest_run_record.attempt)
     return "a record without its claim";
-  return folder.read_run_record(found.newest_run_record).command == kCommand ? "" : "another command";
+  return folder.read_run_record(found.newest_run_record).command == kCommand ? ""
+                                                                             : "another command";
 } catch (const std::runtime_error& error) {
   return error.what();
 }
