@@ -21,6 +21,7 @@ constexpr const char* kRecordedSettings[] = {
     "forwarding", "bandwidth", "latency",        "algorithms", "placement", "machine-bandwidth"};
 
 constexpr int kTryAgain = -1;
+constexpr Duration kEarly = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -114,11 +115,20 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
                 order->code == launch::NamedRun::kLacksMachines))
     return say(order->code, "has ended for now, because " + order->why);
   if (!ending.never_came.empty()) return say(1, "was given up, because " + ending.never_came);
-  named.has_failed = order || !ends.deaths().empty();
+  // SIGKILL comes from outside, and so does the loss of a majority.
+  const std::vector<launch::RankFailure> deaths = ends.deaths();
+  named.has_failed = ending.gave_up.empty() || std::ranges::any_of(deaths, [](const auto& death) {
+                       return death.code != kBySignal + SIGKILL;
+                     });
+  const Time now = Time::clock::now();
+  const bool is_early = now - std::exchange(named.last_change, now) < kEarly;
+  named.early_failures = is_early ? named.early_failures + (named.has_failed ? 1 : 0) : 0;
   std::string why = order ? order->why : ending.gave_up;
-  if (why.empty()) why = "not every rank has finished";
-  if (const auto deaths = ends.deaths(); !deaths.empty() && ending.gave_up.empty())
-    why += "; last, " + deaths.back().story;
+  if (why.empty()) why = "not every rank has left the job and exited with 0";
+  if (!deaths.empty() && ending.gave_up.empty())
+    why += is_early ? "; first, " + deaths.front().story : "; last, " + deaths.back().story;
+  // Until the next launcher listens, a scheduler's warning would end this process.
+  for (const int signal : {SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
   return say(kTryAgain, "leaves its attempt for the next, because " + why);
 }
 

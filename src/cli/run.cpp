@@ -138,7 +138,7 @@ class Run : public launch::LauncherObserver {
       return failed(process, exit, "exited with a call open");
     }
     // A program may exit with 0 on SIGTERM, and its run must then go on.
-    if (!options_.job.named || !exit.expected) ends_.succeeded(process.rank);
+    if (!options_.job.named || !(exit.expected || exit.had_not_left)) ends_.succeeded(process.rank);
   }
 
   void found_dead(const launch::ProcessInfo& process, const launch::Exit& exit) override {

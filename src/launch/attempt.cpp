@@ -67,6 +67,7 @@ void NamedAttempt::note_start() const {
   if (!is_noted)
     throw std::runtime_error("cannot write in " + launcher_.mailbox.place_of("").string());
   named_.last_attempt = offer.attempt;
+  named_.last_change = Time::clock::now();
   const auto absent = launcher_.machines_that([&](const auto&, auto at) { return !founders[at]; });
   const std::string which = fmt::format("attempt {} of run {}", note.number, note.name);
   launcher_.tell(!is_founder      ? "this machine joins " + which

@@ -17,6 +17,8 @@ constexpr Duration kSettling = 3s;
 constexpr Duration kWaitForTheRest = 8s;
 constexpr std::size_t kReadTicks = 40;
 
+bool has_read_its_disk(const LauncherStatus& status) { return status.named.disk.is_read; }
+
 bool describes_better(const DiskReport& one, const DiskReport& other) {
   return std::pair(one.listing.newest_run_record, one.command != 0) >
          std::pair(other.listing.newest_run_record, other.command != 0);
@@ -37,6 +39,7 @@ AttemptGathering::AttemptGathering(const LauncherContext& launcher, RunDisk& dis
       disk_(disk),
       first_beats_(launcher.layout.machines.size()) {
   own_.command = checksum_of(named_.command);
+  own_.early_failures = named_.early_failures;
 }
 
 // Nothing is written until some machine has shown that there is such a run.
@@ -64,6 +67,7 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
   if (!runs.empty())
     survey.run = std::ranges::max_element(runs, {}, [](auto& it) { return it.second; })->first;
   bool all_have_come = true;
+  std::uint64_t last_fruitful = 0;
   for (std::size_t at = 0; at < statuses.size(); ++at) {
     const LauncherStatus& status = statuses[at];
     const DiskReport& disk = status.named.disk;
@@ -72,7 +76,8 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
     if (disk.listing.run != 0 && disk.listing.run != survey.run) continue;
     if (describes_better(disk, survey.described)) survey.described = disk;
     survey.newest_claim = std::max(survey.newest_claim, disk.listing.newest_claim);
-    survey.last_fruitful = std::max(survey.last_fruitful, disk.last_fruitful);
+    last_fruitful = std::max(last_fruitful, disk.last_fruitful);
+    survey.fruitless = std::max(survey.fruitless, status.named.early_failures);
     // The others pass on the last status of a launcher that has died, too.
     survey.present[at] = is_in_reach(launcher_.gossip, at) && status.beat > first_beats_[at] &&
                          disk.is_writable && status.named.command == own_.command &&
@@ -80,6 +85,8 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
     if (survey.present[at])
       survey.newest_record = std::max(survey.newest_record, disk.listing.newest_record);
   }
+  if (survey.newest_claim.number > last_fruitful)
+    survey.fruitless = std::max(survey.fruitless, survey.newest_claim.number - last_fruitful);
   survey.is_settled = all_have_come || elapsed() >= kSettling;
   return survey;
 }
@@ -125,8 +132,7 @@ std::optional<Gathering::Verdict> AttemptGathering::consider_offers() {
 }
 
 std::string AttemptGathering::objection(const Survey& survey) const {
-  const bool all_have_come = std::ranges::all_of(
-      launcher_.statuses(), [](const LauncherStatus& it) { return it.named.disk.is_read; });
+  const bool all_have_come = std::ranges::all_of(launcher_.statuses(), has_read_its_disk);
   const DiskReport& described = survey.described;
   if (described.command == 0) {
     if (!all_have_come) return "";
@@ -192,11 +198,11 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
   const Duration wait = launcher_.job.cluster.seat ? kSettling : kWaitForTheRest;
   if (!away.empty() && elapsed() < *has_enough_since_ + wait)
     return for_machines("the next attempt will soon begin without them");
-  if (const Duration pause = back_off(survey.fruitless()); pause > 0s) {
-    std::string why = fmt::format("it backs off for {} s, after {} with no new checkpoint",
-                                  pause / 1s, observe::counted(survey.fruitless(), "attempt"));
+  if (const Duration pause = back_off(survey.fruitless); pause > 0s) {
+    std::string why = fmt::format("it backs off for {} s, after {} in vain", pause / 1s,
+                                  observe::counted(survey.fruitless, "attempt"));
     if (!std::exchange(has_told_of_back_off_, true)) launcher_.tell("waiting, because " + why);
-    if (elapsed() < pause) return why;
+    if (Time::clock::now() < named_.last_change + pause) return why;
   }
 
   std::set<storage::DiskName> disks;
@@ -228,15 +234,18 @@ Gathering::Verdict AttemptGathering::seek() {
     if (survey.is_settled) ending_ = {survey.run, survey.described.listing.newest_run_record};
     return {.why = "the run has ended"};
   }
-  if (named_.has_failed && survey.fruitless() >= named_.most_fruitless_attempts) {
-    return {survey.is_settled ? Outcome::given_up : Outcome::waiting,
-            fmt::format("{} in a row ended with no new checkpoint on disk (see --attempts)",
-                        observe::counted(survey.fruitless(), "attempt"))};
+  // A machine that is away may have what the restore has lacked.
+  const bool is_exhausted = named_.has_failed && survey.fruitless >= named_.most_fruitless_attempts;
+  if (is_exhausted && std::ranges::all_of(launcher_.statuses(), has_read_its_disk)) {
+    return {Outcome::given_up, fmt::format("{} in a row have failed (see --attempts)",
+                                           observe::counted(survey.fruitless, "attempt"))};
   }
-  const std::string why = try_to_found(survey);
   const Cluster& cluster = launcher_.job.cluster;
   // No scheduler brings a task back, but a new job of its may have all of them.
   const bool is_impatient = cluster.patience_given || launcher_.layout.tasks;
+  const std::string why = is_exhausted && is_impatient
+                              ? "attempts keep failing without the machines that are away"
+                              : try_to_found(survey);
   if (!why.empty() && is_impatient && elapsed() >= cluster.patience) {
     launcher_.mailbox.order_stop(
         {NamedRun::kLacksMachines, "no attempt could begin within --patience: " + why});

@@ -51,13 +51,9 @@ class AttemptGathering {
     DiskReport described;       // The one with the newest record of the run.
     storage::Stamp newest_record;
     storage::AttemptId newest_claim;
-    std::uint64_t last_fruitful = 0;
+    // How many attempts in a row have confirmed no checkpoint of their own, or have failed early.
+    std::uint64_t fruitless = 0;
     bool is_settled = false;  // All have come, or have had the time to.
-
-    // How many attempts in a row have confirmed no checkpoint of their own.
-    std::uint64_t fruitless() const {
-      return newest_claim.number - std::min(last_fruitful, newest_claim.number);
-    }
   };
 
   void tend_disk(bool has_heard_of_run);

@@ -17,8 +17,11 @@ struct NamedRun {
   std::uint64_t most_fruitless_attempts = 10;
   bool lost_disks = false;  // Until an attempt has had its first map.
 
-  storage::AttemptId last_attempt;  // In which this machine started ranks,
-  bool has_failed = false;          // and whether a rank failed in it, or aborted.
+  storage::AttemptId last_attempt;        // In which this machine started ranks,
+  bool has_failed = false;                // and whether a rank failed in it, or aborted.
+  Time last_change = Time::clock::now();  // When its ranks last started or ended.
+  // Attempts in a row in which the program failed soon. It may have saved the same state in each.
+  std::uint64_t early_failures = 0;
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
   // What a launcher was asked too late to do itself.
   std::optional<bootstrap::StopOrder> order;
@@ -52,6 +55,7 @@ enum class Health : std::uint8_t { unknown, well, lacks_majority, has_no_member 
 // Part of a LauncherStatus.
 struct AttemptStatus {
   std::uint64_t command = 0;  // A checksum of the one that this launcher was given.
+  std::uint64_t early_failures = 0;
   DiskReport disk;
   bool has_claimed = false;  // `disk` is from after that.
   bool is_won = false;       // A majority of the disks have the claim. All repeat it.
@@ -61,7 +65,8 @@ struct AttemptStatus {
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
-    return std::tie(command, disk, has_claimed, is_won, health, is_ending, has_ended);
+    return std::tie(command, early_failures, disk, has_claimed, is_won, health, is_ending,
+                    has_ended);
   }
 };
 

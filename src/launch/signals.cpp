@@ -33,6 +33,8 @@ void Signals::take(int signal) {
   if (signal == SIGUSR1 || signal == SIGUSR2) {
     if (const auto& named = launcher_.job.named; named && named->stop_signal == signal) {
       named->has_had_stop_signal = true;
+      // For ranks that are yet to join, or to be restarted.
+      launcher_.mailbox.leave(bootstrap::Mailbox::kStopAtCheckpoint);
       if (!launcher_.own.began) return;
     }
     if (launcher_.own.began) {

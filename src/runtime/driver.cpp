@@ -264,9 +264,10 @@ void Driver::enter_run(const Event& event) {
                               run_text(settings_.rejoin)));
   }
   if (is_first_map && settings_.is_too_late_to_found) {
-    return refuse(
-        "an attempt of a named run begins only once, with each rank's first process and its "
-        "first join()");
+    const std::string why =
+        "an attempt begins only once, with each rank's first process and its first join()";
+    bootstrap::Mailbox(settings_.mailbox).order_stop({1, why});
+    return refuse(why);
   }
   if (run_ == config::RunId::none) {
     if (!is_first_map) return refuse(kRunBeganWithout);

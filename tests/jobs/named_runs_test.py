@@ -1,12 +1,14 @@
 """A named run is created once, and then one command on every machine keeps it going."""
 
+import json
+import os
 import re
 import shutil
 import signal
 from collections.abc import Iterable
 from pathlib import Path
 
-from harness import GRIDCAST, PATIENCE, JobTest, Process, main, within
+from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, main, within
 
 LACKS_MACHINES = 69
 NOT_FINISHED = 75
@@ -16,11 +18,14 @@ STOPPED = 143
 class NamedRunTest(JobTest):
     """Each row of the grid is a machine, with a folder of its own unless they share one."""
 
+    def setUp(self) -> None:
+        super().setUp()
+        self.running: dict[int, Process] = {}
+        self.all: list[Process] = []
+
     def create(self, machines: int, *flags: object, shared: bool = False, on: int = 0) -> None:
         self.machines, self.shared = machines, shared
         self.flags = ("--grid", f"{machines}x2", *flags)
-        self.running: dict[int, Process] = {}
-        self.all: list[Process] = []
         self.assertEnds(self.command("create", on))
 
     def tearDown(self) -> None:
@@ -105,6 +110,25 @@ class ANamedRunGoesOn(NamedRunTest):
         self.assertIn('"attempt": 4', self.ask("status", "--json", "state-2"))
         self.finish()
 
+    def test_from_the_folders_that_the_first_release_with_named_runs_stored(self) -> None:
+        shutil.copytree(SOURCE / "tests/jobs/stored/named-1", self.folder, dirs_exist_ok=True)
+        (self.folder / "model").symlink_to(self.program("flushes_each_step"))
+        (self.folder / "finish").touch()
+        words = ("--job-name", "sea", "--grid", "1x2", "--", "./model")
+        self.assertIn("[1] restored 2\n", self.ask("resume", "--checkpoint-folder", "open", *words))
+        self.ask("resume", "--checkpoint-folder", "stopped", *words, code=STOPPED)
+
+    def test_from_a_run_that_had_no_name(self) -> None:
+        self.machines, self.shared, self.flags = 3, False, ("--grid", "3x2")
+        self.running = {at: self.command("run", at, "--checkpoints", "disk") for at in range(3)}
+        self.all += self.running.values()
+        self.assert_goes_on()
+        self.cut_power()
+        self.assertIn("holds a run already", self.assertEnds(self.command("create", 1), 2))
+        self.assertEnds(self.command("create", 1, "--from-checkpoint"))
+        self.resume()
+        self.assert_goes_on()
+
     def test_on_one_machine(self) -> None:
         self.under_way(1)
         self.assertIn("already runs here", self.assertEnds(self.command("resume", 0), 2))
@@ -183,6 +207,16 @@ class ANamedRunGoesOn(NamedRunTest):
         self.resume()
         self.assert_goes_on()
 
+    def test_when_only_its_ranks_are_told_to_end_and_exit_with_zero(self) -> None:
+        self.under_way(1, "--event-log", "events")
+        events = map(json.loads, (self.folder / "events").read_text().splitlines())
+        ranks = [event["pid"] for event in events if "pid" in event]
+        for number in (signal.SIGSTOP, signal.SIGTERM, signal.SIGCONT):
+            for rank in ranks:
+                os.kill(rank, number)
+        self.assert_says(0, "attempt 2 of run sea begins")
+        self.assert_goes_on()
+
     def test_after_a_stop_at_a_checkpoint(self) -> None:
         self.under_way(3)
         self.ask("stop", "--at-checkpoint", "state-0")
@@ -227,6 +261,8 @@ class ANamedRunGoesOn(NamedRunTest):
         for process in first:
             self.assertIn("resumed on other machines", self.assertEnds(process, 2))
         self.assert_goes_on()
+        old = max(map(int, re.findall(r"\] confirmed (\d+)", first[0].output())))
+        self.assertLessEqual(old, int(re.findall(r"restored (\d+)", self.running[0].output())[0]))
         self.finish()
 
 
@@ -307,7 +343,56 @@ class ANamedRunStartsNothing(NamedRunTest):
         self.resume()
         output = self.assert_all_end(1)
         self.assertIn("backs off for 1 s, after 1 attempt", output)
-        self.assertIn("2 attempts in a row ended with no new checkpoint", output)
+        self.assertIn("2 attempts in a row have failed", output)
+
+    def test_once_attempts_have_kept_failing_after_their_last_save(self) -> None:
+        for name in ("finish", "fail-last"):
+            (self.folder / name).touch()
+        self.create(2, "--attempts", 2)
+        self.resume()
+        self.assertIn("2 attempts in a row have failed", self.assert_all_end(1))
+
+
+class ANamedRunIsKept(NamedRunTest):
+    def test_by_a_unit_that_systemd_finds_sound(self) -> None:
+        if not shutil.which("systemd-analyze"):
+            self.skipTest("systemd is not installed")
+        unit = shutil.copy(SOURCE / "tools/gridcast@.service", self.folder / "gridcast@sea.service")
+        self.assertNotIn("gridcast", self.assertEnds(self.spawn("systemd-analyze", "verify", unit)))
+
+    def test_by_a_script_that_slurm_requeues(self) -> None:
+        probe = self.spawn("sh", "-c", "command -v slurmctld && unshare --net --pid --fork true")
+        if probe.exit_code() != 0:
+            self.skipTest("it needs root, and the packages in the group `slurm`")
+        self.create(1)
+        # Slurm looks at time limits only twice a minute, and holds a requeued job back for two.
+        # It kills one that starts again in the same second, whose credential is still revoked.
+        script = """
+            job=$(sbatch --parsable --output log --nodes 2 "$@")
+            is_queued() { sleep 0.5; [ -n "$(squeue -h)" ]; }
+            while is_queued && ! grep -qs 'confirmed 3' log; do :; done
+            scancel --batch --signal=USR1 $job
+            while is_queued && [ -z "$(squeue -h --states PENDING)" ]; do :; done
+            sleep 2
+            scontrol update job $job StartTime=now
+            while is_queued && ! grep -q 'attempt 2' log; do :; done
+            touch finish
+            while is_queued; do :; done
+            cat log "$(dirname $SLURM_CONF)"/slurm*.log
+            scontrol show job $job | grep JobState=COMPLETED"""
+        slurm = self.spawn(
+            *(SOURCE / "tests/launch/private-slurm", "sh", "-c", script, "sh"),
+            *(SOURCE / "tools/gridcast-resume.sbatch", GRIDCAST, "resume", "--job-name", "sea"),
+            *("--checkpoint-folder", self.disk(0), *self.flags),
+            *("--", self.program("flushes_each_step")),
+        )
+        self.all.append(slurm)
+        first, second = self.assertEnds(slurm).split("attempt 2 of run sea begins")
+        self.assertIn("it has saved to disk", first)
+        self.assertIn("requeueing job", first)
+        last = max(map(int, re.findall(r"confirmed (\d+)", first)))
+        self.assertIn(f"restored {last + 1}", second)
+        self.assertIn("run sea has finished", second)
 
 
 if __name__ == "__main__":

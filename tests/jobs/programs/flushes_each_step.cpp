@@ -1,6 +1,7 @@
 // Takes steps, and confirms each on disk, until the file `finish` exists. A rank's cell says whose
 // it is and of which step, so a restore that mixes or misplaces checkpoints shows as `wrong`. Rank
-// 1 fails while the file `fail` exists. On SIGTERM a rank exits with 0, as many programs do.
+// 1 fails while the file `fail` exists, and all do in the end if `fail-last` was there from the
+// start. On SIGTERM a rank exits with 0, as many programs do.
 #include <unistd.h>
 
 #include <array>
@@ -26,13 +27,14 @@ int main() {
       outcome = world.start_over(state);
     }
     if (outcome) std::cout << "restored " << step << '\n';
+    if (outcome && std::filesystem::exists("fail-last")) outcome = world.flush();
     while (outcome) {
       if (world.rank() == 1 && std::filesystem::exists("fail")) ::_exit(3);
       std::array<std::int64_t, 2> sums = {step, std::filesystem::exists("finish") ? 1 : 0};
       outcome = world.allreduce(std::span(sums), std::span(sums), gridcast::Op::sum);
       if (!outcome) break;
       if (sums[0] != step * world.size() || cell != 1000 * step + world.rank()) std::puts("wrong");
-      if (sums[1] > 0) return std::puts("done"), 0;
+      if (sums[1] > 0) return std::puts("done"), std::filesystem::exists("fail-last") ? 3 : 0;
       ++step;
       cell += 1000;
       outcome = world.save(state);
