@@ -1,4 +1,5 @@
-// This machine's nodes as processes: starting, pausing, killing and restarting them.
+// This machine's nodes as processes: starting, pausing, killing and restarting them. Its
+// other jobs are in process_ends.cpp, witnesses.cpp and latecomers.cpp.
 #pragma once
 
 #include <set>
