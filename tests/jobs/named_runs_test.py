@@ -49,8 +49,13 @@ class NamedRunTest(JobTest):
 
     def cut_power(self, machines: Iterable[int] | None = None) -> None:
         struck = [self.running.pop(machine) for machine in machines or list(self.running)]
+        # All fall silent first. Otherwise a map may drop one machine before the next has died.
         for process in struck:
-            process.signal(signal.SIGKILL)
+            process.signal(signal.SIGSTOP)
+            children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
+            for child in children.split():
+                if Path(f"/proc/{child}/comm").read_text().startswith("flushes"):
+                    os.kill(int(child), signal.SIGSTOP)
         for process in struck:
             process.end()
 
@@ -169,6 +174,15 @@ class ANamedRunGoesOn(NamedRunTest):
 
     def test_when_the_other_half_returns(self) -> None:
         self.check_half([2, 3], 0)
+
+    def test_in_the_same_attempt_when_half_were_lost_one_by_one(self) -> None:
+        self.under_way(4)
+        for machine, nodes in ((2, 2), (3, 4)):
+            self.cut_power([machine])
+            self.assert_says(0, f"until {nodes} nodes are restarted")
+        self.resume([2, 3])
+        self.assert_goes_on()
+        self.assert_says(3, "joins attempt 1")
 
     def test_on_spares_without_a_machine_and_takes_it_in_later(self) -> None:
         self.under_way(4, "--spares", "3,5")
