@@ -21,6 +21,8 @@ std::vector<std::string> HostWatch::follow_places() {
   if (!seat) return {};
   if (launcher_.own.finishing || launcher_.own.stopped) seat->keeper->note_finishing();
   std::vector<std::string> hosts = seat->keeper->keep_place();
+  if (const auto order = seat->keeper->order_of_a_standby(); order && !launcher_.own.stopped)
+    launcher_.mailbox.order_stop(*order);
   const observe::StandbyReport report = seat->keeper->report();
   if (report != noted_ &&
       launcher_.mailbox.leave(bootstrap::Mailbox::kStandby, base::to_printable(report)))

@@ -1,6 +1,8 @@
 // What the parts of one launcher share. All of them run on its one thread, once a tick.
 #pragma once
 
+#include <algorithm>
+
 #include "launch/gossip_log.hpp"
 #include "launch/local_processes.hpp"
 

@@ -21,6 +21,9 @@ using config::SchedulerTask;
 using Hosts = std::vector<std::string>;
 using Wiring = std::vector<config::NodeAddress>;
 
+// For a lost machine whose name has gone with it. The kernel sends no call to this address.
+constexpr const char* kNowhere = "255.255.255.255";
+
 // Jobs that start together on the same hosts need different ports, which all their launchers must
 // know before they have met. So a job that has a name takes them from that, below those that the
 // kernel hands to outgoing connections. Two jobs cannot share a wiring anyway.
@@ -84,14 +87,16 @@ std::size_t find_self(const Hosts& hosts, const Cluster& cluster,
   throw std::invalid_argument(fmt::format("{} has more than its {} tasks", hosts[host], each));
 }
 
-std::vector<Machine> list_machines(const Hosts& hosts, std::size_t count, std::size_t port) {
+std::vector<Machine> list_machines(const Hosts& hosts, std::size_t count, std::size_t port,
+                                   bool may_be_lost) {
   if (count % hosts.size() != 0) {
     throw std::invalid_argument(
         fmt::format("{} tasks do not divide evenly among {} hosts", count, hosts.size()));
   }
   std::vector<Machine> machines;
   for (const std::string& host : hosts) {
-    const std::string address = numeric_address(host);
+    const std::string address =
+        may_be_lost ? look_up_address(host).value_or(kNowhere) : numeric_address(host);
     const bool shared = count > hosts.size() || std::ranges::count(hosts, host) > 1;
     for (std::size_t task = 0; task < count / hosts.size(); ++task) {
       machines.push_back({shared ? fmt::format("{} (task {})", host, machines.size()) : host,
@@ -123,12 +128,10 @@ Hosts find_pool(const JobSpec& job, const config::Settings& given, bool tasks) {
   return pool;
 }
 
-// A lost machine's name may have gone with it. No call to the address that it then gets is ever
-// made.
 std::vector<Machine> list_places(const GivenPlace& seat, std::size_t port) {
   std::vector<Machine> machines;
   for (const std::string& host : seat.hosts) {
-    const std::string address = look_up_address(host).value_or("255.255.255.255");
+    const std::string address = look_up_address(host).value_or(kNowhere);
     machines.push_back({host, {address, static_cast<std::uint16_t>(port + machines.size())}, host});
   }
   return machines;
@@ -203,6 +206,14 @@ bool on_loopback(const Machine& machine) {
   return asio::ip::make_address(machine.address.host).is_loopback();
 }
 
+bool is_rehearsal(const std::vector<Machine>& machines) {
+  return std::ranges::count_if(machines, on_loopback) >=
+             std::min<std::ptrdiff_t>(2, std::ssize(machines)) &&
+         std::ranges::all_of(machines, [](const Machine& it) {
+           return on_loopback(it) || it.address.host == kNowhere;
+         });
+}
+
 bool is_any_address(const std::string& host) {
   asio::error_code unreadable;
   return asio::ip::make_address(host, unreadable).is_unspecified();
@@ -270,7 +281,8 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   const std::size_t first_port =
       choose_first_port(job.cluster, given.job_name + (tasks ? schedulers_job : ""));
   if (pool.empty()) {
-    machines = list_machines(hosts, task ? task->count : hosts.size(), first_port);
+    machines =
+        list_machines(hosts, task ? task->count : hosts.size(), first_port, job.named && !tasks);
   } else {
     self_in_pool = find_self(pool, job.cluster, task);
     const GivenPlace seat =
@@ -287,7 +299,8 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
                                                  config::addresses_text(addresses)));
   }
   if (pool.empty()) self = find_self(hosts, job.cluster, task);
-  if (on_loopback(machines[self]) && !std::ranges::all_of(machines, on_loopback)) {
+  if (pool.empty() && machines[self].address.host == kNowhere) numeric_address(machines[self].host);
+  if (on_loopback(machines[self]) && !is_rehearsal(machines)) {
     const auto is_ipv6 = [](const Machine& it) { return config::is_ipv6(it.address.host); };
     everywhere = std::ranges::any_of(machines, is_ipv6) ? "::" : "0.0.0.0";
   }
@@ -301,31 +314,37 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   if (!given.placement_given) {
     placement = placement.with_machines_of(by_host(hosts, machines.size(), machine_of_node));
   }
+  give_nodes_addresses(hosts, first_port, alone || !everywhere.empty() ? given.listen : "");
+  for (ProcessNumber number = 0; number < std::ssize(machine_of); ++number) {
+    if (machine_of[number] == self && job.map.live(job.ranks().process(number).node)) {
+      ranks.push_back(number);
+    }
+  }
+}
+
+void JobLayout::give_nodes_addresses(const Hosts& hosts, std::size_t first_port,
+                                     const std::string& listen) {
+  const std::size_t nodes = machine_of_node.size();
   // This machine's nodes are then not to be found at its loopback name.
-  const bool listens_elsewhere =
-      (alone || !everywhere.empty()) && !given.listen.empty() && !is_any_address(given.listen);
+  const bool listens_elsewhere = !listen.empty() && !is_any_address(listen);
   std::map<std::string, std::size_t> ports_taken;
   for (std::size_t node = addresses.size(); node < nodes; ++node) {
     const std::string& host = machines[machine_of_node[node]].address.host;
+    const std::string& name = hosts[machine_of_node[node] / (machines.size() / hosts.size())];
     // A place has the same ports on any host, after the roster's.
     const std::size_t port =
         first_port + machines.size() +
-        (pool.empty() ? ports_taken[host]++ : ++ports_taken[hosts[machine_of_node[node]]]);
+        (pool.empty() ? ports_taken[host == kNowhere ? name : host]++ : ++ports_taken[name]);
     if (port > UINT16_MAX) {
       throw std::invalid_argument(
           fmt::format("--port {} leaves too few ports above it", first_port));
     }
     const bool has_moved = listens_elsewhere && host == machines[self].address.host;
-    addresses.push_back({{has_moved ? given.listen : host, static_cast<std::uint16_t>(port)}});
+    addresses.push_back({{has_moved ? listen : host, static_cast<std::uint16_t>(port)}});
   }
   for (std::size_t node = 0; node < nodes && hosts.size() > 1; ++node) {
     std::string& name = addresses[node].host_name;
     if (name.empty()) name = machines[machine_of_node[node]].host;
-  }
-  for (ProcessNumber number = 0; number < std::ssize(machine_of); ++number) {
-    if (machine_of[number] == self && job.map.live(job.ranks().process(number).node)) {
-      ranks.push_back(number);
-    }
   }
 }
 

@@ -51,6 +51,10 @@ struct JobLayout {
   // Debian gives a machine's own name a loopback address, which the others cannot reach. It then
   // listens on this, which is 0.0.0.0 or ::. Otherwise this is empty.
   std::string everywhere;
+
+ private:
+  void give_nodes_addresses(const std::vector<std::string>& hosts, std::size_t first_port,
+                            const std::string& listen);
 };
 
 }  // namespace gridcast::launch

@@ -57,12 +57,13 @@ struct HostStanding {
   bool is_finishing = false;  // Some rank there has, so a newcomer would be too late.
   // The lives that were left without a place at the founding. They are of the run, unnamed.
   std::vector<std::uint64_t> standbys = {};
-  std::optional<int> exit_code = {};  // It has seen the run end.
+  std::optional<bootstrap::StopOrder> order = {};  // That it was given while it had no place.
+  std::optional<int> exit_code = {};               // It has seen the run end.
 
   bool operator==(const HostStanding&) const = default;
   auto fields() {
     return std::tie(life, job, disk, run, place, tenure, latest_tenure, has_begun, is_finishing,
-                    standbys, exit_code);
+                    standbys, order, exit_code);
   }
 };
 

@@ -1,5 +1,6 @@
 #include "launch/roster.hpp"
 
+#include <algorithm>
 #include <asio/post.hpp>
 
 #include "launch/hosts.hpp"

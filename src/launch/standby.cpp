@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <numeric>
 
@@ -123,13 +124,18 @@ std::optional<int> PlaceKeeper::wait_for_place() {
     if (const std::optional<int> code = before.exit_code_of(own_.run)) return code;
     follow_run(before);
     const Places places = look();
+    tend_folder(places);
+    if (own_.order && places.launchers_in(own_.run) == 0) return own_.order->code;
+    if (own_.order) continue;
     if (own_.run == RunId::none ? try_to_found(places) : try_to_replace(places)) {
+      folder_.reset();
       roster_->stand(own_);
       return std::nullopt;
     }
     if (places.launchers_in(own_.run) > 0) {
       idle_looks = 0;
-      if (!vacancy_.last && std::exchange(announced, own_.run) != own_.run)
+      if (!vacancy_.last && vacancy_.looks > kLooksIfAllAreHeard &&
+          std::exchange(announced, own_.run) != own_.run)
         say("this machine stands by for run " + run_text(own_.run));
       continue;
     }
@@ -228,6 +234,35 @@ void PlaceKeeper::follow_holders(const Places& places) {
     holders_[place] = places.holder(own_.run, place).value_or(holders_[place]);
 }
 
+void PlaceKeeper::tend_folder(const Places& places) {
+  if (folder_ && !own_.order) own_.order = folder_->stop_order();
+  if (own_.run != RunId::none) follow_holders(places);
+  // `gridcast stop` takes the end of the folder for that of the job.
+  if (!folder_ || (!own_.order && in_folder_ != std::pair(own_.run, holders_))) {
+    in_folder_ = {own_.run, holders_};
+    folder_ = std::make_unique<StandbyFolder>(job_in(0), own_.run);
+  }
+  folder_->show(report(),
+                places.launchers_in(own_.run) > 0 ? "" : first_few(missing_hosts(places)));
+}
+
+std::optional<bootstrap::StopOrder> PlaceKeeper::order_of_a_standby() const {
+  for (const HeardHost& host : roster_->heard()) {
+    if (host.standing.order && own_.has_begun && host.standing.run == own_.run)
+      return host.standing.order;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> PlaceKeeper::missing_hosts(const Places& places) const {
+  std::vector<std::string> missing;
+  for (HostNumber host = 0; host < names_.size(); ++host) {
+    if (!places.is_alive(host) || places.hosts()[host].standing.run != own_.run)
+      missing.push_back(names_[host]);
+  }
+  return missing;
+}
+
 std::string PlaceKeeper::why_waiting(const Places& places) const {
   if (own_.run != RunId::none)
     return fmt::format("no launcher of run {} answers", run_text(own_.run));
@@ -237,11 +272,7 @@ std::string PlaceKeeper::why_waiting(const Places& places) const {
         "that run, add `--rejoin {}`",
         run_text(earlier));
   }
-  std::vector<std::string> missing;
-  for (HostNumber host = 0; host < names_.size(); ++host) {
-    if (!places.is_alive(host) || places.hosts()[host].standing.run != RunId::none)
-      missing.push_back(names_[host]);
-  }
+  const std::vector<std::string> missing = missing_hosts(places);
   if (missing.empty()) return "the machines that have the places have not begun";
   return fmt::format(
       "these machines have not come: {}. Any {} will do, if they are most of the {}. Each needs "

@@ -6,6 +6,7 @@
 
 #include "launch/host_disk.hpp"
 #include "launch/roster.hpp"
+#include "launch/standby_folder.hpp"
 #include "observe/standby_report.hpp"
 
 namespace gridcast::launch {
@@ -34,8 +35,6 @@ struct PlaceLost : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-struct JobLayout;
-
 class PlaceKeeper {
  public:
   explicit PlaceKeeper(const JobSpec& job);
@@ -49,6 +48,7 @@ class PlaceKeeper {
   // Each place's host by now. Call it a few times a second. Throws PlaceLost.
   std::vector<std::string> keep_place();
   observe::StandbyReport report() const;
+  std::optional<bootstrap::StopOrder> order_of_a_standby() const;
 
  private:
   // A condition that must hold at so many looks in a row, since hosts hear of a change one by one.
@@ -66,6 +66,8 @@ class PlaceKeeper {
   Places look();
   std::optional<int> wait_for_place();
   std::optional<int> end_of_named_run(const Places& places);
+  void tend_folder(const Places& places);
+  std::vector<std::string> missing_hosts(const Places& places) const;
   void follow_run(const Places& places);
   bool try_to_found(const Places& places);
   bool try_to_replace(const Places& places);
@@ -91,6 +93,8 @@ class PlaceKeeper {
   Settled<bool> is_in_vain_;
   Settled<std::optional<DiskReport>> ending_;
   bool saw_the_end_ = false;
+  std::unique_ptr<StandbyFolder> folder_;                // While it waits,
+  std::pair<RunId, std::vector<HostNumber>> in_folder_;  // with the addresses of these holders.
   std::unique_ptr<Roster> roster_;
 };
 

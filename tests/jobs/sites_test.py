@@ -21,7 +21,9 @@ class Site(JobTest):
         """The words that run a command where sea0, sea1 and so on have these addresses."""
         self.name_hosts(name, addresses)
         self.enclosure("-m", f"mount --bind {name} /etc/hosts").end()
-        return ["unshare", "-m", "sh", "-c", f'mount --bind {name} /etc/hosts && exec "$@"', "sh"]
+        (self.folder / "only-files").write_text("hosts: files\n")
+        return ["unshare", "-m", "sh", "-c",
+                f'mount --bind {name} /etc/hosts && mount --bind only-files /etc/nsswitch.conf && exec "$@"', "sh"]
 
     def name_hosts(self, name: str, addresses: list[str]) -> None:
         (self.folder / name).write_text("".join(f"{address} sea{at}\n" for at, address in enumerate(addresses)))
@@ -107,6 +109,24 @@ class ANameThatMoves(Site):
         (self.folder / "enough").touch()
         for launcher in launchers:
             self.assertEnds(launcher)
+
+    @unsanitized
+    def test_a_named_run_begins_without_a_machine_whose_name_has_gone_and_takes_it_in_later(self) -> None:
+        addresses = [f"{self.network}.{at + 1}" for at in range(3)]
+        inside = self.with_hosts("hosts", addresses[:2])
+
+        def on(machine: int, verb: str) -> Process:
+            return self.spawn(*inside, GRIDCAST, verb, "--job-name", "sea", "--checkpoint-folder", "disk",
+                              "--grid", "3x2", "--spares", 2, "--hosts", "sea[0-2]", "--machine", machine,
+                              "--port", self.port, "--key-file", self.key, "--", self.program("saves_until_told"))
+
+        self.assertEnds(on(0, "create"))
+        launchers = [on(machine, "resume") for machine in range(2)]
+        self.assertTrue(launchers[0].says("is in process"), launchers[0].output())
+        self.name_hosts("hosts", addresses)
+        launchers.append(on(2, "resume"))
+        self.assertTrue(launchers[2].says("joins attempt 1"), launchers[2].output())
+        self.assertTrue(launchers[0].says(f"sea2 is now at {addresses[2]}"), launchers[0].output())
 
 
 if __name__ == "__main__":

@@ -38,7 +38,8 @@ class Pool(JobTest):
 
     def ranks_of(self, number: int) -> list[int]:
         pid = self.machines[number].pid
-        return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return [int(it) for it in children if Path(f"/proc/{it}/comm").read_text().startswith("saves_until")]
 
     def assert_says(self, number: int, text: str) -> None:
         self.assertTrue(self.machines[number].says(text), "\n".join(it.output() for it in self.machines))
@@ -91,8 +92,8 @@ class TwoLostMachines(Pool):
 
     def boot(self, number: int, *flags: object) -> Process:
         """Memory outlives the loss of only one."""
-        return self.launch("--grid", "5x3", "--spares", "column", "--checkpoints", "disk", "--checkpoint-folder", "disk",
-                           "--transport", "tcp", *self.flags(number), "--", self.program("saves_until_told"))
+        return self.launch("--grid", "5x3", "--spares", "column", "--checkpoints", "disk", "--transport", "tcp",
+                           "--checkpoint-folder", "disk", *self.flags(number), "--", self.program("saves_until_told"))
 
     def begin(self) -> None:
         super().begin()
@@ -107,6 +108,7 @@ class AFrozenMachine(Pool):
         self.machines[0].must_say("has fallen silent")
         self.assertNotIn("takes the place", self.machines[3].output())
         ranks = self.ranks_of(1)
+        self.assertEqual(len(ranks), 3)
         for rank in ranks:
             os.kill(rank, signal.SIGSTOP)
         self.assert_says(3, "is in process")
@@ -147,6 +149,14 @@ class Beginnings(Pool):
         self.begin()
         self.assertIn("already running here", self.assertEnds(self.boot(1, *self.rejoin()), 2))
         self.assertEnds(self.spawn(GRIDCAST, "stop", "state-0"))
+        for machine in self.machines:
+            self.assertEnds(machine, 143)
+
+    def test_status_and_stop_work_on_a_standby(self) -> None:
+        self.begin()
+        (own,) = (it for it in self.folder.glob("gridcast-*") if not (it / "state-folder").exists())
+        self.assertIn(f"Standby     1 ready: {self.host(3)}", self.assertEnds(self.spawn(GRIDCAST, "status", own)))
+        self.assertEnds(self.spawn(GRIDCAST, "stop", own))
         for machine in self.machines:
             self.assertEnds(machine, 143)
 

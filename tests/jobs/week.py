@@ -16,7 +16,8 @@ from harness import GRIDCAST, PATIENCE, CannotRun, JobTest
 from machine_room import Machine, MachineRoom, send
 
 FAULTS = ["dead_node", "dead_machine", "replacement", "half_reboot", "power_cut", "slow_node", "hung_write",
-          "full_disk", "lost_disk", "old_attempt_behind_a_cut", "cut_in_halves", "time_limit"]
+          "full_disk", "lost_disk", "old_attempt_behind_a_cut", "cut_in_halves", "time_limit",
+          "power_cut_in_a_takeover"]
 BASIN = "48x48"
 JOB = ("--job-name sea --checkpoint-folder disk/sea --grid 4x4 --spares column --hosts sea[0-3] --standby sea4 "
        "--key-file job.key --latency 300us --retire-below 50% --disk-timeout 5s --stop-signal USR1").split()
@@ -91,20 +92,20 @@ class Week:
         end = time.monotonic() + self.dice.uniform(least, most)
         self.until("the time", lambda: time.monotonic() > end)
 
-    def records(self) -> set[str]:
-        return {file.stem for it in self.room.with_power() for file in it.path("disk").glob("sea/confirmed-*")}
+    def on_disks(self, pattern: str) -> set[str]:
+        return {file.stem for it in self.room.with_power() for file in it.path("disk").glob("sea/" + pattern)}
 
     def see_it_recover(self) -> None:
         """Of three new records, the second is of a later save, and the third shows that it was confirmed."""
         self.quiet_since = since = self.quiet_since or time.monotonic()
         self.until("a step", lambda: self.quiet_since != since)
-        step, seen = self.step, self.records()
+        step, seen = self.step, self.on_disks("confirmed-*")
         wanted = len(seen) + 3
 
         def has_saved() -> bool:
             nonlocal step
             step = min(step, self.step)
-            seen.update(self.records())
+            seen.update(self.on_disks("confirmed-*"))
             return len(seen) >= wanted or self.step == self.steps
 
         self.until("new checkpoints on disk", has_saved)
@@ -171,6 +172,20 @@ class Week:
         if loses_a_disk:
             self.dice.choice(holders).replace_disk()
         self.boot(machines)
+        if self.dice.random() < 0.5:  # Again, as the next attempt claims the disks or restores.
+            claims = self.on_disks("attempt-*")
+            self.until("a claim", lambda: self.holders() or self.on_disks("attempt-*") - claims)
+            time.sleep(self.dice.uniform(0, 0.3))
+            self.cut_power(machines)
+            self.boot(machines)
+
+    def power_cut_in_a_takeover(self) -> None:
+        """The dead machine returns with the power, and its disk may or may not be newer than the standby's."""
+        self.dead_machine()
+        self.see_all_places_taken()
+        self.let_pass(0, 4)
+        self.cut_power(self.room.with_power())
+        self.boot(self.room.machines)
 
     def lost_disk(self) -> None:
         self.power_cut(loses_a_disk=True)

@@ -1,0 +1,23 @@
+#include "launch/standby_folder.hpp"
+
+#include "base/printable.hpp"
+#include "launch/job_files.hpp"
+#include "launch/job_locator.hpp"
+
+namespace gridcast::launch {
+
+StandbyFolder::StandbyFolder(const JobSpec& job, RunId run) {
+  const JobLayout layout(job);
+  const std::filesystem::path& folder = scratch_.folder();
+  const config::SettingTexts files = write_job_files(job, layout, folder);
+  mailbox_.open_stop_pipe();
+  leave_directions(folder, layout.addresses, {files.at("key-file"), run, folder});
+}
+
+void StandbyFolder::show(const observe::StandbyReport& report, const std::string& awaited) {
+  if (std::exchange(shown_, std::pair(report, awaited)) == std::pair(report, awaited)) return;
+  mailbox_.leave(bootstrap::Mailbox::kStandby, base::to_printable(report));
+  mailbox_.rewrite(bootstrap::Mailbox::kAbsent, awaited);
+}
+
+}  // namespace gridcast::launch

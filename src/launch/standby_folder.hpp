@@ -1,0 +1,25 @@
+// A folder like a launcher's, by which `gridcast status` and `stop` find a host that has no place.
+#pragma once
+
+#include "bootstrap/mailbox.hpp"
+#include "launch/layout.hpp"
+#include "launch/scratch.hpp"
+#include "observe/standby_report.hpp"
+
+namespace gridcast::launch {
+
+class StandbyFolder {
+ public:
+  StandbyFolder(const JobSpec& job, RunId run);
+
+  // `awaited` is empty while the run has a launcher in reach.
+  void show(const observe::StandbyReport& report, const std::string& awaited);
+  std::optional<bootstrap::StopOrder> stop_order() { return mailbox_.stop_order(); }
+
+ private:
+  ScratchFolder scratch_{0};
+  bootstrap::Mailbox mailbox_{scratch_.folder()};
+  std::optional<std::pair<observe::StandbyReport, std::string>> shown_;
+};
+
+}  // namespace gridcast::launch
