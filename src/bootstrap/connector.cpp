@@ -86,9 +86,10 @@ class Connector::Desk {
         auto side = std::make_shared<Side>(Side{direction, address, asio::steady_timer(context_)});
         side->may_be_asleep = job_.neighbours_stand_by;
         side->host = first_host_of(neighbour(direction));
-        sides_[direction] = side;
-        spawn_for_good(keep_line(std::move(side)));
+        sides_[direction] = std::move(side);
       }
+      // Only now, since the first may at once read new addresses for all.
+      for (const auto& [direction, side] : sides_) spawn_for_good(keep_line(side));
       if (job_.neighbours_stand_by) spawn_for_good(let_standby_lifelines_go());
       if (has_standby_machines_) spawn_for_good(keep_following_neighbours());
       open_ = true;

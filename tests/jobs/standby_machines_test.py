@@ -13,6 +13,7 @@ class Pool(JobTest):
 
     places = 3
     standbys = 1
+    ranks_in_all = 6
     spares = "column"
 
     def host(self, number: int) -> str:
@@ -55,7 +56,7 @@ class Pool(JobTest):
     def assert_all_finish(self, *numbers: int) -> None:
         (self.folder / "end").touch()
         output = "".join(self.assertEnds(self.machines[number]) for number in numbers)
-        self.assertEqual(output.count("] passed"), 2 * self.places, output)
+        self.assertEqual(output.count("] passed"), self.ranks_in_all, output)
 
 
 class ALostMachine(Pool):
@@ -79,7 +80,7 @@ class ALostMachine(Pool):
 
 
 class TwoLostMachines(Pool):
-    places, standbys = 5, 2
+    places, standbys, ranks_in_all = 5, 2, 20
 
     def test_a_job_with_too_few_spares_waits_for_two_standbys(self) -> None:
         self.begin()
@@ -90,10 +91,22 @@ class TwoLostMachines(Pool):
         self.assert_all_come_home()
         self.assert_all_finish(0, 3, 4, 5, 6)
 
+    def test_nodes_that_still_wait_for_their_ranks_follow_the_second_standby(self) -> None:
+        self.begin()
+        (self.folder / "hold").touch()
+        for lost, standby in (1, 5), (2, 6):
+            self.machines[lost].end()
+            self.assert_says(standby, "rejoins the running job")
+        self.assert_says(5, f"{self.host(6)} takes the place of")
+        (self.folder / "hold").unlink()
+        self.assert_all_come_home()
+
     def boot(self, number: int, *flags: object) -> Process:
-        """Memory outlives the loss of only one."""
+        """Memory outlives the loss of only one. Each node's second rank waits while the file `hold` exists."""
+        hold = 'while [ -e hold ] && [ $((GRIDCAST_PROCESS % 2)) = 1 ]; do sleep 0.1; done; exec "$0"'
         return self.launch("--grid", "5x3", "--spares", "column", "--checkpoints", "disk", "--transport", "tcp",
-                           "--checkpoint-folder", "disk", *self.flags(number), "--", self.program("saves_until_told"))
+                           "--checkpoint-folder", "disk", "--ranks-per-node", 2, *self.flags(number),
+                           "--", "sh", "-c", hold, self.program("saves_until_told"))
 
     def begin(self) -> None:
         super().begin()
