@@ -341,12 +341,12 @@ void LinkWatch::on_pong(const Pong& pong, Time now) {
 }
 
 // Nothing can be taken back from a real link's queue, and the recovery that is to go round the link
-// would wait behind all of it.
+// would wait behind all of it. The measured rate may be a little under the true one.
 bool LinkWatch::is_clogged() {
   if (!up() || rate_.health() != LinkHealth::slow) return false;
   const std::size_t bytes = prober_.router().wire().unacknowledged_bytes_on(prober_.link());
   return !prober_.router().emulated() &&
-         rate_of(bytes, timeouts_.suspicion) > rate_.bytes_per_second();
+         kNearlyAll * rate_of(bytes, timeouts_.suspicion) > rate_.bytes_per_second();
 }
 
 void LinkWatch::give_up(Time now) {
