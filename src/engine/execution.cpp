@@ -239,6 +239,13 @@ std::uint64_t Execution::rank_of(Index to, const Kept& packet) const {
          static_cast<std::uint64_t>(progress * kWhole);
 }
 
+// See fabric::Packet::progress. A lane that has priority waits for no other.
+std::uint8_t Execution::progress_of(Index to, const Kept& packet) const {
+  const SendChannel& send_channel = send_channels_[to];
+  if (program_->lanes[send_channel.lane].priority > 0) return 0;
+  return packet.position * (UINT8_MAX + 1) / send_channel.total;
+}
+
 // Paths are dealt in the order of sending, so those that wait are dealt theirs again.
 void Execution::post_first(Index send_channel, Kept packet) {
   std::vector<Outgoing> waiting;
@@ -264,6 +271,9 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
   const plan::SplitPath* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
   const Route& route = path ? path->route : channel.route;
   const bool is_untried = send_channels_[send_channel].credited == 0 && route.hops() > 1;
+  const bool has_four_ports = router_.ports() > 1;
+  const std::uint8_t progress = has_four_ports ? progress_of(send_channel, packet) : 0;
+  if (has_four_ports) router_.send_relays_before({label_, progress}, link);
   if ((is_untried && bytes_for_untried_routes_ == 0) || !router_.port_takes(label_.owner, link))
     return router_.links_beside(link);
 
@@ -276,6 +286,7 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
       (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
   router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
                      .is_bulk = real_bytes_to_send_ >= kBulkBytes,
+                     .progress = progress,
                      .label = label_of(send_channel, packet),
                      .route = route,
                      .payload = std::move(packet.payload)});

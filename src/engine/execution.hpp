@@ -163,6 +163,7 @@ class Execution {
   fabric::Label label_of(Index send_channel, const Kept& packet) const;
   void post(Index send_channel, Kept packet);
   std::uint64_t rank_of(Index send_channel, const Kept& packet) const;
+  std::uint8_t progress_of(Index send_channel, const Kept& packet) const;
   void post_first(Index send_channel, Kept packet);
   bool empty_outboxes();
   fabric::LinkSet try_to_send(Direction link, Outgoing& outgoing);

@@ -30,21 +30,22 @@ class Outboxes {
 
   // In place of push(), where the lowest rank is to go first. Equals keep their order.
   void push_ranked(Direction link, std::uint64_t rank, Item&& item) {
-    base::Fifo<Entry>& queue = queues_[index(link)];
-    std::size_t place = queue.size();
-    while (place > 0 && queue[place - 1].ticket > rank) --place;
-    queue.emplace_back(rank, std::move(item));
-    std::rotate(queue.begin() + place, queue.end() - 1, queue.end());
-    occupied_ |= only(link);
+    insert(link, rank, std::move(item), [&](const Entry& other) { return other.ticket > rank; });
+  }
+  // Or where it passes the link's last items, for as long as passes(other) holds.
+  template <class Passes>
+  void push_ahead(Direction link, Item&& item, Passes passes) {
+    insert(link, next_ticket_++, std::move(item),
+           [&](const Entry& other) { return passes(other.item); });
   }
 
-  // Offers each item for which is_due(item) holds to send(link, item). That either takes the item
-  // and returns kNoLinks, or leaves it and returns the links that must wait, its own among them.
-  // Neither may push. Returns whether nothing was refused.
+  // Offers each item of `links` for which is_due(item) holds to send(link, item). That either takes
+  // the item and returns kNoLinks, or leaves it and returns the links that must wait, its own among
+  // them. Neither may push. Returns whether nothing was refused.
   template <class IsDue, class Send>
-  bool offer(IsDue is_due, Send send) {
+  bool offer(LinkSet links, IsDue is_due, Send send) {
     LinkSet waiting = kNoLinks;
-    while (const Place next = oldest(occupied_ & ~waiting, is_due)) {
+    while (const Place next = oldest(occupied_ & links & ~waiting, is_due)) {
       const LinkSet refused = send(kDirections[next.link], next.entry->item);
       if (refused == kNoLinks) remove(next);
       waiting |= refused;
@@ -53,7 +54,8 @@ class Outboxes {
   }
   template <class Send>
   bool offer(Send send) {
-    return offer([](const Item& /*item*/) { return true; }, send);
+    return offer(
+        kAllLinks, [](const Item& /*item*/) { return true; }, send);
   }
 
   void clear() {
@@ -78,6 +80,16 @@ class Outboxes {
 
     explicit operator bool() const { return entry != nullptr; }
   };
+
+  template <class Passes>
+  void insert(Direction link, std::uint64_t ticket, Item&& item, Passes passes) {
+    base::Fifo<Entry>& queue = queues_[index(link)];
+    std::size_t place = queue.size();
+    while (place > 0 && passes(queue[place - 1])) --place;
+    queue.emplace_back(ticket, std::move(item));
+    std::rotate(queue.begin() + place, queue.end() - 1, queue.end());
+    occupied_ |= only(link);
+  }
 
   template <class IsDue>
   Place oldest(LinkSet links, IsDue is_due) {

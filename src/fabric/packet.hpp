@@ -37,6 +37,8 @@ struct Packet {
   Kind kind = Kind::hello;
   // Data of a long call over real links. A driver may trade its latency for throughput.
   bool is_bulk = false;
+  // With four ports: how far its stream has come, in 256ths. Relays let those behind go first.
+  std::uint8_t progress = 0;
   // These three are written afresh for each link that the packet crosses (see LinkSession).
   std::uint32_t session = 0;
   std::uint32_t number = 0;

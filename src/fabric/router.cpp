@@ -177,17 +177,25 @@ std::optional<Arrival> Router::next_arrival() {
     if (packet->route.empty()) return Arrival{{}, std::move(*packet)};
     packet->route.leave_stop();
     const Direction hop = packet->route.front();
-    relays_.push(hop, std::move(*packet));
+    const Turn turn{packet->label, packet->progress};
+    relays_.push_ahead(hop, std::move(*packet),
+                       [&](const Packet& other) { return turn.is_before(other); });
   }
-  if (!relays_.empty()) send_relays();
+  // With four ports, they wait to be compared with the node's own packets.
+  if (!relays_.empty() && ports() == 1) send_relays({});
   return std::nullopt;
 }
 
-void Router::send_relays() {
+bool Router::Turn::is_before(const Packet& other) const {
+  return progress < other.progress && label.owner == other.label.owner &&
+         label.sequence == other.label.sequence && label.check == other.label.check;
+}
+
+void Router::send_relays(const Turn& own, LinkSet links) {
   const auto is_due = [&](const Packet& packet) {
-    return !lent_to_ || packet.label.owner == *lent_to_;
+    return (!lent_to_ || packet.label.owner == *lent_to_) && !own.is_before(packet);
   };
-  relays_.offer(is_due, [&](Direction link, Packet& packet) {
+  relays_.offer(links, is_due, [&](Direction link, Packet& packet) {
     if (!may_pass(packet)) return kNoLinks;  // Its call has failed since it was let in.
     if (!port_takes(packet.label.owner, link)) return links_beside(link);
     relayed_bytes_ += packet.payload.size;
@@ -198,7 +206,7 @@ void Router::send_relays() {
 
 Time Router::advance() {
   port_->drain(now_);
-  if (!relays_.empty()) send_relays();
+  if (!relays_.empty()) send_relays({});
   Time wake = std::min(std::exchange(asked_for_, kNever), port_->wake_at(now_));
   for (const Inlet& inlet : inlets_) {
     if (!inlet.due.empty()) wake = std::min(wake, inlet.due.front().at);

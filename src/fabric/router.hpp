@@ -48,6 +48,18 @@ class Router {
   // From this node. A packet's route is all of its hops. The receiver may put off a control packet
   // for as long as `patience`, to save a wake-up.
   void send_control(Packet packet, Duration patience = {});
+  // A link serves the packets of one call by their progress, and otherwise relays first. If those
+  // always went first, the node's own streams would start late, and their later links stand idle.
+  struct Turn {
+    Label label;
+    std::uint8_t progress = 0;
+
+    bool is_before(const Packet& other) const;
+  };
+  // With four ports, before each of the node's own data packets.
+  void send_relays_before(const Turn& own, Direction link) {
+    if (!relays_.empty()) send_relays(own, only(link));
+  }
   // Whether the port takes a data packet now. If not, advance() will say when to ask again.
   bool port_takes(std::uint64_t owner, Direction first_hop);
   // The links whose data must wait too, while this one's does.
@@ -133,7 +145,7 @@ class Router {
   void resend(Direction link);
   void pass_control(Packet&& packet, Duration patience);
   void through_port(Packet&& packet);
-  void send_relays();
+  void send_relays(const Turn& own, LinkSet links = kAllLinks);
   bool may_pass(const Packet& packet) const;
   bool leads_somewhere(const Packet& packet) const;
 

@@ -28,6 +28,7 @@ FrameHeader FrameHeader::of(const Packet& packet, Time origin) {
           .route_size = static_cast<std::uint32_t>(packet.route.bytes().size()),
           .kind = static_cast<std::uint16_t>(packet.kind),
           .is_bulk = packet.is_bulk,
+          .progress = packet.progress,
           .session = packet.session,
           .number = packet.number,
           .acknowledged = packet.acknowledged,
@@ -49,6 +50,7 @@ Packet FrameHeader::packet(std::span<const std::byte> route, const Payload& payl
   return Packet{
       .kind = static_cast<fabric::Kind>(kind),
       .is_bulk = is_bulk != 0,
+      .progress = progress,
       .session = session,
       .number = number,
       .acknowledged = acknowledged,

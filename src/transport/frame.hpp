@@ -14,7 +14,8 @@ struct FrameHeader {
   std::uint32_t payload_size = 0;
   std::uint32_t route_size = 0;
   std::uint16_t kind = 0;
-  std::uint16_t is_bulk = 0;
+  std::uint8_t is_bulk = 0;
+  std::uint8_t progress = 0;
   std::uint32_t session = 0;
   std::uint32_t number = 0;
   std::uint32_t acknowledged = 0;
