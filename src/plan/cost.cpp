@@ -112,6 +112,18 @@ double longest_hold(const CommTopology& topology, const Load& load) {
   return longest;
 }
 
+// With four ports. The links between the nodes of other rows are taken to be as full as its own.
+void add_links_of_others(const Map& map, const Demand& demand, Load& load) {
+  if (demand.others.empty()) return;
+  const double bytes = load.fullest(Resource::Kind::link).bytes;
+  for (std::size_t number = 0; number < load.count(Resource::Kind::link); ++number) {
+    const Resource link{Resource::Kind::link, number};
+    if (load.bytes(link) <= 0 || demand.others[index(tail_of(number))] == 0) continue;
+    const NodeId head = map.shape().neighbour(tail_of(number), direction_of(number)).value();
+    if (demand.others[index(head)] > 0) load.add(link, bytes);
+  }
+}
+
 // The commit is a wave in and a wave out, each about as long as the way from the middle member to
 // the farthest. Where only a root has the result, a third wave first tells the others so.
 double hops_of_commit(const CommTopology& topology, Collective collective) {
@@ -160,6 +172,7 @@ RoutingCost take_stock(const CommTopology& topology, const Demand& demand, const
     const Resource port{Kind::port_out, node};
     if (load.bytes(port) > 0) load.add(port, static_cast<double>(demand.others[node]));
   }
+  if (topology.has_four_ports()) add_links_of_others(topology.map, demand, load);
   const ResourceLoad port = load.fullest({Kind::port_out, Kind::port_in, Kind::link});
   const ResourceLoad network = load.fullest({Kind::machine_out, Kind::machine_in});
   RoutingCost routed{.fullest = network.seconds() > port.seconds() ? network : port,

@@ -175,6 +175,35 @@ TEST(FourPorts, ACutOrATakeoverCostsASumAThird) {
   EXPECT_NEAR(fullest_link(after_takeovers({8, 9}, {}), Collective::broadcast), 1.0 / 4, 0.001);
 }
 
+TEST(FourPorts, DeputiesBringASumBesideACutBelowWhatThreeLinksCouldTakeIn) {
+  Map cut({8, 8});
+  cut.cut(node_id(27), Direction::east);
+  EXPECT_LT(fullest_link(cut, Collective::allreduce), 0.9 * 2 / 3);
+}
+
+TEST(FourPorts, ThreeSparesSideBySideCostASumNoMoreThanOne) {
+  Map map({12, 12});
+  const std::vector spares = {node_id(141), node_id(142), node_id(143)};
+  const Holders::Moves moves = {
+      {node_id(38), spares[0]}, {node_id(66), spares[1]}, {node_id(87), spares[2]}};
+  for (const auto& [home, spare] : moves) map.set_live(home, false);
+  map.set_holders(Holders(spares, moves));
+  EXPECT_LT(fullest_link(map, Collective::allreduce), 1.07 * 2 / 3);
+}
+
+TEST(FourPorts, BlocksUseAllLinksWhenOneIsMostOfTheVector) {
+  const CommTopology topology = packed(Map({7, 6}));
+  for (const Collective collective : {Collective::allgather, Collective::reduce_scatter}) {
+    Problem problem = problem_on(topology, collective, kLong, node_id(0));
+    const std::size_t small = 4096 * problem.element;
+    for (std::size_t place = 0, offset = 0; place < problem.blocks.size(); ++place) {
+      problem.blocks[place] = {offset, place == 19 ? problem.bytes - 41 * small : small};
+      offset = problem.blocks[place].end();
+    }
+    EXPECT_LT(fullest_link(topology, problem), 1.15 / 4);
+  }
+}
+
 TEST(FourPorts, ARowUsesBothWaysOfItsOwnLinksAndNoOthers) {
   CommTopology row = packed(Map({4, 6}));
   std::erase_if(row.members, [](NodeId node) { return index(node) / 6 != 2; });

@@ -15,6 +15,7 @@
 #include "plan/algorithm.hpp"
 #include "plan/patterns/links/detours.hpp"
 #include "plan/patterns/links/lanes.hpp"
+#include "plan/patterns/pieces.hpp"
 
 namespace gridcast::plan {
 namespace {
@@ -41,13 +42,15 @@ struct RootedForest : Forest {
 };
 
 // With few members, each is the origin of its own block.
+std::size_t trees_for_blocks(const PlanContext& context) {
+  const std::size_t members = context.members().size();
+  return members <= kMostTrees ? kMostTrees / members * members : kMostTrees;
+}
+
 struct BlocksForest : Forest {
-  explicit BlocksForest(const PlanContext& context) {
-    const Graph& graph = context.layout<Graph>();
-    const std::size_t trees =
-        graph.size() <= kMostTrees ? kMostTrees / graph.size() * graph.size() : kMostTrees;
-    Forest::operator=({graph, pack_one_way(graph, trees)});
-  }
+  explicit BlocksForest(const PlanContext& context)
+      : Forest(context.layout<Graph>(),
+               pack_one_way(context.layout<Graph>(), trees_for_blocks(context))) {}
 };
 
 // A link carries a whole number of trees, so some numbers of them fit the links better than others.
@@ -81,16 +84,57 @@ struct SumsForest : Forest {
 };
 
 // Block sizes may be new at every call, so only the latest are kept.
-struct LatestFans {
-  explicit LatestFans(const PlanContext& /*context*/) {}
-  mutable std::optional<std::pair<Problem, Fans>> latest;
+template <class Key, class Value>
+class Latest {
+ public:
+  explicit Latest(const PlanContext& /*context*/) {}
+
+  template <class Make>
+  const Value& get(const Key& key, Make make) const {
+    if (!latest_ || latest_->first != key) latest_.emplace(key, make());
+    return latest_->second;
+  }
+
+ private:
+  mutable std::optional<std::pair<Key, Value>> latest_;
 };
 
 const Fans& fans_for(const PlanContext& context, const Problem& problem) {
-  auto& latest = context.layout<LatestFans>().latest;
-  if (!latest || latest->first != problem)
-    latest.emplace(problem, Fans(context.layout<Graph>(), context.place(problem.root), problem));
-  return latest->second;
+  return context.layout<Latest<Problem, Fans>>().get(
+      problem, [&] { return Fans(context.layout<Graph>(), context.place(problem.root), problem); });
+}
+
+// The owner of the middle of each share, if blocks are so uneven that the usual origins lie far
+// from those. Each share would first have to go a long way up its tree, against the others.
+std::vector<links::Member> owners_of_uneven_shares(const PlanContext& context,
+                                                   const Problem& problem) {
+  const std::size_t trees = trees_for_blocks(context);
+  const auto owner_at = [&](std::size_t offset) {
+    return static_cast<links::Member>(std::ranges::upper_bound(problem.blocks,
+                                                               std::min(offset, problem.bytes - 1),
+                                                               {}, &Range::end) -
+                                      problem.blocks.begin());
+  };
+  const std::vector<links::Member> origins = origins_of(context.layout<Graph>(), trees);
+  std::vector<links::Member> owners;
+  std::size_t astray = 0;
+  for (std::size_t tree = 0; tree < trees; ++tree) {
+    const Range share = share_of(problem, tree, trees);
+    owners.push_back(owner_at(share.offset + share.size / 2));
+    astray +=
+        origins[tree] < owner_at(share.offset) || origins[tree] > owner_at(share.end()) ? 1 : 0;
+  }
+  if (4 * astray <= trees) owners.clear();
+  return owners;
+}
+
+const Forest& forest_for_blocks(const PlanContext& context, const Problem& problem) {
+  std::vector<links::Member> owners = owners_of_uneven_shares(context, problem);
+  if (owners.empty()) return context.layout<BlocksForest>();
+  return context.layout<Latest<std::vector<links::Member>, Forest>>().get(owners, [&] {
+    const Graph& graph = context.layout<Graph>();
+    return Forest(graph, pack_from_each(graph, owners));
+  });
 }
 
 const Forest& forest_for(const PlanContext& context, const Problem& problem) {
@@ -104,7 +148,7 @@ const Forest& forest_for(const PlanContext& context, const Problem& problem) {
     case Collective::gather:
       return fans_for(context, problem).forest;
     default:
-      return context.layout<BlocksForest>();
+      return forest_for_blocks(context, problem);
   }
 }
 
@@ -112,9 +156,9 @@ const Forest& forest_for(const PlanContext& context, const Problem& problem) {
 template <Collective kCollective>
 struct HeldSums {
   HeldSums(const PlanContext& actual, const Forest& at_homes)
-      : detours(at_homes, actual.layout<Graph>(), kCollective == Collective::allreduce) {
+      : detours(at_homes, actual.layout<Graph>(), kCollective) {
     const Graph& graph = actual.layout<Graph>();
-    if (kCollective == Collective::allreduce && detours.are_needed && graph.connects)
+    if (detours.needs_trees_for_totals)
       totals.emplace(graph, pack_one_way(graph, at_homes.trees(), detours.inward));
   }
 
@@ -128,6 +172,16 @@ const HeldSums<kCollective>& held_sums(const Plan& plan) {
   return plan.actual().layout_from<HeldSums<kCollective>>(
       kCollective == Collective::reduce ? problem.root : NodeId{},
       forest_for(plan.context(), problem));
+}
+
+const Forest& held_sums_of_blocks(const Plan& plan) {
+  using Owners = std::vector<links::Member>;
+  const auto make = [&] {
+    return Detours(forest_for(plan.context(), plan.problem()), plan.actual().layout<Graph>(),
+                   Collective::reduce_scatter);
+  };
+  const Owners owners = owners_of_uneven_shares(plan.context(), plan.problem());
+  return plan.actual().layout<Latest<Owners, Detours>>().get(owners, make).forest;
 }
 
 bool has_fans(const Problem& problem) {
@@ -188,7 +242,7 @@ void write(Plan& plan) {
     case Collective::allgather:
       return write_blocks_of_all(plan, forest_for(plan.context(), plan.problem()));
     case Collective::reduce_scatter:
-      return write_blocks_of_all(plan, held_sums<Collective::reduce_scatter>(plan).detours.forest);
+      return write_blocks_of_all(plan, held_sums_of_blocks(plan));
     default:
       return write_blocks_of_root(plan, fans_for(plan.context(), plan.problem()));
   }

@@ -45,13 +45,14 @@ void Forest::measure_height(const MemberGraph& graph) {
 // of a node's own packets, so a window that is larger than need be holds those up.
 std::size_t window_of(const Forest::Bundle& bundle, std::size_t trees) {
   constexpr std::size_t kPacketsAtRelay = 4;
-  const std::size_t more = divide_up((bundle.route.hops() - 1) * kPacketsAtRelay, trees);
+  const std::size_t relays = std::max<std::size_t>(bundle.route.hops(), 1) - 1;
+  const std::size_t more = divide_up(relays * kPacketsAtRelay, trees);
   return std::min(kWindowBetweenNeighbours + more, kLargestWindow);
 }
 
 void add_windows(const Forest& forest, Toward toward, std::vector<std::size_t>& by_member) {
   for (const Forest::Bundle& bundle : forest.bundles()) {
-    by_member[toward == Toward::parents ? bundle.parent : bundle.child] +=
+    by_member[toward == Toward::parents ? bundle.receiver : bundle.sender] +=
         std::popcount(bundle.trees) * window_of(bundle, forest.trees());
   }
 }
@@ -60,33 +61,38 @@ std::vector<Seat> declare_flows(Plan& plan, const Forest& forest, Toward toward,
                                 const BytesOfEdge& bytes_of) {
   const std::vector<NodeId>& members = plan.context().members();
   std::vector<Seat> seats(forest.trees());
-  std::vector<std::tuple<Arc, std::size_t, Flow>> children;
+  // A member's input has no arc, and so comes before its children.
+  std::vector<std::tuple<std::optional<Arc>, std::size_t, Member, Flow>> operands;
+  const auto flows_for = [&](std::size_t tree, Member member) -> TreeFlows& {
+    return plan.shows(members[member]) ? seats[tree] : seats[tree].as_deputy[member];
+  };
   for (const Forest::Bundle& bundle : forest.bundles()) {
     std::size_t bytes = 0;
     for (TreeSet rest = bundle.trees; rest != 0; rest &= rest - 1)
       bytes += bytes_of(std::countr_zero(rest), bundle.child);
     if (bytes == 0) continue;
-    const NodeId child = members[bundle.child];
-    const NodeId parent = members[bundle.parent];
+    const NodeId sender = members[bundle.sender];
+    const NodeId receiver = members[bundle.receiver];
     const std::size_t window = window_of(bundle, forest.trees());
     const Flow flow =
-        toward == Toward::parents
-            ? plan.relayed_flow(child, parent, bytes, bundle.route, window)
-            : plan.relayed_flow(parent, child, bytes, bundle.route.reversed(), window);
-    if (!plan.shows(child) && !plan.shows(parent)) continue;
+        sender == receiver ? plan.flow(sender, sender, bytes, window)
+        : toward == Toward::parents
+            ? plan.relayed_flow(sender, receiver, bytes, bundle.route, window)
+            : plan.relayed_flow(receiver, sender, bytes, bundle.route.reversed(), window);
+    if (!plan.shows(sender) && !plan.shows(receiver)) continue;
     for (TreeSet rest = bundle.trees; rest != 0; rest &= rest - 1) {
       const auto tree = static_cast<std::size_t>(std::countr_zero(rest));
-      if (plan.shows(child)) {
-        seats[tree].parent = subflow(flow, tree);
-      } else {
-        children.emplace_back(forest.arc(tree, bundle.child), tree, subflow(flow, tree));
-      }
+      if (plan.shows(sender)) flows_for(tree, bundle.child).parent = subflow(flow, tree);
+      if (!plan.shows(receiver)) continue;
+      operands.emplace_back(
+          bundle.is_input() ? std::nullopt : std::optional(forest.arc(tree, bundle.child)), tree,
+          bundle.parent, subflow(flow, tree));
     }
   }
-  std::ranges::sort(children);
-  for (const auto& [arc, tree, flow] : children) {
-    seats[tree].children.push_back(flow);
-    seats[tree].child_members.push_back(owner_of(arc));
+  std::ranges::sort(operands);
+  for (const auto& [arc, tree, member, flow] : operands) {
+    flows_for(tree, member).children.push_back(flow);
+    if (plan.shows(members[member])) seats[tree].child_members.push_back(owner_of(arc.value()));
   }
   return seats;
 }

@@ -13,8 +13,13 @@ class Forest {
   struct Bundle {
     Member child = 0;
     Member parent = 0;
-    Route route;  // From the child, over the real map.
+    Route route;  // From the sender, over the real map.
     TreeSet trees = 0;
+    // Who adds up for those two: they themselves, or their deputies (see detours.cpp).
+    Member sender = child;
+    Member receiver = parent;
+
+    bool is_input() const { return child == parent; }  // From a member to its deputy.
   };
 
   Forest() = default;
@@ -49,6 +54,8 @@ enum class Toward : std::uint8_t { parents, children };
 // The local node's flows in one tree, and who each child is.
 struct Seat : TreeFlows {
   boost::container::small_vector<Member, kArcsOfMember> child_members;
+  // By the members that it is the deputy of. Each one's first child is that member's input.
+  std::map<Member, TreeFlows> as_deputy;
 };
 
 // In packets, of each of the bundle's subflows. A relayed one must cover its round trip.

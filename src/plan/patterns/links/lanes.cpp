@@ -47,6 +47,8 @@ void write_whole_vector(Plan& plan, const Forest* up, const Forest* down) {
   const std::vector<Seat> totals = seats(down, Toward::children);
   for (std::size_t tree = 0; tree < trees; ++tree) {
     const Stripe share{shares[tree]};
+    for (const auto& [member, flows] : sums[tree].as_deputy)
+      plan.lane(plan.self()).add(share, reduce_move(flows, {}));
     if (up == nullptr) {
       plan.lane(plan.self()).add(share, broadcast_move(totals[tree]));
     } else if (down == nullptr) {

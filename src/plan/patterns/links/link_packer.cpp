@@ -36,14 +36,6 @@ constexpr std::size_t kLeastMembersBudgeted = 128;
 
 constexpr TreeSet only(std::size_t tree) { return TreeSet{1} << tree; }
 
-std::vector<Member> origins_of(const MemberGraph& graph, std::size_t trees) {
-  std::vector<NodeId> numbers(graph.size());
-  for (Member member = 0; member < graph.size(); ++member) numbers[member] = node_id(member);
-  std::vector<Member> origins;
-  for (const NodeId number : spread_origins(numbers, trees)) origins.push_back(index(number));
-  return origins;
-}
-
 // Loads go by the arc from child to parent. Where trees are used both ways, an arc and its way back
 // are one link, which goes by the lower of the two numbers.
 class Packer {
@@ -69,9 +61,16 @@ class Packer {
     hang_the_rest();
   }
 
-  void grow_from_root(Member root) {
+  // Trees that all spread from one place would leave the links toward it idle.
+  void grow_from_each(std::span<const Member> roots) {
     const std::vector<Member> origins = origins_of(graph_, trees());
-    for (std::size_t tree = 0; tree < trees(); ++tree) lay_trunk(tree, root, origins[tree]);
+    for (std::size_t tree = 0; tree < trees(); ++tree) {
+      if (std::ranges::count(roots, roots[tree]) == 1) {
+        levels_[tree] = graph_.hops_from(roots[tree]);
+      } else {
+        lay_trunk(tree, roots[tree], origins[tree]);
+      }
+    }
     hang_the_rest();
   }
 
@@ -365,10 +364,22 @@ class Packer {
 
 }  // namespace
 
-Trees pack_from_root(const MemberGraph& graph, std::size_t trees, Member root) {
-  Packer packer(graph, trees, false, {});
-  packer.grow_from_root(root);
+std::vector<Member> origins_of(const MemberGraph& graph, std::size_t trees) {
+  std::vector<NodeId> numbers(graph.size());
+  for (Member member = 0; member < graph.size(); ++member) numbers[member] = node_id(member);
+  std::vector<Member> origins;
+  for (const NodeId number : spread_origins(numbers, trees)) origins.push_back(index(number));
+  return origins;
+}
+
+Trees pack_from_each(const MemberGraph& graph, std::span<const Member> roots) {
+  Packer packer(graph, roots.size(), false, {});
+  packer.grow_from_each(roots);
   return std::move(packer).balance();
+}
+
+Trees pack_from_root(const MemberGraph& graph, std::size_t trees, Member root) {
+  return pack_from_each(graph, std::vector(trees, root));
 }
 
 Trees pack_one_way(const MemberGraph& graph, std::size_t trees, std::vector<int> others) {

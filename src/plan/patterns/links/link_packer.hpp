@@ -27,6 +27,10 @@ Trees pack_from_root(const MemberGraph& graph, std::size_t trees, Member root);
 // The same from origins that are spread over the members. By arc, `others` may give how many trees'
 // worth already comes in by it.
 Trees pack_one_way(const MemberGraph& graph, std::size_t trees, std::vector<int> others = {});
+// The same for trees whose bytes start at these members, of which one may have many trees.
+Trees pack_from_each(const MemberGraph& graph, std::span<const Member> roots);
+// Where pack_one_way() starts each tree.
+std::vector<Member> origins_of(const MemberGraph& graph, std::size_t trees);
 // From the same origins, for bytes that go up each tree and come down it again.
 Trees pack_both_ways(const MemberGraph& graph, std::size_t trees);
 // What its fullest link must take, by counting alone, if no link is slow.
