@@ -124,14 +124,18 @@ void take_direct_routes(Program& program, const Map& map, NodeId member) {
 }
 
 // With four ports. A node that has many peers spreads their trades over its links anyway, and on a
-// mesh, rows first is the best for all of them together.
-void split_long_trades(Program& program, const Map& map, const Trades& trades, NodeId member) {
+// mesh, rows first is the best for all of them together. So it splits only those that stand out.
+void split_long_trades(Program& program, const Map& map, const Problem& problem, NodeId member) {
   constexpr std::size_t kMostPeers = 8;
-  if (trades.most_peers > kMostPeers) return;
+  constexpr std::size_t kTimesTheMean = 2;
+  const std::size_t peers = problem.trades->most_peers;
+  const std::size_t least =
+      std::max(kPacketsToSplit * program.packet_bytes,
+               peers > kMostPeers ? kTimesTheMean * problem.bytes / peers : 0);
   const AdjacencyTable adjacency(map);
   for (const Lane& lane : program.lanes) {
     const Step& step = lane.steps.front();
-    if (step.sinks.empty() || step.range.size < kPacketsToSplit * program.packet_bytes) continue;
+    if (step.sinks.empty() || step.range.size < least) continue;
     ChannelEnd& channel = program.send_channels[step.sinks.front()];
     if (const auto both = both_plain_routes(adjacency, member, channel.peer)) {
       channel.split = program.splits.size();
@@ -191,14 +195,27 @@ Program ExchangePlanner::program(const CommTopology& topology, const Problem& pr
   } else {
     take_direct_routes(program, topology.map, member);
     if (takes_express_lanes(topology, problem)) take_express_lanes(program, topology.map, member);
-    if (topology.has_four_ports())
-      split_long_trades(program, topology.map, *problem.trades, member);
+    if (topology.has_four_ports()) fill_all_links(program, topology, problem, member);
   }
   // Routes that fill all links need each trade to keep its share of them from first to last.
   if (!topology.has_four_ports() || !problem.trades->is_whole)
     send_far_trades_first(program, topology.map.shape(), member);
   program.channels_hash = hash_of_channels(program, member);
   return std::move(program);
+}
+
+void ExchangePlanner::fill_all_links(Program& program, const CommTopology& topology,
+                                     const Problem& problem, NodeId member) {
+  const std::size_t members = topology.members.size();
+  if (2 * problem.trades->count > members * members && 2 * members > topology.map.live_count() &&
+      SpreadRoutes::suit(topology.map)) {
+    if (!spread_ || spread_->map() != topology.map) spread_.emplace(topology.map, topology.members);
+    for (ChannelEnd& channel : program.send_channels) {
+      channel.route = spread_->route(member, channel.peer);
+      channel.relayed = channel.route.hops() > 1;
+    }
+  }
+  split_long_trades(program, topology.map, problem, member);
 }
 
 Load ExchangePlanner::load(const CommTopology& topology, const Problem& problem) {

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "plan/exchange/balancing.hpp"
+#include "plan/exchange/spread_routes.hpp"
 #include "plan/planner.hpp"
 
 namespace gridcast::plan {
@@ -38,7 +39,11 @@ class ExchangePlanner {
   const Latest& routes_for(const CommTopology& topology, const Problem& problem,
                            std::size_t packet_bytes);
 
+  void fill_all_links(Program& program, const CommTopology& topology, const Problem& problem,
+                      NodeId member);
+
   std::optional<Latest> latest_;
+  std::optional<SpreadRoutes> spread_;
 };
 
 }  // namespace gridcast::plan
