@@ -21,14 +21,12 @@ struct Axis {
   bool is_ring = false;
 
   int length() const { return static_cast<int>(places.size()); }
-  bool closes_evenly() const { return is_ring && length() % 2 == 0; }
   int number_of(int place) const {
     return static_cast<int>(std::ranges::lower_bound(places, place) - places.begin());
   }
-  // Nothing beyond the ends, unless the colours of a chessboard match across them.
-  std::optional<int> numbered(int number) const {
-    if (closes_evenly()) return places[(number + length()) % length()];
-    return number >= 0 && number < length() ? std::optional(places[number]) : std::nullopt;
+  // On a ring: one place on if `by` is even, and otherwise one place back.
+  int sheared(int place, int by) const {
+    return places[(number_of(place) + (by % 2 == 0 ? 1 : length() - 1)) % length()];
   }
   // A line is cut into short cycles, of which the last takes what is left over.
   int after(int place, int stride) const {
@@ -52,7 +50,7 @@ class Matching {
   bool suits(Home home, Home partner) const { return shared(home, partner) == least_shared_[home]; }
   std::vector<Home> shifted(int rows, int columns) const;
   std::vector<Home> best_shift() const;
-  std::vector<Home> across_squares() const;
+  std::vector<Home> shifted_by_turns() const;
   std::vector<Home> nearest_first(Home home) const;
   bool augment(Home home);
 
@@ -117,16 +115,13 @@ std::vector<Home> Matching::best_shift() const {
   return best;
 }
 
-std::vector<Home> Matching::across_squares() const {
+std::vector<Home> Matching::shifted_by_turns() const {
   std::vector<Home> partners(nodes_.size(), kNobody);
   for (Home home = 0; home < nodes_.size(); ++home) {
     const NodeId from = holders_.home_numbered(home);
-    const int y = rows_.number_of(shape_.row(from));
-    const int x = columns_.number_of(shape_.column(from));
-    const std::optional<int> row = rows_.numbered(x % 2 == 0 ? y + 1 : y - 1);
-    const std::optional<int> column = columns_.numbered(y % 2 == 0 ? x + 1 : x - 1);
-    if (!row || !column) continue;
-    const NodeId to = shape_.node(*row, *column);
+    const int row = rows_.sheared(shape_.row(from), columns_.number_of(shape_.column(from)));
+    const NodeId to =
+        shape_.node(row, columns_.sheared(shape_.column(from), rows_.number_of(row) + 1));
     if (!holders_.is_spare(to) && suits(home, holders_.number_of(to)))
       partners[home] = holders_.number_of(to);
   }
@@ -167,10 +162,8 @@ bool Matching::augment(Home home) {
 
 std::vector<Home> Matching::complete(std::size_t ports) {
   partner_of_ = best_shift();
-  // Where the colours match across neither pair of edges, the corners that are left load links
-  // more.
-  if (ports > 1 && (rows_.closes_evenly() || columns_.closes_evenly())) {
-    const std::vector<Home> crossed = across_squares();
+  if (ports > 1 && rows_.is_ring && columns_.is_ring) {
+    const std::vector<Home> crossed = shifted_by_turns();
     if (left_over(crossed) <= left_over(partner_of_) + nodes_.size() / 8) partner_of_ = crossed;
   }
   kept_by_.assign(nodes_.size(), kNobody);

@@ -10,9 +10,10 @@
 //
 //        ring: 0 > 1 > 2 > 3 > 4 > 0        line: 0 <> 1,  2 > 3 > 4 > 2
 //
-//    A shift leaves the links west and north idle. So with four ports, the squares of the grid are
-//    coloured as on a chessboard, and two opposite corners of each black one trade places. Their
-//    images then load the square's four links evenly, and every link is in one black square.
+//    A shift leaves the links west and north idle. So on a torus with four ports, the columns are
+//    shifted south and north by turns, and then the rows west and east. With even sides that loads
+//    all links alike. A mesh can gain nothing: its first row's images must all leave by one link
+//    each.
 // 2. A choice is dropped if the nodes that now hold the two ranks share too much.
 // 3. Those left over get the nearest partner, by the shortest chain of others that give way: an
 //    augmenting path, as in any bipartite matching. If there is none, one node keeps two copies.
