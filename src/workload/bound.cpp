@@ -8,6 +8,15 @@
 namespace gridcast::workload {
 namespace {
 
+using Seconds = std::chrono::duration<double>;
+
+// How many vectors must reach a port, for each node but one.
+std::size_t trips_of(StepOp op) {
+  using enum StepOp;
+  if (op == allreduce) return 2;
+  return op == broadcast || op == reduce || op == allgather || op == reduce_scatter ? 1 : 0;
+}
+
 std::vector<NodeId> nodes_of(const CallParams& call) {
   std::vector<NodeId> nodes;
   for (const Rank rank : call.members) {
@@ -57,10 +66,25 @@ double port_bytes(const CallParams& call, std::size_t nodes) {
   }
 }
 
-// The links by which the node's own bytes can come and go. Those of a row are its own two.
+// Whether the node's row or column has all its nodes and links.
+bool is_unbroken(const Map& map, NodeId node, Over over) {
+  const Shape& shape = map.shape();
+  const bool is_row = over == Over::rows;
+  const Direction onward = is_row ? Direction::east : Direction::south;
+  for (int place = 0; place < (is_row ? shape.columns : shape.rows); ++place) {
+    const NodeId at =
+        is_row ? shape.node(shape.row(node), place) : shape.node(place, shape.column(node));
+    if (map.across(at, onward) != shape.neighbour(at, onward)) return false;
+  }
+  return true;
+}
+
+// The links by which the node's own bytes can come and go. Those of an unbroken row are its own
+// two.
 double links_of(const Map& map, NodeId node, Over over) {
   // A node may have come back since the map was set, and a rank that has moved has left its row.
-  const bool is_anywhere = over == Over::all || map.holders().home_held_by(node) != node;
+  const bool is_anywhere = over == Over::all || map.holders().home_held_by(node) != node ||
+                           !is_unbroken(map, node, over);
   const auto links = std::ranges::count_if(kDirections, [&](Direction way) {
     const bool is_along_row = way == Direction::east || way == Direction::west;
     return (is_anywhere || is_along_row == (over == Over::rows)) &&
@@ -234,10 +258,26 @@ int Bound::farthest_hops(const std::vector<NodeId>& nodes, std::optional<NodeId>
   return known->second;
 }
 
-double Bound::seconds(const CallParams& call) {
-  using Seconds = std::chrono::duration<double>;
+std::vector<NodeId> Bound::holders_of(const CallParams& call) const {
   std::vector<NodeId> nodes = nodes_of(call);
   for (NodeId& node : nodes) node = map_.holders().holder(node);
+  return nodes;
+}
+
+void Bound::add(const CallParams& call, BatchBound& batch) {
+  batch.longest_call = std::max(batch.longest_call, seconds(call));
+  const std::vector<NodeId> nodes = holders_of(call);
+  const StepOp op = call.step().op;
+  if (op == StepOp::allreduce || op == StepOp::barrier)
+    batch.crossings += Seconds(speed_.latency).count() * farthest_hops(nodes, std::nullopt);
+  const std::size_t bytes = trips_of(op) * call.step().result_bytes() * (nodes.size() - 1);
+  batch.mean_port += static_cast<double>(bytes) /
+                     static_cast<double>(nodes.size() * ports_of(forwarding_)) /
+                     speed_.bytes_per_second;
+}
+
+double Bound::seconds(const CallParams& call) {
+  const std::vector<NodeId> nodes = holders_of(call);
   const double bytes = call.step().op == StepOp::exchange ? exchange_bytes(call)
                        : forwarding_ == Forwarding::links ? link_bytes(call, map_, nodes.size())
                                                           : port_bytes(call, nodes.size());

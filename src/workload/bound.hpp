@@ -1,11 +1,21 @@
 // The time that no schedule can beat on the machine, as workloads/FORMAT.md defines it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "workload/call_params.hpp"
 
 namespace gridcast::workload {
+
+// The calls of a batch may overlap, so their own bounds do not add up. These three parts do hold.
+struct BatchBound {
+  double longest_call = 0;
+  double crossings = 0;  // Of the calls in which every rank waits for every other.
+  double mean_port = 0;  // For all calls' bytes.
+
+  double seconds() const { return std::max({longest_call, crossings, mean_port}); }
+};
 
 class Bound {
  public:
@@ -16,8 +26,10 @@ class Bound {
   void set_map(const Map& map);
   // Of a collective. A `compute` is bound by its time.
   double seconds(const CallParams& call);
+  void add(const CallParams& call, BatchBound& batch);
 
  private:
+  std::vector<NodeId> holders_of(const CallParams& call) const;
   double exchange_bytes(const CallParams& call);
   int farthest_hops(const std::vector<NodeId>& nodes, std::optional<NodeId> root);
 

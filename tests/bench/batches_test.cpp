@@ -26,6 +26,21 @@ TEST(loops, make_their_steps_in_turn) {
   EXPECT_EQ(calls, (decltype(calls){{0, 0}, {1, 0}, {1, 1}, {0, 1}, {1, 2}}));
 }
 
+TEST(batches, are_held_to_a_bound_of_their_own) {
+  for (const auto& [steps, bound] : std::map<std::string, double>{
+           {"{op = 'broadcast', bytes = '8B', repeat = 10}", 4 * 20e-6},
+           {"{op = 'allreduce', bytes = '8B', repeat = 10}", 10 * 4 * 20e-6},
+           {"{op = 'broadcast', bytes = '1MB', root = 'rotate', repeat = 4}",
+            4 * 8e-3 * 15 / 16}}) {
+    Result result = rehearse(in_batches(workload_text("shape = '4x4'", steps)));
+    TimestepResult& timestep = result.timesteps.at(0);
+    EXPECT_NEAR(timestep.batch_bound_seconds.value(), bound, 1e-9) << steps;
+    EXPECT_TRUE(result.promises_held()) << steps;
+    timestep.seconds = 0.9 * bound;
+    EXPECT_FALSE(result.promises_held()) << steps;
+  }
+}
+
 TEST(loops, and_batches_that_make_no_sense_are_refused) {
   for (const auto& [steps, why] : std::map<std::string, std::string>{
            {"{op = 'loop'}", "at least one step"},

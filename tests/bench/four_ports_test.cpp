@@ -42,14 +42,39 @@ TEST(FourPorts, SaveACheckpointInHalfTheTimeThatOneLinkNeeds) {
   EXPECT_LT(result.timesteps.at(0).seconds, 0.6 * 2.5e6 / 125e6);
 }
 
-// Its relays leave by other rows, whose links the bound does not count.
-TEST(FourPorts, LetADamagedRowBeatItsBound) {
+// That needs relays to wait for a node's own packets where those are behind.
+TEST(FourPorts, SaveNearlyAsFastOnATorusWithOddSides) {
+  const Result result = rehearse(workload_text("shape = '7x5', ports = 4", "{op = 'barrier'}") +
+                                     "checkpoint = {bytes = '12MB', every = 1}\n",
+                                 {.memory = 0});
+  EXPECT_TRUE(result.promises_held());
+  EXPECT_LT(result.timesteps.at(0).seconds, 0.72 * 12e6 / 125e6);
+}
+
+TEST(FourPorts, SpreadWhatMustGoRoundDamage) {
+  for (const auto& [grid, call, ratio] :
+       {std::tuple("shape = '13x4', wrap = false, dead = [11]",
+                   "{op = 'reduce', bytes = '64MB', over = 'columns', root = 1}", 1.45),
+        {"shape = '6x13', dead = [69, 71], cut = [[7, 8], [29, 30]]",
+         "{op = 'exchange', bytes = '2MB', peers = 'all'}", 1.45}}) {
+    const Result result =
+        rehearse(workload_text(std::string(grid) + ", ports = 4", call, "", 1), {.memory = 0});
+    const StepResult& step = result.timesteps.at(0).steps.at(0);
+    EXPECT_TRUE(result.promises_held());
+    EXPECT_LT(step.seconds, ratio * step.bound_seconds) << call;
+  }
+}
+
+// Its ends have one link within the row, and its relays leave by the others.
+TEST(FourPorts, CountAllLinksInTheBoundOfADamagedRow) {
   const Result result =
       rehearse(workload_text("shape = '5x3', ports = 4, cut = [[7, 8]]",
                              "{op = 'reduce', bytes = '4MB', over = 'rows'}", "", 1),
                {.memory = 0});
   const StepResult& step = result.timesteps.at(0).steps.at(0);
-  EXPECT_LT(step.seconds, step.bound_seconds);
+  EXPECT_DOUBLE_EQ(step.bound_seconds, 4e6 / 2 / 125e6);
+  EXPECT_GT(step.seconds, step.bound_seconds);
+  EXPECT_LT(step.seconds, 4e6 / 125e6);
   EXPECT_TRUE(result.promises_held());
 }
 

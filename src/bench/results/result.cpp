@@ -52,9 +52,13 @@ std::uint64_t Result::steps_under_their_bound() const {
   if (!run_info.emulated) return 0;
   std::uint64_t count = 0;
   for (const TimestepResult& timestep : timesteps) {
+    if (timestep.batch_bound_seconds) {
+      const bool is_timed = std::ranges::none_of(timestep.steps, &StepResult::lacks_a_time);
+      if (is_timed && timestep.seconds < *timestep.batch_bound_seconds * (1 - kRounding)) ++count;
+      continue;
+    }
     count += std::ranges::count_if(timestep.steps, [](const StepResult& step) {
-      return !step.lacks_a_time && !step.is_in_batch && !step.may_leave_its_row &&
-             step.seconds < step.bound_seconds * (1 - kRounding);
+      return !step.lacks_a_time && step.seconds < step.bound_seconds * (1 - kRounding);
     });
   }
   return count;

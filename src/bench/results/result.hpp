@@ -20,10 +20,7 @@ struct StepResult {
   std::uint64_t digest = 0;
   bool digest_is_whole = false;  // Not if it lacks a result whose rank did not report in time.
   Rank root = 0;                 // The last one.
-  bool is_in_batch = false;      // It may then overlap other steps, and so beat its bound.
-  // With four ports, round damage. The bound counts only the links within the row or column.
-  bool may_leave_its_row = false;
-  bool lacks_a_time = false;  // A rank left meanwhile, and may have been the slowest.
+  bool lacks_a_time = false;     // A rank left meanwhile, and may have been the slowest.
   // Of the parts that the step ran in, so they are its own only if steps are kept apart.
   std::uint64_t wrong_results = 0;
   std::uint64_t link_conflicts = 0;
@@ -37,6 +34,8 @@ struct TimestepResult {
   double recovery_seconds = 0;  // The share of `seconds` that passed outside its timed parts.
   double save_seconds = 0;      // Likewise, in the save that follows it.
   double lost_seconds = 0;      // And in what failed, in restores, and in computing again.
+  // If it ran as batches. Its steps may then overlap, so it is held to this in place of theirs.
+  std::optional<double> batch_bound_seconds;
   std::size_t live_nodes = 0;
   std::size_t live_ranks = 0;
   Epoch epoch{};

@@ -159,7 +159,6 @@ void ResultBuilder::settle(workload::PartNumber number, const Entry& entry) {
   for (const auto& [index, timing] : totals.steps) {
     StepResult& step = timestep.steps.at(index);
     step.seconds += seconds(timing.slowest);
-    step.is_in_batch = script_.batch;
     step.lacks_a_time = step.lacks_a_time || lacks_a_rank(totals);
     step.algorithm = timing.algorithm.empty() ? "none" : timing.algorithm;
     step.wrong_results += totals.counters.wrong_results;
@@ -251,6 +250,7 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
   const std::vector<workload::CallIndex> call_indices =
       script_.part(number).call_indices(timestep.timestep);
   std::map<std::uint32_t, std::map<std::uint32_t, double>> bounds;  // By step, then by group.
+  workload::BatchBound of_batch;
   auto present = groups_present(totals, workload_.ranks());
   std::map<std::uint32_t, std::set<std::uint32_t>> undigested;  // By step, the groups still owed.
   for (const workload::Part::Run& run : script_.part(number).runs) {
@@ -270,6 +270,7 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
       const workload::CallParams params{script_, call_indices.at(returned.call_index), group,
                                         members};
       bounds[params.call_index.step][group.id()] += bound_.seconds(params);
+      if (script_.batch) bound_.add(params, of_batch);
       if (params.call_index.repeat + 1 < params.step().repeat) continue;
       StepResult& step = timestep.steps[params.call_index.step];
       step.digest += returned.shared_digest + workload::mix(group.id(), returned.own_digests);
@@ -281,11 +282,11 @@ void ResultBuilder::enter_returns(workload::PartNumber number, const PartTotals&
       if (group.line == 0) step.root = params.root();
     }
   }
+  if (script_.batch)
+    timestep.batch_bound_seconds = timestep.batch_bound_seconds.value_or(0) + of_batch.seconds();
   for (const workload::Part::Run& run : script_.part(number).runs) {
     const workload::WorkloadStep& step = script_.steps[run.step];
     timestep.steps[run.step].digest_is_whole = undigested[run.step].empty();
-    timestep.steps[run.step].may_leave_its_row =
-        ports_of(workload_.forwarding) > 1 && step.over != workload::Over::all && !map_.is_whole();
     double largest = 0;
     // A step of a loop has many runs.
     for (const auto& [group, bound] : std::exchange(bounds[run.step], {}))

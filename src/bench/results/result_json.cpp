@@ -204,6 +204,8 @@ Json timestep_json(const TimestepResult& timestep, const workload::Workload& wor
       {"began_seconds", seconds(timestep.began - origin)},
       {"seconds", timestep.seconds},
       {"bound_seconds", timestep.bound_seconds()},
+      {"batch_bound_seconds",
+       timestep.batch_bound_seconds ? Json(*timestep.batch_bound_seconds) : Json()},
       {"recovery_seconds", timestep.recovery_seconds},
       {"live_nodes", timestep.live_nodes},
       {"live_ranks", timestep.live_ranks},
