@@ -433,6 +433,7 @@ struct Preview {
   std::uint64_t this_machine = 0;
   std::optional<std::size_t> threshold;
   bool summary = false;
+  int ports = 1;
   std::size_t spares = 0;
 };
 

@@ -268,6 +268,7 @@ gridcast::Preview gridcast::preview(const JoinOptions& options) try {
       .this_machine = os::machine_identity(),
       .threshold = settings.threshold,
       .summary = settings.summary,
+      .ports = static_cast<int>(ports_of(settings.forwarding)),
       .spares = settings.spares.spares().size()};
   for (std::size_t node = 0; settings.placement_given && node < shape.size(); ++node) {
     preview.placement.push_back(settings.placement.machine(node_id(node)));

@@ -216,6 +216,11 @@ class Rule(MpiTest):
     def test_an_allreduce_is_left_to_the_host_on_fast_links(self):
         self.assertEqual(self.taken(**BY_THE_RULE, bandwidth="10Gbit/s"), ["long broadcast"])
 
+    def test_long_allgathers_are_taken_only_with_four_ports(self):
+        for ports, taken in (1, []), (4, ["MPI_Allgather", "MPI_Allgatherv"]):
+            output = self.scene("long_allgathers", **BY_THE_RULE, ports=ports)
+            self.assertEqual(sorted(re.findall(r"(MPI_\w+) +\d+ +\d+ +\S+ taken", output)), taken)
+
     def test_nothing_is_taken_from_ranks_that_share_memory(self):
         self.assertEqual(self.taken(emulate=None), [])
         self.assertEqual(self.taken(emulate=None, placement="columns"), ["sum on rows"])

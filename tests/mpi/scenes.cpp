@@ -369,6 +369,22 @@ void choices() {
   MPI_Gather(data.data(), kLong + 128, MPI_BYTE, all.data(), kLong + 128, MPI_BYTE, 0, world);
 }
 
+// The second's blocks lie on both sides of any threshold.
+void long_allgathers() {
+  std::vector<char> all(kLong + size, char(rank));
+  MPI_Allgather(MPI_IN_PLACE, 0, MPI_DATATYPE_NULL, all.data(), kLong / size, MPI_BYTE,
+                MPI_COMM_WORLD);
+  expect(all.front() == 0 && all[kLong / size] == 1, "each rank's block");
+  std::vector<int> counts(size, 1);
+  std::vector<int> starts(size);
+  counts.back() = kLong;
+  std::iota(starts.begin(), starts.end(), 0);
+  const std::vector<char> mine(counts[rank], char(rank));
+  MPI_Allgatherv(mine.data(), counts[rank], MPI_BYTE, all.data(), counts.data(), starts.data(),
+                 MPI_BYTE, MPI_COMM_WORLD);
+  expect(all[1] == 1 && all[kLong] == size - 1, "each rank's uneven block");
+}
+
 // Rank 3 alone gives the first broadcast a long length. Its call must not be paired with the
 // others' second, nor may a later short one be given the message that it left in the host.
 void across_the_threshold() {
@@ -1431,6 +1447,7 @@ int main(int argc, char** argv) {
       {"groups_that_begin_alike", groups_that_begin_alike},
       {"placed", placed},
       {"choices", choices},
+      {"long_allgathers", long_allgathers},
       {"across_the_threshold", across_the_threshold},
       {"long_mismatch", long_mismatch},
       {"aliases", aliases},

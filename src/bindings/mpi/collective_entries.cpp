@@ -17,7 +17,7 @@ constexpr const char* kNoSuchCollective = "Gridcast has no such collective";
 struct Offer {
   const char* function;
   std::optional<Collective> collective;  // None if Gridcast has no such thing.
-  // The vector of a broadcast or a reduction. Of other calls, only the summary wants a size.
+  // The vector of a broadcast, an allgather or a reduction. Of others, only the summary wants one.
   MPI_Count count;
   MPI_Datatype type;
   std::optional<MPI_Op> op = {};  // Of a reduction.

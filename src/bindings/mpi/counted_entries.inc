@@ -36,15 +36,15 @@ ENTRY(Gatherv)
 ENTRY(Allgather)
 (const void* mine, Count count, MPI_Datatype type, void* blocks, Count block_count,
  MPI_Datatype block_type, MPI_Comm comm) {
-  return OFFER(Allgather, Collective::allgather, own(mine, count), type, allgather, mine, count,
-               type, blocks, block_count, block_type);
+  return OFFER(Allgather, Collective::allgather, total_of(block_count, comm), block_type, allgather,
+               mine, count, type, blocks, block_count, block_type);
 }
 
 ENTRY(Allgatherv)
 (const void* mine, Count count, MPI_Datatype type, void* blocks, const Count counts[],
  const Displacement displacements[], MPI_Datatype block_type, MPI_Comm comm) {
-  return OFFER(Allgatherv, Collective::allgather, own(mine, count), type, allgather_uneven, mine,
-               count, type, blocks, counts, displacements, block_type);
+  return OFFER(Allgatherv, Collective::allgather, total_of(counts, comm), block_type,
+               allgather_uneven, mine, count, type, blocks, counts, displacements, block_type);
 }
 
 ENTRY(Reduce)

@@ -57,9 +57,9 @@ std::string terms_of(const Preview& settings) {
       std::hash<std::string>()(fmt::to_string(fmt::join(settings.placement, ",")));
   return fmt::format(
       "GRIDCAST_GRID={} GRIDCAST_WRAP={} GRIDCAST_EMULATE={} GRIDCAST_THRESHOLD={} "
-      "GRIDCAST_BANDWIDTH={}B/s GRIDCAST_PLACEMENT=#{:x} GRIDCAST_SUMMARY={}",
+      "GRIDCAST_BANDWIDTH={}B/s GRIDCAST_PLACEMENT=#{:x} GRIDCAST_SUMMARY={} GRIDCAST_PORTS={}",
       has_grid() ? fmt::format("{}x{}", grid.rows, grid.columns) : "", grid.wrap, settings.emulated,
-      threshold, settings.bytes_per_second, placement, settings.summary);
+      threshold, settings.bytes_per_second, placement, settings.summary, settings.ports);
 }
 
 // Returns each rank's machine, or throws if their terms differ.

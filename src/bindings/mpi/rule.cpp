@@ -29,18 +29,25 @@ constexpr const char* kSharesMemory = "its nodes share memory";
 // the bytes, so it breaks even at the same length. Open MPI sends a whole broadcast down each
 // branch of a tree, which leaves four times as much to save. Its reduce and its reduce-scatter lose
 // more than its sum does too. MPICH's were not measured again.
-std::optional<std::size_t> measured_threshold(Collective collective, const Grid& grid) {
+//
+// With four ports Gridcast fills all links, and neither host does. So it also wins allgathers, and
+// beats MPICH as early as Open MPI.
+std::optional<std::size_t> measured_threshold(Collective collective, const Grid& grid,
+                                              bool has_four_ports) {
   constexpr std::size_t kBytesForEachHop = 128 << 10;
   constexpr int kFewestHops = 8;  // Nothing smaller than 4x4 was measured.
   const std::size_t break_even = kBytesForEachHop * std::max(grid.rows + grid.columns, kFewestHops);
   switch (collective) {
     case Collective::broadcast:
-      return kForOpenMpi ? break_even / 4 : break_even;
+      return kForOpenMpi || has_four_ports ? break_even / 4 : break_even;
     case Collective::reduce:
-      return kForOpenMpi ? break_even / 2 : break_even;
+      return kForOpenMpi || has_four_ports ? break_even / 2 : break_even;
     case Collective::allreduce:
       return break_even;
+    case Collective::allgather:
+      return has_four_ports ? std::optional(break_even) : std::nullopt;
     case Collective::reduce_scatter:
+      if (has_four_ports) return break_even;
       return kForOpenMpi ? std::optional(2 * break_even) : std::nullopt;
     default:
       return std::nullopt;
@@ -91,6 +98,7 @@ Rule::Rule(const Preview& settings, const std::vector<std::uint64_t>& found)
     : grid_(settings.grid),
       threshold_(settings.threshold),
       speed_(settings.bytes_per_second / kMeasuredBytesPerSecond),
+      has_four_ports_(settings.ports > 1),
       takes_everything_(threshold_ ? *threshold_ == 0 : settings.emulated) {
   const bool is_given = !settings.placement.empty();
   for (std::size_t rank = 0; rank < found.size(); ++rank) {
@@ -119,7 +127,8 @@ bool Rule::is_said_to_share_memory(const RankSpread& footprint) const {
 
 const char* Rule::objection_to(Collective collective, std::size_t bytes,
                                bool is_user_defined) const {
-  const std::optional<std::size_t> measured = measured_threshold(collective, grid_);
+  const std::optional<std::size_t> measured =
+      measured_threshold(collective, grid_, has_four_ports_);
   if (!measured) return "the host is as fast at any length";
   const bool may_lose = collective == Collective::allreduce || is_user_defined;
   if (may_lose && speed_ > kFastestSureSpeed && (takes_everything_ || !threshold_))

@@ -60,6 +60,7 @@ class Rule {
   std::string split_node_;
   std::optional<std::size_t> threshold_;
   double speed_ = 1;  // As a multiple of the speed at which the thresholds were measured.
+  bool has_four_ports_ = false;
   bool takes_everything_ = false;
 };
 
