@@ -70,4 +70,68 @@ with up to nine cuts.
 Three ranks that move to three spares side by side share eight links, and the nodes round those pass everything on. The fullest link then
 carries 1.5 to 1.6. More passes of the search, and other prices, changed nothing. A column of spares does not have the problem.
 
-Not built: combining a node's children somewhere else, in the same order. That could beat 4/3.
+## A second look, at cases that nobody tuned to
+
+`benchmarks/four-ports odd saves` draws one long call of any kind on a small map of any shape. Of 600, the median took 1.01 of its bound, but 97 took over 1.25.
+Figures below are simulated, from one run each.
+
+### Deputies
+
+A sum's order fixes who is added to whom, and not where. So a neighbour can add up for a member, which then only sends its input.
+
+| | a cut on 9x10 | 3 takeovers into a corner of 16x16 |
+| --- | --- | --- |
+| No deputies | 1.36 | 1.60, of 128 MB; the rest of 64 |
+| Deputies for both ends of every edge that lost its link | **1.19** | 1.45 |
+| With relays served by progress too (below) | | **1.375** |
+| The same, but round a moved rank only that rank has one | | 1.45 |
+
+So 4/3 was no bound. Taking a link as full at 1.2, 1.35 or 1.5 times its healthy load gave 1.447, 1.450 and 1.460. Four passes and windows three times as wide gained nothing.
+A reduce-scatter has no deputies, and still takes up to 1.47 beside a cut on a mesh.
+
+### Relays wait their turn
+
+**Wrong guess: saves on odd tori were slow for want of good routes.** Ten times the search made them slower. Their routes allowed 0.625 of one link's time, and they took up to 1.08.
+Relays always went ahead of a node's own packets. So a stream whose first link relayed much started late, and its second link stood idle meanwhile.
+A packet now carries a byte that says how far its stream has come, and a link serves one call's packets by that. Other calls' relays still go first, or a call near its end would wait for one near its start.
+
+| a save, in the time of one link | 7x10 | 7x5 | 13x7 | 4x5 |
+| --- | --- | --- | --- | --- |
+| Before | 1.15 | 0.92 | 1.03 | 1.29 |
+| Partners by two shifts in alternate directions, which need no even side | 1.02 | 0.87 | 1.08 | 0.80 |
+| And relays by progress | **0.63** | **0.63** | **0.77** | **0.60** |
+
+The second change alone took a skewed fold on 7x7 with a hole from 1.68 to 1.24, and one on a 3x8 mesh from 1.39 to 1.02.
+
+**A mesh cannot gain.** A checkpoint must outlive any one row, so all of the first row's images leave it, and it has one link out for each. Saves there take 1.00 to 1.03 of that.
+
+### Uneven blocks
+
+Trees started at members that were spread evenly, wherever the owners of their shares were.
+
+| an allgather on | as it was | trees start at the owners | and an owner of several lays trunks |
+| --- | --- | --- | --- |
+| 13 of the worst drawn cases, Zipf 1, with reduce-scatters | 1.15 to 1.66 | 1.04 to 1.15 | 1.05 to 1.16 |
+| 9x8, Zipf 2; Zipf 6 | | 1.25; 3.64 | **1.11; 1.10** |
+
+Even blocks keep their trees, and so their bits.
+
+### Rows round damage
+
+Detours took the other rows' links to be idle, and so did the trial with a cut that chooses between close rivals. A mesh's row therefore took `spanning-tree` or `line`, and doubled a neighbour's load.
+With both mended, the 14 worst sums over rows went from 1.32 to 2.43, to 1.18 to 2.16. The last is a mesh four columns wide with four faults.
+Deputies made rings worse (1.35 to 1.50), since their totals then had only the broken line to come down by. A row's totals now go back by the detours.
+
+### All-to-alls
+
+| | before | after |
+| --- | --- | --- |
+| Trees of cheapest routes in place of plain ones, on 9 damaged maps | 1.37 to 1.81 | 1.11 to 1.70 |
+| Splitting trades of over twice the mean, on three healthy maps with Zipf 1 | 1.50, 1.27, 1.27 | 1.29, 1.18, **1.36** |
+
+An exchange's bound leaves out damage, so a part of what is left cannot be won. Three sets of prices differed by up to 0.15 either way. The trees cost a search for each member, so grids of over 400 nodes keep plain routes.
+
+## Bounds that hold
+
+A damaged row's relays leave by other rows, so its bound now counts all its nodes' links. A batch's steps overlap, so neither their bounds nor the sum of those hold.
+Three things do: any one call's bound, a crossing of the grid for each call in which all wait for all, and all bytes over all ports. Neither is exempt from the check any more.

@@ -73,3 +73,19 @@ A bid that is twice as good as every rival is not routed. That did not help this
 ordered for a row on each machine but simulated without networks. Against `82ee616`, 42 of those reductions are over 3% faster, and 14 slower, by up to 19%.
 
 No schedule was dropped. Each is the fastest somewhere, but for `tree` and `naive`, which are there to be asked for, and `row-column-halves`, which is for cuts that the sweep's reductions do not have.
+
+## A second try at `damaged.toml`, 1 ms late
+
+It needs 43 ms less. Each figure is for that call alone.
+
+| the broadcast | | the sum | |
+| --- | --- | --- | --- |
+| As it is | 1.118 | As it is | 1.119 |
+| Tracks before rings; the deepest subtree first | 1.162; 1.372 | Totals level with sums; sums level with trunks | 1.126; 1.118 |
+| A paced root, with and without such priorities | 1.115 to 1.120 | A pace of 52, 70 and 85% | 1.118, 1.120, 1.127 |
+| The lane that is most rounds behind first | 1.118 | The same | 1.128 |
+| `tree-packing`; combs | 1.146; 1.203 | Packets a quarter smaller | 1.114 |
+
+**None was kept, and the row is still missed.** No order of service helps, because little of the time is spent in queues. The fullest ports take 1.041. By calculation, the
+commits' nine waves of 32 late hops add 0.030, and the broadcast's 65 late stages 0.018. That leaves 0.011 for the sum's depth and all queueing.
+What could win it is a commit with fewer waves, or combs whose fullest port has 33/32 of the bytes and not 34/32, which would change the bits.

@@ -20,9 +20,24 @@ The [smaller packets](large-grids.md) that came next gave some of that back. Sid
 
 `HASH_PACKETS=1 fault-schedules` printed the same lines before and after, for 150, 30, 25 and 4 schedules of four families.
 
+### The list was wrong in both directions
+
+Samples by instruction, and not by function, showed about ten single loads at 1 to 3% each: lines that every packet needs and no list had. Valgrind's cache model
+counted 185 misses for each wake-up, while whole objects were listed of which a third was touched. CPU seconds for 40x40, in runs side by side:
+
+| | seconds |
+| --- | --- |
+| As it was | 25.3 |
+| Listing those lines and only the hot parts of large objects; noting each lane's next step in place of its first; no queue for a packet whose link is free, and no list for one that is whole | **17.0** |
+| The same, fetched in ten parts and from the front of the list | 19.3 |
+| That, into the second-level cache | 19.3 |
+
+The executor's part alone gained 6%, in two runs that were not side by side. The rest were not timed apart. The packets of 40 schedules hashed as before.
+
 | not built | why not |
 | --- | --- |
 | Running one node through several wake-ups while it is warm | What a node does depends on which packets are already in its inbox, so any other order changes packets. |
+| Letting a tile of nodes run ahead of the rest | It may lead by 20 us for each hop from its edge, and a packet takes 800. |
 | Threads | They save no CPU time. |
 | One `Map` for all holders, copied on writing | It would save 6 of the 18 bytes, but maps are handed between threads. |
 

@@ -46,11 +46,12 @@ TEST(Outboxes, ABusyLinkWithAPortOfItsOwnHoldsUpNoOther) {
 TEST(Outboxes, ItemsThatAreNotDueAreOvertakenAndKeepTheirPlaces) {
   Outboxes<int> outboxes = two_for_each_link();
   std::vector<int> sent;
-  outboxes.offer([](int item) { return item == 2 || item == 5; },
-                 [&](Direction /*link*/, int item) {
-                   sent.push_back(item);
-                   return kNoLinks;
-                 });
+  outboxes.offer(
+      kAllLinks, [](int item) { return item == 2 || item == 5; },
+      [&](Direction /*link*/, int item) {
+        sent.push_back(item);
+        return kNoLinks;
+      });
   EXPECT_EQ(sent, (std::vector{2, 5}));
   EXPECT_EQ(sent_by(outboxes), (std::vector{0, 1, 3, 4, 6, 7}));
 }
