@@ -87,7 +87,7 @@ A sum's order fixes who is added to whom, and not where. So a neighbour can add 
 | The same, but round a moved rank only that rank has one | | 1.45 |
 
 So 4/3 was no bound. Taking a link as full at 1.2, 1.35 or 1.5 times its healthy load gave 1.447, 1.450 and 1.460. Four passes and windows three times as wide gained nothing.
-A reduce-scatter has no deputies, and still takes up to 1.47 beside a cut on a mesh.
+**The price is planning**: the sum of `damaged.toml` takes 16 ms to plan, and took 5. A reduce-scatter has no deputies, and still takes up to 1.47 beside a cut on a mesh.
 
 ### Relays wait their turn
 

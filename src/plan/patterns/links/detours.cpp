@@ -91,6 +91,11 @@ class Rerouter {
 
   std::vector<Forest::Bundle> bundles() {
     const StepBudget budget(kBudgets * std::max(held_.size(), StepBudget::kLeastNodes));
+    // Deputies cost far more steps, and gain less than these routes do.
+    for (Edge& edge : edges_) {
+      const bool is_near = is_near_home(edge.child) && is_near_home(edge.parent);
+      if (edge.route.empty() && is_near && !budget.is_spent()) lay(edge);
+    }
     for (int pass = 0; pass < kPasses; ++pass) {
       for (const Sum& sum : sums_) {
         if (!budget.is_spent()) choose_site(sum);
