@@ -11,6 +11,9 @@ target_link_libraries(time-collectives PRIVATE gridcast)
 add_executable(node-roofline peers/node_roofline.cpp)
 target_link_libraries(node-roofline PRIVATE gridcast_base Threads::Threads)
 
+add_executable(link-roofline peers/link_roofline.cpp)
+target_link_libraries(link-roofline PRIVATE gridcast_transport)
+
 # For from-each-language.
 add_executable(every_cpp languages/every.cpp)
 target_link_libraries(every_cpp PRIVATE gridcast)

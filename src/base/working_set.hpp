@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 
@@ -47,6 +48,14 @@ class WorkingSet {
   void add(const T& object) {
     add_bytes(&object, sizeof(T));
   }
+  // The table of an object's virtual functions, or its start.
+  template <class T>
+  void add_methods(const T& object, std::size_t count) {
+    static_assert(std::is_polymorphic_v<T>);
+    const void* table = nullptr;
+    std::memcpy(&table, static_cast<const void*>(&object), sizeof table);
+    add_bytes(table, count * sizeof table);
+  }
   // From the start of one member of an object to the end of a later one.
   template <class First, class Last>
   void add(const First& first, const Last& last) {
@@ -82,7 +91,7 @@ class WorkingSet {
   static constexpr std::size_t kUsualRanges = 72;
 
   std::size_t count_ = 0;
-  std::array<Lines, 111> ranges_;
+  std::array<Lines, 127> ranges_;
 };
 
 }  // namespace gridcast::base

@@ -60,10 +60,11 @@ Coroutine<> sleep_until_cancelled(asio::steady_timer& timer, Time latest) {
 
 class Connector::Desk {
  public:
-  Desk(JobConfig& job, os::Poller& poller, Listener& listener)
+  Desk(JobConfig& job, os::Poller& poller, transport::LinkThreads& threads, Listener& listener)
       : job_(job),
         settings_(job.settings),
         poller_(poller),
+        link_threads_(threads),
         listener_(listener),
         standby_lifelines_(std::exchange(job.standby_lifelines, {})) {
     // Asio opens its own descriptors at their first use. If there are none, this thread must hear.
@@ -128,8 +129,8 @@ class Connector::Desk {
 
   void open_streams(Direction direction, ConnectionId line) {
     asio::post(context_, [=, this] {
-      for (std::size_t stream = 0; stream < streams_; ++stream)
-        spawn(call_for_stream(*sides_.at(direction), line));
+      for (std::uint32_t stream = 0; stream < streams_; ++stream)
+        spawn(call_for_stream(*sides_.at(direction), line, stream));
     });
   }
 
@@ -371,15 +372,15 @@ class Connector::Desk {
   }
 
   // A link that gets none is only slower.
-  Coroutine<> call_for_stream(Side& side, ConnectionId line) {
+  Coroutine<> call_for_stream(Side& side, ConnectionId line, std::uint32_t number) {
     try {
       Socket socket = co_await connect_to(side.address, kConnectTimeout);
       if (side.line != line) co_return;
       const SocketTimeout deadline(socket, kHandshakeTimeout);
-      const Greeting greeting = StreamGreeting{side.name_of_line};
+      const Greeting greeting = StreamGreeting{side.name_of_line, number};
       Handshake handshake(socket, job_.key, Handshake::Role::caller);
       if (Handshake::understand<Welcome>(co_await handshake.greet(greeting)).ready)
-        co_await hand_over_stream<transport::OutgoingStream>(side, line, socket, handshake);
+        co_await hand_over_stream<transport::OutgoingStream>(side, line, number, socket, handshake);
     } catch (const std::runtime_error& error) {
       config::Log::of_node(settings_).debug(
           fmt::format("no side stream to the {}: {}", name(side.direction), error.what()));
@@ -388,14 +389,15 @@ class Connector::Desk {
 
   // Its thread starts from this one, and so may use all the cores that the rank joined with.
   template <class Stream>
-  Coroutine<> hand_over_stream(const Side& side, ConnectionId line, Socket& socket,
-                               const Handshake& handshake) {
+  Coroutine<> hand_over_stream(const Side& side, ConnectionId line, std::uint32_t number,
+                               Socket& socket, const Handshake& handshake) {
     transport::PeerSocket peer =
         co_await set_up_line(socket, handshake, side.other_machine, settings_);
     std::optional<int> core;
-    if (!stream_cores_.empty()) core = stream_cores_[streams_made_++ % stream_cores_.size()];
+    if (!stream_cores_.empty()) core = stream_cores_[number % streams_ % stream_cores_.size()];
+    transport::LinkThread& thread = link_threads_.start(number % streams_, core);
     poller_.post([this, direction = side.direction, line,
-                  stream = std::make_shared<Stream>(std::move(peer), poller_, core)] {
+                  stream = transport::SideStream::open<Stream>(std::move(peer), thread)] {
       listener_.stream_opened(direction, line, stream);
     });
   }
@@ -601,7 +603,8 @@ class Connector::Desk {
     const ConnectionId line = welcome.ready ? found->second->line : ConnectionId::none;
     co_await handshake.send(base::encode(welcome));
     if (welcome.ready)
-      co_await hand_over_stream<transport::IncomingStream>(*found->second, line, socket, handshake);
+      co_await hand_over_stream<transport::IncomingStream>(*found->second, line, call.number,
+                                                           socket, handshake);
   }
 
   std::string refusal(const RankGreeting& call) const {
@@ -655,6 +658,7 @@ class Connector::Desk {
   const JobConfig& job_;
   const config::Settings& settings_;
   os::Poller& poller_;
+  transport::LinkThreads& link_threads_;
   Listener& listener_;
   StandbyLifelines standby_lifelines_;
   const bool has_standby_machines_ =
@@ -665,7 +669,6 @@ class Connector::Desk {
   const std::uint64_t machine_ = os::machine_identity();
   const std::size_t streams_ = side_streams_of_link(settings_);
   const std::vector<int> stream_cores_ = cores_for_streams(settings_);
-  std::size_t streams_made_ = 0;
   Acceptor call_taker_{[this](auto socket) { return take_call(std::move(socket)); },
                        [this](int error) { note_shortage(error); }};
   std::unique_ptr<os::SocketKeeper> keeper_;  // Of this node's own lifelines.
@@ -681,8 +684,9 @@ class Connector::Desk {
   std::thread thread_;
 };
 
-Connector::Connector(JobConfig& job, os::Poller& poller, Listener& listener)
-    : desk_(std::make_unique<Desk>(job, poller, listener)) {}
+Connector::Connector(JobConfig& job, os::Poller& poller, transport::LinkThreads& threads,
+                     Listener& listener)
+    : desk_(std::make_unique<Desk>(job, poller, threads, listener)) {}
 
 Connector::~Connector() = default;
 

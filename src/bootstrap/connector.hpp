@@ -50,7 +50,8 @@ class Connector {
   };
 
   // Takes the job's listening sockets. Ranks and admin requests are served from now on.
-  Connector(JobConfig& job, os::Poller& poller, Listener& listener);
+  Connector(JobConfig& job, os::Poller& poller, transport::LinkThreads& threads,
+            Listener& listener);
   ~Connector();
 
   LinkClaims& claims();

@@ -34,23 +34,27 @@ std::size_t side_streams_of_link(const config::Settings& settings) {
   if (settings.emulate) return 0;
   if (settings.link_streams) return *settings.link_streams;
   const std::size_t cores = cores_of_node(settings);
-  return cores < 2 ? 0 : std::clamp<std::size_t>(cores / 4, 1, 3);
+  if (cores < 2) return 0;
+  // Ranks mostly sleep while they wait for the links, so even a full node has room for a few.
+  const std::size_t spare = cores - std::min<std::size_t>(cores, settings.ranks_per_node);
+  return std::clamp<std::size_t>(spare, std::clamp<std::size_t>(cores / 4, 1, 3), 6);
+}
+
+// Otherwise it has too much else to do, and would keep the others waiting.
+bool driver_shares_bulk(const config::Settings& settings) {
+  return settings.ranks_per_node == 1 && side_streams_of_link(settings) <= 3;
 }
 
 // Ranks are most often on the lowest cores, so these are counted from the top. Nodes may share a
 // machine without knowing it, as in containers, so each begins at a place of its own.
 std::vector<int> cores_for_streams(const config::Settings& settings) {
-  constexpr std::size_t kFewest = 3;
   const std::vector<int> allowed = os::cores_of_this_thread();
   const std::size_t own = std::min(cores_of_node(settings), allowed.size());
-  if (!may_spin(settings) || own < settings.ranks_per_node + kFewest) return {};
-  const std::size_t nodes = std::min(settings.shape.size(), allowed.size() / (kFewest + 1));
-  const std::size_t sharers = allowed.size() / own;
-  const std::size_t usable = allowed.size() - sharers * settings.ranks_per_node;
-  const std::size_t first = index(settings.node()) * (usable / nodes);
-  std::vector<int> cores;
-  for (std::size_t turn = 0; turn < own - settings.ranks_per_node; ++turn)
-    cores.push_back(allowed[allowed.size() - 1 - (first + turn) % usable]);
+  if (!may_spin(settings) || own <= settings.ranks_per_node) return {};
+  const std::size_t usable = allowed.size() - allowed.size() / own * settings.ranks_per_node;
+  std::vector<int> cores(std::min(side_streams_of_link(settings), own - settings.ranks_per_node));
+  std::size_t place = index(settings.node()) * cores.size();
+  for (int& core : cores) core = allowed[allowed.size() - 1 - place++ % usable];
   return cores;
 }
 

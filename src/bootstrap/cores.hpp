@@ -8,9 +8,11 @@ namespace gridcast::bootstrap {
 // Whether the machine has a core for each of the job's ranks on it. Never with emulation on, where
 // a node waits for the clock.
 bool may_spin(const config::Settings& settings);
-// How many streams with threads of their own a fast link gets, each way.
+// How many streams a fast link gets each way. The node has as many link threads.
 std::size_t side_streams_of_link(const config::Settings& settings);
-// Where those threads go, in turn. None, if they should neither be placed nor spin.
+// Whether the thread that drives the node moves as many bytes as each of those.
+bool driver_shares_bulk(const config::Settings& settings);
+// Where those threads go, by their numbers. Any further ones are not placed, and do not spin.
 std::vector<int> cores_for_streams(const config::Settings& settings);
 
 }  // namespace gridcast::bootstrap

@@ -72,8 +72,9 @@ struct LifelineGreeting {
 
 // For a further stream from the caller, beside a line that is open (transport/side_streams.hpp).
 struct StreamGreeting {
-  std::uint64_t line = 0;  // See Handshake::connection_name().
-  auto fields() { return std::tie(line); }
+  std::uint64_t line = 0;    // See Handshake::connection_name().
+  std::uint32_t number = 0;  // Among the streams of that line.
+  auto fields() { return std::tie(line, number); }
 };
 
 using Greeting =

@@ -323,8 +323,8 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"transport", "auto", "`tcp`, or `auto`: shared memory between emulated nodes on one machine.",
      read_transport},
     {"link-streams", "auto",
-     "How many more TCP streams, with a thread each, carry a link's long calls each way: 0 to 8. "
-     "`auto`: by the node's cores, if the link is fast.",
+     "How many threads move a node's long calls, each with a TCP stream each way on a link: 0 to "
+     "8. `auto`: by the node's cores, if the link is fast.",
      read_link_streams},
     {"path-window", "auto",
      "The most that all links to one other machine have in flight, or `off`. `auto`: 2MB, or 16 "

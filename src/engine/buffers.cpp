@@ -47,14 +47,11 @@ Buffers::Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memo
   const Collective collective = first_.issue->collective;
   if (has_blocks(collective) || collective == Collective::split) {
     map_blocks(rank_map, calls);
-    return;
-  }
-  problem_ = std::make_shared<plan::Problem>(problem_of(*first_.issue, rank_map));
-  if (collective == Collective::halo) {
-    map_sides(calls);
   } else {
-    map_vectors(calls);
+    problem_ = std::make_shared<plan::Problem>(problem_of(*first_.issue, rank_map));
+    collective == Collective::halo ? map_sides(calls) : map_vectors(calls);
   }
+  measure_output();
 }
 
 Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades> trades,
@@ -72,6 +69,7 @@ Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades
   };
   map(inputs_.emplace_back(), layout.sends);
   map(outputs_.emplace_back(), layout.receives);
+  measure_output();
 }
 
 Buffers::Buffers(std::span<std::byte> bytes, LocalMemory& memory)
@@ -84,6 +82,11 @@ void Buffers::note_calls(std::span<const LocalCall> calls) {
     if (call->input_copy != nullptr) input_copies_.emplace_back(slot, call->input_copy);
     if (call->loan != 0 && staged_calls_.empty()) staged_calls_.assign(calls.begin(), calls.end());
   }
+}
+
+void Buffers::measure_output() {
+  if (outputs_.empty()) return;
+  for (const Extent& extent : outputs_.front()) output_size_ += extent.range.size;
 }
 
 void Buffers::map_vectors(std::span<const LocalCall> calls) {
@@ -177,13 +180,13 @@ void Buffers::write_output(std::size_t offset, const Payload& payload) {
   for (const Mapping& mapping : outputs_) {
     for_each_piece(mapping, {offset, payload.size}, [&](Slot slot, Address address, Range piece) {
       before_access(slot, address, piece.size);
-      memory_.write(slot, address, payload.slice(piece.offset - offset, piece.size));
+      memory_.write(slot, address, payload.slice(piece.offset - offset, piece.size), output_size_);
     });
   }
 }
 
-Payload Buffers::combine(Payload left, const Payload& right) {
-  return memory_.combine(first_.slot, *first_.issue, std::move(left), right);
+Payload Buffers::combine(Payload left, Payload right) {
+  return memory_.combine(first_.slot, *first_.issue, std::move(left), std::move(right));
 }
 
 bool Buffers::runs_custom_operation(const plan::Step& step) const {
@@ -214,11 +217,8 @@ bool Buffers::open_staging() {
   const auto found = std::ranges::find_if(outputs_, is_in_reach);
   readable_output_.reset();
   if (found != outputs_.end()) readable_output_ = found - outputs_.begin();
-  std::size_t output_size = 0;
-  for (const Extent& extent : outputs_.empty() ? Mapping() : outputs_.front())
-    output_size += extent.range.size;
   const bool combines = inputs_.size() > 1 && first_.issue->op != Op::custom;
-  staging_ = memory_.open_staging(staged_calls_, combines, output_size);
+  staging_ = memory_.open_staging(staged_calls_, combines, output_size_);
   GRIDCAST_ASSERT(staging_);
   return true;
 }

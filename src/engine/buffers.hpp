@@ -18,6 +18,7 @@ class Buffers {
   // Bytes of the node's own, which are both the input and the output.
   Buffers(std::span<std::byte> bytes, LocalMemory& memory);
 
+  bool are_the_nodes_own() const { return first_.issue == nullptr; }
   // Not for bytes of the node's own.
   const plan::Problem& problem() const { return *problem_; }
   const std::shared_ptr<const plan::Problem>& shared_problem() const { return problem_; }
@@ -26,7 +27,7 @@ class Buffers {
   Payload read_input(plan::Range range);
   Payload read_output(plan::Range range);
   void write_output(std::size_t offset, const Payload& payload);
-  Payload combine(Payload left, const Payload& right);
+  Payload combine(Payload left, Payload right);
   // Whether the step would run the program's own operation, which needs the next two instead.
   bool runs_custom_operation(const plan::Step& step) const;
   std::vector<Payload> read_each_input(plan::Range range);
@@ -55,6 +56,7 @@ class Buffers {
   using Mapping = std::vector<Extent>;  // Ascending, and never overlapping.
 
   void note_calls(std::span<const LocalCall> calls);
+  void measure_output();
   void map_vectors(std::span<const LocalCall> calls);
   void map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls);
   void map_sides(std::span<const LocalCall> calls);
@@ -69,6 +71,7 @@ class Buffers {
   std::shared_ptr<const plan::Problem> problem_;
   std::vector<Mapping> inputs_;
   std::vector<Mapping> outputs_;
+  std::size_t output_size_ = 0;  // Of the first.
   std::vector<std::pair<Slot, InputCopy*>> input_copies_;
   std::vector<LocalCall> staged_calls_;  // All the calls, if any has a loan.
   std::unique_ptr<Staging> staging_;

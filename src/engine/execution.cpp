@@ -12,8 +12,6 @@ namespace {
 // Keeps heartbeats and the router going through a long local copy.
 constexpr std::size_t kWorkPerRun = 2 << 20;
 constexpr std::size_t kWorkPerFragment = 512;
-// A shorter call is over before more threads would have paid for their wake-ups.
-constexpr std::size_t kBulkBytes = 3 << 20;
 
 std::uint64_t channel_name(NodeId peer, std::uint32_t tag) { return index(peer) << 32U | tag; }
 
@@ -285,12 +283,20 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
   const bool relayed =
       (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
   router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
-                     .is_bulk = real_bytes_to_send_ >= kBulkBytes,
+                     .is_bulk = is_bulk(),
                      .progress = progress,
                      .label = label_of(send_channel, packet),
                      .route = route,
                      .payload = std::move(packet.payload)});
   return fabric::kNoLinks;
+}
+
+// Short packets gain by threads only if there are many. A driver knows nothing of how long the
+// node's own bytes last.
+bool Execution::is_bulk() const {
+  constexpr std::size_t kShortPacket = 40 << 10;
+  const std::size_t least = program_->packet_bytes < kShortPacket ? 4 * kBulkBytes : kBulkBytes;
+  return real_bytes_to_send_ >= least && !buffers_.are_the_nodes_own();
 }
 
 // The one that is furthest behind its share, so that each path's packets are evenly spaced.
@@ -435,6 +441,7 @@ void Execution::write_output(Index lane, plan::Range range, const Payload& value
     SendChannel& send_channel = send_channels_[to];
     if (overlaps(send_channel.unsent_output_offset, send_channel.written - send_channel.sent))
       send_channel.unsent_output_offset.reset();
+    if (range.offset >= send_channel.kept_output_end) continue;
     for (Kept& kept : send_channel.kept) {
       if (overlaps(kept.output_offset, kept.payload.size)) kept = with_its_bytes(kept);
     }
@@ -488,7 +495,11 @@ void Execution::send(Index to, Payload payload) {
   if (outlives_buffers_) packet.payload = packet.payload.owned();
   if (!send_channel.awaits_resend) post(to, packet);
   if (!outlives_buffers_) packet.output_offset = send_channel.unsent_output_offset;
-  if (packet.output_offset) packet.payload = {.size = packet.payload.size};
+  if (packet.output_offset) {
+    packet.payload = {.size = packet.payload.size};
+    send_channel.kept_output_end =
+        std::max(send_channel.kept_output_end, *packet.output_offset + packet.payload.size);
+  }
   send_channel.kept.push_back(std::move(packet));
 }
 

@@ -34,6 +34,9 @@ namespace gridcast::engine {
 
 class Execution {
  public:
+  // A call that sends less is over before link threads would have paid for their wake-ups.
+  static constexpr std::size_t kBulkBytes = 700'000;
+
   Execution(std::shared_ptr<const plan::Program> program, Buffers buffers, fabric::Label label,
             NodeContext& context);
 
@@ -106,8 +109,9 @@ class Execution {
     std::optional<std::size_t> unsent_output_offset;  // If the output holds them all, in a row.
     base::Fifo<Kept>
         kept;  // A packet each, up to `sent`. Those that are wholly credited are dropped.
-    std::size_t total = 0;      // That the stream will ever carry.
-    std::size_t left_port = 0;  // The furthest position that has ever gone out.
+    std::size_t total = 0;            // That the stream will ever carry.
+    std::size_t left_port = 0;        // The furthest position that has ever gone out.
+    std::size_t kept_output_end = 0;  // Nothing in `kept` stands for the output beyond this.
     bool awaits_resend = false;
     std::size_t written = 0;
     std::size_t sent = 0;
@@ -167,6 +171,7 @@ class Execution {
   void post_first(Index send_channel, Kept packet);
   bool empty_outboxes();
   fabric::LinkSet try_to_send(Direction link, Outgoing& outgoing);
+  bool is_bulk() const;
   std::size_t next_path(std::size_t split) const;
 
   std::shared_ptr<const plan::Program> program_;

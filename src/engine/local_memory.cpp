@@ -11,7 +11,7 @@ namespace {
 
 struct Vectors {
   std::byte* result;
-  const std::byte* left;  // It is the result, or does not overlap it.
+  const std::byte* left;  // Each is the result, or does not overlap it.
   const std::byte* right;
   std::size_t size;
 };
@@ -95,20 +95,30 @@ void combine_as_type(Type type, Op op, const Vectors& operands) {
 
 }  // namespace
 
-void combine_built_in(Type type, Op op, std::span<std::byte> left, const std::byte* right) {
-  combine_as_type(type, op, {left.data(), left.data(), right, left.size()});
+void combine_built_in(Type type, Op op, std::span<std::byte> result, const std::byte* left,
+                      const std::byte* right) {
+  combine_as_type(type, op, {result.data(), left, right, result.size()});
+}
+
+// A shorter output is still in the cache when the program comes to read it.
+void copy_to_output(std::span<const std::byte> bytes, Address to, std::size_t output_size) {
+  constexpr std::size_t kCached = 2 << 20;
+  auto* const target = reinterpret_cast<std::byte*>(to);
+  if (output_size > kCached) return base::streaming_copy(bytes, target);
+  if (!bytes.empty()) std::memmove(target, bytes.data(), bytes.size());
 }
 
 Payload LocalMemory::read(Slot /*slot*/, Address address, std::size_t size) {
   return Payload::view({reinterpret_cast<const std::byte*>(address), size});
 }
 
-void LocalMemory::write(Slot /*slot*/, Address address, const Payload& payload) {
-  base::streaming_copy(payload.bytes(), reinterpret_cast<std::byte*>(address));
+void LocalMemory::write(Slot /*slot*/, Address address, const Payload& payload,
+                        std::size_t output_size) {
+  copy_to_output(payload.bytes(), address, output_size);
 }
 
 Payload LocalMemory::combine(Slot /*slot*/, const CollectiveArgs& call, Payload left,
-                             const Payload& right) {
+                             Payload right) {
   GRIDCAST_ASSERT(left.size == right.size && left.size % call.element == 0);
   if (call.op == Op::custom) {
     // The program's own operation may count on the alignment of a new buffer.
@@ -117,9 +127,10 @@ Payload LocalMemory::combine(Slot /*slot*/, const CollectiveArgs& call, Payload 
     operation(left.reuse().data(), right.bytes().data(), left.size / call.element);
     return left;
   }
-  // Mostly `left` has just come over a link, and is in the cache, which a new buffer would not be.
-  std::span<std::byte> room = left.reuse();
-  Payload result = room.empty() ? Payload::allocate(left.size, room) : left;
+  // Mostly one has just come over a link, and is in the cache, which a new buffer would not be.
+  Payload& spent = left.block.use_count() == 1 ? left : right;
+  std::span<std::byte> room = spent.reuse();
+  Payload result = room.empty() ? Payload::allocate(left.size, room) : spent;
   combine_as_type(call.type, call.op,
                   {room.data(), left.bytes().data(), right.bytes().data(), left.size});
   return result;

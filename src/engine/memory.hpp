@@ -24,19 +24,22 @@ T fold(const std::vector<std::vector<T>>& operands, Operation operation) {
   return std::accumulate(results.begin() + 1, results.end(), results.front(), operation);
 }
 
-// Each element of `left` becomes itself (op) that of `right`, which does not overlap it.
-void combine_built_in(Type type, Op op, std::span<std::byte> left, const std::byte* right);
+// result = left (op) right, for each element. An operand is the result, or does not overlap it.
+void combine_built_in(Type type, Op op, std::span<std::byte> result, const std::byte* left,
+                      const std::byte* right);
+// Into a rank's output, of which these bytes are a part.
+void copy_to_output(std::span<const std::byte> bytes, Address to, std::size_t output_size);
 
 class Memory {
  public:
   virtual ~Memory() = default;
 
   virtual Payload read(Slot slot, Address address, std::size_t size) = 0;
-  virtual void write(Slot slot, Address address, const Payload& payload) = 0;
+  virtual void write(Slot slot, Address address, const Payload& payload,
+                     std::size_t output_size) = 0;
   // left (op) right, with the operation of the call that `slot` made. The result takes the
-  // place of a `left` that nothing else holds.
-  virtual Payload combine(Slot slot, const CollectiveArgs& call, Payload left,
-                          const Payload& right) = 0;
+  // place of an operand that nothing else holds.
+  virtual Payload combine(Slot slot, const CollectiveArgs& call, Payload left, Payload right) = 0;
   // For Op::custom, which is the program's own code and may take any time. A driver with a real
   // clock runs it elsewhere, and holds back the communicator's outcomes until it has returned.
   virtual Combined start_combining(Slot slot, const CollectiveArgs& call,
@@ -55,9 +58,8 @@ class Memory {
 class LocalMemory : public Memory {
  public:
   Payload read(Slot slot, Address address, std::size_t size) override;
-  void write(Slot slot, Address address, const Payload& payload) override;
-  Payload combine(Slot slot, const CollectiveArgs& call, Payload left,
-                  const Payload& right) override;
+  void write(Slot slot, Address address, const Payload& payload, std::size_t output_size) override;
+  Payload combine(Slot slot, const CollectiveArgs& call, Payload left, Payload right) override;
   Combined start_combining(Slot slot, const CollectiveArgs& call,
                            const Operands& operands) override;
   Payload join(std::span<const Payload> parts) override;

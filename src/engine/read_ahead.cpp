@@ -7,6 +7,9 @@ namespace {
 
 // It stays in the cache, and covers the time that a chain of sleeping ranks takes to wake.
 constexpr std::size_t kUsualAllowance = 4 << 20;
+// A call begins with less, or the first ranks would take the cores from those who are to finish
+// its first bytes.
+constexpr std::size_t kFirstAllowance = 1 << 20;
 // So much may be used to give each lane a packet.
 constexpr std::size_t kLargestAllowance = 16 << 20;
 
@@ -25,8 +28,10 @@ ReadAhead::ReadAhead(std::shared_ptr<const plan::Program> program, Buffers& buff
     std::ranges::any_of(loop.steps, reads_input) ? ++readers : lanes_[lane].round = loop.rounds;
   }
   const std::size_t copies = std::max<std::size_t>(readers * buffers_.fetches_of_input(), 1);
-  if (copies * program_->packet_bytes <= kLargestAllowance)
-    allowance_ = std::max(kUsualAllowance / copies, program_->packet_bytes);
+  if (copies * program_->packet_bytes > kLargestAllowance) return;
+  allowance_ = std::max(kFirstAllowance / copies, program_->packet_bytes);
+  full_allowance_ = std::max(kUsualAllowance / copies, program_->packet_bytes);
+  readers_ = readers;
 }
 
 void ReadAhead::start() {
@@ -85,6 +90,7 @@ std::vector<Payload> ReadAhead::take_input(std::size_t lane) {
   for (const Combined& bytes : lanes_[lane].fragments.pop_front())
     inputs.push_back(std::move(*bytes).value());
   lanes_[lane].bytes -= inputs.front().size;
+  allowance_ = std::min(full_allowance_, allowance_ + inputs.front().size / (2 * readers_));
   top_up(lane);
   return inputs;
 }

@@ -40,7 +40,9 @@ class ReadAhead {
   Buffers& buffers_;
   Host& host_;
   std::vector<Lane> lanes_;
-  std::size_t allowance_ = 0;  // Of each lane.
+  std::size_t allowance_ = 0;       // Of each lane.
+  std::size_t full_allowance_ = 0;  // To which it grows.
+  std::size_t readers_ = 1;         // The lanes that read the input.
   bool has_started_ = false;
 };
 

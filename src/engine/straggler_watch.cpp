@@ -42,7 +42,7 @@ std::optional<Waiting> StragglerWatch::sample(const Sample& sample, Time now) {
   // A program may take any time to set itself up before its first call.
   const double weight = successes_ == 0 ? 0 : seconds(std::min<Duration>(passed, 1s));
   // Members may have changed, and a newcomer is not to blame for the waits before it came.
-  const double kept = has_failed ? 0 : std::exp(-weight / kMemory);
+  const double kept = has_failed ? 0 : 1 - weight / kMemory;
   observed_ = kept * observed_ + weight;
   for (Slot slot = 0; slot < habits_.size(); ++slot) {
     Habit& habit = habits_[slot];

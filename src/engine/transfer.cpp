@@ -22,10 +22,15 @@ std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
 }
 
 // A packet should hold a link for no longer than the planner meant it to, at the rate it guessed.
-std::size_t packet_bytes_for_links(const plan::Program& program, const NodeContext& context) {
+// Link threads each need one at the same time, and a ring has only a few whole ones under way.
+std::size_t packet_bytes_for_links(const plan::Program& program, const plan::Problem& problem,
+                                   const NodeContext& context) {
   std::size_t bytes = program.packet_bytes >> program.halvings;
   double rate = context.config.speed.bytes_per_second;
   while (bytes < program.packet_bytes && (rate *= 2) <= context.host.measured_rate()) bytes *= 2;
+  if (context.host.side_streams() == 0 || problem.bytes < Execution::kBulkBytes) return bytes;
+  const std::size_t most = problem.bytes < 8 << 20 ? 100 << 10 : 128 << 10;
+  while (bytes > most && bytes % (2 * problem.element) == 0) bytes /= 2;
   return bytes;
 }
 
@@ -63,7 +68,8 @@ std::optional<PlanHashes> Transfer::begin_if_planned() {
   const std::optional<plan::Program>& made = *planning_->program;
   if (!made) return std::nullopt;
   const std::shared_ptr<const plan::Program> program = in_packets_of(
-      execution_ ? execution_->program().packet_bytes : packet_bytes_for_links(*made, context_),
+      execution_ ? execution_->program().packet_bytes
+                 : packet_bytes_for_links(*made, planning_->buffers.value().problem(), context_),
       {planning_->program, &*made});
   const std::unique_ptr<Planning> planned = std::move(planning_);
   if (planned->buffers) warn_of_fallback(planned->collective, *program);

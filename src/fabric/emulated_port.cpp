@@ -146,6 +146,7 @@ std::span<const Packet> EmulatedPort::expected_data() const {
 
 void EmulatedPort::list_working_set(base::WorkingSet& set) const {
   set.add(*this);
+  set.add_methods(*this, 20);
   for (const Card& card : cards_) card.receiving.list_working_set(set);
   for (const Packet& packet : expected_data()) {
     if (packet.payload.block) set.add_bytes(packet.payload.block.get(), base::kCacheLine);

@@ -26,6 +26,8 @@ class Pacer {
   static constexpr Duration kLead = std::chrono::milliseconds(4);
   // It keeps up with a port that is so many times faster than its rate.
   static constexpr int kHighestSpeedFactor = 32;
+  // So much keeps a side stream's threads at work, and is no queue.
+  static constexpr std::size_t kBytesOfStream = 256 << 10;
 
   // For the port that all four links share, or for one `link`'s own.
   explicit Pacer(LinkSpeed speed, std::optional<Direction> link = {})

@@ -35,7 +35,8 @@ struct Label {
 // which they count as arriving. The next node acts on them no sooner.
 struct Packet {
   Kind kind = Kind::hello;
-  // Data of a long call over real links. A driver may trade its latency for throughput.
+  // Data of a long call over real links. A driver may trade its latency for throughput, and may
+  // keep a view of a rank's buffer until that rank next hears from the node.
   bool is_bulk = false;
   // With four ports: how far its stream has come, in 256ths. Relays let those behind go first.
   std::uint8_t progress = 0;
@@ -96,6 +97,8 @@ class Wire {
   virtual std::size_t unacknowledged_bytes_on(Direction /*link*/) const { return 0; }
   // The most bytes a second that a real link has lately been seen to deliver, or 0.
   virtual double measured_rate() const { return 0; }
+  // How many threads share the work on a fast link's bulk packets, each with a stream of its own.
+  virtual std::size_t side_streams() const { return 0; }
   // What has come of the link's next packet, which cannot be had until it is whole.
   virtual std::size_t bytes_arriving(Direction /*link*/) const { return 0; }
   // If the link's connection still holds that packet, tries to make another. Should the neighbour's

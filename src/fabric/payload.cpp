@@ -1,5 +1,6 @@
 #include "fabric/payload.hpp"
 
+#include <array>
 #include <mutex>
 #include <vector>
 
@@ -13,7 +14,7 @@ struct Buffer {
 
 // Packets are freed a batch of credit at a time. malloc would hand such a stretch back to the
 // kernel, and the next packets would fault its pages in again.
-class SpareBuffers {
+class alignas(128) SpareBuffers {
  public:
   Buffer take(std::size_t size) {
     if (size >= kShortest) {
@@ -32,12 +33,12 @@ class SpareBuffers {
     return {std::make_unique_for_overwrite<std::byte[]>(size), size};
   }
 
-  void give(Buffer buffer) {
+  void give(Buffer buffer, std::size_t most_bytes) {
     if (buffer.size < kShortest) return;
     const std::lock_guard lock(mutex_);
     bytes_ += buffer.size;
     spares_.push_back(std::move(buffer));
-    while (bytes_ > kMostBytes || spares_.size() > kMostBuffers) {
+    while (bytes_ > most_bytes || spares_.size() > kMostBuffers) {
       bytes_ -= spares_.front().size;
       spares_.erase(spares_.begin());
     }
@@ -45,7 +46,6 @@ class SpareBuffers {
 
  private:
   static constexpr std::size_t kShortest = 4 << 10;
-  static constexpr std::size_t kMostBytes = 24 << 20;
   static constexpr std::size_t kMostBuffers = 128;
 
   std::mutex mutex_;            // A driver may let go of a payload on any of its threads.
@@ -53,19 +53,30 @@ class SpareBuffers {
   std::size_t bytes_ = 0;
 };
 
-// Never destroyed, since a node may run on while its process exits.
-SpareBuffers& spare_buffers() {
-  static auto* const spares = new SpareBuffers;
-  return *spares;
+// Each thread has its own, since writing to what another core has cached is slow. They are never
+// destroyed, since a node may run on while its process exits.
+SpareBuffers& spare_buffers(ThreadNumber thread) {
+  static auto* const spares = new std::array<SpareBuffers, kNoThread + 1>;
+  return spares->at(thread);
 }
 
 struct HeapBlock final : Block {
-  explicit HeapBlock(std::size_t size) : buffer(spare_buffers().take(size)) {}
-  ~HeapBlock() override { spare_buffers().give(std::move(buffer)); }
+  HeapBlock(std::size_t size, ThreadNumber thread)
+      : Block(thread), buffer(spare_buffers(thread).take(size)) {}
+  ~HeapBlock() override {
+    spare_buffers(thread()).give(std::move(buffer), thread() == kNoThread ? 8 << 20 : 3 << 20);
+  }
   Buffer buffer;
 };
 
 }  // namespace
+
+void Block::end_making() const {
+  is_being_made_ = 0;
+  is_being_made_.notify_all();
+}
+
+void Block::await_making() const { is_being_made_.wait(1); }
 
 Payload Payload::view(std::span<const std::byte> bytes) {
   return {nullptr, bytes.data(), 0, bytes.size()};
@@ -84,8 +95,8 @@ Payload Payload::zeros(std::size_t size) {
   return all->slice(0, std::min(size, kMostZeros));
 }
 
-Payload Payload::allocate(std::size_t size, std::span<std::byte>& writable) {
-  auto block = std::make_shared<HeapBlock>(size);
+Payload Payload::allocate(std::size_t size, std::span<std::byte>& writable, ThreadNumber thread) {
+  auto block = std::make_shared<HeapBlock>(size, thread);
   writable = {block->buffer.bytes.get(), size};
   return {std::move(block), writable.data(), 0, size};
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -9,12 +10,30 @@
 
 namespace gridcast::fabric {
 
+// Of the threads to which a driver may leave the work on long payloads.
+using ThreadNumber = std::uint8_t;
+inline constexpr ThreadNumber kMostThreads = 8;
+inline constexpr ThreadNumber kNoThread = kMostThreads;
+
 // Keeps a payload's bytes alive. A driver derives from it to lend out its own memory, which must
 // be writable.
-struct Block {
+class Block {
+ public:
+  explicit Block(ThreadNumber thread = kNoThread) : thread_(thread) {}
   virtual ~Block() = default;
   // A driver may put off the check of data for this node until the router lets it in and asks this.
   virtual bool is_intact() const { return true; }
+
+  ThreadNumber thread() const { return thread_; }  // In whose cache the bytes are.
+  // A driver may hand out bytes that one of those threads has yet to make.
+  void begin_making() const { is_being_made_ = 1; }
+  void end_making() const;
+  bool is_being_made() const { return is_being_made_ != 0; }
+  void await_making() const;
+
+ private:
+  ThreadNumber thread_;
+  mutable std::atomic<int> is_being_made_ = 0;  // The size on which the kernel can wait.
 };
 
 // Returns the end of the copy. GCC 12's std::ranges::copy would move one byte at a time.
@@ -40,9 +59,14 @@ struct Payload {
   static constexpr std::size_t kMostZeros = 16 << 10;
   static Payload zeros(std::size_t size);
   // New bytes, for the caller to fill through `writable` before anyone reads them.
-  static Payload allocate(std::size_t size, std::span<std::byte>& writable);
+  static Payload allocate(std::size_t size, std::span<std::byte>& writable,
+                          ThreadNumber thread = kNoThread);
 
-  std::span<const std::byte> bytes() const { return {base + offset, size}; }
+  std::span<const std::byte> bytes() const {
+    if (block && block->is_being_made()) block->await_making();
+    return {base + offset, size};
+  }
+  ThreadNumber thread() const { return block ? block->thread() : kNoThread; }
   Payload slice(std::size_t from, std::size_t count) const {
     return {block, base, offset + from, count};
   }

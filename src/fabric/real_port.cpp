@@ -32,9 +32,11 @@ bool RealPort::holds_too_much(Direction link) const {
   const double rate = pacers_.front().speed().bytes_per_second;
   const bool is_slow = rate < setting_.bytes_per_second;
   if (!is_slow && !setting_.is_guess) return false;
-  const auto most = static_cast<std::size_t>(
-      is_slow ? rate * kMostSecondsOnLink
-              : std::max(rate, links_.wire().measured_rate()) * kMostSecondsAtGuessedRate);
+  const auto most =
+      Pacer::kBytesOfStream * links_.wire().side_streams() +
+      static_cast<std::size_t>(is_slow ? rate * kMostSecondsOnLink
+                                       : std::max(rate, links_.wire().measured_rate()) *
+                                             kMostSecondsAtGuessedRate);
   // The session hears of acknowledgements late, but costs no system call.
   return links_.session(link).unacknowledged_data_bytes() > most &&
          links_.wire().unacknowledged_bytes_on(link) > most;

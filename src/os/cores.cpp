@@ -47,14 +47,17 @@ std::vector<int> cores_of_this_thread() {
   return cores;
 }
 
-void go_to_core(int core) {
+HeldToCore::HeldToCore(std::optional<int> core) {
   cpu_set_t allowed{};
   cpu_set_t only{};
-  if (::sched_getcpu() == core || ::sched_getaffinity(0, sizeof(allowed), &allowed) != 0) return;
-  if (!CPU_ISSET(core, &allowed)) return;
-  CPU_SET(core, &only);
-  ::sched_setaffinity(0, sizeof(only), &only);
-  ::sched_setaffinity(0, sizeof(allowed), &allowed);
+  if (!core || ::sched_getaffinity(0, sizeof(allowed), &allowed) != 0) return;
+  if (!CPU_ISSET(*core, &allowed)) return;
+  CPU_SET(*core, &only);
+  if (::sched_setaffinity(0, sizeof(only), &only) == 0) allowed_ = allowed;
+}
+
+HeldToCore::~HeldToCore() {
+  if (allowed_) ::sched_setaffinity(0, sizeof(*allowed_), &*allowed_);
 }
 
 // An interrupt takes less than kShortest, and any core is taken now and then, even by the library's

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "os/poller.hpp"
@@ -17,8 +18,18 @@ std::vector<std::filesystem::path> control_groups();
 std::size_t cores_of_machine();
 std::size_t available_cores(pid_t process = 0);
 std::vector<int> cores_of_this_thread();  // Ascending.
-// Moves this thread there, and leaves the kernel free to move it on.
-void go_to_core(int core);
+
+// Keeps this thread on a core while it lasts, if one is given and the thread may use it.
+class HeldToCore {
+ public:
+  explicit HeldToCore(std::optional<int> core);
+  HeldToCore(const HeldToCore&) = delete;
+  HeldToCore& operator=(const HeldToCore&) = delete;
+  ~HeldToCore();
+
+ private:
+  std::optional<cpu_set_t> allowed_;  // Before.
+};
 
 // A wake-up takes several times as long as a packet does to cross a fast link. So a thread that
 // expects one looks for it for a moment before it sleeps. It offers its core to others meanwhile,

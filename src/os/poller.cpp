@@ -76,7 +76,10 @@ int Poller::collect(int timeout, const base::WorkingSet* needed_next) {
     count = static_cast<int>(::syscall(SYS_epoll_pwait, epoll_.get(), events.data(), events.size(),
                                        timeout, nullptr, 0));
   } while (count < 0 && errno == EINTR);
-  if (count > 0 && needed_next != nullptr) needed_next->prefetch();
+  if (count > 0 && needed_next != nullptr) {
+    needed_next->prefetch_list();
+    needed_next->prefetch();
+  }
   for (const epoll_event& event : std::span(events).first(checked(count, "epoll_wait"))) {
     static_cast<Watch*>(event.data.ptr)->fired_ = true;
   }

@@ -150,7 +150,12 @@ void enlarge_packets(Prediction& time, const Cost& cost, const Problem& problem)
   const std::size_t wanted =
       std::min(in_elements(std::min(best, cost.whole_piece > 0 ? cost.whole_piece : whole)), most);
   const std::size_t least = time.packet_bytes / problem.element;
-  if (wanted < 2 * least) return;
+  if (wanted < 2 * least) {
+    // Nodes with link threads halve even the packets that the planner meant.
+    if (time.packet_bytes > kTollOfFastLink && least >= 1024)
+      time.packet_bytes = least / 4 * 4 * problem.element;
+    return;
+  }
   time.halvings = std::lround(std::log2(static_cast<double>(wanted) / static_cast<double>(least)));
   const std::size_t unit = std::size_t{1} << time.halvings;
   const std::size_t units = std::min((wanted + unit - 1) / unit, most / unit);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/resource.h>
+#include <sys/single_threaded.h>
 
 #include <algorithm>
 #include <csignal>
@@ -70,8 +71,9 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& co
       log_(config::Log::of_node(settings_)),
       folder_(settings_),
       recorder_(settings_, folder_),
-      ranks_(settings_, poller, inbox),
-      connector_(job, poller, *this),
+      link_threads_(poller),
+      ranks_(settings_, poller, link_threads_, inbox),
+      connector_(job, poller, link_threads_, *this),
       links_(settings_, poller, connector_),
       planning_(poller) {
   os::start_error_output();
@@ -88,12 +90,17 @@ void Driver::start() {
 
 void Driver::wait_and_work(Time latest, base::WorkingSet& set) {
   set.add(node_, stopping_);
+  set.add_bytes(&link_threads_, 1);
   set.add(ranks_);
+  set.add_methods(ranks_, 6);
+  set.add_methods(*this, 20);
+  set.add(__libc_single_threaded);  // Every shared_ptr reads it.
   set.add(kDirections);
   set.add_bytes(this, base::kCacheLine);
   links_.list_working_set(set);
   if (node_) node_->list_working_set(set);
   recorder_.list_working_set(set);
+  list_termination_flags(set);
   ranks_.ask_for_wake_up();
   poller_.wait(std::min(next_work_, latest), &set);
   poller_.run_tasks();
@@ -153,6 +160,7 @@ void Driver::save_map() {
 
 void Driver::finish() {
   if (save_map_at_ != kNever) save_map();
+  link_threads_.let_go_of_buffers();
   ranks_.dismiss();
   links_.hang_up();
 }
@@ -296,6 +304,7 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
   if (is_last(notice)) connector_.stop_taking_ranks();
   recorder_.notice(slot, notice);
+  link_threads_.let_go_of_buffers();
   ranks_.notify(slot, std::move(notice));
 }
 

@@ -17,6 +17,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
  public:
   // The node leader's notices go to `inbox`.
   Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& commands, Inbox& inbox);
+  ~Driver() override { link_threads_.let_go_of_buffers(); }
 
   // Waits for the node's local ranks, and makes the node.
   void start();
@@ -34,6 +35,9 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
     poller_.wake_at(running() ? next_work_ : Time());
   }
   void finish();
+  // For a node that is no longer driven. Once this returns true, no thread touches a rank's
+  // buffers.
+  bool try_to_let_go_of_buffers() { return link_threads_.try_to_let_go_of_buffers(); }
 
   std::shared_ptr<MeetingRoom> meeting_room() const { return ranks_.meeting_room(); }
   void stop() { stopping_ = true; }
@@ -57,6 +61,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
     return links_.unacknowledged_bytes(link);
   }
   double measured_rate() const override { return links_.measured_rate(); }
+  std::size_t side_streams() const override { return link_threads_.size(); }
   std::size_t bytes_arriving(Direction link) const override { return links_.bytes_arriving(link); }
   void redial(Direction link, fabric::Redial request) override { links_.redial(link, request); }
   bool shares_network(Direction link) const override;
@@ -111,6 +116,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   config::Log log_;
   StateFolder folder_;
   FlightRecorder recorder_;
+  transport::LinkThreads link_threads_;
   LocalRanks ranks_;
   bootstrap::Connector connector_;
   Links links_;

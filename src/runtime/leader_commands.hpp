@@ -1,6 +1,7 @@
 // The commands of a node's own leader, on their way to whichever thread drives the node.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <utility>
 #include <vector>
@@ -19,14 +20,18 @@ class LeaderCommands {
     if (call != nullptr) call->issued_at = os::clock_now();
     const std::lock_guard lock(mutex_);
     commands_.push_back(std::move(command));
+    has_any_ = true;
   }
 
   std::vector<engine::Command> take() {
+    if (!has_any_) return {};
     const std::lock_guard lock(mutex_);
+    has_any_ = false;
     return std::exchange(commands_, {});
   }
 
  private:
+  std::atomic<bool> has_any_ = false;
   std::mutex mutex_;
   std::vector<engine::Command> commands_;
 };

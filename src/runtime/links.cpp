@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "bootstrap/cores.hpp"
 #include "config/log.hpp"
 #include "membership/link_watch.hpp"
 
@@ -21,6 +22,7 @@ Links::Links(const config::Settings& settings, os::Poller& poller, bootstrap::Co
     : settings_(settings),
       poller_(poller),
       connector_(connector),
+      driver_has_turns_(bootstrap::driver_shares_bulk(settings)),
       random_(index(settings.node()) + 1) {
   for (const auto& [from, to] : settings.silent_cut) apply(bootstrap::SilentCut{from, to, true});
   for (const config::Impairment& impairment : settings.impairments) apply(impairment);
@@ -41,9 +43,10 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
   side.is_on_this_machine = line.other_machine == 0;
   try {
     auto window = join_window(direction, line.other_machine);
-    side.connection = line.own.memory ? transport::make_memory_connection(std::move(line), poller_)
-                                      : transport::make_tcp_connection(std::move(line), poller_,
-                                                                       std::move(window));
+    side.connection = line.own.memory
+                          ? transport::make_memory_connection(std::move(line), poller_)
+                          : transport::make_tcp_connection(std::move(line), poller_,
+                                                           std::move(window), driver_has_turns_);
   } catch (const std::system_error& error) {
     config::Log::of_node(settings_).warning(
         fmt::format("no link to the {}: {}", name(direction), error.what()));
@@ -57,6 +60,7 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
 void Links::add(Direction direction, bootstrap::ConnectionId beside,
                 transport::AnySideStream stream) {
   Side& side = sides_[index(direction)];
+  has_fast_link_ = true;
   if (side.connection && side.number == beside) side.connection->add(std::move(stream));
 }
 
@@ -124,7 +128,8 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
     note_bulk(direction, packet.payload.size);
 }
 
-// Below about 2.5 Gbit/s one thread keeps up. The bytes are far more than a port queues.
+// Below about 2.5 Gbit/s one thread keeps up. The bytes are far more than a port queues. Once there
+// are threads, every link needs streams to pass their bytes on.
 void Links::note_bulk(Direction direction, std::size_t bytes) {
   constexpr std::size_t kFastBurstBytes = 8 << 20;
   constexpr Duration kFastBurst = std::chrono::milliseconds(25);
@@ -134,7 +139,8 @@ void Links::note_bulk(Direction direction, std::size_t bytes) {
     side.burst_bytes = 0;
   }
   side.burst_bytes += bytes;
-  const bool wants_streams = settings_.link_streams || side.burst_bytes >= kFastBurstBytes;
+  has_fast_link_ = has_fast_link_ || side.burst_bytes >= kFastBurstBytes;
+  const bool wants_streams = settings_.link_streams || has_fast_link_;
   if (!wants_streams || !side.connection->can_use_side_streams()) return;
   side.streams_asked_beside = side.number;
   connector_.open_streams(direction, side.number);

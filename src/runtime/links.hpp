@@ -97,6 +97,8 @@ class Links {
   const config::Settings& settings_;
   os::Poller& poller_;
   bootstrap::Connector& connector_;
+  const bool driver_has_turns_;
+  bool has_fast_link_ = false;
   std::optional<transport::WindowTable> window_table_;
   std::array<Side, 4> sides_;
   std::optional<double> new_port_share_;  // That the emulator has yet to be set to.

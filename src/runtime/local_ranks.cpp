@@ -13,11 +13,15 @@ namespace gridcast::runtime {
 using engine::Slot;
 using fabric::Payload;
 
-LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller, Inbox& inbox)
-    : settings_(settings), poller_(poller), first_ranks_operations_(inbox) {
+LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller,
+                       transport::LinkThreads& threads, Inbox& inbox)
+    : ThreadedMemory(threads),
+      settings_(settings),
+      poller_(poller),
+      first_ranks_operations_(inbox) {
   first_ranks_operations_.reserve_thread();
   if (settings.ranks_per_node == 1) return;
-  Shared& shared = shared_.emplace(settings.ranks_per_node, poller);
+  Shared& shared = shared_.emplace(settings.ranks_per_node, poller, *this);
   shared.board.ranks_may_spin = bootstrap::may_spin(settings);
   // With spares or checkpoints, a fault elsewhere holds up or fails every call. A trace shows each.
   if (!shared.board.ranks_may_spin || settings.spares.has_spares() || settings.keeps_checkpoints ||
@@ -29,11 +33,11 @@ LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller, Inb
   shared.board.meeting_room = block->offset;
 }
 
-LocalRanks::Shared::Shared(Slot slots, os::Poller& poller)
+LocalRanks::Shared::Shared(Slot slots, os::Poller& poller, ThreadedMemory& memory)
     : first_block(heap->allocate(NodeBoard::bytes_for(slots))),
       board(*new (first_block->bytes.data()) NodeBoard{.clock = os::clock_identity()}),
       wake_watch(poller, wake_fd, os::Poller::Watch::kEachSignal),
-      stages(*heap, board, slots) {
+      stages(*heap, board, slots, memory) {
   std::uninitialized_default_construct_n(&board.seat(0), slots);
 }
 

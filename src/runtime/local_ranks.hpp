@@ -3,7 +3,6 @@
 
 #include <map>
 
-#include "engine/memory.hpp"
 #include "grid/event.hpp"
 #include "os/poller.hpp"
 #include "runtime/inbox.hpp"
@@ -14,12 +13,13 @@
 
 namespace gridcast::runtime {
 
-class LocalRanks final : public engine::LocalMemory {
+class LocalRanks final : public ThreadedMemory {
  public:
   using Order = std::pair<engine::Slot, engine::Command>;
 
   // The node leader's notices go to `inbox`.
-  LocalRanks(const config::Settings& settings, os::Poller& poller, Inbox& inbox);
+  LocalRanks(const config::Settings& settings, os::Poller& poller, transport::LinkThreads& threads,
+             Inbox& inbox);
 
   void attach(engine::Slot slot, pid_t process, os::Descriptor socket);
   std::vector<Rank> missing() const;
@@ -55,7 +55,7 @@ class LocalRanks final : public engine::LocalMemory {
  private:
   // What a node with several ranks shares with them.
   struct Shared {
-    Shared(engine::Slot slots, os::Poller& poller);
+    Shared(engine::Slot slots, os::Poller& poller, ThreadedMemory& memory);
 
     std::shared_ptr<SharedHeap> heap = std::make_shared<SharedHeap>();
     std::shared_ptr<SharedBlock> first_block;

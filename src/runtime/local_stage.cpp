@@ -50,9 +50,11 @@ struct Member {
   std::size_t unrung = 0;  // Bytes that were ordered since its bell last rang.
 };
 
-std::span<const std::byte> bytes_of(const RankBytes& piece) {
-  return {reinterpret_cast<const std::byte*>(piece.address), piece.size};
-}
+// It waits for a link thread to copy its bytes into the heap, or for an earlier one that does.
+struct Delivery {
+  std::shared_ptr<Errand> errand;
+  std::vector<RankBytes> pieces;
+};
 
 }  // namespace
 
@@ -97,6 +99,10 @@ class LocalStages::Stage final : public engine::Staging {
   }
 
   Combined fetch(std::span<const RankBytes> pieces, std::size_t size, Source source) override {
+    if (source == Source::output) {
+      for (const Delivery& earlier : deliveries_) earlier.errand->payload.block->await_making();
+      order_deliveries();
+    }
     const std::shared_ptr<SharedBlock> block = all_.heap_.allocate(size);
     const auto errand = std::make_shared<Errand>(Errand{
         {block, block->bytes.data(), 0, size}, 0, std::make_shared<std::optional<Payload>>()});
@@ -104,7 +110,8 @@ class LocalStages::Stage final : public engine::Staging {
     for (const RankBytes& piece : pieces) {
       Member& member = *by_slot_[piece.slot];
       if (!member.is_staged && !is_chain) {
-        fabric::copy_bytes(bytes_of(piece), &block->bytes[piece.offset]);
+        fabric::copy_bytes(all_.memory_.read(piece.slot, piece.address, piece.size).bytes(),
+                           &block->bytes[piece.offset]);
         continue;
       }
       const bool follows = is_chain && &member != &members_->front();
@@ -121,26 +128,23 @@ class LocalStages::Stage final : public engine::Staging {
 
   // The ranks' moves are ordered first, so that they work while the node does.
   void deliver(std::span<const RankBytes> pieces, const Payload& payload) override {
-    std::shared_ptr<Errand> errand;
-    HeapOffset offset = 0;
-    for (const RankBytes& piece : pieces) {
-      Member& member = *by_slot_[piece.slot];
-      if (!member.is_staged) continue;
-      if (!errand) {
-        errand = std::make_shared<Errand>(Errand{in_heap(payload)});
-        offset = all_.heap_.offset_of(errand->payload.bytes().data()).value();
-        undelivered_ += payload.size;
-      }
-      add(member.outward, errand,
-          {piece.address, offset + piece.offset, static_cast<std::uint32_t>(piece.size),
-           Move::Kind::take});
-      member.unrung += piece.size;
+    const auto is_staged = [&](const RankBytes& piece) { return by_slot_[piece.slot]->is_staged; };
+    Delivery delivery;
+    delivery.pieces.reserve(pieces.size());
+    std::ranges::copy_if(pieces, std::back_inserter(delivery.pieces), is_staged);
+    if (!delivery.pieces.empty()) {
+      delivery.errand = std::make_shared<Errand>(Errand{in_heap(payload)});
+      undelivered_ += payload.size;
+      deliveries_.push_back(std::move(delivery));
     }
-    publish(kDeliveredPerWake);
+    order_deliveries();
+    // Towards the end they are woken sooner, so that little is left to do after the last packet.
+    delivered_ = std::min(delivered_ + payload.size, output_size_);
+    publish(std::clamp<std::size_t>(output_size_ - delivered_, 1, kDeliveredPerWake));
     for (const RankBytes& piece : pieces) {
-      if (by_slot_[piece.slot]->is_staged) continue;
-      copy_to_output(payload.bytes().subspan(piece.offset, piece.size), piece.address,
-                     output_size_);
+      if (is_staged(piece)) continue;
+      all_.memory_.write(piece.slot, piece.address, payload.slice(piece.offset, piece.size),
+                         output_size_);
     }
   }
 
@@ -148,6 +152,7 @@ class LocalStages::Stage final : public engine::Staging {
   bool has_delivered_all() const override { return undelivered_ == 0; }
 
   bool advance(bool is_ending) override {
+    order_deliveries();
     std::erase_if(outputs_awaited_, [](const auto& result) {
       return result.use_count() == 1 || result->has_value();
     });
@@ -175,10 +180,25 @@ class LocalStages::Stage final : public engine::Staging {
   }
 
   Payload in_heap(const Payload& payload) const {
-    if (payload.block && all_.heap_.offset_of(payload.bytes().data())) return payload;
+    if (payload.block && all_.heap_.offset_of(payload.base)) return payload;
     const std::shared_ptr<SharedBlock> block = all_.heap_.allocate(payload.size);
-    fabric::copy_bytes(payload.bytes(), block->bytes.data());
-    return {block, block->bytes.data(), 0, payload.size};
+    Payload copy{block, block->bytes.data(), 0, payload.size};
+    all_.memory_.fill(copy, {&payload, 1});
+    return copy;
+  }
+
+  void order_deliveries() {
+    while (!deliveries_.empty() && !deliveries_.front().errand->payload.block->is_being_made()) {
+      const auto [errand, pieces] = deliveries_.pop_front();
+      const HeapOffset offset = all_.heap_.offset_of(errand->payload.bytes().data()).value();
+      for (const RankBytes& piece : pieces) {
+        Member& member = *by_slot_[piece.slot];
+        add(member.outward, errand,
+            {piece.address, offset + piece.offset, static_cast<std::uint32_t>(piece.size),
+             Move::Kind::take});
+        member.unrung += piece.size;
+      }
+    }
   }
 
   // Returns whether it has ordered any. The chain's moves are ordered from its end, so that no
@@ -233,8 +253,10 @@ class LocalStages::Stage final : public engine::Staging {
   StageSheet& sheet_;
   std::shared_ptr<std::vector<Member>> members_;  // By station. They hold the blocks.
   std::vector<Member*> by_slot_;
+  base::Fifo<Delivery> deliveries_;
   std::vector<Combined> outputs_awaited_;
   std::size_t undelivered_ = 0;
+  std::size_t delivered_ = 0;  // Or begun to be.
 };
 
 std::unique_ptr<engine::Staging> LocalStages::open(std::span<const engine::LocalCall> calls,

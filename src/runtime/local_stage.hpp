@@ -4,6 +4,7 @@
 #include "engine/staging.hpp"
 #include "runtime/local_rank_socket.hpp"
 #include "runtime/mover.hpp"
+#include "runtime/threaded_memory.hpp"
 
 namespace gridcast::runtime {
 
@@ -12,8 +13,8 @@ class LocalStages {
  public:
   using Announce = std::function<void(engine::Slot, const Staged&)>;
 
-  LocalStages(SharedHeap& heap, NodeBoard& board, engine::Slot slots)
-      : heap_(heap), node_{heap, board}, slots_(slots) {}
+  LocalStages(SharedHeap& heap, NodeBoard& board, engine::Slot slots, ThreadedMemory& memory)
+      : heap_(heap), node_{heap, board}, slots_(slots), memory_(memory) {}
 
   std::unique_ptr<engine::Staging> open(std::span<const engine::LocalCall> calls, bool combines,
                                         std::size_t output_size, const Announce& announce);
@@ -33,6 +34,7 @@ class LocalStages {
   SharedHeap& heap_;
   NodeReach node_;
   engine::Slot slots_;
+  ThreadedMemory& memory_;
   StageId last_id_ = 0;
   std::vector<Closed> closed_;
   std::vector<std::shared_ptr<SharedBlock>> spare_sheets_;

@@ -38,7 +38,8 @@ void work_out(const client::Meeting& meeting, std::span<const Place> places) {
   if (is_broadcast) return;
   const os::StandardArithmetic arithmetic;
   for (const Place& place : places.subspan(1))
-    engine::combine_built_in(call.type, call.op, meeting.output, place.input.data());
+    engine::combine_built_in(call.type, call.op, meeting.output, meeting.output.data(),
+                             place.input.data());
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/streaming_copy.hpp"
 #include "engine/input_copy.hpp"
 #include "engine/memory.hpp"
 #include "os/poller.hpp"
@@ -19,14 +18,6 @@ constexpr std::size_t kLeastWorkOfMove = 512;
 
 void NodeReach::ring_node() const {
   board.bell.ring_by([this] { os::ring(*wake_fd); });
-}
-
-// A shorter output is still in the cache when the program comes to read it.
-void copy_to_output(std::span<const std::byte> bytes, engine::Address to, std::size_t whole_size) {
-  constexpr std::size_t kCached = 2 << 20;
-  auto* const target = reinterpret_cast<std::byte*>(to);
-  whole_size > kCached ? base::streaming_copy(bytes, target)
-                       : void(fabric::copy_bytes(bytes, target));
 }
 
 // All stations of a chain cut the same moves into the same strides.
@@ -92,9 +83,9 @@ void Mover::make(const Move& move, std::size_t from, std::size_t size) {
     case Move::Kind::give:
       return void(fabric::copy_bytes(own, shared.data()));
     case Move::Kind::combine:
-      return engine::combine_built_in(call_.type, call_.op, shared, own.data());
+      return engine::combine_built_in(call_.type, call_.op, shared, shared.data(), own.data());
     case Move::Kind::take:
-      return copy_to_output(shared, address, call_.output_size);
+      return engine::copy_to_output(shared, address, call_.output_size);
   }
 }
 

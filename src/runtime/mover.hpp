@@ -14,9 +14,6 @@ struct NodeReach {
   void ring_node() const;
 };
 
-// Into a rank's output, of which these bytes are a part.
-void copy_to_output(std::span<const std::byte> bytes, engine::Address to, std::size_t whole_size);
-
 class Mover {
  public:
   struct Call {

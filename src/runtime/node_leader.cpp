@@ -78,8 +78,10 @@ class NodeLeader final : public NodeClient {
   bool halt(Time latest) override {
     halted_ = true;
     poller_.post([] {});
-    return wait_for_halt(
-        latest, [this] { return std::unique_lock(progress_lock_, std::try_to_lock).owns_lock(); });
+    return wait_for_halt(latest, [this] {
+      const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
+      return progress_lock && (!driver_ || driver_->try_to_let_go_of_buffers());
+    });
   }
 
  private:

@@ -45,5 +45,6 @@ void save_recording_on_termination(const config::Settings& settings) {
 
 int terminating_signal() { return saved ? 0 : held_back.load(); }
 void let_termination_proceed() { saved = true; }
+void list_termination_flags(base::WorkingSet& set) { set.add(saved); }
 
 }  // namespace gridcast::runtime

@@ -2,6 +2,7 @@
 // unsaved. A handler therefore holds the signal back until the node has saved it, or for 300 ms.
 #pragma once
 
+#include "base/working_set.hpp"
 #include "config/settings.hpp"
 
 namespace gridcast::runtime {
@@ -14,5 +15,6 @@ void save_recording_on_termination(const config::Settings& settings);
 // least once a heartbeat.
 int terminating_signal();
 void let_termination_proceed();
+void list_termination_flags(base::WorkingSet& set);
 
 }  // namespace gridcast::runtime

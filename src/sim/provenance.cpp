@@ -253,10 +253,11 @@ Payload Provenance::read(engine::Slot slot, Address address, std::size_t size) {
   return {std::move(story), nullptr, 0, size};
 }
 
-void Provenance::write(engine::Slot slot, Address address, const Payload& payload) {
+void Provenance::write(engine::Slot slot, Address address, const Payload& payload,
+                       std::size_t output_size) {
   if (!reserved(reinterpret_cast<void*>(address))) {
     GRIDCAST_ASSERT(is_real(payload));
-    return LocalMemory::write(slot, address, payload);
+    return LocalMemory::write(slot, address, payload, output_size);
   }
   Runs runs;
   append(runs, payload);
@@ -267,9 +268,9 @@ void Provenance::write(engine::Slot slot, Address address, const Payload& payloa
 }
 
 Payload Provenance::combine(engine::Slot slot, const engine::CollectiveArgs& call, Payload left,
-                            const Payload& right) {
+                            Payload right) {
   if (is_real(left) && is_real(right))
-    return LocalMemory::combine(slot, call, std::move(left), right);
+    return LocalMemory::combine(slot, call, std::move(left), std::move(right));
   GRIDCAST_ASSERT(left.size == right.size);
   std::array<Runs, 2> sides;
   append(sides[0], left);

@@ -53,9 +53,10 @@ class Provenance final : public engine::LocalMemory, public client::ImageMemory 
   void copy(std::span<const std::byte> from, std::byte* to) override;
 
   fabric::Payload read(engine::Slot slot, engine::Address address, std::size_t size) override;
-  void write(engine::Slot slot, engine::Address address, const fabric::Payload& payload) override;
+  void write(engine::Slot slot, engine::Address address, const fabric::Payload& payload,
+             std::size_t output_size) override;
   fabric::Payload combine(engine::Slot slot, const engine::CollectiveArgs& call,
-                          fabric::Payload left, const fabric::Payload& right) override;
+                          fabric::Payload left, fabric::Payload right) override;
   fabric::Payload join(std::span<const fabric::Payload> parts) override;
   void list_working_set(engine::Address address, base::WorkingSet& set) const override;
 

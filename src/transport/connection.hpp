@@ -36,6 +36,7 @@ struct PeerSocket {
   Time origin() const { return other_machine == 0 ? Time() : os::clock_now(); }
 };
 
+class LinkThreads;
 class OutgoingStream;
 class IncomingStream;
 using AnySideStream =
@@ -86,7 +87,8 @@ class Connection {
 inline constexpr std::size_t kMaxBacklogBytes = std::size_t{1} << 30;
 
 std::unique_ptr<Connection> make_tcp_connection(PeerSocket line, os::Poller& poller,
-                                                std::unique_ptr<WindowShare> window = nullptr);
+                                                std::unique_ptr<WindowShare> window = nullptr,
+                                                bool first_stream_has_turns = false);
 std::unique_ptr<Connection> make_memory_connection(PeerSocket line, os::Poller& poller);
 
 }  // namespace gridcast::transport

@@ -42,7 +42,7 @@ std::span<std::byte> FrameReader::space() {
   if (begin_ + wanted >= writable_.size() || (begin_ == end_ && !lent)) {
     const Payload unread = block_.slice(begin_, end_ - begin_);
     if (const std::size_t size = std::max(room, unread.size); lent || size >= writable_.size()) {
-      block_ = Payload::allocate(size + kSpare, writable_);
+      block_ = Payload::allocate(size + kSpare, writable_, thread_);
     }
     if (unread.size > 0) std::memmove(writable_.data(), unread.bytes().data(), unread.size);
     begin_ = 0;

@@ -40,7 +40,8 @@ class FrameWriter {
 // Cuts a stream of bytes into packets. Long payloads stay where they were read.
 class FrameReader {
  public:
-  explicit FrameReader(const FrameKey& key) : cipher_(key) {}
+  explicit FrameReader(const FrameKey& key, fabric::ThreadNumber thread = fabric::kNoThread)
+      : cipher_(key), thread_(thread) {}
 
   // Where the stream's next bytes go. Never empty.
   std::span<std::byte> space();
@@ -63,6 +64,7 @@ class FrameReader {
   bool read_prefix();
 
   FrameCipher cipher_;
+  fabric::ThreadNumber thread_;
   fabric::Payload block_;
   std::span<std::byte> writable_;
   std::size_t begin_ = 0;

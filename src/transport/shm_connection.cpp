@@ -51,6 +51,7 @@ class MemoryConnection final : public Connection {
 
   void list_working_set(base::WorkingSet& set) const override {
     set.add(*this);
+    set.add_methods(*this, 6);
     reader_.list_working_set(set);
     writer_.list_working_set(set);
   }

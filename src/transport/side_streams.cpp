@@ -1,14 +1,8 @@
 #include "transport/side_streams.hpp"
 
-#include <fcntl.h>
-#include <poll.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <algorithm>
-
-#include "os/library_thread.hpp"
-#include "transport/frame_stream.hpp"
 
 namespace gridcast::transport {
 namespace {
@@ -16,148 +10,112 @@ namespace {
 using fabric::Packet;
 
 // So much goes to one stream before the next has its turn, which is worth a wake-up.
-constexpr std::size_t kTurnBytes = 128 << 10;
+constexpr std::size_t kTurnBytes = 48 << 10;
 // After one stream has ended, the others have so long to bring what was sent before.
 constexpr Duration kLongestGap = std::chrono::seconds(1);
 
 }  // namespace
 
-SideStream::SideStream(PeerSocket line, os::Poller& poller, std::optional<int> core)
-    : line_(std::move(line)), poller_(poller), core_(core) {
-  const int socket = line_.socket.get();
-  ::fcntl(socket, F_SETFL, ::fcntl(socket, F_GETFL) & ~O_NONBLOCK);
-}
-
-void SideStream::stop() {
-  ::shutdown(line_.socket.get(), SHUT_RDWR);
-  thread_.join();
-}
-
-OutgoingStream::OutgoingStream(PeerSocket line, os::Poller& poller, std::optional<int> core)
-    : SideStream(std::move(line), poller, core) {
-  thread_ = os::start_library_thread("gridcast-send", [this] { keep_sending(); });
-}
-
-OutgoingStream::~OutgoingStream() {
-  {
-    const std::lock_guard lock(mutex_);
-    closing_ = true;
-  }
-  news_.notify_one();
-  stop();
-}
+// Its thread then finds the socket hung up.
+void SideStream::close() const { ::shutdown(line_.socket.get(), SHUT_RDWR); }
 
 void OutgoingStream::send(PlacedPacket packet) {
   waiting_bytes_ +=
       sizeof(FramePrefix) + route_bytes(packet.packet).size() + packet.packet.payload.size;
-  unflushed_.push_back(std::move(packet));
+  thread_.post([this, alive = shared_from_this(), packet = std::move(packet)]() mutable {
+    backlog_.push_back(std::move(packet));
+    write();
+    if (is_within_frame()) thread_.note_borrowed_bytes();
+  });
 }
 
-void OutgoingStream::flush() {
-  if (unflushed_.empty()) return;
-  {
-    const std::lock_guard lock(mutex_);
-    std::ranges::move(unflushed_, std::back_inserter(queue_));
-    has_queue_ = true;
+pollfd OutgoingStream::awaited() const {
+  const int events = state_ == State::starting ? POLLIN : is_within_frame() ? POLLOUT : 0;
+  return {.fd = line_.socket.get(), .events = static_cast<short>(events)};
+}
+
+bool OutgoingStream::serve() {
+  if (std::byte word{}; state_ == State::starting) {
+    state_ = ::recv(line_.socket.get(), &word, 1, MSG_DONTWAIT) == 1 ? State::ready : State::ended;
+    return is_ready();
   }
-  unflushed_.clear();
-  news_.notify_one();
+  if (!is_within_frame()) return false;  // It has hung up, as the next write will find.
+  write();
+  return is_ready();
 }
 
-std::vector<PlacedPacket> OutgoingStream::await_packets() {
-  await([this] { return has_queue_.load(); },
-        [this] {
-          std::unique_lock lock(mutex_);
-          news_.wait(lock, [this] { return closing_ || !queue_.empty(); });
-        });
-  const std::lock_guard lock(mutex_);
-  has_queue_ = false;
-  if (closing_) return {};
-  return std::exchange(queue_, {});
+void OutgoingStream::copy_borrowed_bytes() {
+  rest_ = rest_.owned();
+  for (PlacedPacket& next : backlog_) next.packet.payload = next.packet.payload.owned();
 }
 
-void OutgoingStream::keep_sending() {
-  if (core_) os::go_to_core(*core_);
-  std::byte ready{};
-  const ssize_t count = TEMP_FAILURE_RETRY(::recv(line_.socket.get(), &ready, 1, 0));
-  state_ = count == 1 ? State::ready : State::ended;
-  if (count != 1) return;
-
-  FrameWriter writer(line_.outgoing_key);
-  base::Bytes gathered;
-  for (std::vector<PlacedPacket> batch; !(batch = await_packets()).empty();) {
-    for (PlacedPacket& next : batch) {
-      const fabric::Payload rest = writer.append(next.packet, origin(), gathered, next.place);
-      next.packet.payload = {};
-      if (next.corrupt) gathered.back() ^= std::byte{1};
-      if (rest.size == 0 && gathered.size() < kTurnBytes && &next != &batch.back()) continue;
-      if (!write(gathered, rest.bytes())) {
-        state_ = State::failed;
-        return poller_.wake();
-      }
-      gathered.clear();
+// As much as the socket takes. Its own count then shows those bytes, and so this one must not.
+void OutgoingStream::write() {
+  while (is_ready() && (is_within_frame() || !backlog_.empty())) {
+    if (!is_within_frame()) {
+      const PlacedPacket& next = backlog_.front();
+      frame_.clear();
+      rest_ = writer_.append(next.packet, line_.origin(), frame_, next.place);
+      if (next.corrupt) frame_.back() ^= std::byte{1};
+      start_ = frame_;
+      backlog_.pop_front();
     }
-  }
-}
-
-// The socket may be full for seconds. Its own count then shows what it has taken, and so must this.
-bool OutgoingStream::write(std::span<const std::byte> start, std::span<const std::byte> rest) {
-  while (!start.empty() || !rest.empty()) {
-    std::array parts = {iovec{const_cast<std::byte*>(start.data()), start.size()},
-                        iovec{const_cast<std::byte*>(rest.data()), rest.size()}};
+    std::array parts = {iovec{start_.data(), start_.size()},
+                        iovec{const_cast<std::byte*>(rest_.bytes().data()), rest_.size}};
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
     const ssize_t count = ::sendmsg(line_.socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (count < 0 && errno != EAGAIN) return false;
+    if (count < 0 && errno == EAGAIN) return;
     if (count < 0) {
-      pollfd room{.fd = line_.socket.get(), .events = POLLOUT};
-      ::poll(&room, 1, -1);
-      continue;
+      state_ = State::failed;
+      thread_.wake_driver();
+      break;
     }
-    const std::size_t of_start = std::min<std::size_t>(count, start.size());
-    start = start.subspan(of_start);
-    rest = rest.subspan(count - of_start);
+    const std::size_t of_rest = count - std::min<std::size_t>(count, start_.size());
+    start_ = start_.subspan(count - of_rest);
+    rest_ = rest_.slice(of_rest, rest_.size - of_rest);
     waiting_bytes_ -= count;
   }
-  return true;
+  start_ = {};
+  rest_ = {};
+  backlog_.clear();
 }
 
-IncomingStream::IncomingStream(PeerSocket line, os::Poller& poller, std::optional<int> core)
-    : SideStream(std::move(line), poller, core) {
-  thread_ = os::start_library_thread("gridcast-read", [this] { keep_receiving(); });
+pollfd IncomingStream::awaited() const {
+  return {.fd = line_.socket.get(),
+          .events = static_cast<short>(state_ == State::starting ? POLLOUT : POLLIN)};
 }
 
-void IncomingStream::keep_receiving() {
-  if (core_) os::go_to_core(*core_);
-  FrameReader reader(line_.incoming_key);
-  const std::byte ready{1};
-  State state =
-      ::send(line_.socket.get(), &ready, 1, MSG_NOSIGNAL) == 1 ? State::ready : State::ended;
-  std::vector<PlacedPacket> arrived;
-  for (std::span<std::byte> space = reader.space(); state == State::ready;) {
-    // Unlike recv(), poll() does not take the socket's lock.
-    pollfd readable{.fd = line_.socket.get(), .events = POLLIN};
-    ssize_t count = 0;
-    await([&] { return ::poll(&readable, 1, 0) > 0; },
-          [&] { count = TEMP_FAILURE_RETRY(::recv(readable.fd, space.data(), space.size(), 0)); });
-    reader.filled(std::max<ssize_t>(count, 0));
-    const Time arrival = origin();
-    while (auto packet = reader.next(arrival))
-      arrived.push_back({std::move(*packet), reader.place()});
-    if (count <= 0) state = State::ended;
-    if (reader.broken()) state = State::failed;
-    arriving_ = std::uint64_t{reader.place()} << 32U | reader.begun();
-    // First, so that the reader has let go of their bytes, and a sum may be made in place.
-    space = reader.space();
-    if (arrived.empty()) continue;
+bool IncomingStream::serve() {
+  State state = State::ready;
+  if (const std::byte word{1}; state_ != State::starting) {
+    state = read();
+  } else if (::send(line_.socket.get(), &word, 1, MSG_DONTWAIT | MSG_NOSIGNAL) != 1) {
+    state = State::ended;
+  }
+  if (state != state_) state_ = state;
+  if (state != State::ready) thread_.wake_driver();
+  return state == State::ready;
+}
+
+SideStream::State IncomingStream::read() {
+  const std::span<std::byte> space = reader_.space();
+  const ssize_t count = ::recv(line_.socket.get(), space.data(), space.size(), MSG_DONTWAIT);
+  if (count <= 0) return count < 0 && errno == EAGAIN ? State::ready : State::ended;
+  reader_.filled(count);
+  const Time arrival = line_.origin();
+  while (auto packet = reader_.next(arrival))
+    arrived_.push_back({std::move(*packet), reader_.place()});
+  arriving_ = std::uint64_t{reader_.place()} << 32U | reader_.begun();
+  if (!arrived_.empty()) {
+    reader_.space();  // It lets go of their bytes, so a sum may be made in place.
     {
       const std::lock_guard lock(mutex_);
-      std::ranges::move(arrived, std::back_inserter(queue_));
+      std::ranges::move(arrived_, std::back_inserter(queue_));
     }
-    arrived.clear();
-    if (!has_news_.exchange(true)) poller_.wake();
+    arrived_.clear();
+    if (!has_news_.exchange(true)) thread_.wake_driver();
   }
-  state_ = state;
-  poller_.wake();
+  return reader_.broken() ? State::failed : State::ready;
 }
 
 bool IncomingStream::collect() {
@@ -175,30 +133,34 @@ std::size_t IncomingStream::bytes_arriving(std::uint32_t place) const {
   return arriving >> 32U == place ? static_cast<std::uint32_t>(arriving) : 0;
 }
 
+void SideStreams::add(std::shared_ptr<OutgoingStream> stream) {
+  outgoing_.push_back(std::move(stream));
+  std::ranges::sort(outgoing_, {}, &SideStream::thread);
+}
+
 bool SideStreams::send(const Packet& packet, bool corrupt) {
-  if (filling_ == nullptr) {
-    for (const auto& stream : outgoing_) {
-      if (!stream->is_ready()) continue;
-      if (filling_ == nullptr || stream->waiting_bytes() < filling_->waiting_bytes())
-        filling_ = stream.get();
-    }
-    if (filling_ == nullptr) return false;
-  }
-  PlacedPacket placed{packet, sent_.all++, corrupt};
-  placed.packet.payload = packet.payload.owned();
+  OutgoingStream* const stream = stream_for(packet);
+  if (stream == nullptr) return false;
+  stream->send({packet, sent_.all++, corrupt});
   ++sent_.aside;
-  filling_->send(std::move(placed));
-  filled_ += packet.payload.size;
-  if (filled_ >= kTurnBytes) flush();
   return true;
 }
 
-// Of streams that are equally idle, each has its turn.
-void SideStreams::flush() {
-  if (filling_ == nullptr) return;
-  std::exchange(filling_, nullptr)->flush();
-  filled_ = 0;
-  std::ranges::rotate(outgoing_, outgoing_.begin() + 1);
+// Bytes stay with the thread that has them. Others are dealt in turn, afresh in each call. Nodes
+// that do alike then deal alike, so the bytes that are later added up mostly come to the same
+// thread.
+OutgoingStream* SideStreams::stream_for(const Packet& packet) {
+  if (outgoing_.empty()) return nullptr;
+  for (const auto& stream : outgoing_) {
+    if (stream->thread() == packet.payload.thread() && stream->is_ready()) return stream.get();
+  }
+  if (first_has_turns_ && packet.payload.block && packet.payload.thread() == fabric::kNoThread)
+    return nullptr;
+  if (std::exchange(call_, packet.label.sequence) != call_) turn_ = bytes_of_turn_ = 0;
+  const std::size_t turn = turn_ % (outgoing_.size() + (first_has_turns_ ? 1 : 0));
+  bytes_of_turn_ += packet.payload.size;
+  if (bytes_of_turn_ >= kTurnBytes) ++turn_, bytes_of_turn_ = 0;
+  return turn < outgoing_.size() && outgoing_[turn]->is_ready() ? outgoing_[turn].get() : nullptr;
 }
 
 std::uint32_t SideStreams::place_on_first_stream() {

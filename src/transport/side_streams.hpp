@@ -1,5 +1,5 @@
-// Further TCP streams of one link, each of which carries long packets one way, on a thread of its
-// own at either end. journal/decisions/cores-for-links.md has the measurements.
+// Further TCP streams of one link, each of which carries long packets one way, between a link
+// thread at either end (link_threads.hpp).
 //
 // The kernel holds a socket's lock while it copies. So threads that share a socket take turns, even
 // if one sends and the other receives, and only more sockets put more cores to work. A stream's
@@ -15,18 +15,15 @@
 // Invariants:
 //
 // 1. The node gets a link's packets in order, with none left out, as if there were one stream.
-// 2. These threads touch only bytes that their packets own, and never a caller's buffer. So nothing
-//    waits for them when a call ends, or the node halts.
-// 3. A side stream that fails breaks the whole connection, unless it never got ready.
+// 2. A side stream that fails breaks the whole connection, unless it never got ready.
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <deque>
-#include <thread>
 
-#include "os/cores.hpp"
 #include "transport/connection.hpp"
+#include "transport/frame_stream.hpp"
+#include "transport/link_threads.hpp"
 
 namespace gridcast::transport {
 
@@ -36,72 +33,61 @@ struct PlacedPacket {
   bool corrupt = false;  // See Connection::send().
 };
 
-// What both ends have. All calls but the constructors are for the thread that drives the node.
-class SideStream {
+// What both ends have. Its public calls are for the thread that drives the node.
+class SideStream : public LinkThread::Client {
  public:
-  SideStream(const SideStream&) = delete;
-  SideStream& operator=(const SideStream&) = delete;
+  // For any thread. The stream closes when the last copy of the result goes.
+  template <class Stream>
+  static std::shared_ptr<Stream> open(PeerSocket line, LinkThread& thread) {
+    const auto stream = std::make_shared<Stream>(std::move(line), thread);
+    thread.add(stream);
+    return {stream.get(), [stream](Stream* /*same*/) { stream->close(); }};
+  }
+
+  SideStream(PeerSocket line, LinkThread& thread) : line_(std::move(line)), thread_(thread) {}
 
   bool has_failed() const { return state_ == State::failed; }
+  fabric::ThreadNumber thread() const { return thread_.number(); }
 
  protected:
   enum class State : std::uint8_t { starting, ready, ended, failed };
 
-  SideStream(PeerSocket line, os::Poller& poller, std::optional<int> core);
-  ~SideStream() = default;
+  void close() const;
 
-  // Ends any call in which the thread waits, and then the thread.
-  void stop();
-  Time origin() const { return line_.origin(); }
-  // For the stream's own thread. `sleep` returns once has_come() would hold.
-  template <class Condition, class Sleep>
-  void await(Condition has_come, Sleep sleep) {
-    const bool stayed_awake = core_ && spinner_.spin(kNever, has_come);
-    sleep();
-    if (core_ && !stayed_awake) os::go_to_core(*core_);
-  }
-
-  PeerSocket line_;
-  os::Poller& poller_;
-  std::optional<int> core_;
-  os::Spinner spinner_;
+  const PeerSocket line_;
+  LinkThread& thread_;
   std::atomic<State> state_ = State::starting;
-  std::mutex mutex_;
-  std::thread thread_;
 };
 
-// The constructors of these two throw std::system_error if there is no thread to be had. A thread
-// that is given a core spins briefly before it sleeps, and goes back there when it wakes: the
-// kernel tends to wake it beside its waker, where the two would only take turns.
-class OutgoingStream final : public SideStream {
+class OutgoingStream final : public SideStream,
+                             public std::enable_shared_from_this<OutgoingStream> {
  public:
-  OutgoingStream(PeerSocket line, os::Poller& poller, std::optional<int> core = {});
-  ~OutgoingStream();
+  using SideStream::SideStream;
 
   bool is_ready() const { return state_ == State::ready; }
-  // The packet must own its bytes. It waits here until flush().
   void send(PlacedPacket packet);
-  void flush();
   std::size_t waiting_bytes() const { return waiting_bytes_; }  // That the kernel has not taken.
   const os::Descriptor& socket() const { return line_.socket; }
 
  private:
-  void keep_sending();
-  std::vector<PlacedPacket> await_packets();
-  bool write(std::span<const std::byte> start, std::span<const std::byte> rest);
+  pollfd awaited() const override;
+  bool serve() override;
+  void copy_borrowed_bytes() override;
+  bool is_within_frame() const { return !start_.empty() || rest_.size > 0; }
+  void write();
 
-  std::vector<PlacedPacket> unflushed_;
   std::atomic<std::size_t> waiting_bytes_ = 0;
-  std::atomic<bool> has_queue_ = false;
-  std::condition_variable news_;
-  std::vector<PlacedPacket> queue_;  // These two are under the mutex.
-  bool closing_ = false;
+  // The rest are the link thread's.
+  alignas(base::kCacheLine) FrameWriter writer_{line_.outgoing_key};
+  base::Bytes frame_;
+  std::span<std::byte> start_;  // These two are what is left of a frame.
+  fabric::Payload rest_;
+  std::deque<PlacedPacket> backlog_;
 };
 
 class IncomingStream final : public SideStream {
  public:
-  IncomingStream(PeerSocket line, os::Poller& poller, std::optional<int> core = {});
-  ~IncomingStream() { stop(); }
+  using SideStream::SideStream;
 
   // Moves what has come to packets(). Returns false if no more will.
   bool collect();
@@ -110,27 +96,35 @@ class IncomingStream final : public SideStream {
   std::size_t bytes_arriving(std::uint32_t place) const;
 
  private:
-  void keep_receiving();
+  pollfd awaited() const override;
+  bool serve() override;
+  State read();
 
   std::deque<PlacedPacket> packets_;
   std::atomic<bool> has_news_ = false;
-  std::vector<PlacedPacket> queue_;          // Under the mutex.
-  std::atomic<std::uint64_t> arriving_ = 0;  // The place above, and the bytes below.
+  std::mutex mutex_;
+  std::vector<PlacedPacket> queue_;  // Under the mutex.
+  // The place above, and the bytes below.
+  alignas(base::kCacheLine) std::atomic<std::uint64_t> arriving_ = 0;
+  FrameReader reader_{line_.incoming_key, thread()};  // These two are the link thread's.
+  std::vector<PlacedPacket> arrived_;
 };
 
 // One connection's side streams, and the order of all its frames.
 class SideStreams {
  public:
-  void add(std::shared_ptr<OutgoingStream> stream) { outgoing_.push_back(std::move(stream)); }
+  // With `first_has_turns`, the first stream carries its share of the bulk packets.
+  explicit SideStreams(bool first_has_turns) : first_has_turns_(first_has_turns) {}
+
+  void add(std::shared_ptr<OutgoingStream> stream);
   void add(std::shared_ptr<IncomingStream> stream) { incoming_.push_back(std::move(stream)); }
 
   // Outward.
 
-  // False if no stream is ready.
+  // False if it is left to the first stream.
   bool send(const fabric::Packet& packet, bool corrupt);
   // For each frame of the first stream, in order.
   std::uint32_t place_on_first_stream();
-  void flush();
   const std::vector<std::shared_ptr<OutgoingStream>>& outgoing() const { return outgoing_; }
   std::size_t waiting_bytes() const;
 
@@ -146,6 +140,7 @@ class SideStreams {
   Time next_look() const { return give_up_at_; }
 
  private:
+  OutgoingStream* stream_for(const fabric::Packet& packet);
   void release(std::vector<fabric::Packet>& packets);
 
   struct Counts {
@@ -154,8 +149,10 @@ class SideStreams {
   };
 
   std::vector<std::shared_ptr<OutgoingStream>> outgoing_;
-  OutgoingStream* filling_ = nullptr;
-  std::size_t filled_ = 0;
+  bool first_has_turns_;
+  std::uint32_t call_ = 0;  // The sequence number for which turns are being counted.
+  std::size_t turn_ = 0;
+  std::size_t bytes_of_turn_ = 0;
   Counts sent_;
 
   std::vector<std::shared_ptr<IncomingStream>> incoming_;

@@ -19,12 +19,14 @@ using fabric::Payload;
 
 class TcpConnection final : public Connection {
  public:
-  TcpConnection(PeerSocket line, os::Poller& poller, std::unique_ptr<WindowShare> window)
+  TcpConnection(PeerSocket line, os::Poller& poller, std::unique_ptr<WindowShare> window,
+                bool first_stream_has_turns)
       : line_(std::move(line)),
         window_(std::move(window)),
         watch_(poller, line_.socket, EPOLLIN),
         writer_(line_.outgoing_key),
-        reader_(line_.incoming_key) {}
+        reader_(line_.incoming_key),
+        side_streams_(first_stream_has_turns) {}
 
   // No credit bounds padding, and it takes memory only once it has been encrypted. So it becomes a
   // frame when the socket has room, and what follows it waits too.
@@ -45,7 +47,6 @@ class TcpConnection final : public Connection {
   }
 
   Time settle(Time until) override {
-    side_streams_.flush();
     write_gathered();
     if (window_ && window_->is_active()) {
       window_->measured(bytes_in_kernel(line_.socket), os::clock_now());
@@ -259,8 +260,10 @@ class TcpConnection final : public Connection {
 }  // namespace
 
 std::unique_ptr<Connection> make_tcp_connection(PeerSocket line, os::Poller& poller,
-                                                std::unique_ptr<WindowShare> window) {
-  return std::make_unique<TcpConnection>(std::move(line), poller, std::move(window));
+                                                std::unique_ptr<WindowShare> window,
+                                                bool first_stream_has_turns) {
+  return std::make_unique<TcpConnection>(std::move(line), poller, std::move(window),
+                                         first_stream_has_turns);
 }
 
 }  // namespace gridcast::transport

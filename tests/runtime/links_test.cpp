@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "hand_started_job.hpp"
+#include "transport/link_threads.hpp"
 #include "transport/shm_ring.hpp"
 
 namespace gridcast::runtime {
@@ -69,7 +70,8 @@ struct StoppedNeighbour {
   bootstrap::JobConfig job = bootstrap::JobConfig::from_files(config::read_settings({}));
   Bystanders bystanders;
   os::Poller poller;
-  bootstrap::Connector connector{job, poller, bystanders};
+  transport::LinkThreads threads{poller};
+  bootstrap::Connector connector{job, poller, threads, bystanders};
   engine::Node node{{.first_map = Map({1, 2})}, bystanders, os::clock_now()};
   Links links{job.settings, poller, connector};
   os::Descriptor far_end;

@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 using fabric::Packet;
 using testing::Each;
 using testing::StartsWith;
+using transport::IncomingStream;
+using transport::OutgoingStream;
+using transport::SideStream;
 
 std::array<transport::PeerSocket, 2> connected_ends(bool encrypt) {
   std::array<int, 2> ends{};
@@ -35,17 +38,24 @@ class SideStreams : public testing::TestWithParam<bool> {
   void add_stream() {
     auto [near, far] = connected_ends(GetParam());
     const auto outgoing = add_outgoing(std::move(near));
-    receiver_->add(std::make_shared<transport::IncomingStream>(std::move(far), receiver_poller_));
+    add_incoming(std::move(far));
     while (!outgoing->is_ready()) std::this_thread::sleep_for(1ms);
   }
 
-  std::shared_ptr<transport::OutgoingStream> add_outgoing(transport::PeerSocket near) {
-    auto outgoing = std::make_shared<transport::OutgoingStream>(std::move(near), sender_poller_);
+  std::shared_ptr<OutgoingStream> add_outgoing(transport::PeerSocket near) {
+    auto outgoing =
+        SideStream::open<OutgoingStream>(std::move(near), sender_threads_.start(streams_++));
     sender_->add(outgoing);
     return outgoing;
   }
 
-  // From a buffer that is overwritten at once, as a caller's may be.
+  // The receiver has fewer threads than streams.
+  void add_incoming(transport::PeerSocket far) {
+    receiver_->add(
+        SideStream::open<IncomingStream>(std::move(far), receiver_threads_.start(streams_ % 2)));
+  }
+
+  // From a buffer that is overwritten as soon as a caller's may be.
   void send(std::size_t size, bool is_bulk, bool corrupt = false) {
     const auto number = static_cast<std::uint32_t>(sizes_.size());
     buffer_.assign(size, std::byte(number));
@@ -54,6 +64,7 @@ class SideStreams : public testing::TestWithParam<bool> {
                    .number = number,
                    .payload = fabric::Payload::view(buffer_)},
                   Time(), corrupt);
+    sender_threads_.let_go_of_buffers();
     std::ranges::fill(buffer_, std::byte(number + 1));
     sizes_.push_back(size);
   }
@@ -79,6 +90,9 @@ class SideStreams : public testing::TestWithParam<bool> {
 
   os::Poller sender_poller_;
   os::Poller receiver_poller_;
+  transport::LinkThreads sender_threads_{sender_poller_};
+  transport::LinkThreads receiver_threads_{receiver_poller_};
+  fabric::ThreadNumber streams_ = 0;
   std::unique_ptr<transport::Connection> sender_;
   std::unique_ptr<transport::Connection> receiver_;
   base::Bytes buffer_;
@@ -113,7 +127,7 @@ TEST_P(SideStreams, BreakTheConnectionWhenOneEndsWithAFrameLost) {
   auto [near, black_hole] = connected_ends(GetParam());
   auto [silent, far] = connected_ends(GetParam());
   const auto outgoing = add_outgoing(std::move(near));
-  receiver_->add(std::make_shared<transport::IncomingStream>(std::move(far), receiver_poller_));
+  add_incoming(std::move(far));
   ASSERT_EQ(::send(black_hole.socket.get(), "!", 1, 0), 1);
   while (!outgoing->is_ready()) std::this_thread::sleep_for(1ms);
   while (outgoing->waiting_bytes() == 0) send(150'000, true);
@@ -125,8 +139,7 @@ TEST_P(SideStreams, BreakTheConnectionWhenOneEndsWithAFrameLost) {
 
 TEST_P(SideStreams, AreDoneWithoutIfTheOtherEndNeverGetsReady) {
   add_outgoing(std::move(connected_ends(GetParam())[0]));
-  receiver_->add(std::make_shared<transport::IncomingStream>(
-      std::move(connected_ends(GetParam())[1]), receiver_poller_));
+  add_incoming(std::move(connected_ends(GetParam())[1]));
   for (int packet = 0; packet < 20; ++packet) send(200'000, true);
   while (received_.size() < sizes_.size()) ASSERT_TRUE(carry());
   expect_received_in_order();
@@ -178,7 +191,7 @@ std::size_t threads_of_streams(const StartedRank& rank) {
        std::filesystem::directory_iterator("/proc/" + std::to_string(rank.pid()) + "/task")) {
     std::string name;
     std::ifstream(task.path() / "comm") >> name;
-    count += name == "gridcast-send" || name == "gridcast-read" ? 1 : 0;
+    count += name == "gridcast-link" ? 1 : 0;
   }
   return count;
 }
@@ -189,7 +202,7 @@ TEST(JobsWithSideStreams, SumToTheSameBitsWithAnyNumberOfThreads) {
   for (const std::size_t streams : {0, 1, 3}) {
     HandStartedJob job("2x3", {{"emulate", "false"}, {"link-streams", std::to_string(streams)}});
     ASSERT_THAT(job.start_the_rest(), Each("joined"));
-    for (int calls = 0; calls < 2 || threads_of_streams(job.ranks.at(0)) < 2 * streams; ++calls) {
+    for (int calls = 0; calls < 2 || threads_of_streams(job.ranks.at(0)) < streams; ++calls) {
       for (const std::string& answer : job.all_do("float-sum 500001")) answers.insert(answer);
     }
     EXPECT_EQ(threads_of_streams(job.ranks.at(0)) > 0, streams > 0);
@@ -204,7 +217,7 @@ TEST(JobsWithSideStreams, GoOnThroughResetsDamageAndPauses) {
   for (int round = 0; round < 9; ++round) {
     do {
       ASSERT_THAT(job.all_do("sum 500000"), Each("right"));
-    } while (threads_of_streams(job.ranks.at(0)) < 4);
+    } while (threads_of_streams(job.ranks.at(0)) < 2);
     for (auto& [rank, process] : job.ranks) process.tell("sum 2000000");
     if (round % 3 == 0) job.ask(0, bootstrap::ResetLink{{node_id(0), node_id(1)}});
     if (round % 3 == 1) job.ask(0, bootstrap::CorruptPacket{Direction::east});

@@ -52,7 +52,7 @@ class ProvenanceOfSums : public testing::Test {
     return memory.combine(0, {}, left, right);
   }
   void write(const fabric::Payload& payload, std::size_t at = 0) {
-    memory.write(0, reinterpret_cast<engine::Address>(output.data() + at), payload);
+    memory.write(0, reinterpret_cast<engine::Address>(output.data() + at), payload, 0);
   }
 
   static constexpr std::size_t kSize = 1UL << 32U;

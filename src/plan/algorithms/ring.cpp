@@ -35,9 +35,12 @@ void write(Plan& plan) {
   if (!is_one_piece(problem.collective))
     return write_buckets(plan, plan.context().layout<WholeRing>().lattice);
   const Edges& chain = plan.context().layout<Chain>(problem.root).edges;
+  // A link that proves fast has many threads to keep at work.
+  const std::size_t window =
+      (plan.context().topology().speed.is_guess ? 2 : 1) * Plan::kWindowPackets;
   const FlowStep move = problem.collective == Collective::broadcast
-                            ? broadcast_move(flows_down(plan, chain, problem.bytes))
-                            : reduce_move(flows_up(plan, chain, problem.bytes));
+                            ? broadcast_move(flows_down(plan, chain, problem.bytes, window))
+                            : reduce_move(flows_up(plan, chain, problem.bytes, window));
   plan.lane(plan.self()).add({plan.whole()}, move);
 }
 

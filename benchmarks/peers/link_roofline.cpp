@@ -1,0 +1,96 @@
+// What a byte costs a core on its way over loopback TCP, as one JSON line of seconds a GB.
+//
+// usage: link-roofline
+//
+// A sender and a receiver, each on a core of its own, move a long buffer in packets as a sum does,
+// and nothing else. No call can take less than the bytes that a node sends and receives, at these
+// costs, shared among its threads.
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cstdio>
+#include <thread>
+
+#include "engine/memory.hpp"
+#include "os/cores.hpp"
+#include "transport/frame_cipher.hpp"
+
+namespace {
+
+using namespace gridcast;
+
+constexpr std::size_t kPacketBytes = 256 << 10;
+constexpr std::size_t kBufferBytes = 64 << 20;
+constexpr std::size_t kAllBytes = 32 * kBufferBytes;
+
+double cpu_seconds() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
+void add_cost(double& seconds_a_gb, auto work) {
+  const double before = cpu_seconds();
+  work();
+  seconds_a_gb += (cpu_seconds() - before) * 1e9 / kAllBytes;
+}
+
+std::array<os::Descriptor, 2> connected_sockets() {
+  const os::Descriptor listener(::socket(AF_INET, SOCK_STREAM, 0));
+  os::Descriptor caller(::socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in place{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  auto* const address = reinterpret_cast<sockaddr*>(&place);
+  socklen_t size = sizeof place;
+  os::checked(::bind(listener.get(), address, size), "bind");
+  os::checked(::listen(listener.get(), 1), "listen");
+  os::checked(::getsockname(listener.get(), address, &size), "getsockname");
+  os::checked(::setsockopt(caller.get(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4), "setsockopt");
+  os::checked(::connect(caller.get(), address, size), "connect");
+  return {std::move(caller), os::Descriptor(::accept(listener.get(), nullptr, nullptr))};
+}
+
+}  // namespace
+
+int main() try {
+  const std::array sockets = connected_sockets();
+  const std::vector<int> cores = os::cores_of_this_thread();
+  struct {
+    double tag, send, receive, check, add, write;
+  } costs{};
+
+  std::jthread sender([&] {
+    const os::HeldToCore held(cores.back());
+    const std::vector<std::byte> input(kBufferBytes);
+    transport::FrameCipher cipher(transport::FrameKey{});
+    for (std::size_t at = 0; at < kAllBytes; at += kPacketBytes) {
+      const std::span packet(&input[at % kBufferBytes], kPacketBytes);
+      add_cost(costs.tag, [&] { cipher.seal({packet}, nullptr); });
+      add_cost(costs.send, [&] { ::send(sockets[0].get(), packet.data(), packet.size(), 0); });
+    }
+  });
+
+  const os::HeldToCore held(cores.front());
+  const std::vector<std::byte> input(kBufferBytes);
+  std::vector<std::byte> output(kBufferBytes);
+  std::vector<std::byte> packet(kPacketBytes);
+  transport::FrameCipher cipher(transport::FrameKey{});
+  for (std::size_t at = 0; at < kAllBytes; at += kPacketBytes) {
+    const auto target = reinterpret_cast<engine::Address>(&output[at % kBufferBytes]);
+    add_cost(costs.receive,
+             [&] { ::recv(sockets[1].get(), packet.data(), packet.size(), MSG_WAITALL); });
+    add_cost(costs.check, [&] { cipher.seal({packet}, nullptr); });
+    add_cost(costs.add, [&] {
+      engine::combine_built_in(Type::f64, Op::sum, packet, packet.data(),
+                               &input[at % kBufferBytes]);
+    });
+    add_cost(costs.write, [&] { engine::copy_to_output(packet, target, kBufferBytes); });
+  }
+  sender.join();
+  std::printf(
+      R"({"tag": %.3f, "send": %.3f, "receive": %.3f, "check": %.3f, "add": %.3f, "write": %.3f})"
+      "\n",
+      costs.tag, costs.send, costs.receive, costs.check, costs.add, costs.write);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "link-roofline: %s\n", error.what());
+  return 1;
+}
