@@ -15,10 +15,12 @@ constexpr Duration kHungAfter = std::chrono::seconds(3);
 HostDisk::HostDisk(const JobSpec& job) : named_(job.named) {
   const config::Settings settings = given_settings(job);
   if (settings.checkpoints_on_disk) folder_ = settings.checkpoint_folder;
+  timeout_ = std::max(settings.disk_timeout, kHungAfter);
   forget();
 }
 
 void HostDisk::forget() {
+  if (!thread_.wait({}) && known_.condition.fitness == Fitness::unfit) return;
   known_ = {{.fitness = folder_.empty() ? Fitness::fit : Fitness::unknown}, std::nullopt};
   next_.reset();
   asked_at_ = {};
@@ -45,6 +47,12 @@ const DiskCondition& HostDisk::look(bool is_wanted) {
         found->condition.fitness = Fitness::fit;
       });
   return known_.condition;
+}
+
+bool HostDisk::has_timed_out() {
+  const Time now = Time::clock::now();
+  if (now > asked_at_ + timeout_ / 4) look(true);
+  return next_ && now > asked_at_ + timeout_;
 }
 
 void HostDisk::record_ending(const DiskReport& other) {

@@ -13,6 +13,8 @@ class HostDisk {
 
   // Call it a few times a second. With `is_wanted`, even a folder without a run is written to.
   const DiskCondition& look(bool is_wanted);
+  // In its place while ranks use the disk, which is then tried only now and then.
+  bool has_timed_out();
   void forget();  // After a launcher has used it.
   // Copies the end of a named run from another host's disk, if it can.
   void record_ending(const DiskReport& other);
@@ -25,6 +27,7 @@ class HostDisk {
 
   const std::shared_ptr<NamedRun> named_;
   std::filesystem::path folder_;  // Empty if the job uses none.
+  Duration timeout_{};
   storage::DiskThread thread_;
   std::shared_ptr<Finding> next_;
   Finding known_;

@@ -1,6 +1,7 @@
 #include "launch/host_watch.hpp"
 
 #include <asio/post.hpp>
+#include <csignal>
 
 #include "base/printable.hpp"
 #include "launch/hosts.hpp"
@@ -16,7 +17,7 @@ constexpr Duration kLongestCached = std::chrono::minutes(10);
 }  // namespace
 
 // Returns the host that each machine is to have.
-std::vector<std::string> HostWatch::follow_places() {
+std::vector<std::string> HostWatch::follow_places() try {
   const std::optional<GivenPlace>& seat = launcher_.job.cluster.seat;
   if (!seat) return {};
   if (launcher_.own.finishing || launcher_.own.stopped) seat->keeper->note_finishing();
@@ -28,6 +29,9 @@ std::vector<std::string> HostWatch::follow_places() {
       launcher_.mailbox.leave(bootstrap::Mailbox::kStandby, base::to_printable(report)))
     noted_ = report;
   return hosts;
+} catch (const PlaceLost&) {
+  launcher_.processes.end(SIGKILL);  // All at once, before any is waited for.
+  throw;
 }
 
 void HostWatch::tick() {

@@ -64,6 +64,12 @@ bool Places::has_fit_standby(RunId run) const {
   });
 }
 
+bool Places::shares_its_disk(HostNumber host) const {
+  const auto disk_of = [](const HeardHost& it) { return it.standing.disk.report.listing.disk; };
+  return disk_of(hosts_[host]) != 0 &&
+         std::ranges::count(hosts_, disk_of(hosts_[host]), disk_of) > 1;
+}
+
 std::vector<HostNumber> Places::founders(const Founding& terms) const {
   if (largest_run() != RunId::none) return {};
   std::vector<HostNumber> waiting;
@@ -124,7 +130,9 @@ std::optional<std::size_t> Places::vacancy_for(HostNumber waiting) const {
   std::vector<HostNumber> rivals;
   for (HostNumber host = 0; host < hosts_.size(); ++host) {
     const HostStanding& it = hosts_[host].standing;
-    if (is_alive(host) && it.run == run && !it.place) rivals.push_back(host);
+    if (!is_alive(host) || it.run != run || it.place) continue;
+    if (it.disk.fitness == Fitness::unknown) return std::nullopt;
+    rivals.push_back(host);
   }
   const std::vector<std::optional<HostNumber>> takers = share_out(vacant, rivals);
   const auto own = std::ranges::find(takers, std::optional(waiting));

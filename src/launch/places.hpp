@@ -9,7 +9,8 @@
 //    unfit comes last.
 // 2. In a run, a place belongs to the claim with the highest tenure. It is vacant if that host is
 //    silent, or has been started again. Hosts that wait share the vacant places out by rule 1.
-// 3. A host that hears of a higher claim to its place kills its ranks, and waits.
+// 3. A host that hears of a higher claim to its place kills its ranks, and waits. In a named
+//    run so does one whose disk hangs for `disk-timeout`, if a standby or spares can take over.
 //
 // Invariants, which tests/model/places.pml checks:
 //
@@ -90,6 +91,7 @@ class Places {
   // Of a named run that has no launcher: the disk whose record is the newest, if that has ended it.
   std::optional<DiskReport> ending() const;
   bool has_fit_standby(RunId run) const;
+  bool shares_its_disk(HostNumber host) const;
 
   struct Founding {
     Duration wait_for_host{};  // For how long one that is missing must have been silent.

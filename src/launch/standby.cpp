@@ -89,8 +89,7 @@ PlaceKeeper::PlaceKeeper(const JobSpec& job, const JobLayout& layout)
 
 int PlaceKeeper::run(const std::function<int(const JobSpec&)>& launch) {
   for (;;) {
-    if (std::exchange(own_.place, std::nullopt)) disk_.forget();
-    own_.has_begun = own_.is_finishing = saw_the_end_ = false;
+    leave_place();
     if (const std::optional<int> code = wait_for_place()) return tell_of_end(*code);
     try {
       const int code = launch(job_in(own_.place.value_or(0)));
@@ -100,6 +99,18 @@ int PlaceKeeper::run(const std::function<int(const JobSpec&)>& launch) {
       say(lost.what());
     }
   }
+}
+
+void PlaceKeeper::leave_place() {
+  if (std::exchange(own_.place, std::nullopt)) disk_.forget();
+  own_.has_begun = own_.is_finishing = saw_the_end_ = false;
+  look();
+}
+
+// The others hear of it first, since a rank that waits for a hung disk may never finish dying.
+void PlaceKeeper::lose_place(const std::string& why) {
+  leave_place();
+  throw PlaceLost(why);
 }
 
 Places PlaceKeeper::look() {
@@ -310,7 +321,7 @@ std::vector<std::string> PlaceKeeper::keep_place() {
   const Places places = look();
   if (own_.run != RunId::none) follow_holders(places);
   if (const HostNumber holder = holders_[own_.place.value_or(0)]; holder != self_)
-    throw PlaceLost(names_[holder] + " has taken this machine's place, so its ranks are ended");
+    lose_place(names_[holder] + " has taken this machine's place, so its ranks are ended");
   // A named run's launcher would wait for ever for hosts that have gone, or gone elsewhere.
   if (!own_.has_begun && job_.named) {
     const bool is_in_vain =
@@ -319,7 +330,15 @@ std::vector<std::string> PlaceKeeper::keep_place() {
             : places.launchers_in(own_.run) == 0 ||
                   (own_.disk.fitness == Fitness::unfit && places.has_fit_standby(own_.run));
     if (is_in_vain_.is(is_in_vain, kLooksToSettle) && is_in_vain)
-      throw PlaceLost("machines have come or gone, so the places are shared out again");
+      lose_place("machines have come or gone, so the places are shared out again");
+  }
+  // A rank may hang in a write of the program's own, and then no save would ever time out.
+  if (job_.named && own_.has_begun && !own_.is_finishing && disk_.has_timed_out()) {
+    const bool spares_will_do =
+        job_.map.holders().spares().size() >= nodes_[own_.place.value_or(0)] &&
+        !places.shares_its_disk(self_);
+    if (spares_will_do || places.has_fit_standby(own_.run))
+      lose_place("this machine's disk has hung for `disk-timeout`, so it gives up its place");
   }
   return holders_names();
 }

@@ -63,6 +63,8 @@ class PlaceKeeper {
   };
 
   PlaceKeeper(const JobSpec& job, const JobLayout& layout);
+  void leave_place();
+  [[noreturn]] void lose_place(const std::string& why);
   Places look();
   std::optional<int> wait_for_place();
   std::optional<int> end_of_named_run(const Places& places);

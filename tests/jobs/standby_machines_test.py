@@ -5,7 +5,7 @@ import signal
 from pathlib import Path
 from typing import Any
 
-from harness import GRIDCAST, JobTest, Process, main, wait_until, within
+from harness import GRIDCAST, JobTest, Process, main, unsanitized, wait_until, within
 
 
 class Pool(JobTest):
@@ -133,6 +133,25 @@ class AFrozenMachine(Pool):
         self.assert_says(1, "stands by")
         self.assertEqual(self.ranks_of(1), [])
         self.assert_all_finish(0, 1, 2, 3)
+
+
+class ANamedRun(Pool):
+    @unsanitized
+    def test_a_machine_whose_disk_hangs_gives_its_place_up_though_no_rank_gets_to_a_save(self) -> None:
+        def on(number: int, verb: str) -> Process:
+            (self.folder / f"{number}/tmp").mkdir(parents=True, exist_ok=True)
+            return self.spawn(GRIDCAST, verb, "--job-name", "sea", "--checkpoint-folder", "disk", "--grid", "3x3",
+                              "--spares", 1, "--disk-timeout", "8s", "--may-differ", "PWD", *self.flags(number),
+                              "--", self.program("saves_until_told"), cwd=self.folder / str(number),
+                              variables={"LD_PRELOAD": str(self.program("libsync_hangs.so"))})
+
+        self.assertEnds(on(0, "create"))
+        self.machines = [on(number, "resume") for number in range(4)]
+        self.machines[1].must_say("rank 3 is in process")
+        for name in "hang-3", "tmp/sync-hangs":
+            (self.folder / "1" / name).touch()
+        self.assert_says(3, "rank 3 is in process 3.")
+        self.assert_says(1, "stands by")
 
 
 class ABenchmark(Pool):

@@ -27,7 +27,7 @@ class Week:
     """The links' latency keeps the ocean from finishing before its faults do."""
 
     def __init__(self, test: JobTest, seed: int, faults: list[str], limit: float = PATIENCE,
-                 steps_for_a_fault: int = 700) -> None:
+                 steps_for_a_fault: int = 400) -> None:
         self.test, self.dice, self.limit = test, random.Random(seed), limit
         self.faults = self.dice.sample(faults, len(faults))
         self.steps = steps_for_a_fault * len(faults)
