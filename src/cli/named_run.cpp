@@ -120,6 +120,7 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
   named.has_failed = ending.gave_up.empty() || std::ranges::any_of(deaths, [](const auto& death) {
                        return death.code != kBySignal + SIGKILL;
                      });
+  named.has_given_up = !ending.gave_up.empty();
   const Time now = Time::clock::now();
   const bool is_early = now - std::exchange(named.last_change, now) < kEarly;
   named.early_failures = is_early ? named.early_failures + (named.has_failed ? 1 : 0) : 0;

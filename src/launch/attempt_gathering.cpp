@@ -194,8 +194,10 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
     return for_machines(lack);
   }
   has_enough_since_ = had_enough_since.value_or(elapsed());
-  // With standby machines, it has waited for the rest before it was given its place.
-  const Duration wait = launcher_.job.cluster.seat ? kSettling : kWaitForTheRest;
+  // It has waited for the rest before it gave up, or before it got its place among standbys.
+  const bool has_waited =
+      launcher_.job.cluster.seat || (named_.has_given_up && *has_enough_since_ < kWaitForTheRest);
+  const Duration wait = has_waited ? kSettling : kWaitForTheRest;
   if (!away.empty() && elapsed() < *has_enough_since_ + wait)
     return for_machines("the next attempt will soon begin without them");
   if (const Duration pause = back_off(survey.fruitless); pause > 0s) {

@@ -11,8 +11,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t ticks_in(Duration time) { return time / GossipLog::kTick; }
 
 constexpr std::size_t kAskTicks = ticks_in(500ms);
-constexpr std::size_t kSilentFounderTicks = ticks_in(5s);
-constexpr std::size_t kClaimTicks = ticks_in(15s);
+constexpr std::size_t kSilentFounderTicks = ticks_in(10s);
 constexpr std::size_t kFreshAnswerTicks = ticks_in(2s);
 // A node that has not answered for so long is taken for no member.
 constexpr std::size_t kSilentNodeTicks = ticks_in(20s);
@@ -47,13 +46,17 @@ std::string AttemptWatch::newer_attempt() const {
 }
 
 std::string AttemptWatch::failure_to_begin() const {
-  if (!launcher_.own.began && ticks_ > kClaimTicks) return "it could not be claimed in time";
+  if (Duration& patience = launcher_.job.named->claim_patience;
+      !launcher_.own.began && ticks_ > ticks_in(patience)) {
+    patience *= 2;
+    return "it could not be claimed in time";
+  }
   const AttemptOffer& offer = launcher_.gossip.offer().value();
   const std::size_t self = launcher_.layout.self;
   if (offer.founders[self] != launcher_.statuses()[self].life) return "";
-  const auto gone = launcher_.machines_that([&](const LauncherStatus& it, std::size_t at) {
+  const auto gone = launcher_.machines_that([&](const auto&, std::size_t at) {
     return offer.founders[at] != 0 &&
-           (it.left || launcher_.gossip.silent_ticks(at) > kSilentFounderTicks);
+           (launcher_.gossip.vacant(at) || launcher_.gossip.silent_ticks(at) > kSilentFounderTicks);
   });
   return gone.empty() ? "" : fmt::format("it lost {} before its first map", first_few(gone));
 }

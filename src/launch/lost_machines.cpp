@@ -28,6 +28,7 @@ void LostMachines::tell_of_loss(std::size_t machine) const {
   const std::vector<NodeId> nodes = nodes_on(machine);
   const bool left = launcher_.statuses()[machine].left;
   if (launcher_.statuses()[machine].life == 0) return;  // The attempt began without it.
+  if (left && launcher_.job.named) return launcher_.tell(name + " has left this attempt");
   const RunId to_name = launcher_.job.named ? RunId::none : launcher_.gossip.run();
   const std::string loss =
       fmt::format("{} {}{}", name, left ? "was interrupted" : "has fallen silent",

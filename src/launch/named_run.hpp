@@ -20,6 +20,8 @@ struct NamedRun {
   storage::AttemptId last_attempt;        // In which this machine started ranks,
   bool has_failed = false;                // and whether a rank failed in it, or aborted.
   Time last_change = Time::clock::now();  // When its ranks last started or ended.
+  bool has_given_up = false;              // That attempt.
+  Duration claim_patience = std::chrono::seconds(15);  // It doubles whenever it has run out.
   // Attempts in a row in which the program failed soon. It may have saved the same state in each.
   std::uint64_t early_failures = 0;
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
