@@ -47,6 +47,7 @@ Every entry has a line here.
 - [Planning on the ranks' homes](decisions/planning-on-homes.md)
 - [Going home, retiring, and slow ranks](decisions/retiring.md)
 - [Checkpoints on disk](decisions/checkpoints-on-disk.md)
+- [Named runs and their attempts](decisions/named-runs.md)
 - [Going on after a link fails](decisions/going-on.md)
 - [Waiting without a majority](decisions/isolation.md)
 - [Telling a bad link from a slow node](decisions/judging-links.md)

@@ -257,7 +257,7 @@ Gathering::Verdict AttemptGathering::seek() {
 
 Gathering::Verdict AttemptGathering::claim() {
   const AttemptOffer& offer = launcher_.gossip.offer().value();
-  const Verdict waiting{.why = fmt::format("attempt {} is being claimed", offer.attempt.number)};
+  Verdict waiting{.why = fmt::format("attempt {} is being claimed", offer.attempt.number)};
   if (!disk_.is_idle()) return waiting;
   if (step_ == Step::seeking) {
     disk_.claim(offer.run, offer.attempt);

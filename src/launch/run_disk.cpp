@@ -76,6 +76,11 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
     }
     try {
       read_into(*view, folder);
+      // A rank may have replaced the record between the listing and the reading.
+      while (!view->damage.empty() && folder.list() != view->report.listing) {
+        *view = {.report = {.is_writable = view->report.is_writable}, .failure = view->failure};
+        read_into(*view, folder);
+      }
     } catch (const std::runtime_error& error) {
       view->failure = error.what();
     }

@@ -15,6 +15,19 @@ RunEnding::RunEnding(const LauncherContext& launcher, RunDisk& disk, std::uint64
   if (is_recorded_elsewhere) launcher.job.named->state = state;
 }
 
+bool RunEnding::has_written(const LauncherStatus& status) const {
+  return status.named.has_ended && status.named.disk.state() == state_;
+}
+
+bool RunEnding::is_on_a_majority() const {
+  std::vector<bool> written;
+  for (const LauncherStatus& status : launcher_.statuses()) {
+    if (status.named.is_end_recorded && has_written(status)) return true;
+    written.push_back(has_written(status));
+  }
+  return disk_.lack_of_majority(written, false).empty();
+}
+
 bool RunEnding::may_write() {
   std::vector<bool> ending;
   storage::Listing newest;
@@ -22,7 +35,7 @@ bool RunEnding::may_write() {
   for (const LauncherStatus& status : launcher_.statuses()) {
     const DiskReport& disk = status.named.disk;
     ending.push_back(status.named.is_ending);
-    is_written = is_written || (status.named.has_ended && disk.state() == state_);
+    is_written = is_written || has_written(status);
     if (disk.listing.newest_claim > newest.newest_claim) newest = disk.listing;
   }
   if (state_ == storage::RunState::stopped && !is_written &&
@@ -38,10 +51,11 @@ void RunEnding::tick() {
   if (is_over()) return;
   AttemptStatus& own = launcher_.own.named;
   const bool is_late = ++ticks_ > kTicksForOthers;
+  own.is_end_recorded = own.is_end_recorded || is_on_a_majority();
+  if (own.is_end_recorded) launcher_.job.named->state = state_;
   bool all_have_written = true;
   for (std::size_t at = 0; at < launcher_.statuses().size(); ++at) {
     const AttemptStatus& status = launcher_.statuses()[at].named;
-    if (status.has_ended && status.disk.state() == state_) launcher_.job.named->state = state_;
     if (!status.has_ended && is_in_reach(launcher_.gossip, at)) all_have_written = false;
   }
   if (!disk_.is_idle()) {
@@ -61,7 +75,7 @@ void RunEnding::tick() {
   } else if (!std::exchange(own.has_ended, true)) {
     // A record that a newer claim has overtaken counts for nothing.
     if (disk_.view().failure.empty()) own.disk = disk_.view().report;
-  } else if (all_have_written || is_late) {
+  } else if ((all_have_written && launcher_.job.named->state == state_) || is_late) {
     step_ = Step::over;
   }
 }

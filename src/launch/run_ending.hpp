@@ -6,7 +6,8 @@
 // 2. It writes the run's record with that state. For a stop, it first waits until those reports are
 //    a majority of the disks, or another has written it. So a stop behind a cut stops only the
 //    machines there, and leaves nothing that would end the run later.
-// 3. It stays until all in reach have written theirs.
+// 3. It stays until all in reach have written theirs. The end counts as recorded once a majority
+//    of the disks have it.
 //
 // Invariant (tests/model/disks.pml): no attempt is won once an ending is on a majority of the
 // disks. One that is on fewer may be found or not, and the first attempt that is won settles that.
@@ -29,6 +30,8 @@ class RunEnding {
   enum class Step : std::uint8_t { beginning, reading, writing, over };
 
   bool may_write();
+  bool has_written(const LauncherStatus& status) const;
+  bool is_on_a_majority() const;
 
   const LauncherContext& launcher_;
   RunDisk& disk_;

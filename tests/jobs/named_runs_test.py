@@ -268,6 +268,14 @@ class ANamedRunGoesOn(NamedRunTest):
         self.resume()
         self.assert_goes_on()
 
+    def test_for_all_it_says_after_a_stop_that_most_disks_could_not_record(self) -> None:
+        self.under_way(3)
+        for machine in (1, 2):  # A link to itself is in the record's way.
+            name = min(self.disk(machine).glob("named-*")).name[:-1] + "1"
+            (self.disk(machine) / name).symlink_to(name)
+        self.ask("stop", "state-0")
+        self.assertNotIn("stopped for good", self.assert_all_end(STOPPED))
+
     def test_on_other_hosts_and_the_first_ones_give_way(self) -> None:
         self.under_way(2, shared=True)
         first, self.network = list(self.running.values()), self.network.rsplit(".", 1)[0] + ".0"
