@@ -188,7 +188,8 @@ class Rerouter {
     for (const std::size_t child : sum.children) lift(edges_[child]);
     input.receiver = result.sender = site;
     std::size_t price = lay(result);
-    price += is_near_home(sum.member) ? lay(input) : tolls_.price_of_entering(held_.node(site));
+    if (price < most)
+      price += is_near_home(sum.member) ? lay(input) : tolls_.price_of_entering(held_.node(site));
     for (const std::size_t child : sum.children) {
       edges_[child].receiver = site;
       if (price < most) price += lay(edges_[child]);
@@ -196,10 +197,21 @@ class Rerouter {
     return price;
   }
 
+  // No price is lower.
+  std::size_t fewest_hops(const Sum& sum, Member site) const {
+    const auto hops = [&](Member other) {
+      return tolls_.adjacency().fewest_hops(held_.node(other), held_.node(site));
+    };
+    std::size_t all = hops(edges_[sum.result.value()].receiver);
+    for (const std::size_t child : sum.children) all += hops(edges_[child].sender);
+    return all + (is_near_home(sum.member) ? hops(sum.member) : 0);
+  }
+
   void choose_site(const Sum& sum) {
     std::size_t least = SIZE_MAX;
     Member best = sum.member;
     for (const Member site : sites_.at(sum.member)) {
+      if (fewest_hops(sum, site) >= least) continue;
       const std::size_t price = move(sum, site, least);
       if (price < least) std::tie(least, best) = std::pair(price, site);
     }
