@@ -20,6 +20,8 @@ struct Pace {
 // the whole ring. An open line has no such cycle, and fills sooner with small pieces.
 constexpr std::size_t kRingPiecePackets = 3;
 constexpr std::size_t kRingWindow = 18;
+// Each relay holds a packet up, and the whole ring goes no faster than one leg's credit returns.
+constexpr std::size_t kRelayedRingWindow = 32;
 constexpr Pace kOpenPace{.piece_packets = 1, .lag = 2, .window = 6, .column_window = 6};
 
 // The node d places after one that has stopped can still send d pieces. So with long pieces, nodes
@@ -235,7 +237,10 @@ class Crossing {
   // Slices are rounded up to whole elements.
   std::size_t window() const {
     const std::size_t piece = largest_ / rounds_ + lattice_.height() * plan_.problem().element;
-    return plan_.window_for(piece);
+    const bool may_be_relayed = lattice_.height() == 1 && !plan_.actual().may_borrow();
+    const std::size_t for_relays =
+        std::min(kRelayedRingWindow, 3 * kMaxPacketBytes / plan_.packet_bytes());
+    return std::max(plan_.window_for(piece), may_be_relayed ? for_relays : 0);
   }
 
   Stripe slice(std::size_t row, std::size_t column) const {
