@@ -1,5 +1,6 @@
 #include "plan/exchange/spread_routes.hpp"
 
+#include <limits>
 #include <queue>
 #include <ranges>
 

@@ -8,6 +8,8 @@
 // It is all in whole numbers, but for products of shares, so every node finds the same trees.
 #pragma once
 
+#include <span>
+
 #include "plan/patterns/links/member_graph.hpp"
 #include "plan/patterns/packing/packing.hpp"
 
