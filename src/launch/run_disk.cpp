@@ -90,7 +90,14 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
 
 void RunDisk::read() { post(nullptr); }
 
-void RunDisk::prove_writable() { post(&CheckpointFolder::prove_writable); }
+// To find a checkpoint's size takes long in a large shared folder, so that waits for a reason.
+void RunDisk::prove_writable() {
+  post([has_failed = launcher_.job.named->has_failed](const CheckpointFolder& folder) {
+    folder.prove_writable();
+    if (has_failed && space(folder.path()).available < folder.room_for_next_checkpoint())
+      throw std::runtime_error(folder.path().string() + " has no room for the next checkpoint");
+  });
+}
 
 void RunDisk::claim(std::uint64_t run, const storage::AttemptId& attempt) {
   post([=](const CheckpointFolder& folder) { folder.claim(run, attempt); });

@@ -258,6 +258,20 @@ class ANamedRunGoesOn(NamedRunTest):
         self.disk(0).unlink()
         self.assert_says(0, "[0] confirmed")
 
+    def test_after_a_failure_without_a_machine_that_has_no_room_for_a_checkpoint(self) -> None:
+        self.under_way(4, "--spares", "3,5", "--restarts", 0)
+        large = self.disk(0) / "checkpoint-99-0-0"  # It seems to fill twice the room that is left.
+        large.mkdir()
+        size = (large / "part").write_bytes(os.urandom(64 << 20))
+        for number in range(2 * shutil.disk_usage(large).free // size):
+            (large / str(number)).symlink_to("part")
+        (self.folder / "fail").touch()
+        self.assert_says(1, "leaves its attempt")
+        (self.folder / "fail").unlink()
+        self.assert_goes_on()
+        self.assertIn("attempt 2 of run sea begins without", self.story())
+        self.assert_says(0, "no room for the next checkpoint")
+
     def test_after_a_stop_that_reached_only_a_minority(self) -> None:
         self.under_way(3)
         self.cut_power()
