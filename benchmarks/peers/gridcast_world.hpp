@@ -9,8 +9,8 @@
 
 class World {
  public:
-  int rank() const { return all_.rank(); }
-  int size() const { return all_.size(); }
+  int rank() const { return rank_; }
+  int size() const { return size_; }
   void barrier() { demand(all_.barrier()); }
   void broadcast(std::span<double> data) { demand(all_.broadcast(data, 0)); }
   void allreduce(std::span<double> mine, std::span<double> total) {
@@ -32,4 +32,6 @@ class World {
   }
 
   gridcast::Communicator all_ = gridcast::join();
+  int rank_ = all_.rank();  // The checks ask for these in their inner loops.
+  int size_ = all_.size();
 };
