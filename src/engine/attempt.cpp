@@ -41,6 +41,7 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
   awaits_holders_ =
       context.unheld_homes > 0 && calls.front().issue->collective != Collective::leave;
   if (!commit_.calls_differ() && !awaits_holders_) open(calls);
+  if (!census_) commit_.use_rounds_if_any(*calls.front().issue);
   if (!context.grid_is_shared) context.router.pass_only(waves_.label, fence.has_value());
 }
 
@@ -95,7 +96,7 @@ void Attempt::take_kept_packets() {
 
 void Attempt::on_packet(fabric::Packet&& packet) {
   const Opcode opcode = opcode_of(packet);
-  if (packet.label.check != waves_.label.check && opcode != Opcode::called) return;
+  if (packet.label.check != waves_.label.check && !tells_of_a_call(opcode)) return;
   if (census_ && census_->wants(packet)) return census_->on_packet(std::move(packet));
   if (awaits_census_ || awaits_plan()) return before_plan_.push_back(std::move(packet));
   switch (opcode) {

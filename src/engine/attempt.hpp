@@ -51,6 +51,7 @@ class Attempt final : Commit::Listener {
   bool advance() { return census_ ? advance_census() : advance_call(); }
 
   const Commit& commit() const { return awaits_census_ ? census_->matching() : commit_; }
+  Time wake_at() const { return awaits_plan() ? kNever : commit_.wake_at(); }
   void on_registered() { commit_.on_registered(); }
 
   bool moves_data() const { return transfer_.has_value(); }

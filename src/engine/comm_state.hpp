@@ -80,7 +80,10 @@ class CommState {
   bool awaits_plan() const {
     return !inquest_ && (batch_ ? batch_->awaits_plan() : attempt_ && attempt_->awaits_plan());
   }
-  Time wake_at() const { return batch_ && !inquest_ ? batch_->wake_at() : kNever; }
+  Time wake_at() const {
+    if (inquest_) return kNever;
+    return batch_ ? batch_->wake_at() : attempt_ ? attempt_->wake_at() : kNever;
+  }
   // No rank here has a call of its own queued. So no deadline can pass, and advance() has nothing
   // more to do until a packet, a command or news of the register comes.
   bool is_at_rest() const;

@@ -10,6 +10,8 @@ namespace {
 // The lowest bit of a `called` packet's amount. The others hold its subtree's channels' hash.
 constexpr std::uint32_t kDiffer = 1;
 
+constexpr Duration kPatienceWithRounds = std::chrono::milliseconds(20);
+
 bool makes_communicators(const CollectiveArgs& call) {
   return call.collective == Collective::split || !call.subgroup.empty();
 }
@@ -33,6 +35,14 @@ Commit::Commit(const Waves& waves, Listener& listener, std::span<const LocalCall
                       calls.front().issue->collective == Collective::leave),
       differ_(engine::calls_differ(calls)) {}
 
+// The register needs the call root, and a batch compares its calls along the tree.
+void Commit::use_rounds_if_any(const CollectiveArgs& call) {
+  uses_rounds_ = waves_.view.lines && !makes_communicators(call) &&
+                 call.collective != Collective::leave && !call.place;
+  uses_call_tree_ = !uses_rounds_;
+  turns_to_tree_at_ = waves_.context.now + kPatienceWithRounds;
+}
+
 void Commit::await_result_on(NodeId root) {
   awaits_root_ = true;
   is_result_root_ = root == waves_.view.self;
@@ -48,6 +58,14 @@ void Commit::on_packet(const fabric::Packet& packet) {
   switch (opcode_of(packet)) {
     case Opcode::called:
       return on_called(packet);
+    case Opcode::called_in_row:
+      return on_called_in(Rounds::kRow, packet.label);
+    case Opcode::called_in_column:
+      return on_called_in(Rounds::kColumn, packet.label);
+    case Opcode::prepared_in_row:
+      return rounds_of_prepared_.on_heard(Rounds::kRow);
+    case Opcode::prepared_in_column:
+      return rounds_of_prepared_.on_heard(Rounds::kColumn);
     case Opcode::root_holds:
       return on_root_holds();
     case Opcode::result_is_held:
@@ -69,9 +87,27 @@ void Commit::on_called(const fabric::Packet& packet) {
   ++children_called_;
   differ_ =
       differ_ || packet.label.check != waves_.label.check || (packet.label.amount & kDiffer) != 0;
-  channels_hash_ ^= packet.label.amount & ~kDiffer;
+  channels_hash_below_ ^= packet.label.amount & ~kDiffer;
   if (differ_ || packet.label.tag == plan_hash_) return;
   on_plans_differ(fmt::format("nodes {} and {}", index(waves_.view.self), index(packet.source)));
+}
+
+void Commit::on_called_in(Rounds::Line line, const fabric::Label& label) {
+  rounds_of_calls_.on_heard(line);
+  rounds_differ_ = rounds_differ_ || label.check != waves_.label.check || label.tag != plan_hash_ ||
+                   (label.amount & kDiffer) != 0;
+  channels_hash_in_[line] ^= label.amount & ~kDiffer;
+}
+
+void Commit::advance_rounds_of_calls() {
+  rounds_differ_ = rounds_differ_ || differ_;
+  const std::uint32_t own = channels_hash_ | (rounds_differ_ ? kDiffer : 0);
+  const std::uint32_t of_row = own ^ channels_hash_in_[Rounds::kRow];
+  const bool is_through = rounds_of_calls_.advance(waves_, plan_hash_, {own, of_row});
+  // All members' channels cancel out, and none has set kDiffer.
+  rounds_agree_ = is_through && of_row == channels_hash_in_[Rounds::kColumn];
+  if (!rounds_agree_ && (is_through || rounds_differ_ || waves_.context.now >= turns_to_tree_at_))
+    uses_call_tree_ = true;
 }
 
 void Commit::on_plans_differ(std::string_view who) {
@@ -83,11 +119,12 @@ void Commit::on_plans_differ(std::string_view who) {
 }
 
 void Commit::advance_call() {
-  if (said_called_ || !all_called()) return;
+  if (uses_rounds_ && !rounds_agree_) advance_rounds_of_calls();
+  if (!uses_call_tree_ || said_called_ || !all_called()) return;
   said_called_ = true;
-  const std::uint32_t amount = channels_hash_ | (differ_ ? kDiffer : 0);
+  const std::uint32_t amount = (channels_hash_ ^ channels_hash_below_) | (differ_ ? kDiffer : 0);
   const bool is_root = !waves_.send_up(call_tree(), Opcode::called, plan_hash_, amount);
-  if (is_root && !differ_ && channels_hash_ != 0) on_plans_differ("some nodes");
+  if (is_root && !differ_ && amount != 0) on_plans_differ("some nodes");
 }
 
 void Commit::on_delivered() {
@@ -97,10 +134,14 @@ void Commit::on_delivered() {
 }
 
 void Commit::advance_outcome() {
-  if (!matched_ && all_agree()) on_matched(waves_.context.generation);
+  if (!matched_ && knows_that_all_agree()) on_matched(waves_.context.generation);
   if (!prepared_ && matched_ && delivered_ && !awaits_root_ && !needs_register_) {
     prepared_ = true;
     waves_.announce(EventKind::prepared);
+  }
+  if (uses_rounds_) {
+    if (prepared_ && rounds_of_prepared_.advance(waves_)) on_committed();
+    return;
   }
   const plan::Branch& tree = tree_for_commit();
   if (!said_prepared_ && prepared_ && children_prepared_ == tree.children.size()) {
@@ -123,14 +164,14 @@ void Commit::on_matched(std::uint32_t generation) {
   generation_ = generation;
   waves_.announce(EventKind::matched);
   listener_.on_matched();
-  waves_.send_down(call_tree(), Opcode::matched, generation);
+  if (!uses_rounds_) waves_.send_down(call_tree(), Opcode::matched, generation);
 }
 
 void Commit::on_committed() {
   if (std::exchange(committed_, true)) return;
   waves_.announce(EventKind::committed);
   listener_.on_committed();
-  waves_.send_down(tree_for_commit(), Opcode::committed);
+  if (!uses_rounds_) waves_.send_down(tree_for_commit(), Opcode::committed);
 }
 
 }  // namespace gridcast::engine

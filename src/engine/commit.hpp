@@ -14,6 +14,11 @@
 //               root is nearer to the top of the commit tree, the two trees swap this part and the
 //               last two waves, which saves up to one crossing.
 //
+// A few nodes that are all close together use two Rounds instead (rounds.hpp): one of calls, after
+// which each knows that they match, and one of being prepared. A call that has not matched within
+// 20 ms, or is seen to differ, goes up the call tree as well. That is where a mismatch is found,
+// since the call of another member may be of a kind that has no rounds.
+//
 // Invariants:
 //
 // 1. A node is prepared only if all members made the same call and the same plan, and it holds its
@@ -30,7 +35,7 @@
 #pragma once
 
 #include "engine/buffers.hpp"
-#include "engine/waves.hpp"
+#include "engine/rounds.hpp"
 
 namespace gridcast::engine {
 
@@ -48,6 +53,8 @@ class Commit {
 
   Commit(const Waves& waves, Listener& listener, std::span<const LocalCall> calls);
 
+  // Before any packet and any advance. Whether it does follows from the call and the map alone.
+  void use_rounds_if_any(const CollectiveArgs& call);
   // These two come before any packet and any advance, if the call moves data. Hashes add up.
   void await_result_on(NodeId root);
   void on_planned(PlanHashes hashes);
@@ -55,6 +62,7 @@ class Commit {
   void on_packet(const fabric::Packet& packet);
   // The wave up the call tree. It is sent ahead of the data, which would delay it.
   void advance_call();
+  Time wake_at() const { return uses_call_tree_ || rounds_agree_ ? kNever : turns_to_tree_at_; }
   // This node holds its whole output, and has sent all that it owes.
   void on_delivered();
   // All the other waves.
@@ -70,7 +78,7 @@ class Commit {
   // Among this node's ranks, and the subtrees that have called.
   bool calls_differ() const { return differ_; }
   // Only the call root finds one of these two, once every member has called.
-  bool all_agree() const { return waves_.at_call_root() && all_called() && !differ_; }
+  bool all_agree() const { return waves_.at_call_root() && knows_that_all_agree(); }
   bool mismatched() const { return differ_ && waves_.at_call_root() && all_called(); }
   // Only the node that compared them knows.
   bool plans_differ() const { return plans_differ_; }
@@ -90,6 +98,11 @@ class Commit {
     return swaps_trees_ ? call_tree() : waves_.view.commits;
   }
   bool all_called() const { return children_called_ == call_tree().children.size(); }
+  bool knows_that_all_agree() const {
+    return uses_rounds_ ? rounds_agree_ : waves_.at_call_root() && all_called() && !differ_;
+  }
+  void advance_rounds_of_calls();
+  void on_called_in(Rounds::Line line, const fabric::Label& label);
   void advance_outcome();
   void on_called(const fabric::Packet& packet);
   void on_plans_differ(std::string_view who);
@@ -102,10 +115,20 @@ class Commit {
   Listener& listener_;
 
   std::uint32_t plan_hash_ = 0;
-  std::uint32_t channels_hash_ = 0;  // Of this node, and the subtrees that have called.
+  std::uint32_t channels_hash_ = 0;
+  std::uint32_t channels_hash_below_ = 0;  // Of the subtrees that have called.
   std::uint32_t generation_ = 0;
   std::uint32_t children_called_ = 0;
   std::uint32_t children_prepared_ = 0;
+
+  Rounds rounds_of_calls_{Opcode::called_in_row, Opcode::called_in_column};
+  Rounds rounds_of_prepared_{Opcode::prepared_in_row, Opcode::prepared_in_column};
+  std::array<std::uint32_t, 2> channels_hash_in_{};  // Of the others, by line.
+  Time turns_to_tree_at_ = kNever;
+  bool uses_rounds_ = false;
+  bool uses_call_tree_ = true;
+  bool rounds_differ_ = false;
+  bool rounds_agree_ = false;
 
   bool needs_register_;
   bool differ_;

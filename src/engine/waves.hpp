@@ -37,7 +37,6 @@ struct Waves {
     if (!is_silent) context.announce(kind, view.id, sequence, detail);
   }
 
- private:
   void send(const Route& route, const fabric::Label& message) const {
     context.router.send_control({.kind = fabric::Kind::control, .label = message, .route = route});
   }

@@ -27,6 +27,28 @@ Map without_slow_links(const Map& map) {
   return map.sparing(std::move(slow));
 }
 
+std::vector<std::pair<NodeId, Lines>> lines_of(const Map& map, const std::vector<NodeId>& members) {
+  std::vector<std::pair<NodeId, Lines>> all;
+  for (const NodeId member : members) {
+    Lines lines;
+    for (const Direction link : kDirections) {
+      const std::optional<NodeId> next = map.across(member, link);
+      if (next && std::ranges::count(members, *next) > 0)
+        lines[map.shape().row(*next) == map.shape().row(member) ? 0 : 1].push_back(link);
+    }
+    const auto is_whole = [&](const std::vector<Direction>& line, auto place) {
+      return std::ssize(line) + 1 == std::ranges::count(members, place(member), place);
+    };
+    if ((lines[0].size() + 1) * (lines[1].size() + 1) != members.size() ||
+        !is_whole(lines[0], [&](NodeId node) { return map.shape().row(node); }) ||
+        !is_whole(lines[1], [&](NodeId node) { return map.shape().column(node); })) {
+      return {};
+    }
+    all.emplace_back(member, std::move(lines));
+  }
+  return all;
+}
+
 }  // namespace
 
 // The member nearest to the middle of the members' bounding box. Cuts play no part in the choice,
@@ -45,7 +67,13 @@ NodeId CommitTrees::call_root(const Map& map, const std::vector<NodeId>& members
 CommitTrees::CommitTrees(const Map& map, const std::vector<NodeId>& members)
     : map_(without_slow_links(map)),
       calls_(map_, members, call_root(map, members)),
-      commits_(commit_tree(map_, members, calls_)) {}
+      commits_(commit_tree(map_, members, calls_)),
+      lines_(lines_of(map_, members)) {}
+
+std::optional<Lines> CommitTrees::lines(NodeId member) const {
+  const auto found = std::ranges::find(lines_, member, &std::pair<NodeId, Lines>::first);
+  return found == lines_.end() ? std::nullopt : std::optional(found->second);
+}
 
 CommitTrees::Tree CommitTrees::commit_tree(const Map& map, const std::vector<NodeId>& members,
                                            const Tree& calls) {

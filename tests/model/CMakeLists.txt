@@ -24,6 +24,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model places 3)
   add_test(NAME model.ABatchHasOneOutcomeThroughAStrayRankAndAFault
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model batch 1)
+  add_test(NAME model.RoundsCommitOnlyWhatAllHoldAndLeaveAMismatchToTheTree
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model rounds 2)
   add_test(NAME model.AMeetingHoldsForAllOfANodesRanksOrForNone
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model meetings 3)
   add_test(NAME model.TwoAttemptsNeverUndoEachOtherAsTheirDisksChange

@@ -106,8 +106,7 @@ void allgather(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
 }
 
 void write(Plan& plan) {
-  if (sums_by_segments(plan.context(), plan.problem()))
-    return plan.problem().is_in_batch ? sum_in_one_crossing(plan) : sum_to_hub(plan);
+  if (sums_by_segments(plan.context(), plan.problem())) return sum_by_segments(plan);
   const NearestTree& tree = tree_for(plan.context(), plan.problem());
   const auto up = [&] { return flows_up(plan, tree.edges, plan.problem().bytes, tree.window()); };
   const auto down = [&] {

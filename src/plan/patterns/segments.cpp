@@ -183,23 +183,6 @@ void keep_if_any(Terms& value, Terms found) {
   if (!found.empty()) value = std::move(found);
 }
 
-}  // namespace
-
-bool sums_by_segments(const PlanContext& context, const Problem& problem) {
-  if (problem.collective != Collective::allreduce || problem.bytes > kMostBytes) return false;
-  const Rectangle box(context);
-  const Shape& shape = context.shape();
-  const auto suits = [&](int side, int whole) {
-    return side <= 2 || (shape.wrap && side == whole);
-  };
-  const auto is_inside = [&](NodeId node) {
-    return shape.column(node) >= box.left && shape.column(node) < box.left + box.columns;
-  };
-  return suits(box.rows, shape.rows) && suits(box.columns, shape.columns) &&
-         box.rows * box.columns == std::ssize(context.members()) &&
-         std::ranges::all_of(context.members(), is_inside);
-}
-
 void sum_to_hub(Plan& plan) {
   const Rectangle members(plan.context());
   const auto middle_of = [](int nodes) { return Segments(nodes).head(Segments(nodes).middle()); };
@@ -225,6 +208,29 @@ void sum_in_one_crossing(Plan& plan) {
   for (int column = 0; column < members.columns; ++column)
     keep_if_any(total, column_of(plan, members, column).total_everywhere(of_row));
   plan.lane(plan.self()).add({.range = plan.whole(), .from = flows_of(total), .keep = true});
+}
+
+}  // namespace
+
+bool sums_by_segments(const PlanContext& context, const Problem& problem) {
+  if (problem.collective != Collective::allreduce || problem.bytes > kMostBytes) return false;
+  const Rectangle box(context);
+  const Shape& shape = context.shape();
+  const auto suits = [&](int side, int whole) {
+    return side <= 2 || (shape.wrap && side == whole);
+  };
+  const auto is_inside = [&](NodeId node) {
+    return shape.column(node) >= box.left && shape.column(node) < box.left + box.columns;
+  };
+  return suits(box.rows, shape.rows) && suits(box.columns, shape.columns) &&
+         box.rows * box.columns == std::ssize(context.members()) &&
+         std::ranges::all_of(context.members(), is_inside);
+}
+
+void sum_by_segments(Plan& plan) {
+  const Rectangle members(plan.context());
+  const bool is_small = std::max(members.rows, members.columns) <= 3;
+  plan.problem().is_in_batch || is_small ? sum_in_one_crossing(plan) : sum_to_hub(plan);
 }
 
 }  // namespace gridcast::plan

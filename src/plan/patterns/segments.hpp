@@ -11,8 +11,8 @@
 // sum_to_hub() does step 2 once, on the way to the middle, and sends the total back out. That is
 // two crossings of the grid, and under three packets a node. sum_in_one_crossing() sends each
 // segment's sum both ways round the ring, and every node does step 2 itself. That is one crossing
-// and an eighth, for 21 packets a node on 32x32. Only a batch gains by it, since a commit takes two
-// anyway.
+// and an eighth, for 21 packets a node on 32x32. A batch gains by it, and so do a few nodes whose
+// commit goes the same way (see CommitTrees::lines()). Any other commit takes two crossings anyway.
 #pragma once
 
 #include "plan/plan.hpp"
@@ -22,7 +22,6 @@ namespace gridcast::plan {
 // Whether the sum is short, and the members fill a rectangle whose sides are rings or of 2 at most.
 bool sums_by_segments(const PlanContext& context, const Problem& problem);
 
-void sum_to_hub(Plan& plan);
-void sum_in_one_crossing(Plan& plan);
+void sum_by_segments(Plan& plan);  // By whichever schedule suits it.
 
 }  // namespace gridcast::plan
