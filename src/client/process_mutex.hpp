@@ -1,8 +1,7 @@
 // Every way to the node passes through this mutex, so refusing it shuts them all. It is refused to
 //
 // - a forked child, which has a copy of the rank's objects but none of its threads, and in which
-// any
-//   lock may have been held at the fork;
+//   any lock may have been held at the fork;
 // - a thread that called exit() from inside the library, as a signal handler does. The code that it
 //   interrupted never goes on, and may hold the lock or be halfway through a change.
 //
@@ -14,6 +13,8 @@
 #include <atomic>
 #include <mutex>
 #include <stdexcept>
+
+#include "os/forks.hpp"
 
 namespace gridcast::client {
 
@@ -32,12 +33,16 @@ class ProcessMutex {
     explicit Lock(ProcessMutex& mutex) : unique_lock(mutex.own()) {}
   };
 
-  bool inherited() const { return ::getpid() != owner_; }
+  // A child of vfork() comes here only by calling exit(), and only the kernel can tell it apart.
+  bool inherited() const { return (exit_has_begun_ ? ::getpid() : os::process_id()) != owner_; }
   static bool interrupted() { return interrupted_; }
   bool refused() const { return interrupted() || inherited(); }
 
   // exit() has begun on this thread. Returns interrupted().
-  static bool note_exit() { return interrupted_ = entries_ > 0; }
+  static bool note_exit() {
+    exit_has_begun_ = true;
+    return interrupted_ = entries_ > 0;
+  }
 
  private:
   // Atomic only for the sake of this thread's signal handlers.
@@ -55,6 +60,7 @@ class ProcessMutex {
 
   static inline thread_local std::atomic<int> entries_ = 0;
   static inline thread_local bool interrupted_ = false;
+  static inline std::atomic<bool> exit_has_begun_ = false;
   const pid_t owner_ = ::getpid();
   std::mutex mutex_;
 };

@@ -2,15 +2,19 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <map>
 #include <mutex>
 #include <optional>
+
+#include "os/blocked_signals.hpp"
 
 namespace gridcast::os {
 namespace {
@@ -57,7 +61,27 @@ void mark(int descriptor) {
   if (const std::optional<Inode> inode = inode_of(descriptor)) marks().inodes[descriptor] = *inode;
 }
 
+// A child finds zeros there however it was made, even by a call that runs no fork handlers.
+std::atomic<pid_t>* word_that_forks_wipe() {
+  void* const page =
+      ::mmap(nullptr, sizeof(pid_t), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (page == MAP_FAILED || ::madvise(page, sizeof(pid_t), MADV_WIPEONFORK) != 0) return nullptr;
+  return new (page) std::atomic<pid_t>;
+}
+
+std::atomic<pid_t>* const known_process_id = word_that_forks_wipe();
+
 }  // namespace
+
+// Signals are blocked lest a handler fork between the question and the note of its answer.
+pid_t process_id() {
+  if (known_process_id == nullptr) return ::getpid();
+  if (*known_process_id == 0) {
+    const BlockedSignals blocked;
+    *known_process_id = ::getpid();
+  }
+  return *known_process_id;
+}
 
 int close_on_fork(const std::function<int()>& open) {
   const auto lock = prepare_to_open();
@@ -88,7 +112,7 @@ std::array<Descriptor, 2> open_socket_pair() {
 }
 
 void end_if_forked_from(pid_t rank) {
-  if (::getpid() == rank) return;
+  if (process_id() == rank) return;
   std::fputs("gridcast: a forked child has returned into its parent's collective, and ends\n",
              stderr);
   std::_Exit(EXIT_FAILURE);

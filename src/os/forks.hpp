@@ -25,6 +25,9 @@ Descriptor open_socket(int family);
 // Likewise, two local ones that are connected.
 std::array<Descriptor, 2> open_socket_pair();
 
+// As getpid(), but with no system call. A child of vfork() gets its parent's.
+pid_t process_id();
+
 // For wherever the program's own code returns into a call: after a custom operation or a signal
 // handler. If that forked, the child would find itself in the middle of a collective, with the
 // parent's way to other ranks' memory. So any process but the rank's own ends here.

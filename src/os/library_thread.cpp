@@ -18,6 +18,11 @@
 
 #include "os/blocked_signals.hpp"
 
+#ifdef __x86_64__
+#include <fpu_control.h>
+#include <xmmintrin.h>
+#endif
+
 namespace gridcast::os {
 
 namespace {
@@ -66,6 +71,28 @@ std::size_t size_of_thread_locals() {
 }
 
 }  // namespace
+
+// Saving the x87 unit is slow. No float or double passes through it, and few programs change it.
+StandardArithmetic::StandardArithmetic() {
+#ifdef __x86_64__
+  fpu_control_t x87 = 0;
+  _FPU_GETCW(x87);
+  if (x87 == _FPU_DEFAULT) {
+    vector_unit_before_ = _mm_getcsr();
+    if ((vector_unit_before_ & ~_MM_EXCEPT_MASK) != _MM_MASK_MASK) _mm_setcsr(_MM_MASK_MASK);
+    return;
+  }
+#endif
+  std::fegetenv(&before_.emplace());
+  std::fesetenv(FE_DFL_ENV);
+}
+
+StandardArithmetic::~StandardArithmetic() {
+  if (before_) std::fesetenv(&*before_);
+#ifdef __x86_64__
+  if (!before_ && _mm_getcsr() != vector_unit_before_) _mm_setcsr(vector_unit_before_);
+#endif
+}
 
 std::thread start_library_thread(const char* name, std::function<void()> body) try {
   // A new thread inherits its maker's mask, so there is no moment at which it has none.

@@ -2,6 +2,7 @@
 
 #include <cfenv>
 #include <functional>
+#include <optional>
 #include <thread>
 
 #include "os/descriptor.hpp"
@@ -12,14 +13,14 @@ namespace gridcast::os {
 // program has set. All nodes must arrive at the same plans and the same bits.
 class StandardArithmetic {
  public:
-  StandardArithmetic() {
-    std::fegetenv(&before_);
-    std::fesetenv(FE_DFL_ENV);
-  }
-  ~StandardArithmetic() { std::fesetenv(&before_); }
+  StandardArithmetic();
+  StandardArithmetic(const StandardArithmetic&) = delete;
+  StandardArithmetic& operator=(const StandardArithmetic&) = delete;
+  ~StandardArithmetic();
 
  private:
-  std::fenv_t before_{};
+  std::optional<std::fenv_t> before_;
+  unsigned vector_unit_before_ = 0;  // In place of that, if nothing else need change.
 };
 
 // A thread with standard arithmetic, which takes none of the program's signals.

@@ -18,11 +18,14 @@
 namespace gridcast::os {
 
 // The steady clock, without the detour through libstdc++, whose page is cold at every wake-up.
-inline Time clock_now() {
+inline Time read_clock(clockid_t clock) {
   timespec now{};
-  ::clock_gettime(CLOCK_MONOTONIC, &now);
+  ::clock_gettime(clock, &now);
   return Time(std::chrono::seconds(now.tv_sec) + Duration(now.tv_nsec));
 }
+inline Time clock_now() { return read_clock(CLOCK_MONOTONIC); }
+// It may be some milliseconds behind, and costs a fifth as much.
+inline Time coarse_clock_now() { return read_clock(CLOCK_MONOTONIC_COARSE); }
 
 // The same for those processes of a machine whose steady clocks agree: its time namespace.
 std::uint64_t clock_identity();

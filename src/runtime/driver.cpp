@@ -146,7 +146,7 @@ void Driver::work() {
 
 // An idle node works once a heartbeat, so this is seldom due.
 void Driver::keep_in_touch() {
-  const Time now = os::clock_now();
+  const Time now = os::coarse_clock_now();
   if (now - in_touch_at_ < 2 * settings_.timeouts.heartbeat) return;
   in_touch_at_ = now;
   links_.show_life();

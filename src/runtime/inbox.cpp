@@ -1,15 +1,21 @@
 #include "runtime/inbox.hpp"
 
-#include "os/blocked_signals.hpp"
 #include "os/poller.hpp"
 
 namespace gridcast::runtime {
 
+Inbox::~Inbox() {
+  while (last_taken_) last_taken_ = std::move(last_taken_->next);
+  ::sem_destroy(&waiting_);
+}
+
 void Inbox::put(engine::Notice notice) {
   {
     const std::lock_guard lock(mutex_);
-    notices_.push_back(std::move(notice));
-    empty_ = false;
+    auto item = std::make_unique<Item>();
+    item->notice = std::move(notice);
+    Item* const before = std::exchange(last_put_, item.get());
+    before->next = std::move(item);
     ++count_;
   }
   ::sem_post(&waiting_);
@@ -31,12 +37,14 @@ bool Inbox::claim_one(Time latest) {
 
 std::optional<engine::Notice> Inbox::take(Time latest) {
   if (!claim_one(latest)) return std::nullopt;
-  const os::BlockedSignals blocked;
-  const std::lock_guard lock(mutex_);
-  engine::Notice notice = std::move(notices_.front());
-  notices_.pop_front();
-  empty_ = notices_.empty();
-  return notice;
+  return take_claimed();
+}
+
+// A signal handler that throws in here ends the rank, which could not go on without the notice.
+engine::Notice Inbox::take_claimed() noexcept {
+  ++taken_;
+  last_taken_ = std::move(last_taken_->next);
+  return std::move(last_taken_->notice);
 }
 
 }  // namespace gridcast::runtime

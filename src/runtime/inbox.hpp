@@ -1,13 +1,12 @@
 // Notices on their way from a library thread to the program's own.
 //
-// The node needs the lock, so no signal handler may run on a thread that holds it. That rules out a
-// condition variable, whose waiters take the lock with their signals open.
+// The node needs the lock, so no signal handler may run on a thread that holds it. The taker, whose
+// signals are open, therefore has an end of the list to itself, and takes no lock.
 #pragma once
 
 #include <semaphore.h>
 
 #include <atomic>
-#include <deque>
 #include <mutex>
 
 #include "engine/commands.hpp"
@@ -19,25 +18,32 @@ class Inbox {
  public:
   Inbox() { ::sem_init(&waiting_, 0, 0); }
   Inbox(const Inbox&) = delete;
-  ~Inbox() { ::sem_destroy(&waiting_); }
+  ~Inbox();
 
   // The caller's signals must be blocked.
   void put(engine::Notice notice);
-  std::optional<engine::Notice> take(Time latest);
+  std::optional<engine::Notice> take(Time latest);  // One thread at a time.
 
   // For a thread that waits for other things too. Null for none.
   void also_ring(os::Bell* bell) { bell_ = bell; }
 
-  bool empty() const { return empty_; }
+  bool empty() const { return count_ == taken_; }
   std::uint64_t count() const { return count_; }  // Of all that were ever put in.
 
  private:
+  struct Item {
+    engine::Notice notice;
+    std::unique_ptr<Item> next;
+  };
+
   bool claim_one(Time latest);
+  engine::Notice take_claimed() noexcept;
 
   std::mutex mutex_;
   sem_t waiting_{};
-  std::deque<engine::Notice> notices_;
-  std::atomic<bool> empty_ = true;  // So that the question at every wake-up takes no lock.
+  std::unique_ptr<Item> last_taken_ = std::make_unique<Item>();
+  Item* last_put_ = last_taken_.get();  // Under the lock.
+  std::atomic<std::uint64_t> taken_ = 0;
   std::atomic<std::uint64_t> count_ = 0;
   std::atomic<os::Bell*> bell_ = nullptr;
 };
