@@ -27,8 +27,8 @@ void for_each_piece(const Mapping& mapping, Range range, Visit visit) {
   }
 }
 
-template <class Extent>
-void extend(std::vector<Extent>& mapping, const Extent& more) {
+template <class Mapping>
+void extend(Mapping& mapping, const typename Mapping::value_type& more) {
   if (more.range.size == 0) return;
   if (!mapping.empty() && mapping.back().slot == more.slot &&
       mapping.back().range.end() == more.range.offset &&
@@ -91,6 +91,8 @@ void Buffers::measure_output() {
 
 void Buffers::map_vectors(std::span<const LocalCall> calls) {
   const Range all{0, problem_->bytes};
+  inputs_.reserve(calls.size());
+  outputs_.reserve(calls.size());
   for (const auto& [slot, rank, call] : calls) {
     const Role role = role_of(call->collective, rank == call->root);
     if (role.input != Holds::nothing) inputs_.push_back({{all, slot, call->input}});
@@ -131,6 +133,8 @@ void Buffers::map_sides(std::span<const LocalCall> calls) {
   std::ranges::sort(by_slot, {}, &LocalCall::slot);
   Mapping& input = inputs_.emplace_back();
   Mapping& output = outputs_.emplace_back();
+  input.reserve(kDirections.size() * calls.size());
+  output.reserve(kDirections.size() * calls.size());
   Range range{0, side};
   for (const Direction travel : kDirections) {
     for (const auto& [slot, rank, call] : by_slot) {
@@ -148,7 +152,7 @@ void Buffers::before_access(Slot slot, Address address, std::size_t size) {
 }
 
 Payload Buffers::read(const Mapping& mapping, Range range) {
-  boost::container::small_vector<Payload, 2> parts;
+  boost::container::small_vector<Payload, 16> parts;
   std::size_t found = 0;
   for_each_piece(mapping, range, [&](Slot slot, Address address, Range piece) {
     before_access(slot, address, piece.size);

@@ -53,7 +53,7 @@ class Buffers {
     Slot slot = 0;
     Address address = 0;
   };
-  using Mapping = std::vector<Extent>;  // Ascending, and never overlapping.
+  using Mapping = boost::container::small_vector<Extent, 1>;  // Ascending, and never overlapping.
 
   void note_calls(std::span<const LocalCall> calls);
   void measure_output();

@@ -13,8 +13,6 @@ namespace {
 constexpr std::size_t kWorkPerRun = 2 << 20;
 constexpr std::size_t kWorkPerFragment = 512;
 
-std::uint64_t channel_name(NodeId peer, std::uint32_t tag) { return index(peer) << 32U | tag; }
-
 // Less than a batch is ever read and not yet credited, so the writer's allowance leaves it the
 // whole window that the verifier assumed.
 std::size_t credit_batch(const plan::ChannelEnd& channel) { return (channel.window + 1) / 2; }
@@ -26,36 +24,28 @@ std::size_t allowance(const plan::ChannelEnd& channel) {
 
 Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffers,
                      fabric::Label label, NodeContext& context)
-    : program_(std::move(program)),
+    : ExecutionTables(context.spare_tables.take(std::move(program))),
       buffers_(std::move(buffers)),
       label_(label),
       context_(context),
       self_(context.config.node),
       router_(context.router),
-      recv_channels_(program_->recv_channels.size()),
-      send_channels_(program_->send_channels.size()),
-      cursors_(program_->lanes.size()),
-      unfinished_lanes_(cursors_.size()) {
+      unfinished_lanes_(cursors_.size()),
+      real_bytes_to_send_(context.config.emulated ? 0 : bytes_to_others(self_)) {
   if (buffers_.open_staging())
     read_ahead_ = std::make_unique<ReadAhead>(program_, buffers_, context.host);
-  for (Index i = 0; i < recv_channels_.size(); ++i) {
-    recv_channel_by_name_[channel_name(program_->recv_channels[i].peer,
-                                       program_->recv_channels[i].tag)] = i;
+  for (Index i = 0; i < recv_channels_.size() && program_->borrows_links; ++i) {
     // The first credit tells the writer that the route delivers.
-    if (program_->borrows_links && program_->recv_channels[i].route.hops() > 1)
-      recv_channels_[i].awaited = 1;
-  }
-  for (Index i = 0; i < send_channels_.size(); ++i) {
-    send_channel_by_name_[channel_name(program_->send_channels[i].peer,
-                                       program_->send_channels[i].tag)] = i;
+    if (program_->recv_channels[i].route.hops() > 1) recv_channels_[i].awaited = 1;
   }
   for (Index lane = 0; lane < cursors_.size(); ++lane) {
-    survey_lane(lane);
     seek(lane);
     wake(lane);
   }
   note_routes();
 }
+
+Execution::~Execution() { context_.spare_tables.keep(std::move(*this)); }
 
 void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
   const auto same_channel = [](const plan::ChannelEnd& one, const plan::ChannelEnd& other) {
@@ -75,25 +65,6 @@ void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
     if (recv_channels_[recv_channel].read > 0) send_credit(recv_channel, {});
     if (recv_channels_[recv_channel].received < recv_channels_[recv_channel].total)
       ask_to_resend(recv_channel, recv_channels_[recv_channel].received);
-  }
-}
-
-void Execution::survey_lane(Index lane) {
-  const plan::Lane& loop = program_->lanes[lane];
-  for (const plan::Step& step : loop.steps) {
-    for (const Index sink : step.sinks) {
-      send_channels_[sink].lane = lane;
-      if (!context_.config.emulated && program_->send_channels[sink].peer != self_)
-        real_bytes_to_send_ += step.bytes_over(loop.rounds);
-      send_channels_[sink].total += step.bytes_over(loop.rounds);
-      auto& known = cursors_[lane].send_channels;
-      if (std::ranges::find(known, sink) == known.end()) known.push_back(sink);
-    }
-    for (const plan::Source source : step.sources) {
-      if (source < 0) continue;
-      recv_channels_[source].lane = lane;
-      recv_channels_[source].total += step.bytes_over(loop.rounds);
-    }
   }
 }
 

@@ -23,22 +23,23 @@
 // way. Once a reader has all its bytes no copy of them is left on any link, to meet a later plan's.
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "engine/buffers.hpp"
+#include "engine/execution_tables.hpp"
 #include "engine/node_context.hpp"
 #include "engine/read_ahead.hpp"
 
 namespace gridcast::engine {
 
-class Execution {
+class Execution : ExecutionTables {
  public:
   // A call that sends less is over before link threads would have paid for their wake-ups.
   static constexpr std::size_t kBulkBytes = 700'000;
 
   Execution(std::shared_ptr<const plan::Program> program, Buffers buffers, fabric::Label label,
             NodeContext& context);
+  ~Execution();
 
   // Goes on under a new map. `rerouted` differs from the present program only in its routes.
   void resume(std::shared_ptr<const plan::Program> rerouted);
@@ -73,70 +74,6 @@ class Execution {
   void list_working_set(base::WorkingSet& set) const;
 
  private:
-  using Index = std::uint32_t;
-  using ByName = boost::container::flat_map<std::uint64_t, Index>;
-
-  // What an inlet's next bytes will need. A broadcast has dozens of lanes, each of which is out of
-  // the cache by its next turn, so this lets its state be listed without being read.
-  struct NextUse {
-    Index lane = 0;
-    Index send_channel = 0;
-    base::Lines steps{};  // The one that reads them, and the one after it.
-    base::Lines kept{};
-  };
-  struct RecvChannel {
-    Index lane = 0;
-    base::Fifo<Payload> waiting;
-    std::size_t total = 0;  // That the stream will ever carry.
-    std::size_t received = 0;
-    std::size_t read = 0;
-    std::size_t credited = 0;
-    std::size_t awaited = 0;  // The writer wants to hear when this much has been read.
-  };
-  struct Arrived {
-    Payload payload;
-    bool awaited = false;
-  };
-  struct Kept {
-    Payload payload;  // Only its size counts if the bytes are in the output.
-    std::size_t position = 0;
-    std::optional<std::size_t> output_offset;
-    bool awaited = false;
-  };
-  struct SendChannel {
-    Index lane = 0;
-    boost::container::small_vector<Payload, 1> unsent;
-    std::optional<std::size_t> unsent_output_offset;  // If the output holds them all, in a row.
-    base::Fifo<Kept>
-        kept;  // A packet each, up to `sent`. Those that are wholly credited are dropped.
-    std::size_t total = 0;            // That the stream will ever carry.
-    std::size_t left_port = 0;        // The furthest position that has ever gone out.
-    std::size_t kept_output_end = 0;  // Nothing in `kept` stands for the output beyond this.
-    bool awaits_resend = false;
-    std::size_t written = 0;
-    std::size_t sent = 0;
-    std::size_t credited = 0;
-    bool awaited = false;
-  };
-  struct Outgoing {
-    Index send_channel = 0;
-    Index path = 0;  // If the channel is split.
-    Kept packet;
-  };
-  struct Cursor {
-    std::size_t round = 0;
-    std::size_t step = 0;
-    plan::Range rest;               // Of the current step. Empty once the lane is through.
-    std::optional<Index> awaiting;  // The step whose delivery it waits for.
-    boost::container::small_vector<Index, 4> send_channels;  // All that the lane writes to.
-    std::size_t output_end = 0;  // Of all that the lane has written there.
-    Combined combined;           // The next fragment, once its sources have been read.
-    bool queued = false;
-    bool awaits_ranks = false;
-    bool finished = false;
-  };
-
-  void survey_lane(Index lane);
   void note_routes();
   void note_next_uses(Index lane);
   void seek(Index lane);
@@ -174,7 +111,6 @@ class Execution {
   bool is_bulk() const;
   std::size_t next_path(std::size_t split) const;
 
-  std::shared_ptr<const plan::Program> program_;
   Buffers buffers_;
   std::unique_ptr<ReadAhead> read_ahead_;  // Null unless the buffers are staged.
   fabric::Label label_;
@@ -183,25 +119,14 @@ class Execution {
   fabric::Router& router_;
   Quota::Share head_start_{context_.head_starts};
 
-  std::vector<RecvChannel> recv_channels_;
-  std::vector<SendChannel> send_channels_;
-  ByName recv_channel_by_name_;
-  ByName send_channel_by_name_;
-  std::vector<NextUse> next_uses_;                          // By inlet.
   std::map<std::pair<Index, std::size_t>, Arrived> ahead_;  // Of their turn, by inlet and position.
-  std::vector<std::vector<std::size_t>> dealt_;             // Bytes, by split and then by path.
-  std::vector<Cursor> cursors_;
   std::size_t unfinished_lanes_;
 
   Time started_ = kNever;
   boost::container::small_vector<Index, 4> early_;  // Ready, but ahead of their pace.
   std::vector<Index> combining_;                    // Waiting for a custom operation.
   std::vector<Index> awaiting_ranks_;
-  base::Fifo<Index> ready_for_port_;
-  base::Fifo<Index> ready_otherwise_;
-  std::vector<Index> unflushed_;
-  fabric::Outboxes<Outgoing> outboxes_;
-  std::size_t real_bytes_to_send_ = 0;  // In all. With emulation on, none.
+  std::size_t real_bytes_to_send_;  // In all. With emulation on, none.
   std::size_t bytes_for_untried_routes_ = SIZE_MAX;
   bool borrows_no_links_ = false;
   bool outlives_buffers_ = false;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "engine/checkpoint_clock.hpp"
+#include "engine/execution_tables.hpp"
 #include "engine/lender.hpp"
 #include "engine/node.hpp"
 #include "engine/quota.hpp"
@@ -40,6 +41,7 @@ struct NodeContext {
   // Nothing that all members have called waits for either, so they cannot cause a deadlock.
   Quota head_starts{16};        // Calls that move data before they are known to be matched.
   Quota early_bytes{64 << 20};  // Kept for calls that this node has not begun.
+  SpareTables spare_tables;
   Lender lender{config.node, router};
   SlowdownReporter slowdown_reporter{config, host};
   StragglerWatch stragglers{config, host};
