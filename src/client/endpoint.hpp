@@ -26,7 +26,7 @@ struct Loan {
   std::shared_ptr<std::byte[]> shared;  // Set if both lie in what Endpoint::share() gave.
 };
 
-inline constexpr std::size_t kLongestMeeting = 2 << 10;
+inline constexpr std::size_t kLongestMeeting = 128 << 10;  // A full node has room for less.
 
 // A short barrier, broadcast or built-in reduction, among exactly the ranks of this rank's node.
 struct Meeting {

@@ -1,14 +1,58 @@
 #include "runtime/meetings.hpp"
 
 #include <algorithm>
+#include <bit>
 
+#include "base/working_set.hpp"
 #include "engine/local_view.hpp"
 #include "os/library_thread.hpp"
 
 namespace gridcast::runtime {
 namespace {
 
-using Place = MeetingRoom::Place;
+// Its bytes follow it, so that a short input comes in one cache line with its mark.
+struct Place {
+  std::atomic<std::uint64_t> mark;
+  std::uint64_t fingerprint;
+
+  std::byte* bytes() { return reinterpret_cast<std::byte*>(this + 1); }
+};
+
+// One side of a table: a place for each rank's input, and one for its slice.
+class Side {
+ public:
+  // Beyond about so much in all, the node's chain of ranks is as fast (see stage_sheet.hpp).
+  static std::size_t longest_input(std::size_t ranks) {
+    constexpr std::size_t kMostInAll = 1 << 20;
+    constexpr std::size_t kLeast = 2 << 10;
+    return std::clamp(std::bit_floor(kMostInAll / (ranks + 2)), kLeast, client::kLongestMeeting);
+  }
+  // A whole number of any type's elements.
+  static std::size_t slice_of(std::size_t bytes, std::size_t ranks) {
+    return (bytes + ranks * kApart - 1) / (ranks * kApart) * kApart;
+  }
+  static std::size_t bytes_for(std::size_t ranks) {
+    return ranks * (longest_input(ranks) + slice_of(longest_input(ranks), ranks) + 2 * kApart);
+  }
+
+  Side(MeetingRoom& room, std::size_t number, std::size_t ranks)
+      : start_(reinterpret_cast<std::byte*>(&room + 1) + number * bytes_for(ranks)),
+        ranks_(ranks),
+        bytes_of_rank_(bytes_for(ranks) / ranks),
+        slice_at_(longest_input(ranks) + kApart) {}
+
+  std::size_t ranks() const { return ranks_; }
+  Place& input(std::size_t rank) const { return at(rank * bytes_of_rank_); }
+  Place& slice(std::size_t rank) const { return at(rank * bytes_of_rank_ + slice_at_); }
+
+ private:
+  Place& at(std::size_t offset) const { return *reinterpret_cast<Place*>(start_ + offset); }
+
+  std::byte* start_;
+  std::size_t ranks_;
+  std::size_t bytes_of_rank_;
+  std::size_t slice_at_;
+};
 
 // A mark only grows. The next one up says `refused`, and so does any later call's.
 std::uint64_t arrived_at(Sequence call) { return 2 * (call + 1); }
@@ -27,22 +71,90 @@ bool is_worth_trying(int failures, Sequence call) {
   return failures < kFewFailures || call * kGoldenRatio >> 60U == 0;
 }
 
-void work_out(const client::Meeting& meeting, std::span<const Place> places) {
-  const engine::CollectiveArgs& call = meeting.call;
-  const auto input_of = [&](const Place& place) {
-    return std::span(place.input).first(meeting.output.size());
+bool all_arrive(const Side& side, std::uint64_t arrived, os::Spinner& spinner) {
+  // All marks are read in each round, so that their lines travel at once.
+  spinner.spin(kNever, [&] {
+    bool all = true;
+    for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
+      const std::uint64_t mark = side.input(rank).mark.load(std::memory_order_relaxed);
+      if (mark > arrived) return true;
+      all = all && mark == arrived;
+    }
+    return all;
+  });
+  for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
+    decide(side.input(rank), arrived, arrived + 1);
+    if (side.input(rank).mark.load(std::memory_order_acquire) != arrived) return false;
+  }
+  return true;
+}
+
+// The processor does not look ahead for so many short runs by itself.
+void prefetch(const std::byte* bytes, std::size_t size) {
+  constexpr std::size_t kMost = 1024;
+  for (std::size_t at = 0; at < std::min(size, kMost); at += base::kCacheLine)
+    __builtin_prefetch(bytes + at);
+}
+
+void combine(const Side& side, const engine::CollectiveArgs& call, std::size_t offset,
+             std::span<std::byte> result) {
+  for (std::size_t rank = 0; rank < side.ranks(); ++rank)
+    prefetch(side.input(rank).bytes() + offset, result.size());
+  fabric::copy_bytes({side.input(0).bytes() + offset, result.size()}, result.data());
+  for (std::size_t rank = 1; rank < side.ranks(); ++rank)
+    engine::combine_built_in(call.type, call.op, result, result.data(), side.input(rank).bytes() + offset);
+}
+
+void combine_by_slices(const client::Meeting& meeting, const Side& side, os::Spinner& spinner) {
+  const std::uint64_t arrived = arrived_at(meeting.call.sequence);
+  const std::size_t whole = meeting.input.size();
+  const std::size_t step = Side::slice_of(whole, side.ranks());
+  const std::size_t slices = (whole + step - 1) / step;
+  const auto size_of = [&](std::size_t slice) { return std::min(step, whole - slice * step); };
+  const auto is_shown = [&](std::size_t slice) {
+    return side.slice(slice).mark.load(std::memory_order_acquire) == arrived;
   };
+  if (const auto own = static_cast<std::size_t>(meeting.rank); own < slices) {
+    combine(side, meeting.call, own * step, {side.slice(own).bytes(), size_of(own)});
+    side.slice(own).mark.store(arrived, std::memory_order_release);
+  }
   if (meeting.output.empty()) return;
-  const bool is_broadcast = call.collective == Collective::broadcast;
-  fabric::copy_bytes(input_of(places[is_broadcast ? call.root : 0]), meeting.output.data());
-  if (is_broadcast) return;
+  spinner.spin(kNever, [&] {
+    bool all = true;
+    for (std::size_t slice = 0; slice < slices; ++slice) all = is_shown(slice) && all;
+    return all;
+  });
+  for (std::size_t slice = 0; slice < slices; ++slice) prefetch(side.slice(slice).bytes(), step);
+  for (std::size_t slice = 0; slice < slices; ++slice) {
+    const std::span<std::byte> part = meeting.output.subspan(slice * step, size_of(slice));
+    if (is_shown(slice)) {
+      fabric::copy_bytes({side.slice(slice).bytes(), part.size()}, part.data());
+    } else {
+      combine(side, meeting.call, slice * step, part);
+    }
+  }
+}
+
+void work_out(const client::Meeting& meeting, const Side& side, os::Spinner& spinner) {
+  constexpr std::size_t kMostToReadAlone = 8 << 10;  // About the cost of a second wait.
+  const engine::CollectiveArgs& call = meeting.call;
+  if (call.count == 0) return;
+  if (call.collective == Collective::broadcast) {
+    fabric::copy_bytes({side.input(call.root).bytes(), meeting.output.size()},
+                       meeting.output.data());
+    return;
+  }
   const os::StandardArithmetic arithmetic;
-  for (const Place& place : places.subspan(1))
-    engine::combine_built_in(call.type, call.op, meeting.output, meeting.output.data(),
-                             place.input.data());
+  if (meeting.input.size() * (side.ranks() - 2) > kMostToReadAlone)
+    return combine_by_slices(meeting, side, spinner);
+  combine(side, call, 0, meeting.output);
 }
 
 }  // namespace
+
+std::size_t MeetingRoom::bytes_for(engine::Slot ranks) {
+  return sizeof(MeetingRoom) + kTables * 2 * Side::bytes_for(ranks);
+}
 
 // A new incarnation may use old numbers again, so it has a table of its own.
 std::optional<std::size_t> Meetings::table_for(const client::Meeting& meeting) {
@@ -57,48 +169,33 @@ std::optional<std::size_t> Meetings::table_for(const client::Meeting& meeting) {
   return std::nullopt;
 }
 
-bool Meetings::all_arrive(std::span<Place> places, std::uint64_t arrived) {
-  // All marks are read in each round, so that their lines travel at once.
-  spinner_.spin(kNever, [&] {
-    bool all = true;
-    for (const Place& place : places) {
-      const std::uint64_t mark = place.mark.load(std::memory_order_relaxed);
-      if (mark > arrived) return true;
-      all = all && mark == arrived;
-    }
-    return all;
-  });
-  return std::ranges::all_of(places, [&](Place& place) {
-    decide(place, arrived, arrived + 1);
-    return place.mark.load(std::memory_order_acquire) == arrived;
-  });
-}
-
 bool Meetings::meet(const client::Meeting& meeting) noexcept {
   const engine::CollectiveArgs& call = meeting.call;
+  if (call.count * call.element > Side::longest_input(meeting.ranks)) return false;
   const std::optional<std::size_t> number = table_for(meeting);
   if (!number || !room_->is_open) return false;
   Table& table = tables_[*number];
-  const std::span<Place> places = room_->side(*number, table.second_side, meeting.ranks);
+  const Side side(*room_, 2 * *number + (table.second_side ? 1 : 0), meeting.ranks);
   const std::uint64_t arrived = arrived_at(call.sequence);
-  Place& own = places[meeting.rank];
+  Place& own = side.input(meeting.rank);
   if (!is_worth_trying(table.failures, call.sequence)) {
     decide(own, arrived, arrived + 1);
     return false;
   }
   const std::uint64_t fingerprint = engine::fingerprint(call);
   own.fingerprint = fingerprint;
-  fabric::copy_bytes(meeting.input, own.input.data());
+  fabric::copy_bytes(meeting.input, own.bytes());
   decide(own, arrived, arrived);
-  if (!all_arrive(places, arrived)) {
+  if (!all_arrive(side, arrived, spinner_)) {
     table.failures += table.failures < INT_MAX ? 1 : 0;
     return false;
   }
   table.failures = 0;
   table.second_side = !table.second_side;
-  if (std::ranges::count(places, fingerprint, &Place::fingerprint) != std::ssize(places))
-    return false;
-  work_out(meeting, places);
+  for (std::size_t rank = 0; rank < side.ranks(); ++rank) {
+    if (side.input(rank).fingerprint != fingerprint) return false;
+  }
+  work_out(meeting, side, spinner_);
   table.news = {call.communicator, call.sequence + 1};
   ++untold_;
   return true;

@@ -12,14 +12,15 @@
 // rank gives the call to the node as usual. So deadlines, mismatches and all other failures are the
 // node's.
 //
+// Where the inputs are long or many, each rank then works out one slice of a reduction, and shows
+// it to the rest. Nobody depends on that: whoever misses a slice works it out for itself.
+//
 // Invariants, which tests/model/meetings.pml checks:
 //
 // 1. A meeting holds for all ranks or for none. A rank gives up only once it has seen a mark that
-// can
-//    never say `arrived`, and one that does not come at all leaves its own mark so.
+//    can never say `arrived`, and one that does not come at all leaves its own mark so.
 // 2. Places have two sides, and the ranks change sides after each meeting that holds. So an input
-// is
-//    written over only once all have arrived at a later meeting, and are done with it.
+//    or a slice is written over only once all have arrived at a later meeting, and are done with it.
 //
 // A node's ranks live and die together, so no other node need agree.
 #pragma once
@@ -34,18 +35,7 @@ namespace gridcast::runtime {
 struct MeetingRoom {
   static constexpr std::size_t kTables = 8;  // Further communicators go to the node.
 
-  struct Place {
-    alignas(kApart) std::atomic<std::uint64_t> mark;
-    std::uint64_t fingerprint;
-    std::array<std::byte, client::kLongestMeeting> input;
-  };
-
-  static std::size_t bytes_for(engine::Slot ranks) {
-    return sizeof(MeetingRoom) + kTables * 2 * ranks * sizeof(Place);
-  }
-  std::span<Place> side(std::size_t table, bool second, std::size_t ranks) {
-    return {reinterpret_cast<Place*>(this + 1) + (2 * table + (second ? 1 : 0)) * ranks, ranks};
-  }
+  static std::size_t bytes_for(engine::Slot ranks);  // With the tables, which follow it.
 
   // The node is a member, and no recovery is under way.
   alignas(kApart) std::atomic<bool> is_open;
@@ -76,7 +66,6 @@ class Meetings {
   };
 
   std::optional<std::size_t> table_for(const client::Meeting& meeting);
-  bool all_arrive(std::span<MeetingRoom::Place> places, std::uint64_t arrived);
 
   std::shared_ptr<MeetingRoom> room_;
   std::array<Table, MeetingRoom::kTables> tables_;

@@ -3,7 +3,7 @@
  * Three ranks make -DCALLS calls. A rank may find any call unfit for a meeting, and may lose patience at
  * any moment. A call that goes to the node may fail there without waiting for anybody, so the rank
  * simply goes on. The assertions: a call is settled here on all ranks or on none, and with the
- * inputs of that very call. */
+ * inputs and slices of that very call. */
 
 #define RANKS 3
 #define PLACE(side, rank) ((side) * RANKS + (rank))
@@ -12,6 +12,7 @@
 
 byte mark[2 * RANKS];
 byte input[2 * RANKS];
+byte slice[2], slice_mark[2];  /* Of rank 0 alone, by side. */
 bit met[CALLS + 1], went_to_node[CALLS + 1];
 
 /* One compare-and-swap: a place's mark for a call is written once. */
@@ -33,6 +34,11 @@ active [RANKS] proctype rank() {
       if :: mark[PLACE(side, other)] != ARRIVED(call) -> goto to_node :: else fi
     }
     for (other : 0 .. RANKS - 1) { assert(input[PLACE(side, other)] == call) }
+    if
+    :: _pid == 0 -> slice[side] = call; slice_mark[side] = call
+    :: _pid != 0 && slice_mark[side] == call -> assert(slice[side] == call)
+    :: else
+    fi;
     side = 1 - side;
     atomic { met[call] = 1; assert(!went_to_node[call]) }
     goto next;
