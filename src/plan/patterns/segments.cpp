@@ -26,6 +26,7 @@ struct Rectangle {
         columns(shape.column(context.members().back()) - left + 1) {}
 
   NodeId at(int row, int column) const { return shape.node(top + row, left + column); }
+  bool is_small() const { return std::max(rows, columns) <= 3; }
 
   Shape shape;
   int top, left, rows, columns;
@@ -183,6 +184,24 @@ void keep_if_any(Terms& value, Terms found) {
   if (!found.empty()) value = std::move(found);
 }
 
+// The model of cost knows nothing of the kernel's time for a step, and takes a rate that nobody gave
+// for a slow one. See journal/decisions/short-path.md.
+bool saves_time_on_real_ports(const PlanContext& context, const Problem& problem) {
+  constexpr double kSecondsOfStep = 12e-6;
+  constexpr double kUsualRate = 10e9 / 8;
+  const CommTopology& topology = context.topology();
+  const auto nodes = static_cast<double>(context.members().size());
+  if (topology.forwarding != Forwarding::port || nodes < 2 || !Rectangle(context).is_small() ||
+      problem.bytes > kMaxPacketBytes) {
+    return false;
+  }
+  const double rate = topology.speed.is_guess ? kUsualRate : topology.speed.bytes_per_second;
+  const double steps_of_ring = 2 * (nodes - 1);
+  const double more_vectors = vectors_sent(context) - steps_of_ring / nodes;
+  return more_vectors * static_cast<double>(problem.bytes) / rate <=
+         (steps_of_ring - vectors_sent(context)) * kSecondsOfStep;
+}
+
 void sum_to_hub(Plan& plan) {
   const Rectangle members(plan.context());
   const auto middle_of = [](int nodes) { return Segments(nodes).head(Segments(nodes).middle()); };
@@ -212,8 +231,18 @@ void sum_in_one_crossing(Plan& plan) {
 
 }  // namespace
 
+int vectors_sent(const PlanContext& context) {
+  const Rectangle box(context);
+  return box.rows - 1 + box.columns - 1;
+}
+
+bool outruns_rings(const PlanContext& context, const Problem& problem) {
+  return problem.bytes > kMostBytes && sums_by_segments(context, problem);
+}
+
 bool sums_by_segments(const PlanContext& context, const Problem& problem) {
-  if (problem.collective != Collective::allreduce || problem.bytes > kMostBytes) return false;
+  if (problem.collective != Collective::allreduce) return false;
+  if (problem.bytes > kMostBytes && !saves_time_on_real_ports(context, problem)) return false;
   const Rectangle box(context);
   const Shape& shape = context.shape();
   const auto suits = [&](int side, int whole) {
@@ -228,8 +257,7 @@ bool sums_by_segments(const PlanContext& context, const Problem& problem) {
 }
 
 void sum_by_segments(Plan& plan) {
-  const Rectangle members(plan.context());
-  const bool is_small = std::max(members.rows, members.columns) <= 3;
+  const bool is_small = Rectangle(plan.context()).is_small();
   plan.problem().is_in_batch || is_small ? sum_in_one_crossing(plan) : sum_to_hub(plan);
 }
 

@@ -21,6 +21,11 @@ namespace gridcast::plan {
 
 // Whether the sum is short, and the members fill a rectangle whose sides are rings or of 2 at most.
 bool sums_by_segments(const PlanContext& context, const Problem& problem);
+// Whether that holds only because fast links carry a few nodes' whole vectors in less time than the
+// further steps of a ring would take. No other algorithm is then weighed.
+bool outruns_rings(const PlanContext& context, const Problem& problem);
+// How many times each node then sends the vector.
+int vectors_sent(const PlanContext& context);
 
 void sum_by_segments(Plan& plan);  // By whichever schedule suits it.
 
