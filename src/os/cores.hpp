@@ -38,12 +38,16 @@ class Spinner {
  public:
   static constexpr Duration kLongest = std::chrono::microseconds(200);
 
+  // A rank that sleeps wakes late, which keeps the others waiting until they sleep too. So no spin
+  // gives up early in its wait for a call, for a time that outlasts a round of such wake-ups.
+  void begin_wait(Time now) { stays_until_ = now + std::chrono::milliseconds(1); }
+
   // Returns whether has_come() held, by `latest`.
   template <class Condition>
   bool spin(Time latest, Condition has_come) {
     const Time start = clock_now();
     if (start < crowded_until_) return false;
-    latest = std::min(latest, start + kLongest);
+    latest = std::min(latest, std::max(start + kLongest, stays_until_));
     for (Time offered = start;;) {
       if (has_come()) return true;
       const Time now = clock_now();
@@ -61,6 +65,7 @@ class Spinner {
   // After an offer that took so long.
   bool is_crowded(Duration away, Time now);
 
+  Time stays_until_;
   Time crowded_until_;
   int signs_of_crowding_ = 0;
 };

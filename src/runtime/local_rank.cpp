@@ -75,6 +75,7 @@ class LocalRank final : public NodeClient {
 
   // Signals get through every 5 ms, and during a sleep. Their handlers may throw out of this.
   void help_until(Time latest) override {
+    spinner_.begin_wait(os::clock_now());
     while (inbox_.empty()) {
       os::BlockedSignals blocked;
       os::end_if_forked_from(process_);

@@ -132,6 +132,7 @@ class NodeLeader final : public NodeClient {
     news_.change(0);
     caller_drives_ = true;
     const Time came = os::clock_now();
+    spinner_.begin_wait(came);
     // Short slices cost four system calls, which a short collective would feel.
     const Time long_wait_from = came + std::chrono::milliseconds(2);
     std::optional<os::ShortSlices> short_slices;
