@@ -276,18 +276,23 @@ TEST(Outcome, AnOperationFitsItsOwnElementsAndIntegersOfTheirSize) {
   });
 }
 
-// Makes one node's word of its first plan differ, in the given field.
-void expect_all_to_fail_alike(NodeId odd, std::uint32_t fabric::Label::*field) {
+// Makes one node's word of its first plan differ, in the given field. Where there are rounds, every
+// node would hear of that by the second.
+void expect_all_to_fail_alike(Shape shape, NodeId odd, std::uint32_t fabric::Label::*field) {
   std::string warnings;
   bool has_struck = false;
   const auto other_plan = [&](fabric::Packet& packet) {
+    if (packet.kind == fabric::Kind::control && packet.label.sequence == 0 &&
+        engine::opcode_of(packet) == engine::Opcode::called_in_column) {
+      packet.label.*field ^= 2;
+    }
     const bool is_call = engine::opcode_of(packet) == engine::Opcode::called;
     if (packet.kind == fabric::Kind::control && is_call && packet.source == odd &&
         !std::exchange(has_struck, true)) {
       packet.label.*field ^= 2;
     }
   };
-  const sim::Setup setup{.first_map = Map({3, 3}),
+  const sim::Setup setup{.first_map = Map(shape),
                          .patience = 5s,
                          .tamper = other_plan,
                          .warn = [&](std::string_view text) { warnings += text; }};
@@ -300,16 +305,16 @@ void expect_all_to_fail_alike(NodeId odd, std::uint32_t fabric::Label::*field) {
     EXPECT_THAT(sum.message(), testing::HasSubstr("failed: the nodes made different plans"));
     EXPECT_THAT(total, testing::Each(0));
     EXPECT_TRUE(world.allreduce(mine, total, Op::sum));
-    EXPECT_THAT(total, testing::Each(9));
+    EXPECT_THAT(total, testing::Each(world.size()));
   });
   EXPECT_EQ(simulation.run(), std::nullopt);
   EXPECT_THAT(warnings, testing::HasSubstr("made different plans for collective 0"));
 }
 
 TEST(Outcome, MembersWhosePlansDifferFailAlike) {
-  for (const int odd : {0, 1, 8}) {
-    expect_all_to_fail_alike(node_id(odd), &fabric::Label::tag);
-    expect_all_to_fail_alike(node_id(odd), &fabric::Label::amount);
+  for (const auto field : {&fabric::Label::tag, &fabric::Label::amount}) {
+    for (const int odd : {0, 1, 8}) expect_all_to_fail_alike({3, 3, false}, node_id(odd), field);
+    for (const int odd : {0, 2, 5}) expect_all_to_fail_alike({2, 3}, node_id(odd), field);
   }
 }
 
