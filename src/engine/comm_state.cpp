@@ -3,53 +3,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/invariant.hpp"
 #include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
-namespace {
-
-LocalView view_on(NodeContext& context, const Map& map, CommunicatorId id, const RankList& roster) {
-  const NodeConfig& config = context.config;
-  return {id, freed_aside(context.host, config.rank_maps->rank_map(config, map, roster)),
-          config.node};
-}
-
-std::optional<Failure> change_of_members(const RankMap& before, const Map& map,
-                                         const std::vector<NodeId>& newcomers) {
-  std::vector<Rank> left;
-  std::vector<Rank> came;
-  for (Rank rank = 0; rank < std::ssize(before.world_ranks); ++rank) {
-    const NodeId holder = map.holders().holder(before.home_of(rank));
-    const bool is_new = std::ranges::binary_search(newcomers, holder);
-    if (before.map.live(before.node_of(rank)) && (is_new || !map.live(holder)))
-      left.push_back(rank);
-    if (is_new) came.push_back(rank);
-  }
-  if (left.empty() && came.empty()) return std::nullopt;
-  return Failure{Error::membership_changed, RankList(left), RankList(came)};
-}
-
-Failure deadlock(const RankMap& rank_map, const CommProgress& verdict) {
-  const std::vector<Rank> elsewhere = verdict.blocked_elsewhere.expand();
-  std::vector<Rank> culprits;
-  for (Rank rank = 0; rank < std::ssize(rank_map.world_ranks); ++rank) {
-    if (std::ranges::binary_search(elsewhere, rank_map.world_ranks[rank])) culprits.push_back(rank);
-  }
-  return {.error = Error::mismatch,
-          .culprits = RankList(culprits),
-          .reason = "subgroups that differ in name or ranks wait for each other's callers"};
-}
-
-}  // namespace
 
 CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, const Map& map)
     : context_(context),
       keeper_(keeper),
       split_record_(start.split_record),
-      view_(view_on(context, map, start.id, start.roster)),
+      view_(view_on(map, start.id, start.roster)),
       next_(start.next),
       successes_(start.successes),
       owes_closing_(start.is_newcomer) {
@@ -62,72 +26,10 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
   }
 }
 
-std::optional<SplitRecord> CommState::split_record() const {
-  if (!split_record_) return std::nullopt;
-  return is_pending_subgroup() && attempt_ ? dated(*split_record_) : *split_record_;
-}
-
-SplitRecord CommState::dated(SplitRecord split_record) const {
-  split_record.generation = attempt_->commit().generation();
-  return split_record;
-}
-
-SplitRecord CommState::record_of_split() const {
-  return dated(
-      split_record_of(first_call(), *view_.rank_map, split_record_.get(), context_.host.memory()));
-}
-
-std::string CommState::path() const {
-  return split_record_ ? split_record_->path : std::string(kWorldPath);
-}
-
-bool CommState::is_pending_subgroup() const {
-  return next_ == 0 && split_record_ && split_record_->is_subgroup();
-}
-
-bool CommState::awaits_first_call_of(Slot slot) const {
-  return is_pending_subgroup() && std::ranges::any_of(callers_, [&](const Caller& caller) {
-           return caller.slot == slot && caller.queue.empty();
-         });
-}
-
-std::vector<Rank> CommState::untold_changes(Slot slot, const std::vector<Rank>& world_ranks) const {
-  const auto caller = std::ranges::find(callers_, slot, &Caller::slot);
-  GRIDCAST_ASSERT(caller != callers_.end());
-  const Sequence first_unheard =
-      caller->queue.empty() ? caller->issued : caller->queue.front().call.sequence;
-  std::vector<Rank> untold;
-  for (Rank place = 0; place < std::ssize(world_ranks); ++place) {
-    const auto change = last_changes_.find(world_ranks[place]);
-    if (!map().live(view_.rank_map->table.holder(world_ranks[place])) ||
-        (change != last_changes_.end() && change->second >= first_unheard)) {
-      untold.push_back(place);
-    }
-  }
-  return untold;
-}
-
-std::map<Slot, Opened> CommState::opened() const {
-  RankList members = view_.rank_map->members;
-  if (context_.config.keeps_checkpoints) {  // No call succeeds without all, so they never change.
-    std::vector<Rank> everyone(view_.rank_map->world_ranks.size());
-    std::iota(everyone.begin(), everyone.end(), 0);
-    members = RankList(everyone);
-  }
-  std::map<Slot, Opened> all;
-  for (const Caller& caller : callers_) {
-    all[caller.slot] = {
-        .id = id(),
-        .ancestors = split_record_ ? split_record_->ancestors : std::vector<CommunicatorId>(),
-        .path = path(),
-        .roster = view_.rank_map->roster,
-        .members = members,
-        .rank = caller.rank,
-        .next = next_,
-        .successes = successes_,
-        .era = context_.era};
-  }
-  return all;
+LocalView CommState::view_on(const Map& map, CommunicatorId id, const RankList& roster) const {
+  const NodeConfig& config = context_.config;
+  return {id, freed_aside(context_.host, config.rank_maps->rank_map(config, map, roster)),
+          config.node};
 }
 
 CommState::Caller* CommState::caller_in(Slot slot) {
@@ -162,18 +64,6 @@ void CommState::give_up(Slot slot) {
   hand_out_failures();
 }
 
-void CommState::shut_out(Slot slot) {
-  if (Caller* caller = caller_in(slot)) caller->owes_reason = true;
-  give_up(slot);
-}
-
-void CommState::on_closed() {
-  if (!split_record_ || !std::exchange(owes_closing_, false)) return;
-  for (const Caller& caller : callers_) {
-    if (!caller.has_given_up) context_.host.notify(caller.slot, Closing{id()});
-  }
-}
-
 void CommState::on_packet(fabric::Packet packet) {
   if (opcode_of(packet) == Opcode::inviting) return;
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
@@ -188,15 +78,6 @@ void CommState::on_packet(fabric::Packet packet) {
   // With only its header left it counts as lost, and the attempt will ask for it again.
   if (!early_bytes_.take(packet.payload.size)) packet.payload = {};
   early_.push_back(std::move(packet));
-}
-
-void CommState::tell_neighbours_in_tree(Opcode opcode) {
-  std::vector<Route> routes = view_.calls.children;
-  if (view_.calls.parent) routes.push_back(*view_.calls.parent);
-  const fabric::Label label = labelled(label_of(id(), next_, 0), opcode);
-  for (const Route& route : routes) {
-    context_.router.send_control({.kind = fabric::Kind::control, .label = label, .route = route});
-  }
 }
 
 bool CommState::advance() {
@@ -222,16 +103,6 @@ bool CommState::advance() {
   if (announced_) keeper_.job_register().on_committed(*announced_);
   succeed();
   return true;
-}
-
-// A communicator begins only once all nodes list it, and ends only once this one no longer does.
-bool CommState::is_register_ready() {
-  Register& known = keeper_.job_register();
-  if (!busy()) return !known.lists(id());
-  if (!announced_) {
-    announced_ = known.open(is_pending_subgroup() ? dated(*split_record_) : record_of_split());
-  }
-  return known.is_known_to_all(*announced_);
 }
 
 bool CommState::may_begin() {
@@ -430,183 +301,6 @@ Time CommState::decision_due() const {
     if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
   }
   return first;
-}
-
-CommProgress CommState::report(Time surveyed) {
-  const Attempt* const last = inquest_ ? nullptr : last_attempt();
-  CommProgress progress{
-      .next = next_,
-      .successes = successes_,
-      .some_begun = resumption_ || (attempt_ && attempt_->moves_data()),
-      .all_prepared = inquest_ ? inquest_->findings().has_value()
-                               : last != nullptr && last->commit().prepared(),
-      .commits_an_error = inquest_ || (last != nullptr && last->error() != Error::none),
-      .is_last = last != nullptr && !busy()};
-  progress.untold = RankList({untold_.begin(), untold_.end()});
-  progress.some_came_back = is_pending_subgroup() && context_.came_back;
-  progress.was_named = was_named_;
-  progress.plans_differ = plans_differ();
-  progress.waits_for_a_stopped_rank = waits_for_a_stopped_rank();
-  if (batch_) progress.batch = batch_->report();
-  const BatchPlace place = batch_ ? batch_->place() : 0;
-  std::vector<Rank> between_calls;
-  std::map<std::uint64_t, std::vector<Rank>> callers;
-  for (const Caller& caller : callers_) {
-    progress.some_have_not_called |= caller.queue.empty();
-    if (caller.queue.empty()) {
-      if (place > 0) between_calls.push_back(caller.rank);
-      continue;
-    }
-    const Queued& first = caller.queue.front();
-    const bool is_in_batch = first.call.place || place > 0;
-    if (is_in_batch && !progress.batch) progress.batch.emplace();
-    callers[is_in_batch ? kAnyCallOfBatch : progress.note_call(caller.rank, first.call)].push_back(
-        caller.rank);
-    progress.latest_caller =
-        std::min(progress.latest_caller, {surveyed - first.issued, caller.rank});
-    if (first.deadline <= context_.now) {
-      const std::optional halfway(context_.now - first.issued - first.call.deadline.value() / 2);
-      progress.missed_deadline = std::max(progress.missed_deadline, halfway);
-      progress.overdue = std::max(progress.overdue, context_.now - first.deadline);
-      if (is_in_batch) progress.batch->overdue = place;
-    }
-  }
-  for (const auto& [call, ranks] : callers) progress.callers[call] = RankList(ranks);
-  if (progress.batch) {
-    progress.forms[kAnyCallOfBatch] = {.collective = Collective::batch, .is_in_batch = true};
-    if (!between_calls.empty()) progress.batch->between_calls[place] = RankList(between_calls);
-    // The first call is forgotten only once all members are known to have made it.
-    if (place == 0 || batch_->passed(0) != nullptr) {
-      CommProgress first = evidence_at(0);
-      progress.batch->first_callers = std::move(first.callers);
-      progress.batch->first_refusals = std::move(first.refusals);
-      progress.forms.merge(first.forms);
-    }
-  }
-  return progress;
-}
-
-std::optional<SplitRecord> CommState::offspring() const {
-  if (!attempt_ || !attempt_->commit().prepared() ||
-      first_call().issue->collective != Collective::split) {
-    return std::nullopt;
-  }
-  return record_of_split();
-}
-
-void CommState::settle(const CommProgress* verdict) {
-  if (!verdict) return;
-  if (verdict->next > next_ || verdict->all_prepared) {
-    if (inquest_) return fail(inquest_->findings().value());
-    context_.announce(EventKind::committed, id(), next_);
-    succeed();
-  } else if (batch_ && verdict->batch && batch_->lags_behind(*verdict->batch)) {
-    hand_out_result();
-  }
-}
-
-void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
-                        const CommProgress* verdict, const Failure* spent) {
-  if (ended_) return;
-  if (verdict && verdict->next == next_ && verdict->some_begun) {
-    if (!resumption_) resumption_ = {view_.rank_map};
-    if (attempt_) resumption_->execution = std::move(*attempt_).suspend();
-  }
-  inquest_.reset();
-  attempt_.reset();
-  early_.clear();
-  early_bytes_.give_back();
-
-  std::optional<Failure> failure = change_of_members(*view_.rank_map, map, newcomers);
-  said_inviting_ = false;
-  if (is_pending_subgroup()) {
-    was_named_ = was_named_ || verdict != nullptr;
-    if (verdict && verdict->is_put_off() && !spent) {
-      std::ranges::copy(verdict->untold.expand(), std::inserter(untold_, untold_.end()));
-      verdict = nullptr;
-    }
-    failure = fate_of_subgroup(failure, map, verdict, spent);
-  }
-  if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
-  if (failure && failure->error == Error::deadline_missed)
-    failure->reason = why_calls_wait(context_, map);
-  if (!failure && verdict && verdict->is_deadlocked && is_pending_subgroup()) {
-    failure = deadlock(*view_.rank_map, *verdict);
-  }
-  std::shared_ptr<RankMap> old_map = view_.rank_map;
-  const bool stalls = view_.stalls_in == next_ || (verdict && verdict->waits_for_a_stopped_rank);
-  if (map != old_map->map) view_ = view_on(context_, map, id(), old_map->roster);
-  if (stalls) view_.stalls_in = next_;
-  if (failure) return fail(*failure);
-  if (!verdict || verdict->next != next_ || !verdict->batch || verdict->batch->reached == 0) return;
-  if (!batch_) batch_ = std::make_unique<BatchRun>(context_, view_, next_, patterns_);
-  batch_->move_to(std::move(old_map), *verdict->batch);
-}
-
-// It goes by the verdict and the map alone, which all members have. A subgroup that was opened
-// after every node had reported is unknown to the others, and so waits for the next decision.
-std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>& change,
-                                                   const Map& map, const CommProgress* verdict,
-                                                   const Failure* spent) {
-  std::set<Rank> changed;
-  const auto add = [&](const RankList& ranks) {
-    std::ranges::copy(ranks.expand(), std::inserter(changed, changed.end()));
-  };
-  if (change) add(change->left), add(change->came);
-  if (!verdict) {
-    untold_.merge(changed);
-    return std::nullopt;
-  }
-  const RankMap& rank_map = *view_.rank_map;
-  const auto fits = [&](const RankList& ranks) {
-    return ranks.within(static_cast<int>(rank_map.world_ranks.size()));
-  };
-  if (spent && spent->error != Error::none && fits(spent->left) && fits(spent->came) &&
-      fits(spent->culprits))
-    return *spent;
-  add(verdict->untold);
-  std::vector<Rank> left;
-  std::vector<Rank> came;
-  for (Rank rank = 0; rank < std::ssize(rank_map.world_ranks); ++rank) {
-    const bool is_live = map.live(rank_map.node_of(rank));
-    if (changed.contains(rank) || !is_live) left.push_back(rank);
-    if (changed.contains(rank) && is_live) came.push_back(rank);
-  }
-  if (!left.empty()) return Failure{Error::membership_changed, RankList(left), RankList(came)};
-  return spent ? std::optional(name_is_spent(rank_map.world_ranks.size())) : std::nullopt;
-}
-
-void CommState::end_era(const Map& map) {
-  if (ended_) return;
-  end_work();
-  early_.clear();
-  early_bytes_.give_back();
-  patterns_.on_change_of_members();
-  last_changes_.clear();
-  if (map != view_.rank_map->map) view_ = view_on(context_, map, id(), view_.rank_map->roster);
-  ++context_.failures;
-  context_.announce(EventKind::failed, id(), next_,
-                    static_cast<std::uint32_t>(Error::restore_needed));
-  ended_ = is_pending_subgroup();
-  may_get_stale_calls_ = true;
-  next_ = first_number_of(context_.era);
-  for (Caller& caller : callers_) {
-    while (!caller.queue.empty()) finish(caller, {.error = Error::restore_needed});
-    caller.issued = next_;
-  }
-  hand_out_failures();
-}
-
-// A number that had failed before its era ended keeps that failure, which others have been given.
-Failure CommState::stale_failure(Sequence sequence) const {
-  return failures_.has(sequence) ? failures_.at(sequence) : Failure{Error::restore_needed};
-}
-
-void CommState::evict(Error why) {
-  end_work();
-  for (Caller& caller : callers_) {
-    while (!caller.queue.empty()) finish(caller, {.error = why});
-  }
 }
 
 Status::Open CommState::status() const {

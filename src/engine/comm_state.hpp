@@ -138,6 +138,7 @@ class CommState {
     }
   };
 
+  LocalView view_on(const Map& map, CommunicatorId id, const RankList& roster) const;
   Caller* caller_in(Slot slot);
   LocalCall first_call() const;
   std::vector<LocalCall> first_calls() const;
