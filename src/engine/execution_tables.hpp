@@ -96,8 +96,8 @@ class ExecutionTables {
   std::vector<SendChannel> send_channels_;
   ByName recv_channel_by_name_;
   ByName send_channel_by_name_;
-  std::vector<NextUse> next_uses_;                        // By inlet.
-  std::vector<std::vector<std::size_t>> dealt_;             // Bytes, by split and then by path.
+  std::vector<NextUse> next_uses_;               // By inlet.
+  std::vector<std::vector<std::size_t>> dealt_;  // Bytes, by split and then by path.
   std::vector<Cursor> cursors_;
   base::Fifo<Index> ready_for_port_;
   base::Fifo<Index> ready_otherwise_;

@@ -20,7 +20,8 @@
 // 1. A meeting holds for all ranks or for none. A rank gives up only once it has seen a mark that
 //    can never say `arrived`, and one that does not come at all leaves its own mark so.
 // 2. Places have two sides, and the ranks change sides after each meeting that holds. So an input
-//    or a slice is written over only once all have arrived at a later meeting, and are done with it.
+//    or a slice is written over only once all have arrived at a later meeting, and are done with
+//    it.
 //
 // A node's ranks live and die together, so no other node need agree.
 #pragma once

@@ -184,8 +184,8 @@ void keep_if_any(Terms& value, Terms found) {
   if (!found.empty()) value = std::move(found);
 }
 
-// The model of cost knows nothing of the kernel's time for a step, and takes a rate that nobody gave
-// for a slow one. See journal/decisions/short-path.md.
+// The model of cost knows nothing of the kernel's time for a step, and takes a rate that nobody
+// gave for a slow one. See journal/decisions/short-path.md.
 bool saves_time_on_real_ports(const PlanContext& context, const Problem& problem) {
   constexpr double kSecondsOfStep = 12e-6;
   constexpr double kUsualRate = 10e9 / 8;
