@@ -3,7 +3,7 @@
 namespace gridcast::engine {
 
 bool Rounds::advance(const Waves& waves, std::uint32_t tag, std::array<std::uint32_t, 2> amounts) {
-  const plan::Lines& lines = waves.view.lines.value();
+  const plan::RowAndColumn& lines = waves.view.lines.value();
   const auto has_heard = [&](Line line) { return heard_[line] == lines[line].size(); };
   const auto tell = [&](Line line) {
     if (std::exchange(has_told_[line], true)) return;

@@ -1,6 +1,6 @@
 // Lets every member of a small communicator hear from all the others, with no root in the way.
 //
-// The members fill a rectangle, in whose rows and columns all are neighbours (plan::Lines):
+// The members fill a rectangle, in whose rows and columns all are neighbours (plan::RowAndColumn):
 //
 //   1. Each tells the others in its row.
 //   2. Once it has heard its whole row, each tells the others in its column, for that row.

@@ -27,10 +27,10 @@ Map without_slow_links(const Map& map) {
   return map.sparing(std::move(slow));
 }
 
-std::vector<std::pair<NodeId, Lines>> lines_of(const Map& map, const std::vector<NodeId>& members) {
-  std::vector<std::pair<NodeId, Lines>> all;
+std::vector<std::pair<NodeId, RowAndColumn>> lines_of(const Map& map, const std::vector<NodeId>& members) {
+  std::vector<std::pair<NodeId, RowAndColumn>> all;
   for (const NodeId member : members) {
-    Lines lines;
+    RowAndColumn lines;
     for (const Direction link : kDirections) {
       const std::optional<NodeId> next = map.across(member, link);
       if (next && std::ranges::count(members, *next) > 0)
@@ -70,8 +70,8 @@ CommitTrees::CommitTrees(const Map& map, const std::vector<NodeId>& members)
       commits_(commit_tree(map_, members, calls_)),
       lines_(lines_of(map_, members)) {}
 
-std::optional<Lines> CommitTrees::lines(NodeId member) const {
-  const auto found = std::ranges::find(lines_, member, &std::pair<NodeId, Lines>::first);
+std::optional<RowAndColumn> CommitTrees::lines(NodeId member) const {
+  const auto found = std::ranges::find(lines_, member, &std::pair<NodeId, RowAndColumn>::first);
   return found == lines_.end() ? std::nullopt : std::optional(found->second);
 }
 

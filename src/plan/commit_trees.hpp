@@ -20,7 +20,7 @@ struct Branch {
 };
 
 // The links to the other members of a member's row, and then to those of its column.
-using Lines = std::array<std::vector<Direction>, 2>;
+using RowAndColumn = std::array<std::vector<Direction>, 2>;
 
 // Calls are counted toward `call_root`, and word that they match spreads back. Who is prepared is
 // counted toward `commit_root`. On a torus that is the far side, so the count travels along with
@@ -36,7 +36,7 @@ class CommitTrees {
   Branch commits(NodeId member) const { return commits_.branch(map_, member); }
   // Nothing, for all members alike, unless they fill a rectangle in whose rows and columns each is
   // linked to every other. Its sides are then of 2 at most, or rings of 3.
-  std::optional<Lines> lines(NodeId member) const;
+  std::optional<RowAndColumn> lines(NodeId member) const;
   bool is_nearer_commit_root(NodeId member) const {
     return commits_.paths().distance(member) < calls_.paths().distance(member);
   }
@@ -63,7 +63,7 @@ class CommitTrees {
   Map map_;
   Tree calls_;
   Tree commits_;
-  std::vector<std::pair<NodeId, Lines>> lines_;
+  std::vector<std::pair<NodeId, RowAndColumn>> lines_;
 };
 
 }  // namespace gridcast::plan

@@ -26,6 +26,9 @@
 // A node's ranks live and die together, so no other node need agree.
 #pragma once
 
+#include <algorithm>
+#include <bit>
+
 #include "client/endpoint.hpp"
 #include "os/cores.hpp"
 #include "runtime/node_board.hpp"
@@ -36,6 +39,9 @@ namespace gridcast::runtime {
 struct MeetingRoom {
   static constexpr std::size_t kTables = 8;  // Further communicators go to the node.
 
+  struct Place;
+  class Side;
+
   static std::size_t bytes_for(engine::Slot ranks);  // With the tables, which follow it.
 
   // The node is a member, and no recovery is under way.
@@ -43,7 +49,51 @@ struct MeetingRoom {
   std::array<std::atomic<std::uint64_t>, kTables> users;  // 0, or a communicator, for good.
 };
 
-// One rank's side. It is guarded by the session's lock.
+// Its bytes follow it, so that a short input comes in one cache line with its mark.
+struct MeetingRoom::Place {
+  std::atomic<std::uint64_t> mark;
+  std::uint64_t fingerprint;
+
+  std::byte* bytes() { return reinterpret_cast<std::byte*>(this + 1); }
+};
+
+// One side of a table: a place for each rank's input, and one for its slice.
+class MeetingRoom::Side {
+ public:
+  // Beyond about so much in all, the node's chain of ranks is as fast (see stage_sheet.hpp).
+  static std::size_t longest_input(std::size_t ranks) {
+    constexpr std::size_t kMostInAll = 1 << 20;
+    constexpr std::size_t kLeast = 2 << 10;
+    return std::clamp(std::bit_floor(kMostInAll / (ranks + 2)), kLeast, client::kLongestMeeting);
+  }
+  // A whole number of any type's elements.
+  static std::size_t slice_of(std::size_t bytes, std::size_t ranks) {
+    return (bytes + ranks * kApart - 1) / (ranks * kApart) * kApart;
+  }
+  static std::size_t bytes_for(std::size_t ranks) {
+    return ranks * (longest_input(ranks) + slice_of(longest_input(ranks), ranks) + 2 * kApart);
+  }
+
+  Side(MeetingRoom& room, std::size_t number, std::size_t ranks)
+      : start_(reinterpret_cast<std::byte*>(&room + 1) + number * bytes_for(ranks)),
+        ranks_(ranks),
+        bytes_of_rank_(bytes_for(ranks) / ranks),
+        slice_at_(longest_input(ranks) + kApart) {}
+
+  std::size_t ranks() const { return ranks_; }
+  Place& input(std::size_t rank) const { return at(rank * bytes_of_rank_); }
+  Place& slice(std::size_t rank) const { return at(rank * bytes_of_rank_ + slice_at_); }
+
+ private:
+  Place& at(std::size_t offset) const { return *reinterpret_cast<Place*>(start_ + offset); }
+
+  std::byte* start_;
+  std::size_t ranks_;
+  std::size_t bytes_of_rank_;
+  std::size_t slice_at_;
+};
+
+// One rank's part. It is guarded by the session's lock.
 class Meetings {
  public:
   explicit Meetings(std::shared_ptr<MeetingRoom> room) : room_(std::move(room)) {}

@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 #include <thread>
+
+#include "engine/local_view.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -45,11 +48,12 @@ TEST(Meetings, HoldsOnceAllHaveArrivedButNotInAClosedRoomOrAnotherIncarnation) {
   const auto room = open_room();
   Meetings meetings(room);
   ASSERT_FALSE(sum(meetings, 0, 0));
-  const std::span<MeetingRoom::Place> places = room->side(0, false, kRanks);
+  const MeetingRoom::Side side(*room, 0, kRanks);
   const auto arrive = [&](Sequence number) {
-    for (MeetingRoom::Place& place : places.subspan(1)) {
-      place.fingerprint = places[0].fingerprint;
-      place.input[0] = std::byte{10};
+    for (Rank rank = 1; rank < kRanks; ++rank) {
+      MeetingRoom::Place& place = side.input(rank);
+      place.fingerprint = side.input(0).fingerprint;
+      place.bytes()[0] = std::byte{10};
       place.mark = 2 * (number + 1);
     }
   };
@@ -60,6 +64,27 @@ TEST(Meetings, HoldsOnceAllHaveArrivedButNotInAClosedRoomOrAnotherIncarnation) {
   room->is_open = true;
   EXPECT_EQ(sum(meetings, 0, 1), 21);
   EXPECT_EQ(meetings.take_news().at(0).next, 2);
+}
+
+// Rank 1 was stopped before it could show its slice. Rank 2's is of zeros, to tell that it was used.
+TEST(Meetings, ARankTakesTheSlicesThatAreShownAndWorksOutTheRest) {
+  constexpr std::size_t kCount = 2001;
+  const auto room = open_room();
+  const MeetingRoom::Side side(*room, 0, kRanks);
+  const engine::CollectiveArgs call{
+      .collective = Collective::allreduce, .type = Type::u64, .element = 8, .count = kCount};
+  std::vector<std::uint64_t> values(kCount);
+  std::iota(values.begin(), values.end(), 1);
+  const std::span bytes = std::as_writable_bytes(std::span(values));
+  for (Rank rank = 1; rank < kRanks; ++rank) {
+    side.input(rank).fingerprint = engine::fingerprint(call);
+    fabric::copy_bytes(bytes, side.input(rank).bytes());
+    side.input(rank).mark = 2;
+  }
+  side.slice(2).mark = 2;
+  ASSERT_TRUE(Meetings(room).meet({call, bytes, bytes, 0, 0, kRanks}));
+  const std::size_t shown_from = 2 * MeetingRoom::Side::slice_of(bytes.size(), kRanks) / 8;
+  for (std::size_t i = 0; i < kCount; ++i) ASSERT_EQ(values[i], i < shown_from ? 3 * (i + 1) : 0);
 }
 
 TEST(Meetings, HoldForAllRanksOrForNone) {
