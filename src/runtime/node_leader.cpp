@@ -4,8 +4,9 @@
 //
 // Where calls follow each other at once, the next one's packets would wake the progress thread in
 // between, only to find the lock taken. So a rank that has a core to itself then keeps the node: it
-// leaves the progress thread deaf, with an alarm that it puts off for as long as it keeps calling.
-// Once it stops, the node is unattended for kLongestAbsence at most.
+// leaves the progress thread deaf, to look now and then whether the rank is still calling. Once it
+// stops, the node is unattended until the next look. The rank sets no timer meanwhile, since in a
+// virtual machine that costs as much as a hop, and all the others wait for it.
 //
 // A signal handler on a thread that held the progress lock would silence the node. So signals are
 // blocked meanwhile, and when one comes the thread puts the progress lock down before it lets the
@@ -25,7 +26,12 @@ namespace {
 std::atomic<pid_t> silenced_in = 0;  // A child that is forked afterwards may have nodes of its own.
 
 constexpr Duration kShortGap = std::chrono::microseconds(100);  // Between two calls.
-constexpr Duration kLongestAbsence = std::chrono::microseconds(500);
+
+// Each look may take a core from a rank, so they grow rarer as the calls go on.
+Duration time_between_looks(Duration kept_for) {
+  using namespace std::chrono_literals;
+  return std::clamp<Duration>(kept_for / 8, 500us, 2ms);
+}
 
 class NodeLeader final : public NodeClient {
  public:
@@ -155,22 +161,37 @@ class NodeLeader final : public NodeClient {
   }
 
   void stop_driving(Time came) {
-    const bool keeps = may_spin_ && came - left_at_ < kShortGap;
+    const bool keeps = may_spin_ && came - left_at_.load() < kShortGap;
     // An outcome leaves a little to tidy up, which is not worth waking the progress thread for.
     if (!keeps && running() && driver_->has_work()) work();
-    caller_drives_ = false;
     left_at_ = os::clock_now();
+    caller_drives_ = false;
     if (keeps && running()) return keep_node();
     hand_node_back();
   }
 
-  // If the alarm rang while this thread drove, it is found here to be past, and is set again.
   void keep_node() {
     keeps_node_ = true;
     news_.change(0);
-    if (alarm_at_ - left_at_ > kLongestAbsence / 2) return;
-    alarm_at_ = left_at_ + kLongestAbsence;
-    os::set_timer(alarm_, alarm_at_);
+    if (is_looked_after_.exchange(true)) return;
+    kept_since_ = left_at_.load();
+    set_next_look(kept_since_);
+  }
+
+  void set_next_look(Time now) {
+    os::set_timer(alarm_, now + time_between_looks(now - kept_since_.load()));
+  }
+
+  // Looks stop in a long call, whose end starts them again. The rank reads the first flag after it
+  // has cleared the second, so it never leaves a node that nobody looks after.
+  bool is_left_to_caller() {
+    if (alarm_watch_.take_fired()) {
+      const Time now = os::clock_now();
+      const Duration usual = caller_drives_ ? time_between_looks({}) : kShortGap;
+      if (keeps_node_ && now - left_at_.load() < usual) return set_next_look(now), true;
+      is_looked_after_ = false;
+    }
+    return caller_drives_;
   }
 
   void hand_node_back() {
@@ -193,7 +214,7 @@ class NodeLeader final : public NodeClient {
       progress_lock.unlock();
       do {
         idle_.wait(kNever);
-      } while (caller_drives_);
+      } while (is_left_to_caller());
       progress_lock.lock();
       if (running()) wait_and_work(Time());
     }
@@ -221,8 +242,9 @@ class NodeLeader final : public NodeClient {
   os::Spinner spinner_;
   std::atomic<bool> caller_drives_ = false;
   std::atomic<bool> keeps_node_ = false;
-  Time left_at_;  // When the program's thread last stopped driving.
-  Time alarm_at_;
+  std::atomic<Time> left_at_;  // When the program's thread last stopped driving.
+  std::atomic<Time> kept_since_;
+  std::atomic<bool> is_looked_after_ = false;  // The alarm is set, or is about to be.
   std::atomic<bool> has_started_ = false;
   std::atomic<bool> halted_ = false;
   std::optional<engine::Refused> lost_;  // Under the progress lock.
