@@ -11,6 +11,7 @@
 #include <span>
 #include <string>
 #include <tuple>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -28,6 +29,8 @@ concept EncodedAsNumber = std::is_integral_v<T> || std::is_enum_v<T>;
 
 class Encoder {
  public:
+  // It uses the memory of `spare`.
+  explicit Encoder(Bytes spare = {}) : bytes_(std::move(spare)) { bytes_.clear(); }
   Bytes take() { return std::move(bytes_); }
 
   template <EncodedAsNumber T>
@@ -141,6 +144,10 @@ class Decoder {
     return 0;
   }
   std::uint64_t number() {
+    if (rest_.empty() || rest_.front() >= std::byte{0x80}) return long_number();
+    return static_cast<std::uint64_t>(std::exchange(rest_, rest_.subspan(1)).front());
+  }
+  std::uint64_t long_number() {
     std::uint64_t value = 0;
     for (unsigned shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
       const auto digit = static_cast<std::uint64_t>(rest_.front());
@@ -166,8 +173,8 @@ class Decoder {
 };
 
 template <class T>
-Bytes encode(const T& message) {
-  Encoder encoder;
+Bytes encode(const T& message, Bytes spare = {}) {
+  Encoder encoder(std::move(spare));
   encoder.put(message);
   return encoder.take();
 }

@@ -94,4 +94,11 @@ class WorkingSet {
   std::array<Lines, 127> ranges_;
 };
 
+// For one of many short runs, which a processor does not fetch ahead by itself.
+inline void prefetch_start(const std::byte* bytes, std::size_t size) {
+  constexpr std::size_t kMost = 1024;
+  for (std::size_t at = 0; at < size && at < kMost; at += kCacheLine)
+    __builtin_prefetch(bytes + at);
+}
+
 }  // namespace gridcast::base

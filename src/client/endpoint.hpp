@@ -43,7 +43,7 @@ class Endpoint {
   virtual ~Endpoint() = default;
 
   // Never blocks for long. It may be called while another thread is in receive().
-  virtual void post(engine::Command command) = 0;
+  virtual void post(engine::Command&& command) = 0;
   // For a rank with no call open. If meet() is true, the call has succeeded on all ranks without
   // the node. Otherwise it has on none, and is to be posted. It waits only for a moment.
   virtual bool holds_meetings() const { return false; }

@@ -38,7 +38,7 @@ std::uint64_t NoticeReader::ask_for_counts() {
   return ++counts_asked_;
 }
 
-void NoticeReader::hear(engine::Notice notice) noexcept {
+void NoticeReader::hear(engine::Notice&& notice) noexcept {
   ++notices_heard_;
   auto* const counted = std::get_if<engine::NodeCounters>(&notice);
   if (counted == nullptr) return on_notice_(std::move(notice));

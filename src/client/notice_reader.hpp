@@ -15,7 +15,7 @@ class NoticeReader {
 
   // `on_notice` gets all but the node's counters, in order and under the lock.
   NoticeReader(Endpoint& endpoint, const Standing& standing,
-               std::function<void(engine::Notice)> on_notice)
+               std::function<void(engine::Notice&&)> on_notice)
       : endpoint_(endpoint), standing_(standing), on_notice_(std::move(on_notice)) {}
 
   // Returns whether `done` came true. Once the node has ended, nothing more can.
@@ -33,11 +33,11 @@ class NoticeReader {
   std::optional<engine::Notice> receive(Lock& lock, std::optional<Duration> timeout);
   // A notice cannot be had twice. So if memory runs out here, the rank dies: the others can go on
   // after a death, but not with a rank that has lost an outcome.
-  void hear(engine::Notice notice) noexcept;
+  void hear(engine::Notice&& notice) noexcept;
 
   Endpoint& endpoint_;
   const Standing& standing_;
-  const std::function<void(engine::Notice)> on_notice_;
+  const std::function<void(engine::Notice&&)> on_notice_;
   WaitList news_;
   bool receiving_ = false;
   std::uint64_t notices_heard_ = 0;

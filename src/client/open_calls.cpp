@@ -57,7 +57,7 @@ void OpenCalls::add_unawaited(std::shared_ptr<CommStatus> status,
   pending.status = std::move(status);
 }
 
-void OpenCalls::finish(engine::Finished finished) noexcept {
+void OpenCalls::finish(engine::Finished&& finished) noexcept {
   const engine::CommunicatorId id = finished.communicator;
   const auto oldest = calls_.lower_bound({id, finished.sequence, 0});
   if (oldest != calls_.end() && oldest->first < Key(id, finished.sequence + 1, 0)) {

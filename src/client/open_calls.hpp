@@ -20,7 +20,7 @@ class OpenCalls {
   bool add(PendingCall& pending);
   // The end of a batch that was abandoned. Its outcome may still tell of a change of members.
   void add_unawaited(std::shared_ptr<CommStatus> status, const engine::CollectiveArgs& end);
-  void finish(engine::Finished finished) noexcept;
+  void finish(engine::Finished&& finished) noexcept;
   void fail_all() noexcept;                 // The node has ended.
   void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.
 

@@ -61,7 +61,7 @@ void Session::halt() {
   endpoint_->halt();
 }
 
-void Session::on_notice(engine::Notice notice) noexcept {
+void Session::on_notice(engine::Notice&& notice) noexcept {
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
     if (!standing_.halted) calls_.finish(std::move(*finished));
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
@@ -169,7 +169,7 @@ ScratchBuffer Session::share(std::size_t size, ScratchBuffer spare) {
   return out_of_reach() ? std::move(spare) : endpoint_->share(size, std::move(spare));
 }
 
-void Session::issue(PendingCall& pending, engine::CollectiveArgs call) {
+void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   call.part_of = pending.part_of;
   call.confirms_checkpoint = pending.notes_success_in != nullptr;
   pending.report = {pending.status->identity, call.part_of.value_or(call.collective), 0, call.root};

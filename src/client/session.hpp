@@ -67,7 +67,7 @@ class Session : public std::enable_shared_from_this<Session> {
   ScratchBuffer share(std::size_t size, ScratchBuffer spare);  // See Endpoint.
   // Settles a blocking call without the node, if it can. Otherwise it gives null and does nothing.
   std::shared_ptr<const OutcomeData> meet(CommStatus& status, const Call& call);
-  void issue(PendingCall& pending, engine::CollectiveArgs call);
+  void issue(PendingCall& pending, engine::CollectiveArgs&& call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
   void begin_batch(CommStatus& status);
@@ -104,7 +104,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool retire_if_open(Lock& lock, PendingCall& pending);
   void retire(Lock& lock, const CommIdentity& communicator);
   void halt();
-  void on_notice(engine::Notice notice) noexcept;
+  void on_notice(engine::Notice&& notice) noexcept;
   void give_up_on_leader();
   std::shared_ptr<CommHandle> admission(Lock& lock);
 
@@ -118,7 +118,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Endings endings_;
   Numbering numbering_;
   NoticeReader reader_{*endpoint_, standing_,
-                       [this](engine::Notice notice) { on_notice(std::move(notice)); }};
+                       [this](engine::Notice&& notice) { on_notice(std::move(notice)); }};
   Names names_{*endpoint_, standing_};
   HeldBuffers buffers_{*endpoint_, standing_};
   OpenCalls calls_{*endpoint_, standing_, endings_, buffers_};

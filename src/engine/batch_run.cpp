@@ -198,9 +198,8 @@ std::string BatchRun::algorithm() const {
   return running.transfer ? running.transfer->algorithm() : "";
 }
 
-Finished BatchRun::take_result() {
+void BatchRun::take_result() {
   GRIDCAST_ASSERT(!last() && (!fence_ || fence_->commit().prepared()));
-  Finished result{.algorithm = algorithm()};
   const BatchPlace place = place_++;
   state_ = State::between_calls;
   if (fence_) {
@@ -218,7 +217,6 @@ Finished BatchRun::take_result() {
   }
   early_.erase(place);
   waves_.announce(EventKind::delivered);
-  return result;
 }
 
 void BatchRun::on_proved(BatchPlace kept_from) {

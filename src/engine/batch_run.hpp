@@ -54,7 +54,7 @@ class BatchRun {
   bool awaits_plan() const;
 
   bool has_result() const;
-  Finished take_result();  // Not of the last call.
+  void take_result();  // Not of the last call.
   // The attempt whose commit is the batch's, once it has begun. Otherwise null.
   const Attempt* last() const;
   Failure failure_of_last() const;  // Its error is `none` for a success.

@@ -37,13 +37,13 @@ CommState::Caller* CommState::caller_in(Slot slot) {
   return found == callers_.end() ? nullptr : &*found;
 }
 
-void CommState::issue(Slot slot, CollectiveArgs call) {
+void CommState::issue(Slot slot, CollectiveArgs&& call) {
   Caller* caller = caller_in(slot);
   GRIDCAST_ASSERT(caller && !caller->has_given_up && call.sequence == caller->issued);
   if (call.is_last_of_its_number()) ++caller->issued;
   const Time issued = std::min(call.issued_at, context_.now);
   const Time deadline = call.deadline ? issued + *call.deadline : kNever;
-  caller->queue.push_back({std::move(call), deadline, issued});
+  caller->queue.emplace_back(std::move(call), deadline, issued);
   hand_out_failures();
 }
 
@@ -64,7 +64,7 @@ void CommState::give_up(Slot slot) {
   hand_out_failures();
 }
 
-void CommState::on_packet(fabric::Packet packet) {
+void CommState::on_packet(fabric::Packet&& packet) {
   if (opcode_of(packet) == Opcode::inviting) return;
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);
   if (ahead == 0 && (attempt_ || batch_)) {
@@ -223,7 +223,8 @@ void CommState::hand_out_failures() {
   for (Caller& caller : callers_) {
     while (caller.has_given_up || !caller.queue.empty()) {
       if (caller.queue.empty()) {
-        caller.queue.push_back({CollectiveArgs{id(), caller.issued++, Collective::leave}});
+        caller.queue.emplace_back(CollectiveArgs{id(), caller.issued++, Collective::leave}, kNever,
+                                  Time());
       }
       const Sequence sequence = caller.queue.front().call.sequence;
       if (sequence == next_) break;
@@ -239,7 +240,7 @@ void CommState::hand_out_failures() {
   if (!may_get_stale_calls_) failures_.forget_before(all_issued);
 }
 
-void CommState::finish(Caller& caller, Finished outcome) {
+void CommState::finish(Caller& caller, Finished&& outcome) {
   const Collective collective = caller.queue.front().call.collective;
   const bool is_last = caller.queue.front().call.is_last_of_its_number();
   const Error error = outcome.error;

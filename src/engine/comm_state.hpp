@@ -64,7 +64,7 @@ class CommState {
   const plan::Branch& call_tree() const { return view_.calls; }
   std::map<Slot, Opened> opened() const;
 
-  void issue(Slot slot, CollectiveArgs call);
+  void issue(Slot slot, CollectiveArgs&& call);
   void note_met(Slot slot, Sequence next);  // See Met.
   // From now on the rank's calls are all `leave`, until one succeeds.
   void give_up(Slot slot);
@@ -72,7 +72,7 @@ class CommState {
   void shut_out(Slot slot);
   // The register no longer lists it.
   void on_closed();
-  void on_packet(fabric::Packet packet);
+  void on_packet(fabric::Packet&& packet);
   // Returns whether more could be done at once. Not to be called during a recovery.
   bool advance();
 
@@ -118,8 +118,11 @@ class CommState {
 
  private:
   struct Queued {
+    Queued(CollectiveArgs&& call, Time deadline, Time issued)
+        : call(std::move(call)), deadline(deadline), issued(issued) {}
+
     CollectiveArgs call;
-    Time deadline = kNever;
+    Time deadline;
     Time issued;
     // Its deadline passed while it stood behind an earlier call, where no recovery looks. It is
     // never begun, or it could succeed ahead of the recovery that it now asks for.
@@ -166,7 +169,7 @@ class CommState {
   void fail(Failure failure);
   void end_work();
   void hand_out_failures();
-  void finish(Caller& caller, Finished outcome);
+  void finish(Caller& caller, Finished&& outcome);
 
   NodeContext& context_;
   Owner& keeper_;

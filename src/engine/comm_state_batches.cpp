@@ -20,8 +20,9 @@ bool CommState::advance_batch() {
 }
 
 void CommState::hand_out_result() {
-  const Finished result = batch_->take_result();
-  for (Caller& caller : callers_) finish(caller, result);
+  const std::string algorithm = batch_->algorithm();
+  batch_->take_result();
+  for (Caller& caller : callers_) finish(caller, {.algorithm = algorithm});
 }
 
 // To a call outside a batch, a subtree that has reached the first call of one has called, and

@@ -88,7 +88,7 @@ void CommTable::activate_all() {
   for (const auto& comm : comms_) active_.push_back(comm.get());
 }
 
-void CommTable::issue(Slot slot, CollectiveArgs call) {
+void CommTable::issue(Slot slot, CollectiveArgs&& call) {
   context_.called_under = context_.epoch;
   if (const std::optional<Failure> failure = failure_at_once(slot, call)) {
     return context_.host.notify(slot, Finished{.communicator = call.communicator,
@@ -259,7 +259,7 @@ void CommTable::give_up_all(Slot slot) {
   for (const auto& comm : comms_) comm->give_up(slot);
 }
 
-void CommTable::on_packet(fabric::Packet packet) {
+void CommTable::on_packet(fabric::Packet&& packet) {
   if (Lender::is_for_lender(opcode_of(packet))) return context_.lender.on_packet(packet);
   if (CommState* comm = find(static_cast<CommunicatorId>(packet.label.owner))) {
     if (comm->is_at_rest()) activate(*comm);

@@ -47,13 +47,13 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
 
   CommTable(NodeContext& context, Register::Send send_register_news);
 
-  void issue(Slot slot, CollectiveArgs call);
+  void issue(Slot slot, CollectiveArgs&& call);
   void note_met(Slot slot, const Met& met);
   void give_up(Slot slot, const GiveUp& word);
   void note_blocked(Slot slot, CommunicatorId id) { blocked_[slot] = {id}; }
   // For good: also those that are opened later, as by an admission that was under way.
   void give_up_all(Slot slot);
-  void on_packet(fabric::Packet packet);
+  void on_packet(fabric::Packet&& packet);
   Needs advance();
 
   Ending ending() const { return ending_; }

@@ -44,8 +44,8 @@ class Node::Parts {
     if (config_.merges_wake_ups) router_.merge_wake_ups();
   }
 
-  void arrive(fabric::Arrival arrival) { inbox_.push_back(std::move(arrival)); }
-  void command(Slot slot, Command command) { commands_.emplace_back(slot, std::move(command)); }
+  void arrive(fabric::Arrival&& arrival) { inbox_.push_back(std::move(arrival)); }
+  void command(Slot slot, Command&& command) { commands_.emplace_back(slot, std::move(command)); }
   Time advance(Time now) { return wakes_at_ = work(now); }
   bool finished() const { return finished_; }
   Status status() const;
@@ -57,7 +57,7 @@ class Node::Parts {
  private:
   Time work(Time now);
   void take_events();
-  void obey(Slot slot, Command command);
+  void obey(Slot slot, Command&& command);
   void on_ask(Slot slot, NodeRequest ask);
   void watch_stragglers();
   Wish wish() const;
@@ -199,7 +199,7 @@ void Node::Parts::take_events() {
   }
 }
 
-void Node::Parts::obey(Slot slot, Command command) {
+void Node::Parts::obey(Slot slot, Command&& command) {
   if (auto* call = std::get_if<CollectiveArgs>(&command))
     return comms_.issue(slot, std::move(*call));
   if (const auto* give_up = std::get_if<GiveUp>(&command)) return comms_.give_up(slot, *give_up);
@@ -421,7 +421,7 @@ void Node::gone(Direction direction) { parts_->arrive({direction, LinkChange::go
 void Node::receive(Direction direction, fabric::Packet packet) {
   parts_->arrive({direction, std::move(packet)});
 }
-void Node::command(Slot slot, Command command) { parts_->command(slot, std::move(command)); }
+void Node::command(Slot slot, Command&& command) { parts_->command(slot, std::move(command)); }
 Time Node::advance(Time now) { return parts_->advance(now); }
 bool Node::finished() const { return parts_->finished(); }
 Status Node::status() const { return parts_->status(); }

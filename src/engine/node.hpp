@@ -93,7 +93,7 @@ class Node {
   void gone(Direction direction);
   // A packet whose checksum and lengths were right. `direction` is where the neighbour lies.
   void receive(Direction direction, fabric::Packet packet);
-  void command(Slot slot, Command command);
+  void command(Slot slot, Command&& command);
 
   // Does a bounded amount of what is due, and returns when to call again if nothing happens first.
   // That may be `now`. The driver must first have passed on all packets that have come.

@@ -49,7 +49,7 @@ bool floods_relays(const plan::Problem& problem) {
 }
 
 Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& label,
-                   const CollectiveArgs& call, Buffers buffers, Resumption* resumption)
+                   const CollectiveArgs& call, Buffers&& buffers, Resumption* resumption)
     : context_(context), view_(view) {
   floods_relays_ = floods_relays(buffers.problem());
   if (!buffers.problem().trades)

@@ -38,7 +38,7 @@ class Transfer {
  public:
   // Asks for the plan. It takes the execution out of `resumption`, which is null for a new call.
   Transfer(NodeContext& context, LocalView& view, const fabric::Label& label,
-           const CollectiveArgs& call, Buffers buffers, Resumption* resumption);
+           const CollectiveArgs& call, Buffers&& buffers, Resumption* resumption);
   std::unique_ptr<Execution> suspend() && { return std::move(execution_); }
   // Or it goes on itself, once its view is of the new map, and awaits its plan again.
   void move_to(std::shared_ptr<RankMap> planned_on);

@@ -27,7 +27,8 @@ Map without_slow_links(const Map& map) {
   return map.sparing(std::move(slow));
 }
 
-std::vector<std::pair<NodeId, RowAndColumn>> lines_of(const Map& map, const std::vector<NodeId>& members) {
+std::vector<std::pair<NodeId, RowAndColumn>> lines_of(const Map& map,
+                                                      const std::vector<NodeId>& members) {
   std::vector<std::pair<NodeId, RowAndColumn>> all;
   for (const NodeId member : members) {
     RowAndColumn lines;

@@ -197,7 +197,7 @@ void Driver::look_after_woken_ranks() {
   }
 }
 
-void Driver::command(engine::Slot slot, engine::Command command) {
+void Driver::command(engine::Slot slot, engine::Command&& command) {
   recorder_.command(slot, command);
   if (node_) node_->command(slot, std::move(command));
 }

@@ -45,7 +45,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
  private:
   bool gather_ranks();
   void look_after_woken_ranks();
-  void command(engine::Slot slot, engine::Command command);
+  void command(engine::Slot slot, engine::Command&& command);
   void save_map();
   void update_claims(const Event& event);
   void enter_run(const Event& event);

@@ -9,7 +9,7 @@ Inbox::~Inbox() {
   ::sem_destroy(&waiting_);
 }
 
-void Inbox::put(engine::Notice notice) {
+void Inbox::put(engine::Notice&& notice) {
   {
     const std::lock_guard lock(mutex_);
     auto item = std::make_unique<Item>();

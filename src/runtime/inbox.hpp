@@ -21,7 +21,7 @@ class Inbox {
   ~Inbox();
 
   // The caller's signals must be blocked.
-  void put(engine::Notice notice);
+  void put(engine::Notice&& notice);
   std::optional<engine::Notice> take(Time latest);  // One thread at a time.
 
   // For a thread that waits for other things too. Null for none.

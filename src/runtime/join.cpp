@@ -59,7 +59,7 @@ class RankEndpoint final : public client::Endpoint {
     exit_halt_ = std::make_unique<ExitHalt>(settings, *node_, inbox_);
   }
 
-  void post(engine::Command command) override {
+  void post(engine::Command&& command) override {
     tell_of_meetings();
     node_->post(std::move(command));
   }

@@ -15,7 +15,7 @@ namespace gridcast::runtime {
 class LeaderCommands {
  public:
   // A call is stamped here, since the node's thread may get to it much later.
-  void put(engine::Command command) {
+  void put(engine::Command&& command) {
     auto* const call = std::get_if<engine::CollectiveArgs>(&command);
     if (call != nullptr) call->issued_at = os::clock_now();
     const std::lock_guard lock(mutex_);

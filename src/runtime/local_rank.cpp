@@ -61,7 +61,7 @@ class LocalRank final : public NodeClient {
   }
   void lend(const client::Loan& loan) override { next_loan_ = loan; }
 
-  void post(engine::Command command) noexcept override {
+  void post(engine::Command&& command) noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
     const Lock lock = enter();
@@ -138,7 +138,7 @@ class LocalRank final : public NodeClient {
 
   void send(const ToNode& message) noexcept {
     const std::lock_guard lock(sending_);
-    leader_.outgoing->push(base::encode(message));
+    leader_.outgoing->encode(message);
     node_.ring_node();
   }
 

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "base/invariant.hpp"
+#include "base/working_set.hpp"
 #include "bootstrap/cores.hpp"
 #include "config/log.hpp"
 #include "os/process_handle.hpp"
@@ -70,17 +71,17 @@ std::vector<Rank> LocalRanks::missing() const {
 
 // An outcome is of no use to a rank until its program asks for it.
 void LocalRanks::Attached::send(const ToRank& message) {
-  outgoing.push(base::encode(message));
+  outgoing.encode(message);
   seat.bell.ring();
   const auto* const notice = std::get_if<engine::Notice>(&message);
   const bool can_wait = notice != nullptr && std::holds_alternative<engine::Finished>(*notice);
   if (!can_wait && !seat.is_attended) line.nudge();
 }
 
-std::vector<LocalRanks::Order> LocalRanks::take_orders(Time now) {
+std::span<LocalRanks::Order> LocalRanks::take_orders(Time now) {
   constexpr int kMostAtOnce = 1024;
-  std::vector<Order> orders;
-  if (!shared_) return orders;
+  if (!shared_) return {};
+  orders_.clear();
   if (shared_->board.moves_are_done) shared_->board.moves_are_done = false;
   shared_->stages.tidy();
   const bool looks = now >= next_look_;
@@ -90,9 +91,9 @@ std::vector<LocalRanks::Order> LocalRanks::take_orders(Time now) {
     if (rank.watch->take_fired()) read_socket(slot);
     if (looks) look_after(slot);
     int left = kMostAtOnce;
-    while (left > 0 && hear(slot, rank, orders)) --left;
+    while (left > 0 && hear(slot, rank)) --left;
   }
-  return orders;
+  return orders_;
 }
 
 bool LocalRanks::has_news() const {
@@ -173,7 +174,7 @@ std::optional<Time> LocalRanks::operation_began(Slot slot,
   return found == combining_.end() ? std::nullopt : std::optional(found->second.first_began);
 }
 
-void LocalRanks::notify(Slot slot, engine::Notice notice) {
+void LocalRanks::notify(Slot slot, engine::Notice&& notice) {
   if (slot == 0) return first_ranks_operations_.notify(std::move(notice));
   const auto rank = ranks_.find(slot);
   if (rank == ranks_.end()) return;
@@ -185,7 +186,7 @@ void LocalRanks::notify(Slot slot, engine::Notice notice) {
   seen_off_.insert(ranks_.extract(rank));
 }
 
-bool LocalRanks::hear(Slot slot, Attached& rank, std::vector<Order>& orders) {
+bool LocalRanks::hear(Slot slot, Attached& rank) {
   const auto bytes = rank.incoming ? rank.incoming->pop() : std::nullopt;
   if (!bytes) return false;
   std::optional<ToNode> message = base::decode<ToNode>(*bytes);
@@ -200,8 +201,11 @@ bool LocalRanks::hear(Slot slot, Attached& rank, std::vector<Order>& orders) {
   if (auto* const call = std::get_if<engine::CollectiveArgs>(&command); call && call->loan == 0) {
     for (engine::Address* const buffer : {&call->input, &call->output})
       *buffer = reinterpret_cast<engine::Address>(rank.heap.value().at(*buffer));
+    // They are in another core's cache, and can travel while the node waits for the other ranks.
+    base::prefetch_start(reinterpret_cast<const std::byte*>(call->input),
+                         kDirections.size() * call->count * call->element);
   }
-  orders.emplace_back(slot, std::move(command));
+  orders_.emplace_back(slot, std::move(command));
   return true;
 }
 

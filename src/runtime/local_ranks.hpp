@@ -26,8 +26,9 @@ class LocalRanks final : public ThreadedMemory {
   // Whether some rank will stay missing, since this process had no descriptor for its memory.
   bool lacks_descriptors() const { return lacks_descriptors_; }
 
-  // The commands that had come by `now`. Ends this process if a rank has died.
-  std::vector<Order> take_orders(Time now);
+  // The commands that had come by `now`. They last until the next call. Ends this process if a rank
+  // has died.
+  std::span<Order> take_orders(Time now);
   // Whether a rank has said or done anything since then. It makes no system call.
   bool has_news() const;
   // Has such news wake the poller, once. A driver that keeps looking for it needs no wake-up.
@@ -36,7 +37,7 @@ class LocalRanks final : public ThreadedMemory {
   // When to call that again, if nothing comes.
   Time next_look() const { return ranks_.empty() ? kNever : next_look_; }
   // A rank hears an outcome only after its custom operations for that communicator have returned.
-  void notify(engine::Slot slot, engine::Notice notice);
+  void notify(engine::Slot slot, engine::Notice&& notice);
   // Null unless the ranks may meet. It is open only between recoveries.
   std::shared_ptr<MeetingRoom> meeting_room() const { return shared_ ? shared_->room : nullptr; }
   void observe(EventKind event);
@@ -91,7 +92,7 @@ class LocalRanks final : public ThreadedMemory {
   };
 
   // Returns whether there was anything to hear.
-  bool hear(engine::Slot slot, Attached& rank, std::vector<Order>& orders);
+  bool hear(engine::Slot slot, Attached& rank);
   void read_socket(engine::Slot slot);
   void look_after(engine::Slot slot);
   void note_silence(engine::Slot slot);
@@ -104,6 +105,7 @@ class LocalRanks final : public ThreadedMemory {
   std::optional<Shared> shared_;
   std::map<engine::Slot, Attached> ranks_;
   std::map<engine::Slot, Attached> seen_off_;
+  std::vector<Order> orders_;
   bool lacks_descriptors_ = false;
   bool is_member_ = false;
   Time next_look_;

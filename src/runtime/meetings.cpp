@@ -47,17 +47,10 @@ bool all_arrive(const Side& side, std::uint64_t arrived, os::Spinner& spinner) {
   return true;
 }
 
-// The processor does not look ahead for so many short runs by itself.
-void prefetch(const std::byte* bytes, std::size_t size) {
-  constexpr std::size_t kMost = 1024;
-  for (std::size_t at = 0; at < std::min(size, kMost); at += base::kCacheLine)
-    __builtin_prefetch(bytes + at);
-}
-
 void combine(const Side& side, const engine::CollectiveArgs& call, std::size_t offset,
              std::span<std::byte> result) {
   for (std::size_t rank = 0; rank < side.ranks(); ++rank)
-    prefetch(side.input(rank).bytes() + offset, result.size());
+    base::prefetch_start(side.input(rank).bytes() + offset, result.size());
   fabric::copy_bytes({side.input(0).bytes() + offset, result.size()}, result.data());
   for (std::size_t rank = 1; rank < side.ranks(); ++rank)
     engine::combine_built_in(call.type, call.op, result, result.data(), side.input(rank).bytes() + offset);
@@ -82,7 +75,8 @@ void combine_by_slices(const client::Meeting& meeting, const Side& side, os::Spi
     for (std::size_t slice = 0; slice < slices; ++slice) all = is_shown(slice) && all;
     return all;
   });
-  for (std::size_t slice = 0; slice < slices; ++slice) prefetch(side.slice(slice).bytes(), step);
+  for (std::size_t slice = 0; slice < slices; ++slice)
+    base::prefetch_start(side.slice(slice).bytes(), step);
   for (std::size_t slice = 0; slice < slices; ++slice) {
     const std::span<std::byte> part = meeting.output.subspan(slice * step, size_of(slice));
     if (is_shown(slice)) {

@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "base/codec.hpp"
 #include "runtime/shared_heap.hpp"
 
 namespace gridcast::runtime {
@@ -19,6 +20,13 @@ class QueueWriter {
   HeapOffset start() const { return start_; }
   // Throws std::bad_alloc.
   void push(std::span<const std::byte> message);
+  template <class Message>
+  void encode(const Message& message) {
+    constexpr std::size_t kMostKept = 4 << 10;
+    base::Bytes bytes = base::encode(message, std::move(spare_));
+    push(bytes);
+    if (bytes.capacity() <= kMostKept) spare_ = std::move(bytes);
+  }
 
  private:
   void add_chunk(std::size_t room);
@@ -27,6 +35,7 @@ class QueueWriter {
   std::deque<std::shared_ptr<SharedBlock>> chunks_;
   std::span<std::byte> rest_;  // Of the last chunk.
   HeapOffset start_ = 0;
+  base::Bytes spare_;
 };
 
 class QueueReader {

@@ -16,7 +16,7 @@ struct MeetingRoom;
 class NodeClient {
  public:
   virtual ~NodeClient() = default;
-  virtual void post(engine::Command command) = 0;
+  virtual void post(engine::Command&& command) = 0;
   // These three are client::Endpoint's.
   virtual bool take_calls_back() { return false; }
   virtual void lend(const client::Loan& /*loan*/) {}

@@ -52,7 +52,7 @@ class NodeLeader final : public NodeClient {
     os::flush_error_output();
   }
 
-  void post(engine::Command command) noexcept override {
+  void post(engine::Command&& command) noexcept override {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
     commands_.put(std::move(command));

@@ -50,7 +50,7 @@ void RankOperations::note_return(engine::CommunicatorId communicator) {
   last_notice_.reset();
 }
 
-void RankOperations::notify(engine::Notice notice) {
+void RankOperations::notify(engine::Notice&& notice) {
   const std::lock_guard lock(mutex_);
   const auto* const finished = std::get_if<engine::Finished>(&notice);
   const auto busy = finished != nullptr ? busy_.find(finished->communicator) : busy_.end();

@@ -27,7 +27,7 @@ class RankOperations {
   // A communicator's answers come in order, on any thread. By its last, all the notices that were
   // held back for it are in the inbox.
   void run(CustomOperation operation, std::function<void(base::Bytes)> answer);
-  void notify(engine::Notice notice);
+  void notify(engine::Notice&& notice);
   bool idle();
 
  private:

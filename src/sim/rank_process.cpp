@@ -8,7 +8,7 @@ class RankProcess::Line final : public client::Endpoint {
  public:
   explicit Line(RankProcess& process) : process_(process) {}
 
-  void post(engine::Command command) override {
+  void post(engine::Command&& command) override {
     process_.home_.command(process_.slot_, std::move(command));
   }
   std::optional<engine::Notice> receive(bool wait) override {

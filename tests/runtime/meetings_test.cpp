@@ -66,7 +66,8 @@ TEST(Meetings, HoldsOnceAllHaveArrivedButNotInAClosedRoomOrAnotherIncarnation) {
   EXPECT_EQ(meetings.take_news().at(0).next, 2);
 }
 
-// Rank 1 was stopped before it could show its slice. Rank 2's is of zeros, to tell that it was used.
+// Rank 1 was stopped before it could show its slice. Rank 2's is of zeros, to tell that it was
+// used.
 TEST(Meetings, ARankTakesTheSlicesThatAreShownAndWorksOutTheRest) {
   constexpr std::size_t kCount = 2001;
   const auto room = open_room();
