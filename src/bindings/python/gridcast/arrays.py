@@ -66,6 +66,14 @@ def pair(source, target):
     return source, target
 
 
+def plain_type(source: object, target: object) -> "Type | None":
+    """Their element, if both are arrays of one kind of number that can be used as they are."""
+    if (type(source) is numpy.ndarray and type(target) is numpy.ndarray and source.dtype is target.dtype
+            and source.flags.c_contiguous and target.flags.carray):
+        return _TYPES.get(target.dtype)
+    return None
+
+
 def element_type(source, target):
     if source.dtype != target.dtype:
         raise TypeError(f"the input is {source.dtype} but the output is {target.dtype}")

@@ -5,7 +5,7 @@ So whatever can raise does so here, before anything is issued.
 """
 import operator
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy
 
@@ -16,30 +16,33 @@ from .patterns import Pattern
 # The calls of requests that have not given their outcome, as weak references, and those of them
 # whose output is a copy.
 _open_calls, _open_copies = set(), set()
+# pybind11 makes these anew whenever it is asked.
+_COLLECTIVES, _OPS = Collective.__members__, Op.__members__
 
 
 class Call:
     """The arguments of the native start()."""
 
+    source, target = arrays.pair(b"", None)
+    element = Type.byte
+    op = Op.sum
+    root = 0
+    counts: Sequence[int] = ()
+    receive_counts: Sequence[int] = ()
+    pattern: tuple[bytes, Sequence[tuple[int, int]], Sequence[tuple[int, int]]] = b"", (), ()
+    refusal = ""
+    signature = ""
+    number = None  # If the call is to return a number: makes it, given the members.
+    output = target  # The program's own array, of which `target` may be a packed copy.
+    in_place = False
+
     def __init__(self, collective):
-        self.collective = Collective.__members__[collective]
-        self.source, self.target = arrays.pair(b"", None)
-        self.element = Type.byte
-        self.op = Op.sum
-        self.root = 0
-        self.counts, self.receive_counts = [], []
-        self.pattern = b"", [], []
-        self.refusal = ""
-        self.signature = ""
-        self.number = None  # If the call is to return a number: makes it, given the members.
-        self.output = self.target  # The program's own array, of which `target` may be a packed copy.
-        self.in_place = False
+        self.collective = _COLLECTIVES[collective]
 
     def fill_elementwise(self, source, target, root=0):
         """For a collective that has no blocks, so that any order in memory will do."""
-        given = [buffer for buffer in (source, target) if buffer is not None]
-        if any(map(arrays.in_fortran_order, given)):
-            if not all(map(arrays.in_fortran_order, given)):
+        if arrays.in_fortran_order(source) or arrays.in_fortran_order(target):
+            if not all(buffer is None or arrays.in_fortran_order(buffer) for buffer in (source, target)):
                 raise ValueError("one array is in Fortran order, and the other is not")
             # A rank that held the same array in C order would match up the wrong elements.
             self.signature = "Fortran order"
@@ -78,11 +81,15 @@ class Call:
     def fill(self, source, target, root=0, counts=None):
         # The root and the buffers come first, so that a later refusal zeroes the right output.
         self.root = int32(root, "the root")
-        source, target = arrays.pair(source, target)
-        self._attach(source, target)
-        self.element = arrays.element_type(self.source, self.target)
-        self.signature += arrays.signature(self.target.dtype)
-        self.counts = [] if counts is None else [_count(count) for count in counts]
+        element = arrays.plain_type(source, target)
+        if element is not None and not _open_copies:
+            self.source, self.target, self.output, self.element = source, target, target, element
+        else:
+            self._attach(*arrays.pair(source, target))
+            self.element = arrays.element_type(self.source, self.target)
+            self.signature += arrays.signature(self.target.dtype)
+        if counts is not None:
+            self.counts = [_count(count) for count in counts]
         return self
 
     def expect(self, counts: Iterable[int]) -> None:
@@ -122,15 +129,16 @@ class Call:
             self.output[...] = self.target
         self.target = self.output
         for calls in _open_calls, _open_copies:
-            calls.discard(weakref.ref(self))
+            if calls:
+                calls.discard(weakref.ref(self))
         return outcome
 
     def reduce_with(self, op):
-        if self.element == Type.byte:
+        if self.element is Type.byte:
             raise TypeError(f"reductions need native 32- or 64-bit numbers, not {self.target.dtype}")
-        if op not in Op.__members__:
-            raise ValueError(f"op is one of {', '.join(Op.__members__)}, not {op!r}")
-        self.op = Op.__members__[op]
+        if op not in _OPS:
+            raise ValueError(f"op is one of {', '.join(_OPS)}, not {op!r}")
+        self.op = _OPS[op]
 
     def refuse(self, error):
         if _came_from_signal_handler(error):
