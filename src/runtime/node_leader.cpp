@@ -25,7 +25,7 @@ namespace {
 
 std::atomic<pid_t> silenced_in = 0;  // A child that is forked afterwards may have nodes of its own.
 
-constexpr Duration kShortGap = std::chrono::microseconds(100);  // Between two calls.
+constexpr Duration kShortGap = std::chrono::microseconds(250);  // Between two calls.
 
 // Each look may take a core from a rank, so they grow rarer as the calls go on.
 Duration time_between_looks(Duration kept_for) {
@@ -132,7 +132,11 @@ class NodeLeader final : public NodeClient {
   Stop drive_until(Time latest) {
     const os::BlockedSignals blocked;
     os::end_if_forked_from(process_);
-    const std::lock_guard progress_lock(progress_lock_);
+    std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
+    // The progress thread is soon done, and to sleep on the lock would take longer.
+    if (!progress_lock && may_spin_)
+      os::Spinner().spin(kNever, [&] { return progress_lock.try_lock(); });
+    if (!progress_lock) progress_lock.lock();
     if (!running()) return Stop::done;
     const os::StandardArithmetic arithmetic;
     news_.change(0);
