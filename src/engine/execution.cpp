@@ -377,6 +377,11 @@ void Execution::return_credit(Index to) {
 
   // Near the end of a stream the writer needs no more room, but credit lets it drop what it keeps.
   const bool needs_room = recv_channel.credited + allowance(channel) < recv_channel.total;
+  // On a real link, that is not worth a write for a short one.
+  if (!is_awaited && !needs_room && recv_channel.total <= plan::kMaxPacketBytes &&
+      !context_.config.emulated) {
+    return;
+  }
   const bool is_urgent =
       is_awaited || (needs_room && recv_channel.received - recv_channel.credited >= channel.window);
   send_credit(to, is_urgent ? Duration{} : router_.transmission(program_->packet_bytes));
