@@ -59,6 +59,7 @@ Every entry has a line here.
 
 ### Transport and the emulator
 
+- [Short calls on real links](decisions/short-path.md)
 - [Several cores for the links](decisions/cores-for-links.md)
 - [Carrying packets between 1,024 processes on 32 cores](decisions/transport.md)
 - [The emulator: bytes early, times exact](decisions/emulator.md)
