@@ -206,6 +206,7 @@ AgreedSettings JobConfig::terms() const {
       {"dead", shortened(config::nodes_text(std::vector(dead.begin(), dead.end())))},
       {"cut", shortened(config::links_text(map.cuts()))},
       {"algorithms", shortened(algorithms)},
+      {"rounds", settings.allows_rounds ? "true" : "false"},
       {"encrypt", settings.encrypt ? "true" : "false"},
       {"job-name", shortened(settings.job_name)},
       {"programs-differ", settings.programs_differ ? "true" : "false"},

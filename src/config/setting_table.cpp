@@ -326,6 +326,10 @@ constexpr std::array kTable = std::to_array<Setting>({
      "How many threads move a node's long calls, each with a TCP stream each way on a link: 0 to "
      "8. `auto`: by the node's cores, if the link is fast.",
      read_link_streams},
+    {"rounds", "true",
+     "Without routers, up to 3x3 nodes commit in fewer hops and more messages. The launcher of one "
+     "machine turns it off if ranks outnumber cores.",
+     [](Settings& into, Text text) { into.allows_rounds = parse_switch(text); }},
     {"path-window", "auto",
      "The most that all links to one other machine have in flight, or `off`. `auto`: 2MB, or 16 "
      "ms of `bandwidth`.",

@@ -31,8 +31,9 @@ LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeI
       rank_map(std::move(rank_map)),
       self(self),
       calls(this->rank_map->trees.calls(self)),
-      commits(this->rank_map->trees.commits(self)),
-      lines(this->rank_map->trees.lines(self)) {}
+      commits(this->rank_map->trees.commits(self)) {
+  if (this->rank_map->topology->prefers_rounds()) lines = this->rank_map->trees.lines(self);
+}
 
 PlannedProgram LocalView::program(const CollectiveArgs& call, const plan::Problem& problem,
                                   Host& host) {

@@ -33,7 +33,14 @@ plan::CommTopology topology_of(const RankMap& rank_map, const NodeConfig& config
   for (const Rank rank : rank_map.by_node) nodes.push_back(rank_map.node_of(rank));
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  return {map, nodes, config.speed, config.forwarding, config.algorithms, config.placement};
+  return {map,
+          nodes,
+          config.speed,
+          config.forwarding,
+          config.algorithms,
+          config.placement,
+          std::nullopt,
+          config.allows_rounds};
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
 #include "os/command_line.hpp"
+#include "os/cores.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -102,6 +103,12 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   texts.merge(common_settings(job, layout));
   // Read here too, so that a bad one is said once, and not by every process.
   const config::Settings settings = config::read_settings(texts);
+  // All nodes must agree, so only a launcher that starts them all can decide.
+  if (layout.machines.size() == 1 && layout.ranks.size() > os::available_cores() &&
+      config::given_text(job.settings, "rounds").empty() &&
+      settings.forwarding != Forwarding::router) {
+    texts["rounds"] = "false";
+  }
   isolation_timeout_ = settings.timeouts.isolation;
   keeps_checkpoints_ = settings.keeps_checkpoints;
   start_timeout_ = settings.timeouts.start;

@@ -52,6 +52,7 @@ struct CommTopology {
   std::map<Collective, std::string> algorithms;
   Placement placement;
   std::optional<SparesSeen> spares;  // Only on a grid of homes.
+  bool allows_rounds = true;
 
   // A link belongs to the node at its tail, so plans that send only to neighbours, or relay, can
   // never meet. A plan may borrow other nodes' links only if they have routers, and its members are
@@ -61,6 +62,8 @@ struct CommTopology {
     return forwarding == Forwarding::router &&
            members.size() + map.idle_nodes().size() == map.live_count();
   }
+  // They save hops and cost messages, which pays where a hop is a write (see CommitTrees::lines()).
+  bool prefers_rounds() const { return allows_rounds && forwarding != Forwarding::router; }
   bool has_four_ports() const { return forwarding == Forwarding::links; }
   bool operator==(const CommTopology&) const = default;
 };

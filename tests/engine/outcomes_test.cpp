@@ -278,7 +278,8 @@ TEST(Outcome, AnOperationFitsItsOwnElementsAndIntegersOfTheirSize) {
 
 // Makes one node's word of its first plan differ, in the given field. Where there are rounds, every
 // node would hear of that by the second.
-void expect_all_to_fail_alike(Shape shape, NodeId odd, std::uint32_t fabric::Label::*field) {
+void expect_all_to_fail_alike(Shape shape, Forwarding forwarding, NodeId odd,
+                              std::uint32_t fabric::Label::*field) {
   std::string warnings;
   bool has_struck = false;
   const auto other_plan = [&](fabric::Packet& packet) {
@@ -292,10 +293,11 @@ void expect_all_to_fail_alike(Shape shape, NodeId odd, std::uint32_t fabric::Lab
       packet.label.*field ^= 2;
     }
   };
-  const sim::Setup setup{.first_map = Map(shape),
-                         .patience = 5s,
-                         .tamper = other_plan,
-                         .warn = [&](std::string_view text) { warnings += text; }};
+  sim::Setup setup{.first_map = Map(shape),
+                   .patience = 5s,
+                   .tamper = other_plan,
+                   .warn = [&](std::string_view text) { warnings += text; }};
+  setup.forwarding = forwarding;
   sim::Simulation simulation(setup, [](sim::Process& process) {
     Communicator world = process.join();
     const Values mine(1000, 1);
@@ -313,8 +315,31 @@ void expect_all_to_fail_alike(Shape shape, NodeId odd, std::uint32_t fabric::Lab
 
 TEST(Outcome, MembersWhosePlansDifferFailAlike) {
   for (const auto field : {&fabric::Label::tag, &fabric::Label::amount}) {
-    for (const int odd : {0, 1, 8}) expect_all_to_fail_alike({3, 3, false}, node_id(odd), field);
-    for (const int odd : {0, 2, 5}) expect_all_to_fail_alike({2, 3}, node_id(odd), field);
+    for (const int odd : {0, 1, 8})
+      expect_all_to_fail_alike({3, 3}, Forwarding::router, node_id(odd), field);
+    for (const int odd : {0, 2, 5})
+      expect_all_to_fail_alike({2, 3}, Forwarding::port, node_id(odd), field);
+  }
+}
+
+// The odd one's call has no rounds, so only the others' patience can bring the mismatch to light.
+TEST(Outcome, ACallInRoundsMismatchesASplitOrABatchOnAnyRank) {
+  for (int trial = 0; trial < 12; ++trial) {
+    sim::Setup setup{.first_map = Map({2, 3}), .patience = 5s};
+    setup.forwarding = Forwarding::port;
+    sim::Simulation simulation(setup, [&](sim::Process& process) {
+      Communicator world = process.join();
+      Values total(1, 1);
+      const auto sum = [&] { return world.allreduce(total, total, Op::sum); };
+      const Outcome first = world.rank() != trial / 2 ? sum()
+                            : trial % 2 == 0          ? world.split("odd", 0).outcome
+                                                      : world.batch([&] { EXPECT_FALSE(sum()); });
+      EXPECT_EQ(first.error(), Error::mismatch);
+      EXPECT_THAT(first.culprits(), testing::ElementsAre(trial / 2));
+      EXPECT_TRUE(sum());
+      EXPECT_EQ(total[0], 6);
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
   }
 }
 

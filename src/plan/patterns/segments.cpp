@@ -257,8 +257,9 @@ bool sums_by_segments(const PlanContext& context, const Problem& problem) {
 }
 
 void sum_by_segments(Plan& plan) {
-  const bool is_small = Rectangle(plan.context()).is_small();
-  plan.problem().is_in_batch || is_small ? sum_in_one_crossing(plan) : sum_to_hub(plan);
+  const bool has_rounds =
+      plan.context().topology().prefers_rounds() && Rectangle(plan.context()).is_small();
+  plan.problem().is_in_batch || has_rounds ? sum_in_one_crossing(plan) : sum_to_hub(plan);
 }
 
 }  // namespace gridcast::plan
