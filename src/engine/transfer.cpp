@@ -28,6 +28,12 @@ std::size_t packet_bytes_for_links(const plan::Program& program, const plan::Pro
   std::size_t bytes = program.packet_bytes >> program.halvings;
   double rate = context.config.speed.bytes_per_second;
   while (bytes < program.packet_bytes && (rate *= 2) <= context.host.measured_rate()) bytes *= 2;
+  // Halves only fill a pipeline sooner, and a halo has none.
+  constexpr std::size_t kLeastOfHalo = 16 << 10;
+  while (problem.collective == Collective::halo &&
+         bytes < std::min(program.packet_bytes, kLeastOfHalo)) {
+    bytes *= 2;
+  }
   if (context.host.side_streams() == 0 || problem.bytes < Execution::kBulkBytes) return bytes;
   const std::size_t most = problem.bytes < 8 << 20 ? 100 << 10 : 128 << 10;
   while (bytes > most && bytes % (2 * problem.element) == 0) bytes /= 2;

@@ -69,6 +69,12 @@ struct HeapBlock final : Block {
   Buffer buffer;
 };
 
+// It takes one allocation, where the other takes two.
+struct TinyBlock final : Block {
+  using Block::Block;
+  alignas(std::max_align_t) std::array<std::byte, 64> bytes{};
+};
+
 }  // namespace
 
 void Block::end_making() const {
@@ -96,6 +102,11 @@ Payload Payload::zeros(std::size_t size) {
 }
 
 Payload Payload::allocate(std::size_t size, std::span<std::byte>& writable, ThreadNumber thread) {
+  if (size <= sizeof(TinyBlock::bytes)) {
+    auto block = std::make_shared<TinyBlock>(thread);
+    writable = std::span(block->bytes).first(size);
+    return {std::move(block), writable.data(), 0, size};
+  }
   auto block = std::make_shared<HeapBlock>(size, thread);
   writable = {block->buffer.bytes.get(), size};
   return {std::move(block), writable.data(), 0, size};

@@ -53,7 +53,8 @@ void combine(const Side& side, const engine::CollectiveArgs& call, std::size_t o
     base::prefetch_start(side.input(rank).bytes() + offset, result.size());
   fabric::copy_bytes({side.input(0).bytes() + offset, result.size()}, result.data());
   for (std::size_t rank = 1; rank < side.ranks(); ++rank)
-    engine::combine_built_in(call.type, call.op, result, result.data(), side.input(rank).bytes() + offset);
+    engine::combine_built_in(call.type, call.op, result, result.data(),
+                             side.input(rank).bytes() + offset);
 }
 
 void combine_by_slices(const client::Meeting& meeting, const Side& side, os::Spinner& spinner) {
