@@ -66,9 +66,33 @@ Such tori now need a saving of 42%, and grids under 4 wide take no lanes.
 A node relays its own bytes k/2 times over, and each trade has its own window. By calculation, the traffic for one that stands still can so
 pile up to 400 MB on 32x32, and 800 on 64x64. A long all-to-all therefore waits until all have called. A pause in the middle of one can still do it.
 
-## `halo` keeps its own plan
+## `halo` is an exchange
 
-Its plan needs no census, and is within 2% of the bound. As an exchange it would gain only beside a cut, and its packets would change.
+A halo first kept its own algorithm, layout of buffers and specification, since it was within 2% of the bound on a healthy grid. So every
+gain had to be made twice, and a moved rank's halos took worse routes than its exchanges.
+
+| option | against |
+| --- | --- |
+| The client spells a halo as a named pattern | Each size's first call needs a census, which in a batch waits for all. Its sizes would use up the program's 32 names, and a mismatch would be told in other words. |
+| A node knows only its own four trades | Those get plain routes, even over a slow link. |
+| **Each node works out all trades from the map** | One pass over the members for each map. An element is a whole side, so one list serves every size. |
+
+We compared 336 simulated cases: 14 maps, three wirings, sides of 8 B to 1 MB, in a batch and outside. The first version lost in five ways. Each was a
+weakness of all exchanges, and is mended for all. The figures are times over the old plan's, in the case that showed each most.
+
+| cause | mend | before | after |
+| --- | --- | --- | --- |
+| A side that crossed a column of spares went first, as corners do, and crowded its receiver | A trade that passes only idle spares has no priority | 1.06 | 1.00 |
+| With four ports, each row's communicator spread its sides over the other rows' links | A route that stays among the members is not moved outside them | 1.36 | 1.00 |
+| Sides of 32 kB took long ways round a cut, whose hops cost more than they gained | The plain routes stay unless the new ones win with their longest route's hops counted | 1.27 | 0.97 |
+| But then both directions went round a cut on the same side | Detours first choose among the shortest routes, by load | 1.12 | 1.02 |
+| With four ports, packets were too large for detours | They are smaller on a damaged map. A call that goes on under a new map keeps its first map's. | 1.30 | 1.01 |
+
+Making a hop dearer in the search, or packets smaller with one port, gained in some cases and lost as much in others.
+
+The 336 now have a geometric mean of 0.975. 83 are over 1% faster, by up to 25% after takeovers or among several cuts. Nine are over 1% slower, by at most 3.1%.
+Of 36 more beside cuts, with sides of 8 and 128 kB, the worst is 1.08. On a dimension of 2, two sides now share a packet.
+Exchanges with a name also got the [large packets](packets-for-any-rate.md) that a halo had where no rate is given.
 
 ## What the tests caught
 

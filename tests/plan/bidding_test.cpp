@@ -35,6 +35,7 @@ TEST(Bids, NeverBeginMuchAboveTheirFinalScore) {
     for (const Collective collective : kPlanned) {
       const Problem problem = problem_on(context.topology(), collective, any_elements(random),
                                          context.members().back());
+      if (problem.trades) continue;  // No algorithm bids for a halo.
       for (const Estimate& estimate : all_estimates(context, problem)) {
         if (!estimate.cost || estimate.algorithm->least_cost == nullptr) continue;
         const Cost least = estimate.algorithm->least_cost(context, problem);

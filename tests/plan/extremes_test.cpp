@@ -25,6 +25,7 @@ void run_trials(int trials, Trial trial) {
 }
 
 Problem with_elements_of(std::size_t element, Problem problem) {
+  if (problem.trades) problem.unit = problem.unit / problem.element * element;
   const auto scaled = [&](std::size_t bytes) { return bytes / problem.element * element; };
   for (Range& block : problem.blocks) block = {scaled(block.offset), scaled(block.size)};
   problem.bytes = scaled(problem.bytes);

@@ -75,7 +75,8 @@ TEST(Load, OfEveryAlgorithmIsWhatTheVerifierCounts) {
       }
     }
   }
-  EXPECT_EQ(std::ssize(seen), std::ranges::count(algorithms(), 1U, &Algorithm::least_ports));
+  // A halo's is not in the table.
+  EXPECT_EQ(std::ssize(seen), 1 + std::ranges::count(algorithms(), 1U, &Algorithm::least_ports));
 }
 
 TEST(Load, OfPackedLinksIsWhatTheVerifierCounts) {

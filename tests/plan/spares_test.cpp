@@ -189,7 +189,7 @@ TEST(Spares, AColumnOfIdleSparesLeavesThePlansOfTheGridWithoutIt) {
         EXPECT_LE(spared.verdict.traffic.busiest_port(), 2 * problem.bytes + 1000);
         continue;
       }
-      const Proof plain = prove(without, problem);
+      const Proof plain = prove(without, rooted_at_first_home(without, collective, 2'000'000));
       EXPECT_EQ(spared.first.algorithm, plain.first.algorithm);
       for (std::size_t member = 0; member < with.members.size(); ++member) {
         // A sum's columns may own a few elements more or fewer.
@@ -264,7 +264,9 @@ TEST(Spares, TheVerifierRejectsAHaloThatGoesToAMovedRanksPhysicalNeighbours) {
   unaware.map.set_holders({});
   const Problem halo = rooted_at_first_home(topology, Collective::halo, 400);
   EXPECT_TRUE(prove(topology, halo).verdict);
-  EXPECT_FALSE(verifier::verify(topology, halo, programs_for(unaware, halo)));
+  const Problem physical = problem_on(unaware, Collective::halo, 400, halo.root);
+  for (const Problem& claimed : {halo, physical})
+    EXPECT_FALSE(verifier::verify(topology, claimed, programs_for(unaware, physical)));
 }
 
 TEST(Spares, TheVerifierRejectsBlocksInTheOrderOfHoldersAndNotOfHomes) {
