@@ -1,7 +1,7 @@
 """Batches on real processes, in each language."""
 import sys
 
-from fortran_harness import PROGRAMS, FortranTest
+from fortran_harness import PROGRAMS, FortranTest, compiler_is
 from harness import SOURCE, JobTest, main, unsanitized
 
 
@@ -29,6 +29,13 @@ class BatchesInFortran(FortranTest):
     def test_calls_inside_need_no_outcome_of_their_own(self) -> None:
         for job in self.jobs(PROGRAMS / "batches.f90", grid="2x3"):
             self.assertEqual(self.assertEnds(job).count("passed"), 6)
+
+    def test_a_death_or_a_mismatch_skips_the_rest_of_a_batchs_body(self) -> None:
+        for flag in "-O2", "-fopenmp" if compiler_is("gfortran") else "-O0":
+            program = self.compile(PROGRAMS / "batch_bodies.f90", flag)
+            job = self.launch("--grid", "2x4", "--spares", "column", "--checkpoints", "memory", "--", program)
+            self.assertEqual(self.assertEnds(job).count("passed"), 6)
+            self.assertIn("takes over rank 1", job.output())
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@
 ! The blocking collectives are in collectives.inc.in. journal/decisions/typed-fortran.md says why
 ! each type has its own.
 module gridcast
+  use gridcast_bodies
   use gridcast_buffers
   use gridcast_c
   use gridcast_calls
@@ -42,6 +43,8 @@ module gridcast
   type, public :: gridcast_request
     type(c_ptr), private :: handle = c_null_ptr
     type(c_ticket), private :: ticket
+    type(c_ptr), private :: comm = c_null_ptr
+    integer(c_int64_t), private :: opened_in = 0
   contains
     procedure :: wait, test
     final :: require_closed
@@ -52,7 +55,7 @@ module gridcast
     type(c_ticket), private :: ticket
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
-    procedure :: barrier, start, begin_batch, end_batch, abandon_batch
+    procedure :: barrier, start, batch, begin_batch, end_batch, abandon_batch
     include "names_of_collectives.inc"
     procedure :: split, split_rows, split_columns, duplicate, leave
     procedure :: save => save_state, start_save, restore, start_over, flush => flush_checkpoint
@@ -147,8 +150,22 @@ contains
 
   include "collectives.inc"
 
-  ! See docs/batches.md. A call inside that has no `outcome` does not stop the program if it fails,
-  ! since the end has the same failure.
+  ! Makes one batch of the calls in `body`, a subroutine without arguments. If one that has no
+  ! `outcome` fails, the rest of the body is skipped, however deep it is. See docs/batches.md.
+  recursive subroutine batch(comm, body, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    procedure(batch_body) :: body
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call comm%begin_batch()
+    if (ran_to_its_end(held(comm), body)) then
+      call comm%end_batch(outcome)
+    else
+      call comm%abandon_batch(outcome)
+    end if
+  end subroutine
+
+  ! Between these, a call that has no `outcome` just returns if it fails, since the end has the same
+  ! failure.
   subroutine begin_batch(comm)
     class(gridcast_comm), intent(in) :: comm
     call report(c_begin_batch(held(comm)))
@@ -187,7 +204,15 @@ contains
     if (present(root)) what%root = root
     call issue(held(comm), what, outcome, input, output, counts, request%handle, zero_copy, &
       pattern, receive_counts)
+    call note_opened(request, comm)
+  end subroutine
+
+  subroutine note_opened(request, comm)
+    type(gridcast_request), intent(inout) :: request
+    class(gridcast_comm), intent(in) :: comm
     request%ticket = ticket_for(request%handle)
+    request%comm = held(comm)
+    if (c_associated(request%handle)) request%opened_in = request_opened()
   end subroutine
 
   impure elemental subroutine require_closed(request)
@@ -219,8 +244,12 @@ contains
       call stop_with("this request is a copy of one that has already given its outcome")
     end if
     status = poll(request%handle)
-    if (.not. c_associated(request%handle)) call void_ticket(request%ticket, handle)
+    if (.not. c_associated(request%handle)) then
+      call void_ticket(request%ticket, handle)
+      if (c_associated(handle)) call request_closed(request%opened_in)
+    end if
     call report(status, outcome)
+    if (status /= gridcast_ok .and. .not. present(outcome)) call leave_body(request%comm)
   end subroutine
 
   ! See docs/checkpoints.md. The state has no intent, since a restore writes where it points.
@@ -257,7 +286,7 @@ contains
     type(gridcast_request), intent(out) :: request
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue_with_state(held(comm), saving, state, outcome, request%handle)
-    request%ticket = ticket_for(request%handle)
+    call note_opened(request, comm)
   end subroutine
 
   subroutine split(comm, name, colour, key, part, outcome)

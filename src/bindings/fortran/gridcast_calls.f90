@@ -1,6 +1,7 @@
 ! Checks a call's buffers, and hands it to the C API. A call that is wrong still takes its number,
 ! and is refused on every rank.
 module gridcast_calls
+  use gridcast_bodies
   use gridcast_buffers
   use gridcast_c
   use gridcast_outcomes
@@ -27,7 +28,7 @@ contains
     character(:), allocatable :: flaw
     type(c_call) :: what
     type(c_buffer) :: from, to
-    integer(c_int) :: uncopied
+    integer(c_int) :: uncopied, status
     what = collective
     if (present(input)) from = input
     if (present(output)) to = output
@@ -46,10 +47,16 @@ contains
     uncopied = 0
     if (present(zero_copy)) uncopied = merge(1, 0, zero_copy)
     if (allocated(flaw)) then
-      call report(c_issue(comm, what, uncopied, flaw//c_null_char, request), outcome)
+      status = c_issue(comm, what, uncopied, flaw//c_null_char, request)
     else
-      call report(c_issue(comm, what, uncopied, request=request), outcome)
+      status = c_issue(comm, what, uncopied, request=request)
     end if
+    call report(status, outcome)
+    if (status == gridcast_ok .or. present(outcome)) return
+    if (allocated(flaw)) deallocate (flaw)
+    if (allocated(wide_counts)) deallocate (wide_counts)
+    if (allocated(wide_receive_counts)) deallocate (wide_receive_counts)
+    call leave_body(comm)
   contains
     subroutine widen(narrow, wide, address)
       integer, intent(in) :: narrow(:)
