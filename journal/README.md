@@ -116,6 +116,7 @@ Every entry has a line here.
 - [The main job at full size](measurements/full-size.md)
 - [Growth, and running for days](measurements/growth.md)
 - [Trying it as a new user](measurements/new-user.md)
+- [MITgcm on batches, exchanges and checkpoints](measurements/mitgcm.md)
 - [An independent check of names, operations and the bindings](measurements/names-operations-and-bindings.md)
 - [Beside Open MPI, on links that the kernel enforces](measurements/peers.md)
 - [A verdict for every promise](measurements/promise-verdicts.md)
