@@ -349,6 +349,9 @@ Cost bucket_cost(const Lattice& lattice, const PlanContext& context, const Probl
   if (problem.collective == Collective::allreduce && lattice.rows.front().closed()) {
     const double column = static_cast<double>(problem.bytes) / static_cast<double>(lattice.width());
     cost.least_packet = steady_ring_packet(context.topology(), column);
+    // The rings stand still for much of the time that the columns have the ports, by simulation.
+    // Taller columns' depth already costs them a tie with one whole ring.
+    if (lattice.height() == 2 && context.may_borrow()) cost.port_bytes += column / 2;
   }
   return cost;
 }
