@@ -17,7 +17,7 @@ class DropIn(JobTest):
         return self.mpirun(*wrapper, self.built("tests/scenes_openmpi"), name, drop_in=drop_in, ranks=ranks)
 
     def mpirun(self, *command, drop_in=True, ranks=4):
-        variables = ["GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes"]
+        variables = ["GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes", "GRIDCAST_BANDWIDTH=1Gbit/s"]
         if drop_in:
             variables.append(f"LD_PRELOAD={self.built('libgridcast_openmpi.so')}")
         job = self.spawn("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",

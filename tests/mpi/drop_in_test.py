@@ -32,6 +32,8 @@ class MpiTest(ProcessTest):
     def mpirun(self, *command, ranks=4, drop_in=HOST, options=(), succeeds=True, **settings):
         """With emulation, the drop-in takes everything. A setting of None is left unset."""
         settings = {"grid": "2x2", "summary": 1, "emulate": "on", **settings}
+        if settings["emulate"] is None and "threshold" not in settings:
+            settings.setdefault("bandwidth", "1Gbit/s")  # The scenes' long calls are long for that.
         variables = [f"GRIDCAST_{name.upper()}={value}" for name, value in settings.items()
                      if value is not None]
         if drop_in:
@@ -215,6 +217,13 @@ class Rule(MpiTest):
 
     def test_an_allreduce_is_left_to_the_host_on_fast_links(self):
         self.assertEqual(self.taken(**BY_THE_RULE, bandwidth="10Gbit/s"), ["long broadcast"])
+
+    def test_links_of_no_given_speed_are_taken_to_be_fast(self):
+        self.assertEqual(self.taken(**BY_THE_RULE, bandwidth=None), ["long broadcast"])
+
+    def test_a_very_long_allreduce_is_taken_on_fast_links(self):
+        output = self.scene("very_long_sum", **BY_THE_RULE, bandwidth=None)
+        self.assertEqual(self.calls(output, emulated=False), (4, 0))
 
     def test_long_allgathers_are_taken_only_with_four_ports(self):
         for ports, taken in (1, []), (4, ["MPI_Allgather", "MPI_Allgatherv"]):

@@ -370,6 +370,13 @@ void choices() {
   MPI_Gather(data.data(), kLong + 128, MPI_BYTE, all.data(), kLong + 128, MPI_BYTE, 0, world);
 }
 
+void very_long_sum() {
+  std::vector<int> numbers(kLong / sizeof(int) * 2, 1);
+  MPI_Allreduce(MPI_IN_PLACE, numbers.data(), int(numbers.size()), MPI_INT, MPI_SUM,
+                MPI_COMM_WORLD);
+  expect(numbers.front() == size && numbers.back() == size, "the sum");
+}
+
 // The second's blocks lie on both sides of any threshold.
 void long_allgathers() {
   std::vector<char> all(kLong + size, char(rank));
@@ -1449,6 +1456,7 @@ int main(int argc, char** argv) {
       {"placed", placed},
       {"choices", choices},
       {"long_allgathers", long_allgathers},
+      {"very_long_sum", very_long_sum},
       {"across_the_threshold", across_the_threshold},
       {"long_mismatch", long_mismatch},
       {"aliases", aliases},

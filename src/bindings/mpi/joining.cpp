@@ -113,13 +113,19 @@ bool spawned() {
   std::_Exit(kBadInput);
 }
 
+// Links whose speed nobody gives may be fast, where the host wins more. Only the rule assumes so.
+Preview preview_for_rule(JoinOptions options) {
+  if (!preview(options).emulated) options.defaults["bandwidth"] = "10Gbit/s";
+  return preview(options);
+}
+
 }  // namespace
 
 void join_through_host() {
   if (spawned()) return;
   try {
     const JoinOptions options = options_of_job();
-    const Preview settings = preview(options);
+    const Preview settings = preview_for_rule(options);
     const std::vector<std::uint64_t> machines = compare_terms(settings);
     if (has_grid()) rule() = Rule(settings, machines);
     if (world_rank() == 0) say_how_calls_will_run(settings);

@@ -17,8 +17,11 @@ constexpr double kMeasuredBytesPerSecond = 125e6;
 constexpr std::size_t kFewestNodes = 4;
 // A program's own operation is handed to the calling thread and back at every step.
 constexpr double kUserDefinedFactor = 4;
-// At 10 Gbit/s, Open MPI's allreduce was the faster on 4x4, and so was a program's own operation.
+// At 10 Gbit/s the host is the faster with a program's own operation, and with calls of up to
+// so many times the usual length if Gridcast has only one core.
 constexpr double kFastestSureSpeed = 5;
+constexpr double kFastAllreduceFactor = 3;
+constexpr double kFastBroadcastFactor = 4;
 constexpr const char* kSharesMemory = "its nodes share memory";
 
 // From this length on Gridcast wins. Nothing, for a collective in which it never does reliably.
@@ -130,10 +133,15 @@ const char* Rule::objection_to(Collective collective, std::size_t bytes,
   const std::optional<std::size_t> measured =
       measured_threshold(collective, grid_, has_four_ports_);
   if (!measured) return "the host is as fast at any length";
-  const bool may_lose = collective == Collective::allreduce || is_user_defined;
-  if (may_lose && speed_ > kFastestSureSpeed && (takes_everything_ || !threshold_))
+  const bool is_fast = speed_ > kFastestSureSpeed;
+  if (is_user_defined && is_fast && (takes_everything_ || !threshold_))
     return "the host is as fast on such links";
-  const double factor = growth_with(speed_) * (is_user_defined ? kUserDefinedFactor : 1);
+  const double factor =
+      growth_with(speed_) * (is_user_defined ? kUserDefinedFactor : 1) *
+      (is_fast && collective == Collective::allreduce ? kFastAllreduceFactor : 1) *
+      (is_fast && collective == Collective::broadcast && kForOpenMpi && !has_four_ports_
+           ? kFastBroadcastFactor
+           : 1);
   const auto usual = std::size_t(double(*measured) * factor);
   const std::size_t threshold = takes_everything_ ? usual : threshold_.value_or(usual);
   return bytes < threshold ? "too short to gain" : nullptr;
