@@ -31,9 +31,8 @@ On a 32-core EPYC (Zen 5) virtual machine, with packets of 256 kB. Others were u
   do worse than one thread would. On 1x2 and 2x2 every link is busy both ways.
 - **Further one-way streams, each with a thread at either end** (`transport/side_streams.hpp`). The threads
   share nothing but a queue, so there is no pool and no handing over of sockets. Short packets never leave the driving thread.
-- **Sums on other threads.** They would need the engine to wait for work that touches a caller's buffer, at every failure and every exit. Not built.
-  A sum's bits cannot depend on the threads, since none of them adds anything.
-- **Sending from the caller's buffer** on those threads would save a copy, for the same price. The driving thread copies instead.
+- **Sums on other threads, and sending from the caller's buffer.** Both need a wait for work that touches a caller's buffer, at every failure and every exit.
+  They were left out at first, and [built later](work-on-link-threads.md). The figures below are from before that.
 - **Streams from the start** would cost every idle link sockets and threads. A link asks for them once it has carried 8 MB in 25 ms.
 - **Streams for calls of 1 MB** gained nothing, and took twice the CPU: 568 against 630 us on 1x2, and 1,270 against 768 on 2x2.
 
@@ -61,7 +60,7 @@ left 25 Gbit/s at about 0.31. Pinning for good was no faster on the busy machine
 
 **The aim of half the peer's time is missed.** The sum on 1x2 moves 1.3 GB/s, where plain threads move 5.7. Its threads mostly spin, so the
 limit is probably the driving thread: it copies, adds and writes bytes that lie in other cores' caches, which an idle guest may have on other dies. That was not
-profiled there. The next design would have a stream's thread add and write what it has just read, and send from the caller's buffer.
+profiled there.
 
 ## The short path
 

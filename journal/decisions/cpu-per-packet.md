@@ -85,3 +85,13 @@ virtual machines, whose columns cross TCP, went only from 65.1 to 59.6, and 32 r
 
 What is left on Zen 3 is about 30% bytes, 30% kernel, 9% the prefetch itself, and the rest thinly spread.
 The broadcast still wakes once a packet. A shallower one could afford larger packets.
+
+## A later loss of 9%, against `82ee616`
+
+Both builds ran at once on the same eight cores, on 8x16 at scale 10, under a sampling profiler. So both met the same noise. Wake-ups and page faults were equal within 1%, and on 32x32
+so were starting and planning. The newer took 2% more there, all in single cold loads: the port's table of virtual functions, `exp()` in the watch for stragglers, and larger objects.
+The working set had also grown to 93 of its 96 entries, beyond which the executor's were dropped.
+
+Now the list is longer, and has the tables of virtual functions and two cold globals. An empty queue of commands takes no lock, a write to the output seldom scans the kept packets, and `exp()` is gone.
+None was measured alone: each was 0.2 to 0.6% of the profile. On an idle Zen 3, three timesteps then took 366, 384 and 363 CPU seconds, and `82ee616` 372 and 373.
+Its third run, the machine's first, took 757, most of it in the kernel.

@@ -61,7 +61,7 @@ The roofline of 1x2 leaves the link out.
 - **Four ranks to a core**, on four cores of a busy machine, old and new in turn three times: 16 ranks on one node sum 8 B in 0.51 ms (0.97 before) and 1 MB in 3.7 (209).
   On 1x2 they take 0.56 (1.1) and 5.5 (28). CPU time is within a quarter of each time.
 - **1x2 misses**, by a profile because the leader's thread does about three times a local rank's work: its own share of the chain, its own output, the sum with the other node's
-  bytes, and their copy into shared memory. Handing its own share to a second thread is the next thing to try.
+  bytes, and their copy into shared memory. [Link threads](work-on-link-threads.md) have since taken the last three.
 
 ## What each change gains by itself
 

@@ -93,6 +93,25 @@ So it takes a reduce at half the length, a reduce-scatter at all, and on fast li
 there. An allgather wins at 1 Gbit/s, but would lose at any length for a user who has fast links and gives no `bandwidth`. Scatter and gather never win by much.
 The rule may not look at a measured rate, since that would decide a sum's bits.
 
+## With sums on the link threads
+
+The same, one sweep each on an idle Zen 3, at 256 kB, 1, 4, 16 and 64 MB. [work-on-link-threads.md](work-on-link-threads.md) has the change.
+
+| host, grid, Gbit/s, link threads | broadcast | reduce | allreduce | reduce-scatter | allgather |
+| --- | --- | --- | --- | --- | --- |
+| Open MPI, 2x2, 25, six | 1.79, 0.88, 0.48, 0.24, 0.17 | 1.31, 1.01, 0.40, 0.18, 0.11 | 1.57, 1.44, 0.48, 0.42, 0.27 | 1.19, 0.77, 0.21, 0.18, 0.13 | 1.57, 1.36, 0.52, 0.63, 0.64 |
+| the same with none | 2.12, 0.71, 1.18, 0.85, 0.48 | 1.33, 0.89, 1.07, 0.58, 0.36 | 1.58, 1.39, 1.24, 1.11, 0.96 | 1.24, 0.74, 0.46, 0.39, 0.33 | 1.60, 1.18, 1.37, 1.15, 1.29 |
+| Open MPI, 3x3, 25, six | 1.22, 0.64, 0.53, 0.26, 0.20 | 1.67, 0.85, 0.51, 0.32, 0.25 | 1.21, 0.79, 0.69, 0.46, 0.25 | 1.13, 0.74, 0.47, 0.27, 0.21 | 2.05, 1.28, 1.27, 0.53, 0.41 |
+| Open MPI, 4x4, 10, one | 1.33, 1.22, 0.75, 0.69, 0.51 | 2.39, 1.58, 0.69, 0.55, 0.35 | 2.02, 2.17, 1.11, 0.77, 0.57 | 1.88, 1.21, 0.87, 0.38, 0.51 | 2.29, 1.79, 1.15, 0.81, 0.74 |
+| MPICH, 2x2, 25, six | 2.18, 1.34, 0.65, 0.37, 0.35 | 1.04, 0.61, 0.42, 0.24, 0.20 | 1.45, 1.72, 0.65, 0.49, 0.34 | 0.95, 0.68, 0.60, 0.56, 0.40 | 1.72, 0.68, 0.72, 0.67, 0.61 |
+| MPICH, 3x3, 10, two | 0.90, 1.28, 0.85, 0.76, 0.56 | 0.93, 0.74, 0.40, 0.31, 0.22 | 1.06, 1.63, 0.66, 0.40, 0.27 | 0.80, 1.82, 1.40, 0.98, 0.53 | 0.94, 2.34, 1.32, 1.11, 0.74 |
+
+The rule may not look at a node's cores either, so it follows the worst row: on fast links a broadcast from 10 MiB, and an allreduce from 30.
+With one core, a reduce of 5 MiB and an allreduce of 30 are then about even, and not a gain.
+
+**With no `bandwidth`, the rule now assumes 10 Gbit/s.** It assumed 1, and so took sums of 1 MB that were twice as slow on fast links. The price is that a user
+with slow links gains little until they give their speed. The gains of GPAW and Quantum ESPRESSO at 100 Mbit/s need that now.
+
 ## What is left
 
 - MPICH 4.0 over UCX's TCP often hangs in `MPI_Finalize`, with or without the drop-in. The benchmark notes each time.

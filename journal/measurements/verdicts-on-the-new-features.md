@@ -58,6 +58,11 @@ So the guess holds for most of the growth: leaders gained about 40 and 60 MiB, w
 196, 207 and 212, so those are not the cause. The jobs run for a time and not for a number of calls, so a faster one may meet more of its largest buffers. No total came near the audit's allowance,
 which adds 48 MiB a process to the last column, so this is no known issue. The audit still counts by process.
 
+Later, the leaders' mappings were sampled in one run of four `wiring-threads-*` jobs. The largest leader, of two ranks, held 81 MiB: 47 private, 12 of programs and libraries, 4 of its own shared
+window, and 17 of its local rank's copies. Only the last is counted twice. One real growth was found in the code: the pool of spare packet buffers had gone from 8 MiB to 24, which fits the 18 above.
+It is 8 again, with 3 more for each link thread. A leader of six ranks can still pass the audit's allowance by the copies alone. Unmapping those after each call would free no memory,
+and would cost a page fault for every 4 kB of the next.
+
 ## The checker's own mistakes
 
 - It first named a save by `next_sequence()`. Through breach 4, that looked like restores of different checkpoints. In each of the four records all ranks had the same save.

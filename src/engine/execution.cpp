@@ -33,7 +33,8 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
       unfinished_lanes_(cursors_.size()),
       real_bytes_to_send_(context.config.emulated ? 0 : bytes_to_others(self_)) {
   if (buffers_.open_staging())
-    read_ahead_ = std::make_unique<ReadAhead>(program_, buffers_, context.host);
+    read_ahead_ =
+        std::make_unique<ReadAhead>(program_, buffers_, context.host, context.config.emulated);
   for (Index i = 0; i < recv_channels_.size() && program_->borrows_links; ++i) {
     // The first credit tells the writer that the route delivers.
     if (program_->recv_channels[i].route.hops() > 1) recv_channels_[i].awaited = 1;

@@ -7,8 +7,8 @@ namespace {
 
 // It stays in the cache, and covers the time that a chain of sleeping ranks takes to wake.
 constexpr std::size_t kUsualAllowance = 4 << 20;
-// A call begins with less, or the first ranks would take the cores from those who are to finish
-// its first bytes.
+// On a crowded host a call begins with less, or the first ranks would take the cores from those who
+// are to finish its first bytes.
 constexpr std::size_t kFirstAllowance = 1 << 20;
 // So much may be used to give each lane a packet.
 constexpr std::size_t kLargestAllowance = 16 << 20;
@@ -19,7 +19,8 @@ bool reads(const plan::Step& step, plan::Source source) {
 
 }  // namespace
 
-ReadAhead::ReadAhead(std::shared_ptr<const plan::Program> program, Buffers& buffers, Host& host)
+ReadAhead::ReadAhead(std::shared_ptr<const plan::Program> program, Buffers& buffers, Host& host,
+                     bool starts_small)
     : program_(std::move(program)), buffers_(buffers), host_(host), lanes_(program_->lanes.size()) {
   std::size_t readers = 0;
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
@@ -29,7 +30,8 @@ ReadAhead::ReadAhead(std::shared_ptr<const plan::Program> program, Buffers& buff
   }
   const std::size_t copies = std::max<std::size_t>(readers * buffers_.fetches_of_input(), 1);
   if (copies * program_->packet_bytes > kLargestAllowance) return;
-  allowance_ = std::max(kFirstAllowance / copies, program_->packet_bytes);
+  allowance_ =
+      std::max((starts_small ? kFirstAllowance : kUsualAllowance) / copies, program_->packet_bytes);
   full_allowance_ = std::max(kUsualAllowance / copies, program_->packet_bytes);
   readers_ = readers;
 }

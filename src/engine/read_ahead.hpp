@@ -13,7 +13,8 @@ namespace gridcast::engine {
 
 class ReadAhead {
  public:
-  ReadAhead(std::shared_ptr<const plan::Program> program, Buffers& buffers, Host& host);
+  ReadAhead(std::shared_ptr<const plan::Program> program, Buffers& buffers, Host& host,
+            bool starts_small);
 
   // Nothing is fetched before this, so a call that may not run yet holds no memory.
   void start();

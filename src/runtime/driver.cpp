@@ -13,6 +13,7 @@
 #include "bootstrap/mailbox.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
+#include "engine/execution.hpp"
 #include "observe/wording.hpp"
 #include "os/error_output.hpp"
 #include "os/kernel_counters.hpp"
@@ -199,6 +200,9 @@ void Driver::look_after_woken_ranks() {
 
 void Driver::command(engine::Slot slot, engine::Command&& command) {
   recorder_.command(slot, command);
+  const auto* const call = std::get_if<engine::CollectiveArgs>(&command);
+  if (slot == 0 && call != nullptr && call->count * call->element >= engine::Execution::kBulkBytes)
+    link_threads_.rouse();
   if (node_) node_->command(slot, std::move(command));
 }
 

@@ -36,16 +36,19 @@ void Mover::work() {
   const std::uint64_t moves_in = moves_in_;
   const std::uint64_t moves_out = moves_out_;
   const std::uint64_t bytes_in = bytes_in_;
+  const bool has_next = sheet_.is_chain && place_ + 1 < sheet_.stations;
   for (std::size_t work = 0; work < kBytesAtOnce;) {
     if (can_move_in()) {
+      const bool is_first = bytes_in_ == bytes_in;
       work += std::max(move_in(), kLeastWorkOfMove);
+      // With a core of its own, the next rank wakes while this one works.
+      if (has_next && is_first && node_.board.ranks_may_spin) wake_next();
     } else if (can_move_out()) {
       work += std::max(move_out(), kLeastWorkOfMove);
     } else {
       break;
     }
   }
-  const bool has_next = sheet_.is_chain && place_ + 1 < sheet_.stations;
   if (has_next && bytes_in_ > bytes_in) wake_next();
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if ((!has_next && moves_in_ > moves_in) || (moves_out_ > moves_out && sheet_.node_awaits_outward))

@@ -55,6 +55,11 @@ bool LinkThread::try_to_let_go_of_buffers() {
   return false;
 }
 
+void LinkThread::rouse() {
+  static constexpr Duration kUntilFirstPacket = std::chrono::microseconds(600);
+  if (core_) post([this] { expects_work_until_ = os::clock_now() + kUntilFirstPacket; });
+}
+
 // Tasks go first, since their bytes are in the cache.
 void LinkThread::keep_working() {
   while (!closing_) {
@@ -88,7 +93,8 @@ void LinkThread::serve_clients() {
   const auto look = [this](int timeout) {
     return ::poll(awaited_.data(), awaited_.size(), timeout) > 0 || has_news_;
   };
-  if (!look(0) && !(core_ && spinner_.spin(kNever, [&] { return look(0); }))) {
+  if (!look(0) && !(core_ && spinner_.spin(kNever, [&] { return look(0); })) &&
+      os::clock_now() >= expects_work_until_) {
     const os::HeldToCore held(core_);
     sleeps_ = true;
     if (!has_news_) look(-1);
@@ -114,6 +120,10 @@ template <class Visit>
 void LinkThreads::for_each(Visit visit) {
   for (unsigned rest = started_; rest != 0; rest &= rest - 1)
     visit(*threads_[std::countr_zero(rest)]);
+}
+
+void LinkThreads::rouse() {
+  for_each([](LinkThread& thread) { thread.rouse(); });
 }
 
 bool LinkThreads::try_to_let_go_of_buffers() {

@@ -1,5 +1,5 @@
-// The threads that move a long call's bytes on fast links. journal/decisions/cores-for-links.md has
-// the measurements.
+// The threads that move a long call's bytes on fast links.
+// journal/decisions/work-on-link-threads.md has the measurements.
 //
 // The thread that drives the node decides everything, and does not look at those bytes. They stay
 // with the link thread that has read them, in its cache (fabric::Block::thread):
@@ -61,6 +61,7 @@ class LinkThread {
   void await(Ticket ticket) const;
   void await_all() const { await(posted_); }
   bool try_to_let_go_of_buffers();
+  void rouse();
 
   // For a task, which leaves a client with bytes that it does not own. That client awaits POLLOUT.
   void note_borrowed_bytes() { borrows_ = true; }
@@ -90,6 +91,7 @@ class LinkThread {
   alignas(base::kCacheLine) std::vector<std::function<void()>> tasks_;  // The rest are its own.
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<pollfd> awaited_;
+  Time expects_work_until_;
   os::Spinner spinner_;
   std::thread thread_;
 };
@@ -109,6 +111,8 @@ class LinkThreads {
     return started_ != 0 && payload.thread() != fabric::kNoThread ? threads_[payload.thread()].get()
                                                                   : nullptr;
   }
+  // As a long call begins. Otherwise its first packet would wait for a wake-up at every node.
+  void rouse();
   // From then on, nothing that they have been given so far touches a caller's buffer.
   void let_go_of_buffers();
   // The same without a wait, to be repeated until it returns true.
