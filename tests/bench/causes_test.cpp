@@ -2,6 +2,7 @@
 // eight machines, and for the faults of a simulation.
 #include <sstream>
 
+#include "bench/rank/delay_gauge.hpp"
 #include "bench/results/core_history.hpp"
 #include "bench/results/slow_timestep_analysis.hpp"
 #include "bench/results/summary.hpp"
@@ -182,6 +183,33 @@ TEST_F(Causes, APausedMachineIsNamedAndNotThePathsThatWaitedForIt) {
   stall(delays.paths[{1, 2}], 2100ms);
   stall(delays.paths[{2, 3}], 2s);
   EXPECT_THAT(named(slow()), ElementsAre("paused 2"));
+}
+
+TEST_F(Causes, ManyShortWaitsForACoreExcuseShortStallsButNotALongOne) {
+  add(4.3);
+  Delays& delays = add(10);
+  for (auto& [number, machine] : delays.machines) {
+    machine.late.time = machine.absent.time = machine.run_queue_wait.time = 6s;
+    machine.longest_absence = 400ms;
+  }
+  for (auto& [ends, path] : delays.paths) {
+    stall(path, 4s);
+    path.timeouts = 30;
+    if (ends.first != 1) path.longest_stall = 700ms;
+  }
+  EXPECT_THAT(named(slow()), ElementsAre(testing::EndsWith("busy_cores 7, retransmissions 1>2")));
+}
+
+TEST(Delays, AStopIsToldFromWaitsForACoreThatAddUpToMore) {
+  const Time start = Time() + 1h;
+  for (const int stops : {0, 1}) {
+    DelayGauge::Reading last{.at = start + 7s, .run_queue_wait = 5s, .times_continued = stops};
+    last.statistics.pauses = {{start + 1s, start + 1300ms}, {start + 2s, start + 4s}};
+    MachineDelays machine;
+    machine.append(DelayGauge(6, {4, 4}, node_id(6), {start}).finish(0, last).machines.at(0),
+                   {start, last.at});
+    EXPECT_EQ(machine.paused, stops * 2s);
+  }
 }
 
 TEST_F(Causes, TimeThatIsStolenInSmallPiecesEverywhereDoesNotHideAStall) {

@@ -37,13 +37,17 @@ void DelayGauge::step_ended(std::uint32_t step, const Statistics& now) {
   before_step_ = now.links;
 }
 
-void DelayGauge::note_pauses(const std::vector<Statistics::Span>& pauses,
-                             MachineDelays& machine) const {
+void DelayGauge::note_pauses(const Reading& last, MachineDelays& machine) const {
+  const std::vector<Statistics::Span>& pauses = last.statistics.pauses;
   machine.absent.who = rank_;
   for (const auto& [from, to] : pauses) {
-    if (to > first_.at) machine.absent.time += to - from;
+    if (to <= first_.at) continue;
+    machine.absent.time += to - from;
+    machine.longest_absence = std::max(machine.longest_absence, to - from);
   }
-  // To the node, a long wait for a core looks like a pause.
+  // To the node, a long wait for a core looks like a pause. Where cores are scarce, a stop
+  // hides among those, and only its signal tells.
+  const bool was_stopped = last.times_continued != first_.times_continued;
   const bool only_waited = machine.run_queue_wait.time >= machine.absent.time;
   // A rank that is paused in the opening barrier starts late, when the clock is already running.
   // Its wait for a core is not known there, so only a pause that is too long for that counts.
@@ -51,7 +55,8 @@ void DelayGauge::note_pauses(const std::vector<Statistics::Span>& pauses,
   for (const auto& [from, to] : pauses) {
     const bool held_the_start =
         to - from >= kLongerThanAnyQueue && first_.at - to < kLongerThanAnyQueue;
-    if (to > first_.at ? !only_waited : held_the_start)
+    const bool is_the_stop = was_stopped && to - from == machine.longest_absence;
+    if (to > first_.at ? !only_waited || is_the_stop : held_the_start)
       machine.pauses.push_back({rank_, {from, to}});
   }
 }
@@ -63,7 +68,7 @@ Delays DelayGauge::finish(std::uint32_t last_step, const Reading& last) {
   MachineDelays& machine = delays_.machines[0];
   machine = {.cpu = last.cpu - first_.cpu,
              .run_queue_wait = {last.run_queue_wait - first_.run_queue_wait, rank_}};
-  note_pauses(now.pauses, machine);
+  note_pauses(last, machine);
   if (now.maps.empty()) return std::move(delays_);
   machine.late = {now.late - before.late, rank_};
   machine.port_time_lost = {now.port_time_lost - before.port_time_lost, rank_};

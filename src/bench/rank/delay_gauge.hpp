@@ -15,6 +15,7 @@ class DelayGauge {
     Duration run_queue_wait{};
     // A node's local ranks give only their own `pauses`.
     Statistics statistics;
+    int times_continued = 0;  // By SIGCONT.
   };
 
   DelayGauge(Rank rank, const Shape& shape, NodeId node, Reading first);
@@ -25,7 +26,7 @@ class DelayGauge {
  private:
   // The links that exist, each with the number of its direction.
   std::vector<std::pair<std::size_t, Link>> links() const;
-  void note_pauses(const std::vector<Statistics::Span>& pauses, MachineDelays& machine) const;
+  void note_pauses(const Reading& last, MachineDelays& machine) const;
 
   Rank rank_;
   Shape shape_;

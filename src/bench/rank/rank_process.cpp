@@ -1,7 +1,9 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <condition_variable>
+#include <csignal>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -15,6 +17,8 @@
 
 namespace gridcast::bench {
 namespace {
+
+std::atomic<int> continuations = 0;
 
 // Notices the pauses of a process that hosts no node, and so has no timers of its own.
 class PauseWatch {
@@ -48,6 +52,7 @@ class RankProcess final : public RankEnvironment {
  public:
   explicit RankProcess(const workload::Script& script) {
     if (script.measures_delays && settings_.slot() > 0) pause_watch_.emplace();
+    std::signal(SIGCONT, [](int) { ++continuations; });
   }
 
   RankTable ranks() const override { return settings_.ranks(); }
@@ -73,6 +78,7 @@ class RankProcess final : public RankEnvironment {
   // It is this thread that drives the node during a blocking call.
   Duration run_queue_wait() const override { return os::run_queue_wait_of_this_thread(); }
 
+  int times_continued() const override { return continuations; }
   std::vector<Statistics::Span> pauses() const override {
     return pause_watch_ ? pause_watch_->pauses() : std::vector<Statistics::Span>();
   }

@@ -256,7 +256,7 @@ class Stay {
 
   DelayGauge::Reading read_delays() {
     return {environment_.now(), environment_.cpu_time(), environment_.run_queue_wait(),
-            delay_statistics()};
+            delay_statistics(), environment_.times_continued()};
   }
 
   void run_timed(bool opens) {

@@ -33,8 +33,9 @@ class RankEnvironment {
   virtual Store& store(std::uint32_t step) = 0;
   virtual Store& state_store() = 0;
   virtual Duration cpu_time() const = 0;
-  // These two are asked only if the script measures delays.
+  // These three are asked only if the script measures delays.
   virtual Duration run_queue_wait() const { return {}; }
+  virtual int times_continued() const { return 0; }  // By SIGCONT.
   // Of a node's local rank, whose pauses the node does not notice.
   virtual std::vector<Statistics::Span> pauses() const { return {}; }
   // Without what it shares with its node's leader.

@@ -44,6 +44,7 @@ void MachineDelays::add(const MachineDelays& more) {
   late.add(more.late);
   port_time_lost.add(more.port_time_lost);
   absent.add(more.absent);
+  longest_absence = std::max(longest_absence, more.longest_absence);
   pauses.insert(pauses.end(), more.pauses.begin(), more.pauses.end());
   if (pauses.size() <= kMostPauses) return;
   std::ranges::sort(pauses, std::greater(),
@@ -60,6 +61,7 @@ void MachineDelays::append(const MachineDelays& part, Interval timed) {
   late.append(part.late);
   port_time_lost.append(part.port_time_lost);
   absent.append(part.absent);
+  longest_absence = std::max(longest_absence, part.longest_absence);
 
   std::vector<Interval> within;
   std::map<Rank, Duration> by_rank;

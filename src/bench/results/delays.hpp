@@ -60,7 +60,8 @@ struct MachineDelays {
   Most<Rank> run_queue_wait;
   Most<Rank> late;
   Most<Rank> port_time_lost;
-  Most<Rank> absent;          // In pauses, or in waits for a core that were as long.
+  Most<Rank> absent;  // In pauses, or in waits for a core that were as long.
+  Duration longest_absence{};
   std::vector<Pause> pauses;  // Only in a part's counts.
   Duration paused{};          // Only in a timestep's figures: while any of its ranks was.
   std::vector<Rank> paused_ranks;
@@ -69,7 +70,8 @@ struct MachineDelays {
   // `timed` is the part's time on this machine's clock.
   void append(const MachineDelays& part, Interval timed);
   auto fields() {
-    return std::tie(cores, cpu, run_queue_wait, late, port_time_lost, absent, pauses);
+    return std::tie(cores, cpu, run_queue_wait, late, port_time_lost, absent, longest_absence,
+                    pauses);
   }
 };
 

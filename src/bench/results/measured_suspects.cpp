@@ -98,6 +98,16 @@ class Suspects {
         {machine.paused, machine.absent.time, far_behind ? machine.late.time : Duration()});
   }
 
+  // Many short absences do not add up to one long stall, in which the kernel itself timed out.
+  Duration excuse_of(std::size_t number, const PathDelays& path) const {
+    const auto found = timestep_.delays.machines.find(number);
+    if (found == timestep_.delays.machines.end() || path.timeouts == 0) return absence(number);
+    const Duration longest = std::max(found->second.paused, found->second.longest_absence);
+    const Duration unexcused = path.longest_stall - longest;
+    return unexcused > Duration() ? std::min(absence(number), path.stalled - unexcused)
+                                  : absence(number);
+  }
+
   // The step in which the path was backed up for longest.
   static const std::pair<const std::uint32_t, PathDelays::InStep>& worst_step(
       const PathDelays& path) {
@@ -132,7 +142,7 @@ class Suspects {
     const auto found = timestep_.delays.paths.find(ends);
     if (found == timestep_.delays.paths.end()) return {};
     const PathDelays& path = found->second;
-    const Duration excused = std::max(absence(ends.first), absence(ends.second));
+    const Duration excused = std::max(excuse_of(ends.first, path), excuse_of(ends.second, path));
     if (std::max(path.stalled, path.backed_up()) <= excused) return {};
     Cause cause{.machine = ends.first, .to_machine = ends.second};
     if (2 * path.stalled_link.time >= path.backed_up()) {
