@@ -15,10 +15,13 @@ Relapses::Relapses(Trial& trial, Map first_map, std::uint64_t seed)
   trial_.on_start([this] { begin(); });
   trial_.simulation().observe([this](NodeId node, const Event& event) {
     const Call call{event.subject, event.number};
-    if (event.kind == EventKind::started) note_call(node, call);
-    if (event.kind == EventKind::committed || event.kind == EventKind::failed) {
-      note_outcome(node, call);
+    if (event.kind == EventKind::started) {
+      note_call(node, call);
+      if (static_cast<Collective>(event.detail) == Collective::leave)
+        calls_[call].leavers.insert(node);
     }
+    const bool is_outcome = event.kind == EventKind::committed || event.kind == EventKind::failed;
+    if (is_outcome && !calls_[call].leavers.contains(node)) note_outcome(node, call);
     if (event.kind == EventKind::frozen || event.kind == EventKind::installed) {
       note_recovery(node, event.kind == EventKind::frozen);
     }

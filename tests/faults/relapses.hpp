@@ -31,6 +31,9 @@ class Relapses {
   using Call = std::pair<std::uint64_t, std::uint64_t>;  // Its communicator and its number.
   struct Made {
     std::set<NodeId> callers;
+    // Their call is the `leave` of a communicator that was given up. No program waits for it or
+    // hears its outcome, and it stays open until a later split closes the communicator.
+    std::set<NodeId> leavers;
     Time all_free_at;  // The latest outcome that any of them had before making it.
   };
 
