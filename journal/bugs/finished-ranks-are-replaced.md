@@ -39,6 +39,13 @@ The launcher keeps looking after a rank has finished, and such a job exits with 
 
 A rank that a map leaves out while it waits in `leave()` looks like any other death, and is taken over. Its newcomer gets the mismatch.
 
+## A second way: ranks that end by `_exit(0)`
+
+Looking for what the fix leaves, we found that a job with spares and `--restarts` also ran again if all its ranks ended with `_exit(0)`: three ranks wrote 12 and 18 results in two jobs. The launcher
+restarts such a rank only once a *witness* misses it, by a call or by lacking a majority. But an idle spare lacks a majority too, and a newcomer calls `restore()`. Now only a node
+that began the job, or has had a success in it, is a witness. While none answers, the launcher expects no restart, and so ends the spares as it does in any stranded job.
+`FinishedRanks.ranks_that_all_end_without_leaving_do_not_run_again` failed before.
+
 ## Checks
 
 - `tools/check-model leaving 6`: 14,079 states, no error. With the leaver going at once, as before, it finds the replaced rank in 63.

@@ -362,28 +362,30 @@ NodeCounters Node::Parts::counted() const {
 
 Status Node::Parts::status() const {
   const Map& map = agreement_.map();
-  Status status{.node = config_.node,
-                .emulated = config_.emulated,
-                .epoch = agreement_.epoch(),
-                .called_under = context_.called_under,
-                .member = agreement_.member_state() == MemberState::member,
-                .recovering = agreement_.recovering(),
-                .needs_majority = needs_majority(),
-                .leaving = all_asked(NodeRequest::leave),
-                .cuts = map.cuts(),
-                .rates = map.rates(),
-                .moves = map.holders().moves(),
-                .wish = wish(),
-                .slow_rank = context_.stragglers.slow_rank(),
-                .checkpoint_age = context_.checkpoint_clock.age(context_.now),
-                .behind = context_.checkpoint_clock.most_behind(context_.now),
-                .weaknesses = context_.slowdown_reporter.status(),
-                .communicators = comms_.status(),
-                .successes = context_.successes,
-                .failures = context_.failures,
-                .relayed_bytes = router_.relayed_bytes(),
-                .resent_bytes = context_.resent_bytes,
-                .port_time_lost = router_.port_time_lost()};
+  Status status{
+      .node = config_.node,
+      .emulated = config_.emulated,
+      .epoch = agreement_.epoch(),
+      .called_under = context_.called_under,
+      .member = agreement_.member_state() == MemberState::member,
+      .takes_part = comms_.has_held_ranks() && (!context_.came_back || context_.successes > 0),
+      .recovering = agreement_.recovering(),
+      .needs_majority = needs_majority(),
+      .leaving = all_asked(NodeRequest::leave),
+      .cuts = map.cuts(),
+      .rates = map.rates(),
+      .moves = map.holders().moves(),
+      .wish = wish(),
+      .slow_rank = context_.stragglers.slow_rank(),
+      .checkpoint_age = context_.checkpoint_clock.age(context_.now),
+      .behind = context_.checkpoint_clock.most_behind(context_.now),
+      .weaknesses = context_.slowdown_reporter.status(),
+      .communicators = comms_.status(),
+      .successes = context_.successes,
+      .failures = context_.failures,
+      .relayed_bytes = router_.relayed_bytes(),
+      .resent_bytes = context_.resent_bytes,
+      .port_time_lost = router_.port_time_lost()};
   status.dead = map.dead_nodes();
   const membership::Neighbours& neighbours = agreement_.neighbours();
   for (const Direction link : kDirections) {

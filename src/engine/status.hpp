@@ -59,6 +59,9 @@ struct Status {
   Epoch epoch{};
   Epoch called_under{};  // The latest map under which a rank here began a call, or one failed.
   bool member = false;
+  // Its ranks began the job, or have had a success in it. A spare or a newcomer cannot know whether
+  // the job has finished.
+  bool takes_part = false;
   bool recovering = false;
   // Its last survey found no majority, or it has yet to be admitted; and every one of its ranks has
   // a call open, or is joining or leaving.
@@ -87,10 +90,10 @@ struct Status {
 
   // A change to these, or to their parts, needs new versions in bootstrap/mailbox.hpp.
   auto fields() {
-    return std::tie(node, emulated, epoch, called_under, member, recovering, needs_majority,
-                    leaving, dead, cuts, rates, weaknesses, neighbours, communicators, successes,
-                    failures, relayed_bytes, resent_bytes, port_time_lost, late, run_queue_wait,
-                    stolen, moves, wish, slow_rank, checkpoint_age, behind);
+    return std::tie(node, emulated, epoch, called_under, member, takes_part, recovering,
+                    needs_majority, leaving, dead, cuts, rates, weaknesses, neighbours,
+                    communicators, successes, failures, relayed_bytes, resent_bytes, port_time_lost,
+                    late, run_queue_wait, stolen, moves, wish, slow_rank, checkpoint_age, behind);
   }
 };
 

@@ -33,6 +33,8 @@ class LocalProcesses {
   bool any_ended() const { return any_ended_; }
   // Whether a node that ended with 0, but without leaving, waits for the others to miss it.
   bool may_yet_restart() const;
+  // Only spares and newcomers answered last time, and none of those can miss a node.
+  bool has_only_bystanders() const { return has_only_bystanders_; }
   // Whether a node that was never restarted runs, with no rank that is in the job or was evicted.
   bool has_a_first_start_outside() const;
   // Whether the node's running ranks all wait in join(), for one that has ended and is not due to
@@ -153,6 +155,7 @@ class LocalProcesses {
   Time ask_witnesses_at_{};
   std::optional<Deserter> deserter_;
   std::set<NodeId> out_of_the_map_;
+  bool has_only_bystanders_ = false;
   bool follows_the_map_ = false;
   bool expects_kills_ = false;
   RankTable ranks_;

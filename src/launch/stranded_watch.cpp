@@ -58,7 +58,8 @@ bool StrandedWatch::takes_reruns() const {
 
 // Most of those of --restarts are made at once, and so are never awaited.
 bool StrandedWatch::expects_restarts() const {
-  return takes_reruns() || faults_.has_restart_due() || launcher_.processes.may_yet_restart() ||
+  return takes_reruns() || faults_.has_restart_due() ||
+         (launcher_.processes.may_yet_restart() && !launcher_.processes.has_only_bystanders()) ||
          launcher_.processes.has_postponed_restart();
 }
 

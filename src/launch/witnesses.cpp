@@ -15,9 +15,14 @@ constexpr Duration kBetweenAskingWitnesses = std::chrono::milliseconds(200);
 // restart would run a finished job again. Only a call that has to do without the node shows that it
 // is not.
 bool misses(const engine::Status& witness, NodeId node) {
-  if (!witness.member) return false;  // A restarted node waits to join, and has made no call.
   return (witness.needs_majority && !witness.leaving) ||
          (witness.called_under == witness.epoch && std::ranges::count(witness.dead, node) > 0);
+}
+
+bool is_member(const bootstrap::AdminReply& reply) { return reply.status && reply.status->member; }
+
+bool can_witness(const bootstrap::AdminReply& reply) {
+  return reply.status && reply.status->member && reply.status->takes_part;
 }
 
 std::set<NodeId> dead_in_latest_map(const std::vector<bootstrap::AdminReply>& replies) {
@@ -80,10 +85,12 @@ void LocalProcesses::ask_witnesses() {
   ask_witnesses_at_ = kNever;
   errands_.ask(std::move(questions), [this](const std::vector<bootstrap::AdminReply>& replies) {
     ask_witnesses_at_ = std::chrono::steady_clock::now() + kBetweenAskingWitnesses;
+    has_only_bystanders_ =
+        std::ranges::none_of(replies, can_witness) && std::ranges::any_of(replies, is_member);
     out_of_the_map_ = follows_the_map_ ? dead_in_latest_map(replies) : std::set<NodeId>();
     for (auto& [number, node] : nodes_) {
       const auto says_so = [dead = number](const bootstrap::AdminReply& reply) {
-        return reply.status && misses(*reply.status, dead);
+        return can_witness(reply) && misses(*reply.status, dead);
       };
       const bool restarts = node.restarts_if_missed && !finishing_;
       if (ending_ || !(restarts || node.fails_if_missed)) continue;

@@ -16,6 +16,17 @@ else:
     world.restore({})
 """
 
+ENDS_WITHOUT_LEAVING = """
+import os, sys, time, gridcast
+world = gridcast.join()
+try:
+    world.restore({})
+except gridcast.NoCheckpoint:
+    time.sleep(float(sys.argv[1]) * world.rank)
+    print("writes its result", flush=True)
+    os._exit(0)
+"""
+
 
 @unsanitized
 class FinishedRanks(JobTest):
@@ -39,6 +50,15 @@ class FinishedRanks(JobTest):
         output = self.assertEnds(job, 1)
         self.assertNotIn("overwrites its result", output)
         self.assertIn("has left it while others still make calls", output)
+
+    def test_ranks_that_all_end_without_leaving_do_not_run_again(self) -> None:
+        self.built("python")
+        for seconds_apart in (0, 1):
+            job = self.launch("--grid", "1x5", "--spares", 2, "--restarts", 1, "--checkpoints", "memory",
+                              "--isolation-timeout", "3s", "--", sys.executable, "-c", ENDS_WITHOUT_LEAVING,
+                              seconds_apart)
+            self.assertIsNotNone(job.exit_code(), job.output())
+            self.assertEqual(job.output().count("writes its result"), 3, job.output())
 
     def test_a_wait_for_a_spare_ends_although_a_rank_has_finished(self) -> None:
         self.built("python")
