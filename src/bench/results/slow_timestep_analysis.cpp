@@ -21,6 +21,7 @@ constexpr double kLeastOfOne = 0.1;
 constexpr double kLeastOfAKind = 0.25;
 // As a share of the costliest suspect.
 constexpr double kLeastBesideTheWorst = 0.25;
+constexpr double kShortestStandstill = 1;  // In seconds.
 
 using Identity = std::pair<Kind, std::string>;
 
@@ -113,6 +114,7 @@ class Inquiry {
       slow.causes = beyond_the_usual(timestep, beyond);
     }
     if (usually_slow) add_the_usual(timestep, usual - good, beyond, slow.causes);
+    add_standstills(timestep, slow.causes);
     std::ranges::stable_sort(slow.causes, std::greater(), &Cause::seconds);
     return slow;
   }
@@ -180,6 +182,20 @@ class Inquiry {
       if (const auto old = named(cause); old != causes.end()) {
         old->seconds = std::min(old->seconds, beyond) + cause.seconds;
       } else {
+        causes.push_back(std::move(cause));
+      }
+    }
+  }
+
+  // The worst pause or blackout is named if it outlasts the bound, whatever else has cost more.
+  void add_standstills(const TimestepResult& timestep, std::vector<Cause>& causes) const {
+    std::vector<Cause> suspects = measured_above(good_, timestep);
+    std::ranges::stable_sort(suspects, std::greater(), &Cause::seconds);
+    for (Cause& cause : suspects) {
+      if ((cause.kind == Kind::paused || cause.kind == Kind::retransmissions) &&
+          cause.seconds >= std::max(kShortestStandstill, timestep.bound_seconds()) &&
+          fault_suspects(result_, timestep, 0).empty() &&
+          std::ranges::count(causes, cause.kind, &Cause::kind) == 0) {
         causes.push_back(std::move(cause));
       }
     }
