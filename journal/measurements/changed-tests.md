@@ -18,9 +18,9 @@ It did not read the rewritten Fortran programs or the audit's client, and it com
 | Row and column steps with four ports may beat their bound | **too wide** | A damaged row rightly may. But any damage exempts every row and column, and no lower bound stands in. |
 | Steps in a batch may beat their bound | **unchecked** | They overlap, but nothing holds the whole batch to a bound. |
 | `random_names` forces a recovery before it looks for leftovers | **weaker** | A communicator with no name [now stays until then](../decisions/names-are-paths.md). Fewer failures cause one, since a mismatch no longer does. They cannot pile up, since each takes a rank's loss, whose recovery closes the earlier ones: `those_of_lost_ranks_do_not_pile_up_behind_later_namesakes` forces none. |
-| `LocalRankMemory`, two tests | **weaker** | No message is demanded, buffers under 64 KiB are not tried, and they skip sanitizers. Other nodes may succeed, with the exact sum. |
+| `LocalRankMemory`, two tests | **weaker, restored** | They again try buffers of three pages, and run under sanitizers. The message went with its feature: the rank now touches its own memory, and gets `SIGSEGV`. Other nodes may succeed, with the exact sum. |
 | `LostPartner`, "many" | **weaker** | A rank that was stopped may wait for its last output, which had to be there already. |
-| `Spares.AColumnOfIdleSpares...` | **weaker** | Equal traffic became within 1,000 bytes, and only a bound for sums without routers. |
+| `Spares.AColumnOfIdleSpares...` | **weaker, partly restored** | Traffic must again be equal, but for an allreduce, whose plan has changed: within 1,000 bytes, or without routers only under a bound. |
 | The ocean's files | **weaker** | A read error is tried only on the old format. The kill before the last picture, and the unwritable picture, run without a disk. |
 | The audit's faults | **weaker** | [No corruption by the kernel, and fewer different victims in a job](../decisions/one-outside-checker.md). |
 | Expected failures that went with no fix | **narrowed** | Fortran's derived and polymorphic buffers, and requests on what is no target, do not compile. Its failed calls keep their output. A blocking call beside a thread still copies, and a table is copied as its operation is made. |

@@ -1,4 +1,5 @@
 """What passes between a node's leader and its local ranks."""
+import os
 import signal
 import time
 from pathlib import Path
@@ -36,19 +37,22 @@ class LocalRankMemory(JobTest):
         self.assertNotIn("WRONG", output)
 
     def check_protection(self, mode):
-        job = self.ranks([self.program("local_rank_memory"), mode], "2x2", ranks_per_node=2,
-                         suspicion_timeout="60s").start()
-        job.must_say(range(8), "summed")
-        (self.folder / "go").touch()
-        self.assertTrue(job.all_say(range(2, 8), "ended"), job.output())
-        self.assertNotIn("WRONG", job.output())
-        self.assertEnds(job[1], -signal.SIGSEGV)
+        # Short buffers are copied whole, and long ones pass through a window.
+        for size in os.sysconf("SC_PAGESIZE"), 64 << 10:
+            (self.folder / "go").unlink(missing_ok=True)
+            job = self.ranks([self.program("local_rank_memory"), mode, size], "2x2", ranks_per_node=2,
+                             suspicion_timeout="60s")
+            job.start(variables={name: os.environ.get(name, "") + ":handle_segv=0"
+                                 for name in ("ASAN_OPTIONS", "TSAN_OPTIONS")})
+            job.must_say(range(8), "summed")
+            (self.folder / "go").touch()
+            self.assertTrue(job.all_say(range(2, 8), "ended"), job.output())
+            self.assertNotIn("WRONG", job.output())
+            self.assertEnds(job[1], -signal.SIGSEGV)
 
-    @unsanitized  # They take the signal.
     def test_is_not_read_where_the_program_may_not(self):
         self.check_protection("no-reading")
 
-    @unsanitized
     def test_is_not_written_where_the_program_may_not(self):
         self.check_protection("no-writing")
 

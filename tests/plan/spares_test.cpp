@@ -194,7 +194,8 @@ TEST(Spares, AColumnOfIdleSparesLeavesThePlansOfTheGridWithoutIt) {
       for (std::size_t member = 0; member < with.members.size(); ++member) {
         // A sum's columns may own a few elements more or fewer.
         ASSERT_NEAR(spared.verdict.traffic.nodes[index(with.members[member])].sent,
-                    plain.verdict.traffic.nodes[member].sent, 1000)
+                    plain.verdict.traffic.nodes[member].sent,
+                    collective == Collective::allreduce ? 1000 : 0)
             << spared.first.algorithm;
       }
     }

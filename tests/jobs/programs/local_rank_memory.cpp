@@ -5,7 +5,7 @@
 //                                    until the new image has other bytes at the buffer's address.
 //   main-ends                        The main thread ends, and another makes a sum.
 //   tracer                           Says whether the library chooses who may trace the process.
-//   no-reading, no-writing           Rank 1 sums a buffer of which one page is protected so.
+//   no-reading, no-writing BYTES     Rank 1 sums a buffer of which so many bytes are protected so.
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -75,9 +75,8 @@ int exec_in_broadcast(int root) {
   return 0;
 }
 
-int sum_protected(bool protects_input) {
+int sum_protected(bool protects_input, std::size_t page) {
   gridcast::Communicator world = gridcast::join();
-  const std::size_t page = 64 << 10;  // The buffers are too long to be copied whole.
   auto* const memory = static_cast<std::byte*>(
       ::mmap(nullptr, 6 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   const std::span input(reinterpret_cast<long*>(memory) + 1, 3 * page / sizeof(long) - 1);
@@ -123,7 +122,7 @@ int main(int /*argc*/, char** argv) {
   const std::string mode = argv[1];
   if (mode == "successor") return be_successor(argv[2]);
   if (mode == "main-ends") sum_after_main_ends();
-  if (mode.starts_with("no-")) return sum_protected(mode == "no-reading");
+  if (mode.starts_with("no-")) return sum_protected(mode == "no-reading", std::stoul(argv[2]));
   if (mode == "tracer") return gridcast::join().barrier() ? 0 : 1;
   return exec_in_broadcast(mode == "exec-as-root" ? 1 : 2);
 }
