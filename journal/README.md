@@ -447,6 +447,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Schedules overran limits that took no account of their work](bugs/schedules-overrun-limits-that-ignore-their-work.md)
 - [The testers' client named a subgroup that nobody else did](bugs/test-client-names-differing-subgroups.md)
 - [Two jobs under random faults never ended](bugs/tester-waits-for-a-rank-that-cannot-start.md)
+- [Starved ranks hid a stop and a blackout from the report](bugs/starved-ranks-hide-a-stop.md)
 - [A test demanded that a slow path be named where it was not the limit](bugs/test-demands-a-slow-path-of-starved-ranks.md)
 - [A test forbade cutting a link that resets every 20 ms](bugs/test-forbids-cutting-a-flapping-link.md)
 - [The model missed an older vote that outranks a newer](bugs/the-model-misses-an-older-vote.md)

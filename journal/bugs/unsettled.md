@@ -47,7 +47,7 @@ Both tests passed before that load and after it. Starvation is likely, but was n
 ## A blackout that went unnamed on a starved host
 
 `bench.HinderedJob.ABlackoutIsNamedAsRetransmissionsOnItsPath` failed once, under AddressSanitizer, while other programs took 99% of the machine. Ranks had waited 3.5 s for a core in that timestep,
-and the blackout lasts 2 s. By reading, `judge_path` excuses a stall that is shorter than the absence of either end, which would explain it. The report named busy cores, and pointed to the 176 retransmissions. The test is unchanged.
+and the blackout lasts 2 s. By reading, `judge_path` excuses a stall that is shorter than the absence of either end, which would explain it. The report named busy cores, and pointed to the 176 retransmissions. That has since been [brought about and fixed](starved-ranks-hide-a-stop.md).
 
 ## A flapping link that kept its share on a starved host
 

@@ -16,7 +16,8 @@ its one outcome is the confirmation. So there is no new agreement, and an image 
 
 **Checking.** `tools/ocean-campaign` ran the ocean on 8x9 with no disk, on six cores of a busy machine. It had 308 deaths: 11 rows, 11 columns, 11 each in a save, a restore
 and a takeover, and 11 hung nodes that woke. After 221 restores, all 96 pictures had the bits of an undisturbed run. A node that never died grew from 1,788 kB to 1,904 kB in the first
-nine of eleven sets of faults, and no further. A second seed, on later code, gave the same bits too, and grew from 1,840 kB to 1,940 kB. 400 more seeded schedules had 2,330 restores and no complaint.
+nine of eleven sets of faults, and no further. A second seed, on later code, gave the same bits too, and grew from 1,840 kB to 1,940 kB. That growth ends. In a job on 3x4 that lost or moved a rank twice a second, a survivor's heap held 1.74 MB after 100 restores, 2.23 MB after 700,
+and 2.23 MB after 1,700, and its anonymous pages were 3,492 kB at both of the last. A week of the target has about 1,400. 400 more seeded schedules had 2,330 restores and no complaint.
 
 **The ocean.** Fourteen lines, which it marks, make it survive. Its earlier files are read only after `no_checkpoint`. That needs a collective, which cannot succeed once a node
 has died, so a rank that holds such files then ends the job instead of starting over without them.

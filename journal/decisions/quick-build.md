@@ -41,7 +41,9 @@ were all slowed, though unevenly: from 1.1 to 3.6 of the bound with `82ee616`, a
 The wrong guess was that the ranks had a session of their own, and so a share of the cores that the hogs could not take. They have only a process group. Giving the hogs a session left the job at 1.04 in three
 runs of three, and was undone. The test is as it was.
 
-## Failures that are not explained
+## Failures that were not explained at first
+
+All three have since been [traced](../bugs/starved-ranks-hide-a-stop.md).
 
 - `HinderedJob.AStoppedRankIsNamedAndNotThoseThatWaitedForIt` failed in that run, with the builds beside it. Its output was not kept.
 - `HinderedJob.ABlackoutIsNamedAsRetransmissionsOnItsPath` failed once at `ab4e1a0f`, under the address sanitizer at a load of 150. Its ranks had waited 3 s for a core during a blackout of 2 s, so

@@ -55,7 +55,7 @@ had 22,424 answers, and now have under 5,120. On two cores, all 1,024 processes 
 | --- | --- |
 | Waiting until the present survey has ended | On paper. Two nodes in one survey, with a new link between them, would wait for each other. |
 | Putting off only on nodes that have run for a while | On paper. Each survey reaches the newest nodes, and each of those would begin another. |
-| Putting off from the first round | Built. It changes the start of every small job for nothing. With its timing, seed 6,000,000,149 of the blight family said "link 82-93 was dropped for no reason". **That is not explained**, and is likely to be a flaw in judging links that this timing only met. |
+| Putting off from the first round | Built. It changes the start of every small job for nothing. With its timing, seed 6,000,000,149 of the blight family said "link 82-93 was dropped for no reason". That was [a flaw in judging links](../bugs/blight-forbids-giving-up-a-backlog.md#the-system-had-no-margin) that this timing only met. |
 | **The first 12 rounds at once** | Nodes that start together are not delayed. |
 
 ## MPICH's launcher

@@ -68,7 +68,9 @@ and would cost a page fault for every 4 kB of the next.
 - It first named a save by `next_sequence()`. Through breach 4, that looked like restores of different checkpoints. In each of the four records all ranks had the same save.
 - It blamed a launcher that it had killed for leaving a temporary folder.
 - One job hung after a launcher got SIGHUP, which Gridcast never sends by itself. That came within a second of the end of the shell that had started the audit, while the launcher was stopped.
-  The cause is not proved. The job has passed twice since.
+  The job has passed twice since. Its record shows that the wait was the documented one: that launcher ended its ranks and left, the job had no spare, and the other three said so, printed the command that brings
+  the machine back, and waited for it. The audit's plan had no such step. **Who sent the signal is still not known.** It reached only the launcher that was stopped, in or just after its 0.1 s. The kernel's SIGHUP to an
+  orphaned group with a stopped member would have reached all four, which shared a group. Stopping a launcher 2,000 times gave it none.
 - On that hang, the audit ran `gridcast status` outside the job's network namespaces, where their addresses mean other hosts. It no longer does.
 
 ## Not covered

@@ -200,6 +200,14 @@ TEST_F(Causes, ManyShortWaitsForACoreExcuseShortStallsButNotALongOne) {
   EXPECT_THAT(named(slow()), ElementsAre(testing::EndsWith("busy_cores 7, retransmissions 1>2")));
 }
 
+TEST_F(Causes, APauseThatOutlastsTheBoundIsNamedBesideFarCostlierCauses) {
+  Delays& delays = add(50);
+  delays.machines[5].cores.most_stolen = delays.machines[5].port_time_lost.time = 40s;
+  delays.machines[2].paused = 5s;
+  delays.machines[2].paused_ranks = {8};
+  EXPECT_THAT(named(slow()), ElementsAre("paused 2, stolen_cpu 5"));
+}
+
 TEST(Delays, AStopIsToldFromWaitsForACoreThatAddUpToMore) {
   const Time start = Time() + 1h;
   for (const int stops : {0, 1}) {
