@@ -58,9 +58,10 @@ bool StrandedWatch::takes_reruns() const {
 
 // Most of those of --restarts are made at once, and so are never awaited.
 bool StrandedWatch::expects_restarts() const {
-  return takes_reruns() || faults_.has_restart_due() ||
-         (launcher_.processes.may_yet_restart() && !launcher_.processes.has_only_bystanders()) ||
-         launcher_.processes.has_postponed_restart();
+  const LocalProcesses& processes = launcher_.processes;
+  if (faults_.has_restart_due() || processes.has_postponed_restart()) return true;
+  // Ranks that ended with 0 may have finished the job, and then nobody will come to repair it.
+  return processes.may_yet_restart() ? !processes.has_only_bystanders() : takes_reruns();
 }
 
 // A first map needs every node. Before the job's own, the start timeout names what is missing,
