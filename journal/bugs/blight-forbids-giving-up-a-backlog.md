@@ -19,8 +19,8 @@ Like the older excuse, it does not ask whether the link has a way round.
 
 The same seed failed again under three changes that only shifted its timing. We rebuilt the first, which is `b9a07754` with `kPromptFirstSurveys` at 0. Link 82-93 held 36,957 bytes, which take it 2.96 s. But its node had
 measured 12,295 B/s for a true 12,500, and so reckoned 3.01 s. Four other links' measures lay from 2% under the truth to 11% over it. A link is now given up only if 88% of its backlog needs the timeout, which is the margin that all
-judgements of a rate have. A recovery may so wait 3.4 s behind a link, where it was 3 s. The tester is unchanged. The schedule's backlogs lie close to the limit, so it may now give up no link at all.
+judgements of a rate have. A recovery may so wait 3.4 s behind a link, where it was 3 s. The tester is unchanged.
 
-Of the family's first 1,501 seeds, 273 have real links of 250 kB/s. Two of those failed before: this one, and 540. That one now has another complaint, of a link that was dropped a second after its heal.
-It still held 33 kB, at a measured 7,499 B/s for a true 7,500 before the heal. By reading, the simulator lets a packet finish at the rate at which it began, here for over 4 s, while the tester takes the link
-for healed at once. So the node was right. Neither was changed.
+Of the family's first 1,501 seeds, 273 have real links of 250 kB/s. Two of those failed before: this one, and 540. Under later timings both had another complaint, of a link that was dropped a second after its heal.
+One still held 33 kB, at a measured 7,499 B/s for a true 7,500 before the heal. The node was right: the simulator let a packet finish at the rate at which it had begun, which can take seconds. The rest of it now
+crosses at the new rate, if that is higher.

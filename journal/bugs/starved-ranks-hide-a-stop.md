@@ -11,7 +11,7 @@ The stop was then named in 0 of 6 jobs, and so was the blackout. There were thre
 | The blackout started four programs. | Beside 20 loops of equal priority, it missed the job in 3 of 4 runs. | One `tc` waits from the start. It struck in 6 of 6. |
 | The hogs could all move to one of the two cores. | With another session's loop on the other, 15 of 16 did, in two runs of two. Linux shares cores between sessions first. | Each is pinned. |
 
-The last fits the failure, in which both cores were busy and the ranks still got all that they needed, but our two runs were slowed all the same.
+With all of them, each was named in 4 of 4 starved jobs. The last cause fits the failure, in which both cores were busy and the ranks still got all that they needed, but our two runs were slowed all the same.
 
 To read each thread's wait for a core at every pause would need no signal, and would also tell a frozen container from a queue. It was not built: it costs a read of `/proc` up to 20 times a second in each starved node.
 

@@ -21,6 +21,22 @@ void RealLinks::send(NodeId from, Direction link, fabric::Packet&& packet) {
   serve_sockets(from);
 }
 
+// A long packet may have had seconds to go, and the link would seem slow for as long.
+void RealLinks::set_link_share(NodeId from, Direction link, double share) {
+  Way& out = way(from, link);
+  double scale = std::exchange(out.share, share) / share;
+  if (scale >= 1 || out.passages.size() == out.in_far_port) return;
+  Passage& passage = out.passages.back();
+  const Time now = clock_.now();
+  if (passage.tail <= now) return;
+  const std::chrono::duration<double> in_port = out.packets[out.passages.size() - 1].tail - now;
+  scale = std::max(scale, in_port / (passage.tail - now));
+  // The head moves too, so that as much of the packet has crossed as before.
+  for (Time* time : {&passage.head, &passage.tail})
+    *time = now + std::chrono::duration_cast<Duration>(scale * (*time - now));
+  finish_at(passage.tail, from, link);
+}
+
 void RealLinks::set_port_shares(NodeId node, double inward, double outward) {
   ports_[index(node)].inward_share = inward;
   ports_[index(node)].outward_share = outward;
@@ -55,16 +71,27 @@ void RealLinks::serve_link(NodeId from, Direction link) {
   if (out.link_is_busy || out.before_link == 0) return;
   const fabric::Packet& packet =
       out.packets[out.packets.size() - out.in_socket - out.before_link--];
-  const std::size_t bytes = wire_size(packet);
-  const Duration length = LinkSpeed{speed_.bytes_per_second * out.share}.transmission(bytes);
+  const Duration length =
+      LinkSpeed{speed_.bytes_per_second * out.share}.transmission(wire_size(packet));
   const Time tail = std::max(packet.tail, clock_.now() + length);
   out.passages.push_back({clock_.now(), tail});
+  finish_at(tail, from, link);
+}
+
+// Of the packet on the link. The events of any earlier plan for it then do nothing.
+void RealLinks::finish_at(Time tail, NodeId from, Direction link) {
+  Way& out = way(from, link);
+  const std::size_t bytes = wire_size(out.packets[out.passages.size() - 1]);
+  const std::uint64_t plan = ++out.plans;
   // A packet that trickles in leaves the receiver's port free for others until its last moment.
   const Port& far = ports_[index(*shape_.neighbour(from, link))];
   const Time needs_port = tail - time_in_port(far.inward_share, bytes);
-  on_way_at(needs_port, from, link, [=, this] { take_in(from, link, bytes, tail); });
+  on_way_at(needs_port, from, link, [=, this] {
+    if (way(from, link).plans == plan) take_in(from, link, bytes, tail);
+  });
   out.link_is_busy = true;
   on_way_at(tail, from, link, [=, this] {
+    if (way(from, link).plans != plan) return;
     way(from, link).link_is_busy = false;
     serve_link(from, link);
   });

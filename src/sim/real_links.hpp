@@ -24,7 +24,7 @@ class RealLinks {
   RealLinks(const Shape& shape, LinkSpeed speed, Forwarding forwarding, Clock& clock,
             Receiver receiver);
 
-  void set_link_share(NodeId from, Direction link, double share) { way(from, link).share = share; }
+  void set_link_share(NodeId from, Direction link, double share);
   void set_port_shares(NodeId node, double inward, double outward);
 
   void send(NodeId from, Direction link, fabric::Packet&& packet);
@@ -48,6 +48,7 @@ class RealLinks {
     std::deque<Passage> passages;        // Of the rest, through the last queue that each has met.
     std::size_t in_far_port = 0;         // So many of the oldest.
     bool link_is_busy = false;
+    std::uint64_t plans = 0;       // For when the link is next free. Only the latest holds.
     std::uint32_t connection = 0;  // Events of an earlier one find nothing to move.
     std::size_t unacknowledged_bytes = 0;
     std::deque<std::pair<Time, std::size_t>> acknowledgements;  // On their way back.
@@ -65,6 +66,7 @@ class RealLinks {
   Duration time_in_port(double share, std::size_t bytes) const;
   void serve_sockets(NodeId node);
   void serve_link(NodeId from, Direction link);
+  void finish_at(Time tail, NodeId from, Direction link);
   void take_in(NodeId from, Direction link, std::size_t bytes, Time tail);
   void hand_over(NodeId from, Direction link);
   // Does nothing if the connection has ended by then.
