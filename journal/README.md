@@ -91,6 +91,7 @@ Every entry has a line here.
 
 ### The launcher and the tools
 
+- [Standby machines](decisions/standby-machines.md)
 - [Starting a job on many machines](decisions/placement.md)
 - [A process founds a run or names one](decisions/runs-never-mix.md)
 - [Jobs that can never go on](decisions/stranded-jobs.md)
@@ -108,6 +109,7 @@ Every entry has a line here.
 
 ## Measurements
 
+- [Bad weeks](measurements/bad-weeks.md)
 - [The baseline](measurements/baseline.md)
 - [Careless programs](measurements/careless-programs.md)
 - [Checking the promises](measurements/checking.md)

@@ -1,0 +1,38 @@
+# Standby machines
+
+**Problem.** A lost machine needed a person: to give its name to another computer, and to run the command there with `--rejoin`. Until then spares held its
+ranks, which is slower, or the job waited.
+
+## Who says which machine has a place
+
+Only the last of these was built. The others were given up on paper, so they have no numbers.
+
+| option | why not, or why |
+| --- | --- |
+| Addresses in the agreed map | There is no map between a named run's attempts, which is when a standby is needed most. |
+| Paxos among the launchers | An acceptor needs a disk, and a lost or hung disk is among the faults. |
+| One table with a version, issued by the first live host | After a power cut the majority begins at version 0, and a machine that survived behind a cut brings version 5 back. It would unseat a running machine. Storing the table has the same trouble with disks. |
+| **Each host announces its own claim, which counts only within its run** | Nothing is stored, and nobody leads. An old attempt's claims mean nothing in the next. |
+
+Consensus is not needed, because a map already admits one incarnation of each node (`check-model twins`). A wrong claim costs a restore, and never an answer. So the rules only
+have to settle, and to keep the smaller side of a cut from claiming. `places.pml` checks both: 246,164 states for three faults, and 6,292,453 for four. It catches three planted bugs:
+no majority, a tenure that does not rise, and a host that does not yield. It was written beside the code and not before it, and leaves out founding and disks.
+
+Between attempts, the places go to the newest disks. Keeping the last seating looks natural, but if two slow machines were replaced while they rebooted, the only checkpoint may then
+lie on two standbys, and every restore is refused for ever.
+
+## What was wrong at first
+
+- **"The map is fence enough."** It is, for answers. But a replaced machine's idle spare woke, kept its line to a neighbour alive, and so that link stayed cut for good. A node now drops a line whose host has
+  changed, and takes calls only from the new one. Only a job with standbys polls for that, once a second.
+- **A node that started while an address changed followed it on one side only.** Asio runs a new coroutine at once, so the first side read the file before the others existed. It showed once in about 30 runs
+  of the test with two standbys. Holding a node's second rank back shows it every time. A name that moves had the same bug.
+- **A standby joined a benchmark that spares had already finished**, and exited with 1. Nobody is replaced once a rank has finished.
+- **A launcher's silence is not its ranks'.** A stopped launcher's ranks run on, so a standby asks the nodes before it claims.
+- **A disk that hangs or is full** kept its place, since it was the newest. See [the weeks](../measurements/bad-weeks.md).
+
+## Times
+
+On loopback, with 12 hosts and 2 standbys of 3 nodes, emulation off, and a loaded machine: from the kill until `status` shows no dead node, cut or moved rank, 10.8 to 12.1 s with a standby (3 losses), and 4.3 to 4.4 s
+if the machine itself was started again at once (5 losses). Each `status` takes 1 s of that. The wait is 5 s of silence and 2.5 s for the view to settle. The second part is for a network that heals one connection at a time,
+in which a standby briefly hears a majority without some healthy machine. Neither was tuned.
