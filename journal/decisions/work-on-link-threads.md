@@ -52,6 +52,10 @@ Milliseconds on the idle Zen 3, as the mean of two runs, unless it says otherwis
 
 Pinning the threads for good gained nothing.
 
+**Holding a thread to its core was very slow on an overloaded machine.** A test under ThreadSanitizer, at a load of about 300, evicted a node that heard none of its neighbours. A link's packets come in order, so a
+starved link thread holds back heartbeats too. That is the likely cause, and is not proved. Beside 160 busy loops on eight cores, a sum of 4 MB on 1x2 took 520 and 780 ms. A thread that
+has once waited 20 ms for its core now neither spins nor keeps to it for 5 s, and that sum takes 17 and 19 ms.
+
 **Wrong guess: that one ring suits threads best**, since it has one sum for each packet. It has only three packets under way on a link, so six threads took 31 ms for 64 MB on 1x2, against 21 with `line`,
 and 48 on 2x2, against 33 with `tree-packing`. The planner's choices stayed. On one core the ring is up to a tenth faster.
 

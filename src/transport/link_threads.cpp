@@ -40,8 +40,8 @@ void LinkThread::wake() {
   if (sleeps_ && sleeps_.exchange(false)) os::ring(wake_fd_);
 }
 
-void LinkThread::await(Ticket ticket) const {
-  if (core_ && os::Spinner().spin(kNever, [&] { return has_done(ticket); })) return;
+void LinkThread::await(Ticket ticket) {
+  if (core_ && drivers_spinner_.spin(kNever, [&] { return has_done(ticket); })) return;
   for (Ticket seen = done_; !has_done(ticket); seen = done_) done_.wait(seen);
 }
 
@@ -83,23 +83,34 @@ void LinkThread::do_tasks() {
   tasks_.clear();
 }
 
-// Waits until there is something to do.
+bool LinkThread::look(int timeout) {
+  return ::poll(awaited_.data(), awaited_.size(), timeout) > 0 || has_news_;
+}
+
+// On an overloaded machine, each offer of the core and each wake-up there costs a whole turn of its
+// queue, and the node hears nothing on the link meanwhile. The thread then gives up both.
+void LinkThread::wait_for_work() {
+  constexpr Duration kTurnOfLongQueue = std::chrono::milliseconds(20);
+  const Time began = os::clock_now();
+  if (core_ && began >= is_overloaded_until_) {
+    const bool has_work = spinner_.spin(kNever, [this] { return look(0); });
+    const Time now = os::clock_now();
+    if (now - began > kTurnOfLongQueue) is_overloaded_until_ = now + std::chrono::seconds(5);
+    if (has_work || now < expects_work_until_) return;
+  }
+  const os::HeldToCore held(began >= is_overloaded_until_ ? core_ : std::nullopt);
+  sleeps_ = true;
+  if (!has_news_) look(-1);
+  sleeps_ = false;
+}
+
 void LinkThread::serve_clients() {
   awaited_.clear();
   for (const auto& client : clients_) awaited_.push_back(client->awaited());
   if (borrows_ && std::ranges::count(awaited_, POLLOUT, &pollfd::events) == 0) borrows_ = false;
   awaited_.push_back({.fd = wake_fd_.get(), .events = POLLIN});
 
-  const auto look = [this](int timeout) {
-    return ::poll(awaited_.data(), awaited_.size(), timeout) > 0 || has_news_;
-  };
-  if (!look(0) && !(core_ && spinner_.spin(kNever, [&] { return look(0); })) &&
-      os::clock_now() >= expects_work_until_) {
-    const os::HeldToCore held(core_);
-    sleeps_ = true;
-    if (!has_news_) look(-1);
-    sleeps_ = false;
-  }
+  if (!look(0)) wait_for_work();
 
   if (eventfd_t rings = 0; awaited_.back().revents != 0) ::eventfd_read(wake_fd_.get(), &rings);
   for (std::size_t at = 0; at < clients_.size(); ++at) {

@@ -58,8 +58,8 @@ class LinkThread {
   // For the driving thread.
   Ticket post(std::function<void()> task);
   bool has_done(Ticket ticket) const { return static_cast<std::int32_t>(done_ - ticket) >= 0; }
-  void await(Ticket ticket) const;
-  void await_all() const { await(posted_); }
+  void await(Ticket ticket);
+  void await_all() { await(posted_); }
   bool try_to_let_go_of_buffers();
   void rouse();
 
@@ -70,6 +70,8 @@ class LinkThread {
   void keep_working();
   void do_tasks();
   void serve_clients();
+  bool look(int timeout);
+  void wait_for_work();
   void wake();
 
   const fabric::ThreadNumber number_;
@@ -83,7 +85,8 @@ class LinkThread {
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> sleeps_ = false;
   std::atomic<bool> closing_ = false;
-  Ticket posted_ = 0;
+  Ticket posted_ = 0;  // These two are the driving thread's.
+  os::Spinner drivers_spinner_;
 
   alignas(base::kCacheLine) std::atomic<Ticket> done_ = 0;
   std::atomic<bool> borrows_ = false;
@@ -92,6 +95,7 @@ class LinkThread {
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<pollfd> awaited_;
   Time expects_work_until_;
+  Time is_overloaded_until_;
   os::Spinner spinner_;
   std::thread thread_;
 };
