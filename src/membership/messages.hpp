@@ -83,7 +83,8 @@ struct Findings {
 
 // Paxos's first phase floods out, and its answers gather along the tree that the flood made.
 struct Survey {
-  auto fields() { return std::tie(); }
+  bool pauses = false;
+  auto fields() { return std::tie(pauses); }
 };
 // The leader cannot decide yet.
 struct Stalled {
