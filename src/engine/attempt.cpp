@@ -74,8 +74,7 @@ void Attempt::open_transfer(const CollectiveArgs& call, Buffers buffers) {
   const plan::Problem& problem = buffers.problem();
   if (problem.bytes == 0) return;
   if (ends_at_root(call.collective)) commit_.await_result_on(view_.rank_map->node_of(call.root));
-  static const int X = getenv("X") ? atoi(getenv("X")) : 0;
-  waves_.take_shortcuts = (X & 2) || is_long(problem, context.router);
+  waves_.take_shortcuts = is_long(problem, context.router);
   Transfer& transfer =
       transfer_.emplace(context, view_, waves_.label, call, std::move(buffers), resumption_);
   if (census_ || call.place) transfer.wait_for_go();

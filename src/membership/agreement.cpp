@@ -17,7 +17,6 @@ constexpr std::uint64_t kPromptFirstSurveys = 12;
 // Up to as much again is added by chance, so that one of two joiners comes back first.
 constexpr Duration kStepAsideFor = std::chrono::seconds(5);
 
-const int X = getenv("X") ? atoi(getenv("X")) : 0;
 template <class T>
 void append(std::vector<T>& all, const std::vector<T>& more) {
   all.insert(all.end(), more.begin(), more.end());
@@ -216,18 +215,6 @@ void Agreement::on_link_news(const LinkWatch::News& news) {
     neighbours_.send(news.link, Stranded{epoch(), {stranded_.begin(), stranded_.end()}});
   }
   if (wave_ && !last_ && highest_round_ >= kPromptFirstSurveys) return put_off_survey(news);
-  if (wave_ && last_ && news.link != wave_->parent && !wave_->children.contains(news.link)) {
-    if ((X & 4) && wave_->phase <= Phase::surveying) {
-      if (news.fell) wave_->awaited.erase(news.link), wave_->heard.erase(news.link);
-      if (news.up && wave_->phase == Phase::surveying && !wave_->heard.contains(news.link) &&
-          wave_->awaited.insert(news.link).second)
-        send_wave(news.link, Survey{});
-      return;
-    }
-    if ((X & 8) && wave_->phase > Phase::surveying && !news.up &&
-        (news.fell || wave_->phase >= Phase::accepting))
-      return;
-  }
   if (wave_ || (member_state_ == MemberState::member && news.fell && map_.across(self_, news.link)))
     lead();
 }
@@ -284,8 +271,6 @@ std::vector<std::string> Agreement::bulletins() const {
 void Agreement::on_wave(Direction from, WaveMessage message) {
   if (std::holds_alternative<Survey>(message.body) && (!wave_ || wave_->ballot < message.ballot)) {
     enter(message.ballot, from);
-    if ((X & 1) && std::get<Survey>(message.body).pauses && !keeps_pausing()) return lead();
-    wave_->leader_pauses = std::get<Survey>(message.body).pauses;
   }
   if (!wave_ || wave_->ballot != message.ballot) return;
 
@@ -361,9 +346,6 @@ void Agreement::enter(Ballot ballot, std::optional<Direction> parent) {
   highest_round_ = std::max(highest_round_, ballot.round);
   wave_ = Wave{ballot, parent};
   if (parent) wave_->heard.insert(*parent);
-  if (!parent) wave_->leader_pauses = keeps_pausing();
-  if ((X & 1) && parent && keeps_pausing())
-    wave_->held_until = router_.now() + std::chrono::milliseconds(30);
   if (member_state_ == MemberState::member) collectives_.freeze();
   if (!first) return;
   recovering_since_ = router_.now();
@@ -387,8 +369,7 @@ bool Agreement::settled_in() const {
 
 void Agreement::step() {
   if (wave_->outdated_until && neighbours_.awake() >= *wave_->outdated_until) lead();
-  if (wave_->phase == Phase::held && settled_in() && router_.now() >= wave_->held_until)
-    spread_survey();
+  if (wave_->phase == Phase::held && settled_in()) spread_survey();
   // Waiting for quiet links keeps the old map's data from meeting the new map's.
   if (wave_->phase == Phase::surveying && wave_->awaited.empty() && router_.quiet()) report();
   if (!wave_) return;
@@ -411,7 +392,7 @@ void Agreement::spread_survey() {
   wave_->phase = Phase::surveying;
   for (const Direction link : neighbours_.up_links()) {
     if (link == wave_->parent) continue;
-    send_wave(link, Survey{wave_->leader_pauses});
+    send_wave(link, Survey{});
     if (!wave_->heard.contains(link)) wave_->awaited.insert(link);
   }
 }

@@ -40,20 +40,11 @@ class Agreement {
 
   // Before anything else. The first map may lack these nodes (tests/model/founders.pml).
   void begin_without(const std::vector<NodeId>& absent);
-  void set_time(Time now) {
-    neighbours_.set_time(now);
-    if (woke_ != Time() && now - woke_ > std::chrono::milliseconds(450)) paused_at_ = now;
-    woke_ = now;
-  }
-  Time woke_, paused_at_;
-  bool keeps_pausing() const { return woke_ - paused_at_ < std::chrono::seconds(2); }
+  void set_time(Time now) { neighbours_.set_time(now); }
   void on_arrival(const fabric::Arrival& arrival);
   void advance();
   // When to advance again. Ask after the node has sent all that it has to send.
-  Time wake_at() {
-    return std::min(neighbours_.wake_at(),
-                    wave_ && wave_->held_until > woke_ ? wave_->held_until : kNever);
-  }
+  Time wake_at() { return neighbours_.wake_at(); }
 
   // Asks for a decision, unless one is being made.
   void recover();
@@ -105,8 +96,6 @@ class Agreement {
     bool awaits_held_links = false;
     bool owes_word_of_wait = false;  // To the leader.
     bool wait_is_over = false;
-    bool leader_pauses = false;
-    Time held_until;
     // A link has changed under it, so it must make no map. This node then leads another at this
     // time of the awake clock, unless a higher ballot comes first.
     std::optional<Time> outdated_until;

@@ -7,7 +7,6 @@
 namespace gridcast::membership {
 namespace {
 
-const int X = getenv("X") ? atoi(getenv("X")) : 0;
 constexpr int kMostGreetingsInATick = 4;
 constexpr std::uint32_t kHellosInAnOutage = 2;
 constexpr std::size_t kFewHellos = 2 << 10;  // In bytes.
@@ -200,12 +199,8 @@ Duration LinkWatch::timeout(bool is_last_link, Time now) {
   const fabric::Router& router = prober_.router();
   const bool is_heard = silent_for(now) < timeouts_.suspicion || now < in_reach_until_ ||
                         router.now() - timeouts_.suspicion < router.crossed_at(prober_.link());
-  const bool is_long = hold_.in_recovery() && now - recovery_began_ > timeouts_.suspicion;
-  if ((X & 16) && up() && is_long && (flaps_ || they_distrust_) &&
-      (hold_.is_needed_by_either_end() || is_only_way()))
-    return timeouts_.suspicion * std::max(3, is_heard || is_last_link ? hold_.patience() : 1);
   return timeouts_.suspicion *
-         (((X & 32) || is_heard || is_last_link) && has_patience() ? hold_.patience() : 1);
+         ((is_heard || is_last_link) && has_patience() ? hold_.patience() : 1);
 }
 
 void LinkWatch::on_hello(const Hello& hello, Time now) {

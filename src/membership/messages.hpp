@@ -83,8 +83,7 @@ struct Findings {
 
 // Paxos's first phase floods out, and its answers gather along the tree that the flood made.
 struct Survey {
-  bool pauses = false;
-  auto fields() { return std::tie(pauses); }
+  auto fields() { return std::tie(); }
 };
 // The leader cannot decide yet.
 struct Stalled {
