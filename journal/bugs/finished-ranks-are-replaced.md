@@ -46,6 +46,10 @@ restarts such a rank only once a *witness* misses it, by a call or by lacking a 
 that began the job, or has had a success in it, is a witness. While none answers, the launcher expects no restart, and so ends the spares as it does in any stranded job.
 `FinishedRanks.ranks_that_all_end_without_leaving_do_not_run_again` failed before.
 
+150 more real jobs varied what the first experiment had not: one or three launchers, spares or checkpoints alone, a rank that is stopped in `leave()` or leaves early, three ways to end, and newcomers that retry.
+None ran again, and none exited with 0 while a result was missing. Two waited: on several machines without `--restarts`, spares outlived ranks that had all called `_exit(0)`, and the launchers waited for
+a `--rejoin`. They now end such a job too.
+
 ## Checks
 
 - `tools/check-model leaving 6`: 14,079 states, no error. With the leaver going at once, as before, it finds the replaced rank in 63.

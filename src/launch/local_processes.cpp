@@ -327,7 +327,10 @@ void LocalProcesses::tend(bool job_finishing) {
       clear_for_restart(node);
     }
   }
-  if ((may_yet_restart() || may_yet_fail() || follows_the_map_) &&
+  const bool spares_may_outlive_job = ranks_.holders().has_spares() && !finishing_ && deserter_ &&
+                                      deserter_->exit.status() == 0 &&
+                                      !deserter_->exit.lost_its_rank;
+  if ((may_yet_restart() || may_yet_fail() || follows_the_map_ || spares_may_outlive_job) &&
       std::chrono::steady_clock::now() >= ask_witnesses_at_) {
     ask_witnesses();
   }

@@ -61,7 +61,10 @@ bool StrandedWatch::expects_restarts() const {
   const LocalProcesses& processes = launcher_.processes;
   if (faults_.has_restart_due() || processes.has_postponed_restart()) return true;
   // Ranks that ended with 0 may have finished the job, and then nobody will come to repair it.
-  return processes.may_yet_restart() ? !processes.has_only_bystanders() : takes_reruns();
+  if (processes.may_yet_restart()) return !processes.has_only_bystanders();
+  const auto& deserter = processes.deserter();
+  return takes_reruns() && !(deserter && deserter->exit.status() == 0 &&
+                             !deserter->exit.lost_its_rank && processes.has_only_bystanders());
 }
 
 // A first map needs every node. Before the job's own, the start timeout names what is missing,

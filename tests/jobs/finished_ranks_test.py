@@ -60,6 +60,15 @@ class FinishedRanks(JobTest):
             self.assertIsNotNone(job.exit_code(), job.output())
             self.assertEqual(job.output().count("writes its result"), 3, job.output())
 
+    def test_spares_on_several_machines_do_not_wait_for_ranks_that_ended_without_leaving(self) -> None:
+        self.built("python")
+        program = "import os, time, gridcast\nworld = gridcast.join()\nif world.rejoined: world.restore({})\n" \
+                  "time.sleep(1 + world.rank)\nos._exit(0)"
+        jobs = [self.launch("--grid", "3x2", "--spares", 2, "--checkpoints", "memory", "--isolation-timeout", "3s",
+                            *self.cluster(machine, 3), "--", sys.executable, "-c", program) for machine in range(3)]
+        for job in jobs:
+            self.assertEnds(job, 1)
+
     def test_a_wait_for_a_spare_ends_although_a_rank_has_finished(self) -> None:
         self.built("python")
         job = self.launch("--grid", "1x3", "--checkpoints", "memory", "--isolation-timeout", "5s", "--",
