@@ -1,57 +1,12 @@
 #include "engine/comm_table.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <numeric>
-#include <ranges>
-#include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
 namespace {
 
-constexpr std::size_t kRecentMaps = 64;
 // A wait for a blocked rank is judged once two looks have seen it. A brief one costs no recovery.
 constexpr Duration kBetweenLooks = std::chrono::milliseconds(500);
-
-const CommProgress* verdict_on(const RecoveryReport& verdicts, CommunicatorId id) {
-  const auto found = verdicts.communicators.find(id);
-  return found == verdicts.communicators.end() ? nullptr : &found->second;
-}
-
-bool needs_every_rank(const NodeConfig& config) {
-  return config.keeps_checkpoints || config.first_map.holders().has_spares();
-}
-
-// See CommTable::start_cool_down().
-constexpr int kCoolDownPerCost = 10;
-// A recovery that lasts longer was held up by some fault, which says nothing about the next one.
-constexpr Duration kLongestUsualRecovery = std::chrono::milliseconds(100);
-
-// Whether a communicator asked for this decision while another had a call open.
-bool interrupted_a_bystander(const RecoveryReport& verdicts) {
-  const auto progress = verdicts.communicators | std::views::values;
-  return std::ranges::any_of(progress, &CommProgress::shows_failure) &&
-         std::ranges::count_if(progress, &CommProgress::some_called) > 1;
-}
-
-// A newcomer starts after the collective that its own coming fails. Returns false for a
-// communicator that has ended.
-bool catch_up(CommState::Start& start, const membership::Decision& decision,
-              const RecoveryReport& verdicts) {
-  const CommProgress* verdict = verdict_on(verdicts, start.id);
-  if (!verdict) {
-    // Nobody knows what numbers were used.
-    start.next = static_cast<Sequence>(decision.epoch) << 32U;
-    if (!start.split_record) return false;
-    const auto family = verdicts.families.find(start.split_record->child(0));
-    return family != verdicts.families.end() && family->second.children.contains(start.id);
-  }
-  start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
-  start.successes =
-      verdict->successes + (verdict->all_prepared && !verdict->commits_an_error ? 1 : 0);
-  return !verdict->all_prepared || !verdict->is_last;
-}
 
 }  // namespace
 
@@ -68,6 +23,10 @@ CommTable::CommTable(NodeContext& context, Register::Send send_register_news)
 void CommTable::share_grid() {
   context_.grid_is_shared = true;
   context_.router.pass_only(std::nullopt);
+}
+
+bool CommTable::needs_every_rank() const {
+  return context_.config.keeps_checkpoints || context_.ranks.holders().has_spares();
 }
 
 int CommTable::world_size() const { return context_.ranks.size(); }
@@ -151,7 +110,7 @@ void CommTable::open_pending_subgroups(const RecoveryReport& verdicts) {
   for (const auto& [id, split_record] : verdicts.pending_subgroups) {
     if (!find(id) && subgroups_.is_spent(id) && !verdicts.spent_subgroups.contains(id))
       invitations_.insert(id);
-    if (find(id) || subgroups_.is_spent(id) || !verdict_on(verdicts, id)) continue;
+    if (find(id) || subgroups_.is_spent(id) || !verdicts.communicators.contains(id)) continue;
     for (const CommState::Start& start :
          own_children(std::make_shared<SplitRecord>(split_record))) {
       if (start.id == id) open(start, comms_.front()->map());
@@ -323,7 +282,7 @@ void CommTable::on_outcome(const CommState& comm, Collective collective, Error e
   // The others may never call on the world again, and would repeat this failure for ever.
   const auto is_member = [&](Slot leaver) { return comm.opened().contains(leaver); };
   if (error != Error::mismatch || std::ranges::none_of(leavers_, is_member)) return;
-  has_early_leaver_ = needs_every_rank(context_.config);
+  has_early_leaver_ = needs_every_rank();
   if (!has_early_leaver_) ending_ = Ending::others_go_on;
 }
 
@@ -364,228 +323,6 @@ std::map<Slot, Opened> CommTable::adopt(SplitRecord split_record, const Map& map
 
 void CommTable::replay_for_unborn() {
   for (fabric::Packet& packet : std::exchange(for_unborn_, {})) on_packet(std::move(packet));
-}
-
-void CommTable::freeze() {
-  if (!frozen_since_) frozen_since_ = context_.awake;
-  survey_.came = context_.now;
-  for_unborn_.clear();
-}
-
-base::Bytes CommTable::report() {
-  survey_.answered = context_.now;
-  RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared,
-                          .families = register_.families(),
-                          .era = context_.era};
-  for (const auto& comm : comms_) {
-    context_.host.keep_in_touch();
-    recovery.communicators[comm->id()] = comm->report(survey_.came);
-    if (const std::optional<SplitRecord> split_record = comm->split_record())
-      recovery.split_records.emplace(split_record->child(0), *split_record);
-    if (std::optional<SplitRecord> split_record = comm->offspring()) {
-      const auto unborn = std::make_shared<SplitRecord>(std::move(*split_record));
-      for (const CommState::Start& child : own_children(unborn))
-        recovery.communicators[child.id] = {};
-      recovery.split_records.emplace(unborn->child(0), *unborn);
-    }
-  }
-  report_blocked(recovery);
-  if (has_early_leaver_) recovery.early_leavers = RankList({world_rank(*leavers_.begin())});
-  for (const CommunicatorId id : invitations_) {
-    if (subgroups_.is_spent(id))
-      recovery.spent_subgroups[id] = subgroups_.failure_of(id).value_or(Failure{});
-  }
-  return base::encode(recovery);
-}
-
-base::Bytes CommTable::merge(const base::Bytes& one, const base::Bytes& other) {
-  if (one.empty() || other.empty()) return one.empty() ? other : one;
-  RecoveryReport recovery = RecoveryReport::decode(one, world_size());
-  context_.host.keep_in_touch();
-  recovery.add(RecoveryReport::decode(other, world_size()));
-  context_.host.keep_in_touch();
-  return base::encode(recovery);
-}
-
-bool CommTable::needs_quicker_survey(const base::Bytes& merged) {
-  if (!frozen_since_) return false;
-  const RecoveryReport recovery = RecoveryReport::decode(merged, world_size());
-  return std::ranges::any_of(recovery.communicators, [&](const auto& entry) {
-    return entry.second.may_hide_a_late_rank(survey_.answered - survey_.came);
-  });
-}
-
-base::Bytes CommTable::judge(const base::Bytes& merged, bool admits_anyone) {
-  RecoveryReport recovery = RecoveryReport::decode(merged, world_size());
-  // A survey begins and ends at its leader. One that is only joining keeps no such times.
-  const Duration survey = frozen_since_ ? survey_.answered - survey_.came : Duration::max();
-  recovery.conclude(admits_anyone, survey);
-  return base::encode(recovery);
-}
-
-void CommTable::install(const membership::Decision& decision, const Map& map) {
-  if (ending_ != Ending::none) return;
-  const RecoveryReport verdicts = RecoveryReport::decode(decision.verdicts, world_size());
-  if (end_job_by(verdicts)) return;
-  if (interrupted_a_bystander(verdicts)) start_cool_down();
-  tell_of_takeovers(context_, decision, map);
-  const auto& newcomers = map.holders().has_spares() ? decision.takers : decision.admitted;
-  const std::size_t unheld_homes = awaited_homes(context_.config, map).size();
-  const bool ends_era = context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
-                        (!newcomers.empty() || unheld_homes > context_.unheld_homes);
-  const Era era = verdicts.era + (ends_era ? 1 : 0);
-  context_.epoch = decision.epoch;
-  context_.ranks = context_.config.ranks_on(map);
-  context_.unheld_homes = unheld_homes;
-  context_.lender.move_to(map);
-  if (verdicts.grid_is_shared) share_grid();
-  if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
-  recent_maps_.emplace_back(decision.epoch, context_.now);
-  cuts_ = decision.cuts;
-  dead_ = decision.dead;
-  context_.slowdown_reporter.on_map(map, context_.now);
-  invitations_.clear();
-  note_judged(verdicts);
-  if (map.holders().home_held_by(context_.config.node)) {
-    const bool is_newcomer = comms_.empty();
-    if (ends_era || is_newcomer) tell_ranks_of_era(context_, era);
-    is_newcomer ? admit(decision, map, verdicts) : settle(verdicts);
-    if (!is_newcomer && !ends_era) move_to(map, newcomers, verdicts);
-  }
-  context_.era = era;
-  if (ends_era) end_era(map);
-  frozen_since_.reset();
-  register_.move_to(map, tree_of_all_nodes(map), verdicts.families);
-  drop_ended();
-  for (const CommunicatorId id : std::exchange(closed_while_frozen_, {})) register_.close(id);
-  for (const auto& comm : comms_) {
-    if (!register_.lists(comm->id())) comm->on_closed();
-  }
-  activate_all();
-}
-
-// Returns whether the job is over for this node, which then takes no ranks.
-bool CommTable::end_job_by(const RecoveryReport& verdicts) {
-  const std::vector<Rank> early_leavers = verdicts.early_leavers.expand();
-  const CommProgress* const world = verdict_on(verdicts, CommunicatorId::world);
-  if (!early_leavers.empty()) {
-    if (!comms_.empty()) settle(verdicts);
-    ending_ = Ending::cut_short;
-    if (context_.ranks.holder(early_leavers.front()) == context_.config.node) {
-      context_.host.warn(
-          fmt::format("the job ends, because rank {} has left it while others still make calls{}",
-                      early_leavers.front(),
-                      verdicts.era > 0 ? ". No lost rank can be restored without it" : ""));
-    }
-  } else if (comms_.empty() && needs_every_rank(context_.config) && world && world->is_last &&
-             world->all_prepared) {
-    ending_ = Ending::all_left;
-  }
-  return job_is_over();
-}
-
-plan::Branch CommTable::tree_of_all_nodes(const Map& map) const {
-  if (map.idle_nodes().empty()) return comms_.front()->call_tree();
-  return plan::CommitTrees(map, map.live_nodes()).calls(context_.config.node);
-}
-
-void CommTable::settle(const RecoveryReport& verdicts) {
-  open_pending_subgroups(verdicts);
-  // Communicators that a settled split adds have nothing to settle, but do change maps.
-  for (std::size_t i = 0, existing = comms_.size(); i < existing; ++i) {
-    context_.host.keep_in_touch();
-    comms_[i]->settle(verdict_on(verdicts, comms_[i]->id()));
-  }
-}
-
-void CommTable::end_era(const Map& map) {
-  for (const auto& comm : comms_) {
-    context_.host.keep_in_touch();
-    if (comm->is_pending_subgroup()) subgroups_.forget(comm->id());
-    comm->end_era(map);
-  }
-}
-
-void CommTable::move_to(const Map& map, const std::vector<NodeId>& newcomers,
-                        const RecoveryReport& verdicts) {
-  for (const auto& comm : comms_) {
-    context_.host.keep_in_touch();
-    const auto spent = verdicts.spent_subgroups.find(comm->id());
-    comm->move_to(map, newcomers, verdict_on(verdicts, comm->id()),
-                  spent == verdicts.spent_subgroups.end() ? nullptr : &spent->second);
-  }
-}
-
-// A recovery stops every communicator and drops its packets, so a program that repeats a failing
-// call could starve all the others. Each of them loses the recovery's time and the packet that it
-// was sending, so the next such recovery waits for several times that. Every node reads the same
-// verdicts, so all cool down together.
-void CommTable::start_cool_down() {
-  const Duration frozen_for = context_.awake - frozen_since_.value_or(context_.awake);
-  const Duration cost = std::min(frozen_for, kLongestUsualRecovery) +
-                        context_.router.transmission(plan::kMaxPacketBytes);
-  cool_down_ends_ = context_.now + kCoolDownPerCost * cost;
-}
-
-void CommTable::admit(const membership::Decision& decision, const Map& map,
-                      const RecoveryReport& verdicts) {
-  std::vector<Rank> everyone(world_size());
-  std::iota(everyone.begin(), everyone.end(), 0);
-  std::vector<CommState::Start> starts;
-  std::map<CommunicatorId, SplitRecord> split_records = verdicts.split_records;
-  for (const auto& [id, family] : verdicts.families) split_records.emplace(id, family.split_record);
-  for (const auto& [id, split_record] : split_records) {
-    for (const CommunicatorId above : split_record.ancestors) subgroups_.note_admission(above);
-    std::ranges::move(own_children(std::make_shared<SplitRecord>(split_record)),
-                      std::back_inserter(starts));
-  }
-  starts.insert(starts.begin(), {CommunicatorId::world, RankList(everyone)});
-
-  const Slot slots = context_.config.ranks_per_node;
-  const Shape& shape = map.shape();
-  const bool job_was_running = decision.epoch != Epoch{1};
-  context_.came_back = job_was_running;
-  has_held_ranks_ = true;
-  std::vector<Admitted> welcomes(slots, {shape.rows,
-                                         shape.columns,
-                                         shape.wrap,
-                                         static_cast<int>(slots),
-                                         job_was_running,
-                                         {},
-                                         map.holders().spares()});
-  for (CommState::Start& start : starts) {
-    const bool is_open = !job_was_running || catch_up(start, decision, verdicts);
-    if (!is_open && start.split_record) continue;
-    start.is_newcomer = job_was_running;
-    if (start.split_record && start.split_record->is_subgroup())
-      subgroups_.note_admission(start.id);
-    CommState& comm = open(start, map);
-    for (auto& [slot, opened] : comm.opened()) {
-      if (start.split_record &&
-          !has_name(verdicts.families, *start.split_record, start.id, world_rank(slot))) {
-        comm.shut_out(slot);
-      } else {
-        welcomes[slot].communicators.push_back(std::move(opened));
-      }
-    }
-  }
-  for (Slot slot = 0; slot < slots; ++slot) context_.host.notify(slot, std::move(welcomes[slot]));
-}
-
-void CommTable::evict(Error why) {
-  why_out_ = why;
-  context_.era = 0;
-  for (const auto& comm : comms_) comm->evict(why);
-  active_.clear();
-  by_id_.clear();
-  comms_.clear();
-  for_unborn_.clear();
-  invitations_.clear();
-  closed_while_frozen_.clear();
-  subgroups_ = {};
-  blocked_.clear();
-  suspects_deadlock_ = false;
-  frozen_since_.reset();
 }
 
 bool CommTable::has_call_from(Slot slot) const {

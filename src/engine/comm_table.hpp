@@ -98,6 +98,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Register& job_register() override { return register_; }
   void keep_failure(CommunicatorId id, const Failure& failure) override;
 
+  bool needs_every_rank() const;
   int world_size() const;
   void share_grid();
   CommState* find(CommunicatorId id);

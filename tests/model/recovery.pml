@@ -1,4 +1,4 @@
-/* Commit and recovery for one collective, after src/membership/agreement.cpp and
+/* Commit and recovery for one collective, after src/membership/agreement.hpp and
  * src/engine/recovery_report.cpp. Recovery is modelled message by message, over links that keep order and
  * whose two ends learn of a change at different times. The commit's four waves are reduced to what
  * they let a node know, and are redone under each new map. A leader may stop waiting for missing
