@@ -25,7 +25,7 @@ So only an attempt's first processes may enter by a first map. `founders.pml` ha
 ## The model
 
 `disks.pml` has four disks, and attempts that each reach any of five sets of them. It found nothing wrong with the released protocol. Two attempts that both save and change disks
-have 0.77 million states. Three, of which two save, have 55 million, and took 152 s. Of ten planted bugs it at first missed one, changing the disks in one step. Disks are written in order, and the
+have 0.77 million states. Three, of which two save, have 57 million, and took 128 s. Of ten planted bugs it at first missed one, changing the disks in one step. Disks are written in order, and the
 shared disk came first. The sets were mirrored, and it now catches that with three attempts. Sets of more than three disks, and `--lost-disks`, are not modelled.
 
 ## Wrong guesses
