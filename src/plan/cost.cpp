@@ -113,8 +113,9 @@ double longest_hold(const CommTopology& topology, const Load& load) {
 }
 
 // With four ports. The links between the nodes of other rows are taken to be as full as its own.
+// Not on a torus, where a row with a hole loads its links twice as much as the whole ones do.
 void add_links_of_others(const Map& map, const Demand& demand, Load& load) {
-  if (demand.others.empty()) return;
+  if (demand.others.empty() || map.shape().wrap) return;
   const double bytes = load.fullest(Resource::Kind::link).bytes;
   for (std::size_t number = 0; number < load.count(Resource::Kind::link); ++number) {
     const Resource link{Resource::Kind::link, number};

@@ -55,6 +55,8 @@ TEST(FourPorts, SpreadWhatMustGoRoundDamage) {
   for (const auto& [grid, call, ratio] :
        {std::tuple("shape = '13x4', wrap = false, dead = [11]",
                    "{op = 'reduce', bytes = '64MB', over = 'columns', root = 1}", 1.45),
+        {"shape = '11x17', dead = [164]",
+         "{op = 'reduce', bytes = '16MB', over = 'rows', root = 1}", 2.1},
         {"shape = '6x13', dead = [69, 71], cut = [[7, 8], [29, 30]]",
          "{op = 'exchange', bytes = '2MB', peers = 'all'}", 1.45}}) {
     const Result result =
