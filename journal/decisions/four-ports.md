@@ -72,7 +72,7 @@ carries 1.5 to 1.6. More passes of the search, and other prices, changed nothing
 
 ## A second look, at cases that nobody tuned to
 
-`benchmarks/four-ports odd saves` draws one long call of any kind on a small map of any shape. Of 600, the median took 1.01 of its bound, but 97 took over 1.25.
+`benchmarks/four-ports odd saves` draws one long call of any kind on a small map of any shape. Of 600, the median took 1.01 of its bound, but 98 took over 1.25.
 Figures below are simulated, from one run each.
 
 ### Deputies
@@ -130,6 +130,35 @@ Deputies made rings worse (1.35 to 1.50), since their totals then had only the b
 | Splitting trades of over twice the mean, on three healthy maps with Zipf 1 | 1.50, 1.27, 1.27 | 1.29, 1.18, **1.36** |
 
 An exchange's bound leaves out damage, so a part of what is left cannot be won. Three sets of prices differed by up to 0.15 either way. The trees cost a search for each member, so grids of over 400 nodes keep plain routes.
+
+### On fresh draws
+
+Of 200 calls from number 1,000 on, 29 were over 5% faster than before and two slower. One was a reduce over a torus's row with a hole, by half: the trial with a cut took the other rows to be as full as that one.
+So that allowance is now made on meshes alone. After that, of 148 sums over rows or columns, 27 were faster and four slower, by up to 14%.
+**Not mended:** a torus's row with a hole is used as a line, at twice its new bound.
+
+| `benchmarks/four-ports` | before | now | aim |
+| --- | --- | --- | --- |
+| `torus`; `mesh`; `dead` | 1.04; 1.05; 1.05 | 1.041; 1.045; 1.047 | 1.08; 1.10; 1.10 |
+| `light`: median and worst of 20 | 1.19; 1.32 | Only the first three maps: 1.093, 1.095, 1.117 | 1.25; 1.45 |
+| 3 takeovers into a corner | 1.30 | **1.128** | 1.25 |
+| `all-to-all` | 1.01 | 1.010 | 1.15 |
+| `kernel`; the worst of `rings`, once on an idle 32-core machine | 1.10; 1.012 | 1.092; 1.013 | 1.15; 1.06 |
+
+## The drop-in
+
+`benchmarks/mpi-drop-in sweep --ports 4 --set GRIDCAST_THRESHOLD=0` on 4x4 at 1 Gbit/s, once on that machine, as a share of Open MPI's time:
+
+| | 256 KiB | 512 KiB | 1 MiB | 4 MiB | taken from |
+| --- | --- | --- | --- | --- | --- |
+| Broadcast | 0.25 | 0.17 | 0.23 | 0.13 | 256 KiB |
+| Reduce | 0.45 | 0.29 | 0.19 | 0.19 | 512 KiB |
+| Allreduce | 0.86 | 0.54 | 0.49 | 0.31 | 1 MiB |
+| Reduce-scatter | 0.82 | 0.51 | 0.33 | 0.26 | 1 MiB, and it was 2 |
+| Allgather | 0.81 | 0.37 | 0.30 | 0.22 | 1 MiB, and it was never |
+| Scatter; gather | 1.60; 1.37 | 0.81; 0.59 | 0.60; 0.40 | 0.51; 0.31 | Never. In their uneven forms only the root knows the length. |
+
+The thresholds leave a margin: with the 16 ranks on 8 cores, an allreduce of 512 KiB took 0.97. Against MPICH, on 2x4, all of these took under 0.75 from 256 KiB on. No larger grid was measured.
 
 ## Bounds that hold
 

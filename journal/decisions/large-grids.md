@@ -89,3 +89,18 @@ It needs 43 ms less. Each figure is for that call alone.
 **None was kept, and the row is still missed.** No order of service helps, because little of the time is spent in queues. The fullest ports take 1.041. By calculation, the
 commits' nine waves of 32 late hops add 0.030, and the broadcast's 65 late stages 0.018. That leaves 0.011 for the sum's depth and all queueing.
 What could win it is a commit with fewer waves, or combs whose fullest port has 33/32 of the bytes and not 34/32, which would change the bits.
+
+**On real processes** at scale 10, on an idle 32-core machine, its three timesteps took 5.94, 5.51 and 5.45 s in one run, where `24e4f93` took 5.32. **Wrong guess: the sum's order
+is what is left.** With the snake forced for the sum they took 5.55 to 5.86 s, and the sum 1.23 of its bound against the combs' 1.18. The broadcast is as far over, at 1.17 to 1.19.
+Both take 1.08 to 1.09 simulated, so the rest is late nodes. What changed since `24e4f93` was not found.
+
+## The sweep again
+
+The same 1,151 cases: 93.7% are within 10%. Of those, 293 are reductions that are ordered for a row on each machine and simulated on one, which is the price of the same bits
+on any number of machines. **The other 858 reach 97.4%, still short of 99%.**
+
+One cause was not the model. Without routers, `ring` kept three or four packets of a block in flight on a leg of many relays. With 32, its allgathers and reduce-scatters
+take 0.23 to 1.00 of their time, in 65 cases, with the same bits. Close calls between sums remain: of 35 allreduces on whole tori without routers, five miss, by up to 1.26.
+To mend those would change bits, and was not tried.
+
+Again no schedule was dropped. Only `tree` and `naive`, which users asked for, are never the fastest. `row-column-halves` wins none of the 1,151, but 5 of those 35.

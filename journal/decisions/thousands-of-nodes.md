@@ -34,6 +34,14 @@ counted 185 misses for each wake-up, while whole objects were listed of which a 
 
 The executor's part alone gained 6%, in two runs that were not side by side. The rest were not timed apart. The packets of 40 schedules hashed as before.
 
+| 64x64, side by side with `82ee616` | CPU seconds | share, aim 0.4 |
+| --- | --- | --- |
+| The busy machine on which it was 0.48, once | 81 against 215 | 0.37 |
+| Another 32-core machine, beside only short benchmarks: two runs against one | 97 and 87 against 161 | **0.60 and 0.54** |
+
+**So the aim is met on one machine and missed on the other, and why they differ is not known.** Whether the second gives huge pages was not looked at. Nearly 30% of the time
+is now spent waiting in the prefetches themselves, so only a smaller node can gain much more.
+
 | not built | why not |
 | --- | --- |
 | Running one node through several wake-ups while it is warm | What a node does depends on which packets are already in its inbox, so any other order changes packets. |
