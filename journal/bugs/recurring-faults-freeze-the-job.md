@@ -114,3 +114,23 @@ Two of those five passed before, by the third rule.
 Two later changes did not end them either. Of 500 seeds (from 4,400,000), 10 failed before [links had to pass a full-size packet](../decisions/full-size-packets.md), and 12 after.
 Once a node also [counted its own pauses](a-pausing-node-notices-silence-late.md) as its neighbour's silence, 11 did, with waits of 40 to 63 s. All have members that keep pausing, and most are the same seeds.
 Neither change touches what each hop through such a member costs. That needs waves and plans that go round it, or leave to evict it.
+
+## Most of those eleven were no waits
+
+In five that we traced, the node never went 40 s without an outcome. What took 42 to 78 s was a `leave`, which a node calls by itself for a communicator that its rank has given up. Since
+[names are paths](../decisions/names-are-paths.md), that stays open until the program's next split, and no program waits for it. So the tester was wrong. It now counts a `leave` neither as a wait, nor as an outcome that ends one.
+The system is unchanged, and **4 of the same 500 still fail, with waits of 47 to 57 s**.
+
+Three more designs were run on the 66 of those seeds that have three or more pausing members. They are in `dfd3db63`.
+
+| design | `X` | waits of over 40 s | longest | mean, from bins of 10 s |
+| --- | --- | --- | --- | --- |
+| none | 0 | 4 | 54 s | 20.2 s |
+| Go round a node that keeps pausing. It passes a survey on 30 ms late, and so becomes a leaf. A neighbour takes over the waves that it begins. Commits take every shortcut. | 3 | 4 | 61 s | 19.8 s |
+| A wave goes on when a link outside its tree changes. | 12 | 4 | 54 s | 19.7 s |
+| both | 15 | 3 | 54 s | 18.8 s |
+| In a long recovery, a needed link that flaps is given three timeouts. This and the next ran on later code. | 16 | 5 | 64 s | 20.8 s |
+| A needed link has the longer timeout, whether or not its node is heard. | 32 | 5 | 61 s | 20.8 s |
+
+None was kept. In what is left, the other faults have taken the ways round away, so most messages must cross two to four pausing members in a row. In seed 4,400,411 a recovery that never began again took 17 s, and the
+next call 15 s. One more fall of a link then passes the limit. Only fewer crossings in a recovery and a commit would help, or leave to evict such members, which the promises forbid.

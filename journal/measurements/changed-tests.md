@@ -6,7 +6,7 @@ It did not read the rewritten Fortran programs or the audit's client, and it com
 | change | verdict | reason |
 | --- | --- | --- |
 | Seeds dealt to more tests | as strict | The same 1,000, 500, 40, 200, 80 and 100 seeds run. |
-| Two faults of the tester with spares | sound | A finished node is excused only once ranks leave, and [a rank that leaves early is replaced](../../docs/spares.md). Subgroups now also name absent ranks. |
+| Two faults of the tester with spares | sound | A finished node is excused only once ranks leave. A rank that left early was then replaced, which [was a bug](../bugs/finished-ranks-are-replaced.md). Subgroups now also name absent ranks. |
 | The checker in jobs with spares | new, and looser than without | Departures are held against the total of faults, and only one rank must stay. Evictions are still counted for each process. |
 | `TwoAnswersOfOneNode` | sound | It skips one warning line, and the process must still get in. The old expected failure became two tests. |
 | `FaultsInTurn` | as strict | Both seeds stay, and a scripted scene was added. |

@@ -116,9 +116,8 @@ class FaultsInTurn(JobTest):
         "lost job or node",
         trigger="Several nodes keep pausing, for 2 s in every 2.5 s, while other nodes or links "
                 "keep failing. Rarely, several whose links all flap are enough.",
-        effect="Each recovery takes 10 s or more, and a call can wait for over a minute. In 11 of "
-               "500 such schedules one waited over 40 s, and some have waited for all their 100 "
-               "s.",
+        effect="Each recovery takes 10 s or more, and a call can wait for over a minute. In 4 of "
+               "500 schedules with recurring faults, one waited over 40 s.",
         way_round="Kill the nodes that keep pausing.")
     def test_members_that_keep_pausing_among_other_faults_delay_nobody_for_over_40_s(self):
         # A change to the library may mend a few of these by chance, but hardly all.
