@@ -118,6 +118,7 @@ Every entry has a line here.
 - [Figures from the benchmark](measurements/figures-measured.md)
 - [The main job at full size](measurements/full-size.md)
 - [Growth, and running for days](measurements/growth.md)
+- [Why a survivor's memory grows through many deaths](measurements/memory-through-deaths.md)
 - [Trying it as a new user](measurements/new-user.md)
 - [MITgcm on batches, exchanges and checkpoints](measurements/mitgcm.md)
 - [An independent check of names, operations and the bindings](measurements/names-operations-and-bindings.md)

@@ -94,6 +94,16 @@ The 336 now have a geometric mean of 0.975. 83 are over 1% faster, by up to 25% 
 Of 36 more beside cuts, with sides of 8 and 128 kB, the worst is 1.08. On a dimension of 2, two sides now share a packet.
 Exchanges with a name also got the [large packets](packets-for-any-rate.md) that a halo had where no rate is given.
 
+Over loopback TCP on an idle 32-core machine, a batch of 100 halos took these ms, in three runs each. The ranges all overlap, and 2x2 was too noisy to tell much.
+
+| sides of | 240 B, old; new | 13 kB | 400 kB |
+| --- | --- | --- | --- |
+| 2x2 | 4.3 to 9.1; 4.1 to 5.1 | 9.9 to 16.1; 11.0 to 14.0 | 173 to 315; 150 to 329 |
+| 3x3 | 9.9 to 10.6; 9.9 to 11.0 | 20.4 to 26.3; 14.5 to 20.4 | 360 to 394; 372 to 413 |
+| 2x2 with 6 ranks a node | 11.0 to 12.0; 8.9 to 12.2 | 74 to 80; 67 to 77 | |
+
+Those runs lacked `GRID_COLUMNS`, so the benchmark expected other neighbours and checked nothing useful, in both versions. With it, short runs on 2x2 had no wrong element.
+
 ## What the tests caught
 
 A short output inside the input had a stand-in that the node was taken to fill. An absent peer's message then came back as junk, where it

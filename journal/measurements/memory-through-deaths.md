@@ -1,0 +1,29 @@
+# Why a survivor's memory grows through many deaths
+
+In `tools/ocean-campaign`, the node that never dies grew by 6%, or about 110 kB, in 308 deaths. We took that for a leak. To find it, a preloaded `malloc`
+counted that node's live bytes by caller, beside `mallinfo2` and each mapping's resident pages.
+
+**No leak showed.** What grows is glibc's heap around the live bytes. These are kB, after the first set of faults and after the last, from one run each.
+
+| grid, and deaths | resident | live | in glibc's caches |
+| --- | --- | --- | --- |
+| 8x9, 28 to 196 | 2,136 to 2,240 | 540 to 536 | |
+| 4x5, 20 to 120 | 1,856 to 2,000 | 447 to 473 | 320 to 366 |
+| The same with two recordings that are kept and reused | 1,960 to 2,080 | 697 to 713 | 314 to 377 |
+| 4x5, 20 to 160, with glibc's caches off | 1,600 to 1,728 | | |
+| The same with both | 1,696 to 1,772 | | |
+
+Live bytes vary by 50 kB or more with the place in a timestep. The growth has three parts:
+
+- Each thread's cache keeps up to seven freed blocks of each size, and each new map brings messages and plans of new sizes. That is about a third.
+- A recovery briefly needs 300 to 400 kB more, most of it for copies of the flight recording. When those fit no hole, or more of them overlap than ever before,
+  an arena grows, and it gives nothing back from below its top.
+- A few things fill up to their bounds: the recorder's 256 incidents and 64 failures, the longest queue of packets so far, and a time for each node that has died.
+
+**It is not mended.** Reusing two recordings (commit `78bc3656`) slowed the growth, but began 100 kB higher and stayed higher, so it was left out. `malloc_trim` was not tried:
+it takes [the planner's lock](../bugs/node-waits-for-its-planners-lock.md), and gives back the pages that were [touched in advance](../decisions/first-timestep.md).
+Next to try is a recording whose copies are mapped on their own. No run was long enough to show the growth end.
+
+**The trial of 300 deaths has not been finished with the ocean's solver.** A timestep now has three times the calls, and a set of 28 deaths on 8x9 takes 45 s on 26 idle cores.
+Runs there were ended for lack of time after 196 and 140 deaths. The second grew from 2,212 kB to 2,416, and its bits were not compared.
+The first had the bits of one undisturbed rank in all its 62 pictures, and so did the two runs of 160 deaths on 4x5 in their 131.
