@@ -60,6 +60,13 @@ HeldToCore::~HeldToCore() {
   if (allowed_) ::sched_setaffinity(0, sizeof(*allowed_), &*allowed_);
 }
 
+void Spinner::relax() {
+#ifdef __x86_64__
+  constexpr int kPauses = 8;  // About 0.15 us.
+  for (int pause = 0; pause < kPauses; ++pause) __builtin_ia32_pause();
+#endif
+}
+
 // An interrupt takes less than kShortest, and any core is taken now and then, even by the library's
 // own threads. So it takes eight such absences in a row, or two of a whole time slice. The thread
 // then rests for so long that trying again costs it a twentieth of its time at most.

@@ -50,6 +50,7 @@ class Spinner {
     latest = std::min(latest, std::max(start + kLongest, stays_until_));
     for (Time offered = start;;) {
       if (has_come()) return true;
+      relax();
       const Time now = clock_now();
       if (now >= latest) return false;
       if (now - offered < kBetweenOffers) continue;
@@ -62,6 +63,8 @@ class Spinner {
  private:
   static constexpr Duration kBetweenOffers = std::chrono::microseconds(10);
 
+  // Two threads may share a core's units, and the other may be the one that this one waits for.
+  static void relax();
   // After an offer that took so long.
   bool is_crowded(Duration away, Time now);
 
