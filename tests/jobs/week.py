@@ -267,6 +267,12 @@ class Week:
             machine.start_service()
         self.may_end = False
 
+    def tell_status(self) -> None:
+        """From one machine after another, which shows whether the job stands still or crawls."""
+        for machine in self.room.with_power():
+            with contextlib.suppress(CannotRun):
+                self.tell(f"-- status on {machine.name}:\n" + self.room.succeed(*machine.entry(), GRIDCAST, "status"))
+
     def create(self) -> None:
         self.room.on_switch("ip", "link", "set", "lo", "up")
         calm = self.room.on_switch(GRIDCAST, "run", "--checkpoints", "memory", "--", *self.ocean)
@@ -298,6 +304,9 @@ class Week:
                 self.until("a step", lambda: self.step != step)
             self.until("the end", lambda: all(it.exit_code is not None for it in self.room.machines))
             self.test.assertEqual([it.exit_code for it in self.room.machines], [0] * 5)
+        except AssertionError:
+            self.tell_status()
+            raise
         finally:
             with contextlib.suppress(CannotRun):
                 self.room.cut_power(self.room.with_power())
