@@ -24,3 +24,6 @@ judgements of a rate have. A recovery may so wait 3.4 s behind a link, where it 
 Of the family's first 1,501 seeds, 273 have real links of 250 kB/s. Two of those failed before: this one, and 540. Under later timings both had another complaint, of a link that was dropped a second after its heal.
 One still held 33 kB, at a measured 7,499 B/s for a true 7,500 before the heal. The node was right: the simulator let a packet finish at the rate at which it had begun, which can take seconds. The rest of it now
 crosses at the new rate, if that is higher.
+
+Yet another timing had this seed drop link 98-109 with only 4.8 kB left to carry. A short packet had waited 3.15 s behind 38 kB that were no packets of its session, and `SilenceTest` took that for a single packet that needs
+the timeout. Its count now begins again once a long packet has crossed. With that timing, the seed failed before and passes now.

@@ -57,7 +57,10 @@ bool SilenceTest::on_pong_around(const Pong& pong, Time now) {
 void SilenceTest::count(const Pong& pong, Time now) {
   std::optional<Count>& count = wait_->count;
   if (!count || pong.bytes_over_link > count->bytes_over_link) {
-    count = {pong.bytes_over_link, now};
+    // A long packet that was ahead has crossed, such as another link's padding.
+    if (count && count->is_amid_packet && !pong.is_amid_packet && !wait_->replaces_connection)
+      wait_->prompt_answers = 0;
+    count = {pong.bytes_over_link, now, pong.is_amid_packet};
     wait_->is_still = false;
   } else if (pong.ping.at >= count->heard_at) {
     wait_->is_still = true;

@@ -51,6 +51,7 @@ class SilenceTest {
   struct Count {
     std::uint64_t bytes_over_link = 0;
     Time heard_at;
+    bool is_amid_packet = false;
   };
   struct Wait {
     std::uint32_t session = 0;
