@@ -11,17 +11,18 @@
 
 namespace gridcast::client {
 
-// The survey's result is each field's maximum over all ranks.
+// The survey's result is the maximum of each 32 bits over all ranks. All that give a size agree.
 struct Holding {
-  std::uint64_t size = 0;  // Of this rank's image, or 0 if nobody has it.
-  std::uint64_t has_own = 0;
-  std::uint64_t copy_on = 0;    // 1 + the rank that has its copy.
-  std::uint64_t escrow_on = 0;  // Likewise.
+  std::uint64_t size : 62 = 0;  // Of this rank's image, or 0 if nobody has it.
+  std::uint64_t has_own : 1 = 0;
+  std::uint64_t has_saved_by_request : 1 = 0;
+  std::uint32_t copy_on = 0;    // 1 + the rank that has its copy.
+  std::uint32_t escrow_on = 0;  // Likewise.
 
-  Rank keeper() const { return static_cast<Rank>(copy_on) - 1; }
-  bool is_to_fetch(std::uint64_t Holding::*kept_on) const {
-    return has_own == 0 && this->*kept_on != 0;
-  }
+  using Place = std::uint32_t Holding::*;
+
+  Rank keeper(Place place = &Holding::copy_on) const { return static_cast<Rank>(this->*place) - 1; }
+  bool is_to_fetch(Place place) const { return has_own == 0 && this->*place != 0; }
 };
 
 // Only a pattern with a name is planned at full speed, and a name stands for one set of messages.
@@ -62,11 +63,34 @@ class CheckpointSteps {
   std::vector<PeerCount> copies_to_keep(const std::vector<std::size_t>& sizes);
   const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }
 
-  Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes);
+  // One of `count` equal pieces of every image. The last may overlap the one before.
+  struct Piece {
+    std::size_t number;
+    std::size_t count;
+
+    std::size_t length(std::size_t whole) const { return (whole + count - 1) / count; }
+    std::size_t offset(std::size_t whole) const {
+      return std::min(number * length(whole), whole - length(whole));
+    }
+  };
+  // What a blocking save must know of all ranks.
+  struct Agenda {
+    bool has_stand_ins = false;
+    bool stops = false;
+    std::vector<Wish> wishes;  // By rank, or empty if all stay.
+  };
+
+  Outcome agree_on(Agenda& agenda);
+  Outcome copy_in_pieces(std::size_t count);
+  Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes, Piece piece = {0, 1});
   Outcome stop();
   Outcome find_checkpoint();
   Outcome survey();
-  Outcome fetch(Images CheckpointShare::*kept, std::uint64_t Holding::*kept_on);
+  Outcome fetch(Images CheckpointShare::*kept, Holding::Place place);
+  bool each_has_one_partner();
+  bool may_rely_on_stand_ins();
+  std::vector<Holding::Place> safe_places();
+  std::vector<ThirdCopy> stand_ins_beside(const std::vector<bool>& sends, Holding::Place place);
   Outcome remake();
   Outcome no_checkpoint(const OutcomeData& survey) const noexcept;
 

@@ -34,7 +34,7 @@ class Images {
 struct CheckpointShare {
   Images own;
   Images copies;  // Of the ranks whose partner it is.
-  Images escrow;  // Third copies, while ranks move. See hand_over.cpp.
+  Images escrow;  // What it keeps as a stand-in: after a restore, or while ranks move.
 };
 
 class CheckpointStore {
@@ -56,6 +56,7 @@ class CheckpointStore {
   CheckpointShare confirmed;
   CheckpointShare draft;
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
+  bool has_saved_by_request = false;
 
  private:
   int incarnation_ = 0;

@@ -1,13 +1,20 @@
 // Saving and restoring. Each rank keeps its own image and its partner keeps a copy, as in the
 // double checkpoints of Charm++. The messages are ordinary collectives of the world:
 //
-//   save     sizes   allgather  how large each rank's image is. A request does without it.
+//   save     agenda  allreduce  whether any rank has news, and whether any is a stand-in
+//            sizes   allgather  if there is news: each image's size, and who wishes to go or stop
 //            copy    exchange   each image goes to its partner. Its success confirms them.
+//                               A request makes only this step.
 //
 //   restore  survey  allreduce  who still holds what
-//            fetch   exchange   copies go to the ranks that have lost their own, if any have
-//            remake  exchange   images go to the present partners that lack them. Its success is
-//                               the restore's, and only then are the program's buffers written.
+//            fetch   exchange   copies go to the ranks that have lost their own, if any have.
+//                               Meanwhile those that have lost their copy send one to a stand-in.
+//            remake  exchange   unless every image has a safe copy by now, images go to the present
+//                               partners that lack them. Its success is the restore's, and only
+//                               then are the program's buffers written.
+//
+// A stand-in spares the newcomer's port a second image, which halves a restore. It keeps its copy
+// until the next save is confirmed. That save goes in pieces, so that it need not hold a sixth image.
 //
 // Invariants, which tests/model/checkpoints.pml checks:
 //
@@ -16,6 +23,7 @@
 //    image that is held is of the newest confirmed checkpoint, and needs no version.
 // 3. Which step comes next follows from agreed outcomes alone. Whatever goes wrong on one rank,
 //    such as a want of memory, refuses a step for all.
+// 4. After a restore, each image has a copy that shares no more with it than its partner does.
 //
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 // disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
@@ -27,6 +35,19 @@
 
 namespace gridcast {
 namespace client {
+namespace {
+
+constexpr std::size_t kPiecesWithStandIns = 4;
+
+Call maximum(std::span<const std::byte> own, std::span<std::byte> all) {
+  return {.collective = Collective::allreduce,
+          .input = own,
+          .output = all,
+          .type = Type::u32,
+          .op = Op::max};
+}
+
+}  // namespace
 
 void CheckpointSteps::check_call() {
   session_.require_no_batch("a checkpoint cannot be saved or restored");
@@ -62,36 +83,68 @@ Outcome CheckpointSteps::save() {
   if (disk_) {
     if (Outcome outcome = disk_->advance().wait(); failed(outcome)) return outcome;
   }
+  Agenda agenda;
+  Outcome outcome = agree_on(agenda);
+  if (!failed(outcome)) outcome = copy_in_pieces(agenda.has_stand_ins ? kPiecesWithStandIns : 1);
+  if (failed(outcome)) return outcome;
+  store_.sizes = std::move(sizes_);
+  store_.disk.has_unwritten_checkpoint = true;
+  if (agenda.stops) return stop();
+  outcome = hand_over(agenda.wishes, std::move(outcome));
+  if (disk_ && !failed(outcome)) disk_->write_if_due();
+  return outcome;
+}
+
+// It also finds `sizes_`. Most saves have no news, and so move nothing that grows with the job.
+Outcome CheckpointSteps::agree_on(Agenda& agenda) {
   // A rank's word is its image's size, whether it is asked to stop, and in the top byte its node's
   // wish.
   constexpr unsigned kWishShift = 56;
   constexpr std::size_t kStop = std::size_t{1} << (kWishShift - 1);
-  bool stops = false;
   std::size_t word = 0;
-  std::vector<Wish> wishes;
+  std::array<std::uint32_t, 2> own{};
+  std::array<std::uint32_t, 2> any{};
   Outcome outcome =
-      step("sizes", [&](PendingCall& /*pending*/) {
+      step("agenda", [&](PendingCall& /*pending*/) {
         if (image().size() >= kStop) throw std::bad_alloc();
         word = image().size() | static_cast<std::size_t>(own_wish()) << kWishShift;
         if (whole_ == Collective::save && store_.settings.is_asked_to_stop()) word |= kStop;
+        sizes_ = store_.sizes;
         sizes_.resize(ranks_);
-        wishes.reserve(ranks_);
-        return Communicator::typed(Collective::allgather, std::span(&word, 1), sizes_);
+        own = {word != sizes_[self_],
+               !store_.confirmed.escrow.list().empty() && !disk_ && each_has_one_partner()};
+        return maximum(std::as_bytes(std::span(own)), std::as_writable_bytes(std::span(any)));
       }).wait();
+  const auto [has_news, has_stand_ins] = any;
+  agenda.has_stand_ins = has_stand_ins != 0;
+  if (failed(outcome) || has_news == 0) return outcome;
+  outcome = step("sizes", [&](PendingCall& /*pending*/) {
+              agenda.wishes.reserve(ranks_);
+              return Communicator::typed(Collective::allgather, std::span(&word, 1), sizes_);
+            }).wait();
   if (failed(outcome)) return outcome;
   for (std::size_t& size : sizes_) {
-    wishes.push_back(static_cast<Wish>(size >> kWishShift));
-    stops = stops || (size & kStop) != 0;
+    agenda.wishes.push_back(static_cast<Wish>(size >> kWishShift));
+    agenda.stops = agenda.stops || (size & kStop) != 0;
     size &= kStop - 1;
   }
-  outcome = step("copy", [&](PendingCall& pending) { return copy(pending, sizes_); }).wait();
-  if (failed(outcome)) return outcome;
-  store_.sizes = std::move(sizes_);
+  return outcome;
+}
+
+// With several pieces, a stand-in whose image keeps its size has room for only one in its draft.
+// The program cannot change its state in a blocking call, so the whole can be packed afterwards.
+Outcome CheckpointSteps::copy_in_pieces(std::size_t count) {
+  Outcome outcome;
+  for (Piece piece{0, count}; piece.number < count; ++piece.number) {
+    const auto spell = [&](PendingCall& pending) { return copy(pending, sizes_, piece); };
+    outcome = step("copy", spell).wait();
+    if (failed(outcome)) return outcome;
+  }
+  if (store_.draft.own.bytes().size() < sizes_[self_]) {
+    std::swap(store_.draft.own, store_.confirmed.own);
+    image().pack(store_.draft.own.bytes());
+  }
   store_.catch_up(handle_.identity().incarnation);
-  store_.disk.has_unwritten_checkpoint = true;
-  if (stops) return stop();
-  outcome = hand_over(wishes, std::move(outcome));
-  if (disk_ && !failed(outcome)) disk_->write_if_due();
   return outcome;
 }
 
@@ -122,22 +175,34 @@ Request CheckpointSteps::start_save() {
           "start_save() needs a state of the last checkpoint's size: use save() for the first "
           "checkpoint, and when the size changes");
     }
+    store_.has_saved_by_request = true;
     return copy(pending, store_.sizes);
   });
   if (is_world()) store_.note_request(Access::shared_pending(request));
   return request;
 }
 
-Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes) {
+// Only where each rank keeps one copy may there be several pieces.
+Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes,
+                           Piece piece) {
   CheckpointShare& draft = store_.draft;
-  draft.own.make_room_for({{self_, sizes[self_]}}, memory_);
-  draft.copies.make_room_for(copies_to_keep(sizes), memory_);
-  image().pack(draft.own.bytes());
-  pattern_ = {.name = pattern_name("copy", sizes),
-              .sends = {{partners()[self_], sizes[self_]}},
+  const std::size_t whole = sizes[self_];
+  const std::size_t length = piece.length(whole);
+  const bool packs_afterwards =
+      !store_.confirmed.escrow.list().empty() && store_.confirmed.own.bytes().size() == whole;
+  if (piece.number == 0) {
+    draft.own.make_room_for({{self_, packs_afterwards ? length : whole}}, memory_);
+    draft.copies.make_room_for(copies_to_keep(sizes), memory_);
+  }
+  const auto input = draft.own.bytes().subspan(packs_afterwards ? 0 : piece.offset(whole), length);
+  image().pack(input, piece.offset(whole));
+  pattern_ = {.name = pattern_name(piece.count == 1 ? "copy" : "piece", sizes),
+              .sends = {{partners()[self_], length}},
               .receives = draft.copies.list()};
-  store_.confirm_by(pending);
-  return exchange(draft.own.bytes(), draft.copies.bytes());
+  for (PeerCount& coming : pattern_.receives) coming.count = piece.length(coming.count);
+  if (piece.number + 1 == piece.count) store_.confirm_by(pending);
+  const std::span<std::byte> copies = draft.copies.bytes();
+  return exchange(input, copies.subspan(piece.offset(copies.size()), piece.length(copies.size())));
 }
 
 // Memory has the newest, unless the job has just begun or has lost both of some rank's images.
@@ -171,23 +236,21 @@ Outcome CheckpointSteps::survey() {
     held.resize(ranks_);
     holdings_.resize(ranks_);
     for (const auto& [rank, size] : store_.confirmed.copies.list())
-      held[rank] = {.size = size, .copy_on = static_cast<std::uint64_t>(self_) + 1};
+      held[rank] = {.size = size, .copy_on = static_cast<std::uint32_t>(self_) + 1};
     for (const auto& [rank, size] : store_.confirmed.escrow.list()) {
       held[rank].size = size;
-      held[rank].escrow_on = static_cast<std::uint64_t>(self_) + 1;
+      held[rank].escrow_on = static_cast<std::uint32_t>(self_) + 1;
     }
     for (const auto& [rank, size] : store_.confirmed.own.list()) {
       held[rank].size = size;
       held[rank].has_own = 1;
+      held[rank].has_saved_by_request = store_.has_saved_by_request ? 1 : 0;
     }
-    return Call{.collective = Collective::allreduce,
-                .input = std::as_bytes(std::span(held)),
-                .output = std::as_writable_bytes(std::span(holdings_)),
-                .type = Type::u64,
-                .op = Op::max};
+    return maximum(std::as_bytes(std::span(held)), std::as_writable_bytes(std::span(holdings_)));
   });
   Outcome outcome = request.wait();
-  if (failed(outcome) || std::ranges::count(holdings_, 0U, &Holding::size) == 0) return outcome;
+  const auto is_lost = [](const Holding& holding) { return holding.size == 0; };
+  if (failed(outcome) || std::ranges::none_of(holdings_, is_lost)) return outcome;
   return no_checkpoint(Access::pending(request).report);
 }
 
@@ -202,32 +265,103 @@ Outcome CheckpointSteps::no_checkpoint(const OutcomeData& survey) const noexcept
   return Access::outcome(report);
 }
 
+bool CheckpointSteps::each_has_one_partner() {
+  std::vector<bool> keeps_a_copy(ranks_);
+  for (const Rank partner : partners()) keeps_a_copy[partner] = true;
+  return std::ranges::count(keeps_a_copy, false) == 0;
+}
+
+// A disk gets its copies from the partners. A request cannot go in pieces.
+bool CheckpointSteps::may_rely_on_stand_ins() {
+  const auto by_request = [](const Holding& holding) { return holding.has_saved_by_request != 0; };
+  return !disk_ && std::ranges::none_of(holdings_, by_request) && each_has_one_partner();
+}
+
+// By rank: where its image has a copy that is as safe as with its partner, or else null.
+std::vector<Holding::Place> CheckpointSteps::safe_places() {
+  const RankTable ranks = present_ranks();
+  const Overlap overlap(ranks.shape(), store_.domains(*era_));
+  const bool may_differ = may_rely_on_stand_ins();
+  std::vector<int> escrows(ranks_ + 1);
+  for (const Holding& holding : holdings_) ++escrows[holding.escrow_on];
+  std::vector<Holding::Place> places(ranks_);
+  for (Rank rank = 0; rank < ranks_; ++rank) {
+    const Holding& holding = holdings_[rank];
+    const auto shared_with = [&](Rank it) { return overlap(ranks.holder(rank), ranks.holder(it)); };
+    const auto is_safe = [&](Rank keeper) {
+      return may_differ && keeper >= 0 && shared_with(keeper) <= shared_with(partners()[rank]);
+    };
+    if (holding.keeper() == partners()[rank] || is_safe(holding.keeper())) {
+      places[rank] = &Holding::copy_on;
+    } else if (escrows[holding.escrow_on] == 1 && is_safe(holding.keeper(&Holding::escrow_on))) {
+      places[rank] = &Holding::escrow_on;
+    }
+  }
+  return places;
+}
+
+// For a fetch from `place`, by the ranks in `sends`. It is empty unless it leaves nothing to remake,
+// and gives no port a second image.
+std::vector<ThirdCopy> CheckpointSteps::stand_ins_beside(const std::vector<bool>& sends,
+                                                         Holding::Place place) {
+  if (!may_rely_on_stand_ins()) return {};
+  const RankTable ranks = present_ranks();
+  const auto first_beside = [&](Rank rank) { return rank - static_cast<Rank>(ranks.slot(rank)); };
+  const std::vector<Holding::Place> places = safe_places();
+  std::vector<Rank> lacking;
+  std::vector<bool> is_busy(ranks_);
+  for (Rank rank = 0; rank < ranks_; ++rank) {
+    const Holding& holding = holdings_[rank];
+    if (holding.has_own == 0 || (holding.*place != 0 && sends[holding.keeper(place)]))
+      is_busy[first_beside(rank)] = true;
+    if (holding.escrow_on != 0) is_busy[first_beside(holding.keeper(&Holding::escrow_on))] = true;
+    if (places[first_beside(rank)] != nullptr) continue;
+    if (holding.has_own == 0 || holding.escrow_on != 0 || sends[rank]) return {};
+    if (rank == first_beside(rank)) lacking.push_back(rank);
+  }
+  return choose_stand_ins_for_partners(ranks, Overlap(ranks.shape(), store_.domains(*era_)),
+                                       partners(), lacking, std::move(is_busy));
+}
+
 // A rank's copies lie end to end, so one that has several sends them all or none.
-Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, std::uint64_t Holding::*kept_on) {
+Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, Holding::Place place) {
   const Holding& own = holdings_[self_];
+  std::vector<ThirdCopy> stand_ins;
   const auto spell = [&](PendingCall& /*pending*/) {
     std::vector<bool> sends(ranks_);
     for (const Holding& holding : holdings_) {
-      if (holding.is_to_fetch(kept_on)) sends[holding.*kept_on - 1] = true;
+      if (holding.is_to_fetch(place)) sends[holding.keeper(place)] = true;
     }
     std::span<std::byte> input;
     std::span<std::byte> output;
+    const auto receive = [&](Rank of, Rank from) {
+      store_.draft.own.make_room_for({{of, holdings_[of].size}}, memory_);
+      pattern_.receives = {{from, holdings_[of].size}};
+      output = store_.draft.own.bytes();
+    };
     if (sends[self_]) {
       pattern_.sends = (store_.confirmed.*kept).list();
       input = (store_.confirmed.*kept).bytes();
     }
-    if (const Rank keeper = static_cast<Rank>(own.*kept_on) - 1; keeper >= 0 && sends[keeper]) {
-      store_.draft.own.make_room_for({{self_, own.size}}, memory_);
-      pattern_.receives = {{keeper, own.size}};
-      output = store_.draft.own.bytes();
+    if (const Rank keeper = own.keeper(place); keeper >= 0 && sends[keeper]) receive(self_, keeper);
+    stand_ins = stand_ins_beside(sends, place);
+    for (const ThirdCopy& copy : stand_ins) {
+      if (copy.to == self_) receive(copy.of, copy.from);
+      if (copy.from != self_) continue;
+      pattern_.sends = {{copy.to, own.size}};
+      input = store_.confirmed.own.bytes();
     }
     pattern_.name = pattern_name("fetch", holdings_);
     return exchange(input, output);
   };
   Outcome outcome = step("fetch", spell).wait();
   if (failed(outcome)) return outcome;
-  if (own.is_to_fetch(kept_on)) std::swap(store_.confirmed.own, store_.draft.own);
-  for (Holding& holding : holdings_) holding.has_own |= holding.is_to_fetch(kept_on) ? 1 : 0;
+  if (own.is_to_fetch(place)) std::swap(store_.confirmed.own, store_.draft.own);
+  for (Holding& holding : holdings_) holding.has_own |= holding.is_to_fetch(place) ? 1 : 0;
+  for (const ThirdCopy& copy : stand_ins) {
+    holdings_[copy.of].escrow_on = static_cast<std::uint32_t>(copy.to) + 1;
+    if (copy.to == self_) std::swap(store_.confirmed.escrow, store_.draft.own);
+  }
   return outcome;
 }
 
@@ -235,12 +369,19 @@ Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, std::uint64_t Hold
 Outcome CheckpointSteps::remake() {
   const std::span<const std::byte> own = store_.confirmed.own.bytes();
   std::vector<bool> receives;
+  bool stands_in = false;
   Request request = step("remake", [&](PendingCall& /*pending*/) {
     image().require_fit(own);
     receives.resize(ranks_);
+    for (const Holding& holding : holdings_) sizes_.push_back(holding.size);
+    if (const auto places = safe_places(); std::ranges::count(places, Holding::Place()) == 0) {
+      stands_in = std::ranges::any_of(store_.confirmed.escrow.list(), [&](const PeerCount& kept) {
+        return places[kept.peer] == &Holding::escrow_on;
+      });
+      return Call();
+    }
     for (Rank rank = 0; rank < ranks_; ++rank) {
       const Holding& holding = holdings_[rank];
-      sizes_.push_back(holding.size);
       if (holding.keeper() == partners()[rank]) continue;
       receives[partners()[rank]] = true;
       if (holding.copy_on != 0) receives[holding.keeper()] = true;
@@ -258,7 +399,7 @@ Outcome CheckpointSteps::remake() {
   Outcome outcome = request.wait();
   if (failed(outcome)) return outcome;
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
-  store_.confirmed.escrow = {};
+  if (!stands_in) store_.confirmed.escrow = {};
   store_.sizes = std::move(sizes_);
   if (session_.finish_restore(*handle_.status,
                               [this] { image().unpack(store_.confirmed.own.bytes()); }))

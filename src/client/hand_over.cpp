@@ -13,7 +13,7 @@
 //
 // 1. A node goes only once `entrust` has succeeded. So every image is still on two nodes, and the
 //    checkpoint outlives a death during the move.
-// 2. A third copy is dropped with its checkpoint, or once a restore has remade the second.
+// 2. A third copy is dropped with its checkpoint, or by a restore that finds the second safe.
 // 3. Every rank goes on from restore(), as the newcomer must. None returns from the save to a place
 //    in its program that the newcomer will not pass.
 #include <algorithm>
@@ -36,7 +36,7 @@ Wish CheckpointSteps::own_wish() {
 
 // The checkpoint is confirmed, so a step that fails only puts the move off until the next save.
 Outcome CheckpointSteps::hand_over(const std::vector<Wish>& wishes, Outcome saved) {
-  if (std::ranges::count(wishes, Wish::stay) == ranks_) return saved;
+  if (std::ranges::count(wishes, Wish::stay) == std::ssize(wishes)) return saved;
   std::vector<NodeId> movers;
   if (!choose_movers(wishes, movers) || movers.empty() || !entrust(movers)) return saved;
 

@@ -44,15 +44,18 @@ StateImage::StateImage(const RankState& state, ImageMemory& memory)
   }
 }
 
-void StateImage::pack(std::span<std::byte> image) const {
+void StateImage::pack(std::span<std::byte> piece, std::size_t offset) const {
+  const auto add = [&](std::span<const std::byte> bytes) {
+    const std::size_t skipped = std::min(offset, bytes.size());
+    offset -= skipped;
+    bytes = bytes.subspan(skipped, std::min(bytes.size() - skipped, piece.size()));
+    memory_.copy(bytes, piece.data());
+    piece = piece.subspan(bytes.size());
+  };
   const std::size_t length = contents_.size();
-  memory_.copy(std::as_bytes(std::span(&length, 1)), image.data());
-  memory_.copy(contents_, image.data() + kLengthBytes);
-  std::byte* next = image.data() + kLengthBytes + length;
-  for (const RankState::Part& part : state_.parts) {
-    memory_.copy(part.bytes, next);
-    next += part.bytes.size();
-  }
+  add(std::as_bytes(std::span(&length, 1)));
+  add(contents_);
+  for (const RankState::Part& part : state_.parts) add(part.bytes);
 }
 
 void StateImage::require_fit(std::span<const std::byte> image) const {

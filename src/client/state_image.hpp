@@ -14,7 +14,8 @@ class StateImage {
   StateImage(const RankState& state, ImageMemory& memory);
 
   std::size_t size() const { return size_; }
-  void pack(std::span<std::byte> image) const;
+  // Fills `piece` with the image's bytes from `offset` on.
+  void pack(std::span<std::byte> piece, std::size_t offset = 0) const;
   // Throws std::invalid_argument, naming the first part that is not as it was saved. `image`
   // may be any bytes.
   void require_fit(std::span<const std::byte> image) const;

@@ -4,6 +4,30 @@
 #include <set>
 
 namespace gridcast {
+namespace {
+
+// Among nodes' first ranks, the nearest to `from` of those with the least `drawback`.
+template <class Drawback>
+Rank best_stand_in(const RankTable& ranks, Rank from, Drawback drawback) {
+  const NodeId sender = ranks.holder(from);
+  const auto cost = [&](Rank to) {
+    const NodeId node = ranks.holder(to);
+    const auto [rows, columns] = ranks.shape().apart(sender, node);
+    return std::pair(drawback(to, sender, node), rows + columns);
+  };
+  std::pair best(cost(from), from);
+  for (Rank to = 0; to < ranks.size(); to += static_cast<Rank>(ranks.per_node())) {
+    if (const auto its = cost(to); its < best.first) best = {its, to};
+  }
+  return best.second;
+}
+
+void add_for_each_slot(std::vector<ThirdCopy>& copies, const RankTable& ranks, ThirdCopy first) {
+  for (Rank slot = 0; slot < static_cast<Rank>(ranks.per_node()); ++slot)
+    copies.push_back({first.of + slot, first.from + slot, first.to + slot});
+}
+
+}  // namespace
 
 bool can_do_without(const Map& map, NodeId node) {
   if (map.live_count() < 3) return false;
@@ -58,20 +82,30 @@ std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const FailureDom
   for (Rank first = 0; first < ranks.size(); first += step) {
     if (!moves(first) && !moves(partners[first])) continue;
     const Rank from = moves(first) ? partners[first] : first;
-    const auto cost = [&](Rank to) {
-      const auto [rows, columns] = ranks.shape().apart(ranks.holder(from), ranks.holder(to));
+    const Rank best = best_stand_in(ranks, from, [&](Rank to, NodeId sender, NodeId node) {
       const auto load = taken.find(to);
-      return std::tuple(moves(to), overlap(ranks.holder(from), ranks.holder(to)),
-                        load == taken.end() ? 0 : load->second, rows + columns);
-    };
-    Rank best = from;
-    for (Rank to = 0; to < ranks.size(); to += step) {
-      if (cost(to) < cost(best)) best = to;
-    }
+      return std::tuple(moves(to), overlap(sender, node), load == taken.end() ? 0 : load->second);
+    });
     if (best == from) continue;  // No other node stays.
     ++taken[best];
-    for (Rank slot = 0; slot < step; ++slot)
-      copies.push_back({first + slot, from + slot, best + slot});
+    add_for_each_slot(copies, ranks, {first, from, best});
+  }
+  return copies;
+}
+
+std::vector<ThirdCopy> choose_stand_ins_for_partners(const RankTable& ranks, const Overlap& overlap,
+                                                     std::span<const Rank> partners,
+                                                     std::span<const Rank> lacking,
+                                                     std::vector<bool> is_busy) {
+  std::vector<ThirdCopy> copies;
+  for (const Rank from : lacking) {
+    const Rank best = best_stand_in(ranks, from, [&](Rank to, NodeId sender, NodeId node) {
+      return std::pair<bool, int>(is_busy[to], overlap(sender, node));
+    });
+    const auto shared_with = [&](Rank to) { return overlap(ranks.holder(from), ranks.holder(to)); };
+    if (is_busy[best] || shared_with(best) > shared_with(partners[from])) return {};
+    is_busy[best] = true;
+    add_for_each_slot(copies, ranks, {from, from, best});
   }
   return copies;
 }

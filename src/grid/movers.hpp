@@ -46,4 +46,13 @@ std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const FailureDom
                                         std::span<const Rank> partners,
                                         std::span<const NodeId> movers);
 
+// In a restore, a newcomer's port is busy with its own images. So the copies that it should keep go
+// to stand-ins instead, chosen likewise, but each for one node, and none that `is_busy`. `lacking`
+// and `is_busy` go by a node's first rank. It is empty unless every stand-in is as safe as the
+// partner would be.
+std::vector<ThirdCopy> choose_stand_ins_for_partners(const RankTable& ranks, const Overlap& overlap,
+                                                     std::span<const Rank> partners,
+                                                     std::span<const Rank> lacking,
+                                                     std::vector<bool> is_busy);
+
 }  // namespace gridcast

@@ -37,6 +37,12 @@ struct Axis {
     const int size = cycle == last_cycle ? length() - first : 2 * stride;
     return places[first + (at - first + stride) % size];
   }
+  // Where each machine has twice `stride` places, half of them go back and half go on.
+  int outwards(int place, int stride) const {
+    const int at = number_of(place);
+    return places[(at + (at / stride % 2 == 0 ? length() - stride : stride)) % length()];
+  }
+  bool folds_at(int stride) const { return is_ring && length() % (2 * stride) == 0; }
 };
 
 class Matching {
@@ -48,7 +54,11 @@ class Matching {
   int shared(Home one, Home other) const { return overlap_(nodes_[one], nodes_[other]); }
   int hops(Home one, Home other) const;
   bool suits(Home home, Home partner) const { return shared(home, partner) == least_shared_[home]; }
-  std::vector<Home> shifted(int rows, int columns) const;
+  struct Stride {
+    int places;
+    int (Axis::*from)(int, int) const = &Axis::after;
+  };
+  std::vector<Home> shifted(Stride rows, Stride columns) const;
   std::vector<Home> best_shift() const;
   std::vector<Home> shifted_by_turns() const;
   std::vector<Home> nearest_first(Home home) const;
@@ -91,12 +101,12 @@ int Matching::hops(Home one, Home other) const {
   return rows + columns;
 }
 
-std::vector<Home> Matching::shifted(int rows, int columns) const {
+std::vector<Home> Matching::shifted(Stride rows, Stride columns) const {
   std::vector<Home> partners(nodes_.size(), kNobody);
   for (Home home = 0; home < nodes_.size(); ++home) {
     const NodeId from = holders_.home_numbered(home);
-    const NodeId to = shape_.node(rows_.after(shape_.row(from), rows),
-                                  columns_.after(shape_.column(from), columns));
+    const NodeId to = shape_.node((rows_.*rows.from)(shape_.row(from), rows.places),
+                                  (columns_.*columns.from)(shape_.column(from), columns.places));
     if (!holders_.is_spare(to) && suits(home, holders_.number_of(to)))
       partners[home] = holders_.number_of(to);
   }
@@ -105,12 +115,17 @@ std::vector<Home> Matching::shifted(int rows, int columns) const {
 
 // A longer stride loads every link more, so it is not worth taking for a few moved ranks.
 std::vector<Home> Matching::best_shift() const {
-  std::vector<Home> best = shifted(1, 1);
+  std::vector<Home> best = shifted({1}, {1});
+  const auto consider = [&](Stride rows, Stride columns) {
+    std::vector<Home> other = shifted(rows, columns);
+    if (left_over(other) < left_over(best)) best = std::move(other);
+  };
   const int longest = std::max(rows_.length(), columns_.length()) / 2;
-  for (int stride = 2; stride <= longest && 8 * left_over(best) > nodes_.size(); ++stride) {
-    for (const std::vector<Home>& other : {shifted(stride, 1), shifted(1, stride)}) {
-      if (left_over(other) < left_over(best)) best = other;
-    }
+  for (int stride = 1; stride <= longest && 8 * left_over(best) > nodes_.size(); ++stride) {
+    if (stride > 1) consider({stride}, {1});
+    if (stride > 1) consider({1}, {stride});
+    if (rows_.folds_at(stride)) consider({stride, &Axis::outwards}, {1});
+    if (columns_.folds_at(stride)) consider({1}, {stride, &Axis::outwards});
   }
   return best;
 }

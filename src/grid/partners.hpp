@@ -10,6 +10,8 @@
 //
 //        ring: 0 > 1 > 2 > 3 > 4 > 0        line: 0 <> 1,  2 > 3 > 4 > 2
 //
+//    Where a machine has several rows, its upper half sends north and its lower half south, which
+//    halves the way and so the load on a link. Likewise for columns.
 //    A shift leaves the links west and north idle. So on a torus with four ports, the columns are
 //    shifted south and north by turns, and then the rows west and east. With even sides that loads
 //    all links alike. A mesh can gain nothing: its first row's images must all leave by one link
