@@ -5,7 +5,8 @@
 // any rank may repeat a failed call instead of restoring.
 //
 // Each timestep is a sum of ranks 0 and 1, on a communicator of their own, and then a save.
-// One save may move a living rank, whose node may yet decline. That is no death. It checks that:
+// One save may move a living rank, whose node may yet decline. That is no death.
+// Restores may or may not rely on stand-ins. It checks that:
 //
 // 1. No sum holds two timesteps, and none succeeds while a rank lacks its state.
 // 2. A restore gives each rank its own state, from the newest save that committed.
@@ -29,7 +30,8 @@ mtype call[RANKS] = none, outcome[RANKS] = none;
 byte stamp[RANKS], restored[RANKS], restoring[RANKS];
 byte step[RANKS], own[RANKS], copy[RANKS], draft[RANKS], received[RANKS];
 byte escrow[RANKS], mover[RANKS] = RANKS;  // That the last save named, or RANKS.
-bool has_moved;
+byte next_escrow[RANKS];  // Once a step of a restore has succeeded.
+bool has_moved, has_stand_ins;
 bool is_new[RANKS];  // Another process has taken the rank, and begins at the top.
 // Only the checks read these.
 byte confirmed, deaths_since_whole;
@@ -44,7 +46,7 @@ inline replace(rank) {
   era++;
   call[rank] = none; outcome[rank] = none; stamp[rank] = 0; restored[rank] = 0; restoring[rank] = 0;
   step[rank] = 0; own[rank] = NOTHING; copy[rank] = NOTHING; draft[rank] = NOTHING;
-  received[rank] = NOTHING; escrow[rank] = NOTHING; mover[rank] = RANKS;
+  received[rank] = NOTHING; escrow[rank] = NOTHING; next_escrow[rank] = NOTHING; mover[rank] = RANKS;
   is_new[rank] = true; lacks_state[rank] = true
 }
 
@@ -70,7 +72,10 @@ restore:
     collective(fetch, restoring[self]);
     if
     :: outcome[self] == restore_needed -> goto restore
-    :: else -> own[self] = (own[self] == NOTHING -> received[self] : own[self])
+    :: else -> d_step {
+         own[self] = (own[self] == NOTHING -> received[self] : own[self]);
+         escrow[self] = next_escrow[self]; next_escrow[self] = NOTHING
+       }
     fi;
     collective(remake, restoring[self]);
     if
@@ -78,7 +83,8 @@ restore:
     :: else
     fi;
     d_step {
-      copy[self] = received[self]; escrow[self] = NOTHING;
+      copy[self] = received[self];
+      escrow[self] = next_escrow[self]; next_escrow[self] = NOTHING;
       assert(own[self] == IMAGE(self, confirmed));
       step[self] = TIMESTEP(own[self]);
       restored[self] = restoring[self]
@@ -134,7 +140,10 @@ end_of_program:
 #define ON_WORLD(rank) (call[rank] != none && call[rank] != sum && stamp[rank] == era)
 #define IS_OF(image, rank) (image != NOTHING && OWNER(image) == rank)
 #define HAS_COPY(keeper, rank) (IS_OF(copy[keeper], rank) || IS_OF(escrow[keeper], rank))
-#define IS_HELD(rank) (own[rank] != NOTHING || HAS_COPY(0, rank) || HAS_COPY(1, rank) || HAS_COPY(2, rank))
+#define IS_COPIED(rank) (HAS_COPY(0, rank) || HAS_COPY(1, rank) || HAS_COPY(2, rank))
+#define IS_HELD(rank) (own[rank] != NOTHING || IS_COPIED(rank))
+#define IS_THIRD(image) (image == copy[0] || image == copy[1] || image == copy[2])
+#define IS_SURVEYING(rank) CALLS(rank, survey)
 #define HAS_STATE(rank) !lacks_state[rank]
 #define WAITS(rank) (call[rank] != none)
 #define IS_SAVING(rank) CALLS(rank, save)
@@ -187,6 +196,23 @@ end_of_job:
             :: else
             fi
           }
+          for (r : 0 .. RANKS - 1) {
+            if
+            :: call[0] == fetch ->
+               next_escrow[r] = escrow[r];
+               for (k : 0 .. RANKS - 1) {
+                 if
+                 :: has_stand_ins && k != r && own[r] != NOTHING && escrow[r] == NOTHING &&
+                    own[k] != NOTHING && !IS_COPIED(k) -> next_escrow[r] = own[k]
+                 :: else
+                 fi
+               }
+            :: call[0] == remake && has_stand_ins && ALL(IS_COPIED) ->
+               received[r] = copy[r];
+               next_escrow[r] = (IS_THIRD(escrow[r]) -> NOTHING : escrow[r])
+            :: else
+            fi
+          }
           if
           :: call[0] == save -> confirmed = step[0]; any_confirmed = true; deaths_since_whole = 0; wishes = RANKS
           :: call[0] == remake -> deaths_since_whole = 0
@@ -205,6 +231,7 @@ end_of_job:
        r = 0
      }
   :: atomic { MOVES && !has_moved && ALL(IS_SAVING); has_moved = true; select(wishes : 0 .. 2) }
+  :: atomic { !has_stand_ins && ALL(IS_SURVEYING); has_stand_ins = true }
   // Only a program that has given up may leave the others waiting.
   :: timeout ->
      assert(outcome[0] == no_checkpoint || outcome[1] == no_checkpoint || outcome[2] == no_checkpoint);
