@@ -119,6 +119,7 @@ Every entry has a line here.
 - [The main job at full size](measurements/full-size.md)
 - [Growth, and running for days](measurements/growth.md)
 - [Why a survivor's memory grows through many deaths](measurements/memory-through-deaths.md)
+- [The target on real processes](measurements/target.md)
 - [Trying it as a new user](measurements/new-user.md)
 - [MITgcm on batches, exchanges and checkpoints](measurements/mitgcm.md)
 - [An independent check of names, operations and the bindings](measurements/names-operations-and-bindings.md)
