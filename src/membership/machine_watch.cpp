@@ -60,10 +60,16 @@ void MachineWatch::watch_card(Duration since_backlog, Time now) {
   const std::optional<Route> way = way_to_third_machine();
   if (slow_rate_ > 0 || !way) return;
 
+  // The padding takes one link. An emulated one cannot load a card that carries several links' rate,
+  // and would be held up for as long as it takes to send what that needs.
+  constexpr double kMostEmulatedLinks = 2;
+  double nominal = placement_.bytes_per_second(router_.speed());
+  if (router_.emulated())
+    nominal = std::min(nominal, kMostEmulatedLinks * router_.speed().bytes_per_second);
   // Either direction may be the full one, so padding must take both beyond the busier.
   const auto result = test_.on_heartbeat(
       {.rate = test_.wants_padding() ? less : more,
-       .expected_rate = Placement::kUsableShare * placement_.bytes_per_second(router_.speed()),
+       .expected_rate = Placement::kUsableShare * nominal,
        .is_pressed = since_backlog < timeouts_.after_stall() &&
                      steady_rate() * seconds(timeouts_.heartbeat) > kLongestPadding,
        .time = timeouts_.heartbeat},
