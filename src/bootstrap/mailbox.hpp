@@ -45,6 +45,7 @@ class Mailbox {
   static constexpr std::string_view kKey = "key";
   static constexpr std::string_view kAddresses = "addresses";  // It changes if a machine moves.
   static constexpr std::string_view kWaysBack = "ways-back";
+  static constexpr std::string_view kRetiredNodes = "retired-nodes";
   static constexpr std::string_view kStandby = "standby";
   static constexpr std::string_view kGracePeriod = "grace-period";
   static constexpr std::string_view kEnvironment = "environment";  // That ranks are started with.

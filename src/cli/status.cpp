@@ -13,6 +13,7 @@
 #include "cli/running_job.hpp"
 #include "config/quantities.hpp"
 #include "launch/job_locator.hpp"
+#include "launch/retired_nodes.hpp"
 #include "launch/scratch.hpp"
 #include "launch/standby.hpp"
 #include "launch/way_back.hpp"
@@ -72,18 +73,20 @@ std::string describe_job(const StatusOptions& options) {
                                             options.addresses.string(), job.shape.describe()));
   }
   std::this_thread::sleep_until(second_round);
+  const launch::JobLocator directions = launch::read_directions(options.addresses);
+  const bootstrap::Mailbox mailbox(directions.mailbox);
   const observe::JobStatus survey{.first_map = job.first_map(),
                                   .ranks_per_node = job.ranks_per_node,
                                   .speed = job.speed,
                                   .heartbeat = job.timeouts.heartbeat,
                                   .earlier = answers(std::move(earlier)),
                                   .latest = answers(ask_all(options, addresses)),
-                                  .hosts = config::host_names(addresses)};
+                                  .hosts = config::host_names(addresses),
+                                  .retired = launch::read_retired_nodes(mailbox)};
   const observe::Diagnosis diagnosis = observe::diagnose(survey);
   if (options.prometheus) return observe::status_metrics(survey, diagnosis);
-  const launch::JobLocator directions = launch::read_directions(options.addresses);
   observe::RunAdvice advice = advice_for(directions, job.rejoin);
-  if (const auto attempt = bootstrap::AttemptNote::read(bootstrap::Mailbox(directions.mailbox))) {
+  if (const auto attempt = bootstrap::AttemptNote::read(mailbox)) {
     advice.run = attempt->name;
     advice.attempt = attempt->number;
     advice.on_return = [](const std::string& host) { return "run `gridcast resume` on " + host; };

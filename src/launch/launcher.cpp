@@ -13,6 +13,7 @@
 #include "launch/job_locator.hpp"
 #include "launch/lost_machines.hpp"
 #include "launch/rerun.hpp"
+#include "launch/retired_nodes.hpp"
 #include "launch/signals.hpp"
 #include "launch/spool.hpp"
 #include "launch/standby.hpp"
@@ -34,6 +35,7 @@ constexpr std::size_t kTendTicks = 2;
 // The first letter of each published line says whom it is for.
 constexpr char kForObserver = 'o';
 constexpr char kWayBack = 'w';
+constexpr char kRetired = 'r';
 
 std::size_t checked_size(const JobLayout& layout) {
   check_capacity(layout.ranks.size());
@@ -152,6 +154,7 @@ class Launcher::Parts {
 
   void hear(std::size_t machine, std::string_view line) {
     if (line.starts_with(kWayBack)) lost_machines_.note_way_back(machine, line.substr(1));
+    if (line.starts_with(kRetired)) retired_nodes_.hear(machine, line.substr(1));
     if (line.starts_with(kForObserver)) observer_.heard(machine, line.substr(1));
   }
 
@@ -304,6 +307,7 @@ class Launcher::Parts {
       if (order && mailbox_.order_stop(*order)) take_orders();
     }
     if (!own_.stopped && !is_interrupted()) lost_machines_.tick();
+    if (const auto line = retired_nodes_.take_news()) gossip_log_.publish(kRetired + *line);
     if (share_.idle() && !own_.idle) observer_.idle();
     gossip_log_.deliver();
     own_.idle = share_.idle();
@@ -371,6 +375,7 @@ class Launcher::Parts {
   StartWatch start_watch_{context_};
   StrandedWatch stranded_watch_{context_, faults_, config::Key::read(files_.at("key-file"))};
   LostMachines lost_machines_{context_};
+  RetiredNodes retired_nodes_{context_};
   HostWatch host_watch_{context_, std::bind_front(&Parts::move_machine, this)};
   std::optional<NamedAttempt> attempt_;
   Phase phase_ = Phase::gathering;

@@ -247,6 +247,14 @@ void LocalProcesses::start(NodeId number, Node& node, Disk disk) {
   for (const Slot& slot : node.slots) observer_.started(slot.process);
 }
 
+std::vector<NodeId> LocalProcesses::retired() const {
+  std::vector<NodeId> retired;
+  for (const auto& [number, node] : nodes_) {
+    if (node.wish == Wish::retire) retired.push_back(number);
+  }
+  return retired;
+}
+
 void LocalProcesses::learn_rank(Slot& slot) const {
   if (slot.process.rank != ProcessInfo::kNoRank) return;
   const bootstrap::Mailbox mailbox(scratch_.folder());

@@ -46,6 +46,7 @@ class LocalProcesses {
   bool has_a_survivor() const;
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
+  std::vector<NodeId> retired() const;
   void ask_status(const std::vector<NodeId>& nodes,
                   const std::function<void(const engine::Status&)>& hear);
   Duration isolation_timeout() const { return isolation_timeout_; }

@@ -134,7 +134,9 @@ class Examination {
 
   void examine_node(NodeId node) {
     const Answer& answer = survey_.latest[index(node)];
-    if (!found_.map.live(node)) {
+    if (!found_.map.live(node) && std::ranges::count(survey_.retired, node) > 0) {
+      found_.retired.push_back(node);
+    } else if (!found_.map.live(node)) {
       blame(Culprit::Kind::left_out, node,
             fmt::format("{} is left out of the map, and {}", describe(node),
                         answer.status ? "is running" : "does not answer (" + answer.problem + ")"));

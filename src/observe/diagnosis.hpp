@@ -71,6 +71,7 @@ struct Diagnosis {
   // Those of the hosts in `gone` that are up, and on which no node is known to have ended.
   std::set<std::string> stalled_hosts;
   std::map<NodeId, Wish> wishes;  // Of the nodes that are to give up their ranks.
+  std::vector<NodeId> retired;    // They are out on purpose, and so no culprits.
   std::optional<Duration> checkpoint_age;
   std::optional<Duration> behind;
 

@@ -128,6 +128,10 @@ std::string spares_text(const Diagnosis& diagnosis) {
                         listed("rank", ranks_from(unheld, diagnosis.ranks())),
                         counted(unheld.size(), "node"));
   }
+  if (!diagnosis.retired.empty()) {
+    left += fmt::format("\n{:12}{}, until `gridcast restart`", "Retired",
+                        listed_nodes(diagnosis.retired));
+  }
   return fmt::format("{:12}{}\n", "Spares", left) +
          section("Moved", live_moves(map),
                  [&](const auto& move) {
@@ -172,6 +176,7 @@ ordered_json spares_json(const Diagnosis& diagnosis) {
   return {{"left", diagnosis.map.idle_nodes()},
           {"moved", moved},
           {"retiring", wishing(Wish::retire)},
+          {"retired", diagnosis.retired},
           {"giving_ranks_back", wishing(Wish::go_home)},
           {"ranks_without_a_holder", ranks_from(diagnosis.map.unheld_homes(), table)}};
 }

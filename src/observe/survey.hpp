@@ -21,6 +21,7 @@ struct JobStatus {
   std::vector<Answer> earlier;  // By NodeId.
   std::vector<Answer> latest;
   Hosts hosts;
+  std::vector<NodeId> retired;  // As far as a launcher here knows.
 };
 
 }  // namespace gridcast::observe
