@@ -49,7 +49,8 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
     if (config_.script.measures_delays) sample_cores_regularly();
     const os::HostLoad load;
     const launch::Ending ending = launcher_.run();
-    if (!ending.never_came.empty() || ending.too_late) throw std::runtime_error(ending.trouble());
+    if (!config_.is_attempt && (!ending.never_came.empty() || ending.too_late))
+      throw std::runtime_error(ending.trouble());
     if (!ending.lost.empty() || ending.order) runner_.hear({.notices = {ending.trouble()}});
     std::vector<std::string> names(launcher_.machines());
     for (std::size_t at = 0; at < names.size(); ++at) names[at] = launcher_.machine_name(at);
@@ -61,6 +62,8 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
                                       .machine_of_node = launcher_.machine_of_node()});
     if (ending.signal != 0) result.interrupted = launch::Exit{.signal = ending.signal}.status();
     if (ending.order) result.interrupted = ending.order->code;
+    result.ending = ending;
+    result.has_finished = has_finished();
     return result;
   }
 
@@ -83,6 +86,7 @@ class RealJob final : public launch::LauncherObserver, public JobControls {
   void striking(const launch::Fault& fault) override { runner_.striking(fault); }
   void missed(const launch::Fault& fault) override { runner_.missed(fault); }
   bool has_restart_due() const override { return runner_.has_restart_due(); }
+  bool has_finished() const override { return runner_.finishing() && running_.empty(); }
   void idle() override { publish(true); }
 
   // What ranks write to standard output is reports, which are not passed on.
@@ -189,7 +193,8 @@ launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config)
   job.settings["latency"] = config::time_text(workload.speed.latency);
   job.settings["machine-bandwidth"] =
       config::rate_text(workload.placement.bytes_per_second(workload.speed));
-  job.settings["checkpoints"] = workload.checkpoints ? "memory" : "none";
+  if (config::given_text(job.settings, "checkpoints") != "disk")
+    job.settings["checkpoints"] = workload.checkpoints ? "memory" : "none";
   if (const double share = config.timeouts.retire_below; share > 0)
     job.settings["retire-below"] = fmt::format("{:.0f}%", 100 * share);
   if (const std::optional<Duration> window = config.timeouts.checkpoint_window)
@@ -205,14 +210,13 @@ launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config)
   return job;
 }
 
-std::optional<Result> run_on_processes(const BenchConfig& config, const launch::JobSpec& job,
-                                       const std::function<void(const MachineShare&)>& ready) {
+Result run_on_processes(const BenchConfig& config, const launch::JobSpec& job,
+                        const std::function<void(const MachineShare&)>& ready) {
   RealJob real(config, job);
   ready(real.share());
   Result result = real.run();
-  if (real.share().reports) return result;
-  if (result.interrupted == 0) return std::nullopt;
-  return Result{.interrupted = result.interrupted};
+  result.is_to_report = real.share().reports;
+  return result;
 }
 
 }  // namespace gridcast::bench

@@ -19,10 +19,9 @@ struct MachineShare {
 // `job` gives the machines, the settings, and any program to wrap each rank's command in.
 launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config);
 
-// `ready` is called before any process starts, and may refuse by throwing. Gives nothing if another
-// machine reports for this one.
-std::optional<Result> run_on_processes(const BenchConfig& config, const launch::JobSpec& job,
-                                       const std::function<void(const MachineShare&)>& ready);
+// `ready` is called before any process starts, and may refuse by throwing.
+Result run_on_processes(const BenchConfig& config, const launch::JobSpec& job,
+                        const std::function<void(const MachineShare&)>& ready);
 
 // What each of those processes does with its argument.
 void run_rank_process(std::string_view script_line);

@@ -100,6 +100,7 @@ void BenchRunner::hear(RankReport report) {
   if (!report.killed.empty()) striking({.nodes = std::exchange(report.killed, {})});
   for (const auto& [node, after] : std::exchange(report.moved, {}))
     timeline_.moved(node, after, now);
+  results_.resume_at(report.resumed_at);
   for (auto& [number, totals] : std::exchange(report.parts, {})) {
     results_.add(number, std::move(totals), now);
   }
@@ -272,9 +273,13 @@ Result BenchRunner::conclude(RunInfo run_info) {
   }
   result.problems = std::move(rest_.problems);
   result.notices = std::move(rest_.notices);
+  const std::uint32_t first = config_.script.timestep(rest_.resumed_at);
+  if (first > 0)
+    result.notices.push_back(fmt::format("the job went on from disk, at timestep {}", first));
   if (!results_.reached_the_end() && result.problems.empty()) {
-    result.problems.push_back(fmt::format("the job ended after {} of {} timesteps",
-                                          result.timesteps.size(), config_.script.timesteps));
+    (config_.is_attempt ? result.notices : result.problems)
+        .push_back(fmt::format("the job ended after {} of {} timesteps",
+                               first + result.timesteps.size(), config_.script.timesteps));
   }
   for (const workload::ScheduledFault* scheduled : unstruck_) {
     result.notices.push_back(

@@ -15,6 +15,7 @@ struct BenchConfig {
   Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   bool emulated = true;
+  bool is_attempt = false;  // Of a named run, so that another may finish it.
   std::optional<launch::FaultMix> random_faults;
   std::size_t random_fault_count = SIZE_MAX;
   // The job counts as hung once no collective has succeeded for this long.

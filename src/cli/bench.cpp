@@ -8,9 +8,11 @@
 #include "bench/simulated_job.hpp"
 #include "cli/bench_options.hpp"
 #include "cli/commands.hpp"
+#include "cli/named_run.hpp"
 #include "cli/output_file.hpp"
 #include "launch/capacity.hpp"
 #include "launch/log_file.hpp"
+#include "launch/named_run.hpp"
 #include "launch/standby.hpp"
 #include "os/cores.hpp"
 #include "os/read_text.hpp"
@@ -64,7 +66,12 @@ class Bench {
     production_.script.measures_delays =
         !options.simulate && !sweeping() && workload::steps_are_long(production_.workload);
     production_.timeouts = settings_.timeouts;
-    if (production_.workload.checkpoints) keep_checkpoints();
+    production_.is_attempt = options.creates || options.resumes;
+    if (production_.workload.checkpoints) {
+      keep_checkpoints();
+    } else if (settings_.checkpoints_on_disk || production_.is_attempt) {
+      throw std::invalid_argument("a workload needs a [checkpoint] to save to disk");
+    }
     production_.algorithms = settings_.algorithms;
     production_.emulated = settings_.emulate;
     const bool can_slow_links = settings_.emulate || options.simulate;
@@ -78,14 +85,28 @@ class Bench {
 
   int run() {
     if (options_.simulate) return conclude(simulate());
-    return launch::JobHost(bench::job_of_benchmark(options_.job, production_))
-        .in_a_place([this](const launch::JobSpec& job) { return conclude(launch(job)); });
+    launch::JobSpec job = bench::job_of_benchmark(options_.job, production_);
+    if (production_.is_attempt) {
+      job.named = std::make_shared<launch::NamedRun>();
+      name_the_run(job);
+    }
+    if (options_.creates) return create_run(job, false), 0;
+    launch::JobHost host(job);
+    return run_attempts(
+        [&] { return host.in_a_place(std::bind_front(&Bench::run_in_place, this)); });
   }
 
  private:
-  int conclude(std::optional<bench::Result> own) {
-    if (!own) return 0;
-    bench::Result& result = *own;
+  // A broken promise ends a named run here, or its next attempt would hide that.
+  int run_in_place(const launch::JobSpec& job) {
+    const bench::Result result = launch(job);
+    const bool reports = result.is_to_report;
+    const int code = reports ? conclude(result) : result.interrupted;
+    if (!job.named || result.ending.signal != 0 || !result.promises_held()) return code;
+    return conclude_attempt(*job.named, result.ending, {}, result.has_finished, reports);
+  }
+
+  int conclude(bench::Result result) {
     if (result.interrupted != 0 && result.timesteps.empty()) {
       bench::print_verdict(result);
       return result.interrupted;
@@ -111,6 +132,8 @@ class Bench {
       timeouts.retire_below = 0.5;
     if (workload.window)
       timeouts.checkpoint_window = *workload.window * workload.checkpoints->every;
+    if (settings_.checkpoints_on_disk && options_.simulate)
+      throw std::invalid_argument("--simulate has no disks: leave out `--checkpoints disk`");
     if (options_.history.empty()) return;
     throw std::invalid_argument("--history: a workload with a [checkpoint] keeps none");
   }
@@ -121,7 +144,7 @@ class Bench {
     return texts;
   }
 
-  std::optional<bench::Result> simulate() {
+  bench::Result simulate() {
     bench::fill_in_placement(production_.workload, options_.noise);
     prepare();
     announce();
@@ -132,7 +155,7 @@ class Bench {
                       .noise = options_.noise});
   }
 
-  std::optional<bench::Result> launch(const launch::JobSpec& job) {
+  bench::Result launch(const launch::JobSpec& job) {
     return bench::run_on_processes(production_, job, [this](const bench::MachineShare& share) {
       bench::check_memory(source_, scale_, share.processes, machine_);
       production_.workload.placement = share.placement;
@@ -147,10 +170,14 @@ class Bench {
     }
     check_writable("--json", options_.json);
     check_writable("--history", options_.history);
+    check_writable("--timestep-log", options_.timestep_log);
+    production_.on_begin = [this](bool job_is_new) {
+      if (history_file_) history_file_->begin(job_is_new);
+      if (timestep_file_) timestep_file_->begin(job_is_new && !production_.is_attempt);
+    };
     if (options_.history.empty()) return;
     history_.rdbuf(&history_file_.emplace(options_.history));
     production_.history = &history_;
-    production_.on_begin = [this](bool job_is_new) { history_file_->begin(job_is_new); };
   }
 
   void announce() {
@@ -166,6 +193,17 @@ class Bench {
         sweeping() ? options_.sweep.printer(workload, production_.script, production_.emulated)
                    : bench::timestep_printer(workload, production_.script);
     production_.on_strike = bench::print_strike;
+    if (!options_.timestep_log.empty()) log_timesteps();
+  }
+
+  void log_timesteps() {
+    timestep_log_.rdbuf(&timestep_file_.emplace(options_.timestep_log));
+    production_.progress = [this, print = production_.progress](
+                               workload::PartNumber number, const bench::TimestepResult& timestep) {
+      print(number, timestep);
+      if ((number + 1) % production_.script.parts.size() == 0)
+        bench::write_json_line(timestep_log_, production_.workload, timestep);
+    };
   }
 
   void save(const bench::Result& result) const {
@@ -180,6 +218,8 @@ class Bench {
   config::Settings settings_;
   std::optional<launch::LogFile> history_file_;
   std::ostream history_{nullptr};
+  std::optional<launch::LogFile> timestep_file_;
+  std::ostream timestep_log_{nullptr};
   bench::BenchConfig production_;
 };
 

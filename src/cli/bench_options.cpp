@@ -144,6 +144,15 @@ void add_bench_options(CLI::App& command, BenchOptions& options) {
   command.add_flag("--simulate", options.simulate, "Run on a virtual clock, in one process.");
   add_noise_options(command, options);
   command.add_option("--json", options.json, "Write the result here.")->type_name("FILE");
+  command
+      .add_option("--timestep-log", options.timestep_log,
+                  "Write each timestep's result here as it ends, which a killed job keeps.")
+      ->type_name("FILE")
+      ->excludes("--simulate");
+  command.add_flag("--create", options.creates, "Record it as a named run, and start nothing.")
+      ->excludes("--simulate");
+  command.add_flag("--resume", options.resumes, "Join that run, or start its next attempt.")
+      ->excludes("--simulate", "--create");
   command.add_option("--history", options.history, "Write this machine's calls for check-history.")
       ->type_name("FILE")
       ->group(rare_group("For tests"));

@@ -21,6 +21,9 @@ struct BenchOptions {
   sim::Noise noise;
   std::string json;
   std::string history;
+  std::string timestep_log;
+  bool creates = false;
+  bool resumes = false;
   std::optional<Duration> hang_timeout;
   bool sweeps = false;
   bench::SizeSweep sweep;

@@ -14,7 +14,8 @@
 //                               then are the program's buffers written.
 //
 // A stand-in spares the newcomer's port a second image, which halves a restore. It keeps its copy
-// until the next save is confirmed. That save goes in pieces, so that it need not hold a sixth image.
+// until the next save is confirmed. That save goes in pieces, so that it need not hold a sixth
+// image.
 //
 // Invariants, which tests/model/checkpoints.pml checks:
 //
@@ -300,8 +301,8 @@ std::vector<Holding::Place> CheckpointSteps::safe_places() {
   return places;
 }
 
-// For a fetch from `place`, by the ranks in `sends`. It is empty unless it leaves nothing to remake,
-// and gives no port a second image.
+// For a fetch from `place`, by the ranks in `sends`. It is empty unless it leaves nothing to
+// remake, and gives no port a second image.
 std::vector<ThirdCopy> CheckpointSteps::stand_ins_beside(const std::vector<bool>& sends,
                                                          Holding::Place place) {
   if (!may_rely_on_stand_ins()) return {};

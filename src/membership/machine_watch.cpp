@@ -60,8 +60,8 @@ void MachineWatch::watch_card(Duration since_backlog, Time now) {
   const std::optional<Route> way = way_to_third_machine();
   if (slow_rate_ > 0 || !way) return;
 
-  // The padding takes one link. An emulated one cannot load a card that carries several links' rate,
-  // and would be held up for as long as it takes to send what that needs.
+  // The padding takes one link. An emulated one cannot load a card that carries several links'
+  // rate, and would be held up for as long as it takes to send what that needs.
   constexpr double kMostEmulatedLinks = 2;
   double nominal = placement_.bytes_per_second(router_.speed());
   if (router_.emulated())

@@ -47,8 +47,8 @@ TEST(WorkloadWithCheckpoints, ChargesAllThatIsComputedAgainToTheTimestepOfTheFau
   expect_same_digests(result, rehearse(saving(workload_text(kGrid, kSecondLongSum, "", 12))));
   const double usual = result.timesteps[0].seconds;
   EXPECT_NEAR(result.timesteps[3].seconds, usual + 0.5, 0.08);
-  // Half a second, a restore that moves two images through one port, and two timesteps.
-  EXPECT_NEAR(result.timesteps[6].lost_seconds, 0.5 + 1 + 2 * usual, 0.4);
+  // Half a second, a restore that moves one image through any port, and two timesteps.
+  EXPECT_NEAR(result.timesteps[6].lost_seconds, 0.5 + 0.5 + 2 * usual, 0.4);
   EXPECT_NEAR(result.timesteps[6].seconds - result.timesteps[6].lost_seconds, usual, 0.1);
   EXPECT_EQ(result.timesteps[6].steps[0].failures, 1);
   EXPECT_EQ(result.timesteps[5].lost_seconds, 0);
@@ -79,7 +79,7 @@ TEST(WorkloadWithCheckpoints, RetiresASlowNodeAndBringsARepairedOnesRanksHome) {
   EXPECT_THAT(result.evicted, IsEmpty());
   // At the slow port's rate, then the third copies, then the restore. Nothing is computed again.
   EXPECT_THAT(result.timesteps[7].save_seconds, DoubleNear(0.5 / 0.4 + 0.5, 0.15));
-  EXPECT_THAT(result.timesteps[7].lost_seconds, DoubleNear(1, 0.15));
+  EXPECT_THAT(result.timesteps[7].lost_seconds, DoubleNear(0.5, 0.15));
   EXPECT_THAT(result.maps.back().map.dead_nodes(), ElementsAre(node_id(12)));
 }
 

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -156,6 +158,50 @@ TEST(Checkpoints, ADeathAfterTheLastCallEndsTheJobAndNoFinishedRankIsReplaced) {
   }
   EXPECT_GT(mismatches, 10);
   EXPECT_LT(mismatches, 100);
+}
+
+// Node 4's copy of rank 0 goes to a stand-in. A save in between goes in pieces, of which a stand-in
+// holds one at a time unless its state has grown.
+TEST(Checkpoints, AnyNodeMayDieAfterARestoreWithAStandInOrAfterTheNextSave) {
+  const auto field_of = [](Rank rank, std::size_t size) {
+    std::vector<char> field(size + rank);
+    std::iota(field.begin(), field.end(), rank + size);
+    return field;
+  };
+  for (const std::size_t growth : {0, 1}) {
+    for (std::size_t scene = 0; scene < 18; ++scene) {
+      const bool saves_again = scene >= 9;
+      const std::size_t last_size = saves_again ? 1000 + growth : 1000;
+      int finished = 0;
+      sim::Simulation simulation(keeping_checkpoints(), [&](sim::Process& process) {
+        Communicator world = process.join();
+        const auto sleep_until = [&](Duration age) {
+          process.sleep(sim::kStart + age - process.now());
+        };
+        std::vector<char> field = field_of(world.rank(), 1000);
+        int saves = 1;
+        const auto state = [&] { return RankState{{"field", field}, {"saves", saves}}; };
+        EXPECT_TRUE(world.rejoined() || world.save(state()));
+        if (process.now() < sim::kStart + 2s) {
+          sleep_until(2s);
+          EXPECT_TRUE(world.restore(state()));
+          field = field_of(world.rank(), last_size);
+          ++saves;
+          EXPECT_TRUE(!saves_again || world.save(state()));
+        }
+        sleep_until(4s);
+        field.assign(last_size + world.rank(), 0);
+        EXPECT_TRUE(world.restore(state()));
+        EXPECT_EQ(field, field_of(world.rank(), last_size));
+        EXPECT_EQ(saves, saves_again ? 2 : 1);
+        ++finished;
+      });
+      simulation.after(1s, [&] { simulation.restart(node_id(4)); });
+      simulation.after(3s, [&] { simulation.restart(node_id(scene % 9)); });
+      EXPECT_EQ(simulation.run(), std::nullopt);
+      EXPECT_EQ(finished, 9);
+    }
+  }
 }
 
 TEST(Checkpoints, ARestoreWaitsForARankWithNoHolderSaysWhyAndHonoursDeadlines) {

@@ -46,6 +46,15 @@ TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHav
   }
 }
 
+TEST(Partners, LeaveAMachineOfSeveralRowsByItsNearerSide) {
+  const RankTable ranks(Shape{12, 6}, 1);
+  for (const int rows : {2, 4}) {
+    const auto partners = choose_partners(ranks, Placement::blocks(ranks.shape(), rows, 6));
+    for (Rank rank = 0; rank < ranks.size(); ++rank)
+      EXPECT_EQ(ranks.shape().apart(node_id(rank), node_id(partners[rank])).first, rows / 2);
+  }
+}
+
 TEST(Partners, AreInAnotherRackToo) {
   std::mt19937 random(1);
   for (const Shape shape : {Shape{8, 9}, {12, 7, false}, {32, 33}}) {

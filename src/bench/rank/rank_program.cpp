@@ -97,6 +97,7 @@ class Stay {
 
   void play_with_checkpoints() {
     restore();
+    if (!world().communicator().rejoined()) send({.resumed_at = state_->next()});
     check_state();
     for (number_ = state_->next();; number_ = state_->next()) {
       lap_ = next_lap_;

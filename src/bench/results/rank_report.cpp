@@ -81,6 +81,7 @@ void RankReport::add(RankReport more) {
   began.merge(more.began);
   append(killed, more.killed);
   append(moved, more.moved);
+  resumed_at = std::max(resumed_at, more.resumed_at);
   append(problems, more.problems);
   append(notices, more.notices);
 }

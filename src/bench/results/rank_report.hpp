@@ -130,6 +130,7 @@ struct RankReport {
   std::map<std::uint32_t, Time> began;          // Timesteps, on the sender's clock.
   std::vector<NodeId> killed;                   // By something outside the job.
   std::vector<std::pair<NodeId, Epoch>> moved;  // Nodes that gave up their ranks, after that map.
+  workload::PartNumber resumed_at = 0;          // If the job began with a checkpoint from disk.
   std::vector<std::string> problems;
   std::vector<std::string> notices;
   // Whose process could not join, as `notices` says. It stays on its machine.
@@ -139,7 +140,8 @@ struct RankReport {
 
   void add(RankReport more);
   auto fields() {
-    return std::tie(parts, loads, began, killed, moved, problems, notices, unjoined, history);
+    return std::tie(parts, loads, began, killed, moved, resumed_at, problems, notices, unjoined,
+                    history);
   }
 };
 

@@ -6,6 +6,7 @@
 
 #include "bench/results/causes.hpp"
 #include "bench/results/rank_report.hpp"
+#include "launch/launcher.hpp"
 #include "observe/wording.hpp"
 
 namespace gridcast::bench {
@@ -36,6 +37,7 @@ struct TimestepResult {
   double lost_seconds = 0;      // And in what failed, in restores, and in computing again.
   // If it ran as batches. Its steps may then overlap, so it is held to this in place of theirs.
   std::optional<double> batch_bound_seconds;
+  std::uint64_t wrong_results = 0;  // That had been reported by its end.
   std::size_t live_nodes = 0;
   std::size_t live_ranks = 0;
   Epoch epoch{};
@@ -118,6 +120,10 @@ struct Result {
   std::vector<std::string> problems;  // A hang, a crash, ...
   std::vector<std::string> notices;
   int interrupted = 0;  // The exit code, if a signal or `gridcast stop` cut the job short.
+  // These are of real processes.
+  launch::Ending ending;
+  bool has_finished = false;
+  bool is_to_report = true;  // Not if another machine reports for this one.
 
   // Only a fault in the emulator lets a step do that. Real links may be faster than was declared.
   std::uint64_t steps_under_their_bound() const;
@@ -143,5 +149,8 @@ struct Figures {
 };
 
 void write_json(std::ostream& out, const workload::Workload& workload, const Result& result);
+// Its entry in that, on one line, with the time of day and its own count of wrong results.
+void write_json_line(std::ostream& out, const workload::Workload& workload,
+                     const TimestepResult& timestep);
 
 }  // namespace gridcast::bench

@@ -112,6 +112,11 @@ ResultBuilder::ResultBuilder(const workload::Workload& workload, const workload:
   result_.maps.push_back({Epoch{1}, 0, map_});
 }
 
+void ResultBuilder::resume_at(workload::PartNumber first) {
+  first_undone_ = std::max(first_undone_, first);
+  closed_ = std::max(closed_, first);
+}
+
 void ResultBuilder::add(PartKey key, PartTotals totals, Time now) {
   Entry& entry = entries_[key];
   entry.totals.add(std::move(totals));
@@ -155,6 +160,7 @@ void ResultBuilder::settle(workload::PartNumber number, const Entry& entry) {
   timestep.seconds += seconds(timed.to - timed.from);
   timestep.save_seconds += seconds(totals.saving);
   timestep.lost_seconds += seconds(totals.restoring);
+  timestep.wrong_results += totals.counters.wrong_results;
   first_undone_ = number + 1;
   for (const auto& [index, timing] : totals.steps) {
     StepResult& step = timestep.steps.at(index);
@@ -184,6 +190,7 @@ void ResultBuilder::settle_lost(workload::PartNumber number, const Entry& entry)
   timestep.ended = timed.to;
   timestep.seconds += seconds(timed.to - timed.from);
   timestep.lost_seconds += seconds(timed.to - timed.from);
+  timestep.wrong_results += totals.counters.wrong_results;
   const Map before = map_;
   enter_map(totals, timestep);
   enter_departures(entry, before);
@@ -210,7 +217,10 @@ void ResultBuilder::compare_with_first_time(workload::PartNumber number, const P
     StepResult& then = first->steps[run.step];
     if (!now.digest_is_whole || run.first_repeat + run.repeats < script_.steps[run.step].repeat)
       continue;
-    if (then.digest_is_whole && then.digest != now.digest) ++result_.counters.wrong_results;
+    if (then.digest_is_whole && then.digest != now.digest) {
+      ++result_.counters.wrong_results;
+      ++result_.timesteps.back().wrong_results;
+    }
     if (!std::exchange(then.digest_is_whole, true)) then.digest = now.digest;
   }
 }

@@ -16,6 +16,8 @@ class ResultBuilder {
   ResultBuilder(const workload::Workload& workload, const workload::Script& script,
                 std::size_t machine, FaultTimeline& timeline, ProgressCallback progress);
 
+  // The parts before this were an earlier job's.
+  void resume_at(workload::PartNumber first);
   void add(PartKey key, PartTotals totals, Time now);
   // Whether every rank that was left has reported the last part.
   bool complete() const { return first_undone_ == script_.length(); }

@@ -343,4 +343,14 @@ void write_json(std::ostream& out, const workload::Workload& workload, const Res
   out << "\n]}\n";
 }
 
+void write_json_line(std::ostream& out, const workload::Workload& workload,
+                     const TimestepResult& timestep) {
+  Json line = timestep_json(timestep, workload, {}, timestep.began);
+  for (const char* later : {"began_seconds", "recovery_seconds", "machines", "paths"})
+    line.erase(later);
+  line["unix_seconds"] = seconds(std::chrono::system_clock::now().time_since_epoch());
+  line["wrong_results"] = timestep.wrong_results;
+  out << line.dump() << '\n' << std::flush;
+}
+
 }  // namespace gridcast::bench
