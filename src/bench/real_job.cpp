@@ -193,7 +193,7 @@ launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config)
   job.settings["latency"] = config::time_text(workload.speed.latency);
   job.settings["machine-bandwidth"] =
       config::rate_text(workload.placement.bytes_per_second(workload.speed));
-  if (config::given_text(job.settings, "checkpoints") != "disk")
+  if (!config.is_attempt && config::given_text(job.settings, "checkpoints") != "disk")
     job.settings["checkpoints"] = workload.checkpoints ? "memory" : "none";
   if (const double share = config.timeouts.retire_below; share > 0)
     job.settings["retire-below"] = fmt::format("{:.0f}%", 100 * share);
