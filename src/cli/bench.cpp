@@ -228,7 +228,8 @@ class Bench {
 Action define_bench(CLI::App& command) {
   const auto options = std::make_shared<BenchOptions>();
   add_bench_options(command, *options);
-  return [options] {
+  return [options, restarts = command.get_option("--restarts")] {
+    if (options->resumes && restarts->count() == 0) options->job.restarts = kRestartsInANamedRun;
     if (options->file.empty() && !options->sweeps) {
       throw std::invalid_argument("bench needs a workload file, or --op for a sweep (see --help)");
     }

@@ -27,7 +27,7 @@ constexpr Duration kEarly = std::chrono::minutes(10);
 
 void add_resume_options(CLI::App& command, launch::JobSpec& job) {
   job.named = std::make_shared<launch::NamedRun>();
-  job.restarts = 3;
+  job.restarts = kRestartsInANamedRun;
   command.get_option("--restarts")->default_val(job.restarts);
   command
       .add_option("--attempts", job.named->most_fruitless_attempts,

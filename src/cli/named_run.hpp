@@ -7,6 +7,8 @@
 
 namespace gridcast::cli {
 
+inline constexpr int kRestartsInANamedRun = 3;
+
 void add_resume_options(CLI::App& command, launch::JobSpec& job);
 
 // After parsing: fills in `job.named`, and gives the job the settings that a named run implies.

@@ -44,13 +44,16 @@ struct Witness {
   std::map<Rank, std::vector<double>> results;
 };
 
+// Only a job that makes no requests relies on stand-ins.
+enum class Style : std::uint8_t { usual, in_batches, blocking_saves };
+
 class Trial {
  public:
-  Trial(std::uint64_t seed, int faults, bool batches = false)
+  Trial(std::uint64_t seed, int faults, Style style)
       : random_(seed),
         setup_(drawn_setup(seed)),
         faults_left_(faults),
-        batches_(batches),
+        style_(style),
         simulation_(setup_, [this](sim::Process& process) { play(process); }) {
     simulation_.observe([this](NodeId node, const Event& event) { on(node, event); });
     arm();
@@ -179,7 +182,7 @@ class Trial {
 
   // Some ranks first repeat a sum that has failed, which must go on failing.
   Outcome sum_over(Communicator& comm, Model& model) {
-    if (batches_) {
+    if (style_ == Style::in_batches) {
       Outcome solved = noted(comm, comm.batch([&] { solve(comm, model); }));
       if (!solved) return solved;
     }
@@ -283,8 +286,9 @@ class Trial {
         witness_.saved[{step, world.rank()}] = model.field;
         lines(world, model).offered(step, model.state());
         last_began_ = simulation_.now();
-        if (step % 2 == 0) outcome = noted_save(world, model, step, world.save(model.state()));
-        if (step % 2 == 1) saving = world.start_save(model.state());
+        const bool blocks = step % 2 == 0 || style_ == Style::blocking_saves;
+        if (blocks) outcome = noted_save(world, model, step, world.save(model.state()));
+        if (!blocks) saving = world.start_save(model.state());
       }
       if (outcome) outcome = timestep(world, parts, model);
       if (saving) {
@@ -318,7 +322,7 @@ class Trial {
   sim::Random random_;
   sim::Setup setup_;
   int faults_left_;
-  bool batches_;  // Whether each sum follows halos and sums in a batch.
+  Style style_;                                // In batches, each sum follows halos and sums.
   std::set<std::pair<Sequence, int>> losses_;  // The era in which a fault took a node's ranks.
   // These three only aim faults at recoveries.
   bool is_damaged_ = false;
@@ -334,7 +338,7 @@ class Trial {
   sim::Simulation simulation_;
 };
 
-void expect_the_bits_of_an_undisturbed_run(bool batches, const std::string& usual_seeds) {
+void expect_the_bits_of_an_undisturbed_run(Style style, const std::string& usual_seeds) {
   const char* const given = std::getenv("CHECKPOINT_SEEDS");
   const std::string seeds = given != nullptr ? given : usual_seeds;
   const std::uint64_t end = std::stoull(seeds.substr(seeds.find('-') + 1));
@@ -342,8 +346,8 @@ void expect_the_bits_of_an_undisturbed_run(bool batches, const std::string& usua
   std::size_t moves = 0;
   for (std::uint64_t seed = std::stoull(seeds); seed < end; ++seed) {
     SCOPED_TRACE("seed " + std::to_string(seed));
-    Trial disturbed(seed, 8, batches);
-    EXPECT_TRUE(disturbed.results() == Trial(seed, 0, batches).results());
+    Trial disturbed(seed, 8, style);
+    EXPECT_TRUE(disturbed.results() == Trial(seed, 0, style).results());
     restores += disturbed.restores();
     moves += disturbed.moves();
   }
@@ -353,11 +357,15 @@ void expect_the_bits_of_an_undisturbed_run(bool batches, const std::string& usua
 }
 
 TEST(CheckpointSchedules, EndWithTheBitsOfAnUndisturbedRun) {
-  expect_the_bits_of_an_undisturbed_run(false, "0-25");
+  expect_the_bits_of_an_undisturbed_run(Style::usual, "0-25");
 }
 
 TEST(CheckpointSchedules, EndWithThoseBitsThoughDeathsStrikeInsideBatches) {
-  expect_the_bits_of_an_undisturbed_run(true, "0-8");
+  expect_the_bits_of_an_undisturbed_run(Style::in_batches, "0-8");
+}
+
+TEST(CheckpointSchedules, EndWithThoseBitsThoughRestoresRelyOnStandIns) {
+  expect_the_bits_of_an_undisturbed_run(Style::blocking_saves, "0-12");
 }
 
 }  // namespace

@@ -33,11 +33,11 @@ class ABenchmark(JobTest):
         first = self.bench(*resume)
         written: set[str] = set()
 
-        def has_confirmed_one() -> bool:  # Only then is a second one begun.
+        def has_confirmed_two() -> bool:  # Only then is a third begun. The first is of timestep 0.
             written.update(it.name for it in (self.folder / "disk").glob("checkpoint-*"))
-            return len(written) > 1
+            return len(written) > 2
 
-        self.assertTrue(within(PATIENCE, has_confirmed_one), first.output())
+        self.assertTrue(within(PATIENCE, has_confirmed_two), first.output())
         first.signal(signal.SIGKILL)
         first.end()
         self.assertIn("went on from disk", self.assertEnds(self.bench(*resume)))

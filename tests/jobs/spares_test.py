@@ -58,7 +58,7 @@ class SparesUnderALauncher(SparesTest):
         self.assertRegex(self.status(), "Spares +1 left: node 3\nMoved +ranks 8 to 9 from node 5 to node 7")
         self.assertEqual(json.loads(self.status("--json"))["spares"],
                          {"left": [3], "moved": [{"ranks": [8, 9], "home": 5, "holder": 7}],
-                          "retiring": [], "giving_ranks_back": [], "ranks_without_a_holder": []})
+                          "retiring": [], "retired": [], "giving_ranks_back": [], "ranks_without_a_holder": []})
         self.assertRegex(self.finish(job), r"\[0\] .*ranks 8 .* left.*ranks 8 .* came")
         self.assertIn("took over ranks 8 to 9 [node 7]", self.assertEnds(self.spawn(GRIDCAST, "story", "state")))
 
