@@ -9,7 +9,7 @@ The stop was then named in 0 of 6 jobs, and so was the blackout. There were thre
 | A machine's lateness was added up, and excused a stall as long. | 6 s of lateness excused one stall of 4 s with 30 timeouts. | A stall with timeouts is excused only by the longest single absence. |
 | A cause must cost a quarter of what the worst does. | With the two fixes above, the stop was named in 2 of 6, and the blackout in 3. | The worst pause or blackout is named anyway if it outlasts the bound and a second. |
 | The blackout started four programs. | Beside 20 loops of equal priority, it missed the job in 3 of 4 runs. | One `tc` waits from the start. It struck in 6 of 6. |
-| The hogs could all move to one of the two cores. | With another session's loop on the other, 15 of 16 did, in two runs of two. Linux shares cores between sessions first. | Each is pinned. |
+| The hogs could all move to one of the two cores. | With a loop from another login on the other, 15 of 16 did, in two runs of two. Linux shares cores between logins first. | Each is pinned. |
 
 With all of them, each was named in 4 of 4 starved jobs. The last cause fits the failure, in which both cores were busy and the ranks still got all that they needed, but our two runs were slowed all the same.
 

@@ -24,3 +24,25 @@ It did not read the rewritten Fortran programs or the audit's client, and it com
 | The ocean's files | **weaker** | A read error is tried only on the old format. The kill before the last picture, and the unwritable picture, run without a disk. |
 | The audit's faults | **weaker** | [No corruption by the kernel, and fewer different victims in a job](../decisions/one-outside-checker.md). |
 | Expected failures that went with no fix | **narrowed** | Fortran's derived and polymorphic buffers, and requests on what is no target, do not compile. Its failed calls keep their output. A blocking call beside a thread still copies, and a table is copied as its operation is made. |
+
+## After `125991f3`
+
+Another independent check, by a model that wrote none of the changes, read every difference in existing tests, checkers, models and their tools up to `2290f17b`, and the later changes to the new tests of named runs and standbys.
+It judged by reading, and ran only the week that it restored.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| A `leave` is no wait while faults recur | sound | The node makes that call itself, and `CommState::finish` tells no rank of it. A program's call that one held up still counts, and so does a node with no outcome until the end. A `leave` also no longer cuts a wait in two. The limit, seeds and faults are the same. So the fall from 11 to 4 schedules in 500 is mostly **a truer measure, and no gain**. |
+| A simulated link finishes its packet at the rate to which it heals | sound, but **one-sided** | A real link does so, and the tester had called a link healthy that the simulator kept slow. Its rules and seeds are the same, where an excuse would have loosened them. A packet on a link that slows still finishes at the old rate, as before. The new timing has no test of its own. |
+| `tools/hindered-job` | as strict | As many hogs, with the same priority, on the same two cores. The blackout loses the same packets for as long. No assertion changed. |
+| `SideStreams` lets go of buffers before it overwrites one | sound | The contract changed, and the driver makes the same call before every notice, at its end and at a halt. The buffer is still overwritten after each packet. The job tests wait for one thread a stream, as there now is. |
+| `cut_power` of named runs stops all machines first | sound | The test demands a lost majority, which two deaths in turn do not give. Those have a new test, in which the same attempt must go on. |
+| The week's ocean has 400 steps a fault, not 900 | sound | The faults and the limit on waits are the same, two faults were added, and an ocean that ends before its faults fails. |
+| The week's last fault | **weaker, restored** | If the ocean reached its end, no new checkpoints on disk were demanded after that fault. |
+| The ocean's strikes count other commits | as strict | A step has one commit, not five. The tests still demand the step from which it restarts. Only the campaign's "in a save" is a count that nothing checks, as before. |
+| The ocean's bits; `FinishedRanks`; `numbers_go_forward` | stricter | Equal bits and pictures, where six decimals did. An expected failure now passes, with three more demands. Failed restores are checked too. |
+| Halos in the tests of plans and of the verifier | as strict | Each flaw is still planted and found, and one more. |
+| Restores take 0.5 s, not 1 s | as strict | The tolerances are the same. |
+| The drop-in's tests give `1Gbit/s` | as strict | That was the default, and the new one has two tests. |
+| The Spin models of checkpoints and meetings; planted bugs | as strict | No assertion or bug was removed. Stand-ins are a choice in the model, so restores without them are still searched. |
+| The earlier table's damaged rows, batches and used-up restarts | restored | Each has a bound again, and the ocean's error names the rank. |

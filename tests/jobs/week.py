@@ -42,7 +42,6 @@ class Week:
         self.quiet_since: float | None = None  # None while there are too few machines.
         self.longest_wait = 0.0
         self.waits: dict[str, float] = {}  # That, by fault.
-        self.struck = 0
         self.may_end = False
         self.filling: Callable[[], None] | None = None
 
@@ -71,7 +70,7 @@ class Week:
                 self.read(line)
             self.lines_read[at] = len(lines)
         if self.step == self.steps:
-            if self.struck < len(self.faults):
+            if len(self.waits) < len(self.faults):
                 raise CannotRun("the ocean finished before its faults")
             return
         for machine in self.room.with_power():
@@ -106,7 +105,7 @@ class Week:
             nonlocal step
             step = min(step, self.step)
             seen.update(self.on_disks("confirmed-*"))
-            return len(seen) >= wanted or self.step == self.steps
+            return len(seen) >= wanted
 
         self.until("new checkpoints on disk", has_saved)
         self.safe_step = step
@@ -294,7 +293,6 @@ class Week:
                 self.tell(f"== {fault}")
                 self.longest_wait, self.quiet_since = 0.0, time.monotonic()
                 getattr(self, fault)()
-                self.struck += 1
                 self.quiet_since = self.quiet_since or time.monotonic()
                 self.see_all_places_taken()
                 self.see_it_recover()
