@@ -38,7 +38,8 @@ lowest_half_cannot_return = known_issue(
     "lost job or node",
     trigger="Exactly half of the nodes end at once, the lowest live node among them.",
     effect="The job never runs again, even if they are restarted, and even on one machine.",
-    way_round="Start it again from a checkpoint. Put under half of the nodes on each machine.")
+    way_round="A [named run](named-runs.md) starts again from its checkpoint. Put under half of the nodes on "
+              "each machine.")
 
 
 class HalfTheNodes(JobTest):
