@@ -29,9 +29,10 @@ void add_resume_options(CLI::App& command, launch::JobSpec& job) {
   job.named = std::make_shared<launch::NamedRun>();
   job.restarts = kRestartsInANamedRun;
   command.get_option("--restarts")->default_val(job.restarts);
+  command.get_option("--patience")->default_str("for ever");
   command
       .add_option("--attempts", job.named->most_fruitless_attempts,
-                  "Give up once the program has failed so often with no new checkpoint on disk.")
+                  "Give up once so many attempts in a row have failed early, or saved nothing.")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   add_time(command, "--give-up-after", job.named->give_up_after,
