@@ -139,6 +139,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 
 - [Failures that nothing explains](bugs/unsettled.md)
 - [Finished ranks are replaced, and the job runs again](bugs/finished-ranks-are-replaced.md)
+- [A save that cannot stop fails, though it stands](bugs/a-save-that-cannot-stop.md)
 
 ### Plans
 
