@@ -146,6 +146,11 @@ class Launcher::Parts {
   enum class Phase : std::uint8_t { gathering, running, closing };
 
   bool is_interrupted() const { return signals_.interruption() != 0; }
+  // The next is then not held up for a silent machine, whose results nobody needs.
+  bool has_failed_attempt() const {
+    return attempt_ && own_.order && !is_stop(own_.order) &&
+           own_.order->code != bootstrap::StopOrder::at_checkpoint().code;
+  }
   bool has_given_up() const { return attempt_ && !attempt_->why_given_up().empty(); }
 
   void tell(const std::string& news) const {
@@ -229,7 +234,8 @@ class Launcher::Parts {
   }
 
   bool farewell_is_over() const {
-    const bool hurried = is_interrupted() || has_given_up() || gossip_log_.run() == RunId::none;
+    const bool hurried = is_interrupted() || has_given_up() || has_failed_attempt() ||
+                         gossip_log_.run() == RunId::none;
     return Clock::now() > closed_at_ + (hurried ? kHurriedFarewell : kLongestFarewell);
   }
 
@@ -319,7 +325,8 @@ class Launcher::Parts {
     if (is_recording_end) return;
 
     const auto busy = [&](const LauncherStatus& it, auto at) {
-      return !it.idle && !gossip_log_.lost(at);
+      return !it.idle &&
+             (has_failed_attempt() ? is_in_reach(gossip_log_, at) : !gossip_log_.lost(at));
     };
     if (context_.machines_that(busy).empty() && !gossip_log_.is_thawing()) end_run();
   }

@@ -132,7 +132,7 @@ std::optional<std::size_t> Places::vacancy_for(HostNumber waiting) const {
     const HostStanding& it = hosts_[host].standing;
     if (!is_alive(host) || it.run != run || it.place) continue;
     if (it.disk.fitness == Fitness::unknown) return std::nullopt;
-    rivals.push_back(host);
+    if (it.disk.fitness == Fitness::fit) rivals.push_back(host);
   }
   const std::vector<std::optional<HostNumber>> takers = share_out(vacant, rivals);
   const auto own = std::ranges::find(takers, std::optional(waiting));

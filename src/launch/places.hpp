@@ -8,7 +8,7 @@
 //    while it held part of the only checkpoint is put back once it returns. One whose disk is
 //    unfit comes last.
 // 2. In a run, a place belongs to the claim with the highest tenure. It is vacant if that host is
-//    silent, or has been started again. Hosts that wait share the vacant places out by rule 1.
+//    silent, or has been started again. Fit hosts that wait share those out by rule 1.
 // 3. A host that hears of a higher claim to its place kills its ranks, and waits. In a named
 //    run so does one whose disk hangs for `disk-timeout`, if a standby or spares can take over.
 //

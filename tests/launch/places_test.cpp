@@ -77,6 +77,13 @@ TEST_F(SixHosts, LeaveAPlaceToItsHostIfThatIsBackInTime) {
   EXPECT_EQ(places().vacancy_for(4), std::nullopt);
 }
 
+TEST_F(SixHosts, GiveNoPlaceInARunToAnUnfitDisk) {
+  begin();
+  hosts[2].silent_for = hosts[5].silent_for = 1min;
+  hosts[4].standing.disk.fitness = Fitness::unfit;
+  EXPECT_EQ(places().vacancy_for(4), std::nullopt);
+}
+
 TEST_F(SixHosts, ReplaceNobodyOnceTheJobIsFinishing) {
   begin();
   hosts[2].silent_for = 1min;
