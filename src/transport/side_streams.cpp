@@ -217,8 +217,12 @@ bool SideStreams::receive(bool first_has_ended, std::vector<Packet>& packets) {
   return now < give_up_at_;
 }
 
+// A hello that waits behind a starved link thread, at either end, still shows that the neighbour
+// lives. So each counts as a byte, but only so many: the stream may have gone silent instead.
 std::size_t SideStreams::bytes_arriving() const {
-  std::size_t bytes = 0;
+  constexpr std::size_t kMostHellos = 100;
+  const auto is_hello = [](const auto& held) { return held.packet.kind == fabric::Kind::hello; };
+  std::size_t bytes = std::min<std::size_t>(std::ranges::count_if(early_, is_hello), kMostHellos);
   for (const auto& stream : incoming_) bytes += stream->bytes_arriving(released_.all);
   return bytes;
 }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <openssl/evp.h>
 
+#include <future>
 #include <random>
 
 #include "hand_started_job.hpp"
@@ -135,6 +136,22 @@ TEST_P(SideStreams, BreakTheConnectionWhenOneEndsWithAFrameLost) {
   silent = {};
   while (carry()) ASSERT_LT(received_.size(), sizes_.size());
   expect_received_in_order();
+}
+
+TEST_P(SideStreams, ShowLifeForAWhileIfHellosWaitBehindAStarvedThread) {
+  add_stream();
+  std::promise<void> gets_a_core;
+  sender_threads_.start(0).post([wait = gets_a_core.get_future().share()] { wait.wait(); });
+  sender_->send({.kind = fabric::Kind::data, .is_bulk = true}, Time(), false);
+  const auto hello_shows = [&] {
+    const std::size_t before = receiver_->bytes_arriving();
+    sender_->send({.kind = fabric::Kind::hello}, Time(), false);
+    return carry() && receiver_->bytes_arriving() > before;
+  };
+  int shown = 0;
+  while (shown < 1000 && hello_shows()) ++shown;
+  EXPECT_EQ(shown, 100);
+  EXPECT_TRUE(received_.empty());
 }
 
 TEST_P(SideStreams, AreDoneWithoutIfTheOtherEndNeverGetsReady) {
