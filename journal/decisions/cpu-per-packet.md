@@ -95,3 +95,6 @@ The working set had also grown to 93 of its 96 entries, beyond which the executo
 Now the list is longer, and has the tables of virtual functions and two cold globals. An empty queue of commands takes no lock, a write to the output seldom scans the kept packets, and `exp()` is gone.
 None was measured alone: each was 0.2 to 0.6% of the profile. On an idle Zen 3, three timesteps then took 366, 384 and 363 CPU seconds, and `82ee616` 372 and 373.
 Its third run, the machine's first, took 757, most of it in the kernel.
+
+A second sitting, at `5d2e436b`, was disturbed. Its two runs took 411 and 408 CPU seconds at 1.53 and 1.28 of the bound, and `82ee616` 396 and 763 at 1.07 and 1.08. But around those two runs the virtual cores
+waited 382 and 306 s for the host's, and around the others 40 and 19.

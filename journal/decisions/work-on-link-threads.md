@@ -52,12 +52,28 @@ Milliseconds on the idle Zen 3, as the mean of two runs, unless it says otherwis
 
 Pinning the threads for good gained nothing.
 
-**Holding a thread to its core was very slow on an overloaded machine.** A test under ThreadSanitizer, at a load of about 300, evicted a node that heard none of its neighbours. A link's packets come in order, so a
-starved link thread holds back heartbeats too. That is the likely cause, and is not proved. Beside 160 busy loops on eight cores, a sum of 4 MB on 1x2 took 520 and 780 ms. A thread that
+**Holding a thread to its core was very slow on an overloaded machine.** Beside 160 busy loops on eight cores, a sum of 4 MB on 1x2 took 520 and 780 ms. A thread that
 has once waited 20 ms for its core now neither spins nor keeps to it for 5 s, and that sum takes 17 and 19 ms.
+
+**Wrong guess: that this explained an eviction.** Under ThreadSanitizer, at a load of about 300, `SumToTheSameBitsWithAnyNumberOfThreads` evicted a node that ran but heard none of its neighbours.
+It did so again after that change, and not in 12 runs outside the suite. A link's packets come in order, so a starved link thread held back hellos too. Up to 100 of those now count as signs of life.
+A test shows that fault and its cure, and the suite then passed once. That it caused the two evictions is not proved. The price is that a link of which only a side stream goes silent is noticed seconds later.
 
 **Wrong guess: that one ring suits threads best**, since it has one sum for each packet. It has only three packets under way on a link, so six threads took 31 ms for 64 MB on 1x2, against 21 with `line`,
 and 48 on 2x2, against 33 with `tree-packing`. The planner's choices stayed. On one core the ring is up to a tenth faster.
 
 **Wrong guess: that the local stage kept 32 ranks a node from the bound.** Yielding down the chain, or starting at 256 kB, gained 3 ms of a sum's 495. But the simulator showed
 `row-column` at 1.127 of the sum's bound on 2x3, where it had bid 1.00 and won a tie with `ring`, which takes 1.001. Its bid on two rows is now higher.
+That took the row from 1.063 to 1.015.
+
+## Where it stands
+
+[docs/performance.md](../../docs/performance.md#fast-links) has the figures, from `5d2e436b`. One of its three runs at 10 Gbit/s took 0.81 s. The host was busy during the rows with many ranks. These rows miss:
+
+| row | aim | figure | designs | cause |
+| --- | --- | --- | --- | --- |
+| Long sums | 0.5 | 0.50 to 0.78 | Threads for sockets alone; all the work on the threads | With the tags, a byte costs twice what the peers pay, and 3x3 has only three cores a node. Gloo, the best peer at 64 MB, uses two threads itself. Why six threads reach only 0.4 of their roofline was not profiled: the virtual cores may be hyperthreads. |
+| A broadcast of 16 MB on 3x3 | 0.7 | 0.72 | The same two | The same |
+| One core a node: sums; broadcasts | 1.1; 1.4 | 1.17 to 1.77; 1.40 to 1.91 | The planner's schedule; one ring | The tags. 1x2 and 2x2 are at 0.9 to 1.4 of a roofline that is itself over the aim. It needs a library with 256-bit carry-less multiplies. |
+| Sums of 64 kB; 256 kB on 2x2; 1 MB on 1x2 | 1.5 | 1.7 to 2.9; 1.61; 1.86 | One thread; link threads | At 1 MB the tags alone take one core 0.38 ms, and Open MPI's whole call 0.29. Below 0.7 MB, threads lose in hand-offs what they gain, and the commit shows. |
+| 1x2 with 12 ranks, 8 MB | 0.65 | 0.91 | `line`; `ring` | Worse than the 0.76 before. With `ring`, and so packets of 256 kB for 97, four runs took 11 to 15 ms against 21. So it is probably the ranks' wake-ups for each block. The planner does not know a node's ranks. |
