@@ -98,3 +98,4 @@ Its third run, the machine's first, took 757, most of it in the kernel.
 
 A second sitting, at `5d2e436b`, was disturbed. Its two runs took 411 and 408 CPU seconds at 1.53 and 1.28 of the bound, and `82ee616` 396 and 763 at 1.07 and 1.08. But around those two runs the virtual cores
 waited 382 and 306 s for the host's, and around the others 40 and 19.
+So both ran side by side on 8x16 once more. That version took 62.5 CPU seconds at 1.043 of the bound, and `82ee616` 64.1 at 1.048.
