@@ -1,13 +1,17 @@
-"""The other families' jobs again: on four ports, on link threads, and with crowded nodes."""
+"""The other families' jobs again: on four ports, on link threads, in rounds and on crowded nodes."""
 
 import dataclasses
 import functools
 import random
 
 import spare_scenarios
+from fault_dice import FaultDice
 from job import Scenario
 from long_scenarios import deaths_among_cuts, long_chaos
-from mixed_scenarios import mixed
+from mixed_scenarios import MIXES, mixed
+from scenarios import CHANGES, kills, pause
+
+MOMENTS = ("started", "matched", "delivered", "prepared", "committed")
 
 
 def _rewired(job: Scenario, name: str, seed: int, settings: dict[str, object]) -> Scenario:
@@ -67,6 +71,74 @@ def settled_locally(seed: int) -> Scenario:
     return job
 
 
+def _close_together(name: str, seed: int, dice: random.Random) -> Scenario:
+    """A grid that commits in rounds, however few the cores."""
+    rows, columns = dice.choice(((1, 3), (3, 1), (2, 2), (2, 3), (3, 2), (3, 3), (3, 3)))
+    job = Scenario(f"wiring-{name}-{seed}", rows, columns, seed=24_000 + seed, all_types=True)
+    job.ranks_per_node = dice.choice((1, 1, 2, 3 if rows * columns < 6 else 1))
+    job.settings = {
+        "emulate": "false",
+        "rounds": "true",
+        "ports": dice.choice((1, 1, 4)),
+        "transport": dice.choice(("auto", "tcp")),
+        "restarts": 1000,
+    }
+    job.splits, job.nests = dice.choice(("", "", "twin", "rows,columns")), dice.random() < 0.4
+    job.most_bytes, job.window = dice.choice((200, 4_000, 300_000)), dice.choice((1, 1, 4, 13))
+    job.misuse, job.trades = dice.choice((0, 8, 60)), dice.choice((0, 6))
+    return job
+
+
+def _strike_often(job: Scenario, dice: random.Random, mix: str) -> None:
+    faults, weights, at = FaultDice(job, dice), MIXES[mix], 2.0
+    while at < 12:
+        getattr(faults, *dice.choices(list(weights), list(weights.values())))(at)
+        at += dice.choice((0.001, 0.02)) if dice.random() < 0.3 else dice.expovariate(2)
+    job.faults += pause(13, 0.001, 0)
+
+
+def in_rounds(seed: int) -> Scenario:
+    dice = random.Random(f"rounds {seed}")
+    job = _close_together("rounds", seed, dice)
+    mix = ("everything", "frenzy", "endings", "hasty")[seed % 4]
+    if mix == "hasty":  # Deadlines pass about when a call turns from the rounds to the tree.
+        job.misuse, job.deadline_ms = 6, dice.choice((4, 20, 30))
+    job.skew_ms = dice.choice((0, 0, 30))
+    _strike_often(job, dice, mix)
+    return job
+
+
+def at_moments(seed: int) -> Scenario:
+    """One node dies at each moment of the rounds, and another stands still at one."""
+    dice = random.Random(f"moments {seed}")
+    job = _close_together("moments", seed, dice)
+    victim, sleeper = dice.sample(range(job.rows * job.columns), 2)
+    points = [f"{moment}:{dice.randint(4, 30)}" for moment in dice.sample(MOMENTS * 3, 15)]
+    job.strikes = {victim: kills(*points), sleeper: [f"stop:{dice.choice(MOMENTS)}:40"]}
+    job.nap_seconds, job.expects = 0.5, CHANGES
+    return job
+
+
+def ended_on_threads(seed: int) -> Scenario:
+    """Calls keep ending while link threads add into buffers, which are unmapped as each returns."""
+    dice = random.Random(f"ended {seed}")
+    job = _close_together("ended", seed, dice)
+    job.settings |= {"link-streams": dice.randint(1, 4), "transport": "tcp"}
+    job.settings["bandwidth"] = "25000Mbit/s"
+    job.splits, job.misuse, job.window, job.nests = "", 0, min(job.window, 4), False
+    job.long_on, job.long_bytes, job.long_misuse = "world", 6_000_000, 5
+    _strike_often(job, dice, ("restarts", "everything")[seed % 2])
+    return job
+
+
 LARGE: list[Scenario] = []
-DRAWN = (four_ports, link_threads, local_stage, settled_locally)
+DRAWN = (
+    four_ports,
+    link_threads,
+    local_stage,
+    settled_locally,
+    in_rounds,
+    at_moments,
+    ended_on_threads,
+)
 ALL: list[Scenario] = []

@@ -1,6 +1,6 @@
 # A project of its own, as a user's would be: it sees only the installed library.
 cmake_minimum_required(VERSION 3.22)
-project(gridcast_audit LANGUAGES CXX)
+project(gridcast_audit LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 add_compile_options(-O2 -Wall -Wextra)
@@ -16,3 +16,10 @@ add_executable(operations operations.cpp)
 add_executable(names names.cpp)
 add_executable(stage stage.cpp)
 add_executable(stepper stepper.cpp)
+add_executable(meetings meetings.cpp)
+add_executable(ledger-c ledger.c)
+if(TARGET gridcast::fortran)
+  enable_language(Fortran)
+  add_executable(ledger-fortran ledger.f90)
+  target_link_libraries(ledger-fortran gridcast::fortran)
+endif()

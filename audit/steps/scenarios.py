@@ -72,6 +72,18 @@ def threads(seed: int) -> StepJob:
     return job
 
 
+def in_rounds(seed: int) -> StepJob:
+    """Batches commit along the tree, and the calls between them in rounds."""
+    dice = random.Random(f"rounds {seed}")
+    job = _job("rounds", seed, dice, ("memory", "disk", "none")[seed % 3], spares=False)
+    job.rows, job.columns, job.wrap = *dice.choice(((2, 2), (2, 3), (3, 3), (3, 3))), True
+    job.ranks_per_node = min(job.ranks_per_node, 2)
+    job.spares = dice.choice(((), (1,), (2, 5, 8) if job.rows == 3 else (3,)))
+    job.settings |= {"emulate": "false", "forwarding": "port", "rounds": "true"}
+    _strike(job, dice, 12)
+    return job
+
+
 def retiring(seed: int) -> StepJob:
     """Nodes that no fault kills retire and are repaired, while the faults go on."""
     dice = random.Random(f"retiring {seed}")
@@ -204,6 +216,7 @@ DRAWN = (
     functools.partial(struck, "memory", "memory", True),
     functools.partial(struck, "disk", "disk", True),
     threads,
+    in_rounds,
     retiring,
     resumed,
     at_points,

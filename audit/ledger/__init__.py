@@ -1,0 +1,1 @@
+"""Jobs in C, Fortran and Python, through lost machines, attempts and struck endings."""
