@@ -166,7 +166,7 @@ class Stepper {
   Error step_and_save() {
     Dice dice(options_.number("seed") + mix(world_.next_sequence()));
     if (!dice.one_in(options_.number("save_every"))) return timestep(true);
-    if (!dice.one_in(3)) {
+    if (!dice.one_in(3) || options_.number("saves_block") != 0) {
       Error error = save("save");
       if (error == Error::none && dice.one_in(4)) error = flush();
       if (error == Error::none) error = timestep(true);

@@ -129,6 +129,29 @@ def rows_and_columns(seed: int) -> StepJob:
     return job
 
 
+def stand_ins(seed: int) -> StepJob:
+    """Saves all block and are rare, so a row or column dies while stand-ins keep some copies."""
+    dice, job = random.Random(f"stand-ins {seed}"), rows_and_columns(seed)
+    job.name, job.saves_block, job.save_every = f"steps-stand-ins-{seed}", 1, dice.choice((20, 400))
+    for fault in list(job.faults):
+        job.faults += restart(int(fault["after"][:-2]) / 1000 - 0.7, dice.choice(job.homes))
+    return job
+
+
+def deputies(seed: int) -> StepJob:
+    """Long sums on four ports, beside cuts and takeovers."""
+    dice = random.Random(f"deputies {seed}")
+    job = _job("deputies", seed, dice, "none", spares=False)
+    job.rows, job.columns, job.wrap, job.ranks_per_node = 8, 8, True, 1
+    job.only, job.calls, job.most_bytes = ("float", "sum"), 2, 2_000_000
+    job.spares = (63,) * (seed % 2)
+    job.settings |= {"ports": 4, "emulate": "true", "bandwidth": "100Mbit/s"}
+    for at, node in zip(range(3, 18, 3), dice.sample(range(56), 5), strict=True):
+        job.faults += cut(at, 4, [(node, node + 8)])
+    job.faults += restart(dice.uniform(8, 16), dice.choice(job.homes))
+    return job
+
+
 def on_machines(seed: int) -> StepJob:
     """A machine loses power. Or each has its own disk, all lose power, and one disk is gone."""
     dice = random.Random(f"machines {seed}")
@@ -221,6 +244,8 @@ DRAWN = (
     resumed,
     at_points,
     rows_and_columns,
+    stand_ins,
+    deputies,
     on_machines,
     calm,
 )
