@@ -92,6 +92,7 @@ class Room:
             host.freeze()
         for host in hosts:
             host.power_off()
+            host.launcher.wait()
             self.running.discard(host)
 
     def holders(self, count: int = 1) -> list[Host]:
@@ -276,10 +277,11 @@ def play(job: LedgerJob, gridcast: Path, clients: Path, folder: Path) -> None:
         flags["checkpoint-folder"] = folder / "disk{machine}"
     words = [gridcast, *(f"--{key}={value}" for key, value in flags.items()), "--"]
     words += [HERE / "rank.sh", folder, clients / f"ledger-{job.language}"]
+    variables = {"TMPDIR": folder, "OPENBLAS_NUM_THREADS": 1}
     if job.language == "python":
         words[-1:] = sys.executable, "-B", HERE.parent / "client/ledger.py"
-    module = next(gridcast.parents[1].glob("**/gridcast/__init__.py"))
-    variables = {"TMPDIR": folder, "PYTHONPATH": module.parents[1], "OPENBLAS_NUM_THREADS": 1}
+        module = next(gridcast.parents[1].glob("**/gridcast/__init__.py"))
+        variables["PYTHONPATH"] = module.parents[1]
     subprocess.run(
         ["unshare", "-rnm", sys.executable, "-B", "-m", "ledger.room"],
         input=pickle.dumps((job, folder, list(map(str, words)))),

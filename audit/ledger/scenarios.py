@@ -61,7 +61,7 @@ def struck_at_the_end(seed: int) -> LedgerJob:
 
 # No timeout can fire in it.
 QUICK = LedgerJob(
-    "quick-ledger",
+    "ledger-quick",
     1,
     3,
     named=True,
