@@ -58,6 +58,11 @@ Three named runs (`ledger-named-91502`, `-91507` and `-91509`) had launchers tha
 Each of those launchers was stopped when the shell that had started the audit ended. A control without Gridcast does the same on that host: of two `sleep`s in one
 process group, the stopped one dies of SIGHUP and the other lives. With the shell kept open, the three seeds passed, each at its first try.
 
+## After the last fixes
+
+`0907fbcd` changed link threads, and `f25a4018` the next attempt. With both, and seeds from 91800, 28 `ledger-*` jobs with 111 faults had no breach.
+24 jobs on link threads had only breach 2, on three leaders of `wiring-threads-91805` and `-91807`.
+
 ## Not covered
 
 K8, G4, N7; a shared folder, `gridcast stop`, systemd and Slurm for named runs; named runs or standbys on over 12 nodes, but for the weeks' 16; the drop-in; named benchmarks.
