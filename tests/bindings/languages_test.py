@@ -68,8 +68,8 @@ class Languages(ProcessTest):
 
     def test_fortran_has_no_variable_that_threads_would_share(self):
         symbols = self.execute("nm", self.built("libgridcast_fortran.a"))
-        # The one exception is in C, and has a lock.
-        self.assertNotRegex(symbols, r" [bd] (?!spare_counters\n)")
+        # The exceptions are in C. In turn, they have a lock, are atomic, and are thread-local.
+        self.assertNotRegex(symbols, r" [bd] (?!(spare_counters|bodies\.0|innermost)\n)")
 
 
 if __name__ == "__main__":
