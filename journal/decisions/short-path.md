@@ -62,6 +62,19 @@ They send 16 messages on 2x2 where the trees send about 9, and 72 on 3x3. With f
 Rounds could have replaced the call tree. But splits, batches, censuses and leavers all rely on it to find a mismatch, so the rounds only ever find agreement, and turn to the tree after 20 ms.
 Letting a sum's data prove the match would save a frame, and lose the comparison of plans. With routers, and on larger grids, the trees stay.
 
+## What still misses
+
+The figures are in [the manual](../../docs/performance.md#short-calls). Those of one node are from before the timer's removal and the `pause`, and the rest from `ed9a89e0` but for others' last commits.
+
+| row | figure; aim | designs that were built | cause |
+| --- | --- | --- | --- |
+| MITgcm, 6 ranks a node | 1.37; 1.3 | Kept tables and fewer system calls (2.21); no timer, and cheaper messages from local ranks | One thread tags and writes what six do in Open MPI. The 16 halos of 13 kB take 8.2 ms against 1.7. Without them it is 1.21. |
+| 8 B on 1x2 | 3.9; 3 | Trees (4.7); rounds | Two writes against one make 2. The rest is the library's own time, which no peak of the profile explains. |
+| 64 kB | 1.8 to 2.3; 1.5 | A tree or a ring (2.8 to 6.1); whole vectors with rounds | The commit's writes, and the tags: on that processor they were 26% of a sum of 1 MB. On 3x3, each node sends the vector four times. |
+
+On 2x2, 8 B took 3.0 in one sitting, where 240 B had just taken 2.3. So that row is only at its aim. A sum of 256 kB took 1.5 to 1.7 before the timer went, and was not timed there again.
+The next design to try would have each local rank tag and check its own sides.
+
 ## What was not built
 
 | design | why not |
