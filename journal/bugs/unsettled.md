@@ -9,6 +9,8 @@ Each is a bug until it is shown not to be. None has a test, since nobody has bro
   set up the parent's twin, which [is mended](mpi-twin-set-up-twice.md), but they wrote the same values, so that explains nothing. 48 more jobs with three such threads a rank ended well, half under each host.
   An independent tester has since had 3 of about 20 such jobs hang under the drop-in, and 0 of 10 without it. In the two whose stacks were taken, every working thread was in Open MPI's own constructors, nearly all in `ompi_comm_nextcid`.
   A correct program of three ranks, whose threads duplicate overlapping communicators, hangs Open MPI 4.1.4 in that function with no drop-in, in 4 of 4 jobs. That this is what the others met is likely, and was not proved.
+- **`Ocean.every_kind_of_death_changes_no_bit_and_needs_no_disk` ran past its 300 s once**, at a load of over 200, just after restores had gained stand-ins. Its log was not kept.
+  The same campaign then passed about 40 times, in about 80 s each under such load. It may have been only slow.
 - **`runtime.Processes.NothingOnDiskMatters` failed once**, under ThreadSanitizer at a load of several hundred: a node's `map.toml` still held its old text. A node that ends
   waits 2 s for its disk, as it always has, and the write may have taken longer. That was not shown, and the test is unchanged.
 - **`openmpi.Differential.random_calls_with_two_ranks_a_node_match_the_host` timed out once**, at a load of about 400, in its run without the drop-in.

@@ -10,3 +10,60 @@ One 32-core machine holds 32x33 nodes of four ranks at scale 50, in about 85 GB.
 2. **At full size on 32x33, saving 8 MB a node every 5 timesteps: a node is killed, a machine is destroyed and a standby takes its place, and later all lose power.
    Does the job go on by itself each time with the same bits, and within two minutes average under 6 s over each five timesteps?**
    A row needs 20 GB, so a machine of 8 cores and 32 GB holds one. That is 32 machines and a standby.
+
+Both ran once, on virtual machines whose traffic goes through tunnels, with round trips of 2 to 3 ms. Together they used 122 core-hours. **`gridcast check` failed both sets**: hosts took over 10% of the CPU
+of at least half of the machines, and up to 60% and 45%. None was replaced, since so many were bad. So the bits and the going on are answered, and the times are those of such machines.
+
+## What the rehearsals found
+
+They ran in network namespaces, on 8x9 with four machines and on 6x7 with six and a standby.
+
+| what showed | cause | change, and its gain alone |
+| --- | --- | --- |
+| With two rows a machine, a simulated save of 2.05 s took 6.5 | Every copy went two rows south, so each link carried two | [Copies leave by the nearer side](../decisions/checkpoints.md#shorter-restores-and-saves): 2.06 s |
+| It still took 4.1 s with the default `machine-bandwidth` | The networks then look fullest, so routes are not chosen for the ports | None. A scaled job must be told the machines' real rate. |
+| Told that, the real save took 9.2 s, and now and then 2.1 | A machine's watcher tested its network with padding at the whole card's rate, over one emulated link. I first blamed the path's window, and then other work on the host. The bytes on each socket showed one link with four times the others'. | With emulation it expects two links' rate at most: 2.1 s |
+| A named run left its attempt just as the standby came | A killed node had no restart, so the job lacked more nodes than it had spares | `bench --resume` has the restarts of `gridcast resume` |
+
+## The first question
+
+`benchmarks/deaths write workloads/forecast.toml --deaths 3 --unrepaired 2`, at scale 50 with `--machine-bandwidth 80Gbit/s`.
+
+| asked | seen |
+| --- | --- |
+| Start in 20 s | Yes. A job of one short sum had reported it 12 to 15 s after each machine's command. |
+| The same bits | Yes, all 64 digests, with no conflict. |
+| Each death under 35 s | **No.** They lost 9.6, 51.9 and 29.7 s, and a repair 29.6. |
+| Then within 8% | Yes: 8.32 s against 8.44, without saves and with two ranks away. |
+
+A healthy timestep took 8.4 s, so the worst death's three timesteps and 6.8 s are 32 s before any restore. Its restore took about 9 s, and its save 11. Each new map took 0.8 to 1.5 s.
+Healthy saves took 4.8 to 9.6 s: each sends 655 MB out of a machine, and the slowest carried 83 MB/s. `check` does not count saves, and had forecast 5.7 s.
+
+Scale 200 was no help, and was stopped after six timesteps: 8.0 to 9.2 s, with a save of 3.9. By node 0's log, the slowest rank reached each call about 0.3 s late. Of a restore's 7.7 s, the map took 1.1, the survey 2.9,
+the fetch 3.2 and its last step 0.4. The survey sums 16 bytes for each rank, which do not shrink with the scale. At full size they take 4 ms, so it was left alone.
+
+A node of four ranks has 19 threads, 83 descriptors and 11 MB besides its buffers. A launcher holds three descriptors for each process.
+
+## The second question
+
+`workloads/outages.toml` with `--resume` and a folder on each machine, stopped after 45 timesteps. Only the commands that a boot would run were given by hand.
+All 180 digests were those of an undisturbed run on the same machines.
+
+| fault | what the job did | each five timesteps afterwards, s |
+| --- | --- | --- |
+| None, in the undisturbed run | | 6.3 to 7.9, with saves of 1.6 to 3.5 |
+| A node is killed | It lost 20 s. | 7.9 and 7.9 |
+| A machine is destroyed | Spares had its ranks after 7 s. The standby took its place, and all 32 ranks went home in the next save, 202 s after the fault. | 7.0 and 7.6 |
+| All lose power, with that machine still gone | Attempt 2 went back six timesteps, and had finished one 25 s after the boot. | 7.3, 7.1 and 7.5 |
+
+So it goes on by itself, with the same bits. **It never averaged under 6 s, even undisturbed**, where the best timestep took 5.3. Nearly every slow one was blamed on stolen CPU.
+
+**Better machines would not mend the lost machine.** A row's ranks that lie down the spare column send their row's traffic through every machine, and timesteps took 31 s until the next save.
+Waiting for the standby would have cost far less. The remedies, none of which is built, are to give out no ranks while a standby is on its way, or to let a restore send ranks home as a save does.
+
+## On one machine
+
+`benchmarks/deaths write workloads/forecast.toml --grid 32x33 --deaths 10`, at scale 50. [The manual](../../docs/performance.md#takeovers) has the result. The three deaths late in a save lost 31.9 to 32.4 s: 18.8 for three timesteps,
+6.8 for the one that failed, 3.4 for the restore and 3.0 for the save.
+
+`Ocean.every_kind_of_death_changes_no_bit_and_needs_no_disk` [ran out of time once](../bugs/unsettled.md).
