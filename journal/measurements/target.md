@@ -66,4 +66,8 @@ Waiting for the standby would have cost far less. The remedies, none of which is
 `benchmarks/deaths write workloads/forecast.toml --grid 32x33 --deaths 10`, at scale 50. [The manual](../../docs/performance.md#takeovers) has the result. The three deaths late in a save lost 31.9 to 32.4 s: 18.8 for three timesteps,
 6.8 for the one that failed, 3.4 for the restore and 3.0 for the save.
 
+`spares.toml --scale 32` met its 30 s, and its restores after a move took 2.8 s where they took 4.9. Its digests were compared with a run that had neither faults nor saves.
+**Its timesteps 10 to 17 took 6.4 to 8.9 s, which is not explained.** They came back to 5.5 under the same map, and an earlier run with the same death had no such spell. That is why the first death lost 23.6 s, and not about 15.
+A save there takes 2.44 s, or 1.19 of a link's time, with 33 nodes on each core. With `port` it took 2.22, before these changes. The second save of any job is slower, probably because it touches new memory: 5.6 and 8.8 s in two such runs.
+
 `Ocean.every_kind_of_death_changes_no_bit_and_needs_no_disk` [ran out of time once](../bugs/unsettled.md).
