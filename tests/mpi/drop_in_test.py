@@ -32,7 +32,7 @@ class MpiTest(ProcessTest):
     def mpirun(self, *command, ranks=4, drop_in=HOST, options=(), succeeds=True, **settings):
         """With emulation, the drop-in takes everything. A setting of None is left unset."""
         settings = {"grid": "2x2", "summary": 1, "emulate": "on", **settings}
-        if settings["emulate"] is None and "threshold" not in settings:
+        if settings["emulate"] is None and settings.get("threshold") is None:
             settings.setdefault("bandwidth", "1Gbit/s")  # The scenes' long calls are long for that.
         variables = [f"GRIDCAST_{name.upper()}={value}" for name, value in settings.items()
                      if value is not None]
