@@ -64,15 +64,15 @@ Letting a sum's data prove the match would save a frame, and lose the comparison
 
 ## What still misses
 
-The figures are in [the manual](../../docs/performance.md#short-calls). Those of one node are from before the timer's removal and the `pause`, and the rest from `ed9a89e0` but for others' last commits.
+The figures are in [the manual](../../docs/performance.md#short-calls). In that sitting `125991f3` took 1.85 and 2.63 for MITgcm, 3.8 to 4.7 for 8 B and 2.8 to 4.5 for 64 kB.
+It was faster only for 256 kB on 2x2, at 492 us (431 to 672) against 568 (402 to 618).
 
 | row | figure; aim | designs that were built | cause |
 | --- | --- | --- | --- |
-| MITgcm, 6 ranks a node | 1.37; 1.3 | Kept tables and fewer system calls (2.21); no timer, and cheaper messages from local ranks | One thread tags and writes what six do in Open MPI. The 16 halos of 13 kB take 8.2 ms against 1.7. Without them it is 1.21. |
-| 8 B on 1x2 | 3.9; 3 | Trees (4.7); rounds | Two writes against one make 2. The rest is the library's own time, which no peak of the profile explains. |
-| 64 kB | 1.8 to 2.3; 1.5 | A tree or a ring (2.8 to 6.1); whole vectors with rounds | The commit's writes, and the tags: on that processor they were 26% of a sum of 1 MB. On 3x3, each node sends the vector four times. |
+| MITgcm, 6 ranks a node | 1.20, but 1.37 where Open MPI took 41 ms and not 49; 1.3 | Kept tables and fewer system calls (2.21); no timer, and cheaper messages from local ranks | One thread tags and writes what six do in Open MPI. The 16 halos of 13 kB take 8.2 ms against 1.7. |
+| 8 B on 1x2 and 2x2 | 3.2; 3 | Trees (4.4 to 4.7); rounds | Twice the writes make 2. The rest is the library's own time, which no peak of the profile explains. |
+| 64 kB | 1.54 to 2.05; 1.5 | A tree or a ring; whole vectors with rounds | The commit's writes, and probably the tags, which were 26% of a sum of 1 MB there. |
 
-On 2x2, 8 B took 3.0 in one sitting, where 240 B had just taken 2.3. So that row is only at its aim. A sum of 256 kB took 1.5 to 1.7 before the timer went, and was not timed there again.
 The next design to try would have each local rank tag and check its own sides.
 
 ## What was not built
