@@ -1,9 +1,9 @@
 # A save that cannot stop fails, though it stands
 
-**Open.** `jobs.StoppingAtACheckpoint.a_save_that_cannot_stop_says_truly_which_checkpoint_stands` is expected to fail.
+**Fixed.** `jobs.StoppingAtACheckpoint.a_save_that_cannot_stop_says_truly_which_checkpoint_stands` failed before, with "confirmed 1, restored 2".
 
 An independent check found it in `steps-resumed-91400`. A save that is asked to stop first confirms the checkpoint in memory, and then flushes. If the flush fails, `CheckpointSteps::stop()`
-returns that failure as the save's. But the manual says that the last checkpoint stands after a failed save. Nothing is lost, and all ranks restore the same whole checkpoint.
+returned that failure as the save's. But the manual says that the last checkpoint stands after a failed save. Nothing is lost, and all ranks restore the same whole checkpoint.
 
-Returning the copy's success is not enough: the flush's failure may be the one `membership_changed` that names who left, or the only word of a bad disk. It would have to be kept for the next call.
-That was not built.
+The save now returns its success. After a death every later call fails with `restore_needed` anyway. A refusal may be the only word of a bad disk, so it is kept, and refuses the next save or flush
+before that has changed anything. A deadline that only the flush missed is not reported.

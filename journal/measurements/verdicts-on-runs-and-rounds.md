@@ -37,7 +37,7 @@ The checks caught all 15 forged records of `ledger/`, and all 36 of `steps/`. *H
 
 ## Breaches
 
-1. **Open.** [A save that is asked to stop, and whose flush fails](../bugs/a-save-that-cannot-stop.md), fails although it has replaced the checkpoint. It showed in `steps-resumed-91400`.
+1. **Fixed afterwards.** [A save that is asked to stop, and whose flush fails](../bugs/a-save-that-cannot-stop.md), fails although it has replaced the checkpoint. It showed in `steps-resumed-91400`.
 2. **Open, and not new.** Leaders of two or three ranks peaked at 81 to 101 MiB for 14 to 21 of buffers, in `wiring-ended-91400`, `-91402`, `-91403` and `-91407`. A build from before these changes
    fails the same four, at 85 to 110. The excess grows with the call: 217 MiB for 62, and up to 677 for 242. Local ranks stay within the allowance. That fits
    [the leader's mapping of its ranks' copies](verdicts-on-the-new-features.md#a-nodes-real-memory), but the mappings were not sampled again. `memory_is_bounded` is unchanged.

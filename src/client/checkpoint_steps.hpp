@@ -83,7 +83,7 @@ class CheckpointSteps {
   Outcome agree_on(Agenda& agenda);
   Outcome copy_in_pieces(std::size_t count);
   Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes, Piece piece = {0, 1});
-  Outcome stop();
+  Outcome stop(Outcome saved);
   Outcome find_checkpoint();
   Outcome survey();
   Outcome fetch(Images CheckpointShare::*kept, Holding::Place place);

@@ -90,7 +90,7 @@ Outcome CheckpointSteps::save() {
   if (failed(outcome)) return outcome;
   store_.sizes = std::move(sizes_);
   store_.disk.has_unwritten_checkpoint = true;
-  if (agenda.stops) return stop();
+  if (agenda.stops) return stop(std::move(outcome));
   outcome = hand_over(agenda.wishes, std::move(outcome));
   if (disk_ && !failed(outcome)) disk_->write_if_due();
   return outcome;
@@ -149,13 +149,17 @@ Outcome CheckpointSteps::copy_in_pieces(std::size_t count) {
   return outcome;
 }
 
-// If the flush fails, the job goes on, and its next save tries again.
-Outcome CheckpointSteps::stop() {
-  Outcome outcome = flush();
-  if (failed(outcome)) return outcome;
-  session_.leave();
-  store_.settings.stop();
-  return outcome;
+// The checkpoint is confirmed, so the save has succeeded even if the flush fails. The next call
+// then tells of a death, and the next save or flush of a bad disk. A later save tries again.
+Outcome CheckpointSteps::stop(Outcome saved) {
+  Outcome flushed = flush();
+  if (flushed.error() == Error::none) {
+    session_.leave();
+    store_.settings.stop();
+  } else if (flushed.error() == Error::refused) {
+    store_.disk.untold_refusal = std::move(flushed);
+  }
+  return saved;
 }
 
 Outcome CheckpointSteps::flush() {

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "gridcast/gridcast.hpp"
 #include "storage/disk_thread.hpp"
 #include "storage/record.hpp"
 
@@ -24,6 +25,7 @@ struct DiskState {
 
   std::optional<storage::Stamp> abandoned;  // Its parts are to be removed.
   bool has_unwritten_checkpoint = false;
+  std::optional<Outcome> untold_refusal;  // Of a flush that the program did not call.
   std::optional<Time> last_write;
   storage::DiskThread thread;
   Time timed_from;                          // For the thread's present work.

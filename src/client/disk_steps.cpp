@@ -51,6 +51,8 @@ void DiskSteps::check_thread(Patience patience) {
 Request DiskSteps::poll(Patience patience) {
   Progress mine;
   Request request = step("poll", [&] {
+    if (patience != Patience::none && state_.untold_refusal)
+      throw std::runtime_error(std::string(std::exchange(state_.untold_refusal, {})->reason()));
     if (patience != Patience::none) check_thread(patience);
     mine.is_busy = state_.thread.wait({}) ? 0 : 1;
     if (patience != Patience::none && mine.is_busy == 0 && state_.phase != DiskPhase::idle)

@@ -3,7 +3,7 @@
 import re
 import signal
 
-from harness import GRIDCAST, JobTest, Process, known_issue, main
+from harness import GRIDCAST, JobTest, Process, main
 
 NOT_FINISHED = 75
 
@@ -62,20 +62,14 @@ class StoppingAtACheckpoint(JobTest):
         self.assertIn("keeps checkpoints on disk", self.assertEnds(refusal, 2))
         self.assertIsNone(job.exit_code(0))
 
-    @known_issue(
-        "wrong report",
-        trigger="A save is asked to stop the job, and its flush fails, by a death or a bad disk.",
-        effect="The save fails, yet has replaced the checkpoint in memory. `restore()` gives all "
-               "ranks that newer one, whole.",
-        way_round="Keep the step's number in the state.",
-    )
     def test_a_save_that_cannot_stop_says_truly_which_checkpoint_stands(self) -> None:
         job = self.launch(
             *("--grid", "1x2", "--checkpoints", "disk", "--checkpoint-folder", "saved"),
             *("--stop-signal", "USR1", "--", self.program("stops_on_a_lost_disk")),
         )
-        job.must_say("restored")
-        self.assertRegex(job.output(), r"confirmed (\d), restored \1")
+        output = self.assertEnds(job)
+        self.assertEqual(output.count("confirmed 2, restored 2"), 2, output)
+        self.assertEqual(len(re.findall(r"the next save: .*refused.*saved", output)), 2, output)
 
 
 if __name__ == "__main__":

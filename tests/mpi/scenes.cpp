@@ -350,7 +350,7 @@ void placed() {
   }
 }
 
-constexpr int kLong = 16 << 20;  // RawBytes that are over any threshold.
+constexpr int kLong = 16 << 20;  // Bytes that are over any threshold at 1 Gbit/s.
 
 // On 2x4. Each call's length has one bit of its own, by which the summary's total gives it away.
 void choices() {

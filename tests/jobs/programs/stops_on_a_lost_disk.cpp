@@ -17,6 +17,8 @@ int main() {
   }
   step = 2;
   const int confirmed = world.save(state) ? 2 : 1;
+  step = 3;
+  std::cout << "the next save: " << world.save(state) << std::endl;
   if (!world.restore(state)) return 1;
   std::cout << "confirmed " << confirmed << ", restored " << step << std::endl;
 }
