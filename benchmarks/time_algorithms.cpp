@@ -16,6 +16,7 @@
 #include "config/settings.hpp"
 #include "engine/roles.hpp"
 #include "plan/estimates.hpp"
+#include "plan/exchange/halo.hpp"
 #include "sim/provenance.hpp"
 #include "sim/simulation.hpp"
 #include "workload/step.hpp"
@@ -45,6 +46,11 @@ class Question {
                 .bytes = asked.at("bytes"),
                 .element = kElement,
                 .root = asked.at("root")};
+    if (problem_.collective == Collective::halo) {
+      problem_ =
+          plan::halo_problem(plan::halo_trades({.map = settings_.first_map(), .members = members_}),
+                             problem_.bytes / kDirections.size(), kElement);
+    }
     if (!engine::has_root(problem_.collective)) problem_.root = members_.front();
     if (!engine::has_blocks(problem_.collective)) return;
     const auto start = [&](std::size_t place) {

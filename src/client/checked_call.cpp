@@ -96,19 +96,9 @@ Sizes size_blocks(const Call& call, const CommIdentity& communicator, std::size_
   return {call.counts[communicator.rank], all};
 }
 
-Sizes size_vector(const Call& call, const CommIdentity& communicator, std::size_t bytes,
-                  engine::CollectiveArgs& issue) {
-  const std::size_t elements = bytes / issue.element;
-  issue.count = elements;
-  if (call.collective == Collective::halo) {
-    if (elements % kDirections.size() != 0)
-      refuse(call, "{} elements are not four sides", elements);
-    if (!communicator.holds_whole_nodes) {
-      refuse(call, "{} holds only some of a node's ranks", communicator.name);
-    }
-    issue.count /= kDirections.size();
-  }
-  return {0, elements};
+Sizes size_vector(std::size_t bytes, engine::CollectiveArgs& issue) {
+  issue.count = bytes / issue.element;
+  return {0, issue.count};
 }
 
 // Leaves out those with no elements, and returns how many elements the rest have.
@@ -142,8 +132,20 @@ void check_messages(const Call& call, std::span<const PeerCount> sends,
              list_messages(call, receives, issue.element, communicator, issue.receives));
 }
 
+void check_sides(const Call& call, const CommIdentity& communicator,
+                 engine::CollectiveArgs& issue) {
+  const std::size_t elements = call.input.size() / issue.element;
+  if (elements % kDirections.size() != 0) refuse(call, "{} elements are not four sides", elements);
+  if (!communicator.holds_whole_nodes)
+    refuse(call, "{} holds only some of a node's ranks", communicator.name);
+  check_size(call, "input", call.input.size(), issue.element, elements);
+  check_size(call, "output", call.output.size(), issue.element, elements);
+  issue.count = elements / kDirections.size();
+}
+
 void check_trades(const Call& call, const CommIdentity& communicator,
                   engine::CollectiveArgs& issue) {
+  if (call.collective == Collective::halo) return check_sides(call, communicator, issue);
   if (call.collective == Collective::exchange) {
     issue.name = call.pattern_name;
     return check_messages(call, call.sends, call.receives, communicator, issue);
@@ -231,7 +233,7 @@ CheckedCall check(const Call& call, const CommIdentity& communicator) {
   const Holds telling = engine::has_blocks(call.collective) ? Holds::own_block : Holds::all;
   const std::size_t bytes = role.input == telling ? call.input.size() : call.output.size();
   const Sizes sizes = telling == Holds::own_block ? size_blocks(call, communicator, bytes, issue)
-                                                  : size_vector(call, communicator, bytes, issue);
+                                                  : size_vector(bytes, issue);
   const auto elements = [&](Holds holds) { return holds == Holds::all ? sizes.all : sizes.own; };
   if (role.input != Holds::nothing) {
     check_size(call, "input", call.input.size(), issue.element, elements(role.input));

@@ -62,8 +62,8 @@ void Attempt::open_trades(std::span<const LocalCall> calls) {
   const CollectiveArgs& call = *calls.front().issue;
   const MessageLayout layout(*view_.rank_map, calls);
   if (!trades_) {
-    trades_ = layout.completed(census_ ? census_->findings().value().trades
-                                       : even_trades(*view_.rank_map, call.count));
+    trades_ = census_ ? layout.completed(census_->findings().value().trades)
+                      : layout.without_census(*view_.rank_map, call);
   }
   open_transfer(call, Buffers(layout, trades_, calls, waves_.context.host.memory()));
 }

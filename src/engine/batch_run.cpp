@@ -61,8 +61,8 @@ std::optional<Buffers> BatchRun::buffers_unless_fence(
   std::optional<Buffers> buffers;
   if (has_trades(call.collective)) {
     const MessageLayout layout(rank_map, calls_);
-    buffers.emplace(layout, trades ? trades : layout.completed(even_trades(rank_map, call.count)),
-                    calls_, memory);
+    buffers.emplace(layout, trades ? trades : layout.without_census(rank_map, call), calls_,
+                    memory);
   } else {
     buffers.emplace(rank_map, calls_, memory);
   }

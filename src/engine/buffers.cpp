@@ -50,23 +50,20 @@ Buffers::Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memo
     return;
   }
   problem_ = std::make_shared<plan::Problem>(problem_of(*first_.issue, rank_map));
-  if (collective == Collective::halo) {
-    map_sides(calls);
-  } else {
-    map_vectors(calls);
-  }
+  map_vectors(calls);
 }
 
 Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades> trades,
                  std::span<const LocalCall> calls, Memory& memory)
     : memory_(memory),
       first_(calls.front()),
-      problem_(std::make_shared<plan::Problem>(problem_of(*first_.issue, std::move(trades)))) {
+      problem_(std::make_shared<plan::Problem>(
+          problem_of(*first_.issue, std::move(trades), calls.size()))) {
   note_calls(calls);
   const auto map = [&](Mapping& mapping, const std::vector<MessageLayout::Part>& parts) {
     Range range;
     for (const MessageLayout::Part& part : parts) {
-      range = {range.end(), part.elements * problem_->unit};
+      range = {range.end(), part.elements * first_.issue->element};
       extend(mapping, {range, part.slot, part.address});
     }
   };
@@ -118,23 +115,6 @@ void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> cal
     const Role role = role_of(problem_->collective, call.rank == call.issue->root);
     add(inputs_, role.input, call, call.issue->input);
     add(outputs_, role.output, call, call.issue->output);
-  }
-}
-
-// A quarter holds one side for each slot. What travels east arrives as the west side.
-void Buffers::map_sides(std::span<const LocalCall> calls) {
-  const std::size_t side = first_.issue->count * first_.issue->element;
-  std::vector<LocalCall> by_slot(calls.begin(), calls.end());
-  std::ranges::sort(by_slot, {}, &LocalCall::slot);
-  Mapping& input = inputs_.emplace_back();
-  Mapping& output = outputs_.emplace_back();
-  Range range{0, side};
-  for (const Direction travel : kDirections) {
-    for (const auto& [slot, rank, call] : by_slot) {
-      input.push_back({range, slot, call->input + index(travel) * side});
-      output.push_back({range, slot, call->output + index(opposite(travel)) * side});
-      range.offset += side;
-    }
   }
 }
 

@@ -57,7 +57,6 @@ class Buffers {
   void note_calls(std::span<const LocalCall> calls);
   void map_vectors(std::span<const LocalCall> calls);
   void map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls);
-  void map_sides(std::span<const LocalCall> calls);
   Payload read(const Mapping& mapping, plan::Range range);
   Combined fetch(std::span<const Mapping> mappings, plan::Range range, Staging::Source source);
   std::vector<RankBytes> pieces_of(std::span<const Mapping> mappings, plan::Range range);

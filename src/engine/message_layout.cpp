@@ -2,42 +2,78 @@
 
 #include <algorithm>
 
+#include "plan/exchange/halo.hpp"
+
 namespace gridcast::engine {
 namespace {
 
 using Part = MessageLayout::Part;
 
-std::vector<Part> parts_of(const RankMap& rank_map, std::span<const LocalCall> calls, bool sent) {
-  std::vector<Part> parts;
-  for (const LocalCall& local : calls) {
-    const CollectiveArgs& call = *local.issue;
-    Address address = sent ? call.input : call.output;
-    const auto add = [&](Rank peer, std::size_t count) {
-      const NodeId node = rank_map.node_of(peer);
-      if (count > 0 && rank_map.map.live(node)) {
-        parts.push_back(
-            {node, sent ? local.rank : peer, sent ? peer : local.rank, local.slot, address, count});
-      }
-      address += count * call.element;
-    };
-    if (call.collective == Collective::alltoall) {
-      for (Rank peer = 0; peer < std::ssize(rank_map.world_ranks); ++peer) add(peer, call.count);
+void add_messages(std::vector<Part>& parts, const RankMap& rank_map, const LocalCall& local,
+                  bool sent) {
+  const CollectiveArgs& call = *local.issue;
+  Address address = sent ? call.input : call.output;
+  const auto add = [&](Rank peer, std::size_t count) {
+    const NodeId node = rank_map.node_of(peer);
+    if (count > 0 && rank_map.map.live(node)) {
+      parts.push_back({node, sent ? local.rank : peer, sent ? peer : local.rank, parts.size(),
+                       local.slot, address, count});
     }
-    for (const auto& [peer, count] : sent ? call.sends : call.receives) add(peer, count);
+    address += count * call.element;
+  };
+  if (call.collective == Collective::alltoall) {
+    for (Rank peer = 0; peer < std::ssize(rank_map.world_ranks); ++peer) add(peer, call.count);
   }
-  const NodeId self = rank_map.node_of(calls.front().rank);
+  for (const auto& [peer, count] : sent ? call.sends : call.receives) add(peer, count);
+}
+
+// A side goes to the same slot of the next node. What travels east arrives as the west side.
+void add_sides(std::vector<Part>& parts, const RankMap& rank_map, NodeId self,
+               std::span<const LocalCall> calls, bool sent) {
+  for (const Direction travel : kDirections) {
+    const Direction side = sent ? travel : opposite(travel);
+    const std::optional<NodeId> peer = plan::halo_peer(*rank_map.topology, self, side);
+    if (!peer) continue;
+    for (const auto& [slot, rank, call] : calls) {
+      const Address address =
+          (sent ? call->input : call->output) + index(side) * call->count * call->element;
+      parts.push_back({*peer, Rank(slot), Rank(slot), parts.size(), slot, address, call->count});
+    }
+  }
+}
+
+std::vector<Part> parts_of(const RankMap& rank_map, NodeId self, std::span<const LocalCall> calls,
+                           bool sent) {
+  constexpr std::size_t kUsualMessages = 8;
+  std::vector<Part> parts;
+  parts.reserve(kUsualMessages * calls.size());
+  if (calls.front().issue->collective == Collective::halo) {
+    add_sides(parts, rank_map, self, calls, sent);
+  } else {
+    for (const LocalCall& local : calls) add_messages(parts, rank_map, local, sent);
+  }
   std::ranges::sort(parts, {}, [&](const Part& part) {
-    return std::tuple(part.peer != self, part.peer, part.from, part.to, part.address);
+    return std::tuple(part.peer != self, part.peer, part.from, part.to, part.listed);
   });
   return parts;
+}
+
+// What all members know of an all-to-all with so many elements in each block.
+plan::Trades even_trades(const RankMap& rank_map, std::size_t count) {
+  std::size_t most_ranks = 0;
+  for (const NodeId node : rank_map.nodes())
+    most_ranks = std::max(most_ranks, rank_map.ranks_on(node).size());
+  return {.count = rank_map.nodes().size() * rank_map.nodes().size(),
+          .most_elements = most_ranks * rank_map.by_node.size() * count,
+          .most_peers = rank_map.nodes().size()};
 }
 
 }  // namespace
 
 MessageLayout::MessageLayout(const RankMap& rank_map, std::span<const LocalCall> calls)
     : self(rank_map.node_of(calls.front().rank)),
-      sends(parts_of(rank_map, calls, true)),
-      receives(parts_of(rank_map, calls, false)) {}
+      sends(parts_of(rank_map, self, calls, true)),
+      receives(parts_of(rank_map, self, calls, false)) {}
 
 plan::Trades MessageLayout::own_trades() const {
   std::vector<plan::Trade> list;
@@ -59,13 +95,10 @@ std::shared_ptr<const plan::Trades> MessageLayout::completed(plan::Trades common
   return std::make_shared<const plan::Trades>(std::move(common));
 }
 
-plan::Trades even_trades(const RankMap& rank_map, std::size_t count) {
-  std::size_t most_ranks = 0;
-  for (const NodeId node : rank_map.nodes())
-    most_ranks = std::max(most_ranks, rank_map.ranks_on(node).size());
-  return {.count = rank_map.nodes().size() * rank_map.nodes().size(),
-          .most_elements = most_ranks * rank_map.by_node.size() * count,
-          .most_peers = rank_map.nodes().size()};
+std::shared_ptr<const plan::Trades> MessageLayout::without_census(
+    const RankMap& rank_map, const CollectiveArgs& call) const {
+  return call.collective == Collective::halo ? rank_map.halo_trades()
+                                             : completed(even_trades(rank_map, call.count));
 }
 
 }  // namespace gridcast::engine

@@ -9,20 +9,24 @@ namespace gridcast::engine {
 struct MessageLayout {
   struct Part {
     NodeId peer{};  // The node at the other end.
-    Rank from = 0;
+    Rank from = 0;  // For a halo, these two are both the slot.
     Rank to = 0;
+    std::size_t listed = 0;
     Slot slot = 0;
     Address address = 0;
     std::size_t elements = 0;
   };
 
-  // The calls are of one exchange or all-to-all.
+  // The calls are of one exchange, halo or all-to-all.
   MessageLayout(const RankMap& rank_map, std::span<const LocalCall> calls);
 
   // This node's trades alone, as if there were no others.
   plan::Trades own_trades() const;
   // What this node plans with, given what all members know.
   std::shared_ptr<const plan::Trades> completed(plan::Trades common) const;
+  // The same for a halo or an all-to-all, whose pattern follows from the call.
+  std::shared_ptr<const plan::Trades> without_census(const RankMap& rank_map,
+                                                     const CollectiveArgs& call) const;
 
   NodeId self{};
   // Within a trade they go by sender, by receiver, and then as their rank listed them. So its two
@@ -30,8 +34,5 @@ struct MessageLayout {
   std::vector<Part> sends;
   std::vector<Part> receives;
 };
-
-// What all members know of an all-to-all with so many elements in each block.
-plan::Trades even_trades(const RankMap& rank_map, std::size_t count);
 
 }  // namespace gridcast::engine

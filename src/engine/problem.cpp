@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "engine/roles.hpp"
+#include "plan/exchange/halo.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -40,15 +41,15 @@ CallLayout lay_out(const CollectiveArgs& call, const RankMap& rank_map) {
 }  // namespace
 
 plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
+  if (call.collective == Collective::halo)
+    return problem_of(call, rank_map.halo_trades(), rank_map.table.per_node());
   plan::Problem problem{
       .collective = call.collective == Collective::split ? Collective::allgather : call.collective,
       .element = reduces(call.collective) ? call.element : std::gcd(call.element, 8U),
       .root = has_root(call.collective) ? rank_map.node_of(call.root) : rank_map.nodes().front()};
   if (!has_blocks(problem.collective)) {
-    const std::size_t sides =
-        call.collective == Collective::halo ? kDirections.size() * rank_map.table.per_node() : 1;
     problem.is_in_batch = call.place && call.collective == Collective::allreduce;
-    problem.bytes = sides * call.count * call.element;
+    problem.bytes = call.count * call.element;
     return problem;
   }
   std::optional<NodeId> last_node;
@@ -73,11 +74,15 @@ std::shared_ptr<const CallLayout> layout_of(const CollectiveArgs& call, const Ra
   return recent.front();
 }
 
-plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades) {
+plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades,
+                         std::size_t local_ranks) {
+  const std::size_t element = std::gcd(call.element, 8U);
+  if (call.collective == Collective::halo)
+    return plan::halo_problem(std::move(trades), local_ranks * call.count * call.element, element);
   const std::size_t bytes = trades->most_elements * call.element;
   return {.collective = call.collective,
           .bytes = bytes,
-          .element = std::gcd(call.element, 8U),
+          .element = element,
           .trades = std::move(trades),
           .unit = call.element};
 }

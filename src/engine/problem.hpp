@@ -21,8 +21,9 @@ struct CallLayout {
 // call that is repeated finds its own, as do all the nodes of a simulation.
 std::shared_ptr<const CallLayout> layout_of(const CollectiveArgs& call, const RankMap& rank_map);
 
-// For an exchange or an all-to-all.
-plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades);
+// For a call that has trades, on a node with so many of its ranks.
+plan::Problem problem_of(const CollectiveArgs& call, std::shared_ptr<const plan::Trades> trades,
+                         std::size_t local_ranks);
 
 inline std::size_t block_bytes(const CollectiveArgs& call, Rank rank) {
   return (call.counts.empty() ? call.count : call.counts[rank]) * call.element;

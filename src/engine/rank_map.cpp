@@ -6,6 +6,8 @@
 
 #include "base/codec.hpp"
 
+#include "plan/exchange/halo.hpp"
+
 namespace gridcast::engine {
 namespace {
 
@@ -51,6 +53,11 @@ RankMap::RankMap(const NodeConfig& config, const Map& map, const RankList& roste
       trees(map, nodes()),
       topology(std::make_shared<const plan::CommTopology>(planner.topology())) {
   std::ranges::stable_sort(by_node, {}, [this](Rank rank) { return home_of(rank); });
+}
+
+const std::shared_ptr<const plan::Trades>& RankMap::halo_trades() const {
+  if (!halo_trades_) halo_trades_ = plan::halo_trades(*topology);
+  return halo_trades_;
 }
 
 std::span<const Rank> RankMap::ranks_on(NodeId node) const {

@@ -18,6 +18,7 @@ struct RankMap {
   NodeId home_of(Rank rank) const { return table.home(world_ranks[rank]); }
   // Those that this node holds, ascending.
   std::span<const Rank> ranks_on(NodeId node) const;
+  const std::shared_ptr<const plan::Trades>& halo_trades() const;
 
   // The agreed map itself. The planner and the trees each work on a changed copy of their own.
   Map map;
@@ -32,6 +33,9 @@ struct RankMap {
   // A copy of the planner's, for whoever keeps it longer than the planner is needed.
   std::shared_ptr<const plan::CommTopology> topology;
   mutable std::vector<std::shared_ptr<const CallLayout>> recent_layouts;  // See layout_of().
+
+ private:
+  mutable std::shared_ptr<const plan::Trades> halo_trades_;  // Made by the first halo.
 };
 
 class RankMapCache {

@@ -59,13 +59,14 @@ constexpr bool has_messages(Collective collective) {
 
 // Whether it is planned as trades between nodes (see plan/exchange/trades.hpp).
 constexpr bool has_trades(Collective collective) {
-  return has_messages(collective) || collective == Collective::alltoall;
+  return has_messages(collective) || collective == Collective::alltoall ||
+         collective == Collective::halo;
 }
 
 // The node does not write an absent rank's block or message, or a side with no neighbour.
 constexpr bool may_leave_gaps(Collective collective) {
   return collective == Collective::gather || collective == Collective::allgather ||
-         collective == Collective::halo || has_trades(collective);
+         has_trades(collective);
 }
 
 constexpr bool reduces(Collective collective) {

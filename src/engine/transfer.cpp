@@ -47,7 +47,7 @@ Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& l
                    const CollectiveArgs& call, Buffers buffers, Resumption* resumption)
     : context_(context), view_(view) {
   floods_relays_ = floods_relays(buffers.problem());
-  if (!buffers.problem().trades)
+  if (!buffers.problem().trades || call.collective == Collective::halo)
     context.slowdown_reporter.on_call(view.rank_map->topology, buffers.shared_problem());
   const std::shared_ptr<RankMap>& planned_on = resumption ? resumption->planned_on : view.rank_map;
   PlannedProgram program = planned_on != view.rank_map

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "plan/exchange/halo.hpp"
+
 namespace gridcast::plan {
 
 // Each is defined in the file of its name, in algorithms/.
@@ -20,7 +22,6 @@ Algorithm tree_packing_algorithm();
 Algorithm link_packing_algorithm();
 Algorithm line_algorithm();
 Algorithm ring_algorithm();
-Algorithm halo_algorithm();
 Algorithm direct_algorithm();
 Algorithm naive_algorithm();
 
@@ -42,7 +43,6 @@ std::span<const Algorithm> algorithms() {
       link_packing_algorithm(),                //
       line_algorithm(),                        //
       ring_algorithm(),                        //
-      halo_algorithm(),                        //
       direct_algorithm(),                      //
       naive_algorithm(),                       //
   };
@@ -59,6 +59,7 @@ bool Algorithm::serves(Collective collective) const {
 }
 
 std::vector<std::string_view> algorithm_names(Collective collective, std::size_t ports) {
+  if (collective == Collective::halo) return {kHaloAlgorithm};
   std::vector<std::string_view> names;
   for (const Algorithm& algorithm : algorithms()) {
     const bool is_new = std::ranges::find(names, algorithm.name) == names.end();

@@ -218,7 +218,7 @@ const CommTopology& Planner::topology() const { return state_->topology(); }
 
 Program Planner::program(const Problem& problem, NodeId member) {
   GRIDCAST_ASSERT(problem.bytes > 0 && std::ranges::binary_search(topology().members, member));
-  if (problem.trades) return state_->exchanges.program(topology(), problem, member);
+  if (problem.trades) return state_->exchanges.program(topology(), topology(), problem, member);
   if (Planner* faster = state_->faster_planner(problem)) return faster->program(problem, member);
   Decision& decision = state_->decide(problem);
   const Estimate& estimate = decision.estimate;
@@ -235,7 +235,7 @@ Program Planner::rerouted(const Problem& problem, NodeId member, const CommTopol
     return faster->rerouted(problem, member, as_if_no_spares(later));
   const CommTopology now = as_planned(later);
   GRIDCAST_ASSERT(now.members == topology().members);
-  if (problem.trades) return state_->exchanges.program(now, problem, member);
+  if (problem.trades) return state_->exchanges.program(topology(), now, problem, member);
   Decision& decision = state_->decide(problem);
   if (!decision.routing) program(problem, member);
   const Routing& first = decision.routing.value();

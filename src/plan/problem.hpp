@@ -25,7 +25,7 @@ struct Range {
 
 // What algorithms are told of a job's spares, on its grid of homes (see homes.hpp).
 struct SparesSeen {
-  std::vector<NodeId> places;  // Halos step over these. Ascending.
+  std::vector<NodeId> places;  // Ascending.
   // The places whose ranks have moved, each with the link that its holder lies on, if any. Like
   // cuts, these are hidden from whatever orders a sum.
   std::map<NodeId, std::optional<Link>> moved;
@@ -75,12 +75,9 @@ struct CommTopology {
 //   reduce          all of it                  all of it, combined (root)
 //   allreduce       all of it                  all of it, combined
 //   reduce_scatter  all of it                  its block, combined
-//   halo            quarter d: what it sends   quarter d: what the neighbour opposite Direction d
-//                   toward Direction d         sent. Skipped where that neighbour is no member.
-//                                              On a thin torus, see Shape::beside().
 //
-// An exchange or an all-to-all has no one vector. Each node has an input and an output of its own
-// (see Trades), and `bytes` is the longest of them all.
+// An exchange, a halo or an all-to-all has no one vector. Each node has an input and an output of
+// its own (see Trades), and `bytes` is the longest of them all, or a halo's four sides.
 //
 // The engine runs no plan for a barrier, or when `bytes` is 0.
 struct Problem {
@@ -91,7 +88,7 @@ struct Problem {
   // One for each of CommTopology::members, end to end in the order of their homes. Any may be
   // empty.
   std::vector<Range> blocks;
-  std::shared_ptr<const Trades> trades;  // Only for an exchange or an all-to-all.
+  std::shared_ptr<const Trades> trades;  // Only for those three.
   std::size_t unit = 1;                  // The bytes in one of their elements.
   // Of an allreduce that no commit follows. It may change the schedule, but never the bits.
   bool is_in_batch = false;

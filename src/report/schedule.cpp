@@ -47,7 +47,8 @@ plan::Problem problem_of(const workload::CallParams& call, const engine::RankMap
       });
   const bool is_named = call.step().collective() == Collective::exchange;
   return engine::problem_of(
-      call.issue(), std::make_shared<plan::Trades>(plan::Trades::of(std::move(list), is_named)));
+      call.issue(), std::make_shared<plan::Trades>(plan::Trades::of(std::move(list), is_named)),
+      rank_map.table.per_node());
 }
 
 double time_planning(const plan::CommTopology& topology, const plan::Problem& problem) {

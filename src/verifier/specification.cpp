@@ -16,7 +16,7 @@ void check_problem(const plan::CommTopology& topology, const plan::Problem& prob
     return std::ranges::count(listed, problem.collective) > 0;
   };
   if (is_one_of({barrier, split, leave})) reject(Flaw::malformed, "this collective has no plan");
-  if (is_one_of({exchange, alltoall, alltoallv}) != (problem.trades != nullptr))
+  if (is_one_of({halo, exchange, alltoall, alltoallv}) != (problem.trades != nullptr))
     reject(Flaw::malformed, "exchanges have trades, and nothing else does");
   if (problem.element == 0) reject(Flaw::malformed, "an element has no bytes");
   if (is_one_of({broadcast, scatter, gather, reduce}) &&
@@ -100,6 +100,7 @@ Specification::Specification(const plan::CommTopology& topology, const plan::Pro
           problem.blocks[std::ranges::lower_bound(in_order, home) - in_order.begin()]);
   }
   if (problem.trades) lay_out_trades();
+  if (problem.collective == Collective::halo) check_sides();
   for (std::size_t member = 0; member < topology.members.size(); ++member) {
     room_.push_back(room(member));
   }
@@ -166,10 +167,8 @@ std::vector<Specification::Demand> Specification::demands(std::size_t member) co
       return is_root(member) ? Demands{{whole()}} : Demands{};
     case Collective::allreduce:
       return {{whole()}};
-    case Collective::reduce_scatter:
+    default:  // reduce_scatter
       return {{blocks_[member]}};
-    default:
-      return halo_sides(member);
   }
 }
 
@@ -201,14 +200,21 @@ std::optional<std::size_t> Specification::member_behind(std::size_t member,
   return member_at(holders.holder(home));
 }
 
-std::vector<Specification::Demand> Specification::halo_sides(std::size_t member) const {
-  std::vector<Demand> sides;
-  const std::size_t side = problem_.bytes / kDirections.size();
-  for (const Direction direction : kDirections) {
-    if (const auto from = member_behind(member, direction))
-      sides.push_back({{index(direction) * side, side}, from});
+// A halo's trades are the planner's own work, so they need a proof too.
+void Specification::check_sides() const {
+  for (std::size_t member = 0; member < traded_.size(); ++member) {
+    std::map<std::size_t, std::size_t> due;
+    std::map<std::size_t, std::size_t> traded;
+    for (const Direction direction : kDirections) {
+      if (const auto from = member_behind(member, direction))
+        due[*from] += problem_.bytes / kDirections.size();
+    }
+    for (const Demand& demand : traded_[member])
+      traded[demand.copy_of.value()] += demand.range.size;
+    if (traded == due) continue;
+    reject(Flaw::wrong_output, "{} does not get a side from each of its neighbours",
+           topology_.map.shape().describe(topology_.members[member]));
   }
-  return sides;
 }
 
 // A member's trade with itself is first in its input and its output. The list's order gives the

@@ -32,8 +32,8 @@ class Specification {
   std::vector<plan::Range> room(std::size_t member) const;
   std::vector<Demand> demands(std::size_t member) const;
   std::vector<Demand> all_blocks() const;
-  std::vector<Demand> halo_sides(std::size_t member) const;
   void lay_out_trades();
+  void check_sides() const;
   void check(std::size_t member, const Demand& demand, const Output& output,
              Results& results) const;
 

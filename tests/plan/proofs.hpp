@@ -8,6 +8,7 @@
 #include <random>
 
 #include "plan/algorithm.hpp"
+#include "plan/exchange/halo.hpp"
 #include "plan/planner.hpp"
 #include "verifier/verifier.hpp"
 
@@ -54,7 +55,8 @@ inline Map damaged(Map map, std::size_t deaths, std::size_t cuts, MapRandom& ran
 inline Problem problem_on(const CommTopology& topology, Collective collective, std::size_t elements,
                           NodeId root, MapRandom* random = nullptr) {
   constexpr std::size_t kElement = 8;
-  if (collective == Collective::halo) elements = 4 * divide_up(elements, 4);
+  if (collective == Collective::halo)
+    return halo_problem(halo_trades(topology), divide_up(elements, 4) * kElement, kElement);
   Problem problem{collective, elements * kElement, kElement, root};
   const bool has_blocks = collective == Collective::scatter || collective == Collective::gather ||
                           collective == Collective::allgather ||

@@ -264,7 +264,9 @@ TEST(Spares, TheVerifierRejectsAHaloThatGoesToAMovedRanksPhysicalNeighbours) {
   unaware.map.set_holders({});
   const Problem halo = rooted_at_first_home(topology, Collective::halo, 400);
   EXPECT_TRUE(prove(topology, halo).verdict);
-  EXPECT_FALSE(verifier::verify(topology, halo, programs_for(unaware, halo)));
+  const Problem physical = problem_on(unaware, Collective::halo, 400, halo.root);
+  for (const Problem& claimed : {halo, physical})
+    EXPECT_FALSE(verifier::verify(topology, claimed, programs_for(unaware, physical)));
 }
 
 TEST(Spares, TheVerifierRejectsBlocksInTheOrderOfHoldersAndNotOfHomes) {

@@ -104,17 +104,22 @@ TEST(Provenance, FingerprintsTheOrderAndNotThePacketSize) {
 
 TEST(Provenance, KnowsWhichNeighbourEachSideOfAHaloComesFrom) {
   HandPlan plan = exchanging_allreduce();
+  const Range side{0, 16};
+  const Trade eastward{node_id(0), node_id(1), 1};
+  const Trade westward{node_id(1), node_id(0), 1};
   plan.problem.collective = Collective::halo;
-  const Range eastward{0, 16};
-  const Range westward{32, 16};
-  plan.steps(0)[0].range = eastward;
-  plan.steps(1)[0].range = westward;
-  plan.steps(0, 1) = {{.range = westward, .sources = {0}, .keep = true}};
-  plan.steps(1, 1) = {{.range = eastward, .sources = {0}, .keep = true}};
+  plan.problem.unit = side.size;
+  for (const int node : {0, 1}) {
+    plan.steps(node)[0].range = side;
+    plan.steps(node, 1) = {{.range = side, .sources = {0}, .keep = true}};
+  }
+  plan.problem.trades = std::make_shared<Trades>(Trades::of({eastward}, true));
+  expect_flaw(plan, verifier::Flaw::wrong_output, "a side from each of its neighbours");
+  plan.problem.trades = std::make_shared<Trades>(Trades::of({eastward, westward}, true));
   expect_sound(plan);
-  plan.steps(1, 1).push_back({.range = eastward, .sources = {kInput}, .keep = true});
+  plan.steps(1, 1).push_back({.range = side, .sources = {kInput}, .keep = true});
   expect_flaw(plan, verifier::Flaw::wrong_output, "are not the input of node 0");
-  plan.steps(1, 1).back().range = westward;
+  plan.steps(1, 1) = {{.range = {32, 16}, .sources = {0}, .keep = true}};
   expect_flaw(plan, verifier::Flaw::out_of_bounds, "no room");
 }
 

@@ -5,6 +5,7 @@
 // 2. Trades that cross one of the fullest resources are split into strands. Each strand takes the
 //    route that adds least to the sum of all resources' loads, each raised to a high power.
 // 3. Step 2 is repeated while it gains, and while its budget of steps lasts.
+// 4. The routes of step 1 are taken after all, if the longer ones' hops cost more than they gain.
 //
 // With four ports the links are what fills, so in step 1 a long trade takes both plain routes.
 //
@@ -80,22 +81,17 @@ class Balancer {
     return std::max(least_seconds_, borrows_ ? 0 : mean_port);
   }
 
+  // A detour's hops may cost more than it has gained.
   void balance() {
-    // Another route has at least two more hops.
-    const double enough = kWorthSearching * floor() + 2 * hop_seconds_;
-    const StepBudget budget(kBudgets *
-                            std::max(adjacency_.shape().size(), StepBudget::kLeastNodes));
-    for (const double aim : kAims) {
-      if (seconds() <= enough) return;
-      full_seconds_ = std::max(enough, aim * seconds());
-      const double limit = std::max(enough, kNearlyFullest * full_seconds_);
-      bool has_moved = false;
-      for (std::size_t strand = 0, end = strands_.size(); strand < end; ++strand) {
-        if (budget.is_spent()) return;
-        if (crosses_more_than(strands_[strand], limit)) has_moved |= move(strand);
-      }
-      if (!has_moved) return;
-    }
+    if (seconds() > enough()) part_detours();
+    if (seconds() <= enough()) return;
+    std::vector<Strand> plain = strands_;
+    const double plain_seconds = seconds_with_hops();
+    spread();
+    if (seconds_with_hops() < plain_seconds) return;
+    for (const Strand& strand : strands_) lay(strand, -1);
+    strands_ = std::move(plain);
+    for (const Strand& strand : strands_) lay(strand, 1);
   }
 
   TradeRoutes finish() && {
@@ -285,6 +281,61 @@ class Balancer {
     }
   }
 
+  // Another route has at least two more hops.
+  double enough() const { return kWorthSearching * floor() + 2 * hop_seconds_; }
+
+  double seconds_with_hops() const {
+    std::size_t hops = 0;
+    for (const Strand& strand : strands_)
+      hops = std::max(hops, strand.relayed ? strand.route.hops() : 1);
+    return seconds() + static_cast<double>(hops) * hop_seconds_;
+  }
+
+  // The two trades across a cut, say, should go round it on different sides.
+  void part_detours() {
+    const StepBudget budget(adjacency_.shape().size());
+    full_seconds_ = seconds();
+    hop_toll_ = static_cast<std::size_t>(kMostPrice);
+    for (Strand& strand : strands_) {
+      if (!strand.relayed || budget.is_spent() ||
+          strand.route.hops() == adjacency_.fewest_hops(from(strand), to(strand)))
+        continue;
+      lay(strand, -1);
+      strand = on_cheapest_route(strand);
+      lay(strand, 1);
+    }
+    hop_toll_ = 1;
+  }
+
+  void spread() {
+    const double enough = this->enough();
+    const StepBudget budget(kBudgets *
+                            std::max(adjacency_.shape().size(), StepBudget::kLeastNodes));
+    for (const double aim : kAims) {
+      if (seconds() <= enough) return;
+      full_seconds_ = std::max(enough, aim * seconds());
+      const double limit = std::max(enough, kNearlyFullest * full_seconds_);
+      bool has_moved = false;
+      for (std::size_t strand = 0, end = strands_.size(); strand < end; ++strand) {
+        if (budget.is_spent()) return;
+        if (crosses_more_than(strands_[strand], limit)) has_moved |= move(strand);
+      }
+      if (!has_moved) return;
+    }
+  }
+
+  // Other ranks' nodes are likely to have traffic of their own, as when every row trades at once.
+  bool is_outsider(NodeId node) const {
+    return has_outsiders_ && !std::ranges::binary_search(topology_.members, node) &&
+           topology_.map.holders().home_held_by(node);
+  }
+  bool passes_outsider(const Strand& strand) const {
+    bool passes = false;
+    adjacency_.follow(from(strand), strand.route,
+                      [&](NodeId tail, Direction) { passes |= is_outsider(tail); });
+    return passes;
+  }
+
   bool crosses_more_than(const Strand& strand, double limit) const {
     bool is_over = false;
     adjacency_.follow(from(strand), strand.route, [&](NodeId tail, Direction hop) {
@@ -304,16 +355,18 @@ class Balancer {
   }
 
   AdjacencyTable::Toll toll(const Strand& strand, bool relayed) const {
-    return [this, sender = from(strand), bytes = strand.bytes, relayed](
-               NodeId tail, Direction hop) -> std::optional<std::size_t> {
+    return [this, sender = from(strand), bytes = strand.bytes, relayed,
+            may_leave = passes_outsider(strand)](NodeId tail,
+                                                 Direction hop) -> std::optional<std::size_t> {
       if (!is_open_to(relayed ? tail : sender, tail, hop)) return std::nullopt;
+      if (!may_leave && is_outsider(tail)) return std::nullopt;
       double added = 0;
       for_each_resource(tail, hop, relayed && tail != sender, [&](Resource used) {
         const ResourceLoad now = load_.burden(used);
         added += strain((now.bytes + bytes) / now.bytes_per_second) - strain(now.seconds());
       });
       const double hops = added / (kShareOfHopShown * hop_seconds_);
-      return 1 + static_cast<std::size_t>(std::clamp(hops, 0.0, kMostPrice));
+      return hop_toll_ + static_cast<std::size_t>(std::clamp(hops, 0.0, kMostPrice));
     };
   }
 
@@ -363,12 +416,15 @@ class Balancer {
   std::size_t unit_;
   std::size_t packet_bytes_;
   bool borrows_;
+  bool has_outsiders_ =
+      topology_.members.size() + topology_.map.idle_nodes().size() < topology_.map.live_count();
   double hop_seconds_;  // That a relay holds a packet up.
   Load load_;
   std::vector<LinkUse> links_;
   std::vector<Strand> strands_;
   double least_seconds_ = 0;
   double full_seconds_ = 1;
+  std::size_t hop_toll_ = 1;  // While it is huge, loads only choose among the shortest routes.
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "grid/paths.hpp"
 #include "plan/cost.hpp"
 #include "plan/exchange/express_lanes.hpp"
+#include "plan/exchange/halo.hpp"
 #include "plan/exchange/plain_routes.hpp"
 #include "plan/plan_hashes.hpp"
 #include "plan/steps.hpp"
@@ -15,6 +16,9 @@ namespace gridcast::plan {
 namespace {
 
 constexpr std::size_t kWindowPackets = 8;  // Between neighbours.
+// With four ports, a trade that has no link of its own is spread over ways of up to 9 hops, and its
+// packets wait behind a few others at each.
+constexpr double kPacketsOnDetours = 16;
 
 std::size_t largest_window(const Trades& trades) {
   return kMaxWindowBytes / std::max<std::size_t>(trades.most_peers, 1);
@@ -27,8 +31,13 @@ Cost cost_of(const CommTopology& topology, const Problem& problem) {
   for (const Trade& trade : trades.is_whole ? std::span(trades.list) : std::span<const Trade>())
     hops = std::max(hops, fewest_hops(shape, trade.from, trade.to));
   const auto bytes = static_cast<double>(problem.bytes);
+  const Map& map = topology.map;
+  const bool has_detours = topology.has_four_ports() && trades.is_whole &&
+                           (hops > 1 || !map.cuts().empty() || !map.rates().all_full());
+  const bool waits_at_port = !topology.has_four_ports() || !trades.is_whole;
   return {.port_bytes = bytes / static_cast<double>(ports_of(topology.forwarding)),
-          .depth = static_cast<double>(3 + hops),
+          .depth = static_cast<double>((waits_at_port ? 3 : 0) + hops),
+          .hidden_depth = has_detours ? kPacketsOnDetours : 0,
           .largest_packet = std::min(bytes, packet_within(largest_window(trades), problem))};
 }
 
@@ -47,6 +56,15 @@ std::size_t window_for(const CommTopology& topology, const Trades& trades, const
   return static_cast<std::size_t>(std::min(wanted, static_cast<double>(largest_window(trades))));
 }
 
+// Large packets for a fast link need large windows, which in an all-to-all would pile up in relays.
+Program empty_program(const CommTopology& topology, const Problem& problem) {
+  const Cost cost = cost_of(topology, problem);
+  if (!problem.trades->is_whole)
+    return {.packet_bytes = best_packet_bytes(cost, topology, problem)};
+  const Prediction packets = predict(cost, topology, problem, {});
+  return {.packet_bytes = packets.packet_bytes, .halvings = packets.halvings};
+}
+
 // The member's lanes, and its channels without their routes. Also says which trade each is.
 struct Unrouted {
   Program program;
@@ -56,7 +74,7 @@ struct Unrouted {
 
 Unrouted lanes_of(const CommTopology& topology, const Problem& problem, NodeId member) {
   const Trades& trades = *problem.trades;
-  Unrouted made{{.packet_bytes = best_packet_bytes(cost_of(topology, problem), topology, problem)}};
+  Unrouted made{empty_program(topology, problem)};
   Program& program = made.program;
   Range read;
   const auto own = std::ranges::lower_bound(trades.list, Trade{member, member});
@@ -88,9 +106,12 @@ Unrouted lanes_of(const CommTopology& topology, const Problem& problem, NodeId m
   return made;
 }
 
+std::string_view name_of_balanced(const Problem& problem) {
+  return problem.collective == Collective::halo ? kHaloAlgorithm : "balanced";
+}
+
 void take_balanced_routes(Unrouted& made, const TradeRoutes& routes) {
   Program& program = made.program;
-  program.algorithm = "balanced";
   program.borrows_links = routes.borrows_links;
   for (std::size_t i = 0; i < made.received.size(); ++i)
     program.recv_channels[i].route = routes.of(made.received[i]).front().route.reversed();
@@ -163,7 +184,8 @@ void take_express_lanes(Program& program, const Map& map, NodeId member) {
 
 // Far trades leave first, so that relays pass them on while the near ones keep all ports busy.
 // Lanes must be the same on every map, so this goes by the distance on a whole grid.
-void send_far_trades_first(Program& program, const Shape& shape, NodeId member) {
+void send_far_trades_first(Program& program, const CommTopology& topology, NodeId member) {
+  const Shape& shape = topology.map.shape();
   // The hops, and then which way. All nodes so take their peers in the same order, and no two begin
   // by sending to one port.
   const auto place = [&](const Lane& lane) -> std::tuple<std::size_t, int, int> {
@@ -175,18 +197,31 @@ void send_far_trades_first(Program& program, const Shape& shape, NodeId member) 
             (shape.column(peer) - shape.column(member) + shape.columns) % shape.columns};
   };
   std::ranges::stable_sort(program.lanes, std::greater(), place);
-  for (Lane& lane : program.lanes) lane.priority = std::get<0>(place(lane)) > 1 ? 1 : 0;
+  // An idle spare's port has nothing else to do, so a trade that passes only those is in no hurry.
+  const Holders& holders = topology.map.holders();
+  for (Lane& lane : program.lanes) {
+    if (std::get<0>(place(lane)) <= 1) continue;
+    const NodeId peer = program.send_channels[lane.steps.front().sinks.front()].peer;
+    NodeId node = member;
+    for (const Leg& leg : legs_between(shape, member, peer)) {
+      for (std::size_t hop = 0; hop < leg.hops; ++hop) {
+        node = shape.neighbour(node, leg.direction).value();
+        if (node != peer && holders.home_held_by(node)) lane.priority = 1;
+      }
+    }
+  }
 }
 
 }  // namespace
 
-Program ExchangePlanner::program(const CommTopology& topology, const Problem& problem,
-                                 NodeId member) {
-  Unrouted made = lanes_of(topology, problem, member);
+Program ExchangePlanner::program(const CommTopology& first, const CommTopology& topology,
+                                 const Problem& problem, NodeId member) {
+  Unrouted made = lanes_of(first, problem, member);
   Program& program = made.program;
   if (problem.trades->is_whole) {
-    const Latest& latest = routes_for(topology, problem, program.packet_bytes);
+    const Latest& latest = routes_for(topology, problem, program.packet_bytes >> program.halvings);
     take_balanced_routes(made, latest.routes);
+    program.algorithm = name_of_balanced(problem);
     program.flows_hash = latest.hash;
   } else {
     take_direct_routes(program, topology.map, member);
@@ -196,7 +231,7 @@ Program ExchangePlanner::program(const CommTopology& topology, const Problem& pr
   }
   // Routes that fill all links need each trade to keep its share of them from first to last.
   if (!topology.has_four_ports() || !problem.trades->is_whole)
-    send_far_trades_first(program, topology.map.shape(), member);
+    send_far_trades_first(program, first, member);
   program.channels_hash = hash_of_channels(program, member);
   return std::move(program);
 }
@@ -204,7 +239,7 @@ Program ExchangePlanner::program(const CommTopology& topology, const Problem& pr
 Load ExchangePlanner::load(const CommTopology& topology, const Problem& problem) {
   Load load(topology);
   for (const NodeId member : topology.members) {
-    const Program own = program(topology, problem, member);
+    const Program own = program(topology, topology, problem, member);
     for (const Lane& lane : own.lanes) {
       const Step& step = lane.steps.front();
       if (step.sinks.empty()) continue;
@@ -228,8 +263,9 @@ Choice ExchangePlanner::explain(const CommTopology& topology, const Problem& pro
   const Prediction prediction = predict(
       cost, topology, problem, {all.fullest(), all.fullest({port_out, port_in, link}).seconds()});
   if (problem.trades->is_whole) {
-    return {{{"balanced", "routes that spread the whole pattern's load", cost, prediction}},
-            "the pattern has a name"};
+    return {{{name_of_balanced(problem), "routes that spread the whole pattern's load", cost,
+              prediction}},
+            "every node knows the whole pattern"};
   }
   if (takes_express_lanes(topology, problem)) {
     return {{{"express", "lanes of four links, which pass most ports by", cost, prediction}},

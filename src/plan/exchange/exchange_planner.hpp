@@ -1,4 +1,4 @@
-// Plans exchanges and all-to-alls.
+// Plans exchanges, halos and all-to-alls.
 //
 // Each trade is one channel from its sender to its receiver, with a lane of its own at each end.
 // No lane waits for another, so no exchange can deadlock, and a node on the way needs no part in
@@ -18,9 +18,10 @@ namespace gridcast::plan {
 
 class ExchangePlanner {
  public:
-  // Only the routes depend on the map's cuts and rates. So an exchange that is under way can go on
-  // with the program for a later map.
-  Program program(const CommTopology& topology, const Problem& problem, NodeId member);
+  // Lanes and channels follow from `first`, and only the routes from `topology`. So an exchange
+  // that is under way can go on with the program for a later map.
+  Program program(const CommTopology& first, const CommTopology& topology, const Problem& problem,
+                  NodeId member);
   // These two need the trades of all members.
   Load load(const CommTopology& topology, const Problem& problem);
   Choice explain(const CommTopology& topology, const Problem& problem);
