@@ -12,9 +12,19 @@ constexpr std::size_t kNames = 256;
 // A link that rests for less than this counts as busy throughout.
 constexpr Duration kShortestRest = std::chrono::milliseconds(1);
 
+// It takes, and touches, all the room that it can ever need.
+template <class T>
+std::vector<T> emptied(std::vector<T> used, std::size_t room) {
+  if (used.capacity() < room) used = std::vector<T>(room);
+  used.clear();
+  return used;
+}
+
 template <class T, class Loop>
-void append(std::vector<T>& all, const Loop& loop) {
-  all.insert(all.end(), loop.begin(), loop.end());
+std::vector<T> merged(std::vector<T> used, const Loop& one, const Loop& other, Time T::*time) {
+  std::vector<T> all = emptied(std::move(used), one.capacity() + other.capacity());
+  std::ranges::merge(one, other, std::back_inserter(all), {}, time, time);
+  return all;
 }
 
 }  // namespace
@@ -74,17 +84,15 @@ void EventRing::transmitted(Direction direction, Time begin, Time end, std::size
   last_burst_ = &link.back();
 }
 
-Recording EventRing::recording(Time now) const {
+Recording EventRing::recording(Time now, Recording used) const {
   Recording all = blank_;
   all.taken = now;
   all.forgets_incidents = incidents_.full();
-  append(all.moments, routine_);
-  append(all.moments, incidents_);
-  std::ranges::stable_sort(all.moments, {}, &TimedEvent::at);
-  append(all.calls, calls_);
-  append(all.calls, failures_);
-  std::ranges::stable_sort(all.calls, {}, &RecordedCall::called);
-  for (const Loop<Burst>& link : bursts_) append(all.bursts, link);
+  all.moments = merged(std::move(used.moments), routine_, incidents_, &TimedEvent::at);
+  all.calls = merged(std::move(used.calls), calls_, failures_, &RecordedCall::called);
+  all.bursts = emptied(std::move(used.bursts), bursts_.size() * bursts_.front().capacity());
+  for (const Loop<Burst>& link : bursts_)
+    all.bursts.insert(all.bursts.end(), link.begin(), link.end());
   return all;
 }
 

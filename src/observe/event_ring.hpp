@@ -21,7 +21,8 @@ class EventRing {
   void opened(const engine::Opened& communicator);
   void transmitted(Direction direction, Time begin, Time end, std::size_t bytes);
 
-  Recording recording(Time now) const;
+  // It takes over the memory of `used`, which is enough if that came from here.
+  Recording recording(Time now, Recording used = {}) const;
   void list_working_set(base::WorkingSet& set) const {
     set.add(bursts_);
     if (last_burst_ != nullptr) set.add(*last_burst_);

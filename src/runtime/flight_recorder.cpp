@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+
 #include "os/poller.hpp"
 
 namespace gridcast::runtime {
@@ -35,6 +37,25 @@ std::string ranks_of(NodeId node, const RankTable& ranks) {
 }
 
 }  // namespace
+
+// A fault has several recordings taken in a row. If each had memory of its own, the heap would grow
+// whenever more of them overlapped than ever before (journal/bugs/recordings-grow-the-heap.md).
+struct FlightRecorder::Copies {
+  // On the folder's thread.
+  void write_newest(const std::filesystem::path& folder) {
+    {
+      const std::lock_guard lock(mutex);
+      if (!std::exchange(is_unwritten, false)) return;
+      std::swap(newest, written);
+    }
+    observe::save(written, folder);
+  }
+
+  observe::Recording written;
+  std::mutex mutex;  // For the next two.
+  observe::Recording newest;
+  bool is_unwritten = false;
+};
 
 FlightRecorder::FlightRecorder(const config::Settings& settings, StateFolder& folder)
     : settings_(settings),
@@ -141,12 +162,15 @@ void FlightRecorder::save() {
   if (!folder_.kept()) return;
   save_at_end_ = true;
   map_unsaved_ = false;
-  observe::Recording taken = ring_.recording(os::clock_now());
-  taken.ended_by = last_signal_;
-  folder_.write("the flight recording",
-                [recording = std::move(taken)](const std::filesystem::path& folder) {
-                  observe::save(recording, folder);
-                });
+  if (!copies_) copies_ = std::make_shared<Copies>();
+  {
+    const std::lock_guard lock(copies_->mutex);
+    copies_->is_unwritten = false;  // In case there is no memory for the next.
+    copies_->newest = ring_.recording(os::clock_now(), std::move(copies_->newest));
+    copies_->newest.ended_by = last_signal_;
+    copies_->is_unwritten = true;
+  }
+  folder_.write("the flight recording", std::bind_front(&Copies::write_newest, copies_));
 }
 
 void FlightRecorder::save_and_wait() {

@@ -30,6 +30,8 @@ class FlightRecorder : public EventSink {
   }
 
  private:
+  struct Copies;
+
   void log_event(const Event& event);
   void save();
   void save_and_wait();
@@ -46,6 +48,7 @@ class FlightRecorder : public EventSink {
   Duration timeout_{};  // What was left of it after the last wait.
   Time last_waited_;
   observe::EventRing ring_;
+  std::shared_ptr<Copies> copies_;  // The folder's thread may outlive this.
 };
 
 }  // namespace gridcast::runtime

@@ -51,6 +51,26 @@ TEST(EventRing, StaysBoundedAndKeepsAFaultThroughAFloodOfOtherCalls) {
                                     "membership_changed; rank 1 on node 1 at (0,1) left")));
 }
 
+TEST(EventRing, NeedsNoMoreRoomForALaterRecordingThanItsFirstTook) {
+  EventRing ring = ring_of(0);
+  Recording recording = ring.recording(kBegan);
+  const auto room = [&] {
+    return std::tuple(recording.moments.data(), recording.calls.data(), recording.bursts.data());
+  };
+  const auto first = room();
+  for (Sequence sequence = 0; sequence < 400; ++sequence) {
+    const Time at = kBegan + sequence * 5ms;
+    ring.observe({EventKind::installed}, at);
+    const Error error = sequence % 2 == 0 ? Error::none : Error::membership_changed;
+    make_call(ring, {.sequence = sequence, .error = error}, at + 1ms);
+    recording = ring.recording(at + 3ms, std::move(recording));
+    ASSERT_EQ(room(), first);
+  }
+  EXPECT_EQ(base::encode(recording), base::encode(ring.recording(recording.taken)));
+  EXPECT_TRUE(std::ranges::is_sorted(recording.moments, {}, &TimedEvent::at));
+  EXPECT_TRUE(std::ranges::is_sorted(recording.calls, {}, &RecordedCall::called));
+}
+
 TEST(Story, TellsOnceWhatSeveralMachinesSawAndAgainWhenItHappensAgain) {
   std::vector<Recording> recordings;
   for (const std::size_t node : {0, 3}) {
