@@ -164,3 +164,5 @@ The thresholds leave a margin: with the 16 ranks on 8 cores, an allreduce of 512
 
 A damaged row's relays leave by other rows, so its bound now counts all its nodes' links. A batch's steps overlap, so neither their bounds nor the sum of those hold.
 Three things do: any one call's bound, a crossing of the grid for each call in which all wait for all, and all bytes over all ports. Neither is exempt from the check any more.
+
+All simulated rows were then run once at `4def6412`. `light` had a median of 1.094 and a worst of 1.117 over its 20 maps, and the four takeover cases took 1.127 to 1.159. The other rows with an aim were unchanged.
