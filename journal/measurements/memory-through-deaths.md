@@ -24,6 +24,6 @@ Live bytes vary by 50 kB or more with the place in a timestep. The growth has th
 it takes [the planner's lock](../bugs/node-waits-for-its-planners-lock.md), and gives back the pages that were [touched in advance](../decisions/first-timestep.md).
 Next to try is a recording whose copies are mapped on their own. No run was long enough to show the growth end.
 
-**The trial of 300 deaths has not been finished with the ocean's solver.** A timestep now has three times the calls, and a set of 28 deaths on 8x9 takes 45 s on 26 idle cores.
+The trial of 300 deaths with the solver was [finished only later](verdicts-on-runs-and-rounds.md). A timestep now has three times the calls, and a set of 28 deaths on 8x9 takes 45 s on 26 idle cores.
 Runs there were ended for lack of time after 196 and 140 deaths. The second grew from 2,212 kB to 2,416, and its bits were not compared.
 The first had the bits of one undisturbed rank in all its 62 pictures, and so did the two runs of 160 deaths on 4x5 in their 131.

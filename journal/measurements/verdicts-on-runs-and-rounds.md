@@ -75,3 +75,19 @@ These took 3.3 minutes side by side, on 24 busy cores. `steps-1056-nodes` takes 
     audit/run --out A --jobs 8 --seed N --chaos 4 'ledger-*'
     audit/run --out B --jobs 6 --seed N --chaos 2 quick-steps 'steps-[a-z]*' 'wiring-*' \
       'mixed-everything-*' 'spares-everything-*' piece-struck-meetings
+
+## The repeat at `13680285`
+
+After the last fix, an independent check played 68 jobs on an idle 32-core machine. None gave a wrong, partial or split result, and `steps-resumed-91400` was clean. One failed `memory_is_bounded` as before.
+
+**One breach is new, and not explained.** In `audit/run --seed 95000 --chaos 1 steps-disk-95000`, `ranks_go_home` said "all nodes are up, and [[2, 3]] stay away". It did so again in 3 of 6 more runs there.
+Each ended with six successful saves, the last of them blocking, and no move. Their records were lost with that machine, and 14 runs on another were clean, so it has no test.
+One suspect is that `may_go_home` keeps ranks from a home whose rate the map has lowered.
+
+On the same machine and commit:
+
+| what ran | result |
+| --- | --- |
+| `tools/ocean-campaign` | The same bits in 117 pictures, through 308 deaths. The spared node held 2,316 kB, 2,432 halfway and 2,440 at the end. |
+| `make quick`, after a change to `engine/commit.cpp` | 70 s, once |
+| Three timesteps of the main job at scale 10, three times in turn with `82ee616` | 1.062 to 1.069 of the bound, against 1.063 to 1.068. User time was 233 to 238 s against 238 to 243, and system time 86 to 88 s against 89 to 95. |
