@@ -1,0 +1,110 @@
+"""The checkpoints and named runs of version 1 go on from what they had confirmed, to the bits of a calm run."""
+
+import re
+import shutil
+import sys
+
+from harness import GRIDCAST, SOURCE, JobTest, main, unsanitized
+
+STORED = SOURCE / "tests/jobs/stored/b901ad5f"
+STOPPED = 143
+
+
+class AStoredOcean(JobTest):
+    """Each row of the grid is a machine."""
+
+    def take(self, name: str, hosts: int, *flags: object, standbys: int = 0, lost: str = "none") -> None:
+        shutil.copytree(STORED / name, self.folder, dirs_exist_ok=True, ignore=shutil.ignore_patterns(lost))
+        (self.folder / "ocean_model").symlink_to(self.built("examples/ocean_model"))
+        self.hosts = hosts
+        self.disks = ["disk" if name == "shared" else f"disk-{at}" for at in range(hosts + standbys)]
+        self.flags = ["--job-name", "sea", "--grid", f"{hosts}x2", *flags]
+        if standbys:
+            self.flags += ["--standby", f"{self.network}.{hosts + 1}"]
+
+    def on_all(self, *words: str, code: int = 0) -> str:
+        launchers = [
+            self.spawn(
+                *(GRIDCAST, *words, *self.flags, *self.cluster(at, self.hosts)),
+                *("--checkpoint-folder", disk, "--", "./ocean_model", "sea", 600, "12x12"),
+            )
+            for at, disk in enumerate(self.disks)
+        ]
+        return "".join(self.assertEnds(launcher, code) for launcher in launchers)
+
+    def assert_goes_on(self, step: int, *words: str) -> None:
+        output = self.on_all(*words)
+        self.assertEqual(re.findall(r"starting from step (\d+)", output)[:1], [str(step)], output)
+        self.assertRegex(output, "step 600: .* bits 4abb437417b3c04b")  # Those of that release, undisturbed.
+
+    def assert_starts_nothing(self, code: int, news: str) -> None:
+        output = self.on_all("resume", code=code)
+        self.assertIn(news, output)
+        self.assertNotIn("starting", output)
+
+    def assert_resumes(self, step: int) -> None:
+        self.assert_goes_on(step, "resume")
+        self.assert_starts_nothing(0, "run sea has finished")
+
+    def test_without_a_name_goes_on_after_a_power_cut(self) -> None:
+        self.take("unnamed", 3)
+        self.assert_goes_on(150, "run", "--checkpoints", "disk")
+
+    def test_without_a_name_goes_on_though_a_disk_is_lost(self) -> None:
+        self.take("unnamed", 3, lost="disk-1")
+        self.assert_goes_on(150, "run", "--checkpoints", "disk")
+
+    def test_that_was_only_created_begins(self) -> None:
+        self.take("created", 3)
+        self.assert_resumes(0)
+
+    def test_resumes_from_a_shared_folder(self) -> None:
+        self.take("shared", 3)
+        self.assert_resumes(150)
+
+    def test_resumes_after_spares_took_over(self) -> None:
+        self.take("takeover", 4, "--spares", 2)
+        self.assert_resumes(350)
+
+    def test_resumes_after_a_standby_took_over(self) -> None:
+        self.take("standby", 3, standbys=1)
+        self.assert_resumes(350)
+
+    def test_resumes_after_a_stop_at_a_checkpoint(self) -> None:
+        self.take("at-checkpoint", 4, "--spares", 2)
+        self.assert_resumes(125)
+
+    def test_resumes_after_a_stop_at_a_checkpoint_though_a_disk_is_lost(self) -> None:
+        self.take("at-checkpoint", 4, "--spares", 2, lost="disk-0")
+        self.assert_resumes(125)
+
+    def test_that_was_stopped_stays_so_until_it_is_created_again(self) -> None:
+        self.take("stopped", 3)
+        self.assert_starts_nothing(STOPPED, "run sea was stopped for good")
+        self.on_all("create", "--from-checkpoint")
+        self.assert_resumes(100)
+
+    def test_that_has_finished_stays_so_and_keeps_its_last_checkpoint(self) -> None:
+        self.take("finished", 3)
+        self.assert_starts_nothing(0, "run sea has finished")
+        self.on_all("create", "--from-checkpoint")
+        self.assert_resumes(600)
+
+
+class AStoredPythonState(JobTest):
+    @unsanitized
+    def test_with_records_goes_on(self) -> None:
+        self.built("python")
+        shutil.copytree(STORED / "python", self.folder, dirs_exist_ok=True)
+        job = self.launch(
+            *("--grid", "1x2", "--checkpoints", "disk", "--checkpoint-folder", "disk"),
+            *("--", sys.executable, SOURCE / "tests/jobs/python/drifts_buoys.py", 20),
+        )
+        output = self.assertEnds(job)
+        self.assertEqual(output.count("starting from step 7\n"), 2, output)
+        self.assertIn("[0] bits c21aa453f5192855", output)  # Those of that release, undisturbed.
+        self.assertIn("[1] bits 6616f425de204b83", output)
+
+
+if __name__ == "__main__":
+    main()
