@@ -36,14 +36,19 @@ std::string pattern_name(const char* step, const std::vector<T>& agreed) {
 // One save or restore, on one rank.
 class CheckpointSteps {
  public:
-  CheckpointSteps(CommHandle& handle, const RankState& state, Collective whole)
+  enum class Saves : std::uint8_t { nothing, blocking, by_request };
+
+  CheckpointSteps(CommHandle& handle, const RankState& state, Collective whole,
+                  Saves saves = Saves::nothing)
       : handle_(handle),
         session_(*handle.session),
         store_(session_.checkpoints()),
         state_(state),
         whole_(whole),
+        saves_(saves),
         self_(handle.identity().rank),
         ranks_(handle.identity().size) {
+    if (is_world() && saves != Saves::nothing) pack_if_threads_run_on();
     if (is_world() && !session_.out_of_reach()) store_.catch_up(handle.identity().incarnation);
     if (is_world() && store_.settings.uses_disks()) disk_.emplace(handle, whole);
   }
@@ -59,6 +64,7 @@ class CheckpointSteps {
   bool is_world() const { return handle_.identity().id == engine::CommunicatorId::world; }
   void check_call();
   const StateImage& image();
+  void pack_if_threads_run_on();
   Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
   std::vector<PeerCount> copies_to_keep(const std::vector<std::size_t>& sizes);
   const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }
@@ -109,12 +115,16 @@ class CheckpointSteps {
   ImageMemory& memory_ = session_.image_memory();
   const RankState& state_;
   const Collective whole_;
+  const Saves saves_;
   const Rank self_;
   const int ranks_;
 
   std::optional<DiskSteps> disk_;
   std::shared_ptr<const engine::NewEra> era_;
   std::optional<StateImage> image_;
+  // If either of these is set, `state_` may be gone by now.
+  std::optional<Images> packed_;  // It is empty once the draft has it.
+  std::exception_ptr why_not_packed_;
   Pattern pattern_;
   std::vector<std::size_t> sizes_;
   std::vector<Holding> holdings_;

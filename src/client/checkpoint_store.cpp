@@ -44,6 +44,11 @@ void CheckpointStore::catch_up(int incarnation) {
   partners_.clear();
 }
 
+bool CheckpointStore::has_open_request() const {
+  const std::shared_ptr<PendingCall> request = request_.lock();
+  return request && !request->session->await(*request, Duration());
+}
+
 void CheckpointStore::warm_draft(ImageMemory& memory) try {
   if (!memory.has_real_bytes()) return;
   for (const auto images : {&CheckpointShare::own, &CheckpointShare::copies}) {

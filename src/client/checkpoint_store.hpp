@@ -47,6 +47,9 @@ class CheckpointStore {
   // The draft becomes the checkpoint if this call succeeds.
   void confirm_by(PendingCall& call) { call.notes_success_in = &is_draft_confirmed_; }
   void note_request(std::weak_ptr<PendingCall> request) { request_ = std::move(request); }
+  bool has_open_request() const;
+  // With none open: the share that is the draft once this has caught up.
+  CheckpointShare& unused() { return is_draft_confirmed_ ? confirmed : draft; }
   // Gives the draft its memory now, if there is any to be had, so that no save touches fresh pages.
   void warm_draft(ImageMemory& memory);
   FailureDomains domains(const engine::NewEra& era) const;

@@ -62,9 +62,30 @@ void CheckpointSteps::check_call() {
 }
 
 const StateImage& CheckpointSteps::image() {
+  if (why_not_packed_) std::rethrow_exception(why_not_packed_);
   if (image_) return *image_;
   for (const RankState::Part& part : state_.parts) session_.require_unheld(part.bytes);
-  return image_.emplace(state_, memory_);
+  const std::size_t size = image_.emplace(state_, memory_).size();
+  // If the last checkpoint has no forms, as from an earlier release, there is no room for them.
+  if (saves_ == Saves::by_request && !store_.sizes.empty() && store_.sizes[self_] != size)
+    image_.emplace(state_, memory_, PartForms::left_out);
+  return *image_;
+}
+
+// While this thread waits, another's exception may destroy the state. So it is read before any
+// wait, even that for an earlier request. If that fails, the step that needs the image is refused.
+void CheckpointSteps::pack_if_threads_run_on() try {
+  std::size_t bytes = 0;
+  for (const RankState::Part& part : state_.parts) bytes += part.bytes.size();
+  if (handle_.zero_copy || !session_.buffers_may_be_another_threads(bytes)) return;
+  check_call();
+  const std::size_t size = image().size();
+  Images own = store_.has_open_request() ? Images() : std::exchange(store_.unused().own, {});
+  own.make_room_for({{self_, size}}, memory_);
+  image().pack(own.bytes());
+  packed_ = std::move(own);
+} catch (const std::exception&) {
+  why_not_packed_ = std::current_exception();
 }
 
 Call CheckpointSteps::exchange(std::span<const std::byte> input,
@@ -135,7 +156,7 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
 }
 
 // With several pieces, a stand-in whose image keeps its size has room for only one in its draft.
-// The program cannot change its state in a blocking call, so the whole can be packed afterwards.
+// A lone thread cannot change its state in a blocking call, so the whole can be packed afterwards.
 Outcome CheckpointSteps::copy_in_pieces(std::size_t count) {
   Outcome outcome;
   for (Piece piece{0, count}; piece.number < count; ++piece.number) {
@@ -178,9 +199,6 @@ Request CheckpointSteps::start_save() {
     store_.disk.has_unwritten_checkpoint = true;
   }
   Request request = step("request", [&](PendingCall& pending) {
-    // If the last checkpoint has no forms, as from an earlier release, there is no room for them.
-    if (!store_.sizes.empty() && store_.sizes[self_] != image().size())
-      image_.emplace(state_, memory_, PartForms::left_out);
     if (store_.sizes.empty() || store_.sizes[self_] != image().size()) {
       throw std::invalid_argument(
           "start_save() needs a state of the last checkpoint's size: use save() for the first "
@@ -200,10 +218,14 @@ Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>&
   CheckpointShare& draft = store_.draft;
   const std::size_t whole = sizes[self_];
   const std::size_t length = piece.length(whole);
-  const bool packs_afterwards =
-      !store_.confirmed.escrow.list().empty() && store_.confirmed.own.bytes().size() == whole;
+  const bool packs_afterwards = !packed_ && !store_.confirmed.escrow.list().empty() &&
+                                store_.confirmed.own.bytes().size() == whole;
   if (piece.number == 0) {
-    draft.own.make_room_for({{self_, packs_afterwards ? length : whole}}, memory_);
+    if (packed_) {
+      draft.own = std::exchange(*packed_, {});
+    } else {
+      draft.own.make_room_for({{self_, packs_afterwards ? length : whole}}, memory_);
+    }
     draft.copies.make_room_for(copies_to_keep(sizes), memory_);
   }
   const auto input = draft.own.bytes().subspan(packs_afterwards ? 0 : piece.offset(whole), length);
@@ -214,6 +236,7 @@ Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>&
   if (piece.number + 1 == piece.count) store_.confirm_by(pending);
   const std::span<std::byte> copies = draft.copies.bytes();
   const auto output = copies.subspan(piece.offset(copies.size()), piece.length(copies.size()));
+  if (packed_) return exchange(input, output);
   const auto pack = [&image = image(), start = piece.offset(whole)](std::span<std::byte> bytes,
                                                                     std::size_t offset) {
     image.pack(bytes, start + offset);
@@ -462,12 +485,14 @@ Outcome CheckpointSteps::remake() {
 
 }  // namespace client
 
+using Saves = client::CheckpointSteps::Saves;
+
 Outcome Communicator::save(const RankState& state) {
-  return client::CheckpointSteps(*handle_, state, Collective::save).save();
+  return client::CheckpointSteps(*handle_, state, Collective::save, Saves::blocking).save();
 }
 
 Request Communicator::start_save(const RankState& state) {
-  return client::CheckpointSteps(*handle_, state, Collective::save).start_save();
+  return client::CheckpointSteps(*handle_, state, Collective::save, Saves::by_request).start_save();
 }
 
 Outcome Communicator::flush() {
@@ -488,7 +513,8 @@ Outcome Communicator::restore(const RankState& state) {
 // It stays in the era of the restore that failed. After a further death it must fail in turn, since
 // the newcomer begins with restore().
 Outcome Communicator::start_over(const RankState& state) {
-  Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).save();
+  Outcome outcome =
+      client::CheckpointSteps(*handle_, state, Collective::restore, Saves::blocking).save();
   if (client::failed(outcome)) return outcome;
   client::Session& session = *handle_->session;
   session.finish_restore(*handle_->status, [] {});
