@@ -157,6 +157,7 @@ CLI::Option* add_time(CLI::App& command, const std::string& flag, Duration& time
 }
 
 void add_job_options(CLI::App& command, launch::JobSpec& job) {
+  config::read_settings_files_once();
   job.spools_output = true;
   job.own_command = os::command_line();
   command.add_option("--state", job.state, "Keep the nodes' state folders here, and not in /tmp.")

@@ -54,6 +54,11 @@ void name_the_run(launch::JobSpec& job) {
     if (std::string text = config::given_text(job.settings, setting); !text.empty())
       named.command.settings[setting] = std::move(text);
   }
+  named.command_in_first_form = named.command;
+  // --wiring turns emulation off too, unless a flag says otherwise.
+  const bool is_emulated =
+      settings.emulate && (job.cluster.wiring.empty() || job.settings.contains("emulate"));
+  named.command.settings[launch::NamedRun::kLinks] = is_emulated ? "emulated" : "real";
   named.folder =
       std::filesystem::absolute(settings.checkpoint_folder / "").lexically_normal().parent_path();
   named.stop_signal = settings.stop_signal;

@@ -47,7 +47,7 @@ Key::Key(std::span<const std::byte> secret) {
   crypto_generichash(bytes_.data(), bytes_.size(), chars(secret), secret.size(), nullptr, 0);
 }
 
-Key Key::read(const std::filesystem::path& file) {
+std::string Key::read_secret(const std::filesystem::path& file) {
   constexpr std::size_t kShortest = 16;
   // Random bytes have more, even when written in hexadecimal.
   constexpr std::size_t kFewestValues = 8;
@@ -77,6 +77,10 @@ Key Key::read(const std::filesystem::path& file) {
   if ((opened.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     refuse("is open to other users; chmod 600 it, and replace it if anyone may have read it");
   }
+  return secret;
+}
+
+Key Key::of_secret(std::string secret) {
   // A key that is pasted on each machine ends as that machine's editor likes.
   if (is_text(secret)) secret.erase(secret.find_last_not_of(kSpaces) + 1);
   return Key(std::as_bytes(std::span(secret)));
@@ -84,8 +88,12 @@ Key Key::read(const std::filesystem::path& file) {
 
 void Key::create_file(const std::filesystem::path& file) {
   const Digest secret = random_digest();
+  create_file(file, std::string(secret.begin(), secret.end()));
+}
+
+void Key::create_file(const std::filesystem::path& file, std::string_view secret) {
   const int out = ::open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  const bool written = out >= 0 && ::write(out, secret.data(), secret.size()) == sizeof(secret);
+  const bool written = out >= 0 && ::write(out, secret.data(), secret.size()) == std::ssize(secret);
   const std::string reason = std::strerror(errno);
   if (out >= 0) ::close(out);
   if (!written) throw std::invalid_argument("cannot create " + file.string() + ": " + reason);

@@ -14,6 +14,7 @@
 #include "config/quantities.hpp"
 #include "config/spares_text.hpp"
 #include "config/toml.hpp"
+#include "os/first_readings.hpp"
 #include "os/read_text.hpp"
 
 namespace gridcast::config {
@@ -24,6 +25,8 @@ struct Given {
   std::string origin;
 };
 using Givens = std::map<std::string, Given, std::less<>>;
+
+bool reads_files_once = false;
 
 // The fewest letters that must be added, dropped or changed to turn one text into the other.
 std::size_t edit_distance(std::string_view one, std::string_view other) {
@@ -85,7 +88,7 @@ std::string flatten(const toml::node& value, std::string_view between) {
 }
 
 void add_file(Givens& givens, const std::string& path) {
-  for (const auto& [key, value] : parse_toml(os::read_text(path), path)) {
+  for (const auto& [key, value] : parse_toml(text_of_settings_file(path), path)) {
     std::string name(key.str());
     std::ranges::replace(name, '_', '-');
     const std::string origin = fmt::format("{}:{}: {}", path, key.source().begin.line, key.str());
@@ -159,6 +162,14 @@ std::string Setting::variable() const {
   for (const char letter : name)
     text += letter == '-' ? '_' : std::toupper(letter, std::locale::classic());
   return text;
+}
+
+void read_settings_files_once() { reads_files_once = true; }
+
+std::string text_of_settings_file(const std::string& path) {
+  if (!reads_files_once) return os::read_text(path);
+  static os::FirstReadings<std::string> texts;
+  return texts.of(path, [](const std::string& file) { return os::read_text(file); });
 }
 
 Settings read_settings(const SettingTexts& flags, const SettingTexts& defaults) {

@@ -124,6 +124,9 @@ std::span<const Setting> setting_table();
 Settings read_settings(const SettingTexts& flags = {}, const SettingTexts& defaults = {});
 // What `flags`, a variable or the settings file gives for this setting, or else nothing.
 std::string given_text(const SettingTexts& flags, std::string_view name);
+// For a launcher's process, before it has threads: no later edit of a settings file counts here.
+void read_settings_files_once();
+std::string text_of_settings_file(const std::string& path);  // Throws std::invalid_argument.
 // A warning for each GRIDCAST_ variable that is no setting, but is spelt nearly as one.
 std::vector<std::string> misspelt_variables();
 // The variables, as NAME and VALUE, that pass `texts` on to another process.

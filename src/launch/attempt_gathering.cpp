@@ -102,9 +102,14 @@ std::string AttemptGathering::another_command() const {
   std::string recorded;
   if (record && record->command != named_.command) {
     recorded = ": --job-name " + record->command.name;
-    for (const auto& [setting, text] : record->command.settings)
-      recorded += fmt::format(" --{} {}", setting, text);
+    for (const auto& [setting, text] : record->command.settings) {
+      if (setting != NamedRun::kLinks) recorded += fmt::format(" --{} {}", setting, text);
+    }
     recorded += fmt::format(" -- {}", fmt::join(record->command.program, " "));
+    if (const auto links = record->command.settings.find(NamedRun::kLinks);
+        links != record->command.settings.end()) {
+      recorded += fmt::format(", on {} links (see --emulate and --wiring)", links->second);
+    }
   }
   return fmt::format(
       "the run was created with another command{}. To go on from its checkpoint with this one, "

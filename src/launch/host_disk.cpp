@@ -57,18 +57,17 @@ const DiskCondition& HostDisk::look(bool is_wanted) {
   idle_counts_ = 0;
   next_ = std::make_shared<Finding>(Finding{{.fitness = Fitness::unfit}, known_.room_needed});
   // Whatever it throws leaves the disk unfit.
-  thread_.post(
-      [found = next_, folder = CheckpointFolder(folder_), is_named = named_ != nullptr, is_wanted] {
-        RunDisk::View view;
-        read_into(view, folder);
-        found->condition.report = view.report;
-        if (is_named && (is_wanted || view.report.listing.run != 0)) {
-          found->device = device_that_counts_a_write_in(folder);
-          if (!found->room_needed) found->room_needed = folder.room_for_next_checkpoint();
-          if (space(folder.path()).available < found->room_needed) return;
-        }
-        found->condition.fitness = Fitness::fit;
-      });
+  thread_.post([found = next_, folder = CheckpointFolder(folder_), named = named_, is_wanted] {
+    RunDisk::View view;
+    read_into(view, folder, named.get());
+    found->condition.report = view.report;
+    if (named && (is_wanted || view.report.listing.run != 0)) {
+      found->device = device_that_counts_a_write_in(folder);
+      if (!found->room_needed) found->room_needed = folder.room_for_next_checkpoint();
+      if (space(folder.path()).available < found->room_needed) return;
+    }
+    found->condition.fitness = Fitness::fit;
+  });
   return known_.condition;
 }
 

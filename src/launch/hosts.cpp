@@ -11,6 +11,7 @@
 #include <set>
 
 #include "config/quantities.hpp"
+#include "os/first_readings.hpp"
 #include "os/read_text.hpp"
 
 namespace gridcast::launch {
@@ -102,9 +103,7 @@ std::optional<asio::ip::address> look_up(const std::string& host, std::string_vi
   return found.begin()->endpoint().address();
 }
 
-}  // namespace
-
-std::vector<std::string> expand_hosts(const std::string& list) {
+std::vector<std::string> read_hosts(const std::string& list) {
   std::vector<std::string> hosts;
   std::error_code ignored;
   if (list.find('/') != std::string::npos || std::filesystem::is_regular_file(list, ignored)) {
@@ -114,6 +113,13 @@ std::vector<std::string> expand_hosts(const std::string& list) {
   }
   if (hosts.empty()) throw std::invalid_argument(fmt::format("\"{}\" names no host", list));
   return hosts;
+}
+
+}  // namespace
+
+std::vector<std::string> expand_hosts(const std::string& list) {
+  static os::FirstReadings<std::vector<std::string>> lists;
+  return lists.of(list, read_hosts);
 }
 
 std::optional<std::string> look_up_address(const std::string& host, std::string_view known) {

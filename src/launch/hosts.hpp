@@ -8,7 +8,7 @@
 namespace gridcast::launch {
 
 // Reads "a,b", Slurm's "rack[1-2]-n[01-08,12]", or a file of such lines with # comments.
-// The file may be one for mpirun.
+// The file may be one for mpirun. A process reads it once.
 // Throws std::invalid_argument.
 std::vector<std::string> expand_hosts(const std::string& list);
 

@@ -5,8 +5,22 @@
 #include "bootstrap/mailbox.hpp"
 #include "config/key.hpp"
 #include "os/command_line.hpp"
+#include "os/first_readings.hpp"
 
 namespace gridcast::launch {
+namespace {
+
+std::string shared_secret(const JobSpec& job) {
+  if (job.cluster.key_file.empty()) {
+    throw std::invalid_argument(
+        "several machines or tasks need the same --key-file; make one with: "
+        "(umask 077; head -c 32 /dev/urandom > job.key)");
+  }
+  static os::FirstReadings<std::string> secrets;
+  return secrets.of(job.cluster.key_file, config::Key::read_secret);
+}
+
+}  // namespace
 
 JobSpec with_paths_from_settings(JobSpec job) {
   if (job.state.empty()) job.state = config::given_text(job.settings, "state");
@@ -16,12 +30,7 @@ JobSpec with_paths_from_settings(JobSpec job) {
 }
 
 config::Key read_shared_key(const JobSpec& job) {
-  if (job.cluster.key_file.empty()) {
-    throw std::invalid_argument(
-        "several machines or tasks need the same --key-file; make one with: "
-        "(umask 077; head -c 32 /dev/urandom > job.key)");
-  }
-  return config::Key::read(job.cluster.key_file);
+  return config::Key::of_secret(shared_secret(job));
 }
 
 config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout,
@@ -31,8 +40,7 @@ config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout
   if (given.empty() && layout.machines.size() == 1) {
     config::Key::create_file(key);
   } else {
-    read_shared_key(job);
-    std::filesystem::copy_file(given, key);
+    config::Key::create_file(key, shared_secret(job));
   }
   std::string variables = "PWD=" + os::current_folder() + '\0';  // The first of a name counts.
   for (char** entry = environ; *entry != nullptr; ++entry) variables.append(*entry) += '\0';
@@ -49,13 +57,10 @@ config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout
                                 {"job-name", layout.job_name}};
   if (const std::string settings = config::given_text(job.settings, "settings");
       !settings.empty()) {
-    files["settings"] = folder / "settings.toml";
-    // /dev/null will do. A pipe is refused, since an earlier read has emptied it.
-    if (std::filesystem::is_character_file(settings)) {
-      files["settings"] = settings;
-    } else {
-      std::filesystem::copy_file(settings, files["settings"]);
-    }
+    constexpr std::string_view kCopy = "settings.toml";
+    files["settings"] = folder / kCopy;
+    if (!mailbox.leave(kCopy, config::text_of_settings_file(settings)))
+      throw std::runtime_error("cannot write in " + folder.string());
   }
   return files;
 }

@@ -1,5 +1,5 @@
-// The files in a launcher's temporary folder that its ranks read. They are copies, so that restarts
-// still work if the user's own are replaced.
+// The files in a launcher's temporary folder that its ranks read. They are copies of what this
+// process first read, so that restarts, places and attempts do not mind if the user's are replaced.
 #pragma once
 
 #include "config/key.hpp"

@@ -13,6 +13,7 @@
 #include "config/settings.hpp"
 #include "config/starters.hpp"
 #include "launch/hosts.hpp"
+#include "os/first_readings.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -40,7 +41,8 @@ std::string own_loopback_address(const SchedulerTask& task) {
 
 Wiring read_wiring(const JobSpec& job) {
   if (job.cluster.wiring.empty()) return {};
-  Wiring wiring = config::read_addresses(job.cluster.wiring);
+  static os::FirstReadings<Wiring> wirings;
+  Wiring wiring = wirings.of(job.cluster.wiring, config::read_addresses);
   if (wiring.size() == job.map.shape().size()) return wiring;
   throw std::invalid_argument(fmt::format("{} has {} addresses, and the {} needs one for each node",
                                           job.cluster.wiring.string(), wiring.size(),

@@ -8,9 +8,12 @@ namespace gridcast::launch {
 
 // `gridcast resume` makes a launcher for each attempt, and this outlives them all.
 struct NamedRun {
-  static constexpr int kLacksMachines = 69;  // An exit code, EX_UNAVAILABLE.
+  static constexpr int kLacksMachines = 69;       // An exit code, EX_UNAVAILABLE.
+  static constexpr const char* kLinks = "links";  // Among a command's settings, though it is none.
 
   storage::RunCommand command;
+  // Without kLinks, as version 1 recorded it. An attempt writes such a record anew.
+  storage::RunCommand command_in_first_form;
   std::filesystem::path folder;
   int stop_signal = 0;
   Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.

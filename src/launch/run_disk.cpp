@@ -22,7 +22,7 @@ std::uint64_t checksum_of_machines(const Cluster& cluster, const JobLayout& layo
 
 }  // namespace
 
-void read_into(RunDisk::View& view, const CheckpointFolder& folder) {
+void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedRun* named) {
   DiskReport& report = view.report;
   report.listing = folder.list();
   report.is_read = true;
@@ -41,6 +41,8 @@ void read_into(RunDisk::View& view, const CheckpointFolder& folder) {
   });
   try_to("named-", report.listing.newest_run_record, [&](const storage::Stamp& stamp) {
     view.run_record = folder.read_run_record(stamp);
+    if (named != nullptr && view.run_record->command == named->command_in_first_form)
+      view.run_record->command = named->command;
     report.command = checksum_of(view.run_record->command);
     report.machines = view.run_record->machines;
   });
@@ -67,7 +69,7 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
   next_ = std::make_shared<View>();
   next_->report.is_writable = !write && view_.report.is_writable;
   thread_.post([view = next_, folder = CheckpointFolder(launcher_.job.named->folder),
-                write = std::move(write)] {
+                named = launcher_.job.named, write = std::move(write)] {
     try {
       if (write) write(folder);
       if (write) view->report.is_writable = true;
@@ -75,11 +77,11 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
       view->failure = error.what();
     }
     try {
-      read_into(*view, folder);
+      read_into(*view, folder, named.get());
       // A rank may have replaced the record between the listing and the reading.
       while (!view->damage.empty() && folder.list() != view->report.listing) {
         *view = {.report = {.is_writable = view->report.is_writable}, .failure = view->failure};
-        read_into(*view, folder);
+        read_into(*view, folder, named.get());
       }
     } catch (const std::runtime_error& error) {
       view->failure = error.what();

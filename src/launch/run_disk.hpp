@@ -49,6 +49,6 @@ class RunDisk {
 };
 
 // It may block, and throw std::runtime_error.
-void read_into(RunDisk::View& view, const storage::CheckpointFolder& folder);
+void read_into(RunDisk::View& view, const storage::CheckpointFolder& folder, const NamedRun* named);
 
 }  // namespace gridcast::launch
