@@ -270,7 +270,9 @@ Outcome CheckpointSteps::restore() {
     if (!failed(outcome) && std::ranges::any_of(holdings_, is_found))
       outcome = fetch(kept, kept_on);
   }
-  return failed(outcome) ? outcome : remake();
+  if (!failed(outcome)) outcome = remake();
+  if (disk_) disk_->end_restore(outcome);
+  return outcome;
 }
 
 // In memory, a node's ranks have had the same outcomes, and so hold the same nodes' images. One

@@ -35,6 +35,8 @@ struct DiskSteps::Loading {
   storage::PartId part(Rank rank) const {
     return {record->run, *record->checkpoint, static_cast<std::uint64_t>(rank)};
   }
+  storage::DiskSet voters(const storage::DiskRecord& next,
+                          const std::vector<storage::Listing>& claimed) const;
 };
 
 namespace {
@@ -125,6 +127,10 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
   if (is_open()) {
     if (std::string lack = lack_of_majority(*state_.record, loading.disks); !lack.empty())
       return lack;
+    if (state_.confirmed_call != 0 &&
+        loading.newest < storage::Stamp{state_.record->stamp.attempt, state_.confirmed_call}) {
+      return "no disk has the last `confirmed-` file that this job wrote. Nothing was changed";
+    }
   }
   if (!loading.record) return {};
   const storage::DiskRecord& record = *loading.record;
@@ -153,7 +159,10 @@ Request DiskSteps::search_for_parts(Loading& loading) {
         [=, has_own = loading.has_own, wanted = loading.part(0)](const CheckpointFolder& folder) {
           ImagesByRank found;
           int seen = 0;
-          for (const std::uint64_t rank : folder.ranks_in(wanted.checkpoint)) {
+          // Other disks may have all that is in a folder that cannot be read.
+          const auto ranks = attempted([&] { return folder.ranks_in(wanted.checkpoint); }).first;
+          if (!ranks) return found;
+          for (const std::uint64_t rank : *ranks) {
             if (rank >= has_own.size() || has_own[rank] != 0 || seen++ % fellows != turn) continue;
             auto image = attempted([&] {
                            return folder.read_part({wanted.run, wanted.checkpoint, rank});
@@ -213,6 +222,19 @@ Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
   return request;
 }
 
+// The newest set of an attempt's first record. No parts are written for it, so it gains no disk
+// that lacks them.
+storage::DiskSet DiskSteps::Loading::voters(const storage::DiskRecord& next,
+                                            const std::vector<storage::Listing>& claimed) const {
+  if (next.checkpoint && !next.disk_sets.empty()) return next.disk_sets.back();
+  storage::DiskSet holders;
+  for (std::size_t rank = 0; rank < claimed.size(); ++rank) {
+    const std::size_t reader = !next.checkpoint || has_own[rank] != 0 ? rank : finders[rank] - 1;
+    holders.push_back(claimed[reader].disk);
+  }
+  return set_of(std::move(holders));
+}
+
 Request DiskSteps::claim(Loading& loading) {
   storage::DiskRecord next = loading.record.value_or(storage::DiskRecord());
   storage::AttemptId attempt = loading.newest.attempt;
@@ -243,11 +265,14 @@ Request DiskSteps::claim(Loading& loading) {
   if (loading.is_overtaken) return request;
   disks = set_of(std::move(disks));
   if (const std::string lack = lack_of_majority(next, disks); !lack.empty()) return refuse(lack);
+  const storage::DiskSet voters = loading.voters(next, all);
+  state_.is_complete = voters == disks && std::ranges::count(loading.has_own, 0) == 0;
+  has_opened_ = true;
   next.ranks = ranks_;
   next.layout = layout();
   state_.record = std::move(next);
   state_.disk = std::make_shared<storage::DiskName>(mine.disk);
-  begin_record({attempt, request.sequence()}, disks);
+  begin_record({attempt, request.sequence()}, voters);
   return finish_phases();
 }
 
@@ -260,14 +285,15 @@ Request DiskSteps::load(const RankState* wanted) {
     if (const std::string objection = objection_to(loading); !objection.empty())
       return refuse(objection);
     if (loading.record && loading.record->checkpoint) {
-      if (wanted == nullptr) {
-        return refuse(
-            "the folder holds a checkpoint that this job has not restored. To begin "
-            "afresh, choose another folder");
-      }
+      if (wanted == nullptr) return refuse_to_replace();
       request = read_parts(loading, *wanted);
     }
-    if (has_failed(request) || is_open()) return request;
+    if (has_failed(request)) return request;
+    if (is_open()) {
+      // If its last record has reached no disk, the job has gone on from the one before.
+      state_.record->checkpoint = loading.record ? loading.record->checkpoint : std::nullopt;
+      return request;
+    }
     request = claim(loading);
     if (!loading.is_overtaken) return request;
   }

@@ -9,7 +9,7 @@
 
 namespace gridcast::client {
 
-enum class DiskPhase : std::uint8_t { idle, writing, recording };
+enum class DiskPhase : std::uint8_t { idle, claiming, writing, recording };
 
 struct DiskState {
   DiskState() = default;
@@ -23,16 +23,25 @@ struct DiskState {
   // A rank that has been out knows none of the run, but its thread may still be at work.
   void forget() {
     record.reset();
+    confirmed_call = 0;
     phase = DiskPhase::idle;
+    abandoned.reset();  // The others may have gone on to record it.
+    may_replace = false;
   }
+  bool is_record_confirmed() const { return record->stamp.call == confirmed_call; }
 
-  // These three change only with an outcome, so all ranks that have a record have the same.
+  // These four change only with an outcome, so all ranks that have a record have the same.
   std::optional<storage::DiskRecord> record;  // The last that this attempt has begun to write.
+  std::uint64_t confirmed_call = 0;           // In the stamp of the last that it has confirmed.
   DiskPhase phase = DiskPhase::idle;
   storage::Stamp writing;
 
   std::optional<storage::Stamp> abandoned;  // Its parts are to be removed.
   bool has_unwritten_checkpoint = false;
+  // It has restored or written the record's checkpoint, and no restore has been refused since.
+  bool may_replace = false;
+  // When the record was begun, its checkpoint was on all the disks in use, and needed no other.
+  bool is_complete = false;
   std::optional<Outcome> untold_refusal;  // Of a flush that the program did not call.
   std::optional<Time> last_write;
   storage::DiskThread thread;

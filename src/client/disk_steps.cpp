@@ -67,10 +67,14 @@ Request DiskSteps::poll(Patience patience) {
     mine.is_due =
         !state_.last_write || os::clock_now() >= *state_.last_write + settings_.disk_interval;
     mine.has_unwritten_checkpoint = state_.has_unwritten_checkpoint;
+    mine.has_not_restored = state_.may_replace ? 0 : 1;
+    mine.confirmed_call = state_.confirmed_call;
     return maximum(std::as_bytes(std::span(&mine, 1)), std::as_writable_bytes(std::span(&all_, 1)));
   });
   if (has_failed(request)) return request;
-  state_.has_unwritten_checkpoint = all_.has_unwritten_checkpoint != 0;
+  state_.confirmed_call = all_.confirmed_call;
+  // A newcomer may have another disk, or an empty one.
+  state_.has_unwritten_checkpoint = all_.has_unwritten_checkpoint != 0 || all_.is_new != 0;
   // A newcomer's part of the phase may never have been written.
   if (all_.phase != ~all_.inverse_phase) {
     give_up_phase();
@@ -128,18 +132,26 @@ void DiskSteps::write_if_due() {
       !state_.has_unwritten_checkpoint || store_.sizes.empty()) {
     return;
   }
+  state_.disk = std::make_shared<storage::DiskName>();
+  if (state_.is_record_confirmed()) return write_parts();
+  begin(DiskPhase::claiming,
+        [folder = CheckpointFolder(settings_.folder), run = state_.record->run, stamp = polled_,
+         disk = state_.disk] { *disk = folder.claim(run, stamp.attempt).disk; });
+}
+
+void DiskSteps::write_parts() {
   state_.has_unwritten_checkpoint = false;
   state_.last_write = os::clock_now();
   state_.writing = polled_;
-  state_.disk = std::make_shared<storage::DiskName>();
   begin(DiskPhase::writing,
-        [folder = CheckpointFolder(settings_.folder), run = state_.record->run, stamp = polled_,
+        [folder = CheckpointFolder(settings_.folder), record = *state_.record, stamp = polled_,
          own = store_.confirmed.own, copies = store_.confirmed.copies, disk = state_.disk] {
-          *disk = folder.claim(run, stamp.attempt).disk;
+          *disk = folder.claim(record.run, stamp.attempt).disk;
+          folder.make_room_for(stamp, record);
           for (const Images* images : {&own, &copies}) {
             std::span<const std::byte> rest = images->bytes();
             for (const auto& [rank, size] : images->list()) {
-              const storage::PartId part{run, stamp, static_cast<std::uint64_t>(rank)};
+              const storage::PartId part{record.run, stamp, static_cast<std::uint64_t>(rank)};
               folder.write_part(part, images == &copies, rest.first(size));
               rest = rest.subspan(size);
             }
@@ -175,6 +187,12 @@ std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
                                              const std::vector<Rank>& partners) noexcept {
   const storage::DiskSet present = set_of(disks);
   if (std::string lack = lack_of_majority(*state_.record, present); !lack.empty()) return lack;
+  if (state_.phase == DiskPhase::claiming) {
+    const storage::DiskSet voters = state_.record->disk_sets.back();
+    state_.is_complete = false;  // It is about to be replaced, so nobody has looked.
+    begin_record(stamp, voters);
+    return {};
+  }
   for (Rank rank = 0; rank < ranks_ && present.size() > 1; ++rank) {
     if (disks[rank] != disks[partners[rank]]) continue;
     return fmt::format(
@@ -183,13 +201,14 @@ std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
         rank, partners[rank], present.size());
   }
   state_.record->checkpoint = state_.writing;
+  state_.is_complete = true;
   begin_record(stamp, present);
   return {};
 }
 
 void DiskSteps::log_confirmation() const noexcept try {
   const std::optional<storage::Stamp>& checkpoint = state_.record->checkpoint;
-  if (self_ != 0 || !checkpoint) return;
+  if (self_ != 0 || !checkpoint || !state_.is_complete) return;
   std::string line =
       CheckpointFolder(settings_.folder).folder_of(*checkpoint).string() + " is confirmed on disk";
   if (checkpoint == state_.writing && state_.last_write) {
@@ -204,7 +223,7 @@ void DiskSteps::log_confirmation() const noexcept try {
 Request DiskSteps::move_on(Patience patience) {
   Request request = poll(patience);
   if (has_failed(request) || all_.is_busy != 0 || state_.phase == DiskPhase::idle) return request;
-  if (state_.phase == DiskPhase::writing) return record_written();
+  if (state_.phase != DiskPhase::recording) return record_written();
   std::vector<storage::DiskSet>& sets = state_.record->disk_sets;
   if (sets.size() > 1) {
     const storage::DiskSet newest = std::move(sets.back());
@@ -214,6 +233,7 @@ Request DiskSteps::move_on(Patience patience) {
     begin(DiskPhase::idle, [folder = CheckpointFolder(settings_.folder), record = *state_.record,
                             self = self_] { folder.remove_all_before(record, self); });
     state_.is_removing = true;
+    state_.confirmed_call = state_.record->stamp.call;
     log_confirmation();
   }
   return request;
@@ -227,20 +247,77 @@ Request DiskSteps::finish_phases() {
   }
 }
 
+// Every write comes after this.
+Request DiskSteps::require_right_to_replace(Request polled) {
+  if (has_failed(polled)) return polled;
+  if (state_.record->checkpoint && all_.has_not_restored != 0) return refuse_to_replace();
+  state_.may_replace = true;
+  return polled;
+}
+
+Request DiskSteps::refuse_to_replace() {
+  return step("refusal", []() -> Call {
+    throw std::runtime_error(
+        "the folder holds a checkpoint that this job has not restored. To begin afresh, choose "
+        "another folder");
+  });
+}
+
+// The restore has succeeded even if the flush fails. The next call then tells of a death, and a
+// later save finds a bad disk again.
+void DiskSteps::end_restore(const Outcome& outcome) {
+  const Error error = outcome.peek();
+  if (error == Error::refused) state_.may_replace = false;
+  if (error == Error::none || error == Error::no_checkpoint) state_.may_replace = true;
+  if (error == Error::none && has_opened_ && !state_.is_complete)
+    DiskSteps(world_, Collective::save).flush().wait().error();
+}
+
 Request DiskSteps::advance() {
   Request request = move_on(Patience::until_overdue);
-  if (has_failed(request) || is_open()) return request;
-  request = load(nullptr);
-  return has_failed(request) ? std::move(request) : poll(Patience::until_overdue);
+  if (!has_failed(request) && !is_open()) {
+    request = load(nullptr);
+    if (!has_failed(request)) request = poll(Patience::until_overdue);
+  }
+  return require_right_to_replace(std::move(request));
+}
+
+// A disk may have been emptied or replaced under a rank that lives.
+Request DiskSteps::look_for_parts() {
+  std::uint64_t lacks = 0;
+  std::uint64_t any_lacks = 0;
+  Request request = step("look", [&] {
+    std::vector<std::pair<storage::PartId, bool>> parts;
+    for (const Images* images : {&store_.confirmed.own, &store_.confirmed.copies}) {
+      for (const auto& [rank, size] : images->list()) {
+        parts.emplace_back(storage::PartId{state_.record->run, *state_.record->checkpoint,
+                                           static_cast<std::uint64_t>(rank)},
+                           images == &store_.confirmed.copies);
+      }
+    }
+    lacks = on_disk([parts](const CheckpointFolder& folder) {
+      return std::ranges::count_if(
+          parts, [&](const auto& part) { return !folder.has_part(part.first, part.second); });
+    });
+    return maximum(std::as_bytes(std::span(&lacks, 1)),
+                   std::as_writable_bytes(std::span(&any_lacks, 1)));
+  });
+  if (!has_failed(request)) state_.has_unwritten_checkpoint = any_lacks != 0;
+  return request;
 }
 
 Request DiskSteps::flush() {
   Request request = finish_phases();
   if (has_failed(request) || !is_open()) return request;
-  all_.is_due = 1;
-  write_if_due();
-  while (!has_failed(request) && state_.phase != DiskPhase::idle)
+  if (!state_.has_unwritten_checkpoint && state_.record->checkpoint) request = look_for_parts();
+  if (!state_.has_unwritten_checkpoint) return request;
+  request = require_right_to_replace(std::move(request));
+  while (!has_failed(request)) {
+    all_.is_due = 1;
+    write_if_due();
+    if (state_.phase == DiskPhase::idle) break;
     request = move_on(Patience::waits);
+  }
   return request;
 }
 

@@ -5,15 +5,20 @@
 //             all parts are synced  a record is synced on    whatever is older is removed
 //                                   every disk
 //
+// A death or a refusal ends the phase. If that leaves a record unconfirmed, then *claiming* comes
+// before the next write. It is like writing with no parts, and leads to the same record again.
+//
 // The messages are ordinary collectives of the world. If a disk fails, its rank refuses the next.
 //
 //   poll    allreduce  whether any thread is busy, and whether any rank is new to the attempt
 //   tell    broadcast  the record, to ranks that are new, or from the disk that has the newest
 //   disks   allgather  which disk each rank wrote to
+//   look    allreduce  in a flush, whether any disk has lost its parts
 //
 // A job's first restore opens the run (disk_restore.cpp). It *surveys* the disks, *loads* the
 // newest record's checkpoint, *claims* the next attempt on every disk, and records that checkpoint
-// again as its own. A later restore only loads, and only if memory has lost some rank's image.
+// again as its own. If the disks are not as the checkpoint left them, it ends with a flush. A later
+// restore only loads, and only if memory has lost some rank's image.
 // In a named run the launchers have claimed the attempt already, and the ranks repeat that claim.
 //
 // Invariants, which tests/model/disks.pml checks, and tests/storage by cutting the power:
@@ -27,6 +32,11 @@
 // 4. A writer syncs its record and then looks for a newer claim. A new attempt syncs its claim and
 //    then looks for a newer record. On the disk that their majorities share, one sees the other.
 // 5. Until a checkpoint has been loaded whole, nothing on any disk is changed.
+// 6. A checkpoint is replaced only by ranks that have all restored or written it, and have had no
+//    restore refused since.
+// 7. A disk joins a set only with its parts, or before the first checkpoint. A flush succeeds only
+//    if each rank's disk has that rank's parts.
+// 8. Parts are written only under a confirmed record, and after all other checkpoints are removed.
 #pragma once
 
 #include "client/post_step.hpp"
@@ -44,7 +54,8 @@ class DiskSteps {
 
   // First in each save. It waits for no disk, unless the run has yet to be opened.
   Request advance();
-  // After advance(), and without a collective. It does nothing unless all disks are ready for more.
+  // After advance() has succeeded, and without a collective. It does nothing unless all disks are
+  // ready for more.
   void write_if_due();
   Request flush();
 
@@ -54,6 +65,8 @@ class DiskSteps {
   // Makes the checkpoint on disk the one in memory, if there is any, and opens the run if need be.
   // With no `wanted` state, the job is beginning afresh, so to find a checkpoint is an error.
   Request load(const RankState* wanted);
+  // Last in each restore. It makes collectives only if that has opened the run, and succeeded.
+  void end_restore(const Outcome& outcome);
 
  private:
   enum class Patience : std::uint8_t { none, until_overdue, waits };
@@ -67,6 +80,8 @@ class DiskSteps {
     std::uint64_t is_busy = 0;
     std::uint64_t is_due = 0;
     std::uint64_t has_unwritten_checkpoint = 0;
+    std::uint64_t has_not_restored = 0;
+    std::uint64_t confirmed_call = 0;
   };
   struct Survey;
   struct Loading;
@@ -85,6 +100,10 @@ class DiskSteps {
   Request tell(Rank teller, std::size_t size, std::optional<storage::DiskRecord>& record);
   Request move_on(Patience patience);
   Request finish_phases();
+  Request require_right_to_replace(Request polled);
+  Request refuse_to_replace();
+  Request look_for_parts();
+  void write_parts();
   Request record_written();
   std::string begin_record_of_parts(const storage::Stamp& stamp,
                                     const std::vector<storage::DiskName>& disks,
@@ -112,6 +131,7 @@ class DiskSteps {
   const int ranks_;
   Progress all_;
   storage::Stamp polled_;
+  bool has_opened_ = false;
 };
 
 template <class Spell>

@@ -63,8 +63,10 @@ const DiskCondition& HostDisk::look(bool is_wanted) {
     found->condition.report = view.report;
     if (named && (is_wanted || view.report.listing.run != 0)) {
       found->device = device_that_counts_a_write_in(folder);
-      if (!found->room_needed) found->room_needed = folder.room_for_next_checkpoint();
-      if (space(folder.path()).available < found->room_needed) return;
+      // That takes long to work out, but others that share the folder may have used the room.
+      const auto is_short = [&] { return space(folder.path()).available < found->room_needed; };
+      if (!found->room_needed || is_short()) found->room_needed = folder.room_for_next_checkpoint();
+      if (is_short()) return;
     }
     found->condition.fitness = Fitness::fit;
   });

@@ -173,6 +173,10 @@ base::Bytes CheckpointFolder::read_part(const PartId& part) const {
   });
 }
 
+bool CheckpointFolder::has_part(const PartId& part, bool is_copy) const {
+  return fs::exists(file_of(part) += is_copy ? kCopy : "");
+}
+
 std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) const {
   std::set<std::uint64_t> ranks;
   for (std::string_view name : names_in(folder_of(checkpoint))) {
@@ -310,6 +314,17 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
       }
       remove(path_ / name, confirmed.stamp);
     }
+  }
+}
+
+void CheckpointFolder::make_room_for(const Stamp& next, const DiskRecord& confirmed) const {
+  for (const std::string& name : names_in(path_)) {
+    const std::optional<Stamp> checkpoint = stamp_in(name, kCheckpoint);
+    if (checkpoint && checkpoint == confirmed.checkpoint) continue;
+    // A death in a removal leaves the rest of a checkpoint under a temporary name. One with no
+    // stamp is of a rank that is naming the disk.
+    const std::optional<Stamp> stamp = checkpoint ? checkpoint : stamp_in(name, kTemporary);
+    if (stamp > Stamp() && stamp < next) remove(path_ / name, next);
   }
 }
 

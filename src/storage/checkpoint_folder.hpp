@@ -50,6 +50,7 @@ class CheckpointFolder {
   DiskRecord read_record(const Stamp& stamp) const;
   RunRecord read_run_record(const Stamp& stamp) const;
   base::Bytes read_part(const PartId& part) const;
+  bool has_part(const PartId& part, bool is_copy) const;  // By its name alone.
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
   std::uintmax_t room_for_next_checkpoint() const;  // In bytes, if it is like the largest here.
 
@@ -68,6 +69,8 @@ class CheckpointFolder {
 
   // These do what they can. What is left goes with the next.
   void remove_all_before(const DiskRecord& confirmed, std::uint64_t own_rank) const;
+  // Removes every checkpoint before `next` but the confirmed one.
+  void make_room_for(const Stamp& next, const DiskRecord& confirmed) const;
   void remove_checkpoint(const Stamp& never_recorded) const;
 
  private:

@@ -13,16 +13,19 @@
 // 3. The newest confirmed checkpoint is on every disk that it was written to. So is the one from
 //    which the newest attempt began, until that attempt confirms another.
 // 4. An attempt never begins after an older one's ending, if that counts as recorded.
+// 5. Only an attempt that has restored a checkpoint replaces it.
+// 6. A disk joins the voters only with its parts, and a flush leaves no disk in use without them.
 #define DISKS 4
 #define HAS(set, disk) (((set) >> (disk)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
 // The sets of disks that an attempt may reach. A record's list of sets has a bit for each. The run
-// begins on set 0. Sets 1 and 2 are majorities of it, and sets 3 and 4 are not.
-#define SET(n) ((n) == 0 -> 14 : ((n) == 1 -> 12 : ((n) == 2 -> 7 : ((n) == 3 -> 3 : 1))))
+// begins on set 0. Sets 1 and 2 are majorities of it, and sets 3 to 5 are not.
+#define SET(n) \
+  ((n) == 0 -> 14 : ((n) == 1 -> 12 : ((n) == 2 -> 7 : ((n) == 3 -> 3 : ((n) == 4 -> 1 : 8)))))
 #define SUFFICES(some, list, n) (!HAS(list, n) || 2 * COUNT((some) & SET(n)) > COUNT(SET(n)))
 #define IS_QUORUM(some, list) \
   (SUFFICES(some, list, 0) && SUFFICES(some, list, 1) && SUFFICES(some, list, 2) && \
-   SUFFICES(some, list, 3) && SUFFICES(some, list, 4))
+   SUFFICES(some, list, 3) && SUFFICES(some, list, 4) && SUFFICES(some, list, 5))
 #define HERE SET(reach)
 #define EACH_DISK(steps) \
   do :: atomic { disk < DISKS && !HAS(HERE, disk) -> disk++ } \
@@ -30,9 +33,14 @@
      :: atomic { disk == DISKS -> disk = 0 }; break od
 
 // A checkpoint has the number of the attempt that wrote it, and the run begins with checkpoint 0.
-typedef Record { byte stamp; byte checkpoint; byte sets }
+// `last` is the newest of its sets.
+typedef Record { byte stamp; byte checkpoint; byte sets; byte last }
+// Checkpoint 0 may also stand for none, and disks then join as each attempt begins.
+bool begins_empty;
+#define HAS_PARTS (!begins_empty || own.checkpoint != 0)
 #define STAMP(call) (8 * self + (call))
-#define COPY(to, from) to.stamp = from.stamp; to.checkpoint = from.checkpoint; to.sets = from.sets
+#define COPY(to, from) \
+  to.stamp = from.stamp; to.checkpoint = from.checkpoint; to.sets = from.sets; to.last = from.last
 // A run's record is twice the number of its attempt, plus 1 if it tells of the ending.
 #define HAS_ENDED(named) ((named) % 2)
 
@@ -43,6 +51,7 @@ byte written_to[ATTEMPTS + 1], confirmed, newest_begun, began_from, ended_by;
 
 #define IS_ON(checkpoint, disk) (!HAS(written_to[checkpoint], disk) || HAS(parts[disk], checkpoint))
 #define IS_WHOLE(c) (IS_ON(c, 0) && IS_ON(c, 1) && IS_ON(c, 2) && IS_ON(c, 3))
+#define LACKS_PARTS ((HERE & ~written_to[own.checkpoint]) != 0)
 
 inline raise(number, to) { number = (number < to -> to : number) }
 inline require_newest() { if :: claim[disk] > self -> goto end :: else fi }
@@ -68,6 +77,8 @@ inline confirm() {
     assert(!was_superseded);
     assert(newest_begun == self || began_from >= own.checkpoint);
     raise(confirmed, own.checkpoint);
+    assert(!HAS_PARTS || (SET(own.last) & ~written_to[own.checkpoint]) == 0);
+    assert(own.checkpoint != self || !was_refused);
     assert(IS_WHOLE(confirmed))
   }
 }
@@ -80,7 +91,11 @@ inline remove_older() {
   }
 }
 
-inline write_part() { parts[disk] = parts[disk] | 1 << self }
+inline write_part() {
+  atomic { raise(claim[disk], self); require_newest() };
+  remove_older();
+  parts[disk] = parts[disk] | 1 << self
+}
 
 inline write_named(has_ended) {
   raise(named[disk], 2 * self + has_ended);
@@ -89,9 +104,9 @@ inline write_named(has_ended) {
 
 proctype attempt(byte self) {
   byte reach, disk, newest_named;
-  bool was_superseded;
+  bool was_superseded, was_refused;
   Record own;
-  select(reach : 0 .. 4);
+  select(reach : 0 .. 5);
   EACH_DISK(claim_and_list());
   atomic {
     if
@@ -102,35 +117,46 @@ proctype attempt(byte self) {
     assert(own.checkpoint >= confirmed || newest_begun > self);
     if :: self > newest_begun -> newest_begun = self; began_from = own.checkpoint :: else fi;
     own.stamp = STAMP(0);
+    if :: !HAS_PARTS -> own.last = reach :: else fi;
     newest_named = 0
   }
   EACH_DISK(write_named(0));
 
   // First it records what it has loaded as its own, and then perhaps a new checkpoint.
 record_it:
-  own.sets = own.sets | 1 << reach;
+  own.sets = own.sets | 1 << own.last;
   confirm();
-  if :: own.sets != 1 << reach -> own.sets = 0; goto record_it :: else fi;
+  if :: own.sets != 1 << own.last -> own.sets = 0; goto record_it :: else fi;
   EACH_DISK(remove_older());
   if
   :: own.checkpoint != self && self <= SAVERS ->
     atomic {
+      // A restore may be refused even now, when the state is compared.
+      if :: was_refused = true :: skip fi;
+      if :: was_refused -> goto end :: else fi;
       if :: MOVES -> select(reach : 0 .. 4) :: else fi;
       if :: IS_QUORUM(HERE, own.sets) :: else -> goto end fi;
-      written_to[self] = HERE; own.checkpoint = self
+      // A flush with nothing new to write.
+      if :: HERE == written_to[own.checkpoint] -> assert(!LACKS_PARTS); goto end :: skip fi;
+      written_to[self] = HERE
     }
     EACH_DISK(write_part());
+    atomic { own.checkpoint = self; own.last = reach }
     goto record_it
   :: EACH_DISK(write_named(1));
     atomic { assert(newest_begun == self); ended_by = self }
   fi;
 end:
-  atomic { reach = 0; disk = 0; newest_named = 0; was_superseded = 0; own.stamp = 0; own.checkpoint = 0; own.sets = 0 }
+  atomic {
+    reach = 0; disk = 0; newest_named = 0; was_superseded = 0; was_refused = 0;
+    own.stamp = 0; own.checkpoint = 0; own.sets = 0; own.last = 0
+  }
 }
 
 init {
   byte n;
   atomic {
+    if :: begins_empty = true :: SAVERS > 0 fi;
     written_to[0] = SET(0);
     for (n : 1 .. 3) { record[n].stamp = 1; record[n].sets = 1; parts[n] = 1 }
     for (n : 1 .. ATTEMPTS) { run attempt(n) }
