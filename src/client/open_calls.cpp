@@ -66,8 +66,27 @@ void OpenCalls::finish(engine::Finished&& finished) noexcept {
   } else if (auto end = unawaited_.extract({id, finished.sequence})) {
     conclude(end.mapped(), std::move(finished));
     const OutcomeData& report = end.mapped().report;
-    if (report.unchecked && report.error != Error::membership_changed) report.unchecked->dismiss();
+    CommStatus& status = *end.mapped().status;
+    if (report.unchecked) report.unchecked->dismiss();
+    if (report.error == Error::membership_changed) status.change_is_due_at = status.next;
   }
+}
+
+void OpenCalls::note_told(PendingCall& pending) {
+  pending.is_told = true;
+  std::optional<OpenBatch>& batch = pending.status->batch;
+  if (pending.report.error != Error::none && batch && batch->sequence == pending.report.sequence)
+    batch->has_told_failure = true;
+}
+
+// In a batch, that is left to its end.
+void OpenCalls::keep_untold_change(const PendingCall& pending) {
+  const OutcomeData& report = pending.report;
+  if (pending.is_told || report.error != Error::membership_changed || report.is_provisional())
+    return;
+  CommStatus& status = *pending.status;
+  status.due_change.add({engine::RankList(report.left), engine::RankList(report.came)});
+  status.change_is_due_at = status.next;
 }
 
 void OpenCalls::fail_all() noexcept {
@@ -133,6 +152,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
 
   if (report.error == Error::none && !report.is_provisional()) {
     ++status.successes;
+    if (status.change_is_due_at <= report.sequence) status.change_is_due_at.reset();
     if (pending.notes_success_in) *pending.notes_success_in = true;
     pending.created = std::move(finished.created);
   }

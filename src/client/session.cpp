@@ -189,6 +189,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   pending.report.sequence = call.sequence;
   pending.report.place = call.place;
   if (!calls_.add(pending) || standing_.halted) return;
+  call.due_change.add(std::exchange(pending.status->due_change, {}));
   if (call.refusal.empty())
     endpoint_->lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies()});
   endpoint_->post(std::move(call));
@@ -212,6 +213,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
       pending.status->next > pending.report.sequence + 1 || pending.report.place;
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
+  if (pending.outcome) OpenCalls::note_told(pending);
   if (pending.outcome && pending.outcome->error == Error::restore_needed)
     numbering_.note_known(latest_era_->number);
   return pending.outcome;
@@ -234,7 +236,8 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status) noexcept {
   if (!status->batch) return;
   engine::CollectiveArgs end{.communicator = status->identity->id,
                              .collective = Collective::batch,
-                             .refusal = std::string(kBatchWasAbandoned)};
+                             .refusal = std::string(kBatchWasAbandoned),
+                             .is_unawaited = !status->batch->has_told_failure};
   numbering_.number(*status, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
   calls_.add_unawaited(status, end);
@@ -297,6 +300,7 @@ void Session::discard(PendingCall& pending) noexcept {
     } else if (is_unwritten) {
       log_mistake("leaves its output unwritten");
     }
+    OpenCalls::keep_untold_change(pending);
   } catch (...) {
     if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffers.
   }

@@ -37,9 +37,10 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
   if (!checked) return nullptr;
   const auto outcome = std::make_shared<OutcomeData>();
   const Lock lock(mutex_);
-  if (!calls_.empty() || calls_.has_unawaited() || status.batch || buffers_.holds_any_output() ||
-      standing_.leaving || standing_.halted || !standing_.is_current(communicator) ||
-      endings_.is_over(communicator.incarnation) || !endpoint_->may_lend_buffers()) {
+  if (!calls_.empty() || calls_.has_unawaited() || status.batch || status.change_is_due_at ||
+      buffers_.holds_any_output() || standing_.leaving || standing_.halted ||
+      !standing_.is_current(communicator) || endings_.is_over(communicator.incarnation) ||
+      !endpoint_->may_lend_buffers()) {
     return nullptr;
   }
   names_.on_call(status);

@@ -38,6 +38,7 @@ struct OpenBatch {
   Sequence sequence = 0;
   engine::BatchPlace calls = 0;
   std::shared_ptr<const engine::Finished> failure;  // Once any of its calls has failed.
+  bool has_told_failure = false;                    // To the program.
 };
 
 // A communicator as of the last outcome. Guarded by the session's lock.
@@ -49,6 +50,9 @@ struct CommStatus {
   engine::Era era = 0;  // To which `next` belongs.
   int handles = 0;      // See names.hpp.
   std::optional<OpenBatch> batch;
+  engine::DueChange due_change;  // Of dropped requests. The next call takes it to the node.
+  // The node may hold a change that is due, until a call from this number on has succeeded.
+  std::optional<Sequence> change_is_due_at;
   bool has_lost_name = false;
   bool has_left = false;  // The node takes no more calls on it from this rank.
 
@@ -109,6 +113,7 @@ struct PendingCall {
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;
   std::shared_ptr<const OutcomeData> outcome;
+  bool is_told = false;  // The program has been given that.
   std::optional<engine::Opened> created;
 
   // All of this rank's memory that the node may read or write for the call.

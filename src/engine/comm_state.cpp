@@ -44,7 +44,16 @@ void CommState::issue(Slot slot, CollectiveArgs&& call) {
   const Time issued = std::min(call.issued_at, context_.now);
   const Time deadline = call.deadline ? issued + *call.deadline : kNever;
   caller->queue.emplace_back(std::move(call), deadline, issued);
+  if (caller->queue.size() == 1) caller->pass_due_change_on();
   hand_out_failures();
+}
+
+// Only as a call becomes the first, since one that has begun must not change.
+void CommState::Caller::pass_due_change_on() {
+  if (!has_own_call()) return;
+  CollectiveArgs& call = queue.front().call;
+  if (!due_change.empty()) call.due_change.add(std::exchange(due_change, {}));
+  if (!call.due_change.empty()) call.refusal = "a change of members is due";
 }
 
 // The first rank to tell of them moves the communicator on.
@@ -246,7 +255,13 @@ void CommState::finish(Caller& caller, Finished&& outcome) {
   const Error error = outcome.error;
   outcome.communicator = id();
   outcome.sequence = caller.queue.front().call.sequence;
+  if (const CollectiveArgs& call = caller.queue.front().call; error != Error::none) {
+    const DueChange told{outcome.left, outcome.came};
+    if (!call.due_change.is_told_by(told)) caller.due_change.add(call.due_change);
+    if (call.is_unawaited) caller.due_change.add(told);
+  }
   caller.queue.pop_front();
+  caller.pass_due_change_on();
   if (!caller.queue.empty())
     caller.queue.front().expired_in_queue = caller.queue.front().deadline <= context_.now;
   if (collective != Collective::leave && error != Error::none)

@@ -135,7 +135,9 @@ class CommState {
     Sequence issued = 0;
     bool has_given_up = false;
     bool owes_reason = false;  // It was shut out, and the log has yet to say so.
+    DueChange due_change;      // Until a call is first in the queue, and takes it.
 
+    void pass_due_change_on();
     bool has_own_call() const {
       return !queue.empty() && queue.front().call.collective != Collective::leave;
     }

@@ -58,6 +58,19 @@ class RankList {
   std::vector<Run> runs_;
 };
 
+// A change of members that a rank's program was never given, since it dropped the batch or the
+// request that failed for it. It stays due: the rank's next call is refused, and all ranks get
+// `membership_changed` for that call. So the program hears of it, and stays in step.
+struct DueChange {
+  RankList left;
+  RankList came;
+
+  bool empty() const { return left.empty() && came.empty(); }
+  void add(const DueChange& other);
+  bool is_told_by(const DueChange& told) const;
+  auto fields() { return std::tie(left, came); }
+};
+
 struct PeerMessage {
   Rank peer = 0;
   std::size_t count = 0;
@@ -103,6 +116,8 @@ struct CollectiveArgs {
   std::optional<BatchPlace> place;
   // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
   std::uint64_t loan = 0;
+  bool is_unawaited = false;  // The program will not be given its outcome.
+  DueChange due_change;       // The node adds what it knows of.
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -111,7 +126,7 @@ struct CollectiveArgs {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
-                    confirms_checkpoint, loan, place);
+                    confirms_checkpoint, loan, place, is_unawaited, due_change);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };

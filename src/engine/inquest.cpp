@@ -64,7 +64,8 @@ base::Bytes Inquest::summarize(const std::deque<Parcel>& from_children) {
   if (wants_recovery_) return {};
   Failure failure = failure_in(evidence_, waves_.view.rank_map->members)
                         .value_or(Failure{.error = Error::mismatch, .reason = "the calls differ"});
-  if (std::ranges::all_of(evidence_.forms | std::views::values, &CallSummary::is_in_batch))
+  if (!failure.reason.empty() &&
+      std::ranges::all_of(evidence_.forms | std::views::values, &CallSummary::is_in_batch))
     failure.reason = in_batch_at(place_, failure.reason);
   return base::encode(failure);
 }

@@ -45,6 +45,8 @@ bool is_sound(const CommProgress& progress, int world_size) {
   const auto fits = [&](const auto& entry) { return entry.second.within(world_size); };
   const auto are_sound = [&](const auto& callers, const Refusals& refusals) {
     return refusals.ranks.within(world_size) && refusals.reason.size() <= kLongestReason &&
+           refusals.due_change.left.within(world_size) &&
+           refusals.due_change.came.within(world_size) &&
            std::ranges::all_of(callers, [&](const auto& call) {
              return fits(call) && progress.forms.contains(call.first);
            });
@@ -116,10 +118,28 @@ Failure mismatch_in(const CommProgress& verdict, const RankList& members) {
                                         verdict.forms.at(second), verdict.callers.at(second))};
 }
 
+// It may sum up several changes, so only the members show which way a rank went last.
+Failure failure_for(const DueChange& due, const RankList& members) {
+  const RankList all = united(due.left, due.came);
+  const RankList absent = without(all, members);
+  return {Error::membership_changed, united(due.left, absent), without(all, absent)};
+}
+
 }  // namespace
+
+void DueChange::add(const DueChange& other) {
+  if (other.empty()) return;
+  left = united(left, other.left);
+  came = united(came, other.came);
+}
+
+bool DueChange::is_told_by(const DueChange& told) const {
+  return without(united(left, without(came, told.came)), told.left).empty();
+}
 
 void Refusals::add(const Refusals& others) {
   if (others.ranks.empty()) return;
+  due_change.add(others.due_change);
   ranks = united(ranks, others.ranks);
   if (ranks.expand().front() == others.ranks.expand().front()) reason = others.reason;
 }
@@ -168,7 +188,7 @@ void CommProgress::add(CommProgress other) {
 std::uint64_t CommProgress::note_call(Rank rank, const CollectiveArgs& call) {
   const std::uint64_t key = fingerprint(call);
   forms[key] = CallSummary::of(call);
-  if (!call.refusal.empty()) refusals.add({RankList({rank}), call.refusal});
+  if (!call.refusal.empty()) refusals.add({RankList({rank}), call.refusal, call.due_change});
   return key;
 }
 
@@ -251,6 +271,7 @@ std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& m
   for (const auto& [call, ranks] : verdict.callers) late = without(late, ranks);
   // This waits for every member's call too, so that all who were refused are named.
   if (const Refusals& refusals = verdict.refusals; late.empty() && !refusals.ranks.empty()) {
+    if (!refusals.due_change.empty()) return failure_for(refusals.due_change, members);
     return Failure{.error = Error::refused, .culprits = refusals.ranks, .reason = refusals.reason};
   }
   if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);

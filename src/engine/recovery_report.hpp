@@ -12,9 +12,10 @@ namespace gridcast::engine {
 struct Refusals {
   RankList ranks;
   std::string reason;
+  DueChange due_change;  // Of all of them.
 
   void add(const Refusals& others);
-  auto fields() { return std::tie(ranks, reason); }
+  auto fields() { return std::tie(ranks, reason, due_change); }
 };
 
 // Of a batch that is open (see batch_run.hpp), over some of its nodes.
