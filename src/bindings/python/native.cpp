@@ -119,15 +119,33 @@ Held start(Communicator& communicator, Collective collective, const py::object& 
   return held;
 }
 
+void run_signal_handlers() {
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
 // Python runs signal handlers only when asked, so the wait is cut into slices. A handler may raise.
+// It must do so here even after the last slice, or its exception would take the result's place.
 template <class WaitFor>
 auto wait_in_slices(WaitFor wait_for) {
   constexpr std::chrono::milliseconds kSlice{100};
-  while (PyErr_CheckSignals() == 0) {
+  const auto wait_without_gil = [&] {
     const GilReleased release;
-    if (auto result = wait_for(kSlice)) return std::move(*result);
+    return wait_for(kSlice);
+  };
+  run_signal_handlers();
+  while (true) {
+    auto result = wait_without_gil();
+    run_signal_handlers();
+    if (result) return std::move(*result);
   }
-  throw py::error_already_set();
+}
+
+template <class Result>
+void await(const std::future<Result>& result) {
+  wait_in_slices([&](auto slice) {
+    return result.wait_for(slice) == std::future_status::timeout ? std::nullopt
+                                                                 : std::optional(true);
+  });
 }
 
 Outcome wait(Held& held) {
@@ -201,21 +219,28 @@ void define_words(py::module_& module) {
       .def("__repr__", &Outcome::message);
 }
 
+// The program hears of a signal instead, so none of these is logged as overlooked.
+void dismiss(const Outcome& outcome) { outcome.error(); }
+void dismiss(const Split& split) { dismiss(split.outcome); }
+void dismiss(Request request) { dismiss(request.wait()); }
+
 // A split has no request, nor has a restore. So it runs on a thread of its own, while this one
 // watches for signals. If no thread is to be had, it is deferred, and runs here in get().
-Split run_or_abandon(Communicator& communicator, const std::function<Split()>& split) {
-  std::future<Split> made = std::async(std::launch::async | std::launch::deferred, split);
+template <class Run>
+auto run_or_abandon(Communicator& communicator, Run run) {
+  auto made = std::async(std::launch::async | std::launch::deferred, run);
   try {
-    return wait_in_slices([&](auto slice) {
-      const bool runs_on = made.wait_for(slice) == std::future_status::timeout;
-      return runs_on ? std::nullopt : std::optional(made.get());
-    });
+    await(made);
   } catch (const py::error_already_set&) {
     const GilReleased release;
     communicator.abandon();
-    (void)made.get().outcome.error();  // The program hears of the signal instead.
+    dismiss(made.get());
     throw;
   }
+  // Letting go of the GIL would leave time for another signal.
+  if (made.wait_for(std::chrono::seconds()) == std::future_status::ready) return made.get();
+  const GilReleased release;
+  return made.get();
 }
 
 template <class... Arguments>
@@ -227,9 +252,39 @@ auto as_pair(Split (Communicator::*method)(Arguments...)) {
   };
 }
 
-Outcome end_batch(Communicator& communicator, Batch& batch) {
-  return run_or_abandon(communicator, [&] { return Split{batch.end()}; }).outcome;
-}
+// The two ends of a `with`. Were they written in Python, a signal's handler could raise at any line
+// of them, and leave the batch open, or ended with an outcome that the program never gets.
+struct BatchScope {
+  void begin() {
+    auto& native = communicator.cast<Communicator&>();
+    outcome = py::none();
+    const GilReleased release;
+    open.reset(new Batch(native.begin_batch()));
+  }
+
+  void end(const py::object& /*kind*/, const py::object& error, const py::object& /*traceback*/) {
+    if (!error.is_none()) return open.reset();
+    if (!open) throw std::invalid_argument("this batch is not open");
+    auto& native = communicator.cast<Communicator&>();
+    const std::unique_ptr<Batch> batch(open.release());
+    try {
+      const Outcome ended = run_or_abandon(native, [&] { return batch->end(); });
+      outcome = ended ? py::cast(ended) : successful(ended);
+    } catch (const std::exception& raised) {
+      const auto* const pythons = dynamic_cast<const py::error_already_set*>(&raised);
+      if (pythons != nullptr && pythons->matches(failure)) throw;
+      const GilReleased release;
+      native.abandon();
+      throw;
+    }
+  }
+
+  py::object communicator;
+  py::object successful;  // These two are those of failures.py.
+  py::object failure;
+  py::object outcome = py::none();
+  std::unique_ptr<Batch, DeleteWithoutGil> open = nullptr;
+};
 
 using NamedArrays = std::vector<std::pair<std::string, py::object>>;
 
@@ -247,17 +302,16 @@ struct BorrowedState {
 auto with_state(Outcome (Communicator::*method)(const RankState&)) {
   return [method](Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
     const BorrowedState held(arrays, refusal);
-    return run_or_abandon(world, [&] { return Split{(world.*method)(held.state)}; }).outcome;
+    return run_or_abandon(world, [&] { return (world.*method)(held.state); });
   };
 }
 
 Held start_save(Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
   const BorrowedState read(arrays, refusal);
   Held held{{py::bytes(), PyBUF_SIMPLE}, {py::bytes(), PyBUF_SIMPLE}, nullptr};
-  {
-    const GilReleased release;
-    held.request.reset(new Request(world.start_save(read.state)));
-  }
+  // It may wait for an earlier request, and on disk for all ranks.
+  held.request.reset(
+      new Request(run_or_abandon(world, [&] { return world.start_save(read.state); })));
   return held;
 }
 
@@ -273,12 +327,6 @@ std::future<Communicator> begin_joining(std::function<Communicator()> join) {
     (*task)();
   }
   return world;
-}
-
-void await(const std::future<Communicator>& world) {
-  wait_in_slices([&](auto slice) {
-    return world.wait_for(slice) == std::future_status::ready ? std::optional(true) : std::nullopt;
-  });
 }
 
 // Python's own way out, which flushes its files and runs `finally`.
@@ -363,8 +411,6 @@ void define_communicator(py::module_& module) {
       .def("world_rank", &Communicator::world_rank)
       .def("start", start)
       .def("run", run)
-      .def("begin_batch", &Communicator::begin_batch, WithoutGil())
-      .def("end_batch", end_batch)
       .def("split", as_pair(&Communicator::split))
       .def("split_rows", as_pair(&Communicator::split_rows))
       .def("split_columns", as_pair(&Communicator::split_columns))
@@ -374,9 +420,7 @@ void define_communicator(py::module_& module) {
       .def("restore", with_state(&Communicator::restore))
       .def("start_over", with_state(&Communicator::start_over))
       .def("flush",
-           [](Communicator& world) {
-             return run_or_abandon(world, [&] { return Split{world.flush()}; }).outcome;
-           })
+           [](Communicator& world) { return run_or_abandon(world, [&] { return world.flush(); }); })
       .def("set_deadline", &Communicator::set_deadline)
       .def("abandon", &Communicator::abandon, WithoutGil())
       .def("rejoin", rejoin)
@@ -391,9 +435,12 @@ void define_communicator(py::module_& module) {
 
 PYBIND11_MODULE(_native, module) {
   define_words(module);
-  py::class_<Batch, std::unique_ptr<Batch, DeleteWithoutGil>>(module, "Batch")
-      .def(
-          "drop", [](Batch& it) { const Batch dropped = std::move(it); }, WithoutGil());
+  py::class_<BatchScope>(module, "BatchScope")
+      .def(py::init<py::object, py::object, py::object>())
+      .def_readonly("outcome", &BatchScope::outcome, "None until the batch has succeeded.")
+      .def("__enter__",
+           [](const py::object& self) { return self.cast<BatchScope&>().begin(), self; })
+      .def("__exit__", &BatchScope::end);
   define_communicator(module);
   py::class_<Held>(module, "Request")
       .def("sequence", [](Held& it) { return it.request->sequence(); })

@@ -3,7 +3,8 @@ import functools
 import inspect
 import os
 import sys
-from typing import Any, Iterable
+import weakref
+from typing import Any, Callable, Iterable
 
 from . import _native, arrays, states
 from .batches import Batch
@@ -13,14 +14,21 @@ from .patterns import Pattern
 
 EAST, SOUTH, WEST, NORTH = range(4)
 
+_untaken_world: dict[object, Any] = {}  # For the next join(), if the last was interrupted at its very end.
+
 
 def join(**settings):
     """Joins the job that the environment describes, and returns the world. Raises JoinError."""
-    return Communicator(
-        _native.join({
-            name.replace("_", "-"): str(value).lower() if isinstance(value, bool) else str(value)
-            for name, value in settings.items()
-        }))
+    given = {name.replace("_", "-"): str(value).lower() if isinstance(value, bool) else str(value)
+             for name, value in settings.items()}
+    key = os.getpid(), frozenset(given.items())
+    if key not in _untaken_world:
+        _untaken_world.clear()
+        # A signal's handler can raise after any call, but not inside one that runs no Python.
+        _untaken_world.update(zip([key], map(_native.join, [given])))
+    world = Communicator(_untaken_world[key])
+    del _untaken_world[key]
+    return world
 
 
 def abort(code=1):
@@ -36,22 +44,39 @@ class Request:
     """A collective in flight. It keeps its arrays alive, and they are not to be touched.
 
     Dropping an open request is logged, and ends this node's incarnation: later calls raise Evicted.
-    An interrupted wait() leaves it open.
+    An interrupted wait() leaves it open, until it has given its outcome.
     """
 
-    def __init__(self, native, call):
-        self._native, self._call = native, call
+    _lost_with = None  # Its communicator, while an exception has taken the place of its outcome.
+
+    def __init__(self, native, call, communicator):
+        self._native, self._call, self._communicator = native, call, weakref.ref(communicator)
         self.sequence = native.sequence()
         call.stay_open()
 
     def wait(self):
         """Returns the Outcome, or raises a Failure. Other threads run meanwhile."""
-        return successful(self._call.finish(self._native.wait()))
+        return self._collect(self._native.wait)
 
     def test(self):
         """Like wait(), but returns None at once if the collective is still running."""
-        outcome = self._native.test()
-        return None if outcome is None else successful(self._call.finish(outcome))
+        return self._collect(self._native.test)
+
+    def _collect(self, poll: Callable[[], Any]) -> Any:
+        try:
+            self._lost_with = None
+            outcome = poll()
+            return None if outcome is None else successful(self._call.finish(outcome))
+        except Failure:
+            raise
+        except BaseException:
+            self._lost_with = self._communicator()
+            raise
+
+    def __del__(self) -> None:
+        """The call may have succeeded by now, but the program cannot know, and might repeat it."""
+        if self._lost_with is not None:
+            self._lost_with.abandon()
 
 
 def _getter(name, doc):
@@ -243,7 +268,7 @@ class Communicator:
         arguments = states.spelled(state, is_written=False)
         if wait:
             return successful(self._handle().save(*arguments))
-        return Request(self._handle().start_save(*arguments), Call("save"))
+        return Request(self._handle().start_save(*arguments), Call("save"), self._handle())
 
     @_in_step
     def restore(self, state: states.State) -> Any:
@@ -316,7 +341,7 @@ class Communicator:
 
     def _issue(self, call, wait):
         if not wait:
-            return Request(call.start_on(self._handle()), call)
+            return Request(call.start_on(self._handle()), call, self._handle())
         return successful(call.finish(call.run_on(self._handle())))
 
 
