@@ -1,0 +1,22 @@
+"""A communicator remembers only its latest 32 names of patterns."""
+from harness import JobTest, known_issue, main
+
+
+class LatestPatterns(JobTest):
+    def the_oldest_name_is_free(self, *arguments: str) -> None:
+        job = self.launch("--grid", "1x2", "--", self.program("patterns_used_in_a_batch"), *arguments)
+        job.must_say("at last")
+        self.assertIn("succeeded on 2 ranks", job.output())
+
+    def test_a_use_outside_a_batch_counts(self) -> None:
+        self.the_oldest_name_is_free()
+
+    @known_issue("hang or refusal",
+                 trigger="A pattern's name gets other messages after 32 later names, some last used in a batch.",
+                 effect="The exchange can be `refused`.", way_round="Give each pattern a new name.")
+    def test_a_use_inside_a_batch_counts(self) -> None:
+        self.the_oldest_name_is_free("batch")
+
+
+if __name__ == "__main__":
+    main()
