@@ -108,6 +108,12 @@ class [[nodiscard]] GRIDCAST_API Batch {
   Outcome abandon();
 
  private:
+  // For the failure of a call that was made while this was open, on any communicator.
+  friend struct client::FortranAccess;
+  bool is_failed_by(const Outcome& failure) const;  // That call is one of this batch's.
+  bool can_pass_on(const Outcome& failure) const;   // Not a change of other ranks than its own.
+  Outcome abandon_for(const Outcome& failure);
+
   friend class Communicator;
   explicit Batch(std::shared_ptr<client::CommHandle> handle);
   std::shared_ptr<client::CommHandle> handle_;

@@ -9,7 +9,7 @@ void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is
     call.place = status.batch->calls++;
     if (call.collective != Collective::batch) return;
     status.batch.reset();
-    --open_batches_;
+    std::erase(open_batches_, &status);
     return;
   }
   if (restoring_ != restored_ && is_step_of_restore) {
@@ -24,9 +24,9 @@ void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is
 }
 
 void Numbering::begin_batch(CommStatus& status) {
+  open_batches_.push_back(&status);
   bring_up_to_date(status);
   status.batch = {status.era, status.next++};
-  ++open_batches_;
 }
 
 void Numbering::bring_up_to_date(CommStatus& status) const {

@@ -9,7 +9,8 @@ class Numbering {
  public:
   void number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore);
   void begin_batch(CommStatus& status);
-  bool has_open_batch() const { return open_batches_ > 0; }  // On any communicator.
+  // The communicators that have one. Each is kept alive by its Batch.
+  const std::vector<CommStatus*>& open_batches() const { return open_batches_; }
   // Of the next call that can succeed. Once the program knows that a restore is needed, that is a
   // step of the restore, or comes after it.
   Sequence next_number(CommStatus status, bool is_world) const;
@@ -26,7 +27,7 @@ class Numbering {
   // Moves a communicator on to the era of the last restore, if it has not been used since.
   void bring_up_to_date(CommStatus& status) const;
 
-  int open_batches_ = 0;
+  std::vector<CommStatus*> open_batches_;
   engine::Era known_ = 0;
   engine::Era restored_ = 0;
   engine::Era restoring_ = 0;

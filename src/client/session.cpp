@@ -27,8 +27,7 @@ void Session::leave() noexcept {
     // exit() destroys no local variable, so a failure that one holds is logged now.
     calls_.log_unchecked_failures();
     if (!calls_.empty() || has_left_) return;
-    if (numbering_.has_open_batch())
-      endpoint_->warn("this rank leaves with a batch open, which fails: its results do not count");
+    fail_open_batches();
     standing_.leaving = true;
     endpoint_->note_leaving(endings_.is_over(standing_.incarnation));
     if (!standing_.ended) endpoint_->post(NodeRequest::leave);
@@ -37,6 +36,22 @@ void Session::leave() noexcept {
     endpoint_->hang_up();
     has_left_ = true;
   } catch (...) {  // NOLINT(bugprone-empty-catch): only an abandoned endpoint throws.
+  }
+}
+
+// The node does that for a rank that leaves, but it knows of a batch only from its first call.
+void Session::fail_open_batches() {
+  if (numbering_.open_batches().empty()) return;
+  endpoint_->warn("this rank leaves with a batch open, which fails: its results do not count");
+  for (const CommStatus* const status : numbering_.open_batches()) {
+    const OpenBatch& batch = status->batch.value();
+    if (batch.calls > 0 || standing_.leaving || !standing_.is_current(*status->identity)) continue;
+    endpoint_->post(engine::CollectiveArgs{.communicator = status->identity->id,
+                                           .sequence = batch.sequence,
+                                           .collective = Collective::batch,
+                                           .refusal = "the rank left with the batch open",
+                                           .era = batch.era,
+                                           .place = 0});
   }
 }
 
@@ -246,7 +261,7 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status) noexcept {
 
 void Session::require_no_batch(std::string_view what) {
   const Lock lock(mutex_);
-  if (numbering_.has_open_batch())
+  if (!numbering_.open_batches().empty())
     throw std::invalid_argument(fmt::format("{} inside a batch: end that first", what));
 }
 

@@ -103,6 +103,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool retire_if_open(Lock& lock, PendingCall& pending);
   void retire(Lock& lock, const CommIdentity& communicator);
+  void fail_open_batches();
   void halt();
   void on_notice(engine::Notice&& notice) noexcept;
   void give_up_on_leader();

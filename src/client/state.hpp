@@ -134,6 +134,7 @@ struct Access {
   static Outcome outcome(std::shared_ptr<const OutcomeData> report);
   static Request request(std::shared_ptr<PendingCall> pending);
   static Communicator communicator(std::shared_ptr<CommHandle> handle);
+  static const OutcomeData& report(const Outcome& outcome) { return *outcome.report_; }
   static PendingCall& pending(const Request& request) { return *request.pending_; }
   static std::shared_ptr<PendingCall> shared_pending(const Request& request) {
     return request.pending_;

@@ -41,6 +41,10 @@ class AbandonedBatches(JobTest):
     def test_in_c_a_freed_handle_hides_no_death(self) -> None:
         self.check(6, "2x2", "--ranks-per-node", 2, "--", self.program("freed_batch_hides_a_death"))
 
+    def test_an_exit_before_the_first_call_has_the_batch_refused(self) -> None:
+        output = self.assertEnds(self.launch("--grid", "2x2", "--", self.program("exits_in_an_empty_batch")))
+        self.assertEqual(output.count("refused: in call 0 of the batch, the rank left with the batch open"), 3, output)
+
 
 if __name__ == "__main__":
     main()

@@ -5,6 +5,16 @@ namespace {
 
 static_assert(GRIDCAST_BATCH == int(Collective::batch));
 
+gridcast_status end_by(Outcome (Batch::*end)(), const gridcast_comm* comm) {
+  return guarded([&] {
+    Outcome outcome = (take_batch(comm).*end)();
+    note_batch_ended(comm, outcome);
+    return outcome;
+  });
+}
+
+}  // namespace
+
 Batch take_batch(const gridcast_comm* comm) {
   std::optional<Batch>& open = batch_of(comm);
   if (!open) throw std::invalid_argument("no batch was begun with this handle");
@@ -13,19 +23,21 @@ Batch take_batch(const gridcast_comm* comm) {
   return taken;
 }
 
-}  // namespace
 }  // namespace gridcast::c
 
 using namespace gridcast::c;
 
 gridcast_status gridcast_begin_batch(gridcast_comm* comm) {
-  return guarded([&] { batch_of(comm).emplace(unwrap(comm).begin_batch()); });
+  return guarded([&] {
+    batch_of(comm).emplace(unwrap(comm).begin_batch());
+    note_batch_begun(comm);
+  });
 }
 
 gridcast_status gridcast_end_batch(gridcast_comm* comm) {
-  return guarded([&] { return take_batch(comm).end(); });
+  return end_by(&gridcast::Batch::end, comm);
 }
 
 gridcast_status gridcast_abandon_batch(gridcast_comm* comm) {
-  return guarded([&] { return take_batch(comm).abandon(); });
+  return end_by(&gridcast::Batch::abandon, comm);
 }

@@ -3,12 +3,14 @@
 
 #include <string>
 
+#include "bodies.hpp"
 #include "gridcast/gridcast.h"
 #include "gridcast/gridcast.hpp"
 
 struct gridcast_request {  // NOLINT(readability-identifier-naming)
   // Empty only while the call starts: the handle is allocated first, as that may fail.
   std::optional<gridcast::Request> request;
+  gridcast::c::BodyHold hold;
 };
 
 namespace gridcast::c {
@@ -17,6 +19,7 @@ namespace gridcast::c {
 gridcast_status remember(const Outcome& outcome);
 gridcast_status remember(gridcast_status status, std::string message = {});
 gridcast_status remember_current_exception();
+const std::optional<Outcome>& last_outcome();  // None if the last call was no collective.
 // The program is doing what `status` asks for. So if that is the last, it is not logged as ignored.
 void count_as_checked(gridcast_status status);
 
@@ -66,6 +69,8 @@ T* required(T* pointer, const char* what) {
 gridcast_comm* wrap(std::optional<Communicator> communicator) noexcept;
 Communicator& unwrap(const gridcast_comm* comm);
 std::optional<Batch>& batch_of(const gridcast_comm* comm);  // That it has begun.
+Batch take_batch(const gridcast_comm* comm);
+bool is_live(const gridcast_comm* comm);  // It has not been freed.
 void release(const gridcast_comm* comm);
 
 // Clears the place for a new handle, so that a failure leaves no stale one there.

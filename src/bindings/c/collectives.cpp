@@ -1,18 +1,8 @@
 #include <utility>
 
 #include "boundary.hpp"
+#include "fortran_access.hpp"
 #include "operation.hpp"
-
-// Fortran's buffers may be the compiler's copies, so that a call in place does not look like one.
-// So a failure must not zero the output, and leaves it as it was.
-struct gridcast::client::FortranAccess {
-  static Request start(Communicator& communicator, const Call& call, bool may_be_packed) {
-    return communicator.start_with(call, may_be_packed);
-  }
-  static Outcome run(Communicator& communicator, const Call& call, bool may_be_packed) {
-    return communicator.run_with(call, may_be_packed);
-  }
-};
 
 namespace gridcast::c {
 namespace {

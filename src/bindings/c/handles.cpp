@@ -61,6 +61,7 @@ gridcast_comm* wrap(std::optional<Communicator> communicator) noexcept {
 
 Communicator& unwrap(const gridcast_comm* comm) { return live_slot_of(comm).communicator.value(); }
 std::optional<Batch>& batch_of(const gridcast_comm* comm) { return live_slot_of(comm).batch; }
+bool is_live(const gridcast_comm* comm) { return slot_of(comm) != nullptr; }
 
 void release(const gridcast_comm* comm) {
   Slot* const slot = comm == nullptr ? nullptr : slot_of(comm);

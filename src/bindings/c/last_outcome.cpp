@@ -79,6 +79,8 @@ gridcast_status remember_current_exception() {
   }
 }
 
+const std::optional<Outcome>& last_outcome() { return this_threads_last().outcome; }
+
 void count_as_checked(gridcast_status status) {
   const Last& last = this_threads_last();
   if (last.status == status && last.outcome) last.outcome->error();

@@ -2,60 +2,29 @@
  * with sums and halos that it never got, and its own checks would stop it. So comm%batch() runs its
  * body from here, and a call that fails jumps back. See journal/measurements/mitgcm.md.
  *
- * It does not jump past an open request, whose buffers may lie in the frames between, nor out of
- * an OpenMP region. The first failure after those are over jumps instead. */
+ * The library knows what is open, and so says where to: see ../c/bodies.cpp. */
 #include <setjmp.h>
-#include <stdatomic.h>
-#include <stdbool.h>
 #include <stddef.h>
-#include <stdint.h>
 
 __attribute__((weak)) int omp_get_level(void);
 
-struct Body {
-  const void* comm;
-  int64_t number;
-  int parallel_level;
-  volatile int open_requests;
-  struct Body* outer;
-  jmp_buf start;
-};
-
-static _Thread_local struct Body* innermost;
+/* Mirrored from gridcast.h, since the module can be built without it. */
+int gridcast_begin_body(void* comm, void* start, int parallel_level);
+void* gridcast_unwind_bodies(int parallel_level);
+int gridcast_end_body(void);
 
 static int parallel_level(void) { return omp_get_level == NULL ? 0 : omp_get_level(); }
 
-/* Returns whether `run` came to its end. */
-bool gridcast_fortran_run_body(const void* comm, void (*run)(void*), void* context) {
-  static _Atomic int64_t bodies;
-  struct Body body = {
-      .comm = comm, .number = ++bodies, .parallel_level = parallel_level(), .outer = innermost};
-  if (setjmp(body.start) != 0) return false;
-  innermost = &body;
-  run(context);
-  innermost = body.outer;
-  if (innermost != NULL) innermost->open_requests += body.open_requests;
-  return true;
+/* Returns the batch's status. */
+int gridcast_fortran_run_body(void* comm, void (*run)(void*), void* context) {
+  jmp_buf start;
+  const int status = gridcast_begin_body(comm, &start, parallel_level());
+  if (status != 0) return status;
+  if (setjmp(start) == 0) run(context);
+  return gridcast_end_body();
 }
 
-void gridcast_fortran_leave_body(const void* comm) {
-  struct Body* body = innermost;
-  if (body == NULL || body->comm != comm || body->open_requests > 0 ||
-      body->parallel_level != parallel_level())
-    return;
-  innermost = body->outer;
-  longjmp(body->start, 1);
-}
-
-/* The result is for the next. */
-int64_t gridcast_fortran_request_opened(void) {
-  if (innermost == NULL) return 0;
-  ++innermost->open_requests;
-  return innermost->number;
-}
-
-void gridcast_fortran_request_closed(int64_t opened_in) {
-  for (struct Body* body = innermost; body != NULL; body = body->outer) {
-    if (body->number == opened_in) --body->open_requests;
-  }
+void gridcast_fortran_leave_failed_body(void) {
+  jmp_buf* const start = gridcast_unwind_bodies(parallel_level());
+  if (start != NULL) longjmp(*start, 1);
 }

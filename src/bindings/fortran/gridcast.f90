@@ -43,8 +43,6 @@ module gridcast
   type, public :: gridcast_request
     type(c_ptr), private :: handle = c_null_ptr
     type(c_ticket), private :: ticket
-    type(c_ptr), private :: comm = c_null_ptr
-    integer(c_int64_t), private :: opened_in = 0
   contains
     procedure :: wait, test
     final :: require_closed
@@ -156,16 +154,13 @@ contains
     class(gridcast_comm), intent(in) :: comm
     procedure(batch_body) :: body
     type(gridcast_outcome), intent(out), optional :: outcome
-    call comm%begin_batch()
-    if (ran_to_its_end(held(comm), body)) then
-      call comm%end_batch(outcome)
-    else
-      call comm%abandon_batch(outcome)
-    end if
+    integer(c_int) :: status
+    status = status_of_batch(held(comm), body)
+    call report(status, outcome)
   end subroutine
 
   ! Between these, a call that has no `outcome` just returns if it fails, since the end has the same
-  ! failure.
+  ! failure. But inside the body of another batch, it leaves that.
   subroutine begin_batch(comm)
     class(gridcast_comm), intent(in) :: comm
     call report(c_begin_batch(held(comm)))
@@ -204,15 +199,7 @@ contains
     if (present(root)) what%root = root
     call issue(held(comm), what, outcome, input, output, counts, request%handle, zero_copy, &
       pattern, receive_counts)
-    call note_opened(request, comm)
-  end subroutine
-
-  subroutine note_opened(request, comm)
-    type(gridcast_request), intent(inout) :: request
-    class(gridcast_comm), intent(in) :: comm
     request%ticket = ticket_for(request%handle)
-    request%comm = held(comm)
-    if (c_associated(request%handle)) request%opened_in = request_opened()
   end subroutine
 
   impure elemental subroutine require_closed(request)
@@ -244,12 +231,10 @@ contains
       call stop_with("this request is a copy of one that has already given its outcome")
     end if
     status = poll(request%handle)
-    if (.not. c_associated(request%handle)) then
-      call void_ticket(request%ticket, handle)
-      if (c_associated(handle)) call request_closed(request%opened_in)
-    end if
+    if (.not. c_associated(request%handle)) call void_ticket(request%ticket, handle)
     call report(status, outcome)
-    if (status /= gridcast_ok .and. .not. present(outcome)) call leave_body(request%comm)
+    ! Another call may have failed while this request was open.
+    if (.not. present(outcome)) call leave_failed_body()
   end subroutine
 
   ! See docs/checkpoints.md. The state has no intent, since a restore writes where it points.
@@ -286,7 +271,7 @@ contains
     type(gridcast_request), intent(out) :: request
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue_with_state(held(comm), saving, state, outcome, request%handle)
-    call note_opened(request, comm)
+    request%ticket = ticket_for(request%handle)
   end subroutine
 
   subroutine split(comm, name, colour, key, part, outcome)

@@ -3,7 +3,7 @@ module gridcast_bodies
   use, intrinsic :: iso_c_binding
   implicit none
   private
-  public :: batch_body, ran_to_its_end, leave_body, request_opened, request_closed
+  public :: batch_body, status_of_batch, body_catches_last_failure, leave_failed_body
 
   abstract interface
     subroutine batch_body()
@@ -15,32 +15,27 @@ module gridcast_bodies
   end type
 
   interface
-    logical(c_bool) function c_run_body(comm, run, context) bind(c, name="gridcast_fortran_run_body")
+    integer(c_int) function c_run_body(comm, run, context) bind(c, name="gridcast_fortran_run_body")
       import
       type(c_ptr), value :: comm, context
       type(c_funptr), value :: run
     end function
-    subroutine leave_body(comm) bind(c, name="gridcast_fortran_leave_body")
-      import
-      type(c_ptr), value :: comm
-    end subroutine
-    integer(c_int64_t) function request_opened() bind(c, name="gridcast_fortran_request_opened")
+    integer(c_int) function body_catches_last_failure() &
+      bind(c, name="gridcast_body_catches_last_failure")
       import
     end function
-    subroutine request_closed(opened_in) bind(c, name="gridcast_fortran_request_closed")
-      import
-      integer(c_int64_t), value :: opened_in
+    subroutine leave_failed_body() bind(c, name="gridcast_fortran_leave_failed_body")
     end subroutine
   end interface
 
 contains
 
-  recursive logical function ran_to_its_end(comm, body)
+  recursive integer(c_int) function status_of_batch(comm, body)
     type(c_ptr), value :: comm
     procedure(batch_body) :: body
     type(boxed_body), target :: box
     box%run => body
-    ran_to_its_end = c_run_body(comm, c_funloc(run_boxed), c_loc(box))
+    status_of_batch = c_run_body(comm, c_funloc(run_boxed), c_loc(box))
   end function
 
   recursive subroutine run_boxed(address) bind(c, name="gridcast_fortran_run_boxed")

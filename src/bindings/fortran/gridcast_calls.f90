@@ -1,7 +1,6 @@
 ! Checks a call's buffers, and hands it to the C API. A call that is wrong still takes its number,
 ! and is refused on every rank.
 module gridcast_calls
-  use gridcast_bodies
   use gridcast_buffers
   use gridcast_c
   use gridcast_outcomes
@@ -51,12 +50,11 @@ contains
     else
       status = c_issue(comm, what, uncopied, request=request)
     end if
-    call report(status, outcome)
-    if (status == gridcast_ok .or. present(outcome)) return
+    ! A jump out of a batch would leak these.
     if (allocated(flaw)) deallocate (flaw)
     if (allocated(wide_counts)) deallocate (wide_counts)
     if (allocated(wide_receive_counts)) deallocate (wide_receive_counts)
-    call leave_body(comm)
+    call report(status, outcome)
   contains
     subroutine widen(narrow, wide, address)
       integer, intent(in) :: narrow(:)

@@ -1,5 +1,6 @@
 ! How a call ended, copied out of the C API.
 module gridcast_outcomes
+  use gridcast_bodies
   use gridcast_c
   implicit none
 
@@ -20,11 +21,18 @@ contains
     ok = outcome%status == gridcast_ok
   end function
 
+  ! Every call ends here: it gives its outcome, or its failure leaves a batch, or it stops.
   subroutine report(status, outcome)
     integer(c_int), intent(in) :: status
     type(gridcast_outcome), intent(out), optional :: outcome
     type(c_outcome), pointer :: last
     if (status == gridcast_ok .and. .not. present(outcome)) return
+    if (.not. present(outcome)) then
+      if (body_catches_last_failure() /= 0) then
+        call leave_failed_body()
+        return
+      end if
+    end if
     call c_f_pointer(c_last_outcome(), last)
     ! A batch's end tells of the failure of any of its calls.
     if (.not. present(outcome) .and. last%provisional /= 0) return

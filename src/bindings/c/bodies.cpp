@@ -1,0 +1,158 @@
+// A *body* is the subroutine of Fortran's comm%batch(). If a call in it fails and has no `outcome`,
+// the failure travels outwards as an exception would (fortran/batch_bodies.c makes the jump):
+//
+// 1. It is caught by the body whose batch it has failed. If there is none, it is caught by the
+//    innermost one that can pass it on, whose batch it then fails on all ranks.
+// 2. Every batch that was begun on the way there is abandoned.
+// 3. It does not pass an open request, whose buffers may lie in the frames between, nor leave a
+//    parallel region. It gets as far as it may, and goes on at a later wait or failure.
+#include "bodies.hpp"
+
+#include <atomic>
+#include <utility>
+
+#include "boundary.hpp"
+#include "fortran_access.hpp"
+
+namespace gridcast::c {
+
+struct Body {
+  const gridcast_comm* comm = nullptr;
+  void* start = nullptr;
+  int parallel_level = 0;
+  std::shared_ptr<Body> outer;
+  std::shared_ptr<Body> self;               // For as long as it runs.
+  std::atomic<int> holds = 0;               // Those of inner bodies too.
+  std::vector<const gridcast_comm*> begun;  // With batches that are open, and have no body.
+  std::optional<Outcome> caught;
+  std::optional<Outcome> ended;  // If it has ended its own batch.
+};
+
+namespace {
+
+using client::FortranAccess;
+
+// It has no destructor, since a thread's exit handlers may still make calls.
+thread_local Body* innermost = nullptr;
+
+std::shared_ptr<Body> pop() {
+  Body* const body = std::exchange(innermost, innermost->outer.get());
+  return std::move(body->self);
+}
+
+template <class Test>
+Body* first_body(Test test) {
+  Body* body = innermost;
+  while (body != nullptr && !test(*body)) body = body->outer.get();
+  return body;
+}
+
+const Batch* open_batch(const Body& body) {
+  if (body.ended || !is_live(body.comm)) return nullptr;
+  const std::optional<Batch>& batch = batch_of(body.comm);
+  return batch ? &*batch : nullptr;
+}
+
+Body* catcher_of(const Outcome& failure) {
+  Body* const failed = first_body([&](const Body& body) {
+    if (const Batch* const batch = open_batch(body))
+      return FortranAccess::is_failed_by(*batch, failure);
+    return body.ended && failure.collective() == Collective::batch &&
+           failure.sequence() == body.ended->sequence();
+  });
+  if (failed != nullptr) return failed;
+  return first_body([&](const Body& body) {
+    const Batch* const batch = open_batch(body);
+    return batch != nullptr && FortranAccess::can_pass_on(*batch, failure);
+  });
+}
+
+void drop_batch(const gridcast_comm* comm) {
+  if (is_live(comm)) batch_of(comm).reset();
+}
+
+void unwind_to(const Body& last) {
+  while (true) {
+    for (const gridcast_comm* comm : std::exchange(innermost->begun, {})) drop_batch(comm);
+    if (innermost == &last) return;
+    drop_batch(pop()->comm);
+  }
+}
+
+}  // namespace
+
+BodyHold::BodyHold() : innermost_(innermost != nullptr ? innermost->self : nullptr) {
+  for (Body* body = innermost_.get(); body != nullptr; body = body->outer.get()) ++body->holds;
+}
+
+BodyHold::~BodyHold() {
+  for (Body* body = innermost_.get(); body != nullptr; body = body->outer.get()) --body->holds;
+}
+
+void note_batch_begun(const gridcast_comm* comm) noexcept {
+  if (innermost != nullptr) innermost->begun.push_back(comm);
+}
+
+void note_batch_ended(const gridcast_comm* comm, const Outcome& outcome) {
+  for (Body* body = innermost; body != nullptr; body = body->outer.get()) {
+    if (std::erase(body->begun, comm) > 0) return;
+    if (body->comm == comm && !body->ended) body->ended = outcome;
+  }
+}
+
+}  // namespace gridcast::c
+
+using namespace gridcast::c;
+
+gridcast_status gridcast_begin_body(gridcast_comm* comm, void* start, int parallel_level) {
+  return guarded([&] {
+    const auto body = std::make_shared<Body>();
+    batch_of(comm).emplace(unwrap(comm).begin_batch());
+    body->comm = comm;
+    body->start = start;
+    body->parallel_level = parallel_level;
+    if (innermost != nullptr) body->outer = innermost->self;
+    body->self = body;
+    innermost = body.get();
+  });
+}
+
+int gridcast_body_catches_last_failure() {
+  const std::optional<gridcast::Outcome>& failure = last_outcome();
+  if (!failure) return 0;
+  Body* const catcher = catcher_of(*failure);
+  if (catcher == nullptr) return 0;
+  if (failure->error() == gridcast::Error::membership_changed || !catcher->caught)
+    catcher->caught = failure;
+  return 1;
+}
+
+void* gridcast_unwind_bodies(int parallel_level) {
+  const Body* catcher = nullptr;
+  for (const Body* body = innermost; body != nullptr; body = body->outer.get()) {
+    if (body->caught) catcher = body;
+  }
+  if (catcher == nullptr) return nullptr;
+  Body* last = nullptr;
+  for (Body* body = innermost;
+       last != catcher && body->holds == 0 && body->parallel_level == parallel_level;
+       body = body->outer.get()) {
+    last = body;
+  }
+  if (last == nullptr) return nullptr;
+  if (!last->caught) last->caught = catcher->caught;
+  unwind_to(*last);
+  return last->start;
+}
+
+gridcast_status gridcast_end_body() {
+  return guarded([&] {
+    required(innermost, "the body");
+    const std::shared_ptr<Body> body = pop();
+    for (const gridcast_comm* comm : body->begun) note_batch_begun(comm);
+    if (auto ended = std::exchange(body->ended, {})) return std::move(*ended);
+    const std::optional<gridcast::Outcome> caught = std::exchange(body->caught, {});
+    return caught ? FortranAccess::abandon_for(take_batch(body->comm), *caught)
+                  : take_batch(body->comm).end();
+  });
+}

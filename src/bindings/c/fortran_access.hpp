@@ -1,0 +1,26 @@
+// What only the Fortran module needs of the C++ API.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+
+struct gridcast::client::FortranAccess {
+  // Fortran's buffers may be the compiler's copies, so that a call in place does not look like one.
+  // So a failure must not zero the output, and leaves it as it was.
+  static Request start(Communicator& communicator, const Call& call, bool may_be_packed) {
+    return communicator.start_with(call, may_be_packed);
+  }
+  static Outcome run(Communicator& communicator, const Call& call, bool may_be_packed) {
+    return communicator.run_with(call, may_be_packed);
+  }
+
+  // See bodies.cpp.
+  static bool is_failed_by(const Batch& batch, const Outcome& failure) {
+    return batch.is_failed_by(failure);
+  }
+  static bool can_pass_on(const Batch& batch, const Outcome& failure) {
+    return batch.can_pass_on(failure);
+  }
+  static Outcome abandon_for(Batch batch, const Outcome& failure) {
+    return batch.abandon_for(failure);
+  }
+};
