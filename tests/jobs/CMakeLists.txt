@@ -15,6 +15,7 @@ endfunction()
 job_programs(programs gridcast)
 job_programs(simulated gridcast_sim)
 target_link_libraries(jobs_hybrid PRIVATE gomp)
+target_link_libraries(jobs_program_threads PRIVATE gomp)
 add_library(sums_without_rtti SHARED libraries/sums_without_rtti.cpp)
 set_target_properties(sums_without_rtti PROPERTIES CXX_VISIBILITY_PRESET hidden
                       LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

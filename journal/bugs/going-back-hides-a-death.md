@@ -1,0 +1,20 @@
+# A restore that goes back hides a death
+
+## How it showed
+
+An independent check of the clients found it. A model had the manual's loop, and also went back and halved its timestep
+when it became unstable. One rank was killed just before that second restore. No rank got `restore_needed`. The
+survivors halved their timesteps and the spare did not, so the job ended with 0 and a sum of 25. With no death it is 20.
+
+## Cause
+
+`Communicator::restore()` takes up the latest era, and outlasts deaths, even if the program has not been told that its
+own era has ended. So survivors return to a place in the program that the newcomer never passes.
+
+## Fix
+
+None yet. A rank that has restored before, and has had no `restore_needed` since, could get that from its restore.
+
+## Test
+
+`jobs.GoingBack.does_not_hide_a_death`, a known issue.

@@ -1,0 +1,59 @@
+"""The library's threads must not pass for the program's, nor the program's for the library's."""
+import shutil
+
+from harness import CannotRun, JobTest, Process, known_issue, main, wait_until
+
+
+def output_of(job: Process) -> str:
+    if job.exit_code() != 0:
+        raise CannotRun(job.output())
+    return job.output()
+
+
+class ProgramThreads(JobTest):
+    def sum_beside_an_exception(self, name: str) -> None:
+        program = shutil.copy(self.program("program_threads"), self.folder / name)
+        output = output_of(self.launch("--grid", "1x2", "--", program, "exception"))
+        self.assertEqual(output.count("the least sum is 2\n"), 2, output)
+
+    def test_an_exception_on_one_spoils_no_sum(self) -> None:
+        self.sum_beside_an_exception("model")
+
+    # journal/bugs/programs-name-hides-its-threads.md
+    @known_issue(
+        "wrong result",
+        trigger="A program's file is named `gridcast-...`, and another thread's exception destroys a blocking "
+                "call's buffer.",
+        effect="All ranks get a wrong sum as a success.",
+        way_round="Give the program another name.")
+    def test_whatever_the_programs_name(self) -> None:
+        self.sum_beside_an_exception("gridcast-model")
+
+    # journal/bugs/disk-thread-passes-for-the-programs.md
+    @known_issue(
+        "hang or refusal",
+        trigger="An OpenMP program with checkpoints on disk gives a blocking call an operation that has captures.",
+        effect="The call is now and then `refused`.",
+        way_round="Mark the operation as `borrowing()`.")
+    def test_a_disks_thread_is_none_of_them(self) -> None:
+        job = self.launch("--grid", "2x2", "--emulate", "off", "--checkpoints", "disk", "--checkpoint-folder", "disk",
+                          "--", self.program("program_threads"), "team",
+                          variables={"OMP_NUM_THREADS": "2", "OMP_DYNAMIC": "false", "OMP_WAIT_POLICY": "passive"})
+        self.assertNotIn("in a program with several threads", output_of(job))
+        if job.output().count("succeeded") != 4:
+            raise CannotRun(job.output())
+
+    # journal/bugs/pthread-exit-never-ends-a-rank.md
+    @known_issue(
+        "hang or refusal",
+        trigger="`main()` ends with `pthread_exit()`, and no thread calls `exit()`.",
+        effect="The rank never ends, and ignores SIGTERM, under the drop-in too.",
+        way_round="Join the threads, and return from `main()`.")
+    def test_a_rank_ends_with_the_last_of_them(self) -> None:
+        job = self.launch("--grid", "1x2", "--", self.program("program_threads"), "pthread_exit")
+        wait_until(lambda: job.output().count("has left") == 2, "the ranks to leave")
+        self.assertEnds(job, seconds=15)
+
+
+if __name__ == "__main__":
+    main()
