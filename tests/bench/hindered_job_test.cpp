@@ -1,7 +1,10 @@
 // Real causes, on four machines that are network namespaces. This machine may be busy, and then
 // more is named than was made. So each test asks only that its own cause is among them, and that no
 // innocent machine or path is named for the same.
+#include <regex>
+
 #include "../launch/shell.hpp"
+#include "os/kernel_counters.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -79,10 +82,30 @@ TEST_F(HinderedJob, SoIsOneThatHostsNoNode) {
   EXPECT_THAT(hinder("stop", "--ranks-per-node 4"), HasSubstr("[paused [0] [6]]"));
 }
 
+// Of machine 1's two cores together, by the kernel's own count.
+double stolen_seconds() {
+  const std::map<int, os::CoreTimes> cores = os::core_times();
+  return cores.at(2).stolen + cores.at(3).stolen;
+}
+
+// Cores cannot be busy while their host has taken them. So they must be 90% busy in the rest of the
+// time, and what the result calls stolen counts only as far as the kernel confirms it.
 TEST_F(HinderedJob, AMachineWhoseCoresOthersKeepBusyIsNamed) {
   if (run("taskset -c 7 true").code != 0) GTEST_SKIP() << "this needs eight cores";
-  EXPECT_THAT(hinder("hogs"),
-              ContainsRegex("busy cores, machine 1 .* 2 cores were (9.|100)% busy"));
+  const double stolen_before = stolen_seconds();
+  const std::string output = hinder("hogs");
+  const double stolen = stolen_seconds() - stolen_before;
+  std::smatch said;
+  ASSERT_TRUE(std::regex_search(output, said,
+                                std::regex("busy cores, machine 1 .* 2 cores were ([0-9]+)% busy")))
+      << output;
+  const Result share = run(fmt::format(R"sh(jq -e '[.timesteps[] | .seconds as $seconds |
+      .machines.rows[] as [$machine, $steal, $busy] |
+      select($machine == 1 and (100 * $busy - {} | fabs) < 0.51) |
+      [$steal, {} / 2 / $seconds] | min] | min' result.json)sh",
+                                       said.str(1), stolen));
+  ASSERT_EQ(share.code, 0) << "no timestep has the summary's figure: " << share.output << output;
+  EXPECT_GE(std::stod(said.str(1)), 90 * (1 - std::stod(share.output))) << output;
 }
 
 }  // namespace
