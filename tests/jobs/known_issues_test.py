@@ -3,23 +3,35 @@ from harness import SOURCE, CannotRun, JobTest, known_issue, main
 
 TOOL = SOURCE / "tools/known-issues"
 MARK = 'known_issue("delay", trigger="It rains.", effect="It is late.", way_round="Wait.")'
+OUTPUTS = "--page", "page.md", "--readme", "README.md"
 ROW = "| It rains. | It is late. | Wait. |\n"
 
 
 class KnownIssues(JobTest):
     def run_tool_on(self, script, succeeds=True):
         (self.folder / "some_test.py").write_text(script)
-        said = self.execute(TOOL, "--tests", self.folder, "--page", "page.md", succeeds=succeeds)
+        (self.folder / "README.md").write_text("# Before\n\n## Known issues\n\n- Mended.\n\n## After\n")
+        said = self.execute(TOOL, "--tests", self.folder, *OUTPUTS, succeeds=succeeds)
         return (self.folder / "page.md").read_text() if succeeds else said
 
     def test_the_page_is_what_the_marks_say(self):
-        self.execute(TOOL, "--page", "page.md")
+        readme = (SOURCE / "README.md").read_text()
+        (self.folder / "README.md").write_text(readme)
+        self.execute(TOOL, *OUTPUTS)
+        self.assertEqual(readme, (self.folder / "README.md").read_text(), "Run tools/known-issues.")
         self.assertEqual((SOURCE / "docs/known-issues.md").read_text(),
                          (self.folder / "page.md").read_text(), "Run tools/known-issues.")
 
     def test_a_mark_on_a_test_makes_a_row_under_its_heading(self):
         page = self.run_tool_on(f"class A:\n  @{MARK}\n  def test_a(self): pass\n")
         self.assertIn(ROW, page.split("## Delays")[1].split("##")[0])
+
+    def test_the_readme_has_a_short_line_for_each_mark_and_keeps_its_other_sections(self) -> None:
+        mark = MARK.replace("It rains.", "It [rains](sky.md). It pours.")
+        self.run_tool_on(f"@{mark}\ndef a(): pass\n")
+        readme = (self.folder / "README.md").read_text()
+        self.assertRegex(readme, r"(?s)^# Before\n.*\n- It rains\. It is late\.\n\n## After\n$")
+        self.assertNotIn("Mended", readme)
 
     def test_tests_that_share_a_mark_make_one_row(self):
         page = self.run_tool_on(f"late = {MARK}\n@late\ndef a(): pass\n@late\ndef b(): pass\n")
