@@ -2,13 +2,18 @@ foreach(host openmpi mpich)
   if(NOT TARGET gridcast_${host})
     continue()
   endif()
-  foreach(program random_calls scenes)
+  foreach(program head_count random_calls scenes)
     add_executable(${program}_${host} ${program}.cpp)
     target_link_libraries(${program}_${host} PRIVATE PkgConfig::${host} Threads::Threads
                           ${CMAKE_DL_LIBS})
     set_target_properties(${program}_${host} PROPERTIES
                           RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   endforeach()
+  add_library(ensemble_layer_${host} MODULE ensemble_layer.cpp)
+  target_link_libraries(ensemble_layer_${host} PRIVATE PkgConfig::${host})
+  set_target_properties(ensemble_layer_${host} PROPERTIES
+                        LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+  gridcast_script_tests(${host} other_programs_test.py HOST_MPI=${host} CORES 3)
   gridcast_script_tests(${host} drop_in_test.py HOST_MPI=${host} CORES 3)  # MPI's ranks spin.
 endforeach()
 

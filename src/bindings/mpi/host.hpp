@@ -2,6 +2,11 @@
 //
 // The hosts' Fortran bindings turn their handles and sentinels into C's, and then call PMPI_X about
 // as often as MPI_X. So the drop-in defines both names, and finds the host's PMPI_X behind its own.
+//
+// A library of the program's may define MPI_X too, as the standard's profiling interface allows. It
+// stays in front, although the drop-in is loaded first:
+//
+//   our MPI_X  ->  the program's MPI_X  ->  our PMPI_X  ->  the host's PMPI_X
 #pragma once
 
 #include <dlfcn.h>
@@ -22,9 +27,21 @@
     return next;                                                                           \
   }()
 
-// Begins the definition of PMPI_function, which MPI_function is another name for.
-#define GRIDCAST_ENTRY(function)                                                         \
-  extern "C" [[gnu::alias("PMPI_" #function)]] decltype(PMPI_##function) MPI_##function; \
+// Defines MPI_function, and begins the definition of PMPI_function. The first is a template's
+// friend, which spares listing its parameters. A friend is compiled only if something names it.
+#define GRIDCAST_ENTRY(function)                                                        \
+  template <class>                                                                      \
+  struct Entry##function;                                                               \
+  template <class... Parameters>                                                        \
+  struct Entry##function<int(Parameters...)> {                                          \
+    [[gnu::visibility("default")]] friend int MPI_##function(Parameters... arguments) { \
+      static auto* const layer = reinterpret_cast<int (*)(Parameters...)>(              \
+          gridcast::mpi::programs_layer("PMPI_" #function));                            \
+      return layer != nullptr ? layer(arguments...) : PMPI_##function(arguments...);    \
+    }                                                                                   \
+  };                                                                                    \
+  template struct Entry##function<decltype(PMPI_##function)>;                           \
+  [[gnu::used]] constexpr auto* kEntry##function = &MPI_##function;                     \
   extern "C" int PMPI_##function
 
 namespace gridcast::mpi {
@@ -36,6 +53,9 @@ inline constexpr bool kForOpenMpi = false;
 #endif
 
 inline constexpr int kBadInput = 2;  // An exit code.
+
+// Given "PMPI_X": the MPI_X that the drop-in hides, or null if that is only the host's.
+void* programs_layer(const char* profiling_name);
 
 // Thrown, with the inputs intact, to leave a valid call to the host. In a correct program the
 // reason holds on all ranks alike.
@@ -86,7 +106,7 @@ std::vector<int> world_ranks(MPI_Comm comm);
 std::vector<int> world_ranks_of_group(MPI_Group group);
 // Every rank's string, in rank order, carried by the host.
 std::vector<std::string> host_allgather(const std::string& mine, MPI_Comm world);
-// The same in MPI_Init, where the world is still ours.
+// The same in MPI_Init, where the world is ours once all ranks have answered (roll_call.hpp).
 std::vector<std::string> allgather_in_init(const std::string& mine);
 // The same in MPI_Finalize, where only rank 0 is sure to get them.
 std::vector<std::string> gather_in_finalize(const std::string& mine);

@@ -9,6 +9,7 @@
 
 #include "job.hpp"
 #include "launcher_exchange.hpp"
+#include "roll_call.hpp"
 #include "split_node.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
@@ -128,6 +129,7 @@ void join_through_host() {
   try {
     const JoinOptions options = options_of_job();
     const Preview settings = preview_for_rule(options);
+    require_drop_in_on_all_ranks();
     const std::vector<std::uint64_t> machines = compare_terms(settings);
     if (has_grid()) rule() = Rule(settings, machines);
     if (world_rank() == 0) say_how_calls_will_run(settings);
