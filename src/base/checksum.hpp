@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -11,6 +12,14 @@ namespace gridcast::base {
 std::uint64_t checksum(std::span<const std::byte> bytes);
 inline std::uint64_t checksum(std::string_view text) {
   return checksum(std::as_bytes(std::span(text)));
+}
+
+// Of a few numbers, each in a word of its own, so that the bytes cannot be read two ways. A list or
+// a text goes in as its checksum. Never add a number to a checksum, or pass one as a seed: XXH3
+// only XORs a short input with its seed, so a change in one cancels a change in the other.
+std::uint64_t checksum_of_numbers(auto... numbers) {
+  const std::array words = {static_cast<std::uint64_t>(numbers)...};
+  return checksum(std::as_bytes(std::span(words)));
 }
 
 }  // namespace gridcast::base

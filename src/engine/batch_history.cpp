@@ -1,10 +1,9 @@
 #include "engine/batch_history.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <ranges>
 
+#include "base/checksum.hpp"
 #include "engine/commit.hpp"
 
 namespace gridcast::engine {
@@ -18,7 +17,7 @@ constexpr Duration kPatience = std::chrono::milliseconds(20);
 void BatchHistory::add(std::span<const LocalCall> calls) {
   const CollectiveArgs& first = *calls.front().issue;
   const std::uint64_t own = fingerprint(first);
-  last_check_ = XXH3_64bits_withSeed(&own, sizeof own, last_check_);
+  last_check_ = base::checksum_of_numbers(last_check_, own);
   entries_.push_back({last_check_, own, CallSummary::of(first), waves_.context.now,
                       !first.place || calls_differ(calls)});
 }

@@ -104,7 +104,7 @@ void Buffers::map_vectors(std::span<const LocalCall> calls) {
 
 void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls) {
   const std::shared_ptr<const CallLayout> layout = layout_of(*first_.issue, rank_map);
-  problem_ = {layout, &layout->problem};
+  problem_ = layout->problem;
   const std::vector<std::size_t>& offsets = layout->offsets;
   const std::vector<std::size_t>& places = layout->places;
   const auto size_of = [&](Rank rank) { return offsets[rank + 1] - offsets[rank]; };

@@ -1,29 +1,21 @@
 #include "engine/local_view.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
+
+#include "base/checksum.hpp"
 
 namespace gridcast::engine {
 namespace {
 
 constexpr std::size_t kRecentPrograms = 32;
 
-// All that a call's plan depends on. Calls that differ only in their signatures share a plan.
-std::uint64_t plan_key(const CollectiveArgs& call) {
-  const auto word = [](auto value) { return static_cast<std::uint64_t>(value); };
-  const std::array words = {word(call.collective), word(call.type), word(call.element),
-                            word(call.op),         word(call.root), word(call.count),
-                            word(call.split_by)};
-  std::uint64_t hash = XXH3_64bits(words.data(), sizeof words) + (call.place ? 1 : 0);
-  hash = XXH3_64bits_withSeed(call.counts.data(), call.counts.size() * sizeof(std::size_t), hash);
-  return XXH3_64bits_withSeed(call.name.data(), call.name.size(), hash);
-}
-
 }  // namespace
 
 std::uint64_t fingerprint(const CollectiveArgs& call) {
-  return XXH3_64bits_withSeed(&call.signature, sizeof call.signature, plan_key(call));
+  return base::checksum_of_numbers(
+      call.collective, call.type, call.element, call.op, call.root, call.count, call.split_by,
+      call.place.has_value(), call.signature, base::checksum(std::as_bytes(std::span(call.counts))),
+      base::checksum(call.name));
 }
 
 LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self)
@@ -35,17 +27,16 @@ LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeI
   if (this->rank_map->topology->prefers_rounds()) rounds = this->rank_map->trees.rounds(self);
 }
 
-PlannedProgram LocalView::program(const CollectiveArgs& call, const plan::Problem& problem,
-                                  Host& host) {
-  const std::uint64_t key = plan_key(call) + (problem.trades ? problem.trades->hash : 0);
-  auto found = std::ranges::find_if(recent_programs,
-                                    [&](const auto& recent) { return recent.first == key; });
+PlannedProgram LocalView::program(const std::shared_ptr<const plan::Problem>& problem, Host& host) {
+  auto found = std::ranges::find_if(recent_programs, [&](const auto& recent) {
+    return recent.first == problem || *recent.first == *problem;
+  });
   if (found == recent_programs.end()) {
     if (recent_programs.size() == kRecentPrograms) recent_programs.pop_back();
     const auto work = [on = rank_map, problem, member = self] {
-      return on->planner.program(problem, member);
+      return on->planner.program(*problem, member);
     };
-    recent_programs.emplace_back(key, start_planning(host, work));
+    recent_programs.emplace_back(problem, start_planning(host, work));
     found = recent_programs.end() - 1;
   }
   std::rotate(recent_programs.begin(), found, found + 1);

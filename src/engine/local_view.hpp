@@ -20,7 +20,7 @@ struct PlanHashes {
 
 struct LocalView {
   LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self);
-  PlannedProgram program(const CollectiveArgs& call, const plan::Problem& problem, Host& host);
+  PlannedProgram program(const std::shared_ptr<const plan::Problem>& problem, Host& host);
   // That of an earlier map, with this one's routes. A batch may need the same one many times.
   PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const plan::Problem& problem,
                           Host& host);
@@ -38,7 +38,8 @@ struct LocalView {
   plan::Branch commits;
   std::optional<std::vector<plan::Partners>> rounds;
   std::optional<Sequence> stalls_in;  // A number that borrows no more (see link_lease.hpp).
-  std::vector<std::pair<std::uint64_t, PlannedProgram>> recent_programs;  // The latest first.
+  // Each with all that it was planned from. The latest first.
+  std::vector<std::pair<std::shared_ptr<const plan::Problem>, PlannedProgram>> recent_programs;
   std::vector<Rerouting> reroutings;
 };
 

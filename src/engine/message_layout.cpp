@@ -128,7 +128,6 @@ plan::Trades MessageLayout::own_trades() const {
 
 std::shared_ptr<const plan::Trades> MessageLayout::completed(plan::Trades common) const {
   if (!common.is_whole) common.list = own_trades().list;
-  common.seal();
   return std::make_shared<const plan::Trades>(std::move(common));
 }
 

@@ -25,7 +25,7 @@ CallLayout lay_out(const CollectiveArgs& call, const RankMap& rank_map) {
                              .root = call.root,
                              .count = call.count,
                              .counts = call.counts},
-                    .problem = problem_of(call, rank_map),
+                    .problem = std::make_shared<plan::Problem>(problem_of(call, rank_map)),
                     .offsets = std::vector<std::size_t>(ranks + 1),
                     .places = std::vector<std::size_t>(ranks)};
   for (std::size_t rank = 0; rank < ranks; ++rank)

@@ -12,8 +12,8 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map);
 
 // The problem of a call that has blocks, and where each rank's block lies.
 struct CallLayout {
-  CollectiveArgs call;  // Only what the rest follows from.
-  plan::Problem problem;
+  CollectiveArgs call;                           // Only what the rest follows from.
+  std::shared_ptr<const plan::Problem> problem;  // Its plan keeps it for longer.
   std::vector<std::size_t> offsets;  // In a caller's whole vector, by rank. Then where it ends.
   std::vector<std::size_t> places;   // In the plan's vector, by rank.
 };

@@ -1,9 +1,9 @@
 #include "engine/split_record.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cstring>
+
+#include "base/checksum.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -51,8 +51,8 @@ std::string path_below(std::string_view parent, std::string_view name) {
 SplitRecord SplitRecord::subgroup(std::vector<CommunicatorId> parents_ancestors,
                                   CommunicatorId parent, std::string path, const RankList& roster) {
   const std::vector<Rank> ranks = roster.expand();
-  const std::uint64_t hash = XXH3_64bits_withSeed(ranks.data(), ranks.size() * sizeof(Rank),
-                                                  XXH3_64bits(path.data(), path.size()));
+  const std::uint64_t hash = base::checksum_of_numbers(
+      base::checksum(path), base::checksum(std::as_bytes(std::span(ranks))));
   parents_ancestors.push_back(parent);
   return {std::move(parents_ancestors), kSubgroupMark | hash, std::move(path), roster, {roster}};
 }
@@ -66,9 +66,7 @@ bool SplitRecord::is_within(int world_size) const {
 }
 
 CommunicatorId SplitRecord::child(std::size_t roster) const {
-  const std::array<std::uint64_t, 3> words = {static_cast<std::uint64_t>(parent()), sequence,
-                                              roster};
-  return static_cast<CommunicatorId>(XXH3_64bits(words.data(), sizeof words));
+  return static_cast<CommunicatorId>(base::checksum_of_numbers(parent(), sequence, roster));
 }
 
 SplitRecord split_record_of(const LocalCall& split, const RankMap& parent,

@@ -1,10 +1,11 @@
 #include "engine/tally.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <set>
+
+#include "base/checksum.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -30,10 +31,9 @@ Tally::Tally(const MessageLayout& layout, const RankMap& rank_map, bool lists_tr
     const std::vector<MessageLayout::Part>& parts = sent ? layout.sends : layout.receives;
     for (auto part = parts.begin(); part != parts.end();) {
       const Pair pair(part->from, part->to);
-      const std::array ends = {pair.first, pair.second};
-      Claim claim{XXH3_64bits(ends.data(), sizeof ends)};
+      Claim claim{base::checksum_of_numbers(pair.first, pair.second)};
       for (; part != parts.end() && Pair(part->from, part->to) == pair; ++part) {
-        claim = {XXH3_64bits_withSeed(&part->elements, sizeof part->elements, claim.hash),
+        claim = {base::checksum_of_numbers(claim.hash, part->elements),
                  claim.elements + part->elements};
       }
       add(pair, sent ? Claims{.sent = claim} : Claims{.expected = claim},

@@ -1,7 +1,8 @@
 #include "engine/transfer.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
+
+#include "base/checksum.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -15,10 +16,9 @@ constexpr std::size_t kMostBytesToAllBeforeMatch = 1 << 20;
 
 // Of what all members' programs have in common.
 std::uint32_t hash_of(const plan::Program& program, const RankMap& planned_on) {
-  const std::uint64_t seed =
-      planned_on.map_hash + program.flows_hash + 2 * program.packet_bytes + program.borrows_links;
   return static_cast<std::uint32_t>(
-      XXH3_64bits_withSeed(program.algorithm.data(), program.algorithm.size(), seed));
+      base::checksum_of_numbers(planned_on.map_hash, program.flows_hash, program.packet_bytes,
+                                program.borrows_links, base::checksum(program.algorithm)));
 }
 
 // A packet should hold a link for no longer than the planner meant it to, at the rate it guessed.
@@ -63,7 +63,7 @@ Transfer::Transfer(NodeContext& context, LocalView& view, const fabric::Label& l
   const std::shared_ptr<RankMap>& planned_on = resumption ? resumption->planned_on : view.rank_map;
   PlannedProgram program = planned_on != view.rank_map
                                ? view.rerouted(planned_on, buffers.problem(), context.host)
-                               : view.program(call, buffers.problem(), context.host);
+                               : view.program(buffers.shared_problem(), context.host);
   planning_ =
       std::make_unique<Planning>(Planning{std::move(program), planned_on, std::move(buffers), label,
                                           call.collective, resumption != nullptr});

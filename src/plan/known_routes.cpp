@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "plan/plan_hashes.hpp"
-
 namespace gridcast::plan {
 namespace {
 
@@ -29,6 +27,22 @@ Demand in_proportions(Demand demand) {
   return demand;
 }
 
+// All that such routes follow from.
+base::Bytes key_of(const Demand& proportions, bool borrow) {
+  base::Encoder key;
+  key.put(borrow);
+  key.put(proportions.flows.size());
+  for (const Demand::Ends& flow : proportions.flows) {
+    key.put(std::pair(flow.from, flow.to));
+    key.put(std::pair(flow.bytes, flow.light));
+  }
+  for (const auto& [flow, route] : proportions.chosen) {
+    key.put(flow);
+    key.put(route.bytes());
+  }
+  return key.take();
+}
+
 }  // namespace
 
 Routing KnownRoutes::route(const CommTopology& topology, const Demand& demand, bool borrow) {
@@ -36,11 +50,11 @@ Routing KnownRoutes::route(const CommTopology& topology, const Demand& demand, b
   if (std::optional<Routing> plain = Routing::between_neighbours(topology.map, demand))
     return std::move(*plain);
   const Demand proportions = in_proportions(demand);
-  const std::uint64_t key = hash_of_demand(proportions) + (borrow ? 1 : 0);
-  const auto found = std::ranges::find(known_, key, &std::pair<std::uint64_t, Routing>::first);
+  base::Bytes key = key_of(proportions, borrow);
+  const auto found = std::ranges::find(known_, key, &std::pair<base::Bytes, Routing>::first);
   if (found != known_.end()) return found->second;
   if (known_.size() == kRoutingsKept) known_.pop_back();
-  return known_.emplace_front(key, Routing(topology, proportions, borrow)).second;
+  return known_.emplace_front(std::move(key), Routing(topology, proportions, borrow)).second;
 }
 
 }  // namespace gridcast::plan

@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "base/codec.hpp"
 #include "plan/routing.hpp"
 
 namespace gridcast::plan {
@@ -17,7 +18,7 @@ class KnownRoutes {
   Routing route(const CommTopology& topology, const Demand& demand, bool borrow);
 
  private:
-  std::deque<std::pair<std::uint64_t, Routing>> known_;  // The latest first.
+  std::deque<std::pair<base::Bytes, Routing>> known_;  // The latest first.
 };
 
 }  // namespace gridcast::plan

@@ -36,16 +36,6 @@ std::uint64_t hash_of_flows(const Demand& demand, const Routing& routing) {
   return hash;
 }
 
-std::uint64_t hash_of_demand(const Demand& demand) {
-  std::uint64_t hash = 0;
-  for (const Demand::Ends& ends : demand.flows)
-    hash = mixed(
-        hash, {mixed(0, {index(ends.from) << 32U | index(ends.to), 2 * ends.bytes + ends.light})});
-  for (const auto& [flow, route] : demand.chosen)
-    hash = with_route(mixed(hash, {flow}), route, false);
-  return hash;
-}
-
 std::uint64_t hash_of_channels(const Program& program, NodeId self) {
   std::vector<std::size_t> read(program.recv_channels.size());
   std::vector<std::size_t> written(program.send_channels.size());

@@ -13,7 +13,4 @@ std::uint64_t hash_of_flows(const Demand& demand, const Routing& routing);
 // the same term if their lanes agree.
 std::uint64_t hash_of_channels(const Program& program, NodeId self);
 
-// Of all that routes follow from, where no link is slow.
-std::uint64_t hash_of_demand(const Demand& demand);
-
 }  // namespace gridcast::plan

@@ -97,7 +97,14 @@ struct Problem {
   // Of an allreduce that no commit follows. It may change the schedule, but never the bits.
   bool is_in_batch = false;
 
-  bool operator==(const Problem&) const = default;
+  bool operator==(const Problem& other) const {
+    // The binding stops compiling when a member is added.
+    const auto plain_members = [](const Problem& of) {
+      const auto& [collective, bytes, element, root, blocks, trades, unit, is_in_batch] = of;
+      return std::tie(collective, bytes, element, root, unit, is_in_batch, blocks);
+    };
+    return plain_members(*this) == plain_members(other) && are_equal(trades, other.trades);
+  }
 };
 
 }  // namespace gridcast::plan

@@ -1,9 +1,9 @@
 #include "plan/exchange/exchange_planner.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
+#include "base/checksum.hpp"
+#include "base/codec.hpp"
 #include "grid/paths.hpp"
 #include "plan/cost.hpp"
 #include "plan/exchange/express_lanes.hpp"
@@ -348,23 +348,21 @@ Choice ExchangePlanner::explain(const CommTopology& topology, const Problem& pro
 const ExchangePlanner::Latest& ExchangePlanner::routes_for(const CommTopology& topology,
                                                            const Problem& problem,
                                                            std::size_t packet_bytes) {
-  const std::uint64_t trades = problem.trades->hash;
   for (const Latest& known : latest_) {
-    if (known.trades == trades && known.unit == problem.unit &&
+    if (are_equal(known.trades, problem.trades) && known.unit == problem.unit &&
         known.packet_bytes == packet_bytes && known.map == topology.map)
       return known;
   }
   TradeRoutes routes = balanced_routes(topology, problem, packet_bytes);
-  std::uint64_t hash = trades;
+  std::uint64_t hash = base::checksum(base::encode(*problem.trades));
   for (const SplitPath& path : routes.paths) {
-    const std::string& runs = path.route.bytes();
-    hash = XXH3_64bits_withSeed(runs.data(), runs.size(),
-                                hash + 2 * path.parts + (path.relayed ? 1 : 0));
+    hash = base::checksum_of_numbers(hash, path.parts, path.relayed,
+                                     base::checksum(path.route.bytes()));
   }
   if (latest_.size() == kRoutesKept) latest_.pop_back();
   const std::size_t senders = most_senders(routes);
-  return latest_.emplace_front(
-      Latest{topology.map, trades, problem.unit, packet_bytes, std::move(routes), hash, senders});
+  return latest_.emplace_front(Latest{topology.map, problem.trades, problem.unit, packet_bytes,
+                                      std::move(routes), hash, senders});
 }
 
 }  // namespace gridcast::plan

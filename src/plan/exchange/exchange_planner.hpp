@@ -34,7 +34,7 @@ class ExchangePlanner {
   // Nodes in one process share a planner, and ask for the same routes one after another.
   struct Latest {
     Map map;
-    std::uint64_t trades = 0;
+    std::shared_ptr<const Trades> trades;
     std::size_t unit = 0;
     std::size_t packet_bytes = 0;
     TradeRoutes routes;

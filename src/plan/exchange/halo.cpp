@@ -34,7 +34,6 @@ std::shared_ptr<const Trades> halo_trades(const CommTopology& topology) {
     trades.most_peers = std::max<std::uint64_t>(trades.most_peers, std::ssize(list) - first);
   }
   trades.count = list.size();
-  trades.seal();
   return std::make_shared<const Trades>(std::move(trades));
 }
 

@@ -1,9 +1,6 @@
 #include "plan/exchange/trades.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
-#include <array>
 #include <unordered_map>
 
 namespace gridcast::plan {
@@ -20,15 +17,7 @@ Trades Trades::of(std::vector<Trade> list, bool is_whole) {
       trades.most_peers = std::max(trades.most_peers, ++peers);
     }
   }
-  trades.seal();
   return trades;
-}
-
-void Trades::seal() {
-  static_assert(std::has_unique_object_representations_v<Trade>);
-  const std::array<std::uint64_t, 4> words = {is_whole ? 1U : 0U, count, most_elements, most_peers};
-  hash = XXH3_64bits_withSeed(list.data(), list.size() * sizeof(Trade),
-                              XXH3_64bits(words.data(), sizeof words));
 }
 
 }  // namespace gridcast::plan

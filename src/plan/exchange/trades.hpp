@@ -1,6 +1,7 @@
 // What an exchange must move, in terms of nodes.
 #pragma once
 
+#include <memory>
 #include <tuple>
 #include <vector>
 
@@ -29,12 +30,16 @@ struct Trades {
   std::uint64_t most_elements = 0;  // In any node's input or output.
   std::uint64_t most_peers = 0;     // The most trades that any node sends, or receives.
 
-  std::uint64_t hash = 0;  // Of all the above, once sealed.
-
-  // Sealed, as if there were no other trades.
+  // As if there were no other trades.
   static Trades of(std::vector<Trade> list, bool is_whole);
-  void seal();
+  bool operator==(const Trades&) const = default;
   auto fields() { return std::tie(list, is_whole, count, most_elements, most_peers); }
 };
+
+// Either may be null.
+inline bool are_equal(const std::shared_ptr<const Trades>& one,
+                      const std::shared_ptr<const Trades>& other) {
+  return one == other || (one && other && *one == *other);
+}
 
 }  // namespace gridcast::plan
