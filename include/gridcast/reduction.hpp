@@ -30,7 +30,7 @@ namespace gridcast {
 
 // Names a function by its place in its executable or library, which is the same in every process.
 GRIDCAST_API std::string signature_of(const void* function);
-// Likewise for a std::function at `wrapper`, whose target has this type. target<T>() would not do,
+// Likewise for the target of a std::function at `wrapper`, of this type. target<T>() would not do,
 // since a function of any prototype that converts may be in there, `noexcept` or not.
 GRIDCAST_API std::string signature_of(const void* wrapper, const std::type_info& type);
 
@@ -134,7 +134,9 @@ void combine_each(void* into, const void* from, std::size_t count, const Operati
     __builtin_memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(T));
     T result = operation(left, right, table...);
 #if __has_builtin(__builtin_clear_padding)
-    __builtin_clear_padding(&result);  // The same operands must give the same bits.
+    // Not for a longer T. GCC 12 clears an array of over 64 bytes in a loop, and then takes values
+    // inside it for the padding that follows.
+    if constexpr (sizeof(T) <= 64) __builtin_clear_padding(&result);
 #endif
     __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
   }

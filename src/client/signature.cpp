@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 #include <link.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 
+#include "base/checksum.hpp"
 #include "engine/roles.hpp"
 
 namespace gridcast {
@@ -19,8 +19,30 @@ constexpr std::string_view kInNoFile = "code in no file";
 struct Place {
   std::uintptr_t address = 0;
   std::string_view file;  // Empty for the executable.
+  std::span<const std::byte> build;
   std::uintptr_t offset = 0;
 };
+
+// The linker's checksum of the file, if it left one. It tells apart two files of one name.
+std::span<const std::byte> build_id_of(const dl_phdr_info& file) {
+  for (const auto& segment : std::span(file.dlpi_phdr, file.dlpi_phnum)) {
+    if (segment.p_type != PT_NOTE || segment.p_align != 4) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    std::span notes(reinterpret_cast<const std::byte*>(file.dlpi_addr + segment.p_vaddr),
+                    segment.p_memsz);
+    while (notes.size() >= sizeof(ElfW(Nhdr))) {
+      ElfW(Nhdr) note{};
+      std::memcpy(&note, notes.data(), sizeof note);
+      const auto padded = [](std::size_t size) { return (size + 3) / 4 * 4; };
+      const std::size_t start = sizeof note + padded(note.n_namesz);
+      const std::size_t end = start + padded(note.n_descsz);
+      if (end > notes.size()) break;
+      if (note.n_type == NT_GNU_BUILD_ID) return notes.subspan(start, note.n_descsz);
+      notes = notes.subspan(end);
+    }
+  }
+  return {};
+}
 
 int find_place(dl_phdr_info* file, std::size_t /*size*/, void* wanted) {
   Place& place = *static_cast<Place*>(wanted);
@@ -29,6 +51,7 @@ int find_place(dl_phdr_info* file, std::size_t /*size*/, void* wanted) {
     if (segment.p_type != PT_LOAD || offset - segment.p_vaddr >= segment.p_memsz) continue;
     const std::string_view path = file->dlpi_name;
     place.file = path.substr(path.rfind('/') + 1);
+    place.build = build_id_of(*file);
     place.offset = offset;
     return 1;
   }
@@ -72,7 +95,15 @@ bool begins_with_a_function(std::string_view type) {
   return std::ranges::any_of(kBeginnings, [&](const char* one) { return type.starts_with(one); });
 }
 
-std::uint64_t hash_of(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+#ifndef __GLIBCXX__
+#error "Find out how this standard library lays out a std::function."
+#endif
+struct FunctionLayout {
+  std::array<const void*, 2> target;  // One that is as small as this lies here.
+  const void* manager;
+  const void* invoker;  // The code that calls the target. Each type of target has its own.
+};
+static_assert(sizeof(FunctionLayout) == sizeof(CombineFunction));
 
 }  // namespace
 
@@ -82,18 +113,16 @@ std::string signature_of(const void* function) {
     place.address = target_of_trampoline(function);
     if (::dl_iterate_phdr(find_place, &place) == 0) return std::string(kInNoFile);
   }
-  return fmt::format("{}+{:#x}", place.file, place.offset);
+  return fmt::format("{}@{:x}+{:#x}", place.file, base::checksum(place.build), place.offset);
 }
 
-// All plain functions of one prototype have one type, whereas each lambda has its own. libstdc++
-// keeps a target as small as a pointer in the first bytes of the std::function itself.
-#ifndef __GLIBCXX__
-#error "Find out where this standard library keeps a std::function's target."
-#endif
+// All plain functions of one prototype have one type, whereas each lambda has its own. But a type's
+// name does not identify it, since each source file may have a local one of that name.
 std::string signature_of(const void* wrapper, const std::type_info& type) {
-  if (!begins_with_a_function(type.name())) return type.name();
-  const void* function = nullptr;
-  std::memcpy(&function, wrapper, sizeof function);
+  FunctionLayout layout{};
+  std::memcpy(&layout, wrapper, sizeof layout);
+  if (!begins_with_a_function(type.name())) return type.name() + signature_of(layout.invoker);
+  const void* function = layout.target.front();
   // A pointer to a virtual member holds no address, but its place in the class's table.
   constexpr std::uintptr_t kLowestAddress = 1 << 16;
   const auto place = reinterpret_cast<std::uintptr_t>(function);
@@ -106,9 +135,9 @@ bool client::has_unknown_operation(const Call& call) {
 }
 
 std::uint64_t client::hash_of_signature(const Call& call) {
-  if (!call.signature.empty()) return hash_of(call.signature);
+  if (!call.signature.empty()) return base::checksum(call.signature);
   if (!engine::reduces(call.collective) || call.op != Op::custom) return 0;
-  return hash_of(signature_of_function(call.combine.function()));
+  return base::checksum(signature_of_function(call.combine.function()));
 }
 
 }  // namespace gridcast

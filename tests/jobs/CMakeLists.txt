@@ -23,6 +23,10 @@ target_compile_options(sums_without_rtti PUBLIC -fno-rtti)
 target_link_libraries(sums_without_rtti PRIVATE gridcast)
 target_link_libraries(jobs_without_rtti PRIVATE sums_without_rtti)
 
+# Its tests compile it in several ways. This gives it flags for the lint.
+add_library(own_merge OBJECT libraries/own_merge.cpp)
+target_link_libraries(own_merge PRIVATE gridcast)
+
 add_library(joins_when_loaded MODULE libraries/joins_when_loaded.cpp)
 set_target_properties(joins_when_loaded PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(joins_when_loaded PRIVATE gridcast)
