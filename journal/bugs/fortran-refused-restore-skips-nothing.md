@@ -12,8 +12,8 @@ a provisional failure.
 
 ## Fix
 
-None yet. All could report and leave in one place.
+`report` itself now leaves the body, so every call does.
 
 ## Test
 
-`jobs.TheRestOfAFortranBatch.is_skipped_after_a_refused_restore`, a known issue.
+`jobs.TheRestOfAFortranBatch.is_skipped_after_a_refused_restore`.

@@ -11,8 +11,8 @@ for it. After the region a sum failed, and the subroutine went on.
 
 ## Fix
 
-None yet. The request could refer to the count that it is in.
+A request now holds the bodies in which it was started (`bindings/c/bodies.cpp`), whichever thread ends it.
 
 ## Test
 
-`jobs.TheRestOfAFortranBatch.is_skipped_after_another_thread_has_waited_for_its_request`, a known issue.
+`jobs.TheRestOfAFortranBatch.is_skipped_after_another_thread_has_waited_for_its_request`.

@@ -1,6 +1,6 @@
 """Failures after which the rest of a Fortran batch must be skipped, like any other."""
 from fortran_harness import PROGRAMS, FortranTest
-from harness import CannotRun, known_issue, main, unsanitized
+from harness import CannotRun, main, unsanitized
 
 
 @unsanitized
@@ -12,20 +12,10 @@ class TheRestOfAFortranBatch(FortranTest):
             self.assertNotIn("went on", job.output())
 
     # journal/bugs/fortran-refused-restore-skips-nothing.md
-    @known_issue(
-        "wrong result",
-        trigger="A save, a restore, a flush or a split is refused in Fortran's `batch`.",
-        effect="The rest of the subroutine is not skipped, though the batch fails.",
-        way_round="Make those calls outside the batch.")
     def test_is_skipped_after_a_refused_restore(self) -> None:
         self.is_skipped("restore")
 
     # journal/bugs/fortran-wait-on-another-thread-ends-skipping.md
-    @known_issue(
-        "wrong result",
-        trigger="In Fortran's `batch`, one thread starts a request and another waits for it.",
-        effect="A later failure skips nothing, so the subroutine computes with a sum that it did not get.",
-        way_round="Wait on the thread that started the request.")
     def test_is_skipped_after_another_thread_has_waited_for_its_request(self) -> None:
         self.is_skipped("thread")
 
