@@ -1,0 +1,19 @@
+# A forwarding layer turns the drop-in off
+
+## How it showed
+
+An independent check of the clients loaded a layer whose `MPI_Init` calls what `dlsym(RTLD_NEXT, "PMPI_Init")` gives.
+No call was taken, and no summary or warning came.
+
+## Cause
+
+The drop-in's `MPI_Init` calls the layer's, and counts on that to call its `PMPI_Init`. But the next one after the
+layer is the host's.
+
+## Fix
+
+None yet.
+
+## Test
+
+`jobs.AForwardingLayer.leaves_the_drop_in_on`, a known issue.
