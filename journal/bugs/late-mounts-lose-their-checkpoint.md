@@ -1,0 +1,10 @@
+# Disks that are mounted late lose their checkpoint
+
+**Open.** `jobs.DisksThatAreMountedLate` shows it.
+
+An independent check of the operator's tools found it. A new disk was full at one start, and so kept only the run's name and a claim. At the next, the
+other two were not mounted. The job began afresh, took them in as they were mounted in turn, and deleted their checkpoint.
+
+By reading, `DiskSteps::claim()` takes the run's name from a disk that has no record, so the new run passes for the old.
+
+Since `make_room_for()` removes older checkpoints before a disk is known to be one of the record's, it also shows if both are mounted at once.
