@@ -17,6 +17,7 @@
 #include "config/variables.hpp"
 #include "os/command_line.hpp"
 #include "os/machine.hpp"
+#include "os/program_digest.hpp"
 #include "sources.hpp"
 
 namespace gridcast::bootstrap {
@@ -24,6 +25,8 @@ namespace {
 
 // The terms that are no settings. They sort after `programs-differ`, which is the better complaint.
 constexpr const char* kCommand = "the command";
+constexpr const char* kLaunchersVariables = "the launcher's variables";
+constexpr const char* kBuild = "the program's build";
 constexpr const char* kVariables = "the variables";
 
 bool is_executable_script(const std::string& path) {
@@ -33,6 +36,33 @@ bool is_executable_script(const std::string& path) {
   std::ifstream in(path);
   return in.get() == '#' && in.get() == '!';
 }
+
+// That this process interprets, if any. Another file among its arguments may be one that it writes.
+std::optional<std::string> own_script() {
+  const std::vector<std::string> command = os::command_line();
+  if (command.empty()) return std::nullopt;
+  const bool is_python =
+      std::filesystem::path(command[0]).filename().string().starts_with("python");
+  for (const std::string& word : std::span(command).subspan(1)) {
+    if (word.starts_with('-')) continue;
+    std::error_code ignored;
+    if (is_executable_script(word)) return word;
+    if (!is_python) break;
+    if (word.ends_with(".py") && std::filesystem::is_regular_file(word, ignored)) return word;
+  }
+  return std::nullopt;
+}
+
+// As the library is loaded, since the program may go to another folder, or its script be edited,
+// before it joins.
+const std::uint64_t script_digest = []() noexcept -> std::uint64_t {
+  try {
+    const std::optional<std::string> script = own_script();
+    return script ? os::file_digest(*script) : 0;
+  } catch (const std::exception&) {
+    return 0;
+  }
+}();
 
 config::Key read_key(const config::Settings& settings) {
   if (!settings.key_file.empty()) return config::Key::read(settings.key_file);
@@ -127,8 +157,13 @@ std::vector<config::HostPort> listening_places(const config::Settings& settings,
 JobConfig JobConfig::from_files(const config::Settings& given) {
   const config::Settings settings = with_run(given);
   JobConfig job{.settings = settings, .key = read_key(settings)};
-  if (!settings.programs_differ) job.command = own_command_digest();
+  if (!settings.programs_differ) {
+    job.command = own_command_digest();
+    job.build = fmt::format("{:x} {:x}", os::own_build_digest(), script_digest);
+  }
   job.variables = own_variables_digest(settings, job.key);
+  if (const auto digest = Mailbox(settings.mailbox).read(Mailbox::kVariables))
+    job.launchers_variables = fmt::format("{:x}", base::checksum(*digest));
   if (settings.addresses.empty()) {
     if (settings.shape.size() > 1) {
       throw std::invalid_argument(fmt::format(
@@ -214,7 +249,9 @@ AgreedSettings JobConfig::terms() const {
       {"job-name", shortened(settings.job_name)},
       {"programs-differ", settings.programs_differ ? "true" : "false"},
       {kCommand, command},
+      {kBuild, build},
       {kVariables, variables},
+      {kLaunchersVariables, launchers_variables},
       {"heartbeat", config::time_text(settings.timeouts.heartbeat)},
       {"evict-silent", settings.timeouts.evicts_silent_nodes ? "true" : "false"},
       {"suspicion-timeout", config::time_text(settings.timeouts.suspicion)}};
@@ -230,6 +267,17 @@ std::optional<std::string> JobConfig::disagreement(const AgreedSettings& theirs,
           "{} runs {}, and {} runs {}. If they are one job all the same, give all of it "
           "--programs-differ, or GRIDCAST_PROGRAMS_DIFFER=true",
           settings.who(), mine, who, found->second);
+    }
+    // With another version, that is the better complaint.
+    if ((setting == kBuild || setting == kLaunchersVariables) &&
+        (!theirs.contains("version") || theirs.at("version") != GRIDCAST_SOURCES)) {
+      continue;
+    }
+    if (setting == kBuild) {
+      return fmt::format(
+          "{} and {} run different builds of the program, its script or its libraries. If that is "
+          "on purpose, give all of the job --programs-differ, or GRIDCAST_PROGRAMS_DIFFER=true",
+          settings.who(), who);
     }
     if (setting == kVariables && found != theirs.end()) {
       return fmt::format("{} and {} {}", settings.who(), who,

@@ -34,8 +34,11 @@ struct JobConfig {
 
   std::filesystem::file_time_type addresses_written = {};  // The file that gave `neighbours`.
 
-  std::string command = {};    // Its digest, if all processes must have the same.
-  std::string variables = {};  // Their digest (config/variables.hpp).
+  // Digests, which are among the terms(). Every way into a job leads through a comparison of those.
+  std::string command = {};  // These two are empty if programs may differ.
+  std::string build = {};
+  std::string variables = {};  // Those that have changed since the launcher (config/variables.hpp),
+  std::string launchers_variables = {};  // and its own.
   // What tells the programs of one script apart, alike on every rank.
   std::string program() const { return settings.job_name + '\n' + command; }
 

@@ -49,6 +49,7 @@ class Mailbox {
   static constexpr std::string_view kStandby = "standby";
   static constexpr std::string_view kGracePeriod = "grace-period";
   static constexpr std::string_view kEnvironment = "environment";  // That ranks are started with.
+  static constexpr std::string_view kVariables = "variables";      // The digest of the launcher's.
   // It has signalled its ranks, and their grace period runs. They may be saving.
   static constexpr std::string_view kWarned = "warned";
   // Ranks leave the first, and then look for the second in each blocking save.

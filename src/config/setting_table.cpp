@@ -374,7 +374,7 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.rejoin = parse_run(text); }},
     // Gains jobs of several programs, and no speed. Off because ranks of two jobs could then be
     // taken for one. Turn it on if they differ on purpose. See journal/decisions/runs-never-mix.md.
-    {"programs-differ", "false", "Whether ranks may have different programs or arguments.",
+    {"programs-differ", "false", "Whether ranks may have different programs, builds or arguments.",
      [](Settings& into, Text text) { into.programs_differ = parse_switch(text); }},
     {"may-differ", "", "Variables that may differ between machines or ranks, such as `PWD,CUDA_*`.",
      [](Settings& into, Text text) { into.may_differ = text; }},

@@ -87,7 +87,7 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
     // The others pass on the last status of a launcher that has died, too.
     survey.present[at] = is_in_reach(launcher_.gossip, at) && status.beat > first_beats_[at] &&
                          disk.is_writable && status.named.command == own_.command &&
-                         status.job == launcher_.own.job;
+                         identity_.agrees_with(status);
     if (survey.present[at])
       survey.newest_record = std::max(survey.newest_record, disk.listing.newest_record);
   }
@@ -135,9 +135,12 @@ std::optional<Gathering::Verdict> AttemptGathering::consider_offers() {
     ending_ = {offer.run, stamp_of(offer.attempt, offer.state)};
     return Verdict{.why = "the run has ended"};
   }
+  if (const std::string why = identity_.refusal(offer); !why.empty())
+    return Verdict{Outcome::refused, why};
   const std::size_t self = launcher_.layout.self;
   const bool is_founder = offer.founders[self] == launcher_.statuses()[self].life;
   if (!is_founder && !(offer.admits && own_.disk.is_writable)) return std::nullopt;
+  identity_.choose_build(offer);
   launcher_.gossip.enter_attempt(offer, heard->began);
   return Verdict();
 }
@@ -177,6 +180,7 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
       first_few(launcher_.machines_that([&](const auto&, auto at) { return !survey.present[at]; }));
   const auto for_machines = [&](const std::string& why) {
     if (away.empty()) return why;
+    if (std::string odd = identity_.differences(); !odd.empty()) return odd + "; " + why;
     return fmt::format("these machines have not come, or cannot use their disks{}: {}; {}",
                        launcher_.gossip.refused_by().empty() ? "" : ", or have another key", away,
                        why);
@@ -233,16 +237,19 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
       choose_founders(survey.present, recorded, launcher_.job, layout);
   AttemptOffer offer{.run = survey.run,
                      .command = own_.command,
+                     .identity = launcher_.own.identity,
                      .attempt = {survey.newest_claim.number + 1, storage::random_name()},
                      .lost_disks = named_.lost_disks};
   for (std::size_t at = 0; at < founders.size(); ++at)
     offer.founders.push_back(founders[at] ? launcher_.statuses()[at].life : 0);
+  identity_.choose_build(offer);
   launcher_.gossip.enter_attempt(offer, Time::clock::now());
   return "";
 }
 
 Gathering::Verdict AttemptGathering::seek() {
   ++ticks_;
+  identity_.tick();
   const Survey survey = take_survey();
   tend_disk(survey.described.command == own_.command || launcher_.gossip.newest_offer());
   if (const std::optional<Verdict> verdict = consider_offers()) return *verdict;
@@ -252,6 +259,7 @@ Gathering::Verdict AttemptGathering::seek() {
     if (survey.is_settled) ending_ = {survey.run, survey.described.listing.newest_run_record};
     return {.why = "the run has ended"};
   }
+  if (const std::string why = identity_.refusal(); !why.empty()) return {Outcome::refused, why};
   // A machine that is away may have what the restore has lacked.
   const bool is_exhausted = named_.has_failed && survey.fruitless >= named_.most_fruitless_attempts;
   if (is_exhausted && std::ranges::all_of(launcher_.statuses(), has_read_its_disk)) {

@@ -24,6 +24,7 @@
 // - Nothing rests on there being one leader. Of two attempts, the older gives way.
 #pragma once
 
+#include "launch/attempt_identity.hpp"
 #include "launch/gathering.hpp"
 #include "launch/run_disk.hpp"
 
@@ -69,6 +70,7 @@ class AttemptGathering {
   NamedRun& named_;
   AttemptStatus& own_;
   RunDisk& disk_;
+  AttemptIdentity identity_{launcher_};
   Step step_ = Step::seeking;
   bool has_told_of_back_off_ = false;
   std::size_t ticks_ = 0;

@@ -152,8 +152,11 @@ void AttemptWatch::watch_spares() {
   const std::vector<NodeId> running = processes.running();
   Duration patience = layout.tasks ? 10s : Duration::max();
   for (const NodeId node : dead_) {
-    if (layout.machine_of_node[index(node)] != layout.self || !launcher_.job.map.live(node))
-      continue;
+    if (!launcher_.job.map.live(node)) continue;
+    const std::size_t machine = layout.machine_of_node[index(node)];
+    // One that has no node left, as when all were refused, cannot tell what the job lacks.
+    if (launcher_.statuses()[machine].idle && is_in_reach(launcher_.gossip, machine)) patience = 2s;
+    if (machine != layout.self) continue;
     const bool may_return = std::ranges::binary_search(running, node) ||
                             processes.may_yet_restart() || processes.has_postponed_restart();
     patience = std::min<Duration>(patience, may_return ? 60s : 2s);

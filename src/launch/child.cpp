@@ -71,7 +71,10 @@ bool open_terminal(int (&ends)[2]) {
   if (!command.reads_input) ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   ::dup2(outputs[0], STDOUT_FILENO);
   ::dup2(outputs[1], STDERR_FILENO);
-  ::close_range(STDERR_FILENO + 1, ~0U, 0);
+  constexpr int kProgram = STDERR_FILENO + 1;
+  const bool is_open = command.open_file >= 0 && ::dup2(command.open_file, kProgram) == kProgram;
+  if (is_open) ::fcntl(kProgram, F_SETFD, FD_CLOEXEC);
+  ::close_range(is_open ? kProgram + 1 : kProgram, ~0U, 0);
   if (!command.full_folder.empty()) fill_disk(command.full_folder.c_str());
   if (command.fixed_addresses) ::personality(ADDR_NO_RANDOMIZE);
   if (command.core) {
@@ -85,7 +88,8 @@ bool open_terminal(int (&ends)[2]) {
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
-  ::execvpe(command.file.c_str(), arguments, variables);
+  is_open ? ::fexecve(kProgram, arguments, variables)
+          : ::execvpe(command.file.c_str(), arguments, variables);
   const char* reason = ::strerrordesc_np(errno);
   for (const char* text : {"cannot start ", command.file.c_str(), ": ", reason, "\n"})
     std::ignore = os::write_all(STDERR_FILENO, text);

@@ -15,6 +15,7 @@ struct CommandLine {
   std::string file;  // From find_program.
   std::vector<std::string> arguments;
   std::map<std::string, std::string> variables;  // These replace the launcher's own.
+  int open_file = -1;  // If there is one, it is started in place of `file`.
   bool reads_input = false;
   bool terminal_output = false;  // It gets a pipe all the same if the machine has no terminal left.
   std::optional<int> core;

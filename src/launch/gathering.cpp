@@ -2,12 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "base/checksum.hpp"
-#include "config/starters.hpp"
-#include "config/variables.hpp"
-#include "launch/child.hpp"
 #include "os/machine.hpp"
 
 namespace gridcast::launch {
@@ -16,17 +11,6 @@ namespace {
 // When to say which machines are awaited: after 2 s, and then every 20.
 constexpr std::size_t kFirstReminderTick = 40;
 constexpr std::size_t kReminderTicks = 400;
-
-// The program counts by its name and its bytes, wherever it lies.
-std::uint64_t digest_less_folder(std::vector<std::string> command) {
-  std::ifstream in(find_program(command.front()), std::ios::binary);
-  command.front() = std::filesystem::path(command.front()).filename();
-  for (std::string block(1 << 20, '\0'); in;
-       command.push_back(std::to_string(base::checksum(block)))) {
-    block.resize(in.read(block.data(), std::ssize(block)).gcount());
-  }
-  return base::checksum(fmt::to_string(fmt::join(command, "\n")));
-}
 
 bool has_not_come(const LauncherStatus& status, std::size_t /*machine*/) {
   return status.beat == 0;
@@ -41,32 +25,14 @@ RunId run_of_lives(const std::vector<LauncherStatus>& founders) {
 
 }  // namespace
 
-// Paths and addresses may differ from machine to machine, so they are left out of the job. So may
-// the program's folder, but not from life to life of one machine.
-LauncherStatus first_status(const JobSpec& job, const JobLayout& layout) {
-  return {
-      .job = base::checksum(fmt::format(
-          "{} {} {} {} {}", job.map.shape().describe(), config::nodes_text(job.map.live_nodes()),
-          config::links_text(job.map.cuts()), job.ranks_per_node, job.terms)),
-      .command =
-          job.terms.empty() ? base::checksum(fmt::to_string(fmt::join(job.program, "\n"))) : 0,
-      .command_less_folder =
-          job.terms.empty() && layout.machines.size() > 1 ? digest_less_folder(job.program) : 0,
-      .programs_differ = layout.programs_differ,
-      .port = base::checksum(fmt::format("{} {}", os::machine_identity(),
-                                         layout.machines[layout.self].address.text()))};
-}
-
-std::string launchers_variables(const JobLayout& layout, const config::Key& key) {
-  os::Environment own = os::first_environment();
-  const os::Environment inherited = config::environment_of_task();
-  if (inherited.empty()) own["PWD"] = os::current_folder();
-  return config::variables_digest(own, inherited, layout.may_differ, key);
+LauncherStatus first_status(const JobSpec& job, const JobLayout& layout, const GossipLog& gossip) {
+  return {.identity = identity_of(job, layout, gossip.variables().own()),
+          .port = base::checksum(fmt::format("{} {}", os::machine_identity(),
+                                             layout.machines[layout.self].address.text()))};
 }
 
 Gathering::Verdict Gathering::tick() {
   GossipLog& gossip = launcher_.gossip;
-  launcher_.own.variables = base::checksum(gossip.variables());
   launcher_.own.refused_by.assign(gossip.refused_by().begin(), gossip.refused_by().end());
   gossip.stand(launcher_.own);
   const Time due_before = give_up_at_;
@@ -90,7 +56,8 @@ bool Gathering::is_out_of_patience() const {
 Gathering::Verdict Gathering::found() {
   GossipLog& gossip = launcher_.gossip;
   const bool all_have_come = launcher_.machines_that(has_not_come).empty();
-  if (const std::string why = differences(); all_have_come && !why.empty()) {
+  if (const std::string why = launcher_.differences([](auto) { return true; });
+      all_have_come && !why.empty()) {
     return {Outcome::refused, why};
   }
   const auto gone =
@@ -142,36 +109,6 @@ Gathering::Verdict Gathering::rejoin() const {
               fmt::format("no launcher of run {} answers. If that run is over, leave --rejoin out "
                           "on every machine to found a new one",
                           run)};
-}
-
-std::string Gathering::differences() const {
-  const LauncherStatus& own = launcher_.own;
-  const auto other_jobs =
-      launcher_.machines_that([&](const auto& it, auto) { return it.job != own.job; });
-  if (!other_jobs.empty()) {
-    return fmt::format(
-        "the grid, the ranks on a node, or the workload and its options differ from those given "
-        "on {}. Run the same command on every machine",
-        first_few(other_jobs));
-  }
-  const auto differ_in = [&](std::uint64_t LauncherStatus::*field) {
-    return launcher_.machines_that([&](const auto& it, auto) { return it.*field != own.*field; });
-  };
-  // One path may hold a build for each kind of machine. Different paths must hold the same bytes.
-  if (const auto others = differ_in(&LauncherStatus::command_less_folder);
-      !others.empty() && !differ_in(&LauncherStatus::command).empty() &&
-      !std::ranges::all_of(launcher_.statuses(), &LauncherStatus::programs_differ)) {
-    return fmt::format(
-        "the program or its arguments differ on {}. If they are one job all the same, add "
-        "--programs-differ on every machine. If not, give each job its own --job-name",
-        first_few(others));
-  }
-  const auto others = differ_in(&LauncherStatus::variables);
-  if (others.empty()) return "";
-  const std::optional<std::string>& theirs = launcher_.gossip.other_variables();
-  return fmt::format("this machine and {} {}", first_few(others),
-                     theirs ? config::explain_variables(launcher_.gossip.variables(), *theirs)
-                            : "differ in their folders or variables, which other launchers name");
 }
 
 std::string Gathering::absence() const {

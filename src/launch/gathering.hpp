@@ -4,15 +4,14 @@
 //
 // 1. A founder keeps to the first life that it hears of on each machine, and takes nothing from one
 //    that has heard of another (GossipLog::is_of_this_gathering).
-// 2. Once it has heard of every machine, and all have its job, command and variables
-//    (config/variables.hpp), it says `has_met_all`.
+// 2. Once it has heard of every machine, and all have its Identity, it says `has_met_all`.
 // 3. Once all have said so, or a peer shows that it has heard so, the run has begun. Its name is
 //    made from the lives, so every founder works out the same one and no machine is special.
 // 4. Until then, a founder gives up if any that it has heard of gives up, ends or is replaced.
 //
 // A launcher with --rejoin gossips with no founder. Its Introduction names the run, and any
 // launcher of that run answers with an Invitation, or with a Refusal if the run is being stopped or
-// the machine had another command.
+// the machine had another Identity.
 //
 // Invariants:
 //
@@ -27,9 +26,7 @@
 namespace gridcast::launch {
 
 // The status with which a launcher introduces itself.
-LauncherStatus first_status(const JobSpec& job, const JobLayout& layout);
-
-std::string launchers_variables(const JobLayout& layout, const config::Key& key);
+LauncherStatus first_status(const JobSpec& job, const JobLayout& layout, const GossipLog& gossip);
 
 class Gathering {
  public:
@@ -48,7 +45,6 @@ class Gathering {
   Verdict found();
   Verdict rejoin() const;
   bool is_out_of_patience() const;
-  std::string differences() const;
   std::string absence() const;
 
   const LauncherContext& launcher_;

@@ -170,7 +170,7 @@ void GossipLog::enter(RunId run, Duration age) {
   began_ = Time::clock::now() - age;
   for (const auto& peer : peers_) {
     peer->introduction_due = true;
-    peer->refusal.clear();
+    peer->refusal.reset();
     start_afresh(*peer);
     peer->channel->wake();
   }
@@ -221,19 +221,23 @@ void GossipLog::start_afresh(Peer& peer) {
   peer.farewell_said = false;
 }
 
-std::string GossipLog::objection(const Introduction& who) const {
-  const LauncherStatus& former = launcher_statuses_[who.machine];
-  if (who.job != former.job) return "its grid, or its workload and options, differ";
-  if (who.command != former.command) return "it had another program or other arguments here";
-  return std::ranges::any_of(launcher_statuses_, &LauncherStatus::stopped) ? "it is being stopped"
-                                                                           : "";
+// What may differ from machine to machine must not from life to life of one. But a standby is
+// another machine.
+std::string GossipLog::objection(const Identity& returning, const Identity& former) const {
+  if (returning.job == former.job && returning.command_here != former.command_here &&
+      layout_.pool.empty())
+    return "it had another program or other arguments here";
+  return variables_.explain(returning, former, "those of the run");
 }
 
 std::string GossipLog::refusal() const {
   if (layout_.machines.size() == 1) return "a job on one machine ends with its launcher";
   std::map<std::size_t, RunId> others;
   for (const auto& peer : peers_) {
-    if (!peer->refusal.empty()) return peer->refusal;
+    if (const std::optional<Refusal>& refusal = peer->refusal) {
+      const std::string why = objection(launcher_statuses_[layout_.self].identity, refusal->former);
+      return why.empty() ? "it is being stopped" : why;
+    }
     if (!peer->who || peer->who->run == RunId::none) continue;
     if (peer->who->run == layout_.rejoin) return "";
     if (peer->called) others[*peer->called] = peer->who->run;
@@ -254,7 +258,7 @@ std::map<RunId, std::size_t> GossipLog::runs_of_peers() const {
 void GossipLog::take(Peer& from, const Introduction& who) {
   if (who.machine >= launcher_statuses_.size() || is_displaced(who)) return from.channel->close();
   from.who = who;
-  if (of_this_run(from) && who.variables != variables_) other_variables_ = who.variables;
+  variables_.hear(who.variables);
   start_afresh(from);
 }
 
@@ -264,7 +268,7 @@ void GossipLog::take(Peer& /*from*/, const Invitation& invitation) {
   }
 }
 
-void GossipLog::take(Peer& from, Refusal refusal) { from.refusal = std::move(refusal.why); }
+void GossipLog::take(Peer& from, const Refusal& refusal) { from.refusal = refusal; }
 
 void GossipLog::take(Peer& from, Offer offer) const {
   if (from.who && from.who->schedulers_job == layout_.schedulers_job &&
@@ -286,16 +290,25 @@ void GossipLog::take(Peer& from, Farewell farewell) {
 std::optional<GossipLog::Message> GossipLog::next_for(Peer& peer) {
   if (std::exchange(peer.introduction_due, false)) {
     const LauncherStatus& mine = launcher_statuses_[layout_.self];
-    return Introduction{
-        layout_.self, life_,        run_,      layout_.rejoin, layout_.schedulers_job,
-        mine.job,     mine.command, mine.port, variables_,     layout_.machines[layout_.self].host};
+    return Introduction{layout_.self,
+                        life_,
+                        run_,
+                        layout_.rejoin,
+                        layout_.schedulers_job,
+                        mine.identity,
+                        mine.port,
+                        variables_.own(),
+                        layout_.machines[layout_.self].host};
   }
   // One that has just come back itself may not have heard yet what that machine had run.
   if (run_ != RunId::none && peer.who && peer.who->run == RunId::none && peer.who->rejoin == run_ &&
-      launcher_statuses_[peer.who->machine].beat > 0 && !peer.invited && peer.refusal.empty() &&
+      launcher_statuses_[peer.who->machine].beat > 0 && !peer.invited && !peer.refusal &&
       !finishing_since_) {
-    peer.refusal = objection(*peer.who);
-    if (!peer.refusal.empty()) return Refusal{peer.refusal};
+    const Identity& former = launcher_statuses_[peer.who->machine].identity;
+    if (!objection(peer.who->identity, former).empty() ||
+        std::ranges::any_of(launcher_statuses_, &LauncherStatus::stopped)) {
+      return peer.refusal.emplace(Refusal{former});
+    }
     peer.invited = true;
     return Invitation{run_, Time::clock::now() - began_};
   }

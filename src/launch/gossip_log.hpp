@@ -47,26 +47,20 @@ struct Introduction {
   RunId run = RunId::none;
   RunId rejoin = RunId::none;  // These two are as in its JobLayout,
   std::string schedulers_job;
-  std::uint64_t job = 0;  // and the rest as in its LauncherStatus.
-  std::uint64_t command = 0;
+  Identity identity;  // and these two as in its LauncherStatus.
   std::uint64_t port = 0;
   std::string variables;  // Too long for a status, which every machine passes on for all.
   std::string host;
   auto fields() {
-    return std::tie(machine, life, run, rejoin, schedulers_job, job, command, port, variables,
-                    host);
+    return std::tie(machine, life, run, rejoin, schedulers_job, identity, port, variables, host);
   }
 };
 
 struct LauncherStatus {
   std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
   std::uint64_t life = 0;
-  std::uint64_t job = 0;      // A fingerprint of what must be the same on every machine.
-  std::uint64_t command = 0;  // Another, of the program and its arguments,
-  std::uint64_t command_less_folder = 0;  // and the one that founders must share,
-  bool programs_differ = false;           // unless all say this.
-  std::uint64_t variables = 0;            // They must share this one too.
-  std::uint64_t port = 0;  // Another, of its address and the running kernel in which it holds that.
+  Identity identity;
+  std::uint64_t port = 0;    // A checksum of its address, and of the running kernel that has that.
   bool has_met_all = false;  // As a founder.
   bool began = false;        // It has started its ranks.
   bool joining = false;      // Some rank of its has called join(),
@@ -89,10 +83,10 @@ struct LauncherStatus {
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
   AttemptStatus named;
   auto fields() {
-    return std::tie(beat, life, job, command, command_less_folder, programs_differ, variables, port,
-                    has_met_all, began, joining, joined, left, idle, finishing, stopped,
-                    stops_at_checkpoint, cut_short, any_ended, had_a_last_life, has_a_survivor,
-                    census, stranded, order, refused_by, saw_the_end, ended_without, named);
+    return std::tie(beat, life, identity, port, has_met_all, began, joining, joined, left, idle,
+                    finishing, stopped, stops_at_checkpoint, cut_short, any_ended, had_a_last_life,
+                    has_a_survivor, census, stranded, order, refused_by, saw_the_end, ended_without,
+                    named);
   }
   bool operator==(const LauncherStatus&) const = default;
 };
@@ -122,9 +116,7 @@ class GossipLog {
   bool port_is_closed(std::size_t machine) const;
   // For a founder: whether the one that it has heard of there has given up, ended or been replaced.
   bool has_gone(std::size_t machine) const;
-  // Their digest (config/variables.hpp), and that of a peer that has another, if there is one.
-  const std::string& variables() const { return variables_; }
-  const std::optional<std::string>& other_variables() const { return other_variables_; }
+  const HeardVariables& variables() const { return variables_; }
   bool has_another_schedulers_job(std::size_t machine) const;
   // A launcher that was frozen for long enough to be lost must hear afresh of each other one before
   // it ends. Any that has gone meanwhile with its own share done has ended without it.
@@ -184,8 +176,8 @@ class GossipLog {
     auto fields() { return std::tie(run, age); }
   };
   struct Refusal {
-    std::string why;
-    auto fields() { return std::tie(why); }
+    Identity former;  // The machine's. If nothing speaks against that, the run is being stopped.
+    auto fields() { return std::tie(former); }
   };
   struct Offer {
     AttemptOffer offer;
@@ -214,7 +206,7 @@ class GossipLog {
     std::optional<Introduction> who;
     bool introduction_due = true;
     bool invited = false;
-    std::string refusal;  // To it, or from it.
+    std::optional<Refusal> refusal;  // To it, or from it.
     std::optional<HeardOffer> offer;
     bool offer_due = true;
     bool farewell_said = false;
@@ -230,7 +222,7 @@ class GossipLog {
   std::vector<std::size_t> machines_to_call() const;
   bool of_this_run(const Peer& peer) const;
   bool is_of_this_gathering(const Peer& peer) const;
-  std::string objection(const Introduction& who) const;
+  std::string objection(const Identity& returning, const Identity& former) const;
   bool is_displaced(const Introduction& who) const;
   bool was_there(const Introduction& who) const;
   bool replaces(const Peer& peer, std::size_t machine) const;
@@ -244,7 +236,7 @@ class GossipLog {
   void append(Entry entry);
   void take(Peer& from, const Introduction& who);
   void take(Peer& from, const Invitation& invitation);
-  static void take(Peer& from, Refusal refusal);
+  static void take(Peer& from, const Refusal& refusal);
   void take(Peer& from, Offer offer) const;
   void take(Peer& from, News news);
   void take(Peer& from, Farewell farewell);
@@ -260,8 +252,7 @@ class GossipLog {
   const JobLayout& layout_;
   config::Key key_;
   Listener listener_;
-  std::string variables_;
-  std::optional<std::string> other_variables_;
+  HeardVariables variables_;
   asio::ip::tcp::acceptor acceptor_;
   std::list<std::shared_ptr<Peer>> peers_;
   std::uint64_t life_;

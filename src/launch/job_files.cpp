@@ -4,6 +4,7 @@
 
 #include "bootstrap/mailbox.hpp"
 #include "config/key.hpp"
+#include "launch/identity.hpp"
 #include "os/command_line.hpp"
 #include "os/first_readings.hpp"
 
@@ -46,6 +47,8 @@ config::SettingTexts write_job_files(const JobSpec& job, const JobLayout& layout
   for (char** entry = environ; *entry != nullptr; ++entry) variables.append(*entry) += '\0';
   const bootstrap::Mailbox mailbox(folder);
   if (!mailbox.leave(bootstrap::Mailbox::kEnvironment, variables) ||
+      !mailbox.leave(bootstrap::Mailbox::kVariables,
+                     launchers_variables(layout, config::Key::read(key))) ||
       (!layout.pool.empty() && !mailbox.leave(bootstrap::Mailbox::kStandby))) {
     throw std::runtime_error("cannot write in " + folder.string());
   }

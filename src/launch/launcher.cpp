@@ -89,7 +89,7 @@ class Launcher::Parts {
         share_(io_, job_, layout_, *scratch_, files_, observer),
         gossip_log_(io_, layout_, launchers_key(job_, files_), std::bind_front(&Parts::hear, this),
                     launchers_variables(layout_, launchers_key(job_, files_))),
-        own_(first_status(job_, layout_)) {
+        own_(first_status(job_, layout_, gossip_log_)) {
     note_run(layout_.rejoin);
     if (layout_.machines.size() > 1 || job_.named) accept_reruns(job_, mailbox_);
     // By now the share has made the state folder, and checked who controls it.

@@ -32,6 +32,9 @@ struct LauncherContext {
     return names;
   }
 
+  // How the identities of those machines that `counts` differ from this one's. Empty if none does.
+  std::string differences(const std::function<bool(std::size_t machine)>& counts) const;
+
   void at(Time time, std::function<void()> action) const;
 };
 

@@ -13,6 +13,7 @@
 #include "config/placement_text.hpp"
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
+#include "launch/held_program.hpp"
 #include "os/command_line.hpp"
 #include "os/cores.hpp"
 
@@ -121,7 +122,8 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   grace_period_ = settings.grace_period;
   reserve_ports(layout, settings, reserved_ports_);
   const auto cores = choose_cores(layout.ranks.size(), settings);
-  command_ = {find_program(job.program.at(0)), job.program, config::as_variables(texts)};
+  command_ = {HeldProgram::named(job.program.at(0)).path(), job.program,
+              config::as_variables(texts)};
   command_.variables["PWD"] = os::current_folder();
   command_.terminal_output = job.terminal_output;
   command_.fixed_addresses = job.fixed_addresses && settings.listen.empty() &&
@@ -165,6 +167,7 @@ std::vector<NodeId> LocalProcesses::restart_the_ended() {
 void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
   if (node.starts > 0) disks_.prepare(number, disk);
   CommandLine command = command_;
+  command.open_file = HeldProgram::named(command.arguments.front()).replaced_file();
   if (disk == Disk::full) command.full_folder = disks_.folder(number);
   config::SettingTexts own = link_faults_.at_start(number);
   for (Slot& slot : node.slots) {

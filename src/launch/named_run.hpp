@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bootstrap/mailbox.hpp"
+#include "launch/identity.hpp"
 #include "storage/checkpoint_folder.hpp"
 
 namespace gridcast::launch {
@@ -82,6 +83,7 @@ struct AttemptStatus {
 struct AttemptOffer {
   std::uint64_t run = 0;
   std::uint64_t command = 0;
+  Identity identity;                    // The leader's.
   storage::AttemptId attempt;           // Its nonce is the launchers' RunId.
   std::vector<std::uint64_t> founders;  // By machine, a launcher's life. 0: it begins without.
   bool lost_disks = false;
@@ -90,7 +92,9 @@ struct AttemptOffer {
   storage::RunState state = storage::RunState::open;
 
   bool operator==(const AttemptOffer&) const = default;
-  auto fields() { return std::tie(run, command, attempt, founders, lost_disks, admits, state); }
+  auto fields() {
+    return std::tie(run, command, identity, attempt, founders, lost_disks, admits, state);
+  }
 };
 
 }  // namespace gridcast::launch

@@ -49,7 +49,7 @@ struct DiskCondition {
 
 struct HostStanding {
   std::uint64_t life = 0;  // Random. 0: it has not been heard of.
-  std::uint64_t job = 0;   // A fingerprint of its grid and command.
+  Identity identity = {};
   DiskCondition disk = {};
   RunId run = RunId::none;  // In which it has a place, or for which it stands by.
   std::optional<std::size_t> place = {};
@@ -69,8 +69,9 @@ struct HostStanding {
 
   bool operator==(const HostStanding&) const = default;
   auto fields() {
-    return std::tie(life, job, disk, run, place, tenure, latest_tenure, has_begun, is_finishing,
-                    standbys, order, stops_at_checkpoint, exit_code, attempt, failure, disk_stalls);
+    return std::tie(life, identity, disk, run, place, tenure, latest_tenure, has_begun,
+                    is_finishing, standbys, order, stops_at_checkpoint, exit_code, attempt, failure,
+                    disk_stalls);
   }
 };
 

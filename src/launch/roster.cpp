@@ -21,8 +21,13 @@ constexpr std::ptrdiff_t kMostUnprovenCallers = 64;
 }  // namespace
 
 Roster::Roster(std::vector<std::string> names, HostNumber self, const config::HostPort& own,
-               const config::Key& key, const HostStanding& first)
-    : names_(std::move(names)), self_(self), port_(own.port), key_(key), hosts_(names_.size()) {
+               const config::Key& key, const HostStanding& first, std::string variables)
+    : names_(std::move(names)),
+      self_(self),
+      port_(own.port),
+      key_(key),
+      hosts_(names_.size()),
+      variables_(std::move(variables)) {
   acceptor_ = listen_for_launchers(io_, own);
   stand(first);
   asio::post(io_, [this] { tick(); });
@@ -52,6 +57,11 @@ std::vector<HeardHost> Roster::heard() const {
   for (const Host& host : hosts_)
     heard.push_back({host.standing, kTick * static_cast<std::int64_t>(host.silent_ticks)});
   return heard;
+}
+
+HeardVariables Roster::variables() const {
+  const std::scoped_lock lock(mutex_);
+  return variables_;
 }
 
 void Roster::tick() {
@@ -119,21 +129,24 @@ void Roster::open(tcp::socket socket, std::optional<HostNumber> called,
 std::optional<base::Bytes> Roster::message_for(Peer& peer) {
   if (!std::exchange(peer.is_due, false)) return std::nullopt;
   const std::scoped_lock lock(mutex_);
-  std::vector<Row> rows;
+  Message message;
+  if (!std::exchange(peer.has_had_variables, true)) message.variables = variables_.own();
+  std::vector<Row>& rows = message.rows;
   for (HostNumber at = 0; at < hosts_.size(); ++at) {
     const Host& host = hosts_[at];
     rows.push_back({host.beat, host.silent_ticks, std::nullopt});
     if (peer.told[at] != host.standing) rows.back().standing = peer.told[at] = host.standing;
   }
-  return base::encode(rows);
+  return base::encode(message);
 }
 
 void Roster::take(Peer& peer, std::span<const std::byte> message) {
-  const auto rows = base::decode<std::vector<Row>>(message);
-  if (!rows || rows->size() != names_.size()) return;
+  const auto news = base::decode<Message>(message);
+  if (!news || news->rows.size() != names_.size()) return;
   const std::scoped_lock lock(mutex_);
+  if (news->variables) variables_.hear(*news->variables);
   for (HostNumber at = 0; at < hosts_.size(); ++at) {
-    const Row& row = (*rows)[at];
+    const Row& row = news->rows[at];
     Host& host = hosts_[at];
     if (row.standing) peer.heard[at] = *row.standing;
     const bool differs = peer.heard[at] != host.standing;

@@ -3,7 +3,7 @@
 //
 // One message, on a signed connection (channel.hpp), at each beat and after any change: for every
 // host its beat, for how long that has not risen, and its HostStanding unless the peer has had
-// that.
+// that. The first has the digest of the sender's variables too.
 //
 // Invariants:
 //
@@ -30,11 +30,12 @@ class Roster {
  public:
   // All hosts listen on the port of `own`. Throws config::PortTaken.
   Roster(std::vector<std::string> names, HostNumber self, const config::HostPort& own,
-         const config::Key& key, const HostStanding& first);
+         const config::Key& key, const HostStanding& first, std::string variables);
   ~Roster();
 
   void stand(const HostStanding& standing);
   std::vector<HeardHost> heard() const;
+  HeardVariables variables() const;
 
  private:
   struct Row {
@@ -42,6 +43,11 @@ class Roster {
     std::uint64_t silent_ticks = 0;
     std::optional<HostStanding> standing;
     auto fields() { return std::tie(beat, silent_ticks, standing); }
+  };
+  struct Message {
+    std::vector<Row> rows;
+    std::optional<std::string> variables;
+    auto fields() { return std::tie(rows, variables); }
   };
   struct Host {
     std::uint64_t beat = 0;
@@ -54,6 +60,7 @@ class Roster {
     std::vector<HostStanding> told;
     std::vector<HostStanding> heard;
     bool is_due = true;
+    bool has_had_variables = false;
   };
 
   void tick();
@@ -69,8 +76,9 @@ class Roster {
   const std::uint16_t port_;
   const config::Key key_;
 
-  mutable std::mutex mutex_;  // For the next two.
+  mutable std::mutex mutex_;  // For the next three.
   std::vector<Host> hosts_;
+  HeardVariables variables_;
   bool has_news_ = false;
 
   asio::io_context io_;

@@ -8,8 +8,7 @@
 
 #include "base/printable.hpp"
 #include "bootstrap/admin.hpp"
-#include "launch/child.hpp"
-#include "launch/gathering.hpp"
+#include "launch/held_program.hpp"
 #include "launch/job_files.hpp"
 #include "launch/rerun.hpp"
 #include "launch/run_disk.hpp"
@@ -73,20 +72,21 @@ PlaceKeeper::PlaceKeeper(const JobSpec& job, const JobLayout& layout)
       key_(read_shared_key(job)),
       nodes_(layout.machines.size()),
       holders_(layout.machines.size()) {
-  find_program(job.program.at(0));  // Now, and not on the night when it is needed.
+  HeldProgram::named(job.program.at(0));  // Now, and not on the night when it is needed.
   for (const NodeId node : job.map.live_nodes()) ++nodes_[layout.machine_of_node[index(node)]];
   std::iota(holders_.begin(), holders_.end(), 0);
   const config::Settings settings = given_settings(job);
   lost_after_ = std::max(kLeastSilence, settings.timeouts.suspicion);
   isolation_timeout_ = settings.timeouts.isolation;
-  const LauncherStatus status = first_status(job, layout);
+  const std::string variables = launchers_variables(layout, key_);
   own_ = {.life = storage::random_name(),
-          .job = status.job ^ status.command,
+          .identity = identity_of(job, layout, variables),
           .disk = disk_.look(false),
           .run = layout.rejoin};
   const std::string pool = fmt::format("{} {}", layout.job_name, fmt::join(names_, ","));
   roster_ = std::make_unique<Roster>(names_, self_, layout.roster_address(),
-                                     key_.subkey("roster", std::as_bytes(std::span(pool))), own_);
+                                     key_.subkey("roster", std::as_bytes(std::span(pool))), own_,
+                                     variables);
 }
 
 int PlaceKeeper::run(const std::function<int(const JobSpec&)>& launch) {
@@ -204,11 +204,17 @@ void PlaceKeeper::follow_run(const Places& places) {
   }
   for (HostNumber host = 0; host < names_.size(); ++host) {
     const HostStanding& other = places.hosts()[host].standing;
-    if (other.run != own_.run || !other.has_begun || other.job == own_.job) continue;
-    throw std::invalid_argument(fmt::format(
-        "this machine cannot stand by for {}, since the grid, the program or its arguments "
-        "differ from those on {}",
-        describe_run(), names_[host]));
+    const Difference kind = difference(own_.identity, other.identity);
+    if (other.run != own_.run || !other.has_begun || kind == Difference::none) continue;
+    const auto why = [&] {
+      return roster_->variables().explain(own_.identity, other.identity, names_[host]);
+    };
+    if (kind != Difference::build || !job_.named) {
+      throw std::invalid_argument(
+          fmt::format("this machine cannot stand by for {}, since {}", describe_run(), why()));
+    }
+    // The next attempt may have this build, or this machine the others' (attempt_identity.hpp).
+    if (!std::exchange(has_told_of_build_, true)) say("warning: as they started, " + why());
   }
 }
 

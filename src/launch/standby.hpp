@@ -102,6 +102,7 @@ class PlaceKeeper {
   Settled<bool> is_in_vain_;
   Settled<std::optional<DiskReport>> ending_;
   bool saw_the_end_ = false;
+  bool has_told_of_build_ = false;
   std::unique_ptr<StandbyFolder> folder_;                // While it waits,
   std::pair<RunId, std::vector<HostNumber>> in_folder_;  // with the addresses of these holders.
   std::unique_ptr<Roster> roster_;

@@ -26,6 +26,12 @@ target_link_libraries(jobs_without_rtti PRIVATE sums_without_rtti)
 # Its tests compile it in several ways. This gives it flags for the lint.
 add_library(own_merge OBJECT libraries/own_merge.cpp)
 target_link_libraries(own_merge PRIVATE gridcast)
+foreach(gain 1 7)
+  add_library(gain_${gain} SHARED libraries/gain.cpp)
+  set_target_properties(gain_${gain} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_compile_definitions(gain_${gain} PRIVATE GAIN=${gain})
+endforeach()
+target_link_libraries(jobs_sums_its_shares PRIVATE gain_1)
 
 add_library(joins_when_loaded MODULE libraries/joins_when_loaded.cpp)
 set_target_properties(joins_when_loaded PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

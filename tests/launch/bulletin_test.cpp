@@ -32,7 +32,7 @@ class Bulletins : public testing::Test {
       launcher.gossip_log.emplace(launcher.io, launcher.layout, key_, [&launcher](auto, auto line) {
         launcher.lines.emplace_back(line);
       });
-      launcher.gossip_log->stand({.job = 1});
+      launcher.gossip_log->stand({.identity = {.job = 1}});
     }
     tick(8);
   }
@@ -91,7 +91,7 @@ TEST_F(Bulletins, BringALineToThoseBelowAFrozenLauncherEvenIfItsPublisherIsLost)
 TEST_F(Bulletins, ShowNoStandingBeforeTheLinesThatCameFirst) {
   launchers_[1]->frozen = true;
   gossip_log(0).publish("line");
-  gossip_log(0).stand({.job = 1, .idle = true});
+  gossip_log(0).stand({.identity = {.job = 1}, .idle = true});
   for (int ticks = 0; ticks < 20; ++ticks) {
     tick(1);
     for (const auto& launcher : launchers_) {

@@ -8,6 +8,8 @@
 #include <iostream>
 #include <thread>
 
+extern "C" int gain_of_library();
+
 namespace {
 
 // A test makes another build by changing the digit in a copy of the file.
@@ -28,7 +30,7 @@ int main(int count, char** words) try {
   using gridcast::Error;
   const std::string when = count > 1 ? words[1] : "";
   const char* factor = std::getenv("INPUT");
-  std::int64_t share = gain() * (factor == nullptr ? 1 : std::stoi(factor));
+  std::int64_t share = gain() * gain_of_library() * (factor == nullptr ? 1 : std::stoi(factor));
   if (when == "early") share += total_of_input();
   gridcast::Communicator world = gridcast::join();
   if (when.empty()) share += total_of_input();

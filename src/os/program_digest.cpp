@@ -1,0 +1,138 @@
+#include "os/program_digest.hpp"
+
+#include <fcntl.h>
+#include <link.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <vector>
+
+#include "base/checksum.hpp"
+
+namespace gridcast::os {
+namespace {
+
+// The executable or a library, as it is in memory.
+struct LoadedObject {
+  std::string path;
+  std::string soname;
+  std::vector<std::string> needs;
+  std::string build_id;
+  bool is_linked = false;  // The executable needs it, perhaps through others.
+};
+
+template <class T>
+const T* at_address(ElfW(Addr) address) {
+  return std::bit_cast<const T*>(address);
+}
+
+std::string build_id_in(std::string_view notes, std::size_t alignment) {
+  const auto padded = [&](std::size_t size) { return (size + alignment - 1) & ~(alignment - 1); };
+  for (ElfW(Nhdr) note{}; notes.size() >= sizeof note;) {
+    std::memcpy(&note, notes.data(), sizeof note);
+    const std::size_t begins = padded(sizeof note + note.n_namesz);
+    if (begins > notes.size()) break;
+    if (note.n_type == NT_GNU_BUILD_ID && notes.substr(sizeof note).starts_with("GNU"))
+      return std::string(notes.substr(begins, note.n_descsz));
+    notes.remove_prefix(std::min(notes.size(), padded(begins + note.n_descsz)));
+  }
+  return "";
+}
+
+void read_names(LoadedObject& object, std::span<const ElfW(Dyn)> entries, ElfW(Addr) base) {
+  const auto table = std::ranges::find(entries, DT_STRTAB, &ElfW(Dyn)::d_tag);
+  if (table == entries.end()) return;
+  // The loader adds the base only where it may write the entries.
+  const ElfW(Addr) address = table->d_un.d_ptr;
+  const char* names = at_address<char>(address < base ? base + address : address);
+  for (const ElfW(Dyn) & entry : entries) {
+    if (entry.d_tag == DT_NULL) break;
+    if (entry.d_tag == DT_SONAME) object.soname = names + entry.d_un.d_val;
+    if (entry.d_tag == DT_NEEDED) object.needs.emplace_back(names + entry.d_un.d_val);
+  }
+}
+
+LoadedObject describe(const dl_phdr_info& info) {
+  LoadedObject object{.path = info.dlpi_name};
+  for (const ElfW(Phdr) & segment : std::span(info.dlpi_phdr, info.dlpi_phnum)) {
+    const ElfW(Addr) address = info.dlpi_addr + segment.p_vaddr;
+    if (segment.p_type == PT_DYNAMIC) {
+      read_names(object, {at_address<ElfW(Dyn)>(address), segment.p_memsz / sizeof(ElfW(Dyn))},
+                 info.dlpi_addr);
+    } else if (segment.p_type == PT_NOTE && object.build_id.empty()) {
+      object.build_id = build_id_in({at_address<char>(address), segment.p_memsz},
+                                    std::max<std::size_t>(segment.p_align, 4));
+    }
+  }
+  return object;
+}
+
+// The executable comes first.
+std::vector<LoadedObject> loaded_objects() {
+  std::vector<LoadedObject> objects;
+  const auto add = [](dl_phdr_info* info, std::size_t /*size*/, void* list) {
+    try {
+      static_cast<std::vector<LoadedObject>*>(list)->push_back(describe(*info));
+      return 0;
+    } catch (const std::bad_alloc&) {  // It must not pass through the loader, which holds a lock.
+      return 1;
+    }
+  };
+  if (::dl_iterate_phdr(add, &objects) != 0) throw std::bad_alloc();
+  return objects;
+}
+
+// What one rank has preloaded or opened by itself, such as a profiler, is no part of the build.
+void mark_linked(std::vector<LoadedObject>& objects, LoadedObject& object) {
+  if (std::exchange(object.is_linked, true)) return;
+  for (const std::string& name : object.needs) {
+    for (LoadedObject& other : objects) {
+      if (other.soname == name || other.path == name || other.path.ends_with('/' + name))
+        mark_linked(objects, other);
+    }
+  }
+}
+
+bool is_the_systems(const std::string& path) {
+  return path.starts_with("/lib") || path.starts_with("/usr/lib");
+}
+
+}  // namespace
+
+std::uint64_t file_digest(const Descriptor& file) {
+  std::vector<std::uint64_t> sums;
+  std::string block(1 << 16, '\0');
+  for (off_t offset = 0;;) {
+    const ssize_t size = ::pread(file.get(), block.data(), block.size(), offset);
+    if (size < 0 && errno == EINTR) continue;
+    if (size <= 0) return base::checksum(std::as_bytes(std::span(sums)));
+    sums.push_back(base::checksum(std::string_view(block.data(), size)));
+    offset += size;
+  }
+}
+
+std::uint64_t file_digest(const std::string& path) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && lacks_descriptors(errno)) checked(-1, "open");
+  return file_digest(file);
+}
+
+std::uint64_t own_build_digest() {
+  std::vector<LoadedObject> objects = loaded_objects();
+  mark_linked(objects, objects.front());
+  std::vector<std::uint64_t> sums;
+  for (const LoadedObject& library : std::span(objects).subspan(1)) {
+    if (!library.is_linked || is_the_systems(library.path) ||
+        library.soname.starts_with("libgridcast")) {
+      continue;
+    }
+    sums.push_back(library.build_id.empty() ? file_digest(library.path)
+                                            : base::checksum(library.build_id));
+  }
+  std::ranges::sort(sums);
+  sums.push_back(file_digest("/proc/self/exe"));
+  return base::checksum(std::as_bytes(std::span(sums)));
+}
+
+}  // namespace gridcast::os
