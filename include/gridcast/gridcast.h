@@ -340,6 +340,12 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start_over(gridcast_comm* world,
                                                        size_t parts);
 /* With checkpoints on disk, returns once the newest is confirmed there. A save does not wait. */
 GRIDCAST_NODISCARD gridcast_status gridcast_flush(gridcast_comm* world);
+/* For the Fortran module, whose names go on beyond a zero byte with a type and a shape. `what` is 0
+ * to save, 1 to restore and 2 to start over. With a `request` it starts a save. */
+GRIDCAST_NODISCARD gridcast_status gridcast_issue_with_forms(gridcast_comm* world, int what,
+                                                             const gridcast_state_part* state,
+                                                             const size_t* name_sizes, size_t parts,
+                                                             gridcast_request** request);
 
 /* These are collectives too. `name` is the same on all ranks. `part` becomes NULL after a failure,
  * and for a negative colour. */

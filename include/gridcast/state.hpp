@@ -1,6 +1,8 @@
 // What a checkpoint holds. docs/checkpoints.md is the guide.
 #pragma once
 
+#include <array>
+#include <complex>
 #include <cstddef>
 #include <initializer_list>
 #include <ranges>
@@ -11,6 +13,41 @@
 #include <vector>
 
 namespace gridcast {
+namespace client {
+
+// What a restore compares of a buffer of T, as docs/checkpoint-format.md spells it. C++ cannot see
+// into a struct, so that counts as plain bytes, which fit anything of their size.
+template <class T>
+struct ElementForm {
+  static std::string type() {
+    if (!std::is_arithmetic_v<T> || std::is_same_v<T, char> || std::is_same_v<T, unsigned char>)
+      return "";
+    const char family = std::is_same_v<T, bool>       ? 'b'
+                        : std::is_floating_point_v<T> ? 'f'
+                        : std::is_signed_v<T>         ? 'i'
+                                                      : 'u';
+    return std::string{sizeof(T) == 1 ? '|' : '<', family} + std::to_string(sizeof(T));
+  }
+  static std::string extents() { return ""; }
+};
+
+template <class T>
+struct ElementForm<std::complex<T>> : ElementForm<T> {
+  static std::string type() { return std::string("<c") + std::to_string(2 * sizeof(T)); }
+};
+
+template <class T, std::size_t Extent>
+struct ElementForm<T[Extent]> : ElementForm<T> {
+  static std::string extents() {
+    return std::string("x") + std::to_string(Extent) + ElementForm<T>::extents();
+  }
+};
+
+template <class T, std::size_t Extent>
+requires(Extent > 0) struct ElementForm<std::array<T, Extent>> : ElementForm<T[Extent]> {
+};
+
+}  // namespace client
 
 // All that one rank needs in order to go on, as named buffers:
 //
@@ -26,13 +63,18 @@ struct RankState {
       using T = std::ranges::range_value_t<Range>;
       static_assert(std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>,
                     "state is saved as its bytes, and restored in another process");
+      const std::string type = client::ElementForm<T>::type();
+      const std::string extents = client::ElementForm<T>::extents();
+      if (!type.empty() || !extents.empty()) name.append(1, '\0').append(type);
+      if (!extents.empty())
+        name.append(1, '\0').append(std::to_string(bytes.size() / sizeof(T))).append(extents);
     }
     // One number, or a plain struct.
     template <class T>
     requires(!std::ranges::range<T>) Part(std::string called, T& value)
         : Part(std::move(called), std::span(&value, 1)) {}
 
-    std::string name;
+    std::string name;  // After a zero byte, it may go on with the type and the shape.
     std::span<std::byte> bytes;
   };
 

@@ -66,9 +66,8 @@ const StateImage& CheckpointSteps::image() {
   if (image_) return *image_;
   for (const RankState::Part& part : state_.parts) session_.require_unheld(part.bytes);
   const std::size_t size = image_.emplace(state_, memory_).size();
-  // If the last checkpoint has no forms, as from an earlier release, there is no room for them.
   if (saves_ == Saves::by_request && !store_.sizes.empty() && store_.sizes[self_] != size)
-    image_.emplace(state_, memory_, PartForms::left_out);
+    image_->give_forms_as_in(store_.confirmed.own.bytes());
   return *image_;
 }
 

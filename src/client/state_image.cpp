@@ -6,6 +6,8 @@
 #include <set>
 #include <stdexcept>
 
+#include "client/part_form.hpp"
+
 namespace gridcast::client {
 namespace {
 
@@ -13,51 +15,67 @@ using Contents = std::vector<std::pair<std::string, std::size_t>>;
 
 // An image begins with the length of its encoded Contents.
 constexpr std::size_t kLengthBytes = sizeof(std::size_t);
+constexpr const char* kNoSense = "the checkpoint makes no sense";
 
-// A part's name may go on with a zero byte and its form, such as an array's type and order.
-// Python gives one, since there a variable's form can change as the program runs.
-std::string_view bare(std::string_view name) { return name.substr(0, name.find('\0')); }
-
-std::string_view form(std::string_view name) {
-  return name.substr(std::min(name.size(), bare(name).size() + 1));
-}
-
-Contents contents_of(const RankState& state, PartForms forms) {
+Contents contents_of(const RankState& state) {
   Contents contents;
   for (const RankState::Part& part : state.parts)
-    contents.emplace_back(forms == PartForms::kept ? part.name : bare(part.name),
-                          part.bytes.size());
+    contents.emplace_back(part.name, part.bytes.size());
   return contents;
 }
 
-bool fits(const Contents::value_type& given, const Contents::value_type& saved) {
-  const std::string_view mine = form(given.first);
-  const std::string_view its = form(saved.first);
-  return bare(given.first) == bare(saved.first) && given.second == saved.second &&
-         (mine == its || mine.empty() || its.empty());
+Contents contents_of(std::span<const std::byte> image, ImageMemory& memory) {
+  if (image.size() >= kLengthBytes) {
+    std::size_t length = 0;
+    memory.copy(image.first(kLengthBytes), reinterpret_cast<std::byte*>(&length));
+    base::Bytes encoded(std::min(length, image.size() - kLengthBytes));
+    memory.copy(image.subspan(kLengthBytes, encoded.size()), encoded.data());
+    std::optional<Contents> saved = base::decode<Contents>(encoded);
+    if (saved && length == base::encode(*saved).size()) return std::move(*saved);
+  }
+  throw std::invalid_argument(kNoSense);
+}
+
+bool has_name_and_size(const Contents::value_type& given, const Contents::value_type& saved) {
+  return bare_name(given.first) == bare_name(saved.first) && given.second == saved.second;
 }
 
 std::string describe(Contents::const_iterator part, const Contents& contents) {
   if (part == contents.end()) return "nothing more";
-  const auto& [name, size] = *part;
-  return fmt::format("`{}` of {} bytes{}", bare(name), size,
-                     form(name).empty() ? "" : fmt::format(" ({})", form(name)));
+  return fmt::format("`{}` of {} bytes", bare_name(part->first), part->second);
 }
 
 }  // namespace
 
-StateImage::StateImage(const RankState& state, ImageMemory& memory, PartForms forms)
-    : state_(state),
-      memory_(memory),
-      contents_(base::encode(contents_of(state, forms))),
-      size_(kLengthBytes + contents_.size()) {
+StateImage::StateImage(const RankState& state, ImageMemory& memory)
+    : state_(state), memory_(memory) {
   if (!state.refusal.empty()) throw std::invalid_argument(state.refusal);
   std::set<std::string_view> names;
   for (const RankState::Part& part : state.parts) {
-    if (!names.insert(part.name).second)
-      throw std::invalid_argument(fmt::format("the state has two parts named `{}`", part.name));
+    if (const std::string_view name = bare_name(part.name); !names.insert(name).second)
+      throw std::invalid_argument(fmt::format("the state has two parts named `{}`", name));
+  }
+  begin_with(base::encode(contents_of(state)));
+}
+
+void StateImage::give_forms_as_in(std::span<const std::byte> last) {
+  const Contents saved = contents_of(last, memory_);
+  Contents given = contents_of(state_);
+  for (std::size_t part = 0; part < std::min(given.size(), saved.size()); ++part) {
+    std::string& name = given[part].first;
+    name = std::string(bare_name(name)) + PartForm(name).spelled_like(PartForm(saved[part].first));
+  }
+  begin_with(base::encode(given));
+}
+
+void StateImage::begin_with(base::Bytes contents) {
+  contents_ = std::move(contents);
+  size_ = kLengthBytes + contents_.size();
+  ends_.clear();
+  for (const RankState::Part& part : state_.parts) {
     if (part.bytes.size() > PTRDIFF_MAX - size_)
-      throw std::invalid_argument(fmt::format("`{}` is too large for any memory", part.name));
+      throw std::invalid_argument(
+          fmt::format("`{}` is too large for any memory", bare_name(part.name)));
     ends_.push_back(size_ += part.bytes.size());
   }
 }
@@ -83,25 +101,23 @@ void StateImage::pack(std::span<std::byte> piece, std::size_t offset) const {
 }
 
 void StateImage::require_fit(std::span<const std::byte> image) const {
-  std::size_t length = 0;
-  std::optional<Contents> saved;
-  if (image.size() >= kLengthBytes) {
-    memory_.copy(image.first(kLengthBytes), reinterpret_cast<std::byte*>(&length));
-    base::Bytes encoded(std::min(length, image.size() - kLengthBytes));
-    memory_.copy(image.subspan(kLengthBytes, encoded.size()), encoded.data());
-    saved = base::decode<Contents>(encoded);
+  const Contents saved = contents_of(image, memory_);
+  const Contents given = contents_of(state_);
+  const auto [mine, its] = std::ranges::mismatch(given, saved, has_name_and_size);
+  if (mine != given.end() || its != saved.end()) {
+    throw std::invalid_argument(fmt::format("the state has {} where the checkpoint has {}",
+                                            describe(mine, given), describe(its, saved)));
   }
-  if (saved) {
-    const Contents given = contents_of(state_, PartForms::kept);
-    const auto [mine, its] = std::ranges::mismatch(given, *saved, fits);
-    if (mine != given.end() || its != saved->end()) {
-      throw std::invalid_argument(fmt::format("the state has {} where the checkpoint has {}",
-                                              describe(mine, given), describe(its, *saved)));
+  for (std::size_t part = 0; part < given.size(); ++part) {
+    const std::string& name = given[part].first;
+    if (const auto traits = PartForm(name).difference(PartForm(saved[part].first))) {
+      throw std::invalid_argument(
+          fmt::format("the state has `{0}` ({1}) where the checkpoint has `{0}` ({2})",
+                      bare_name(name), traits->first, traits->second));
     }
   }
-  if (!saved || length != base::encode(*saved).size() ||
-      image.size() != kLengthBytes + length + bytes_of_parts())
-    throw std::invalid_argument("the checkpoint makes no sense");
+  if (image.size() != kLengthBytes + base::encode(saved).size() + bytes_of_parts())
+    throw std::invalid_argument(kNoSense);
 }
 
 std::size_t StateImage::bytes_of_parts() const { return size_ - kLengthBytes - contents_.size(); }

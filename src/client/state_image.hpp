@@ -8,13 +8,14 @@
 
 namespace gridcast::client {
 
-enum class PartForms : std::uint8_t { kept, left_out };
-
 class StateImage {
  public:
   // Throws std::invalid_argument for a state that is wrong by itself. It must outlive this.
-  StateImage(const RankState& state, ImageMemory& memory, PartForms forms = PartForms::kept);
+  StateImage(const RankState& state, ImageMemory& memory);
 
+  // For a request, whose image must have the size of the `last`. That may be from an earlier
+  // release or another language, so each part then gives just as much of its form as it did there.
+  void give_forms_as_in(std::span<const std::byte> last);
   std::size_t size() const { return size_; }
   // Fills `piece` with the image's bytes from `offset` on.
   void pack(std::span<std::byte> piece, std::size_t offset = 0) const;
@@ -24,6 +25,7 @@ class StateImage {
   void unpack(std::span<const std::byte> image) const;
 
  private:
+  void begin_with(base::Bytes contents);
   std::size_t bytes_of_parts() const;
 
   const RankState& state_;

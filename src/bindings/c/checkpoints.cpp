@@ -1,3 +1,5 @@
+#include <array>
+
 #include "boundary.hpp"
 
 namespace gridcast::c {
@@ -7,7 +9,8 @@ static_assert(GRIDCAST_SAVE == int(Collective::save) &&
               GRIDCAST_RESTORE == int(Collective::restore));
 
 // A state that is wrong is marked as refused, since its call must take its number all the same.
-RankState translated(const gridcast_state_part* parts, std::size_t count) noexcept {
+RankState translated(const gridcast_state_part* parts, std::size_t count,
+                     const std::size_t* name_sizes = nullptr) noexcept {
   RankState state;
   try {
     state.parts.reserve(count);
@@ -17,12 +20,29 @@ RankState translated(const gridcast_state_part* parts, std::size_t count) noexce
         throw std::invalid_argument("`" + name + "` is NULL, unallocated or not contiguous");
       if (part.bytes > PTRDIFF_MAX)
         throw std::invalid_argument("`" + name + "` is too large: is its size negative?");
-      state.parts.emplace_back(name, std::span(static_cast<std::byte*>(part.data), part.bytes));
+      state.parts.emplace_back(
+          name_sizes != nullptr ? std::string(part.name, name_sizes[state.parts.size()]) : name,
+          std::span(static_cast<std::byte*>(part.data), part.bytes));
     }
   } catch (const std::exception& error) {
     state.refusal = error.what();
   }
   return state;
+}
+
+// With nowhere to keep a request, the call is refused, and its outcome is returned at once.
+gridcast_status start_save(gridcast_comm* world, RankState given, gridcast_request** request) {
+  if (request != nullptr) *request = nullptr;
+  return attempted([&] {
+    std::unique_ptr<gridcast_request> made(new (std::nothrow) gridcast_request);
+    if (request == nullptr || !made) {
+      given.refusal = made ? "the place for the request is NULL" : "out of memory";
+      return remember(unwrap(world).start_save(given).wait());
+    }
+    made->request = unwrap(world).start_save(given);
+    *request = made.release();
+    return remember(GRIDCAST_OK);
+  });
 }
 
 }  // namespace
@@ -35,21 +55,9 @@ gridcast_status gridcast_save(gridcast_comm* world, const gridcast_state_part* s
   return guarded([&] { return unwrap(world).save(translated(state, parts)); });
 }
 
-// With nowhere to keep a request, the call is refused, and its outcome is returned at once.
 gridcast_status gridcast_start_save(gridcast_comm* world, const gridcast_state_part* state,
                                     size_t parts, gridcast_request** request) {
-  if (request != nullptr) *request = nullptr;
-  return attempted([&] {
-    gridcast::RankState given = translated(state, parts);
-    std::unique_ptr<gridcast_request> made(new (std::nothrow) gridcast_request);
-    if (request == nullptr || !made) {
-      given.refusal = made ? "the place for the request is NULL" : "out of memory";
-      return remember(unwrap(world).start_save(given).wait());
-    }
-    made->request = unwrap(world).start_save(given);
-    *request = made.release();
-    return remember(GRIDCAST_OK);
-  });
+  return start_save(world, translated(state, parts), request);
 }
 
 gridcast_status gridcast_restore(gridcast_comm* world, const gridcast_state_part* state,
@@ -61,6 +69,18 @@ gridcast_status gridcast_restore(gridcast_comm* world, const gridcast_state_part
 gridcast_status gridcast_start_over(gridcast_comm* world, const gridcast_state_part* state,
                                     size_t parts) {
   return guarded([&] { return unwrap(world).start_over(translated(state, parts)); });
+}
+
+gridcast_status gridcast_issue_with_forms(gridcast_comm* world, int what,
+                                          const gridcast_state_part* state,
+                                          const size_t* name_sizes, size_t parts,
+                                          gridcast_request** request) {
+  using gridcast::Communicator;
+  constexpr std::array kCalls{&Communicator::save, &Communicator::restore,
+                              &Communicator::start_over};
+  gridcast::RankState given = translated(state, parts, name_sizes);
+  if (request != nullptr) return start_save(world, std::move(given), request);
+  return guarded([&] { return (unwrap(world).*kCalls.at(what))(given); });
 }
 
 gridcast_status gridcast_flush(gridcast_comm* world) {

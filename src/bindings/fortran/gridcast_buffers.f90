@@ -7,7 +7,7 @@ module gridcast_buffers
   public :: described, emptied, gridcast_buffer, gridcast_bytes, flawless, strided, assumed_size, &
     unallocated
 
-  ! Both are mirrored in layout.c.
+  ! Both are mirrored in layout.c, as far as that needs them.
   enum, bind(c)
     enumerator :: flawless = 0, strided, assumed_size, unallocated
   end enum
@@ -16,6 +16,10 @@ module gridcast_buffers
     type(c_ptr) :: start = c_null_ptr
     integer(c_size_t) :: bytes = 0, element_size = 1
     integer(c_int) :: type = raw_bytes, flaw = flawless
+    ! The rest is for a state, and only gridcast_buffer() gives it. specifics.cmake has the letters.
+    character(kind=c_char) :: letter = " "
+    integer(c_int) :: dimensions = 0
+    integer(c_size_t) :: extents(7) = 0
   end type
 
   interface

@@ -28,30 +28,20 @@ module gridcast_states
     integer(c_size_t) :: bytes
   end type
 
-  abstract interface
-    integer(c_int) function of_state(comm, state, parts) bind(c)
-      import
-      type(c_ptr), value :: comm
-      type(c_state_part), target :: state(*)
-      integer(c_size_t), value :: parts
-    end function
-  end interface
-  procedure(of_state), bind(c, name="gridcast_save") :: c_save
-  procedure(of_state), bind(c, name="gridcast_restore") :: c_restore
-  procedure(of_state), bind(c, name="gridcast_start_over") :: c_start_over
-
   interface
     integer(c_int) function c_flush(comm) bind(c, name="gridcast_flush")
       import
       type(c_ptr), value :: comm
     end function
-    integer(c_int) function c_start_save(comm, state, parts, request) &
-      bind(c, name="gridcast_start_save")
+    integer(c_int) function c_issue_with_forms(comm, what, state, name_sizes, parts, request) &
+      bind(c, name="gridcast_issue_with_forms")
       import
       type(c_ptr), value :: comm
+      integer(c_int), value :: what
       type(c_state_part), target :: state(*)
+      integer(c_size_t), intent(in) :: name_sizes(*)
       integer(c_size_t), value :: parts
-      type(c_ptr), intent(out) :: request
+      type(c_ptr), optional :: request
     end function
   end interface
 
@@ -66,10 +56,23 @@ contains
     if (.not. allocated(state%parts)) allocate (state%parts(0))
     allocate (longer(size(state%parts) + 1))
     longer(:size(state%parts)) = state%parts
-    longer(size(longer))%name = transfer(trim(name)//c_null_char, [c_null_char])
+    longer(size(longer))%name = transfer(trim(trim(name)//form_of(buffer))//c_null_char, [c_null_char])
     longer(size(longer))%buffer = buffer
     call move_alloc(longer, state%parts)
   end subroutine
+
+  ! What follows a name for a restore to compare, as docs/checkpoint-format.md spells it.
+  character(200) function form_of(buffer) result(form)
+    type(c_buffer), intent(in) :: buffer
+    form = ""
+    if (buffer%letter == " ") return
+    write (form, "(3a, i0)") c_null_char, &
+      merge("|", "<", buffer%element_size == 1 .or. buffer%letter == "S"), buffer%letter, &
+      buffer%element_size/merge(4, 1, buffer%letter == "U")
+    if (buffer%bytes <= buffer%element_size) return
+    write (form(len_trim(form) + 1:), "(a, *(i0, :, 'x'))") c_null_char, &
+      buffer%extents(buffer%dimensions:1:-1)
+  end function
 
   ! With `request`, a save only starts.
   subroutine issue_with_state(comm, what, state, outcome, request)
@@ -79,24 +82,18 @@ contains
     type(gridcast_outcome), intent(out), optional :: outcome
     type(c_ptr), intent(out), optional :: request
     type(c_state_part), allocatable :: spelled(:)
+    integer(c_size_t), allocatable :: name_sizes(:)
     integer(c_size_t) :: parts, i
     parts = 0
     if (allocated(state%parts)) parts = size(state%parts)
-    allocate (spelled(parts))
+    allocate (spelled(parts), name_sizes(parts))
     do i = 1, parts
+      name_sizes(i) = size(state%parts(i)%name) - 1
       associate (buffer => state%parts(i)%buffer)
         spelled(i) = c_state_part(c_loc(state%parts(i)%name), buffer%start, buffer%bytes)
         if (buffer%flaw /= flawless) spelled(i) = c_state_part(spelled(i)%name, c_null_ptr, 1)
       end associate
     end do
-    if (present(request)) then
-      call report(c_start_save(comm, spelled, parts, request), outcome)
-    else if (what == saving) then
-      call report(c_save(comm, spelled, parts), outcome)
-    else if (what == restoring) then
-      call report(c_restore(comm, spelled, parts), outcome)
-    else
-      call report(c_start_over(comm, spelled, parts), outcome)
-    end if
+    call report(c_issue_with_forms(comm, what, spelled, name_sizes, parts, request), outcome)
   end subroutine
 end module

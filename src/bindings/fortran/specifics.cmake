@@ -56,6 +56,18 @@ foreach(row ${types})
   fill_in(collectives)
   fill_in(described)
 
+  # NumPy's letter for the type, by which a checkpoint knows it. Kinds 10 and 16 have one size.
+  string(SUBSTRING ${base} 0 1 letter)
+  string(REPLACE r f letter ${letter})
+  string(REPLACE l b letter ${letter})
+  if(name STREQUAL "character1")
+    set(letter S)
+  elseif(name STREQUAL "character4")
+    set(letter U)
+  elseif(name MATCHES "(real|complex)16" AND GRIDCAST_FORTRAN_HAS_real_10)
+    string(TOUPPER ${letter} letter)
+  endif()
+
   set(shape "")
   foreach(rank RANGE 7)
     set(name ${base}${kind}_rank${rank})

@@ -127,7 +127,19 @@ def form(array: Any, is_transposed: bool) -> str:
     """What decides the meaning of its bytes, for a restore to compare. Plain bytes have none."""
     if array.ndim == 1 and array.dtype.str == "|u1":
         return ""
-    return f"{_spelled(array.dtype)}, order {'F' if is_transposed else 'C'}"
+    shape = "x".join(map(str, array.shape)) if array.size > 1 else ""
+    order = "F" if is_transposed else "C"
+    return f"{_spelled(array.dtype)}, order {order}\0{shape}\0{_offsets(array.dtype)}".rstrip("\0")
+
+
+def _offsets(dtype: Any) -> str:
+    """A record's fields need not lie in the order of their names."""
+    dtype = dtype.base
+    if dtype.subdtype:
+        return _offsets(dtype)
+    if not _has_fields(dtype):
+        return ""
+    return "{%s}" % ",".join(f"{dtype.fields[name][1]}{_offsets(dtype.fields[name][0])}" for name in dtype.names)
 
 
 def _spelled(dtype):

@@ -1,0 +1,66 @@
+// A restore gives what was saved, or is refused: it never reads the bytes as other values.
+#include <gmock/gmock.h>
+
+#include "simulated_job.hpp"
+
+namespace gridcast {
+namespace {
+
+using testing::MatchesRegex;
+
+// Saves one, and gives the reason for which a restore into the other is refused, if it is.
+template <class Saved, class Given>
+std::string refusal() {
+  std::string reason;
+  simulate({.first_map = Map({1, 2}), .keeps_checkpoints = true}, [&](Communicator& world) {
+    Saved saved{};
+    Given given{};
+    ASSERT_TRUE(world.save({{"part", saved}}));
+    reason = world.restore({{"part", given}}).reason();
+  });
+  return reason;
+}
+
+TEST(PartForms, AnotherTypeOfTheSameSizeIsRefused) {
+  EXPECT_EQ((refusal<double, long>()),
+            "the state has `part` (type <i8) where the checkpoint has `part` (type <f8)");
+  EXPECT_THAT((refusal<int, unsigned>()), MatchesRegex(".*<u4.* where .*<i4.*"));
+  EXPECT_THAT((refusal<float[4], double[2]>()), MatchesRegex(".*<f8.* where .*<f4.*"));
+  EXPECT_THAT((refusal<std::complex<float>, double>()), MatchesRegex(".*<f8.* where .*<c8.*"));
+}
+
+TEST(PartForms, AnotherShapeIsRefused) {
+  EXPECT_THAT((refusal<int[2][3], std::array<std::array<int, 2>, 3>>()),
+              MatchesRegex(".*shape 3x2.* where .*shape 2x3.*"));
+}
+
+TEST(PartForms, BytesAFlatBufferAndAnotherNameForTheTypeFit) {
+  EXPECT_EQ((refusal<double, std::byte[8]>()), "");
+  EXPECT_EQ((refusal<int[2][3], int[6]>()), "");
+  EXPECT_EQ((refusal<long, long long[1]>()), "");
+}
+
+TEST(PartForms, ARequestFollowsACheckpointThatHasNoTypes) {
+  simulate({.first_map = Map({1, 2}), .keeps_checkpoints = true}, [](Communicator& world) {
+    std::array value{1.0};
+    ASSERT_TRUE(world.save({{"value", std::as_writable_bytes(std::span(value))}}));
+    value[0] = 2;
+    ASSERT_TRUE(world.start_save({{"value", value}}).wait());
+    value[0] = 3;
+    ASSERT_TRUE(world.restore({{"value", value}}));
+    EXPECT_EQ(value[0], 2);
+  });
+}
+
+TEST(PartForms, ARequestThatGivesNoTypesKeepsThoseOfTheLastCheckpoint) {
+  simulate({.first_map = Map({1, 2}), .keeps_checkpoints = true}, [](Communicator& world) {
+    std::array value{1.0};
+    long other = 0;
+    ASSERT_TRUE(world.save({{"value", value}}));
+    ASSERT_TRUE(world.start_save({{"value", std::as_writable_bytes(std::span(value))}}).wait());
+    EXPECT_EQ(world.restore({{"value", other}}).error(), Error::refused);
+  });
+}
+
+}  // namespace
+}  // namespace gridcast
