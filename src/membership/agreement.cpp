@@ -65,6 +65,7 @@ void Agreement::advance() {
                              neighbours_.awake() - joining_since_ >= timeouts_.start / 2);
   neighbours_.advance();
   if (ended_) return;
+  if (isolation_) neighbours_.discount_silence();
   take_link_news();
   // It does not wait for its links again, or the other process would be back by then.
   if (aside_until_ && neighbours_.awake() >= *aside_until_) {

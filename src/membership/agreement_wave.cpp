@@ -135,7 +135,7 @@ void Agreement::report() {
   neighbours_.on_survey();
   for (const Direction link : kDirections) {
     if (!map_.shape().neighbour(self_, link)) continue;
-    const LinkReport found = neighbours_.report(link);
+    const LinkReport found = neighbours_.report_to_survey(link);
     if (found.state != LinkState::up || found.share < Share::full) own.links.push_back(found);
   }
   if (neighbours_.port_share() < Share::full) own.slow_ports[self_] = neighbours_.port_share();
@@ -208,6 +208,7 @@ void Agreement::on_stalled(const Stalled& stalled) {
     isolation_->known_until = neighbours_.awake();
     isolation_->in_reach = stalled.members;
     wave_->found_no_majority = true;
+    neighbours_.discount_silence();
   }
   neighbours_.on_stalled(stalled);
   for (const Direction child : wave_->children) send_wave(child, stalled);

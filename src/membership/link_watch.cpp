@@ -508,8 +508,7 @@ void LinkWatch::set_gone(Time now) {
 }
 
 LinkState LinkWatch::state(Time now) const {
-  const bool is_silent = hold_.counts_as_silent() || loses_data_ || they_lose_data_ ||
-                         silent_for(now) >= timeouts_.suspicion;
+  const bool is_silent = counts_as_silent() || silent_for(now) >= timeouts_.suspicion;
   if (state_ != LinkState::down) return state_;
   if (is_silent) return LinkState::silent;
   return hold_.is_held() ? LinkState::held : state_;

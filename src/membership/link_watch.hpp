@@ -116,6 +116,10 @@ class LinkWatch {
 
   bool up() const { return state_ <= LinkState::on_probation; }
   LinkState state(Time now) const;
+  // While it is down, and whatever is heard over it.
+  bool counts_as_silent() const {
+    return hold_.counts_as_silent() || loses_data_ || they_lose_data_;
+  }
   LinkHealth health() const;
   const RateWatch& rate() const { return rate_; }
   // What a decision that is asked for now would give the link. 0 if it might leave it out.

@@ -63,6 +63,7 @@ void Neighbours::advance() {
     port_slowed_ |= port_.on_heartbeat({links.data(), links.size()}, awake_);
     machine_.on_heartbeat(awake_);
     notice_jam();
+    if (hears_nobody()) discount_silence();
   }
   for (auto& watch : watches_) {
     if (watch && beats) watch->on_heartbeat(up_links().size() == 1, awake_);
@@ -83,6 +84,13 @@ void Neighbours::notice_jam() {
   for (auto& watch : watches_) {
     if (watch) watch->on_jam(time, awake_);
   }
+}
+
+// An outage may end before its links have fallen, and then no survey finds the majority gone.
+bool Neighbours::hears_nobody() const {
+  return std::ranges::all_of(watches_, [&](const auto& watch) {
+    return !watch || watch->silent_for(awake_) >= timeouts_.outage();
+  });
 }
 
 // An idle node wakes only for its heartbeats.
@@ -210,6 +218,16 @@ LinkReport Neighbours::report(Direction link) const {
   const auto& watch = watches_[index(link)];
   if (!watch) return {self_, link, LinkState::silent};
   return {self_, link, watch->state(awake_), watch->rate().share()};
+}
+
+LinkReport Neighbours::report_to_survey(Direction link) const {
+  LinkReport found = report(link);
+  const bool is_too_soon =
+      silence_counts_from_ && awake_ - *silence_counts_from_ < timeouts_.suspicion;
+  const auto& watch = watches_[index(link)];
+  if (found.state == LinkState::silent && is_too_soon && watch && !watch->counts_as_silent())
+    found.state = LinkState::down;
+  return found;
 }
 
 LinkHealth Neighbours::health(Direction link) const {

@@ -31,6 +31,8 @@ class Neighbours {
   void on_recovery();
   void on_survey();
   void on_stalled(const Stalled& stalled);
+  // This node has no majority in reach, so the silence until now may be its own fault or anybody's.
+  void discount_silence() { silence_counts_from_ = awake_; }
   // A member that a survey had missed has been heard by way of a new process at this link.
   void on_way_to_missing(Direction link) { watches_[index(link)].value().on_way_to_missing(); }
   void on_new_map();
@@ -58,6 +60,9 @@ class Neighbours {
   bool up(Direction link) const { return watches_[index(link)] && watches_[index(link)]->up(); }
   Directions up_links() const;
   LinkReport report(Direction link) const;
+  // A survey gives a node up at once if all its links are silent. So here a link is only down until
+  // a whole timeout has passed since silence was last discounted.
+  LinkReport report_to_survey(Direction link) const;
   LinkState state(Direction link) const { return report(link).state; }
   Share share_by_both_ends(Direction link) const {
     return up(link) ? watches_[index(link)]->share_by_both_ends() : Share{};
@@ -85,6 +90,7 @@ class Neighbours {
  private:
   void send_bytes(Direction to, std::span<const std::byte> message);
   void notice_jam();
+  bool hears_nobody() const;
 
   Shape shape_;
   NodeId self_;
@@ -97,6 +103,7 @@ class Neighbours {
   OwnStalls stalls_;
   std::uint64_t bytes_in_ = 0;  // By the last heartbeat.
   Time took_in_at_;             // The last heartbeat by which any more had come.
+  std::optional<Time> silence_counts_from_;
   Time next_beat_;
   Time next_tick_ = kNever;
   bool changed_ = false;

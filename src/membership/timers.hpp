@@ -28,6 +28,8 @@ struct Timers : Timeouts {
   Duration tick() const { return link / 6; }
   // Hellos that are so far apart have waited in a queue.
   Duration late_hello() const { return 3 * heartbeat; }
+  // A node that has heard no neighbour for so long has been cut off, and was not just kept waiting.
+  Duration outage() const { return std::max(suspicion / 3, late_hello()); }
   // A ping whose answer takes longer has waited in a queue.
   Duration late_answer() const { return 3 * tick() / 2; }
   // A new connection loses what the old one held. Were that repeated, a link so slow that it seems
