@@ -128,6 +128,8 @@ JobConfig JobConfig::from_exchange(const config::Settings& settings, const Excha
   job.settings.run = config::run_from(std::as_bytes(std::span(run)));
   job.settings.job_name += '/' + run_text(job.settings.run);
   if (!settings.placement_given) job.settings.placement = placement_of(settings, greetings);
+  if (settings.keeps_checkpoints && !settings.machines.is_known())
+    job.settings.machines = placement_of(settings, greetings);
 
   own.listening.host = std::ranges::any_of(own.addresses, is_ipv6) ? "::" : "0.0.0.0";
   if (one_machine) own.listening.host = "127.0.0.1";

@@ -186,6 +186,8 @@ JobConfig JobConfig::from_files(const config::Settings& given) {
     job.settings.run = job.settings.rejoin = config::RunId::none;
   }
   job.settings.hosts = config::host_names(addresses);
+  if (settings.keeps_checkpoints && !settings.machines.is_known())
+    job.settings.machines = config::machines_of(addresses);
   const config::NodeAddress& own = addresses[index(settings.node())];
   const Map map = settings.first_map();
   for (const Direction side : kDirections) {
@@ -241,6 +243,7 @@ AgreedSettings JobConfig::terms() const {
                                                    : "none"},
       {"lost-disks", settings.lost_disks ? "true" : "false"},
       {"racks", shortened(config::placement_text(settings.racks, settings.shape))},
+      {"real-machines", shortened(config::placement_text(settings.machines, settings.shape))},
       {"dead", shortened(config::nodes_text(std::vector(dead.begin(), dead.end())))},
       {"cut", shortened(config::links_text(map.cuts()))},
       {"algorithms", shortened(algorithms)},

@@ -62,6 +62,9 @@ void CheckpointStore::warm_draft(ImageMemory& memory) try {
 FailureDomains CheckpointStore::domains(const engine::NewEra& era) const {
   FailureDomains domains{Placement(era.machines)};
   domains.racks = settings.racks;
+  domains.planned = Placement(era.planned_machines);
+  domains.dead = era.dead;
+  domains.cuts = era.cuts;
   domains.avoids_large_ones = settings.uses_disks();
   return domains;
 }

@@ -357,7 +357,7 @@ bool CheckpointSteps::may_rely_on_stand_ins() {
 // By rank: where its image has a copy that is as safe as with its partner, or else null.
 std::vector<Holding::Place> CheckpointSteps::safe_places() {
   const RankTable ranks = present_ranks();
-  const Overlap overlap(ranks.shape(), store_.domains(*era_));
+  const Overlap overlap(ranks, store_.domains(*era_));
   const bool may_differ = may_rely_on_stand_ins();
   std::vector<int> escrows(ranks_ + 1);
   for (const Holding& holding : holdings_) ++escrows[holding.escrow_on];
@@ -396,8 +396,8 @@ std::vector<ThirdCopy> CheckpointSteps::stand_ins_beside(const std::vector<bool>
     if (holding.has_own == 0 || holding.escrow_on != 0 || sends[rank]) return {};
     if (rank == first_beside(rank)) lacking.push_back(rank);
   }
-  return choose_stand_ins_for_partners(ranks, Overlap(ranks.shape(), store_.domains(*era_)),
-                                       partners(), lacking, std::move(is_busy));
+  return choose_stand_ins_for_partners(ranks, Overlap(ranks, store_.domains(*era_)), partners(),
+                                       lacking, std::move(is_busy));
 }
 
 // A rank's copies lie end to end, so one that has several sends them all or none.

@@ -197,7 +197,7 @@ std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
     if (disks[rank] != disks[partners[rank]]) continue;
     return fmt::format(
         "rank {} and its partner, rank {}, share one of the job's {} disks. Give all ranks one "
-        "shared folder, or each machine its own and a `placement` that is true",
+        "shared folder, or each machine its own, and name any that share one in `racks`",
         rank, partners[rank], present.size());
   }
   state_.record->checkpoint = state_.writing;

@@ -97,6 +97,16 @@ observe::Hosts host_names(std::span<const NodeAddress> addresses) {
   return observe::unless_all_one(std::move(names));
 }
 
+Placement machines_of(std::span<const NodeAddress> addresses) {
+  std::map<std::string_view, std::uint16_t> numbers;
+  std::vector<std::uint16_t> machine_of_node;
+  for (const NodeAddress& address : addresses) {
+    const std::string& host = address.host_name.empty() ? address.main.host : address.host_name;
+    machine_of_node.push_back(numbers.try_emplace(host, numbers.size()).first->second);
+  }
+  return Placement(std::move(machine_of_node));
+}
+
 std::string job_name_from(std::string_view places) {
   return fmt::format("{:016x}", base::checksum(places));
 }

@@ -15,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "grid/placement.hpp"
 #include "grid/shape.hpp"
 #include "observe/wording.hpp"
 
@@ -51,6 +52,8 @@ std::string addresses_text(std::span<const NodeAddress> addresses);
 
 // The name of each node's host, or nothing if they all run on one.
 observe::Hosts host_names(std::span<const NodeAddress> addresses);
+// Nodes share a machine if their hosts are written alike.
+Placement machines_of(std::span<const NodeAddress> addresses);
 
 // The default `job-name`, from any text that says where the job listens. No two jobs can listen in
 // the same places at once.

@@ -269,6 +269,11 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) {
        if (!text.empty()) into.racks = parse_placement(text, into.shape);
      }},
+    {"real-machines", "auto",
+     "Which nodes really share a machine, likewise. A launcher sets it. `auto`: by `addresses`.",
+     [](Settings& into, Text text) {
+       if (into.keeps_checkpoints) into.machines = parse_placement(text, into.shape);
+     }},
     {"checkpoint-window", "off",
      "The time allowed from one save to the next. `status` says how far behind that the job is.",
      read_time_or_off<&Timeouts::checkpoint_window>},

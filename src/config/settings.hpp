@@ -49,6 +49,7 @@ struct Settings {
   bool lost_disks = false;
   int stop_signal = 0;
   Placement racks;
+  Placement machines;  // Only with checkpoints. Unless it is given, a JobConfig fills it in.
   std::vector<NodeId> dead;
   std::vector<Link> cut;
   std::map<Collective, std::string> algorithms;

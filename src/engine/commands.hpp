@@ -198,9 +198,12 @@ struct Opened {
 struct NewEra {
   Era number = 0;
   Holders::Moves moves;
-  std::vector<std::uint16_t> machines;  // By node.
-  std::uint8_t ports = 1;               // Of each node.
-  auto fields() { return std::tie(number, moves, machines, ports); }
+  std::vector<std::uint16_t> machines;          // By node.
+  std::uint8_t ports = 1;                       // Of each node.
+  std::vector<std::uint16_t> planned_machines;  // By node, as the placement has them.
+  std::vector<NodeId> dead;                     // These two are of the era's first map.
+  std::vector<Link> cuts;
+  auto fields() { return std::tie(number, moves, machines, ports, planned_machines, dead, cuts); }
 };
 
 // A rank's join() waits for this. The world comes first, and then all that have a name for it.

@@ -34,6 +34,7 @@ struct NodeConfig {
   Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;
+  Placement machines;  // The real ones, for checkpoints. If unknown, `placement` stands for them.
   bool allows_rounds = true;
   bool keeps_checkpoints = false;  // See era.hpp.
   // For warnings, by a driver that knows the names of hosts.

@@ -24,12 +24,17 @@ std::string why_calls_wait(const NodeContext& context, const Map& map) {
                      idle == 0 ? "" : ". The spares take the other lost ranks only then");
 }
 
-void tell_ranks_of_era(const NodeContext& context, Era era) {
+void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map) {
   const NodeConfig& config = context.config;
   if (!config.keeps_checkpoints) return;
-  NewEra news{era, context.ranks.holders().moves()};
-  for (std::size_t node = 0; node < config.first_map.shape().size(); ++node)
-    news.machines.push_back(static_cast<std::uint16_t>(config.placement.machine(node_id(node))));
+  NewEra news{
+      .number = era, .moves = map.holders().moves(), .dead = map.dead_nodes(), .cuts = map.cuts()};
+  const Placement& machines = config.machines.is_known() ? config.machines : config.placement;
+  for (std::size_t node = 0; node < map.shape().size(); ++node) {
+    news.machines.push_back(static_cast<std::uint16_t>(machines.machine(node_id(node))));
+    news.planned_machines.push_back(
+        static_cast<std::uint16_t>(config.placement.machine(node_id(node))));
+  }
   news.ports = static_cast<std::uint8_t>(ports_of(config.forwarding));
   for (Slot slot = 0; slot < config.ranks_per_node; ++slot) context.host.notify(slot, news);
 }

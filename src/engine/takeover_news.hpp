@@ -17,7 +17,7 @@ std::vector<NodeId> awaited_homes(const NodeConfig& config, const Map& map);
 // Names those, in the same words on every node. It is empty if there are none.
 std::string why_calls_wait(const NodeContext& context, const Map& map);
 
-// Once `context.ranks` is of the era's first map. See era.hpp.
-void tell_ranks_of_era(const NodeContext& context, Era era);
+// `map` is the era's first. See era.hpp.
+void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map);
 
 }  // namespace gridcast::engine

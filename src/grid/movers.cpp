@@ -95,7 +95,7 @@ std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const FailureDom
   const auto moves = [&](Rank rank) {
     return std::ranges::binary_search(movers, ranks.holder(rank));
   };
-  const Overlap overlap(ranks.shape(), domains);
+  const Overlap overlap(ranks, domains);
   const auto step = static_cast<Rank>(ranks.per_node());
   std::vector<ThirdCopy> copies;
   std::map<Rank, int> taken;  // By a node's first rank.

@@ -74,7 +74,7 @@ class Matching {
 };
 
 Matching::Matching(const RankTable& ranks, const FailureDomains& domains)
-    : shape_(ranks.shape()), holders_(ranks.holders()), overlap_(shape_, domains) {
+    : shape_(ranks.shape()), holders_(ranks.holders()), overlap_(ranks, domains) {
   std::set<int> rows;
   std::set<int> columns;
   for (std::size_t number = 0; number < shape_.size(); ++number) {
@@ -127,6 +127,8 @@ std::vector<Home> Matching::best_shift() const {
     if (rows_.folds_at(stride)) consider({stride, &Axis::outwards}, {1});
     if (columns_.folds_at(stride)) consider({1}, {stride, &Axis::outwards});
   }
+  if (8 * left_over(best) > nodes_.size())
+    consider({std::max(rows_.length() / 2, 1)}, {std::max(columns_.length() / 2, 1)});
   return best;
 }
 
@@ -198,12 +200,27 @@ std::vector<Home> Matching::complete(std::size_t ports) {
   return partner_of_;
 }
 
+Map map_of(const RankTable& ranks, const FailureDomains& domains) {
+  Map map(ranks.shape());
+  map.set_holders(ranks.holders());
+  for (const NodeId node : domains.dead) map.set_live(node, false);
+  for (const Link& link : domains.cuts) map.cut(link);
+  return map;
+}
+
 }  // namespace
 
-Overlap::Overlap(const Shape& shape, const FailureDomains& domains)
-    : shape_(shape),
-      machines_(groups(shape, domains.machines, domains.avoids_large_ones)),
-      racks_(groups(shape, domains.racks, domains.avoids_large_ones)) {}
+Overlap::Overlap(const RankTable& ranks, const FailureDomains& domains)
+    : Overlap(domains, map_of(ranks, domains)) {}
+
+Overlap::Overlap(const FailureDomains& domains, const Map& map)
+    : shape_(map.shape()),
+      machines_(groups(shape_, domains.machines, domains.avoids_large_ones)),
+      racks_(groups(shape_, domains.racks, domains.avoids_large_ones)),
+      planned_(groups(shape_, domains.planned, domains.avoids_large_ones)),
+      cut_offs_(map, {domains.machines, Placement::row_on_each_machine(shape_),
+                      Placement::blocks(shape_, shape_.rows, 1)}),
+      cut_offs_by_racks_(map, {domains.racks}) {}
 
 std::vector<std::size_t> Overlap::groups(const Shape& shape, const Placement& placement,
                                          bool avoids_large_ones) {
@@ -221,10 +238,18 @@ std::vector<std::size_t> Overlap::groups(const Shape& shape, const Placement& pl
 }
 
 int Overlap::operator()(NodeId one, NodeId other) const {
-  return (one == other ? 16 : 0) + (machines_[index(one)] == machines_[index(other)] ? 8 : 0) +
-         (shape_.row(one) == shape_.row(other) ? 4 : 0) +
-         (shape_.column(one) == shape_.column(other) ? 2 : 0) +
-         (racks_[index(one)] == racks_[index(other)] ? 1 : 0);
+  // The worst comes first, and outweighs all the rest.
+  const int cut_offs = cut_offs_.that_take(one, other);
+  int overlap = 0;
+  for (const bool is_shared :
+       {one == other, machines_[index(one)] == machines_[index(other)],
+        shape_.row(one) == shape_.row(other), shape_.column(one) == shape_.column(other),
+        cut_offs > 1, cut_offs > 0, racks_[index(one)] == racks_[index(other)],
+        cut_offs_by_racks_.that_take(one, other) > 0,
+        planned_[index(one)] == planned_[index(other)]}) {
+    overlap = 2 * overlap + (is_shared ? 1 : 0);
+  }
+  return overlap;
 }
 
 std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,

@@ -1,15 +1,18 @@
 // Who keeps the copy of whose checkpoint.
 //
 // A node's *partner* is in another row, in another column and on another machine, so no one of
-// those takes a checkpoint and its copy together. Where the grid has no such node, it shares as
-// little as can be. It is in another rack too, if that costs none of those.
+// those takes a checkpoint and its copy together. Nor does the loss of one cut off the other, or
+// both (cut_offs.hpp). Where the grid has no such node, it shares as little as can be. It is in
+// another rack too, if that costs none of those, and then on another machine of a given placement.
 // Each node is the partner of one other, so that all ports carry the same load.
 //
 // 1. Each home takes the home diagonally after it, or as many rows or columns on as it takes to
 //    leave its machine. On a ring that is a shift, and on a line neighbours trade places:
 //
-//        ring: 0 > 1 > 2 > 3 > 4 > 0        line: 0 <> 1,  2 > 3 > 4 > 2
+//        ring: 0 > 1 > 2 > 3 > 4 > 0        line: 0 <> 1,  2 <> 3
 //
+//    A line of five or more can lose nearly half of its length at once, so there the shift is by
+//    that much. Each of those images must cross the line's middle, whoever keeps it.
 //    Where a machine has several rows, its upper half sends north and its lower half south, which
 //    halves the way and so the load on a link. Likewise for columns.
 //    A shift leaves the links west and north idle. So on a torus with four ports, the columns are
@@ -21,7 +24,7 @@
 //    augmenting path, as in any bipartite matching. If there is none, one node keeps two copies.
 #pragma once
 
-#include "grid/placement.hpp"
+#include "grid/cut_offs.hpp"
 #include "grid/rank_table.hpp"
 
 namespace gridcast {
@@ -32,6 +35,9 @@ struct FailureDomains {
 
   Placement machines;
   Placement racks;
+  Placement planned;  // The machines that plans are made for, which need not be true.
+  std::vector<NodeId> dead;
+  std::vector<Link> cuts;
   // No job outlives a machine that has most of its nodes, so to avoid that one would only pile
   // copies on the few others. But checkpoints on disk outlive the job.
   bool avoids_large_ones = false;
@@ -40,16 +46,18 @@ struct FailureDomains {
 // How bad it would be for two nodes to hold the only copies of an image, where 0 is not at all.
 class Overlap {
  public:
-  Overlap(const Shape& shape, const FailureDomains& domains);
+  Overlap(const RankTable& ranks, const FailureDomains& domains);
   int operator()(NodeId one, NodeId other) const;
 
  private:
+  Overlap(const FailureDomains& domains, const Map& map);
   // By node: its machine or rack, or a number of its own if that is not to be avoided.
   static std::vector<std::size_t> groups(const Shape& shape, const Placement& placement,
                                          bool avoids_large_ones);
 
-  const Shape& shape_;
-  std::vector<std::size_t> machines_, racks_;
+  Shape shape_;
+  std::vector<std::size_t> machines_, racks_, planned_;
+  CutOffs cut_offs_, cut_offs_by_racks_;
 };
 
 // By rank. A rank's partner is in the same slot. With only one node, it is the rank itself.

@@ -312,10 +312,9 @@ JobLayout::JobLayout(const JobSpec& job) : addresses(read_wiring(job)) {
   for (std::size_t node = 0; node < nodes; ++node) {
     machine_of_node.push_back(machine_of[job.ranks().number({node_id(node)})]);
   }
+  real_machines = by_host(hosts, machines.size(), machine_of_node);
   placement = given.placement;
-  if (!given.placement_given) {
-    placement = placement.with_machines_of(by_host(hosts, machines.size(), machine_of_node));
-  }
+  if (!given.placement_given) placement = placement.with_machines_of(real_machines);
   give_nodes_addresses(hosts, first_port, alone || !everywhere.empty() ? given.listen : "");
   for (ProcessNumber number = 0; number < std::ssize(machine_of); ++number) {
     if (machine_of[number] == self && job.map.live(job.ranks().process(number).node)) {

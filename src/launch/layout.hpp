@@ -43,6 +43,7 @@ struct JobLayout {
   // What plans are made for. Unless the user gave it, each host is one of its machines, however
   // many tasks it has.
   Placement placement;
+  Placement real_machines;  // Whatever placement was given.
   std::string job_name;
   std::string schedulers_job;  // Empty unless srun or mpirun started this launcher among others.
   RunId rejoin = RunId::none;  // These three are the settings.

@@ -38,6 +38,7 @@ config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout
   config::SettingTexts texts = config::grid_texts(job.map, job.ranks_per_node);
   texts.insert(job.settings.begin(), job.settings.end());
   texts["placement"] = config::placement_text(layout.placement, job.map.shape());
+  texts["real-machines"] = config::placement_text(layout.real_machines, job.map.shape());
   texts["rejoin"] = "";  // That was for the launcher, and not for any job that a rank may start.
   if (!job.terms.empty()) texts["programs-differ"] = "true";
   if (!job.terms.empty()) texts["may-differ"] = layout.may_differ;

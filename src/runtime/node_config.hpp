@@ -17,6 +17,7 @@ inline engine::NodeConfig config_of(const config::Settings& settings) {
           .timeouts = settings.timeouts,
           .algorithms = settings.algorithms,
           .placement = settings.placement,
+          .machines = settings.machines,
           .allows_rounds = settings.allows_rounds,
           .keeps_checkpoints = settings.keeps_checkpoints};
 }

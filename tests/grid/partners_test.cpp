@@ -74,6 +74,17 @@ TEST(Partners, AreInAnotherRackToo) {
   }
 }
 
+TEST(Partners, HeedAPlannedPlacementOnlyWhereThatCostsNothing) {
+  FailureDomains domains;
+  domains.planned = Placement({0, 1, 1, 0});
+  EXPECT_EQ(choose_partners({Shape{2, 2}, 1}, domains), (std::vector{3, 2, 1, 0}));
+
+  const RankTable ranks(Shape{6, 3}, 1);
+  domains.planned = Placement::blocks(ranks.shape(), 2, 3);
+  const std::vector<Rank> partners = choose_partners(ranks, domains);
+  for (Rank rank = 0; rank < ranks.size(); ++rank) EXPECT_NE(rank / 6, partners[rank] / 6);
+}
+
 TEST(Partners, ForDisksLeaveEvenAMachineWithMostOfTheNodes) {
   const RankTable ranks(Shape{5, 3}, 1);
   FailureDomains domains(Placement::blocks(ranks.shape(), 4, 3));
@@ -83,7 +94,7 @@ TEST(Partners, ForDisksLeaveEvenAMachineWithMostOfTheNodes) {
 }
 
 TEST(Partners, OnAGridWithOneRowAreStillOtherNodes) {
-  EXPECT_EQ(choose_partners({Shape{1, 5, false}, 1}, {}), (std::vector{1, 0, 3, 4, 2}));
+  EXPECT_EQ(choose_partners({Shape{1, 5, false}, 1}, {}), (std::vector{2, 3, 4, 0, 1}));
   EXPECT_EQ(choose_partners({Shape{1, 1}, 2}, {}), (std::vector{0, 1}));
 }
 
