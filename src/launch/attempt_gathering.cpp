@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/founders.hpp"
+#include "launch/meant_run.hpp"
 #include "launch/standby.hpp"
 
 namespace gridcast::launch {
@@ -61,17 +62,14 @@ void AttemptGathering::tend_disk(bool has_heard_of_run) {
 AttemptGathering::Survey AttemptGathering::take_survey() {
   const std::vector<LauncherStatus>& statuses = launcher_.statuses();
   Survey survey{.present = std::vector<bool>(statuses.size())};
-  // Of two runs with one name, that with more attempts is meant, or else that with more disks.
-  std::map<std::uint64_t, std::pair<std::uint64_t, std::size_t>> runs;
-  for (const LauncherStatus& status : statuses) {
-    const storage::Listing& listing = status.named.disk.listing;
-    if (listing.newest_run_record == storage::Stamp()) continue;
-    auto& [attempts, disks] = runs[listing.run];
-    attempts = std::max(attempts, listing.newest_claim.number);
-    ++disks;
-  }
-  if (!runs.empty())
-    survey.run = std::ranges::max_element(runs, {}, [](auto& it) { return it.second; })->first;
+  std::vector<DiskReport> disks;
+  disks.reserve(statuses.size());
+  for (const LauncherStatus& status : statuses) disks.push_back(status.named.disk);
+  survey.run = meant_run(disks);
+  const std::optional<GivenPlace>& seat = launcher_.job.cluster.seat;
+  survey.is_own_run =
+      own_.disk.listing.run == survey.run ||
+      (hold_no_second_run(disks) && (!seat || hold_no_second_run(seat->keeper->disks())));
   bool all_have_come = true;
   std::uint64_t last_fruitful = 0;
   for (std::size_t at = 0; at < statuses.size(); ++at) {
@@ -117,20 +115,13 @@ std::string AttemptGathering::another_command() const {
       recorded);
 }
 
-std::string AttemptGathering::another_run() const {
-  return fmt::format(
-      "{} holds another run than the other machines' folders. A run is created on one machine "
-      "only, and the others begin with empty folders",
-      named_.folder.string());
-}
-
 std::optional<Gathering::Verdict> AttemptGathering::consider_offers() {
   const std::optional<GossipLog::HeardOffer> heard = launcher_.gossip.newest_offer();
   if (!heard) return std::nullopt;
   const AttemptOffer& offer = heard->offer;
   if (offer.command != own_.command) return Verdict{Outcome::refused, another_command()};
   if (own_.disk.listing.run != 0 && own_.disk.listing.run != offer.run)
-    return Verdict{Outcome::refused, another_run()};
+    return Verdict{Outcome::refused, another_run(named_)};
   if (offer.state != RunState::open) {
     ending_ = {offer.run, stamp_of(offer.attempt, offer.state)};
     return Verdict{.why = "the run has ended"};
@@ -160,7 +151,7 @@ std::string AttemptGathering::objection(const Survey& survey) const {
         named_.command.name, named_.folder.string(),
         survey.present.size() > 1 ? ", or on any other machine" : "");
   }
-  if (own_.disk.listing.run != 0 && own_.disk.listing.run != survey.run) return another_run();
+  if (own_.disk.listing.run != 0 && own_.disk.listing.run != survey.run) return another_run(named_);
   if (described.command != own_.command) return another_command();
   // With a shared folder, two sets of hosts would otherwise take the run from each other for ever.
   if (named_.last_attempt.number != 0 && described.machines != disk_.machines() &&
@@ -256,6 +247,11 @@ Gathering::Verdict AttemptGathering::seek() {
   if (const std::string why = objection(survey); !why.empty())
     return {survey.is_settled ? Outcome::refused : Outcome::waiting, why};
   if (survey.described.state() != RunState::open) {
+    if (!survey.is_own_run) {
+      return wait_because(
+          "this machine's folder shows no run, and the one that has ended on others may be an "
+          "earlier one. All machines must come, and their folders hold one run");
+    }
     if (survey.is_settled) ending_ = {survey.run, survey.described.listing.newest_run_record};
     return {.why = "the run has ended"};
   }
@@ -266,13 +262,13 @@ Gathering::Verdict AttemptGathering::seek() {
     return {Outcome::given_up, fmt::format("{} in a row have failed (see --attempts)",
                                            observe::counted(survey.fruitless, "attempt"))};
   }
-  const Cluster& cluster = launcher_.job.cluster;
-  // No scheduler brings a task back, but a new job of its may have all of them.
-  const bool is_impatient = cluster.patience_given || launcher_.layout.tasks;
-  const std::string why = is_exhausted && is_impatient
-                              ? "attempts keep failing without the machines that are away"
-                              : try_to_found(survey);
-  if (!why.empty() && is_impatient && elapsed() >= cluster.patience) {
+  return wait_because(is_exhausted && launcher_.is_impatient()
+                          ? "attempts keep failing without the machines that are away"
+                          : try_to_found(survey));
+}
+
+Gathering::Verdict AttemptGathering::wait_because(const std::string& why) const {
+  if (!why.empty() && launcher_.is_impatient() && elapsed() >= launcher_.job.cluster.patience) {
     launcher_.mailbox.order_stop(
         {NamedRun::kLacksMachines, "no attempt could begin within --patience: " + why});
   }

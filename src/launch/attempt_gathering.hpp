@@ -48,6 +48,7 @@ class AttemptGathering {
   // All that the seekers have reported of this run.
   struct Survey {
     std::uint64_t run = 0;
+    bool is_own_run = false;    // This machine cannot be of another.
     std::vector<bool> present;  // In reach, and ready to found.
     DiskReport described;       // The one with the newest record of the run.
     storage::Stamp newest_record;
@@ -62,8 +63,8 @@ class AttemptGathering {
   std::optional<Verdict> consider_offers();
   std::string objection(const Survey& survey) const;
   std::string another_command() const;
-  std::string another_run() const;
   std::string try_to_found(const Survey& survey);
+  Verdict wait_because(const std::string& why) const;  // But no longer than --patience.
   Duration elapsed() const { return GossipLog::kTick * ticks_; }
 
   const LauncherContext& launcher_;

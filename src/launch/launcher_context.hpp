@@ -21,6 +21,9 @@ struct LauncherContext {
 
   const std::vector<LauncherStatus>& statuses() const { return gossip.launcher_statuses(); }
   bool any(bool LauncherStatus::*flag) const { return std::ranges::any_of(statuses(), flag); }
+  // Whether --patience ends a named run's waits. No scheduler brings a task back, but a new job of
+  // its may have all of them.
+  bool is_impatient() const { return job.cluster.patience_given || layout.tasks; }
 
   // The names of those for which `test(status, machine)` holds.
   template <class Test>

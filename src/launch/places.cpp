@@ -5,6 +5,8 @@
 #include <numeric>
 #include <set>
 
+#include "launch/meant_run.hpp"
+
 namespace gridcast::launch {
 
 bool Places::is_alive(HostNumber host) const {
@@ -49,10 +51,31 @@ std::optional<int> Places::exit_code_of(RunId run) const {
   return last->standing.run == run ? last->standing.exit_code : std::nullopt;
 }
 
-std::optional<DiskReport> Places::ending() const {
-  const DiskReport& newest = std::ranges::max_element(hosts_, {}, [](const HeardHost& it) {
-                               return it.standing.disk.report.listing.newest_run_record;
-                             })->standing.disk.report;
+std::vector<DiskReport> Places::disks() const {
+  std::vector<DiskReport> reports;
+  reports.reserve(hosts_.size());
+  for (const HeardHost& host : hosts_) reports.push_back(host.standing.disk.report);
+  return reports;
+}
+
+std::uint64_t Places::named_run_of(RunId attempt) const {
+  for (const HeardHost& host : hosts_) {
+    const std::uint64_t run = host.standing.disk.report.listing.run;
+    if (host.standing.run == attempt && host.standing.has_begun && run != 0) return run;
+  }
+  return 0;
+}
+
+std::optional<DiskReport> Places::ending(std::uint64_t own_run) const {
+  const std::vector<DiskReport> reports = disks();
+  const std::uint64_t run = meant_run(reports);
+  if (own_run != run && !(own_run == 0 && hold_no_second_run(reports))) return std::nullopt;
+  DiskReport newest;
+  for (const DiskReport& disk : reports) {
+    const storage::Listing& listing = disk.listing;
+    if (listing.run == run && listing.newest_run_record > newest.listing.newest_run_record)
+      newest = disk;
+  }
   if (newest.state() == storage::RunState::open || largest_run() != RunId::none)
     return std::nullopt;
   return newest;
@@ -183,13 +206,16 @@ std::optional<std::size_t> Places::vacancy_for(HostNumber waiting) const {
 // Those with the newest disks get one, and each that can gets the one that --hosts gives it.
 std::vector<std::optional<HostNumber>> Places::share_out(const std::vector<std::size_t>& places,
                                                          std::vector<HostNumber> waiting) const {
+  const std::uint64_t run = meant_run(disks());
   std::ranges::stable_sort(waiting, std::greater(), [&](HostNumber host) {
     const DiskCondition& disk = hosts_[host].standing.disk;
     storage::Stamp newest = disk.report.listing.newest_record;
     // A running job keeps writing to a shared folder, so whoever had looked last would lead.
     if (hosts_[host].standing.run != RunId::none && shares_its_disk(host))
       newest.call = std::numeric_limits<std::uint64_t>::max();
-    return std::tuple(disk.fitness != Fitness::unfit, newest, std::ranges::count(places, host));
+    const std::uint64_t its_run = disk.report.listing.run;
+    return std::tuple(run == 0 || its_run == 0 || its_run == run, disk.fitness != Fitness::unfit,
+                      newest, std::ranges::count(places, host));
   });
   waiting.resize(std::min(waiting.size(), places.size()));
   std::vector<std::optional<HostNumber>> takers(places.size());

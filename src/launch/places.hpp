@@ -6,7 +6,7 @@
 //
 // 1. To found a run, the hosts with the newest disks get the places. So a machine that was replaced
 //    while it held part of the only checkpoint is put back once it returns. One whose disk is
-//    unfit comes last.
+//    unfit comes last, but for those that hold another run (meant_run.hpp).
 // 2. In a run, a place belongs to the claim with the highest tenure. It is vacant if that host is
 //    silent, or has been started again. Fit hosts that wait share those out by rule 1.
 // 3. A host that hears of a higher claim to its place kills its ranks, and waits. In a named
@@ -96,7 +96,10 @@ class Places {
   RunId run_founded_with(std::uint64_t life) const;
   std::optional<int> exit_code_of(RunId run) const;  // Once it has no launcher left.
   // Of a named run that has no launcher: the disk whose record is the newest, if that has ended it.
-  std::optional<DiskReport> ending() const;
+  // `own_run` is the one that this host knows itself to be of, or 0.
+  std::optional<DiskReport> ending(std::uint64_t own_run) const;
+  std::vector<DiskReport> disks() const;            // By host.
+  std::uint64_t named_run_of(RunId attempt) const;  // As its launchers' disks have it, or 0.
   std::uint64_t attempt_of(RunId run) const;
   // If the founders of most places were refused or have given up, so that no run can begin.
   std::optional<bootstrap::StopOrder> failure_to_found() const;

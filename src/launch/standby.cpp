@@ -10,6 +10,7 @@
 #include "bootstrap/admin.hpp"
 #include "launch/held_program.hpp"
 #include "launch/job_files.hpp"
+#include "launch/meant_run.hpp"
 #include "launch/rerun.hpp"
 #include "launch/run_disk.hpp"
 
@@ -184,7 +185,8 @@ std::optional<int> PlaceKeeper::end_of_named_run(const Places& places) {
     return bootstrap::StopOrder::at_checkpoint().code;
   }
   // This disk may be older than one on which the run has been created again.
-  const std::optional<DiskReport> ending = places.ending();
+  const std::uint64_t on_disk = own_.disk.report.listing.run;
+  const std::optional<DiskReport> ending = places.ending(on_disk != 0 ? on_disk : followed_run_);
   const bool is_sure = ending_.is(ending, kLooksToSettle) || places.exit_code_of(own_.run);
   if (!is_sure || !ending || ending->command != checksum_of(named.command)) return std::nullopt;
   disk_.record_ending(*ending);
@@ -199,6 +201,11 @@ void PlaceKeeper::follow_run(const Places& places) {
   if (job_.named) {
     own_.run = places.largest_run();
     own_.attempt = places.attempt_of(own_.run);
+    if (const std::uint64_t run = places.named_run_of(own_.run); run != 0) {
+      const std::uint64_t on_disk = own_.disk.report.listing.run;
+      if (on_disk != 0 && on_disk != run) throw std::invalid_argument(another_run(*job_.named));
+      followed_run_ = run;
+    }
   } else if (own_.run == RunId::none) {
     own_.run = places.run_founded_with(own_.life);
   }
@@ -323,6 +330,10 @@ std::vector<std::string> PlaceKeeper::may_have_record() const {
     if (std::ranges::count(holders_, host) == 0) names.push_back(names_[host]);
   }
   return names;
+}
+
+std::vector<DiskReport> PlaceKeeper::disks() const {
+  return Places(roster_->heard(), nodes_, lost_after_).disks();
 }
 
 std::vector<std::string> PlaceKeeper::missing_hosts(const Places& places) const {

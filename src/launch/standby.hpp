@@ -53,6 +53,7 @@ class PlaceKeeper {
   bool a_standby_stops_at_checkpoint() const;
   // Of a named run, among the hosts that have no place.
   std::vector<std::string> may_have_record() const;
+  std::vector<DiskReport> disks() const;  // By host.
 
  private:
   // A condition that must hold at so many looks in a row, since hosts hear of a change one by one.
@@ -101,6 +102,7 @@ class PlaceKeeper {
   Settled<std::optional<std::size_t>> vacancy_;
   Settled<bool> is_in_vain_;
   Settled<std::optional<DiskReport>> ending_;
+  std::uint64_t followed_run_ = 0;  // The named one, of which it has seen an attempt.
   bool saw_the_end_ = false;
   bool has_told_of_build_ = false;
   std::unique_ptr<StandbyFolder> folder_;                // While it waits,

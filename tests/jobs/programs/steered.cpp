@@ -1,0 +1,64 @@
+// Takes steps and confirms each on disk, as files in its working folder tell it to:
+//
+//   finish     All ranks end well.
+//   no-saves   It takes steps, but does not save.
+//   abort      Rank 1 removes the file, and calls abort() with the number in it.
+//   no-join    A process that starts waits before join().
+//   no-exit    A rank that has finished, or has had SIGTERM, waits before it exits.
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <fstream>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+
+namespace {
+
+bool exists(const char* file) { return ::access(file, F_OK) == 0; }
+
+void wait_while(const char* file) {
+  while (exists(file)) ::usleep(10'000);
+}
+
+gridcast::Outcome take_steps(gridcast::Communicator& world) {
+  std::int64_t step = 0;
+  const gridcast::RankState state{{"step", step}};
+  gridcast::Outcome outcome = world.restore(state);
+  if (outcome.error() == gridcast::Error::no_checkpoint) outcome = world.start_over(state);
+  if (outcome) std::cout << "restored " << step << " in process " << ::getpid() << std::endl;
+  while (outcome) {
+    if (int code = 0; world.rank() == 1 && std::ifstream("abort") >> code) {
+      ::unlink("abort");
+      gridcast::abort(code);
+    }
+    std::array<std::int64_t, 2> told{exists("finish") ? 1 : 0, exists("no-saves") ? 1 : 0};
+    outcome = world.allreduce(std::span(told), std::span(told), gridcast::Op::max);
+    if (!outcome || told[0] != 0) break;
+    ++step;
+    const bool saves = told[1] == 0;
+    if (saves) outcome = world.save(state);
+    if (saves && outcome) outcome = world.flush();
+    if (outcome) std::cout << (saves ? "confirmed " : "unsaved ") << step << std::endl;
+    ::usleep(50'000);
+  }
+  return outcome;
+}
+
+}  // namespace
+
+int main() {
+  std::signal(SIGTERM, [](int signal) {
+    wait_while("no-exit");
+    ::_exit(128 + signal);
+  });
+  if (exists("no-join")) std::cout << "waits to join" << std::endl;
+  wait_while("no-join");
+  gridcast::Communicator world = gridcast::join();
+  gridcast::Outcome outcome = take_steps(world);
+  while (outcome.error() == gridcast::Error::restore_needed) outcome = take_steps(world);
+  if (outcome.error() == gridcast::Error::moved) return 0;
+  if (!outcome) return std::cerr << outcome << '\n', 1;
+  std::cout << "has made its last call" << std::endl;
+  wait_while("no-exit");
+}
