@@ -67,7 +67,8 @@ void Mailbox::open_stop_pipe() {
 }
 
 bool Mailbox::order_stop(const StopOrder& order) const {
-  std::string text = fmt::format("{} {} {}", order.code, order.told_of, order.why);
+  std::string text = fmt::format("{} {} {} {}", order.code, order.told_of,
+                                 static_cast<int>(order.kind), order.why);
   if (read(kStop) || leave(kStop, text)) return true;
   if (folder_.empty()) return false;
   // A write of this size is never mixed with another. If the pipe is full, it holds an order.
@@ -87,7 +88,8 @@ std::optional<StopOrder> Mailbox::stop_order() {
   char* rest = nullptr;
   const auto code = static_cast<int>(std::strtol(text->c_str(), &rest, 10));
   const auto map = static_cast<std::uint32_t>(std::strtoul(rest, &rest, 10));
-  return StopOrder{code, *rest == ' ' ? rest + 1 : rest, map};
+  const auto kind = static_cast<StopOrder::Kind>(std::strtoul(rest, &rest, 10));
+  return StopOrder{code, *rest == ' ' ? rest + 1 : rest, map, kind};
 }
 
 void Mailbox::forget_stop_order() {

@@ -17,17 +17,34 @@ namespace gridcast::bootstrap {
 
 // Ends the job on every machine.
 struct StopOrder {
+  // What follows from an order goes by this, since a program may fail with any code.
+  enum class Kind : std::uint8_t {
+    failure,
+    stop,           // For good, as by `gridcast stop`.
+    at_checkpoint,  // From ranks that have confirmed it, have left the job, and are all exiting.
+    for_now,        // Among launchers of a named run that have no ranks. It can be resumed.
+  };
+  static constexpr int kUnavailable = 69;  // EX_UNAVAILABLE
+  static constexpr int kSaved = 75;        // EX_TEMPFAIL
+  static constexpr int kStopped = 143;     // As by SIGTERM.
+
   int code = 1;  // That the launchers exit with.
   std::string why;
   std::uint32_t told_of = 0;  // The aborting rank's note of that name.
+  Kind kind = Kind::failure;
 
-  // From ranks that have left the job, and are all exiting. The code is EX_TEMPFAIL.
-  static StopOrder at_checkpoint() { return {75, "it has saved to disk, and can be resumed"}; }
+  static StopOrder stop(std::string why) { return {kStopped, std::move(why), 0, Kind::stop}; }
+  static StopOrder at_checkpoint() {
+    return {kSaved, "it has saved to disk, and can be resumed", 0, Kind::at_checkpoint};
+  }
+  static StopOrder for_now(int code, std::string why) {
+    return {code, std::move(why), 0, Kind::for_now};
+  }
   // Launchers that were given different orders all end with the one that comes first by this.
   bool precedes(const StopOrder& other) const {
     return std::tie(told_of, code, why) < std::tie(other.told_of, other.code, other.why);
   }
-  auto fields() { return std::tie(code, why, told_of); }
+  auto fields() { return std::tie(code, why, told_of, kind); }
   bool operator==(const StopOrder&) const = default;
 };
 
@@ -57,7 +74,7 @@ class Mailbox {
   static constexpr std::string_view kStopAtCheckpoint = "stop-at-checkpoint";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-8";  // Before kState.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-9";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 

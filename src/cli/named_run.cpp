@@ -14,6 +14,8 @@
 namespace gridcast::cli {
 namespace {
 
+using Kind = bootstrap::StopOrder::Kind;
+
 // Those that say what the ranks are, or can change the order of a sum. They are stored as they were
 // given, since a later release may write the same value in another way.
 constexpr const char* kRecordedSettings[] = {
@@ -61,7 +63,6 @@ void name_the_run(launch::JobSpec& job) {
   named.command.settings[launch::NamedRun::kLinks] = is_emulated ? "emulated" : "real";
   named.folder =
       std::filesystem::absolute(settings.checkpoint_folder / "").lexically_normal().parent_path();
-  named.stop_signal = settings.stop_signal;
   named.lost_disks = settings.lost_disks;
   // Ranks must use this very folder, wherever their script goes. They hear of lost disks from the
   // attempt, since a machine that joins later may not have been told.
@@ -117,9 +118,12 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
     return say(order->code,
                "was stopped here, but not for good, since too few of its disks are in reach");
   }
-  if (order && (order->code == bootstrap::StopOrder::at_checkpoint().code ||
-                order->code == launch::NamedRun::kLacksMachines))
-    return say(order->code, "has ended for now, because " + order->why);
+  if (order && order->kind != Kind::failure) {
+    // The machine that gave the order may have had no part in the attempt that did not save.
+    const bool owes = order->kind == Kind::for_now && named.owes_a_save;
+    const bootstrap::StopOrder end = owes ? named.end_without_a_save() : *order;
+    return say(end.code, "has ended for now, because " + end.why);
+  }
   if (!ending.never_came.empty()) return say(1, "was given up, because " + ending.never_came);
   // SIGKILL comes from outside, and so does the loss of a majority.
   const std::vector<launch::RankFailure> deaths = ends.deaths();
@@ -134,8 +138,6 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
   if (why.empty()) why = "not every rank has left the job and exited with 0";
   if (!deaths.empty() && ending.gave_up.empty())
     why += is_early ? "; first, " + deaths.front().story : "; last, " + deaths.back().story;
-  // Until the next launcher listens, a scheduler's warning would end this process.
-  for (const int signal : {SIGUSR1, SIGUSR2}) std::signal(signal, SIG_IGN);
   return say(kTryAgain, "leaves its attempt for the next, because " + why);
 }
 

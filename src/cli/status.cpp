@@ -108,8 +108,8 @@ fs::path mailbox_of(const fs::path& folder) {
 int stop(const fs::path& given) {
   using namespace std::chrono_literals;
   const std::vector<fs::path> folders = folders_of(given);
-  const bootstrap::StopOrder order{kBySignal + SIGTERM,
-                                   "`gridcast stop` was run on " + asio::ip::host_name()};
+  const auto order =
+      bootstrap::StopOrder::stop("`gridcast stop` was run on " + asio::ip::host_name());
   // Each is told, since one that only waits for its reader no longer hears the others.
   std::vector<fs::path> told;
   std::ifstream absent_note;

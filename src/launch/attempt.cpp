@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
-
 #include "bootstrap/attempt_note.hpp"
 #include "launch/founders.hpp"
 
@@ -20,26 +18,37 @@ using Outcome = Gathering::Outcome;
 constexpr std::size_t kFirstReminderTick = 80;
 constexpr std::size_t kReminderTicks = 1200;
 constexpr std::size_t kLookTicks = 100;
-
-int code_of_stop() { return Exit{.signal = SIGTERM}.status(); }
+// By then it would have heard of an attempt that runs.
+constexpr std::size_t kTicksWithoutAttempt = 60;
 
 }  // namespace
 
 bool is_stop(const std::optional<StopOrder>& order) {
-  return order && order->code == code_of_stop();
+  return order && order->kind == StopOrder::Kind::stop;
 }
 
 NamedAttempt::NamedAttempt(const LauncherContext& launcher)
     : launcher_(launcher), named_(*launcher.job.named) {
   if (named_.order) launcher.mailbox.order_stop(*std::exchange(named_.order, std::nullopt));
-  if (named_.stops_at_checkpoint) launcher.mailbox.leave(Mailbox::kStopAtCheckpoint);
+  if (named_.stops_at_checkpoint || named_.has_had_stop_signal)
+    launcher.mailbox.leave(Mailbox::kStopAtCheckpoint);
   note_wait("its disk has not answered yet");
 }
 
-void NamedAttempt::pass_on_requests() const {
+void NamedAttempt::pass_on_requests(bool has_only_heard_of_stop) const {
   const std::optional<StopOrder> order = launcher_.mailbox.stop_order();
   if (is_stop(order) && !ending_) named_.order = order;
-  named_.stops_at_checkpoint = launcher_.mailbox.read(Mailbox::kStopAtCheckpoint).has_value();
+  named_.stops_at_checkpoint =
+      !has_only_heard_of_stop && launcher_.mailbox.read(Mailbox::kStopAtCheckpoint);
+}
+
+// An order would end an attempt's ranks unsaved. So a launcher that is of one, or may yet be, only
+// passes the request on, once its own ranks have started.
+void NamedAttempt::answer_stop_signal() {
+  const bool knows_an_attempt = launcher_.gossip.offer() || launcher_.gossip.newest_offer();
+  ticks_without_attempt_ = knows_an_attempt ? 0 : ticks_without_attempt_ + 1;
+  if (named_.has_had_stop_signal && !ending_ && ticks_without_attempt_ > kTicksWithoutAttempt)
+    launcher_.mailbox.order_stop(named_.end_without_a_save());
 }
 
 void NamedAttempt::note_wait(const std::string& why) {
@@ -96,10 +105,6 @@ void NamedAttempt::watch() {
 
 Gathering::Verdict NamedAttempt::gather() {
   ++ticks_;
-  if (named_.has_had_stop_signal) {
-    launcher_.mailbox.order_stop(
-        {StopOrder::at_checkpoint().code, "it had its stop signal, and can be resumed"});
-  }
   watch();
   Gathering::Verdict verdict;
   if (ending_ || launcher_.own.stopped || !why_given_up_.empty()) {
@@ -115,6 +120,7 @@ Gathering::Verdict NamedAttempt::gather() {
                       true);
     }
   }
+  answer_stop_signal();
   launcher_.gossip.stand(launcher_.own);
   if (verdict.outcome == Outcome::waiting) note_wait(verdict.why);
   if (verdict.outcome == Outcome::begun) note_start();
@@ -130,12 +136,13 @@ void NamedAttempt::look_at_disk() {
   if (report.listing.newest_claim > attempt) launcher_.own.named.disk = report;
   if (report.listing.newest_record.attempt == attempt) named_.lost_disks = false;
   if (report.listing.newest_run_record == stamp_of(attempt, RunState::stopped))
-    launcher_.mailbox.order_stop({code_of_stop(), "its folder says that it was stopped for good"});
+    launcher_.mailbox.order_stop(StopOrder::stop("its folder says that it was stopped for good"));
   if (ticks_ % kLookTicks == 0) disk_.read();
 }
 
 void NamedAttempt::supervise(bool has_finished) {
   ++ticks_;
+  named_.owes_a_save = named_.has_had_stop_signal;
   if (has_finished) end_run(RunState::finished);
   if (!ending_) look_at_disk();
   watch();

@@ -21,8 +21,9 @@ class NamedAttempt {
   bool is_recording_end(bool has_finished) const {
     return ending_ ? !ending_->is_over() : has_finished;
   }
-  // As the launcher ends: keeps for the next one what it was asked too late.
-  void pass_on_requests() const;
+  // As the launcher ends: keeps for the next one what it was asked too late. A stop at a checkpoint
+  // is kept only where it was asked for, since the others may not hear that it has been granted.
+  void pass_on_requests(bool has_only_heard_of_stop) const;
 
  private:
   void watch();
@@ -30,6 +31,7 @@ class NamedAttempt {
   void note_start() const;
   void end_run(storage::RunState state);
   void look_at_disk();
+  void answer_stop_signal();
 
   const LauncherContext& launcher_;
   NamedRun& named_;
@@ -40,6 +42,7 @@ class NamedAttempt {
   std::string why_given_up_;
   std::string waits_because_;
   std::size_t ticks_ = 0;
+  std::size_t ticks_without_attempt_ = 0;
 };
 
 // Whether it is that of `gridcast stop`.

@@ -11,6 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using Outcome = Gathering::Outcome;
+using bootstrap::StopOrder;
 using storage::RunState;
 
 // Every launcher that runs has been heard of by then. Until then, an old disk decides nothing.
@@ -269,8 +270,8 @@ Gathering::Verdict AttemptGathering::seek() {
 
 Gathering::Verdict AttemptGathering::wait_because(const std::string& why) const {
   if (!why.empty() && launcher_.is_impatient() && elapsed() >= launcher_.job.cluster.patience) {
-    launcher_.mailbox.order_stop(
-        {NamedRun::kLacksMachines, "no attempt could begin within --patience: " + why});
+    launcher_.mailbox.order_stop(StopOrder::for_now(
+        StopOrder::kUnavailable, "no attempt could begin within --patience: " + why));
   }
   return {.why = why};
 }

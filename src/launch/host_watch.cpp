@@ -24,9 +24,6 @@ std::vector<std::string> HostWatch::follow_places() try {
   std::vector<std::string> hosts = seat->keeper->keep_place(launcher_.gossip.run());
   if (const auto order = seat->keeper->order_of_a_standby(); order && !launcher_.own.stopped)
     launcher_.mailbox.order_stop(*order);
-  if (launcher_.own.began && !launcher_.own.stops_at_checkpoint &&
-      seat->keeper->a_standby_stops_at_checkpoint())
-    launcher_.mailbox.leave(bootstrap::Mailbox::kStopAtCheckpoint);
   const observe::StandbyReport report = seat->keeper->report();
   if (report != noted_ &&
       launcher_.mailbox.leave(bootstrap::Mailbox::kStandby, base::to_printable(report)))

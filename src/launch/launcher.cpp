@@ -126,7 +126,7 @@ class Launcher::Parts {
     io_.run();
     signals_.stop_listening();
     ending_.signal = signals_.interruption();
-    if (attempt_) attempt_->pass_on_requests();
+    if (attempt_) attempt_->pass_on_requests(has_only_heard_of_stop_);
     if (attempt_) ending_.gave_up = attempt_->why_given_up();
     if (is_stop(own_.order) || is_stop(mailbox_.stop_order()) || is_interrupted()) {
       give_up_on_stalled_readers();
@@ -148,8 +148,7 @@ class Launcher::Parts {
   bool is_interrupted() const { return signals_.interruption() != 0; }
   // The next is then not held up for a silent machine, whose results nobody needs.
   bool has_failed_attempt() const {
-    return attempt_ && own_.order && !is_stop(own_.order) &&
-           own_.order->code != bootstrap::StopOrder::at_checkpoint().code;
+    return attempt_ && own_.order && own_.order->kind == bootstrap::StopOrder::Kind::failure;
   }
   bool has_given_up() const { return attempt_ && !attempt_->why_given_up().empty(); }
 
@@ -208,6 +207,7 @@ class Launcher::Parts {
 
   void tick() {
     ++ticks_;
+    signals_.take_warnings();
     // First, so that the ends that follow an abort are known to be no failures of their own.
     if (phase_ != Phase::closing) take_orders();
     // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
@@ -299,8 +299,11 @@ class Launcher::Parts {
 
   void pass_on_stop_at_checkpoint() {
     if (own_.stops_at_checkpoint) return;
-    if (context_.any(&LauncherStatus::stops_at_checkpoint))
-      mailbox_.leave(Mailbox::kStopAtCheckpoint);
+    const std::optional<GivenPlace>& seat = job_.cluster.seat;
+    const bool is_asked_elsewhere = context_.any(&LauncherStatus::stops_at_checkpoint) ||
+                                    (seat && seat->keeper->a_standby_stops_at_checkpoint());
+    if (is_asked_elsewhere && !mailbox_.read(Mailbox::kStopAtCheckpoint))
+      has_only_heard_of_stop_ = mailbox_.leave(Mailbox::kStopAtCheckpoint);
     own_.stops_at_checkpoint = mailbox_.read(Mailbox::kStopAtCheckpoint).has_value();
   }
 
@@ -399,7 +402,8 @@ class Launcher::Parts {
   std::string refusal_;
   std::optional<std::string> absent_;
   std::size_t ticks_ = 0;
-  bool rejoins_ = false;      // It came back to a run that has had its first map.
+  bool has_only_heard_of_stop_ = false;  // At a checkpoint, from another machine.
+  bool rejoins_ = false;                 // It came back to a run that has had its first map.
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
 };
 

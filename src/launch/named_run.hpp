@@ -9,14 +9,12 @@ namespace gridcast::launch {
 
 // `gridcast resume` makes a launcher for each attempt, and this outlives them all.
 struct NamedRun {
-  static constexpr int kLacksMachines = 69;       // An exit code, EX_UNAVAILABLE.
   static constexpr const char* kLinks = "links";  // Among a command's settings, though it is none.
 
   storage::RunCommand command;
   // Without kLinks, as version 1 recorded it. An attempt writes such a record anew.
   storage::RunCommand command_in_first_form;
   std::filesystem::path folder;
-  int stop_signal = 0;
   Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.
   std::uint64_t most_fruitless_attempts = 10;
   bool lost_disks = false;  // Until an attempt has had its first map.
@@ -33,6 +31,18 @@ struct NamedRun {
   std::optional<bootstrap::StopOrder> order;
   bool stops_at_checkpoint = false;
   bool has_had_stop_signal = false;
+  bool owes_a_save = false;  // An attempt has run since that signal, and has not saved.
+
+  // The stop signal asks for a save. This is how a machine ends that finds no attempt to ask.
+  bootstrap::StopOrder end_without_a_save() const {
+    using bootstrap::StopOrder;
+    if (owes_a_save) {
+      return StopOrder::for_now(
+          StopOrder::kUnavailable,
+          "it had its stop signal, but lost its attempt before that had saved");
+    }
+    return StopOrder::for_now(StopOrder::kSaved, "it had its stop signal, and can be resumed");
+  }
 };
 
 // What a launcher has found on its disk.

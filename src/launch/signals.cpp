@@ -4,12 +4,15 @@
 
 #include <csignal>
 
+#include "launch/warnings.hpp"
+
 namespace gridcast::launch {
 
 void Signals::listen() {
+  catch_warnings();
   sigset_t all;
   ::sigemptyset(&all);
-  for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGUSR1, SIGUSR2}) {
+  for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) {
     if (signal == SIGHUP && ignores_hangups()) continue;
     set_.add(signal);
     ::sigaddset(&all, signal);
@@ -27,23 +30,25 @@ void Signals::await_next() {
   });
 }
 
+void Signals::take_warnings() {
+  for (const int signal : warnings_since_last_call()) {
+    if (launcher_.own.began) begin_grace_period();
+    if (signal == stop_signal_) {
+      if (launcher_.job.named) launcher_.job.named->has_had_stop_signal = true;
+      launcher_.mailbox.leave(bootstrap::Mailbox::kStopAtCheckpoint);
+    } else if (launcher_.own.began) {
+      launcher_.processes.pass_on(signal);
+    } else {
+      launcher_.tell(observe::signal_name(signal) +
+                     " came before any rank had started, and is dropped");
+    }
+  }
+}
+
 void Signals::take(int signal) {
   children_ended_ = true;
   if (signal == SIGCHLD) return;
-  if (signal == SIGUSR1 || signal == SIGUSR2) {
-    if (const auto& named = launcher_.job.named; named && named->stop_signal == signal) {
-      named->has_had_stop_signal = true;
-      // For ranks that are yet to join, or to be restarted.
-      launcher_.mailbox.leave(bootstrap::Mailbox::kStopAtCheckpoint);
-      if (!launcher_.own.began) return;
-    }
-    if (launcher_.own.began) {
-      begin_grace_period();
-      return launcher_.processes.pass_on(signal);
-    }
-    return launcher_.tell(observe::signal_name(signal) +
-                          " came before any rank had started, and is dropped");
-  }
+  take_warnings();  // Those came first.
   if (signal == SIGINT && interruption_ == 0 && launcher_.own.began &&
       launcher_.layout.machines.size() > 1 && !launcher_.layout.tasks) {
     launcher_.tell(

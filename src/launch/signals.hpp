@@ -1,8 +1,11 @@
 // The signals that a launcher gets, and those with which it ends its processes.
 //
-// SIGUSR1 and SIGUSR2, a scheduler's warnings, are only passed on. SIGTERM, SIGINT and SIGHUP are
-// passed on too, and begin the grace period, after which the processes are killed. A scheduler and
-// mpirun may each send SIGTERM, so only a person's second Ctrl-C cuts that time short.
+// SIGUSR1 and SIGUSR2, a scheduler's warnings, are only passed on. The job's `stop-signal` is
+// instead taken as `gridcast stop --at-checkpoint`, since a rank has no handler before join().
+//
+// SIGTERM, SIGINT and SIGHUP are passed on too, and begin the grace period, after which the
+// processes are killed. A scheduler and mpirun may each send SIGTERM, so only a person's second
+// Ctrl-C cuts that time short.
 //
 // For a grace period after any of these, a rank's end does not kill its node's other ranks.
 #pragma once
@@ -19,7 +22,8 @@ class Signals {
 
   void listen();
   void stop_listening() { set_.clear(); }
-  // Does what the arrival of this signal calls for.
+  void take_warnings();  // Once a tick.
+  // Does what the arrival of any other signal calls for.
   void take(int signal);
   // The latest that asked this launcher to end, or 0.
   int interruption() const { return interruption_; }
@@ -36,6 +40,7 @@ class Signals {
 
   const LauncherContext& launcher_;
   asio::signal_set set_;
+  const int stop_signal_ = given_settings(launcher_.job).stop_signal;
   std::set<int> sent_;
   int interruption_ = 0;
   int warnings_ = 0;

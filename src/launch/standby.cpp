@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <csignal>
 #include <numeric>
 
 #include "base/printable.hpp"
@@ -13,6 +12,7 @@
 #include "launch/meant_run.hpp"
 #include "launch/rerun.hpp"
 #include "launch/run_disk.hpp"
+#include "launch/warnings.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -31,8 +31,6 @@ constexpr int kRefused = 2;
 // Unlike fmt, this does not throw if standard error cannot be written.
 void say(const std::string& news) { std::fprintf(stderr, "gridcast: %s\n", news.c_str()); }
 
-volatile std::sig_atomic_t last_warning = 0;
-
 int looks_to_settle(const Places& places) {
   for (HostNumber host = 0; host < places.hosts().size(); ++host) {
     if (!places.is_alive(host)) return kLooksToSettle;
@@ -44,6 +42,7 @@ int looks_to_settle(const Places& places) {
 
 JobHost::JobHost(const JobSpec& job)
     : job_(job.cluster.standby.empty() ? job : with_paths_from_settings(job)) {
+  catch_warnings();
   if (job_.cluster.standby.empty()) return;
   try {
     standby_ = std::make_unique<PlaceKeeper>(job_);
@@ -80,6 +79,7 @@ PlaceKeeper::PlaceKeeper(const JobSpec& job, const JobLayout& layout)
   lost_after_ = std::max(kLeastSilence, settings.timeouts.suspicion);
   isolation_timeout_ = settings.timeouts.isolation;
   const std::string variables = launchers_variables(layout, key_);
+  stop_signal_ = settings.stop_signal;
   own_ = {.life = storage::random_name(),
           .identity = identity_of(job, layout, variables),
           .disk = disk_.look(false),
@@ -131,11 +131,10 @@ Places PlaceKeeper::look() {
 
 // Returns the run's exit code, if that ends first.
 std::optional<int> PlaceKeeper::wait_for_place() {
-  for (const int signal : {SIGUSR1, SIGUSR2})
-    std::signal(signal, [](int number) { last_warning = number; });
   founders_ = {};
   vacancy_ = {};
   is_in_vain_ = {};
+  has_attempt_ = {};
   RunId announced = RunId::none;
   for (int idle_looks = 0;; std::this_thread::sleep_for(kBetweenLooks)) {
     const Places before = look();
@@ -147,6 +146,7 @@ std::optional<int> PlaceKeeper::wait_for_place() {
     }
     follow_run(before);
     const Places places = look();
+    if (const std::optional<int> code = answer_stop_signal(places)) return code;
     tend_folder(places);
     if (own_.order && places.launchers_in(own_.run) == 0) return own_.order->code;
     if (own_.order) continue;
@@ -170,20 +170,32 @@ std::optional<int> PlaceKeeper::wait_for_place() {
     if (job_.named && job_.cluster.patience_given &&
         idle_looks * kBetweenLooks > job_.cluster.patience) {
       say("no attempt could begin within --patience: " + why_waiting(places));
-      return NamedRun::kLacksMachines;
+      return bootstrap::StopOrder::kUnavailable;
     }
     if (idle_looks % kReminderLooks == kFirstReminderLook)
       say("waiting, because " + why_waiting(places));
   }
 }
 
+// The run's launchers take the request up. Returns an exit code if a named run has none.
+std::optional<int> PlaceKeeper::answer_stop_signal(const Places& places) {
+  if (std::ranges::count(warnings_since_last_call(), stop_signal_) > 0) has_had_stop_signal_ = true;
+  if (!job_.named) return std::nullopt;
+  NamedRun& named = *job_.named;
+  has_had_stop_signal_ = named.has_had_stop_signal =
+      has_had_stop_signal_ || named.has_had_stop_signal;
+  const bool has_attempt = places.largest_run() != RunId::none;
+  const bool is_sure = has_attempt_.is(has_attempt, kLooksToSettle);
+  if (has_attempt) named.owes_a_save = named.has_had_stop_signal;
+  if (has_attempt || !is_sure || !named.has_had_stop_signal) return std::nullopt;
+  const bootstrap::StopOrder end = named.end_without_a_save();
+  say(fmt::format("run {} has ended for now, because {}", named.command.name, end.why));
+  return end.code;
+}
+
 std::optional<int> PlaceKeeper::end_of_named_run(const Places& places) {
   if (!job_.named) return std::nullopt;
   const NamedRun& named = *job_.named;
-  if (named.has_had_stop_signal || (last_warning != 0 && last_warning == named.stop_signal)) {
-    own_.run = RunId::none;  // That says nothing of the others.
-    return bootstrap::StopOrder::at_checkpoint().code;
-  }
   // This disk may be older than one on which the run has been created again.
   const std::uint64_t on_disk = own_.disk.report.listing.run;
   const std::optional<DiskReport> ending = places.ending(on_disk != 0 ? on_disk : followed_run_);
@@ -193,7 +205,7 @@ std::optional<int> PlaceKeeper::end_of_named_run(const Places& places) {
   const bool has_finished = ending->state() == storage::RunState::finished;
   say(fmt::format("run {} {}", named.command.name,
                   has_finished ? "has finished" : "was stopped for good"));
-  return has_finished ? 0 : Exit{.signal = SIGTERM}.status();
+  return has_finished ? 0 : bootstrap::StopOrder::kStopped;
 }
 
 // As for a launcher, a run is one that this host has helped to found, or has named.
@@ -285,7 +297,7 @@ void PlaceKeeper::follow_holders(const Places& places) {
 
 void PlaceKeeper::tend_folder(const Places& places) {
   if (folder_ && !own_.order) own_.order = folder_->stop_order();
-  own_.stops_at_checkpoint = folder_ && folder_->stops_at_checkpoint();
+  own_.stops_at_checkpoint = has_had_stop_signal_ || (folder_ && folder_->stops_at_checkpoint());
   if (own_.run != RunId::none) follow_holders(places);
   // `gridcast stop` takes the end of the folder for that of the job.
   const bool is_watched = own_.order || own_.stops_at_checkpoint;

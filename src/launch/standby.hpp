@@ -72,6 +72,7 @@ class PlaceKeeper {
   [[noreturn]] void lose_place(const std::string& why);
   Places look();
   std::optional<int> wait_for_place();
+  std::optional<int> answer_stop_signal(const Places& places);
   std::optional<int> end_of_named_run(const Places& places);
   void tend_folder(const Places& places);
   std::vector<std::string> missing_hosts(const Places& places) const;
@@ -95,12 +96,15 @@ class PlaceKeeper {
   HostDisk disk_{job_};
   Duration lost_after_{};
   Duration isolation_timeout_{};
+  int stop_signal_ = 0;
+  bool has_had_stop_signal_ = false;
   HostStanding own_;
   std::vector<HostNumber> holders_;  // By place: the last that it had.
   std::map<std::pair<RunId, std::size_t>, std::uint64_t> tenures_;  // The latest of each place.
   Settled<std::vector<HostNumber>> founders_;
   Settled<std::optional<std::size_t>> vacancy_;
   Settled<bool> is_in_vain_;
+  Settled<bool> has_attempt_;
   Settled<std::optional<DiskReport>> ending_;
   std::uint64_t followed_run_ = 0;  // The named one, of which it has seen an attempt.
   bool saw_the_end_ = false;

@@ -1,0 +1,22 @@
+# An old request stopped a run that had been resumed
+
+## How it showed
+
+In an independent check of named runs, a machine heard of `stop --at-checkpoint` and was then cut off. The others saved, stopped
+and were resumed. When the machine came back, the run stopped again with 75, after which systemd does not restart it.
+
+## Cause
+
+Every machine that had heard of the request carried it into its next attempt, and spread it there.
+
+## Fix
+
+Only the machine that was asked carries the request on. There it is still due, since its command has not seen the job end.
+
+## Test
+
+`tests/jobs/stop_signal_test.py`: `AStopThatWasGranted`.
+
+## Cost
+
+If the machine that was asked is lost together with the attempt, the request is lost too.
