@@ -111,8 +111,6 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
   if (named.state == storage::RunState::finished) return say(0, "has finished");
   if (named.state == storage::RunState::stopped)
     return say(kBySignal + SIGTERM, "was stopped for good");
-  if (has_finished)
-    return say(0, "has finished, but no disk could record that: do not resume it again");
   const std::optional<bootstrap::StopOrder>& order = ending.order;
   if (launch::is_stop(order)) {
     return say(order->code,
@@ -125,6 +123,7 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
     return say(end.code, "has ended for now, because " + end.why);
   }
   if (!ending.never_came.empty()) return say(1, "was given up, because " + ending.never_came);
+  if (has_finished || named.unrecorded_finish) return kTryAgain;  // To record that.
   // SIGKILL comes from outside, and so does the loss of a majority.
   const std::vector<launch::RankFailure> deaths = ends.deaths();
   named.has_failed = ending.gave_up.empty() || std::ranges::any_of(deaths, [](const auto& death) {

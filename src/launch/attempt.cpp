@@ -18,6 +18,7 @@ using Outcome = Gathering::Outcome;
 constexpr std::size_t kFirstReminderTick = 80;
 constexpr std::size_t kReminderTicks = 1200;
 constexpr std::size_t kLookTicks = 100;
+constexpr Duration kUsualEnding = std::chrono::seconds(2);
 // By then it would have heard of an attempt that runs.
 constexpr std::size_t kTicksWithoutAttempt = 60;
 
@@ -33,6 +34,8 @@ NamedAttempt::NamedAttempt(const LauncherContext& launcher)
   if (named_.stops_at_checkpoint || named_.has_had_stop_signal)
     launcher.mailbox.leave(Mailbox::kStopAtCheckpoint);
   note_wait("its disk has not answered yet");
+  if (const auto finish = named_.unrecorded_finish)
+    ending_.emplace(launcher_, disk_, finish->first, finish->second, RunState::finished, false);
 }
 
 void NamedAttempt::pass_on_requests(bool has_only_heard_of_stop) const {
@@ -90,10 +93,52 @@ void NamedAttempt::end_run(RunState state) {
   ending_.emplace(launcher_, disk_, offer.run, offer.attempt, state, false);
 }
 
+// Machines that never heard of the finish may have begun the next attempt, which then settles it.
+bool NamedAttempt::is_overtaken(std::uint64_t run, const storage::AttemptId& attempt) const {
+  const auto heard = launcher_.gossip.newest_offer();
+  return (heard && heard->offer.run == run && heard->offer.attempt > attempt) ||
+         std::ranges::any_of(launcher_.statuses(),
+                             [&](const LauncherStatus& status) {
+                               const storage::Listing& listing = status.named.disk.listing;
+                               return listing.run == run && listing.newest_claim > attempt;
+                             }) ||
+         disk_.view().report.listing.newest_claim > attempt;
+}
+
+void NamedAttempt::record_finish() {
+  const auto [run, attempt] = named_.unrecorded_finish.value();
+  LauncherStatus& own = launcher_.own;
+  const bool is_in_attempt = launcher_.gossip.offer().has_value();
+  if (!is_in_attempt && is_overtaken(run, attempt)) {
+    named_.unrecorded_finish.reset();
+    own.named.is_ending = own.named.has_ended = false;
+    return ending_.reset();
+  }
+  // A machine that comes back is of no attempt, and only a launcher that is of none can hear it.
+  const auto away = launcher_.machines_that([this](const auto&, std::size_t at) {
+    return at != launcher_.layout.self && !is_in_reach(launcher_.gossip, at);
+  });
+  RunEnding& ending = ending_.value();
+  ending.tick(own.stopped || !why_given_up_.empty() || (is_in_attempt && !away.empty()));
+  if (!named_.unrecorded_finish || ending.elapsed() < kUsualEnding) return;
+
+  std::string why = "all ranks have finished, but too few disks have recorded that";
+  if (!disk_.view().failure.empty()) why += ": " + disk_.view().failure;
+  if (!away.empty()) why += ". These machines are away: " + first_few(away);
+  if (ending.elapsed() == kUsualEnding) ticks_ = kFirstReminderTick;
+  note_wait(why);
+  if (launcher_.is_impatient() && ending.elapsed() >= launcher_.job.cluster.patience)
+    launcher_.mailbox.order_stop(StopOrder::for_now(StopOrder::kUnavailable, why));
+}
+
 void NamedAttempt::watch() {
   const LauncherStatus& own = launcher_.own;
   if (is_stop(own.order)) end_run(RunState::stopped);
-  if (ending_) ending_->tick();
+  if (named_.unrecorded_finish) {
+    record_finish();
+  } else if (ending_) {
+    ending_->tick(true);
+  }
   std::optional<AttemptOffer> offer = launcher_.gossip.offer();
   if (!offer) return;
   if (why_given_up_.empty() && !own.stopped) why_given_up_ = watch_.tick();

@@ -30,6 +30,8 @@ class NamedAttempt {
   void note_wait(const std::string& why);
   void note_start() const;
   void end_run(storage::RunState state);
+  void record_finish();
+  bool is_overtaken(std::uint64_t run, const storage::AttemptId& attempt) const;
   void look_at_disk();
   void answer_stop_signal();
 

@@ -345,7 +345,8 @@ class Launcher::Parts {
   void end_run() {
     ending_.lost = context_.machines_that([](const LauncherStatus& it, auto) { return !it.idle; });
     // An order that found every machine idle ended nothing, and some may never hear of it.
-    if (is_stop(ending_.order) && ending_.lost.empty() && !context_.any(&LauncherStatus::cut_short))
+    const bool is_over = ending_.lost.empty() && !(job_.named && job_.named->unrecorded_finish);
+    if (is_stop(ending_.order) && is_over && !context_.any(&LauncherStatus::cut_short))
       ending_.order.reset();
     ending_.too_late = rejoins_ && !layout_.ranks.empty() && !ending_.order &&
                        (ending_.stranded.empty() || share_.finishing()) && !mailbox_.any_joined();

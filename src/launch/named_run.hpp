@@ -27,6 +27,8 @@ struct NamedRun {
   // Attempts in a row in which the program failed soon. It may have saved the same state in each.
   std::uint64_t early_failures = 0;
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
+  // The run and the attempt in which all ranks have finished, until enough disks say so.
+  std::optional<std::pair<std::uint64_t, storage::AttemptId>> unrecorded_finish;
   // What a launcher was asked too late to do itself.
   std::optional<bootstrap::StopOrder> order;
   bool stops_at_checkpoint = false;

@@ -67,6 +67,9 @@ std::uint64_t Places::named_run_of(RunId attempt) const {
 }
 
 std::optional<DiskReport> Places::ending(std::uint64_t own_run) const {
+  for (HostNumber host = 0; host < hosts_.size(); ++host) {
+    if (is_alive(host) && hosts_[host].standing.has_unrecorded_finish) return std::nullopt;
+  }
   const std::vector<DiskReport> reports = disks();
   const std::uint64_t run = meant_run(reports);
   if (own_run != run && !(own_run == 0 && hold_no_second_run(reports))) return std::nullopt;

@@ -66,12 +66,13 @@ struct HostStanding {
   std::uint64_t attempt = 0;                         // That `run` is, if it has a name.
   std::optional<bootstrap::StopOrder> failure = {};  // With which it has given up founding a run.
   bool disk_stalls = false;                          // See HostDisk::stalls().
+  bool has_unrecorded_finish = false;  // As in NamedRun. Only launchers can count the disks.
 
   bool operator==(const HostStanding&) const = default;
   auto fields() {
     return std::tie(life, identity, disk, run, place, tenure, latest_tenure, has_begun,
                     is_finishing, standbys, order, stops_at_checkpoint, exit_code, attempt, failure,
-                    disk_stalls);
+                    disk_stalls, has_unrecorded_finish);
   }
 };
 

@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kTicksForOthers = 100;
 constexpr std::size_t kTicksForDisk = 400;
+constexpr std::size_t kRetryTicks = 40;
 
 }  // namespace
 
@@ -12,7 +13,11 @@ RunEnding::RunEnding(const LauncherContext& launcher, RunDisk& disk, std::uint64
                      storage::AttemptId attempt, storage::RunState state,
                      bool is_recorded_elsewhere)
     : launcher_(launcher), disk_(disk), run_(run), attempt_(attempt), state_(state) {
-  if (is_recorded_elsewhere) launcher.job.named->state = state;
+  if (is_recorded_elsewhere) {
+    launcher.job.named->state = state;
+  } else if (state == storage::RunState::finished) {
+    launcher.job.named->unrecorded_finish = {run, attempt};
+  }
 }
 
 bool RunEnding::has_written(const LauncherStatus& status) const {
@@ -47,19 +52,38 @@ bool RunEnding::may_write() {
   return true;
 }
 
-void RunEnding::tick() {
+void RunEnding::note_if_recorded() {
+  AttemptStatus& own = launcher_.own.named;
+  NamedRun& named = *launcher_.job.named;
+  own.is_end_recorded = own.is_end_recorded || is_on_a_majority();
+  // A finish that was found on a disk is believed, unless it is seen not to reach most of them.
+  const std::size_t failures = std::ranges::count_if(launcher_.statuses(), [this](const auto& it) {
+    return it.named.has_ended && !has_written(it);
+  });
+  if (state_ == storage::RunState::finished && 2 * failures >= launcher_.statuses().size()) {
+    named.state = storage::RunState::open;
+    named.unrecorded_finish = {run_, attempt_};
+  }
+  // Launchers that have stayed in the attempt can tell one that has left it only by their offer.
+  const auto heard = launcher_.gossip.newest_offer();
+  if (own.is_end_recorded || (heard && heard->offer.run == run_ && heard->offer.state == state_))
+    named.state = state_;
+  if (named.state == state_) named.unrecorded_finish.reset();
+}
+
+void RunEnding::tick(bool must_end) {
   if (is_over()) return;
   AttemptStatus& own = launcher_.own.named;
-  const bool is_late = ++ticks_ > kTicksForOthers;
-  own.is_end_recorded = own.is_end_recorded || is_on_a_majority();
-  if (own.is_end_recorded) launcher_.job.named->state = state_;
+  note_if_recorded();
+  const bool insists = launcher_.job.named->unrecorded_finish && !must_end;
+  const bool is_late = ++ticks_ > kTicksForOthers && !insists;
   bool all_have_written = true;
   for (std::size_t at = 0; at < launcher_.statuses().size(); ++at) {
     const AttemptStatus& status = launcher_.statuses()[at].named;
     if (!status.has_ended && is_in_reach(launcher_.gossip, at)) all_have_written = false;
   }
   if (!disk_.is_idle()) {
-    if (ticks_ > kTicksForDisk) step_ = Step::over;
+    if (ticks_ > kTicksForDisk && !insists) step_ = Step::over;
   } else if (step_ == Step::beginning) {
     disk_.read();
     step_ = Step::reading;
@@ -72,11 +96,16 @@ void RunEnding::tick() {
     } else if (is_late) {
       step_ = Step::over;
     }
-  } else if (!std::exchange(own.has_ended, true)) {
+  } else if (step_ == Step::writing) {
+    step_ = Step::waiting;
+    own.has_ended = true;
     // A record that a newer claim has overtaken counts for nothing.
     if (disk_.view().failure.empty()) own.disk = disk_.view().report;
   } else if ((all_have_written && launcher_.job.named->state == state_) || is_late) {
     step_ = Step::over;
+  } else if (insists && !disk_.view().failure.empty() && ticks_ % kRetryTicks == 0) {
+    disk_.record(run_, attempt_, state_);
+    step_ = Step::writing;
   }
 }
 

@@ -8,6 +8,8 @@
 //    machines there, and leaves nothing that would end the run later.
 // 3. It stays until all in reach have written theirs. The end counts as recorded once a majority
 //    of the disks have it.
+// 4. A stop is given up after some seconds. A finish is tried until it is recorded, by one launcher
+//    after another if need be, since the run would otherwise begin again after a success.
 //
 // Invariant (tests/model/disks.pml): no attempt is won once an ending is on a majority of the
 // disks. One that is on fewer may be found or not, and the first attempt that is won settles that.
@@ -23,12 +25,15 @@ class RunEnding {
   RunEnding(const LauncherContext& launcher, RunDisk& disk, std::uint64_t run,
             storage::AttemptId attempt, storage::RunState state, bool is_recorded_elsewhere);
 
-  void tick();
+  // With `must_end`, this launcher gives even a finish up after some seconds.
+  void tick(bool must_end);
+  Duration elapsed() const { return GossipLog::kTick * ticks_; }
   bool is_over() const { return step_ == Step::over; }
 
  private:
-  enum class Step : std::uint8_t { beginning, reading, writing, over };
+  enum class Step : std::uint8_t { beginning, reading, writing, waiting, over };
 
+  void note_if_recorded();
   bool may_write();
   bool has_written(const LauncherStatus& status) const;
   bool is_on_a_majority() const;

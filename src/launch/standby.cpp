@@ -123,6 +123,7 @@ void PlaceKeeper::lose_place(const std::string& why) {
 Places PlaceKeeper::look() {
   if (!own_.has_begun) own_.disk = disk_.look(own_.run != RunId::none);
   own_.disk_stalls = disk_.stalls();
+  own_.has_unrecorded_finish = job_.named && job_.named->unrecorded_finish;
   roster_->stand(own_);
   Places places(roster_->heard(), nodes_, lost_after_);
   own_.latest_tenure = places.latest_tenure();

@@ -248,8 +248,13 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
     if (fs::exists(file)) continue;  // By a rank that shares the disk.
     const fs::path draft =
         path_ / temporary_name(kind == kRecord ? stamp : after_all_of(stamp.attempt));
-    write_stored_file(draft, header, {});
-    fs::rename(draft, file);
+    try {
+      write_stored_file(draft, header, {});
+      fs::rename(draft, file);
+    } catch (const std::system_error&) {
+      ::unlink(draft.c_str());  // It may be tried again for days.
+      throw;
+    }
   }
   sync_folder(path_);
   require_right();
