@@ -9,7 +9,7 @@
 // command takes it up again.
 //
 // model.cpp has the timestep. The lines here that end with a plus are all that it has beyond a
-// model that survives nothing, and two of those only open earlier versions' checkpoints.
+// model that survives nothing, and three of those only open earlier versions' checkpoints.
 #include <iostream>
 #include <set>
 
@@ -61,6 +61,9 @@ gridcast::Outcome sail(gridcast::Communicator& world, const Options& options) tr
   require(found.error() == Error::no_checkpoint ? world.start_over(parts) : found);             // +
   if (basin.size != tiling.basin()) give_up(kBadInput, "the checkpoint is of another basin");   // +
   if (step > options.steps) give_up(kBadInput, "the checkpoint is past the last step");         // +
+  // Such a coast is from an earlier version's files, which may be removed once the ocean has
+  // started.
+  if (basin.coast == Coast::islands) require(world.flush());  // +
 
   if (world.rank() == kRoot) std::cout << "starting from step " << step << std::endl;
   Model model(world, tiling, state);

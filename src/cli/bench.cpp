@@ -118,7 +118,10 @@ class Bench {
       bench::print_summary(production_.workload, result);
     }
     bench::print_verdict(result);
-    if (!options_.json.empty()) save(result);
+    // A job that found no timestep left on its disk must not replace the result of one that ran.
+    const bool is_from_disk = settings_.checkpoints_on_disk || production_.is_attempt;
+    const bool did_nothing = is_from_disk && result.timesteps.empty() && result.promises_held();
+    if (!options_.json.empty() && !did_nothing) save(result);
     if (result.interrupted != 0) return result.interrupted;
     return result.promises_held() ? 0 : 1;
   }
