@@ -23,6 +23,8 @@ struct CheckpointSettings {
   std::function<bool()> is_asked_to_stop = [] { return false; };
   std::function<void()> stop = [] {};
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
+  // Hears each restore's outcome before the program does.
+  std::function<void(Error)> on_restore = [](Error /*outcome*/) {};
 
   bool uses_disks() const { return !folder.empty(); }
 };

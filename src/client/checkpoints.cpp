@@ -506,6 +506,7 @@ Outcome Communicator::restore(const RankState& state) {
   for (;;) {
     const bool may_succeed = handle_->session->begin_restore(handle_->identity());
     Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
+    handle_->session->checkpoints().settings.on_restore(outcome.peek());
     if (outcome.peek() != Error::restore_needed || !may_succeed) return outcome;
     outcome.error();  // Or it would be logged as one that the program overlooked.
   }

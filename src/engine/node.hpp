@@ -64,6 +64,7 @@ class Host : public fabric::Wire, public EventSink {
   virtual bool is_silent(Slot /*slot*/) const { return false; }
   virtual Memory& memory() = 0;
   virtual void warn(std::string_view text) = 0;  // For the job's log.
+  virtual void checkpoint_confirmed() {}         // Before any of the node's ranks hears of it.
   // Ends all the node's processes, as a crash would.
   virtual void end_node(const std::string& /*why*/) {}
 

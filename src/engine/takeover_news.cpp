@@ -40,6 +40,7 @@ void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map) {
 }
 
 void note_checkpoint(NodeContext& context, const Map& map) {
+  context.host.checkpoint_confirmed();
   if (!context.checkpoint_clock.on_checkpoint(context.now)) return;
   // A newcomer knows only of the time since it came.
   const auto founder = [&](NodeId node) { return map.holders().home_held_by(node) == node; };

@@ -5,6 +5,7 @@
 
 #include "bootstrap/attempt_note.hpp"
 #include "config/log.hpp"
+#include "runtime/checkpoint_witness.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -23,10 +24,12 @@ void listen_for(int signal) {
 }  // namespace
 
 client::CheckpointSettings checkpoint_settings_of(const config::Settings& settings) {
+  const auto on_restore = std::bind_front(&CheckpointWitness::on_restore,
+                                          std::make_shared<CheckpointWitness>(settings));
   if (!settings.checkpoints_on_disk) {
     if (settings.stop_signal != 0)
       throw std::invalid_argument("stop-signal: only a job with checkpoints on `disk` can stop so");
-    return {settings.racks};
+    return {.racks = settings.racks, .on_restore = on_restore};
   }
   if (settings.checkpoint_folder.empty())
     throw std::invalid_argument("checkpoints: `disk` needs the setting `checkpoint-folder`");
@@ -52,7 +55,8 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
                 Mailbox(folder).order_stop(order);
                 std::exit(order.code);
               },
-          .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); }};
+          .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },
+          .on_restore = on_restore};
 }
 
 }  // namespace gridcast::runtime

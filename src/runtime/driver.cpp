@@ -72,6 +72,7 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& co
       log_(config::Log::of_node(settings_)),
       folder_(settings_),
       recorder_(settings_, folder_),
+      witness_(settings_),
       link_threads_(poller),
       ranks_(settings_, poller, link_threads_, inbox),
       connector_(job, poller, link_threads_, *this),
@@ -288,6 +289,7 @@ void Driver::enter_run(const Event& event) {
     bootstrap::Mailbox(settings_.mailbox).order_stop({1, why});
     return refuse(why);
   }
+  if (const auto why = witness_.on_admitted(is_first_map)) return refuse(*why);
   if (run_ == config::RunId::none) {
     if (!is_first_map) return refuse(kRunBeganWithout);
     const std::uint64_t nonce = node_->map_nonce();

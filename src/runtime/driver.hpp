@@ -3,6 +3,7 @@
 
 #include "os/cores.hpp"
 #include "os/kernel_counters.hpp"
+#include "runtime/checkpoint_witness.hpp"
 #include "runtime/flight_recorder.hpp"
 #include "runtime/inbox.hpp"
 #include "runtime/leader_commands.hpp"
@@ -80,6 +81,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   bool is_silent(engine::Slot slot) const override { return ranks_.is_silent(slot); }
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
+  void checkpoint_confirmed() override { witness_.on_confirmed(); }
   void end_node(const std::string& why) override { die_with_node(settings_, why); }
   void keep_in_touch() override;
   void plan_aside(std::function<void()> work, std::function<void()> hand_over) override {
@@ -116,6 +118,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   config::Log log_;
   StateFolder folder_;
   FlightRecorder recorder_;
+  CheckpointWitness witness_;
   transport::LinkThreads link_threads_;
   LocalRanks ranks_;
   bootstrap::Connector connector_;

@@ -1,0 +1,63 @@
+"""A job whose nodes are all restarted never begins afresh once it has confirmed a checkpoint."""
+import os
+import re
+import signal
+
+from harness import JobTest, Process, main, wait_until
+
+AFRESH = r"restored rank=0 .*no_checkpoint"
+
+
+class FreshStarts(JobTest):
+    def check_ended(self, grid: str, victims: list[int], *flags: object, machines: int = 1) -> None:
+        jobs = [self.launch("--grid", grid, "--restarts", 3, "--checkpoints", "memory", *flags,
+                            *(self.cluster(at, machines) if machines > 1 else ()), "--",
+                            self.program("saves_and_restores"), 10**9, 10) for at in range(machines)]
+
+        def found(pattern: str) -> list[str]:
+            return re.findall(pattern, "".join(job.output() for job in jobs))
+
+        saves = [rf"saved rank={rank} life=(\d+) " for rank in victims]
+        wait_until(lambda: all(map(found, saves)), "the first save")
+        pids = [int(found(save)[0]) for save in saves]
+        for number in signal.SIGSTOP, signal.SIGKILL:  # So that none votes on another's death.
+            for pid in pids:
+                os.kill(pid, number)
+        wait_until(lambda: len(found(AFRESH)) > 1 or jobs[0].exit_code(0) is not None, "the job's end")
+        self.assertEqual(len(found(AFRESH)), 1)
+        for job in jobs:
+            self.assertIn("the checkpoint that it had confirmed was only in their memory", self.assertEnds(job, 1))
+
+    def test_a_job_that_loses_half_of_its_nodes_fails_with_the_reason(self) -> None:
+        self.check_ended("4x2", [0, 1, 4, 5], "--isolation-timeout", "2s")
+
+    def test_a_job_that_loses_all_its_nodes_fails_on_every_machine(self) -> None:
+        self.check_ended("2x2", [0, 1, 2, 3], machines=2)
+
+    def test_a_job_that_loses_its_only_rank_fails_with_the_reason(self) -> None:
+        self.check_ended("1x1", [0])
+
+    def twice(self, between: str) -> Process:
+        """Each rank counts a run on disk. In its first life it then waits for all, runs `between` and fails."""
+        script = ('"$0" && { mkdir "lived-$GRIDCAST_RANK" || exit 0; } && '
+                  f'until [ "$(ls -d lived-* | wc -l)" = 2 ]; do sleep 0.05; done; {between}; exit 3')
+        return self.launch("--grid", "1x2", "--restarts", 3, "--checkpoints", "disk", "--checkpoint-folder", "sea",
+                           "--", "sh", "-c", script, self.program("counts_its_runs"))
+
+    def test_a_job_on_disk_goes_on_from_there(self) -> None:
+        self.assertEqual(self.assertEnds(self.twice("true")).count("run 2"), 2)
+
+    def test_a_job_whose_disks_are_empty_by_then_fails_with_the_reason(self) -> None:
+        output = self.assertEnds(self.twice("rm -rf sea"), 1)
+        self.assertIn("the checkpoint that it had confirmed is on none of its disks", output)
+        self.assertEqual(output.count("run 1"), 2, output)
+
+    def test_each_program_of_a_script_may_begin_afresh(self) -> None:
+        for grid in "1x1", "1x2":
+            job = self.launch("--grid", grid, "--checkpoints", "memory", "--", "sh", "-c",
+                              '"$0" 10 10 && "$0" 20 10', self.program("saves_and_restores"))
+            self.assertEqual(len(re.findall(AFRESH, self.assertEnds(job))), 2, job.output())
+
+
+if __name__ == "__main__":
+    main()
