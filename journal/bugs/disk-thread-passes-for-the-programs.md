@@ -13,8 +13,8 @@ own.
 
 ## Fix
 
-None yet. The library could know its threads by their ids.
+If the quick count is above the team's size, the threads are counted one by one. That costs a read of `/proc` for each.
 
 ## Test
 
-`jobs.ProgramThreads.a_disks_thread_is_none_of_them`, a known issue.
+`jobs.ProgramThreads.a_disks_thread_is_none_of_them`.

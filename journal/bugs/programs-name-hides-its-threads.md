@@ -12,8 +12,10 @@ A thread inherits the program's name, and `os::program_has_another_thread()` tak
 
 ## Fix
 
-None yet. The library could know its threads by their ids.
+A thread that has the main thread's name is the program's, however that begins.
+
+Knowing the library's threads by their ids lost: a thread runs before it can give its id, and after it has taken it back. So a program that itself names a thread `gridcast-...` still hides it.
 
 ## Test
 
-`jobs.ProgramThreads.whatever_the_programs_name`, a known issue.
+`jobs.ProgramThreads.whatever_the_programs_name`.

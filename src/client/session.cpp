@@ -171,7 +171,7 @@ bool Session::buffers_may_be_another_threads(std::size_t bytes) const {
 bool Session::has_other_threads() const {
   if (!endpoint_->may_have_threads() || out_of_reach()) return false;
   return std::this_thread::get_id() != joining_thread_ ||
-         (os::program_has_another_thread() && !os::other_threads_are_an_idle_team());
+         (!os::other_threads_are_an_idle_team() && os::count_program_threads_exactly() > 1);
 }
 
 ScratchBuffer Session::take_spare(std::size_t largest) {

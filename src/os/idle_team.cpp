@@ -20,11 +20,15 @@ bool other_threads_are_an_idle_team() {
   if (omp_get_level == nullptr || omp_get_max_threads == nullptr || GOMP_parallel == nullptr) {
     return false;
   }
-  if (omp_get_level() > 0 || count_program_threads() != omp_get_max_threads()) return false;
+  const auto has_threads = [](int wanted) {
+    const int at_most = count_program_threads();
+    return at_most == wanted || (at_most > wanted && count_program_threads_exactly() == wanted);
+  };
+  if (omp_get_level() > 0 || !has_threads(omp_get_max_threads())) return false;
   // The team may not have been started yet, and the program have as many threads of its own.
   std::atomic<int> members = 0;
   GOMP_parallel([](void* count) { ++*static_cast<std::atomic<int>*>(count); }, &members, 0, 0);
-  return count_program_threads() == members;
+  return has_threads(members);
 }
 
 }  // namespace gridcast::os

@@ -15,6 +15,7 @@
 #include <span>
 #include <string>
 #include <system_error>
+#include <vector>
 
 #include "os/blocked_signals.hpp"
 
@@ -28,9 +29,10 @@ namespace gridcast::os {
 namespace {
 
 std::atomic<int> library_threads = 0;
+std::atomic<int> unnamed_threads = 0;  // Those of them that are a CountedThread.
 
 [[gnu::constructor]] void count_afresh_in_forked_children() {
-  ::pthread_atfork(nullptr, nullptr, [] { library_threads = 0; });
+  ::pthread_atfork(nullptr, nullptr, [] { library_threads = unnamed_threads = 0; });
 }
 
 constexpr const char* kTasks = "/proc/self/task";
@@ -41,6 +43,30 @@ int count_threads_at(int folder, const char* path) {
   struct stat tasks {};
   if (::fstatat(folder, path, &tasks, AT_EMPTY_PATH) != 0) return INT_MAX;
   return static_cast<int>(tasks.st_nlink) - 2 - std::min<int>(before, library_threads);
+}
+
+// The main thread comes first. Empty if they cannot be listed.
+std::vector<std::filesystem::path> list_tasks() {
+  std::error_code ignored;
+  return {std::filesystem::directory_iterator(kTasks, ignored), {}};
+}
+
+struct Task {
+  std::string name;
+  bool is_ending = false;
+};
+
+// See proc(5). Nothing if the thread has gone, or the process can open no more files.
+std::optional<Task> read_task(const std::filesystem::path& path) {
+  std::string stat;
+  std::getline(std::ifstream(path / "stat"), stat, '\0');
+  if (stat.empty()) return std::nullopt;
+  const std::size_t start = stat.find('(') + 1;
+  const std::size_t end = stat.rfind(')');
+  constexpr unsigned kExiting = 4;  // PF_EXITING
+  unsigned flags = 0;
+  std::sscanf(&stat[end], ") %*c %*d %*d %*d %*d %*d %u", &flags);
+  return Task{stat.substr(start, end - start), (flags & kExiting) != 0};
 }
 
 std::size_t size_of_thread_locals() {
@@ -111,8 +137,15 @@ std::thread start_library_thread(const char* name, std::function<void()> body) t
                                             " (see `ulimit -u`, `ulimit -v` and pids.max)");
 }
 
-CountedThread::CountedThread() { ++library_threads; }
-CountedThread::~CountedThread() { --library_threads; }
+CountedThread::CountedThread() {
+  ++library_threads;
+  ++unnamed_threads;
+}
+
+CountedThread::~CountedThread() {
+  --library_threads;
+  --unnamed_threads;
+}
 
 int count_program_threads() { return count_threads_at(AT_FDCWD, kTasks); }
 
@@ -122,20 +155,23 @@ int ThreadCounter::count() const {
   return tasks_ ? count_threads_at(tasks_.get(), "") : count_program_threads();
 }
 
-bool program_has_another_thread() {
-  if (count_program_threads() <= 1) return false;
-  std::error_code error;
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task", error)) {
-    if (task.path().filename() == std::to_string(::gettid())) continue;
-    std::string stat;  // See proc(5). It is empty if the thread has gone.
-    std::getline(std::ifstream(task.path() / "stat"), stat, '\0');
-    if (stat.empty() || stat.find(" (gridcast-") != std::string::npos) continue;
-    constexpr unsigned kExiting = 4;  // PF_EXITING
-    unsigned flags = 0;
-    std::sscanf(&stat[stat.rfind(')')], ") %*c %*d %*d %*d %*d %*d %u", &flags);
-    if ((flags & kExiting) == 0) return true;
-  }
-  return static_cast<bool>(error);
+int count_program_threads_exactly() {
+  const int at_most = count_program_threads();
+  if (at_most <= 1) return at_most;
+  // A listing may skip a thread if another ends meanwhile.
+  std::vector<std::filesystem::path> tasks = list_tasks();
+  for (auto again = list_tasks(); again != tasks; again = list_tasks()) tasks = std::move(again);
+  if (tasks.empty()) return at_most;
+  const std::optional<Task> first = read_task(tasks.front());
+  const auto is_the_programs = [&](const std::filesystem::path& path) {
+    const std::optional<Task> task = read_task(path);
+    if (!task) return ::access(path.c_str(), F_OK) == 0;
+    // The program's threads inherit its own name, which may begin as the library's do.
+    const bool has_our_name =
+        task->name.starts_with("gridcast-") && first && task->name != first->name;
+    return !task->is_ending && !has_our_name;
+  };
+  return static_cast<int>(std::ranges::count_if(tasks, is_the_programs)) - unnamed_threads;
 }
 
 }  // namespace gridcast::os

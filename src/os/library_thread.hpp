@@ -48,8 +48,8 @@ class ThreadCounter {
  private:
   Descriptor tasks_;
 };
-// Whether the program has another thread than the caller. It is slower, but takes no thread for one
-// that the library is just starting, or that has been joined.
-bool program_has_another_thread();
+
+// It is slower, but counts no thread that the library is just starting, or that is ending.
+int count_program_threads_exactly();
 
 }  // namespace gridcast::os

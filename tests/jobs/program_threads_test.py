@@ -19,22 +19,9 @@ class ProgramThreads(JobTest):
     def test_an_exception_on_one_spoils_no_sum(self) -> None:
         self.sum_beside_an_exception("model")
 
-    # journal/bugs/programs-name-hides-its-threads.md
-    @known_issue(
-        "wrong result",
-        trigger="A program's file is named `gridcast-...`, and another thread's exception destroys a blocking "
-                "call's buffer.",
-        effect="All ranks get a wrong sum as a success.",
-        way_round="Give the program another name.")
     def test_whatever_the_programs_name(self) -> None:
         self.sum_beside_an_exception("gridcast-model")
 
-    # journal/bugs/disk-thread-passes-for-the-programs.md
-    @known_issue(
-        "hang or refusal",
-        trigger="An OpenMP program with checkpoints on disk gives a blocking call an operation that has captures.",
-        effect="The call is now and then `refused`.",
-        way_round="Mark the operation as `borrowing()`.")
     def test_a_disks_thread_is_none_of_them(self) -> None:
         job = self.launch("--grid", "2x2", "--emulate", "off", "--checkpoints", "disk", "--checkpoint-folder", "disk",
                           "--", self.program("program_threads"), "team",
