@@ -12,8 +12,8 @@ timers share one inode, and by reading a local rank marks the one that its leade
 
 ## Fix
 
-None yet. A mark could go when its descriptor is closed.
+Such descriptors get no mark. A child may keep the library's eventfd, since nobody waits for it to close.
 
 ## Test
 
-`jobs.AChildOfARankThatHasLeft.keeps_the_programs_descriptors`, a known issue.
+`jobs.AChildOfARankThatHasLeft.keeps_the_programs_descriptors`.

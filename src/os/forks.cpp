@@ -24,6 +24,8 @@ using Inode = std::pair<dev_t, ino_t>;
 std::optional<Inode> inode_of(int descriptor) {
   struct stat status {};
   if (::fstat(descriptor, &status) != 0) return std::nullopt;
+  // All eventfds and timers share one. Nobody waits for them to close, so a child may keep them.
+  if ((status.st_mode & S_IFMT) == 0) return std::nullopt;
   return Inode(status.st_dev, status.st_ino);
 }
 
