@@ -1,6 +1,6 @@
 # A restore hangs behind a restarted node
 
-Open. An independent check of the core found it by reading, and then showed it on real processes.
+An independent check of the core found it by reading, and then showed it on real processes.
 
 ## How it showed
 
@@ -14,6 +14,10 @@ Only read, but each hang whose era was noted was in one that it predicts. `Route
 A new node's label is call 0 of the world. An era begins at N x 10^12, whose low 32 bits are negative for N = 1, 2, 6, 7, 8 and half of all later ones.
 A packet that is read together with the map is held, and `CommTable::install()` then drops it in `share_grid()`. Nobody asks for it again.
 
+## Fix
+
+Only a call that was named under the present map makes a held packet old.
+
 ## Test
 
-`jobs.RestoreAfterARestart`, which is expected to fail.
+`jobs.RestoreAfterARestart`, with 120 deaths.

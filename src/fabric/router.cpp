@@ -280,11 +280,14 @@ void Router::close() {
 // Without routers, a link only ever carries what its own node's port has sent.
 void Router::pass_only(const std::optional<Label>& call, bool and_relays) {
   if (forwarding_ != Forwarding::router) return;
-  if (const std::optional<Label>& present = call ? call : passes_only_) {
+  // A new map may have moved the numbers by any amount, so an older map's call dates nothing.
+  const std::optional<Label>& present = call ? call : passes_only_;
+  if (present && (call || passes_since_ == epoch_)) {
     std::erase_if(held_back_,
                   [&](const auto& held) { return is_before(held.second.label, *present); });
   }
   passes_only_ = call;
+  passes_since_ = epoch_;
   passes_relays_ = and_relays;
   for (auto& [from, packet] : std::exchange(held_back_, {})) route(from, std::move(packet));
 }

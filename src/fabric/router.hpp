@@ -165,6 +165,7 @@ class Router {
   std::uint64_t relayed_bytes_ = 0;
   std::optional<std::uint64_t> lent_to_;
   std::optional<Label> passes_only_;
+  Epoch passes_since_{};
   bool passes_relays_ = false;
   std::vector<std::pair<Direction, Packet>> held_back_;
 

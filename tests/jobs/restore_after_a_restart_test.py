@@ -4,7 +4,7 @@ import re
 import signal
 import time
 
-from harness import JobTest, Process, known_issue, main, wait_until, within
+from harness import JobTest, Process, main, wait_until, within
 
 
 class RestoreAfterARestart(JobTest):
@@ -44,10 +44,6 @@ class RestoreAfterARestart(JobTest):
     def test_it_ends_in_a_job_that_has_only_the_world(self) -> None:
         self.outlives(5)
 
-    @known_issue("lost job or node",
-                 trigger="With routers, checkpoints, a split and no spares, a restarted node has to pass on "
-                         "a restore's first packets.",
-                 effect="`restore()` can wait for ever.", way_round="Give the job a spare.")
     def test_it_ends_in_a_job_that_has_split_the_world(self) -> None:
         self.outlives(120, "rows")
 
