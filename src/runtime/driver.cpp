@@ -164,7 +164,7 @@ void Driver::keep_in_touch() {
 void Driver::save_map() {
   save_map_at_ = kNever;
   folder_.write_text("map.toml", map_text(settings_, node_->status()));
-  recorder_.save_new_map();
+  recorder_.catch_up();
 }
 
 void Driver::finish() {
@@ -319,7 +319,10 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   }
   admitted_ = admitted_ || std::holds_alternative<engine::Admitted>(notice);
   if (is_last(notice)) connector_.stop_taking_ranks();
+  keep_in_touch();  // A recovery may end any number of calls at once.
   recorder_.notice(slot, notice);
+  if (recorder_.has_unsaved_failure())
+    save_map_at_ = std::min(save_map_at_, os::clock_now() + settings_.timeouts.heartbeat);
   link_threads_.let_go_of_buffers();
   ranks_.notify(slot, std::move(notice));
 }

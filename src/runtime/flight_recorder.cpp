@@ -67,8 +67,8 @@ void FlightRecorder::observe(const Event& event) {
     save_and_wait();
 }
 
-void FlightRecorder::save_new_map() {
-  if (map_unsaved_) save();
+void FlightRecorder::catch_up() {
+  if (map_unsaved_ || failure_unsaved_) save();
 }
 
 void FlightRecorder::save_last(int signal) {
@@ -85,7 +85,7 @@ void FlightRecorder::command(engine::Slot slot, const engine::Command& command) 
 void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
   if (const auto* finished = std::get_if<engine::Finished>(&notice)) {
     ring_.finished(slot, *finished, os::clock_now());
-    if (observe::is_news(finished->error)) save_and_wait();
+    if (observe::is_news(finished->error) && folder_.kept()) save_failure();
   } else if (const auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     for (const engine::Opened& communicator : admitted->communicators) ring_.opened(communicator);
   } else if (std::holds_alternative<engine::Refused>(notice)) {
@@ -140,7 +140,7 @@ void FlightRecorder::log_event(const Event& event) {
 void FlightRecorder::save() {
   if (!folder_.kept()) return;
   save_at_end_ = true;
-  map_unsaved_ = false;
+  map_unsaved_ = failure_unsaved_ = false;
   observe::Recording taken = ring_.recording(os::clock_now());
   taken.ended_by = last_signal_;
   folder_.write("the flight recording",
@@ -149,13 +149,28 @@ void FlightRecorder::save() {
                 });
 }
 
+void FlightRecorder::Allowance::spend(const std::function<void(Duration)>& work) {
+  const Time began = os::clock_now();
+  left_ = std::min(kDiskTimeout, left_ + (began - last_spent_) / kTimeoutRefillRatio);
+  if (left_ > 0s) work(left_);
+  last_spent_ = os::clock_now();
+  if (left_ > 0s) left_ -= last_spent_ - began;
+}
+
 void FlightRecorder::save_and_wait() {
   save();
-  const Time began = os::clock_now();
-  timeout_ = std::min(kDiskTimeout, timeout_ + (began - last_waited_) / kTimeoutRefillRatio);
-  if (timeout_ > 0s) folder_.wait(timeout_);
-  last_waited_ = os::clock_now();
-  timeout_ -= last_waited_ - began;
+  wait_for_disk();
+}
+
+// One death may fail thousands of open calls, and each save copies the whole recording.
+void FlightRecorder::save_failure() {
+  failure_unsaved_ = true;
+  for_copying_.spend([this](Duration /*left*/) { save(); });
+  wait_for_disk();
+}
+
+void FlightRecorder::wait_for_disk() {
+  for_waiting_.spend([this](Duration left) { folder_.wait(left); });
 }
 
 }  // namespace gridcast::runtime

@@ -16,8 +16,9 @@ class FlightRecorder : public EventSink {
   ~FlightRecorder() override;
 
   void observe(const Event& event) override;
-  // If one has been installed since the last save. That is in no hurry, so the driver says when.
-  void save_new_map();
+  // Saves a new map, or failures that came too fast. That is in no hurry, so the driver says when.
+  void catch_up();
+  bool has_unsaved_failure() const { return failure_unsaved_; }
   // Just before `signal` ends the process.
   void save_last(int signal);
   void command(engine::Slot slot, const engine::Command& command);
@@ -30,9 +31,22 @@ class FlightRecorder : public EventSink {
   }
 
  private:
+  // Time for which the node may be silent.
+  class Allowance {
+   public:
+    // Does nothing if none is left.
+    void spend(const std::function<void(Duration left)>& work);
+
+   private:
+    Duration left_{};
+    Time last_spent_;
+  };
+
   void log_event(const Event& event);
   void save();
   void save_and_wait();
+  void save_failure();
+  void wait_for_disk();
 
   const config::Settings& settings_;
   config::Log log_;
@@ -41,10 +55,11 @@ class FlightRecorder : public EventSink {
   bool emulated_;
   bool save_at_end_;
   bool map_unsaved_ = false;
+  bool failure_unsaved_ = false;
   bool leaving_ = false;
   int last_signal_ = 0;
-  Duration timeout_{};  // What was left of it after the last wait.
-  Time last_waited_;
+  Allowance for_copying_;
+  Allowance for_waiting_;
   observe::EventRing ring_;
 };
 

@@ -1,5 +1,5 @@
 """One death that fails many open calls must cost no other node."""
-from harness import JobTest, known_issue, main
+from harness import JobTest, main
 
 
 class ManyFailures(JobTest):
@@ -9,11 +9,6 @@ class ManyFailures(JobTest):
         job.must_say("ranks replaced")
         self.assertIn("ranks replaced: 1", job.output())
 
-    @known_issue("lost job or node",
-                 trigger="A death fails hundreds of a node's open requests at once under `trace`, "
-                         "or some 100,000 without it.",
-                 effect="That healthy node is evicted, which can lose a checkpoint in memory.",
-                 way_round="Keep fewer requests open.")
     def test_a_traced_node_stays_in_the_job(self) -> None:
         self.survivors_go_on("--trace")
 
