@@ -11,8 +11,8 @@ Only a fence makes a name the latest (`BatchRun::take_result()`), and an exchang
 
 ## Fix
 
-None yet. A batch's success could make its names the latest.
+A batch notes the names that it uses. They become the latest at its next fence, or with its success, where all nodes are at one place.
 
 ## Test
 
-`jobs.AnOlderPatternsName.also_if_the_later_ones_were_used_in_a_batch`, a known issue.
+`jobs.AnOlderPatternsName.also_if_the_later_ones_were_used_in_a_batch`. An independent check of the core found the same bug, and `jobs.LatestPatterns` has its case.

@@ -17,6 +17,7 @@ BatchRun::BatchRun(NodeContext& context, LocalView& view, Sequence sequence,
              .sequence = sequence,
              .label = label_of(view.id, sequence, 0)} {
   waves_.announce(EventKind::started, static_cast<std::uint32_t>(Collective::batch));
+  patterns_.on_new_batch();
   pass_relays();
 }
 
@@ -204,6 +205,7 @@ void BatchRun::take_result() {
   state_ = State::between_calls;
   if (fence_) {
     // Only a fence changes the patterns, since a batch may fail with its nodes at different places.
+    patterns_.on_batch_agreed();
     if (fence_->trades()) patterns_.on_success(calls_, fence_->trades());
     fence_.reset();
     resumption_.reset();
@@ -212,6 +214,7 @@ void BatchRun::take_result() {
     kept_.push_back({});
     on_proved(place_);
   } else {
+    patterns_.on_use_in_batch(*calls_.front().issue);
     if (kept_.back().transfer) kept_.back().transfer->let_go_of_buffers();
     if (is_sum_) on_proved(place);
   }

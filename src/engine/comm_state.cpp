@@ -177,6 +177,7 @@ void CommState::succeed() {
   if (batch_ && attempt->error() != Error::none) return fail(batch_->failure_of_last());
   const Collective collective = first_call().issue->collective;
   const Finished outcome = attempt->outcome();
+  if (batch_) patterns_.on_batch_agreed();
   if (attempt->trades()) patterns_.on_success(first_calls(), attempt->trades());
   std::map<Slot, Opened> children;
   if (collective == Collective::split) {

@@ -39,4 +39,18 @@ void KnownPatterns::on_success(std::span<const LocalCall> calls,
   std::rotate(known_.begin(), used, used + 1);
 }
 
+void KnownPatterns::on_use_in_batch(const CollectiveArgs& call) {
+  if (call.collective != Collective::exchange) return;
+  std::erase(used_in_batch_, call.name);
+  used_in_batch_.push_back(call.name);
+}
+
+void KnownPatterns::on_batch_agreed() {
+  for (const std::string& name : used_in_batch_) {
+    const auto used = std::ranges::find(known_, name, &Known::name);
+    if (used != known_.end()) std::rotate(known_.begin(), used, used + 1);
+  }
+  used_in_batch_.clear();
+}
+
 }  // namespace gridcast::engine

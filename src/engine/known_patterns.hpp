@@ -19,6 +19,11 @@ class KnownPatterns {
   void refuse_if_changed(Rank rank, CollectiveArgs& call) const;
 
   void on_success(std::span<const LocalCall> calls, std::shared_ptr<const plan::Trades> trades);
+  // A batch may fail with its nodes at different places. So its uses count only from the next
+  // fence, or from its success.
+  void on_new_batch() { used_in_batch_.clear(); }
+  void on_use_in_batch(const CollectiveArgs& call);
+  void on_batch_agreed();
   void on_change_of_members() { known_.clear(); }
 
  private:
@@ -30,7 +35,8 @@ class KnownPatterns {
 
   std::vector<Known>::const_iterator find(const CollectiveArgs& call) const;
 
-  std::vector<Known> known_;  // The latest first.
+  std::vector<Known> known_;                // The latest first.
+  std::vector<std::string> used_in_batch_;  // The latest last.
 };
 
 }  // namespace gridcast::engine

@@ -1,5 +1,5 @@
 """A communicator remembers only its latest 32 names of patterns."""
-from harness import JobTest, known_issue, main
+from harness import JobTest, main
 
 
 class LatestPatterns(JobTest):
@@ -11,9 +11,6 @@ class LatestPatterns(JobTest):
     def test_a_use_outside_a_batch_counts(self) -> None:
         self.the_oldest_name_is_free()
 
-    @known_issue("hang or refusal",
-                 trigger="A pattern's name gets other messages after 32 later names, some last used in a batch.",
-                 effect="The exchange can be `refused`.", way_round="Give each pattern a new name.")
     def test_a_use_inside_a_batch_counts(self) -> None:
         self.the_oldest_name_is_free("batch")
 

@@ -1,5 +1,5 @@
 """A communicator remembers only the latest 32 names of patterns."""
-from harness import CannotRun, JobTest, known_issue, main
+from harness import CannotRun, JobTest, main
 
 
 class AnOlderPatternsName(JobTest):
@@ -12,12 +12,6 @@ class AnOlderPatternsName(JobTest):
     def test_is_free_again(self) -> None:
         self.check("plain")
 
-    # journal/bugs/batch-keeps-an-old-patterns-name.md
-    @known_issue(
-        "hang or refusal",
-        trigger="A pattern's name is given to other messages, after batches have used 32 other names.",
-        effect="It can still be `refused`.",
-        way_round="Give each pattern a new name.")
     def test_also_if_the_later_ones_were_used_in_a_batch(self) -> None:
         self.check("batch")
 
