@@ -12,7 +12,9 @@ layer is the host's.
 
 ## Fix
 
-None yet.
+None yet, but `MPI_Init` now says so, and names the order of loading that works. Starting the drop-in after such a layer's
+`MPI_Init` was not tried: it would miss the frees of communicators and operations that the layer passes on.
+The change that brought this stays, since it ended a wrong sum.
 
 ## Test
 

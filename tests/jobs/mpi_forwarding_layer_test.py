@@ -22,13 +22,7 @@ class AForwardingLayer(JobTest):
         if compiler.exit_code() != 0:
             raise CannotRun(compiler.output())
 
-    # journal/bugs/mpi-forwarding-layer-turns-the-drop-in-off.md
-    @known_issue(
-        "wrong report",
-        trigger="Under the drop-in, a profiling layer finds `PMPI_Init` by `dlsym(RTLD_NEXT)`.",
-        effect="The host runs every call, and nothing says so.",
-        way_round="Load the layer before the drop-in.")
-    def test_leaves_the_drop_in_on(self) -> None:
+    def output(self) -> str:
         drop_in = self.built("libgridcast_openmpi.so")
         self.compile("layer", LAYER, "-shared", "-fPIC")
         self.compile("program", PROGRAM)
@@ -39,7 +33,19 @@ class AForwardingLayer(JobTest):
                          self.folder / "program")
         if job.exit_code() != 0:
             raise CannotRun(job.output())
-        self.assertRegex(job.output(), "MPI_Barrier.*taken")
+        return job.output()
+
+    def test_does_not_pass_the_drop_in_by_in_silence(self) -> None:
+        self.assertRegex(self.output(), "Load that layer before the drop-in|MPI_Barrier.*taken")
+
+    # journal/bugs/mpi-forwarding-layer-turns-the-drop-in-off.md
+    @known_issue(
+        "wrong report",
+        trigger="Under the drop-in, a profiling layer finds `PMPI_Init` by `dlsym(RTLD_NEXT)`.",
+        effect="The host runs every call, as a message says.",
+        way_round="Load the layer before the drop-in.")
+    def test_leaves_the_drop_in_on(self) -> None:
+        self.assertRegex(self.output(), "MPI_Barrier.*taken")
 
 
 if __name__ == "__main__":

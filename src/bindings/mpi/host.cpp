@@ -68,6 +68,14 @@ void* programs_layer(const char* profiling_name) {
   return file_of(next) == file_of(::dlsym(RTLD_NEXT, profiling_name)) ? nullptr : next;
 }
 
+void say_if_passed_by() {
+  if (rank_process != 0 || world_rank() != 0) return;
+  std::fputs(
+      "gridcast: a profiling layer goes straight to the host MPI, which therefore runs every call. "
+      "Load that layer before the drop-in\n",
+      stderr);
+}
+
 bool in_forked_child() { return rank_process != 0 && rank_process != ::getpid(); }
 
 void note_this_process_is_the_rank() { rank_process = ::getpid(); }

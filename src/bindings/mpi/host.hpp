@@ -37,7 +37,12 @@
     [[gnu::visibility("default")]] friend int MPI_##function(Parameters... arguments) { \
       static auto* const layer = reinterpret_cast<int (*)(Parameters...)>(              \
           gridcast::mpi::programs_layer("PMPI_" #function));                            \
-      return layer != nullptr ? layer(arguments...) : PMPI_##function(arguments...);    \
+      if (layer == nullptr) return PMPI_##function(arguments...);                       \
+      const int code = layer(arguments...);                                             \
+      if constexpr (std::string_view(#function).starts_with("Init")) {                  \
+        if (code == MPI_SUCCESS) gridcast::mpi::say_if_passed_by();                     \
+      }                                                                                 \
+      return code;                                                                      \
     }                                                                                   \
   };                                                                                    \
   template struct Entry##function<decltype(PMPI_##function)>;                           \
@@ -56,6 +61,8 @@ inline constexpr int kBadInput = 2;  // An exit code.
 
 // Given "PMPI_X": the MPI_X that the drop-in hides, or null if that is only the host's.
 void* programs_layer(const char* profiling_name);
+// A layer that finds PMPI_Init by dlsym(RTLD_NEXT) gets the host's, and the drop-in never starts.
+void say_if_passed_by();
 
 // Thrown, with the inputs intact, to leave a valid call to the host. In a correct program the
 // reason holds on all ranks alike.
