@@ -97,6 +97,7 @@ class NoMoreThreads(JobTest):
     @unsanitized
     def test_a_death_is_survived_where_hosts_have_names(self):
         job = self.job()
+        job.variables["GRIDCAST_LISTEN"] = job.addresses[0][0]  # The ports are free only there.
         # Only a lookup can read an address that is written as one number.
         Path(job.variables["GRIDCAST_ADDRESSES"]).write_text("".join(
             f"{int.from_bytes(socket.inet_aton(host), 'big')}:{port}\n" for host, port in job.addresses))
