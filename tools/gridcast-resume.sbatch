@@ -23,8 +23,8 @@ trap 'rm -f "$GRIDCAST_KEY_FILE"' EXIT
 rm -f "$GRIDCAST_KEY_FILE"
 (umask 077 && set -C && head -c 32 /dev/urandom > "$GRIDCAST_KEY_FILE")
 
-# These flags keep the job going when a task or a whole machine dies.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none "$@" &
+# These flags keep the job going when a task or a whole machine dies. Bash would give it no input.
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none "$@" <&0 &
 tasks=$!
 requeue_at=
 trap 'requeue_at=$((SECONDS + seconds_to_save)); kill -USR1 $tasks 2> /dev/null || true' USR1

@@ -4,7 +4,7 @@
 
 **Cause.** All of the rank's processes share the launcher's standard input, and its position.
 
-**Fix.** If that is a file, a restart puts it back to where it stood at first. A pipe is [still open](unsettled.md).
+**Fix.** If that is a file, a restart puts it back to where it stood at first. A pipe was [mended later](rank-0-loses-its-input.md).
 
 **Test.** `jobs.Restarts.a_restarted_rank_0_reads_its_input_file_again`.
 

@@ -23,8 +23,6 @@ Each is a bug until it is shown not to be. None has a test, since nobody has bro
 - **MPICH from 4.1** may have no barrier in `MPI_Finalize`. The drop-in [adds one](mpi-finalize-callbacks-hang.md), which has run only under Open MPI and, through its launcher, MPICH 4.0. No later MPICH was to be had.
 - **A second `mpirun` once exited with 0 beside the orphaned launchers of a first**, for an independent tester. Its output was not kept with the report, and it was not tried again. A command that has an earlier
   launcher restart its nodes does exit with 0, and says so. Whether that is what happened was not shown.
-- **A restarted rank 0 gets only the rest of a pipe** as its standard input, where [a file begins again](restarted-rank-gets-used-input.md). That much is certain, and documented. The launcher
-  would have to keep all that a pipe ever gave, and whether a program wants it again is not settled.
 
 These have since been traced and fixed: [seven leaders that peaked at up to 61 MiB, and calls that stood still for 11 s](padding-fills-memory.md),
 [two real jobs that never ended](tester-waits-for-a-rank-that-cannot-start.md), [nodes on a starved core that were evicted](starved-node-is-evicted.md), and

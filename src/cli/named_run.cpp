@@ -141,10 +141,8 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
 }
 
 int run_attempts(const std::function<int()>& run_one) {
-  const off_t input_begins = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
   for (;;) {
     if (const int code = run_one(); code != kTryAgain) return code;
-    if (input_begins >= 0) ::lseek(STDIN_FILENO, input_begins, SEEK_SET);
   }
 }
 

@@ -24,7 +24,7 @@ void AttemptIdentity::tick() {
 }
 
 bool AttemptIdentity::agrees_with(const LauncherStatus& status) const {
-  return difference(own_, status.identity) == Difference::none;
+  return difference(own_, status.identity) == IdentityDifference::none;
 }
 
 // The others pass on the last status of a launcher that has died, too.
@@ -38,7 +38,8 @@ bool AttemptIdentity::is_outvoted(bool by_build) const {
   std::map<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>, std::size_t> votes;
   for (std::size_t at = 0; at < first_beats_.size(); ++at) {
     const Identity& other = launcher_.statuses()[at].identity;
-    if (!is_odd_seeker(at) || (difference(own_, other) == Difference::build) != by_build) continue;
+    if (!is_odd_seeker(at) || (difference(own_, other) == IdentityDifference::build) != by_build)
+      continue;
     if (2 * ++votes[{other.job, other.variables, by_build ? other.build : 0}] > first_beats_.size())
       return true;
   }
@@ -55,7 +56,7 @@ std::string AttemptIdentity::refusal() const {
 }
 
 std::string AttemptIdentity::refusal(const AttemptOffer& offer) const {
-  if (difference(own_, offer.identity) == Difference::build) return "";
+  if (difference(own_, offer.identity) == IdentityDifference::build) return "";
   return launcher_.gossip.variables().explain(own_, offer.identity, kTheLiveAttempt);
 }
 

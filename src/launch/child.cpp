@@ -68,9 +68,14 @@ bool open_terminal(int (&ends)[2]) {
   ::setpgid(0, 0);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != launcher) ::_exit(kCannotExecute);
-  if (!command.reads_input) ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  ::dup2(command.input >= 0 ? command.input : ::open("/dev/null", O_RDONLY | O_CLOEXEC),
+         STDIN_FILENO);
   ::dup2(outputs[0], STDOUT_FILENO);
   ::dup2(outputs[1], STDERR_FILENO);
+  if (!command.refusal.empty()) {
+    std::ignore = os::write_all(STDERR_FILENO, command.refusal);
+    ::_exit(1);
+  }
   constexpr int kProgram = STDERR_FILENO + 1;
   const bool is_open = command.open_file >= 0 && ::dup2(command.open_file, kProgram) == kProgram;
   if (is_open) ::fcntl(kProgram, F_SETFD, FD_CLOEXEC);

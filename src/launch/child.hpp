@@ -15,8 +15,9 @@ struct CommandLine {
   std::string file;  // From find_program.
   std::vector<std::string> arguments;
   std::map<std::string, std::string> variables;  // These replace the launcher's own.
-  int open_file = -1;  // If there is one, it is started in place of `file`.
-  bool reads_input = false;
+  int open_file = -1;            // If there is one, it is started in place of `file`.
+  int input = -1;                // If there is none, it gets /dev/null.
+  std::string refusal;           // If there is one, the process only prints that, and fails.
   bool terminal_output = false;  // It gets a pipe all the same if the machine has no terminal left.
   std::optional<int> core;
   bool fixed_addresses = false;

@@ -38,6 +38,7 @@
 #include "launch/layout.hpp"
 #include "launch/majority_check.hpp"
 #include "launch/named_run.hpp"
+#include "launch/standard_input.hpp"
 
 namespace gridcast::launch {
 
@@ -81,12 +82,13 @@ struct LauncherStatus {
   std::vector<std::uint32_t> refused_by;
   bool saw_the_end = false;
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
+  InputFacts input;                          // Rank 0's. All repeat it.
   AttemptStatus named;
   auto fields() {
     return std::tie(beat, life, identity, port, has_met_all, began, joining, joined, left, idle,
                     finishing, stopped, stops_at_checkpoint, cut_short, any_ended, had_a_last_life,
                     has_a_survivor, census, stranded, order, refused_by, saw_the_end, ended_without,
-                    named);
+                    input, named);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

@@ -35,12 +35,13 @@ Identity identity_of(const JobSpec& job, const JobLayout& layout, const std::str
   return identity;
 }
 
-Difference difference(const Identity& one, const Identity& other) {
+IdentityDifference difference(const Identity& one, const Identity& other) {
   const bool is_one_program = !one.programs_differ || !other.programs_differ;
-  if (one.job != other.job) return Difference::job;
-  if (is_one_program && one.command != other.command) return Difference::command;
-  if (one.variables != other.variables) return Difference::variables;
-  return is_one_program && one.build != other.build ? Difference::build : Difference::none;
+  if (one.job != other.job) return IdentityDifference::job;
+  if (is_one_program && one.command != other.command) return IdentityDifference::command;
+  if (one.variables != other.variables) return IdentityDifference::variables;
+  return is_one_program && one.build != other.build ? IdentityDifference::build
+                                                    : IdentityDifference::none;
 }
 
 void HeardVariables::hear(const std::string& digest) {
@@ -50,24 +51,24 @@ void HeardVariables::hear(const std::string& digest) {
 std::string HeardVariables::explain(const Identity& own, const Identity& other,
                                     const std::string& others) const {
   switch (difference(own, other)) {
-    case Difference::none:
+    case IdentityDifference::none:
       return "";
-    case Difference::job:
+    case IdentityDifference::job:
       return fmt::format(
           "the grid, the ranks on a node, or the workload and its options differ from those given "
           "on {}. Run the same command on every machine",
           others);
-    case Difference::command:
+    case IdentityDifference::command:
       return fmt::format(
           "the program or its arguments differ on {}. If they are one job all the same, add "
           "--programs-differ on every machine. If not, give each job its own --job-name",
           others);
-    case Difference::build:
+    case IdentityDifference::build:
       return fmt::format(
           "this machine and {} have different builds of the program. Give all the same file. If "
           "they differ on purpose, add --programs-differ on every machine",
           others);
-    case Difference::variables:
+    case IdentityDifference::variables:
       break;
   }
   const auto theirs = by_checksum_.find(other.variables);

@@ -34,8 +34,8 @@ std::string launchers_variables(const JobLayout& layout, const config::Key& key)
 Identity identity_of(const JobSpec& job, const JobLayout& layout, const std::string& variables);
 
 // Only the last can pass while a launcher runs.
-enum class Difference : std::uint8_t { none, job, command, variables, build };
-Difference difference(const Identity& one, const Identity& other);
+enum class IdentityDifference : std::uint8_t { none, job, command, variables, build };
+IdentityDifference difference(const Identity& one, const Identity& other);
 
 // Digests of variables are too long to pass on for every machine. So each keeps its peers', by
 // which it can name the variables that differ.

@@ -213,6 +213,7 @@ class Launcher::Parts {
     // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
     if (signals_.take_news_of_children() || share_.holds_an_end()) share_.collect();
     if (phase_ != Phase::closing && !is_interrupted()) host_watch_.tick();
+    if (phase_ != Phase::closing) tend_input();
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
     // Should this launcher be ended now, only those that have answered are known to have its order.
@@ -231,6 +232,12 @@ class Launcher::Parts {
       ending_.lost = {layout_.machines[layout_.self].name + " (this one, which was frozen)"};
     }
     io_.stop();
+  }
+
+  void tend_input() {
+    const auto how_far = [](const LauncherStatus& it) { return it.input.state; };
+    own_.input =
+        share_.input().tick(std::ranges::max_element(context_.statuses(), {}, how_far)->input);
   }
 
   bool farewell_is_over() const {
@@ -294,6 +301,8 @@ class Launcher::Parts {
     stranded_watch_.name_run(run);
     if (job_.cluster.seat) job_.cluster.seat->keeper->note_begun(run);
     share_.start(run);
+    // srun sends the input to every task, and stops for all if one does not read it.
+    if (!layout_.schedulers_job.empty()) StandardInput::of_this_process().drain();
     faults_.open();
   }
 

@@ -9,8 +9,8 @@ namespace gridcast::launch {
 std::string LauncherContext::differences(const std::function<bool(std::size_t)>& counts) const {
   for (std::size_t machine = 0; machine < statuses().size(); ++machine) {
     const Identity& other = statuses()[machine].identity;
-    const Difference kind = difference(own.identity, other);
-    if (kind == Difference::none || !counts(machine)) continue;
+    const IdentityDifference kind = difference(own.identity, other);
+    if (kind == IdentityDifference::none || !counts(machine)) continue;
     const auto alike = machines_that([&](const LauncherStatus& it, std::size_t at) {
       return counts(at) && difference(own.identity, it.identity) == kind;
     });

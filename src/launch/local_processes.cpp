@@ -104,7 +104,7 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
                    }),
       ranks_(job.ranks()),
       fail_fast_(job.fail_fast),
-      input_begins_(::lseek(STDIN_FILENO, 0, SEEK_CUR)) {
+      input_(job, layout, scratch.folder()) {
   config::SettingTexts texts = files;
   texts["state"] = disks_.root();
   texts["window-table"] = transport::WindowTable::path_of(window_table_);
@@ -184,11 +184,9 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
       slot.process.rank = founds && first ? *first : ProcessInfo::kNoRank;
     }
     for (auto& [name, value] : config::as_variables(own)) command.variables[name] = value;
-    // Only the terminal's foreground group may read it.
-    command.reads_input = slot.process.rank == 0 && ::isatty(STDIN_FILENO) == 0;
-    if (command.reads_input && node.starts > 0 && input_begins_ >= 0) {
-      ::lseek(STDIN_FILENO, input_begins_, SEEK_SET);
-    }
+    const auto [input, refusal] = input_.for_start(slot.process);
+    command.input = input.get();
+    command.refusal = refusal;
     command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
     command.core = slot.core;
     const auto take = [this, &slot](OutputStream stream, auto text, Child::Break end) {

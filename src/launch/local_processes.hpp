@@ -7,6 +7,7 @@
 #include "config/settings.hpp"
 #include "launch/child.hpp"
 #include "launch/disks.hpp"
+#include "launch/input_giver.hpp"
 #include "launch/layout.hpp"
 #include "launch/link_faults.hpp"
 #include "launch/port_holder.hpp"
@@ -59,6 +60,8 @@ class LocalProcesses {
     bool was_joining;
   };
   const std::optional<Deserter>& deserter() const { return deserter_; }
+
+  InputGiver& input() { return input_; }
 
   void start(RunId run);
   void use(const std::vector<config::NodeAddress>& addresses) { errands_.use(addresses); }
@@ -162,7 +165,7 @@ class LocalProcesses {
   bool expects_kills_ = false;
   RankTable ranks_;
   bool fail_fast_;
-  std::int64_t input_begins_;  // Where standard input stood at first, or -1 if it is no file.
+  InputGiver input_;
   bool job_had_a_map_ = false;
   bool any_ended_ = false;
   bool finishing_ = false;

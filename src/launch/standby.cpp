@@ -224,12 +224,12 @@ void PlaceKeeper::follow_run(const Places& places) {
   }
   for (HostNumber host = 0; host < names_.size(); ++host) {
     const HostStanding& other = places.hosts()[host].standing;
-    const Difference kind = difference(own_.identity, other.identity);
-    if (other.run != own_.run || !other.has_begun || kind == Difference::none) continue;
+    const IdentityDifference kind = difference(own_.identity, other.identity);
+    if (other.run != own_.run || !other.has_begun || kind == IdentityDifference::none) continue;
     const auto why = [&] {
       return roster_->variables().explain(own_.identity, other.identity, names_[host]);
     };
-    if (kind != Difference::build || !job_.named) {
+    if (kind != IdentityDifference::build || !job_.named) {
       throw std::invalid_argument(
           fmt::format("this machine cannot stand by for {}, since {}", describe_run(), why()));
     }

@@ -5,6 +5,7 @@
 #include <bit>
 #include <iostream>
 
+#include "bootstrap/input_note.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "client/endpoint.hpp"
 #include "config/log.hpp"
@@ -204,6 +205,14 @@ std::unique_ptr<client::Endpoint> open_endpoint(bootstrap::JobConfig job,
   throw JoinError(error.what());
 }
 
+// To throw would only pass the rank on, until no spare is left.
+void take_input_or_abort(const bootstrap::Mailbox& launcher, ProcessNumber process) {
+  const std::string refusal = bootstrap::take_standard_input(launcher, process);
+  if (refusal.empty()) return;
+  std::fputs(refusal.c_str(), stderr);
+  gridcast::abort(1);
+}
+
 // The notes let the launcher see that ranks wait for one that has ended without joining.
 Communicator open_world(const JoinOptions& options) {
   config::Settings settings = settings_to_join_with(options);
@@ -234,6 +243,7 @@ Communicator open_world(const JoinOptions& options) {
     launcher.leave(bootstrap::Mailbox::member(settings.process));
     launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
+    if (spare_notes && world.rank() == 0) take_input_or_abort(launcher, settings.process);
     return world;
   } catch (const JoinError&) {
     launcher.take(bootstrap::Mailbox::in_join(settings.process));

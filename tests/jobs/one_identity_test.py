@@ -2,7 +2,7 @@
 
 import sys
 
-from harness import PATIENCE, SOURCE, Process, main, unsanitized, within
+from harness import PATIENCE, SOURCE, Process, known_issue, main, unsanitized, within
 from shares_harness import SharesTest
 
 OTHER = {"INPUT": "100"}
@@ -159,6 +159,22 @@ class AfterARebuild(IdentityTest):
         launchers = self.under_way("resume")
         self.replace("model.py", script.replace("GAIN = 1", "GAIN = 7"))
         self.check_restart_is_refused(launchers)
+
+    @unsanitized
+    @known_issue("wrong result",
+                 trigger="A module that the program imports, or opens by `dlopen`, is changed under a running job, "
+                         "or differs between its machines.",
+                 effect="Ranks with the old and the new code run as one job.",
+                 way_round="Give each job a copy of its modules that nobody changes.")
+    def test_an_edited_python_module_gets_into_the_next_attempt_only(self) -> None:
+        module = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
+        self.replace("physics.py", module)
+        self.words = (sys.executable, self.replace("model.py", "import physics\n"))
+        launchers = self.under_way("resume")
+        self.replace("physics.py", module.replace("GAIN = 1", "GAIN = 7"))
+        self.kill(1, launchers[1])
+        self.must_go_on(*launchers)
+        self.assertEqual(set(self.sums(launchers[0])), {3, 21})
 
     def test_a_program_with_a_rebuilt_library_gets_into_the_next_attempt_only(self) -> None:
         self.replace("libgain_1.so", self.program("libgain_1.so").read_bytes())

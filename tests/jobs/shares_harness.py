@@ -15,6 +15,7 @@ class SharesTest(JobTest):
     grid: tuple[object, ...] = ("--grid", "3x1")
     flags: tuple[object, ...] = ()
     words: tuple[object, ...] = ("./model",)
+    shares_a_disk = False
 
     def setUp(self) -> None:
         super().setUp()
@@ -38,14 +39,14 @@ class SharesTest(JobTest):
         return "--standby", f"{self.network}.4"
 
     def on(self, machine: int, verb: str, *flags: object, **options: Any) -> Process:
-        named = ("--job-name", "sea", "--checkpoint-folder", f"disk-{machine}")
+        named = ("--job-name", "sea", "--checkpoint-folder", "disk" if self.shares_a_disk else f"disk-{machine}")
         return self.spawn(GRIDCAST, verb, *(("--checkpoints", "memory") if verb == "run" else named),
                           *self.cluster(machine, 3)[:-1], f"key-{machine}", *self.grid, *self.flags, *flags,
                           "--", *self.words, **options)
 
     def under_way(self, verb: str, machines: int = 3) -> list[Process]:
         if verb == "resume":
-            self.assertEnds(self.on(0, "create"))
+            self.on(0, "create").must_say("is recorded")
         launchers = [self.on(machine, verb) for machine in range(machines)]
         self.must_go_on(*launchers[:3])
         for standby in launchers[3:]:

@@ -1,0 +1,73 @@
+#include "bootstrap/input_note.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/stat.h>
+
+#include <thread>
+
+#include "base/printable.hpp"
+
+namespace gridcast::bootstrap {
+namespace {
+
+constexpr std::string_view kAnnouncement = "has-input";
+constexpr std::string_view kRequest = "wants-input";
+
+// It goes when the process is restarted, and is empty if there is nothing to do.
+std::string answer_to(int process) { return Mailbox::stages(process) + "input"; }
+
+bool is_standard_input(const std::string& path) {
+  struct stat own {};
+  struct stat other {};
+  os::checked(::stat(path.c_str(), &other), path.c_str());
+  return ::fstat(STDIN_FILENO, &own) == 0 && own.st_dev == other.st_dev &&
+         own.st_ino == other.st_ino;
+}
+
+}  // namespace
+
+bool InputNote::announce(const Mailbox& mailbox) { return mailbox.leave(kAnnouncement); }
+
+void InputNote::leave_as_given(const Mailbox& mailbox, int process) {
+  mailbox.leave(answer_to(process));
+}
+
+std::optional<int> InputNote::take_request(const Mailbox& mailbox) {
+  const auto process = base::from_printable<int>(mailbox.take(kRequest).value_or(""));
+  return process && !mailbox.read(answer_to(*process)) ? process : std::nullopt;
+}
+
+void InputNote::leave(const Mailbox& mailbox, int process) const {
+  mailbox.leave(answer_to(process), base::to_printable(*this));
+}
+
+os::Descriptor unreadable_input() {
+  return os::Descriptor(os::checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
+}
+
+std::string take_standard_input(const Mailbox& launcher, int process) try {
+  if (!launcher.read(kAnnouncement)) return "";
+  // Again and again, since a full disk may lose either note.
+  while (!launcher.read(answer_to(process))) {
+    launcher.leave(kRequest, base::to_printable(process));
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  const auto note = base::from_printable<InputNote>(launcher.read(answer_to(process)).value_or(""));
+  if (!note) return "";
+  // A script may have given the program another input.
+  if (!note->refusal.empty() || !is_standard_input(note->placeholder)) return note->refusal;
+  const char* path = note->input.c_str();
+  const os::Descriptor input =
+      note->input.empty() ? unreadable_input()
+                          : os::Descriptor(os::checked(::open(path, O_RDONLY | O_CLOEXEC), path));
+  if (!note->input.empty() && note->offset > 0)
+    os::checked(::lseek(input.get(), note->offset, SEEK_SET), "lseek");
+  os::checked(::dup2(input.get(), STDIN_FILENO), "dup2");
+  return "";
+} catch (const std::system_error& error) {
+  return fmt::format("gridcast: rank 0 cannot open its standard input: {}\n", error.what());
+}
+
+}  // namespace gridcast::bootstrap

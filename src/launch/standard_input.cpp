@@ -1,0 +1,93 @@
+#include "launch/standard_input.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/checksum.hpp"
+
+namespace gridcast::launch {
+
+namespace {
+
+using State = InputFacts::State;
+
+bool may_be_the_same(const InputFacts& own, const InputFacts& known) {
+  if (known.state == State::may_come) return own.state != State::empty;
+  if (known.state < State::unread) return true;
+  return own.head == known.head && (own.file == known.file || own.file == 0 || known.file == 0);
+}
+
+}  // namespace
+
+StandardInput& StandardInput::of_this_process() {
+  static StandardInput input;
+  return input;
+}
+
+// Only a terminal's foreground group may read it, so that counts as no input.
+StandardInput::StandardInput() : is_terminal_(::isatty(STDIN_FILENO) != 0) {
+  constexpr off_t kMostCompared = 16 << 20;
+  struct stat status {};
+  if (is_terminal_ || ::fstat(STDIN_FILENO, &status) != 0) return;
+  if (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode)) {
+    stream_.emplace(S_ISSOCK(status.st_mode));
+    return;
+  }
+  first_offset_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+  const off_t size = status.st_size - first_offset_;
+  std::string bytes(std::clamp<off_t>(size, KeptStream::kHeadBytes, kMostCompared), '\0');
+  bytes.resize(
+      std::max<ssize_t>(::pread(STDIN_FILENO, bytes.data(), bytes.size(), first_offset_), 0));
+  file_head_ = bytes.substr(0, KeptStream::kHeadBytes);
+  file_checksum_ = base::checksum(fmt::format("{} {}", size, base::checksum(bytes))) | 1;
+}
+
+InputFacts StandardInput::own_facts(std::size_t head_size) {
+  KeptStream::Progress now = {.head = file_head_, .has_ended = true};
+  if (stream_) now = stream_->progress();
+  if (!file_head_.empty()) now.was_read = ::lseek(STDIN_FILENO, 0, SEEK_CUR) != first_offset_;
+  if (now.head.empty()) return {now.has_ended ? State::empty : State::may_come};
+  const std::string head = now.head.substr(0, head_size);
+  return {now.was_read ? State::read : State::unread, head.size(), base::checksum(head),
+          file_checksum_};
+}
+
+InputFacts StandardInput::learn(const InputFacts& heard) {
+  const std::scoped_lock lock(mutex_);
+  for (const InputFacts& facts : {heard, was_given_ ? own_facts() : InputFacts()}) {
+    if (facts.state > known_.state) known_ = facts;
+  }
+  return known_;
+}
+
+os::Descriptor StandardInput::open_afresh() {
+  const InputFacts known = learn();
+  const InputFacts own = own_facts(known.head_size);
+  const std::scoped_lock lock(mutex_);
+  if (!may_be_the_same(own, known)) {
+    if (known.state != State::read) return {};
+    throw NoInput(
+        "this machine's is not the one that it has read before. Give every machine the same");
+  }
+  was_given_ = true;
+  if (stream_) {
+    if (os::Descriptor pipe = stream_->open_afresh()) return pipe;
+    throw NoInput(fmt::format(
+        "that is a pipe of which over {} MiB have been read, or which has another reader. Give it "
+        "as a file",
+        KeptStream::kMostKept >> 20));
+  }
+  if (is_terminal_)
+    return os::Descriptor(os::checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
+  ::lseek(STDIN_FILENO, first_offset_, SEEK_SET);
+  return os::Descriptor(os::checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
+}
+
+void StandardInput::drain() {
+  if (stream_) stream_->drain();
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,65 @@
+// The standard input of a launcher's process, from where it stood at first. Rank 0 gets it whole in
+// each of its lives, or not at all.
+//
+// Input does not travel between machines. They only tell each other what rank 0 has had, so that
+// one to which rank 0 comes knows whether its own input will do.
+#pragma once
+
+#include <optional>
+#include <stdexcept>
+#include <tuple>
+
+#include "launch/kept_stream.hpp"
+
+namespace gridcast::launch {
+
+struct InputFacts {
+  enum class State : std::uint8_t { unknown, may_come, empty, unread, read };
+
+  State state = State::unknown;  // It only rises.
+  std::uint64_t head_size = 0;
+  std::uint64_t head = 0;  // A checksum of so many of its first bytes.
+  std::uint64_t file = 0;  // One of its size and of many more, if it is a file.
+
+  bool operator==(const InputFacts&) const = default;
+  auto fields() { return std::tie(state, head_size, head, file); }
+};
+
+// The text says why, and what to do.
+struct NoInput : std::runtime_error {
+  explicit NoInput(const std::string& why)
+      : std::runtime_error("gridcast: rank 0 cannot have its standard input, since " + why + "\n") {
+  }
+};
+
+class StandardInput {
+ public:
+  static StandardInput& of_this_process();
+
+  // Adds what another machine knows of rank 0's input, and gives all that this process knows.
+  InputFacts learn(const InputFacts& heard = {});
+  bool is_empty() { return own_facts().state == InputFacts::State::empty; }
+  bool has_bytes() { return own_facts().state >= InputFacts::State::unread; }
+  bool has_failed() { return stream_ && stream_->progress().has_failed; }
+  // For a life of rank 0. If this is not its input, but it has never read any, the result is empty.
+  // Throws NoInput or std::system_error.
+  os::Descriptor open_afresh();
+  off_t first_offset() const { return first_offset_; }  // Negative unless it is a file.
+  void drain();                                         // As KeptStream's.
+
+ private:
+  StandardInput();
+  InputFacts own_facts(std::size_t head_size = KeptStream::kHeadBytes);
+
+  off_t first_offset_ = -1;
+  std::string file_head_;
+  std::uint64_t file_checksum_ = 0;
+  std::optional<KeptStream> stream_;
+  bool is_terminal_ = false;
+
+  std::mutex mutex_;  // For the rest.
+  InputFacts known_;
+  bool was_given_ = false;
+};
+
+}  // namespace gridcast::launch
