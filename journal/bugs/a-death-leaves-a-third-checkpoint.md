@@ -12,6 +12,6 @@ every other checkpoint from its disk before it writes. A standby works its need 
 
 **A wrong turn.** The first version took the new phase for the end of a record, and removed the last confirmed checkpoint from a full disk. An older test caught it.
 
-**Tests.** `ADeath.WhileACheckpointIsWrittenOrRecordedNeedsNoRoomForAThird` in `tests/storage`, and `AStandbysRoom` in `tests/jobs/run_folders_test.py`.
+**Tests.** `ADeath.WhileACheckpointIsWrittenOrRecordedNeedsNoRoomForAThird` in `tests/storage`, and `HostDisk.*` in `tests/launch`.
 
 **Cost.** After a death in a record, the next write begins up to three saves later. A flush does not wait for those. Each write lists the folder once more.

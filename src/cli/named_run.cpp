@@ -75,7 +75,7 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
   const launch::NamedRun& named = *job.named;
   launch::refuse_if_in_use_here(named);
   const storage::CheckpointFolder folder(named.folder);
-  const storage::Listing found = folder.list();
+  const storage::Listing found = folder.examine();
   const bool is_used = found.newest_run_record != storage::Stamp() ||
                        found.newest_claim.number > 0 || found.newest_record.attempt.number > 0 ||
                        found.checkpoints > 0;

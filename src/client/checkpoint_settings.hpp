@@ -10,6 +10,15 @@
 
 namespace gridcast::client {
 
+// Of all that the job's launchers found as it began, also on machines that have no ranks.
+struct NewestDisk {
+  std::string machine;
+  storage::Stamp record;
+  std::uint64_t last_fruitful = 0;           // The number of the attempt that wrote its checkpoint.
+  std::vector<storage::DiskName> all_names;  // Of every machine's disk.
+  std::string clash;  // Names two machines whose folders hold different runs.
+};
+
 struct CheckpointSettings {
   Placement racks;               // Each counts as one "machine".
   std::filesystem::path folder;  // Empty if they are kept only in memory.
@@ -19,6 +28,7 @@ struct CheckpointSettings {
   // Of a named run, whose launchers have claimed this attempt. Otherwise these are zero.
   std::uint64_t named_run = 0;
   storage::AttemptId attempt;
+  NewestDisk newest_disk;
   // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`.
   std::function<bool()> is_asked_to_stop = [] { return false; };
   std::function<void()> stop = [] {};

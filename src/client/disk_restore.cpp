@@ -21,7 +21,7 @@ struct DiskSteps::Survey {
 // All but the last three are the same on every rank.
 struct DiskSteps::Loading {
   std::vector<Survey> surveys;
-  storage::DiskSet disks;
+  storage::Votes votes;
   storage::Stamp newest;
   std::optional<storage::DiskRecord> record;
   std::vector<std::uint64_t> has_own;
@@ -73,7 +73,7 @@ std::uint64_t DiskSteps::layout() const {
 Request DiskSteps::survey(Loading& loading) {
   Survey mine;
   Request request = step("disk survey", [&] {
-    mine = {on_disk([](const CheckpointFolder& folder) { return folder.list(); }), 0,
+    mine = {on_disk([](const CheckpointFolder& folder) { return folder.examine(); }), 0,
             os::machine_identity(), storage::random_name()};
     std::tie(loading.record, loading.flaw) =
         on_disk([stamp = mine.listing.newest_record](const CheckpointFolder& folder) {
@@ -85,10 +85,11 @@ Request DiskSteps::survey(Loading& loading) {
   });
   if (has_failed(request)) return request;
   for (const Survey& survey : loading.surveys) {
-    loading.disks.push_back(survey.listing.disk);
+    survey.listing.add_to(loading.votes);
     loading.newest = std::max(loading.newest, survey.listing.newest_record);
   }
-  loading.disks = set_of(std::move(loading.disks));
+  const std::vector<storage::DiskName>& all_names = settings_.newest_disk.all_names;
+  loading.votes.unused.insert(all_names.begin(), all_names.end());
   if (loading.newest == storage::Stamp()) {
     loading.record.reset();
     return request;
@@ -121,11 +122,17 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
       return "the folder holds a named run, which only `gridcast resume` may go on with";
     if (!loading.record && listing.checkpoints > 0)
       return "the folder holds checkpoints, but no `confirmed-` file says which is whole";
+    if (!loading.record && listing.newest_claim.number > 0 && !listing.is_founding) {
+      return fmt::format(
+          "the folder of rank {} is of a run whose other disks are not here. Bring them back, or "
+          "to begin afresh, choose another folder",
+          rank);
+    }
     if (is_open() && listing.newest_claim > state_.record->stamp.attempt)
       return "a newer job has claimed the run's disks, so this one must end";
   }
   if (is_open()) {
-    if (std::string lack = lack_of_majority(*state_.record, loading.disks); !lack.empty())
+    if (std::string lack = lack_of_majority(*state_.record, loading.votes); !lack.empty())
       return lack;
     if (state_.confirmed_call != 0 &&
         loading.newest < storage::Stamp{state_.record->stamp.attempt, state_.confirmed_call}) {
@@ -141,7 +148,27 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
         "choose another folder",
         record.ranks);
   }
-  return settings_.lost_disks || is_open() ? "" : lack_of_majority(record, loading.disks);
+  return settings_.lost_disks || is_open() ? "" : lack_of_majority(record, loading.votes);
+}
+
+// Ranks read only the disks that they sit on. If those are a majority, a newer record elsewhere was
+// never confirmed, unless --lost-disks or a snapshot has forked the run. A machine that came late
+// may know more than the others, so each rank speaks for itself.
+Request DiskSteps::require_newest_disk(const Loading& loading) {
+  return step("newest", [&] {
+    const NewestDisk& known = settings_.newest_disk;
+    if (!known.clash.empty()) throw std::runtime_error(known.clash);
+    if (known.record <= loading.newest) return Call();
+    if (loading.record && known.last_fruitful <= loading.newest.attempt.number &&
+        lack_of_majority(*loading.record, {loading.votes.originals}).empty()) {
+      return Call();
+    }
+    throw std::runtime_error(fmt::format(
+        "the run's newest `confirmed-` file is on {}, where no rank reads it. Nothing was changed. "
+        "Order the hosts so that those with the run's disks get ranks, or to begin afresh, choose "
+        "another folder",
+        known.machine));
+  });
 }
 
 // Ranks may have moved since the save. Those that share a disk share out the search of it.
@@ -226,8 +253,21 @@ Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
 // that lacks them.
 storage::DiskSet DiskSteps::Loading::voters(const storage::DiskRecord& next,
                                             const std::vector<storage::Listing>& claimed) const {
-  if (next.checkpoint && !next.disk_sets.empty()) return next.disk_sets.back();
   storage::DiskSet holders;
+  if (next.checkpoint && !next.disk_sets.empty()) {
+    // Copies that are up to date take the place of a disk that is not here.
+    const storage::DiskSet& last = next.disk_sets.back();
+    holders = last;
+    for (const storage::Listing& it : claimed) {
+      if (it.newest_record != newest || votes.originals.contains(it.copy_of) ||
+          !std::ranges::binary_search(last, it.copy_of)) {
+        continue;
+      }
+      std::erase(holders, it.copy_of);
+      if (std::ranges::count(holders, it.disk) == 0) holders.push_back(it.disk);
+    }
+    return set_of(std::move(holders));
+  }
   for (std::size_t rank = 0; rank < claimed.size(); ++rank) {
     const std::size_t reader = !next.checkpoint || has_own[rank] != 0 ? rank : finders[rank] - 1;
     holders.push_back(claimed[reader].disk);
@@ -250,28 +290,34 @@ Request DiskSteps::claim(Loading& loading) {
   storage::Listing mine;
   std::vector<storage::Listing> all;
   Request request = step("claim", [&] {
-    mine = on_disk([run = next.run, attempt](const CheckpointFolder& folder) {
-      return folder.claim(run, attempt);
-    });
+    mine = on_disk(
+        [run = next.run, attempt, founds = !loading.record](const CheckpointFolder& folder) {
+          if (founds) folder.note_founding(attempt);
+          return folder.claim(run, attempt);
+        });
     all.resize(ranks_);
     return Communicator::typed(Collective::allgather, std::span(&mine, 1), all);
   });
   if (has_failed(request)) return request;
   storage::DiskSet disks;
+  storage::Votes votes{.unused = loading.votes.unused};
   for (const storage::Listing& listing : all) {
+    listing.add_to(votes);
     disks.push_back(listing.disk);
     loading.is_overtaken = loading.is_overtaken || listing.newest_record > loading.newest;
   }
   if (loading.is_overtaken) return request;
   disks = set_of(std::move(disks));
-  if (const std::string lack = lack_of_majority(next, disks); !lack.empty()) return refuse(lack);
+  if (const std::string lack = lack_of_majority(next, votes); !lack.empty()) return refuse(lack);
   const storage::DiskSet voters = loading.voters(next, all);
-  state_.is_complete = voters == disks && std::ranges::count(loading.has_own, 0) == 0;
+  // Nobody need have synced a copy's files.
+  state_.is_complete = voters == disks && std::ranges::count(loading.has_own, 0) == 0 &&
+                       std::ranges::none_of(all, &storage::Listing::is_copy);
   has_opened_ = true;
   next.ranks = ranks_;
   next.layout = layout();
   state_.record = std::move(next);
-  state_.disk = std::make_shared<storage::DiskName>(mine.disk);
+  state_.disk = std::make_shared<ClaimedDisk>(ClaimedDisk::of(mine));
   begin_record({attempt, request.sequence()}, voters);
   return finish_phases();
 }
@@ -284,6 +330,8 @@ Request DiskSteps::load(const RankState* wanted) {
     if (has_failed(request)) return request;
     if (const std::string objection = objection_to(loading); !objection.empty())
       return refuse(objection);
+    if (!is_open()) request = require_newest_disk(loading);
+    if (has_failed(request)) return request;
     if (loading.record && loading.record->checkpoint) {
       if (wanted == nullptr) return refuse_to_replace();
       request = read_parts(loading, *wanted);

@@ -4,12 +4,20 @@
 #include <memory>
 
 #include "gridcast/gridcast.hpp"
+#include "storage/checkpoint_folder.hpp"
 #include "storage/disk_thread.hpp"
-#include "storage/record.hpp"
 
 namespace gridcast::client {
 
 enum class DiskPhase : std::uint8_t { idle, claiming, writing, recording };
+
+// As in storage::Listing, after a claim.
+struct ClaimedDisk {
+  storage::DiskName name = 0;
+  storage::DiskName copy_of = 0;
+
+  static ClaimedDisk of(const storage::Listing& found) { return {found.disk, found.copy_of}; }
+};
 
 struct DiskState {
   DiskState() = default;
@@ -47,7 +55,7 @@ struct DiskState {
   storage::DiskThread thread;
   bool is_removing = false;  // The thread's last task is to remove what a record has replaced.
   Time timed_from;           // For the thread's present work.
-  std::shared_ptr<storage::DiskName> disk;  // Known once a write or a claim has finished.
+  std::shared_ptr<ClaimedDisk> disk;  // Known once a write or a claim has finished.
 };
 
 }  // namespace gridcast::client

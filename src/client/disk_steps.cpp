@@ -132,11 +132,11 @@ void DiskSteps::write_if_due() {
       !state_.has_unwritten_checkpoint || store_.sizes.empty()) {
     return;
   }
-  state_.disk = std::make_shared<storage::DiskName>();
+  state_.disk = std::make_shared<ClaimedDisk>();
   if (state_.is_record_confirmed()) return write_parts();
   begin(DiskPhase::claiming,
         [folder = CheckpointFolder(settings_.folder), run = state_.record->run, stamp = polled_,
-         disk = state_.disk] { *disk = folder.claim(run, stamp.attempt).disk; });
+         disk = state_.disk] { *disk = ClaimedDisk::of(folder.claim(run, stamp.attempt)); });
 }
 
 void DiskSteps::write_parts() {
@@ -146,7 +146,7 @@ void DiskSteps::write_parts() {
   begin(DiskPhase::writing,
         [folder = CheckpointFolder(settings_.folder), record = *state_.record, stamp = polled_,
          own = store_.confirmed.own, copies = store_.confirmed.copies, disk = state_.disk] {
-          *disk = folder.claim(record.run, stamp.attempt).disk;
+          *disk = ClaimedDisk::of(folder.claim(record.run, stamp.attempt));
           folder.make_room_for(stamp, record);
           for (const Images* images : {&own, &copies}) {
             std::span<const std::byte> rest = images->bytes();
@@ -165,11 +165,11 @@ void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet
   std::erase(record.disk_sets, disks);
   record.disk_sets.push_back(disks);
   begin(DiskPhase::recording, [folder = CheckpointFolder(settings_.folder), record,
-                               disk = *state_.disk] { folder.write_record(record, disk); });
+                               disk = state_.disk->name] { folder.write_record(record, disk); });
 }
 
 Request DiskSteps::record_written() {
-  std::vector<storage::DiskName> disks;
+  std::vector<ClaimedDisk> disks;
   std::vector<Rank> partners;
   Request request = step("disks", [&] {
     disks.resize(ranks_);
@@ -183,10 +183,15 @@ Request DiskSteps::record_written() {
 
 // Returns why not. A rank that stayed behind in the writing phase would remove what others record.
 std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
-                                             const std::vector<storage::DiskName>& disks,
+                                             const std::vector<ClaimedDisk>& disks,
                                              const std::vector<Rank>& partners) noexcept {
-  const storage::DiskSet present = set_of(disks);
-  if (std::string lack = lack_of_majority(*state_.record, present); !lack.empty()) return lack;
+  storage::Votes votes;
+  for (const auto& [name, copy_of] : disks) {
+    votes.originals.insert(name);
+    votes.copies.insert(copy_of);
+  }
+  const storage::DiskSet present(votes.originals.begin(), votes.originals.end());
+  if (std::string lack = lack_of_majority(*state_.record, votes); !lack.empty()) return lack;
   if (state_.phase == DiskPhase::claiming) {
     const storage::DiskSet voters = state_.record->disk_sets.back();
     state_.is_complete = false;  // It is about to be replaced, so nobody has looked.
@@ -194,7 +199,7 @@ std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
     return {};
   }
   for (Rank rank = 0; rank < ranks_ && present.size() > 1; ++rank) {
-    if (disks[rank] != disks[partners[rank]]) continue;
+    if (disks[rank].name != disks[partners[rank]].name) continue;
     return fmt::format(
         "rank {} and its partner, rank {}, share one of the job's {} disks. Give all ranks one "
         "shared folder, or each machine its own, and name any that share one in `racks`",

@@ -162,6 +162,28 @@ std::string AttemptGathering::objection(const Survey& survey) const {
   return "";
 }
 
+// A copy of a run's only disk is all of its disks. But if an attempt has begun on this copy and
+// left no record here, then it may have gone on from other copies. Its ranks would have left a
+// record on some disk that has its claim, unless all could be on the other machines.
+std::string AttemptGathering::doubt_of_copies(const Survey& survey) const {
+  const DiskReport& report = disk_.view().report;
+  const storage::Listing& own = report.listing;
+  const bool has_begun_here = own.is_copy && own.disk != own.copy_of && report.machines != 0 &&
+                              own.newest_run_record.attempt == own.newest_claim &&
+                              own.newest_claim > own.newest_record.attempt;
+  if (!has_begun_here || named_.lost_disks) return "";
+  std::vector<bool> others;
+  for (const LauncherStatus& status : launcher_.statuses()) {
+    others.push_back(!survey.present[others.size()] ||
+                     status.named.disk.listing.newest_claim < own.newest_claim);
+  }
+  if (!lack_of_nodes(others, launcher_.job, launcher_.layout).empty()) return "";
+  return fmt::format(
+      "only a copy of the run's folder is here, and the other disks of attempt {} may hold a newer "
+      "checkpoint. Bring them back, or if they are gone for good, start the job with --lost-disks",
+      own.newest_claim.number);
+}
+
 // Gives what it waits for.
 std::string AttemptGathering::try_to_found(const Survey& survey) {
   const std::optional<Duration> had_enough_since = std::exchange(has_enough_since_, std::nullopt);
@@ -204,6 +226,7 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
                                      : lack);
   }
   own_.lack_of_disks = disk_.lack_of_majority(survey.present, named_.lost_disks);
+  if (own_.lack_of_disks.empty()) own_.lack_of_disks = doubt_of_copies(survey);
   if (!own_.lack_of_disks.empty()) return for_machines(own_.lack_of_disks);
   has_enough_since_ = had_enough_since.value_or(elapsed());
   // It has waited for the rest before it gave up, or before it got its place among standbys.
@@ -223,8 +246,10 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
   for (const storage::DiskSet& set : view.record.value().disk_sets)
     disks.insert(set.begin(), set.end());
   std::vector<bool> recorded;
-  for (const LauncherStatus& status : launcher_.statuses())
-    recorded.push_back(disks.contains(status.named.disk.listing.disk));
+  for (const LauncherStatus& status : launcher_.statuses()) {
+    const storage::Listing& listing = status.named.disk.listing;
+    recorded.push_back(disks.contains(listing.disk) || disks.contains(listing.copy_of));
+  }
   const std::vector<bool> founders =
       choose_founders(survey.present, recorded, launcher_.job, layout);
   AttemptOffer offer{.run = survey.run,

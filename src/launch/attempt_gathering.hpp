@@ -63,6 +63,7 @@ class AttemptGathering {
   std::optional<Verdict> consider_offers();
   std::string objection(const Survey& survey) const;
   std::string another_command() const;
+  std::string doubt_of_copies(const Survey& survey) const;
   std::string try_to_found(const Survey& survey);
   Verdict wait_because(const std::string& why) const;  // But no longer than --patience.
   Duration elapsed() const { return GossipLog::kTick * ticks_; }

@@ -31,7 +31,19 @@ LauncherStatus first_status(const JobSpec& job, const JobLayout& layout, const G
                                              layout.machines[layout.self].address.text()))};
 }
 
+// Ranks could not read a disk that fails or hangs either, so the job does not wait long for it.
+void Gathering::look_at_disk() {
+  LauncherStatus& own = launcher_.own;
+  if (launcher_.layout.machines.size() == 1) own.has_tried_disk = true;  // Its ranks will.
+  if (own.has_tried_disk) return;
+  if (!disk_) disk_.emplace(launcher_.job);
+  const DiskCondition& found = disk_->look(false);
+  own.named.disk = found.report;
+  own.has_tried_disk = found.fitness != Fitness::unknown;
+}
+
 Gathering::Verdict Gathering::tick() {
+  look_at_disk();
   GossipLog& gossip = launcher_.gossip;
   launcher_.own.refused_by.assign(gossip.refused_by().begin(), gossip.refused_by().end());
   gossip.stand(launcher_.own);
@@ -62,7 +74,9 @@ Gathering::Verdict Gathering::found() {
   }
   const auto gone =
       launcher_.machines_that([&](const auto&, auto at) { return gossip.has_gone(at); });
-  if (all_have_come && gone.empty() && !is_out_of_patience()) {
+  const auto reading =
+      launcher_.machines_that([](const auto& it, auto) { return !it.has_tried_disk; });
+  if (all_have_come && reading.empty() && gone.empty() && !is_out_of_patience()) {
     launcher_.own.has_met_all = true;
     gossip.stand(launcher_.own);
   }
@@ -91,6 +105,8 @@ Gathering::Verdict Gathering::found() {
                 launcher_.layout.machines[machine].name, run_text(earlier))};
   }
   if (!all_have_come) return {.why = absence()};
+  if (!reading.empty())
+    return {.why = "the checkpoints' folder has not answered on " + first_few(reading)};
   return {.why = fmt::format("the launcher on {} has come, but has not heard of all the others",
                              first_few(unready))};
 }

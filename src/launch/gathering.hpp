@@ -4,7 +4,8 @@
 //
 // 1. A founder keeps to the first life that it hears of on each machine, and takes nothing from one
 //    that has heard of another (GossipLog::is_of_this_gathering).
-// 2. Once it has heard of every machine, and all have its Identity, it says `has_met_all`.
+// 2. Once it has heard of every machine, and all have its Identity and have looked at their
+//    checkpoints' folders, it says `has_met_all`.
 // 3. Once all have said so, or a peer shows that it has heard so, the run has begun. Its name is
 //    made from the lives, so every founder works out the same one and no machine is special.
 // 4. Until then, a founder gives up if any that it has heard of gives up, ends or is replaced.
@@ -21,6 +22,7 @@
 //   by its script's next command, in the eyes of any that had met it.
 #pragma once
 
+#include "launch/host_disk.hpp"
 #include "launch/launcher_context.hpp"
 
 namespace gridcast::launch {
@@ -42,12 +44,14 @@ class Gathering {
   Verdict tick();
 
  private:
+  void look_at_disk();
   Verdict found();
   Verdict rejoin() const;
   bool is_out_of_patience() const;
   std::string absence() const;
 
   const LauncherContext& launcher_;
+  std::optional<HostDisk> disk_;
   Time give_up_at_;
   std::size_t ticks_ = 0;
 };

@@ -61,7 +61,9 @@ struct LauncherStatus {
   std::uint64_t beat = 0;  // Orders one machine's standings. 0: it has not come.
   std::uint64_t life = 0;
   Identity identity;
-  std::uint64_t port = 0;    // A checksum of its address, and of the running kernel that has that.
+  std::uint64_t port = 0;  // A checksum of its address, and of the running kernel that has that.
+  // `named.disk` has what it found, even if the run has no name.
+  bool has_tried_disk = false;
   bool has_met_all = false;  // As a founder.
   bool began = false;        // It has started its ranks.
   bool joining = false;      // Some rank of its has called join(),
@@ -85,10 +87,10 @@ struct LauncherStatus {
   InputFacts input;                          // Rank 0's. All repeat it.
   AttemptStatus named;
   auto fields() {
-    return std::tie(beat, life, identity, port, has_met_all, began, joining, joined, left, idle,
-                    finishing, stopped, stops_at_checkpoint, cut_short, any_ended, had_a_last_life,
-                    has_a_survivor, census, stranded, order, refused_by, saw_the_end, ended_without,
-                    input, named);
+    return std::tie(beat, life, identity, port, has_tried_disk, has_met_all, began, joining, joined,
+                    left, idle, finishing, stopped, stops_at_checkpoint, cut_short, any_ended,
+                    had_a_last_life, has_a_survivor, census, stranded, order, refused_by,
+                    saw_the_end, ended_without, input, named);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

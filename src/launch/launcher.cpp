@@ -294,6 +294,7 @@ class Launcher::Parts {
     phase_ = Phase::running;
     own_.began = true;
     note_run(run);
+    note_newest_disk(context_);
     leave_all_directions();
     if (!gossip_log_.came_back() && !layout_.tasks && !job_.own_command.empty()) {
       gossip_log_.publish(kWayBack + way_back(job_.own_command, attempt_ ? RunId::none : run));

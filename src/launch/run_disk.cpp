@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.hpp"
+#include "bootstrap/newest_disk_note.hpp"
 #include "launch/hosts.hpp"
 #include "os/machine.hpp"
 
@@ -24,7 +25,7 @@ std::uint64_t checksum_of_machines(const Cluster& cluster, const JobLayout& layo
 
 void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedRun* named) {
   DiskReport& report = view.report;
-  report.listing = folder.list();
+  report.listing = folder.examine();
   report.is_read = true;
   const auto try_to = [&](std::string_view kind, const storage::Stamp& stamp, auto read) {
     try {
@@ -57,6 +58,38 @@ bool is_in_reach(const GossipLog& gossip, std::size_t machine) {
   return status.beat > 0 && !status.left && gossip.silent_ticks(machine) < kInReachTicks;
 }
 
+void note_newest_disk(const LauncherContext& launcher) {
+  const std::vector<LauncherStatus>& statuses = launcher.statuses();
+  // A named run knows which it is, and passes over other runs' folders.
+  const auto record_on = [offer = launcher.gossip.offer()](const LauncherStatus& status) {
+    const storage::Listing& listing = status.named.disk.listing;
+    return offer && offer->run != listing.run ? storage::Stamp() : listing.newest_record;
+  };
+  const auto newest = std::ranges::max_element(statuses, {}, record_on);
+  storage::Stamp stamp = record_on(*newest);
+  if (stamp == storage::Stamp()) return;
+  // Its ranks will find that themselves, unless their script empties the folder on purpose.
+  if (stamp == record_on(launcher.own)) stamp = {};
+  bootstrap::NewestDiskNote note{
+      .own_folder = given_settings(launcher.job).checkpoint_folder,
+      .machine = launcher.layout.machines[newest - statuses.begin()].name,
+      .number = stamp.attempt.number,
+      .nonce = stamp.attempt.nonce,
+      .call = stamp.call,
+      .last_fruitful = newest->named.disk.last_fruitful};
+  for (const LauncherStatus& status : statuses) {
+    const storage::Listing& listing = status.named.disk.listing;
+    note.all_names.insert(note.all_names.end(), {listing.disk, listing.copy_of});
+    if (launcher.job.named || listing.run == 0 || listing.run == newest->named.disk.listing.run)
+      continue;
+    note.clash =
+        fmt::format("the folder on {} holds another run than that on {}",
+                    launcher.layout.machines[&status - statuses.data()].name, note.machine);
+  }
+  if (!note.leave(launcher.mailbox))
+    throw std::runtime_error("cannot write in " + launcher.mailbox.place_of("").string());
+}
+
 RunDisk::RunDisk(const LauncherContext& launcher)
     : launcher_(launcher), machines_(checksum_of_machines(launcher.job.cluster, launcher.layout)) {}
 
@@ -69,7 +102,8 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
   next_ = std::make_shared<View>();
   next_->report.is_writable = !write && view_.report.is_writable;
   thread_.post([view = next_, folder = CheckpointFolder(launcher_.job.named->folder),
-                named = launcher_.job.named, write = std::move(write)] {
+                named = launcher_.job.named, write = std::move(write),
+                has_begun = launcher_.own.began] {
     try {
       if (write) write(folder);
       if (write) view->report.is_writable = true;
@@ -77,9 +111,10 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
       view->failure = error.what();
     }
     try {
+      if (has_begun) folder.touch_lasting_files();  // The machine may have only spares.
       read_into(*view, folder, named.get());
       // A rank may have replaced the record between the listing and the reading.
-      while (!view->damage.empty() && folder.list() != view->report.listing) {
+      while (!view->damage.empty() && folder.examine() != view->report.listing) {
         *view = {.report = {.is_writable = view->report.is_writable}, .failure = view->failure};
         read_into(*view, folder, named.get());
       }
@@ -116,15 +151,14 @@ void RunDisk::record(std::uint64_t run, const storage::AttemptId& attempt,
 
 std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const {
   if (!view_.record) return "this machine's disk has no record of the run";
-  storage::DiskSet disks;
+  storage::Votes votes;
   for (std::size_t machine = 0; machine < machines.size(); ++machine) {
     if (!machines[machine]) continue;
     const storage::Listing& listing = launcher_.statuses()[machine].named.disk.listing;
     if (listing.newest_record > view_.record->stamp) return "another disk has a newer record";
-    disks.push_back(listing.disk);
+    listing.add_to(votes);
   }
-  std::ranges::sort(disks);
-  return lost_disks ? "" : storage::lack_of_majority(*view_.record, disks);
+  return lost_disks ? "" : storage::lack_of_majority(*view_.record, votes);
 }
 
 }  // namespace gridcast::launch

@@ -11,6 +11,9 @@ std::uint64_t checksum_of(const storage::RunCommand& command);
 // Whether that launcher was heard just now. That is over long before it counts as lost.
 bool is_in_reach(const GossipLog& gossip, std::size_t machine);
 
+// Just before it starts its ranks: tells them of the newest record that any launcher has reported.
+void note_newest_disk(const LauncherContext& launcher);
+
 class RunDisk {
  public:
   struct View {

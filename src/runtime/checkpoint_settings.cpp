@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "bootstrap/attempt_note.hpp"
+#include "bootstrap/newest_disk_note.hpp"
 #include "config/log.hpp"
 #include "runtime/checkpoint_witness.hpp"
 
@@ -19,6 +20,19 @@ void listen_for(int signal) {
   action.sa_handler = [](int /*signal*/) { has_had_stop_signal = true; };
   action.sa_flags = SA_RESTART;
   ::sigaction(signal, &action, nullptr);
+}
+
+// A script or the program may have chosen another folder than the launcher's.
+client::NewestDisk newest_disk_for(const std::filesystem::path& folder, const Mailbox& launcher) {
+  const auto note = bootstrap::NewestDiskNote::read(launcher);
+  if (!note) return {};
+  std::error_code is_missing;
+  if (folder != note->own_folder && !equivalent(folder, note->own_folder, is_missing)) return {};
+  return {note->machine,
+          {{note->number, note->nonce}, note->call},
+          note->last_fruitful,
+          note->all_names,
+          note->clash};
 }
 
 }  // namespace
@@ -45,6 +59,7 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
           .lost_disks = settings.lost_disks || named.lost_disks,
           .named_run = named.run,
           .attempt = {named.number, named.nonce},
+          .newest_disk = newest_disk_for(settings.checkpoint_folder, launcher),
           .is_asked_to_stop =
               [folder = settings.mailbox] {
                 return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);

@@ -5,8 +5,10 @@
 #include <sys/random.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <charconv>
 
+#include "base/checksum.hpp"
 #include "os/descriptor.hpp"
 #include "storage/stored_file.hpp"
 
@@ -16,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kDisk = "disk";
+constexpr std::string_view kCopyOf = "copy-of-";
+constexpr std::string_view kFounding = ".founding";
 constexpr std::string_view kRun = "run-";
 constexpr std::string_view kClaim = "attempt-";
 constexpr std::string_view kRecord = "confirmed-";
@@ -73,6 +77,13 @@ std::vector<std::string> names_in(const fs::path& folder) {
 void make_empty_file(const fs::path& file) {
   const os::Descriptor made(os::checked(::open(file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666),
                                         ("cannot write " + file.string()).c_str()));
+}
+
+// Thousands of ranks may share the file, and one is enough.
+void touch(const fs::path& file) {
+  struct stat status {};
+  if (::stat(file.c_str(), &status) == 0 && status.st_mtime != std::time(nullptr))
+    ::utimensat(AT_FDCWD, file.c_str(), nullptr, 0);
 }
 
 void make_folder(const fs::path& folder) {
@@ -136,10 +147,17 @@ fs::path CheckpointFolder::file_of(const PartId& part) const {
   return folder_of(part.checkpoint) / fmt::format("{}{}", kPart, part.rank);
 }
 
+void Listing::add_to(Votes& votes) const {
+  (is_copy ? votes.copies : votes.originals).insert(disk);
+  votes.copies.insert(copy_of);
+}
+
 Listing CheckpointFolder::list() const {
   Listing found;
-  for (const std::string& name : names_in(path_ / kDisk))
+  for (const std::string& name : names_in(path_ / kDisk)) {
     found.disk = std::max(found.disk, hexadecimal_in(name, ""));
+    found.copy_of = std::max(found.copy_of, hexadecimal_in(name, kCopyOf));
+  }
   for (const std::string& name : names_in(path_)) {
     const std::uint64_t run = hexadecimal_in(name, kRun);
     if (run != 0 && std::exchange(found.run, run) != 0)
@@ -147,11 +165,64 @@ Listing CheckpointFolder::list() const {
     found.newest_claim =
         std::max(found.newest_claim, stamp_in(name, kClaim).value_or(Stamp()).attempt);
     found.newest_record = std::max(found.newest_record, stamp_in(name, kRecord).value_or(Stamp()));
+    found.is_founding =
+        found.is_founding || (stamp_in(name, kTemporary) && name.ends_with(kFounding));
     found.checkpoints += stamp_in(name, kCheckpoint) ? 1 : 0;
     found.newest_run_record =
         std::max(found.newest_run_record, stamp_in(name, kRunRecord).value_or(Stamp()));
   }
   return found;
+}
+
+Listing CheckpointFolder::examine() const {
+  Listing found = list();
+  add_what_the_record_shows(found);
+  return found;
+}
+
+// Returns the name that a copy is to take. All that share the folder work out the same one, so they
+// need not take turns, and can repeat the renaming after a crash.
+DiskName CheckpointFolder::add_what_the_record_shows(Listing& found) const {
+  if (found.newest_record == Stamp()) return 0;
+  StoredFile file;
+  try {
+    file = file_or_its_copy(file_of(found.newest_record), [](StoredFile read) { return read; });
+  } catch (const std::runtime_error&) {
+    return 0;  // Whoever needs the record is told why it cannot be read.
+  }
+  const DiskRecord record = base::decode<DiskRecord>(file.header).value_or(DiskRecord());
+  if (record.stamp != found.newest_record) return 0;
+  if (found.run == 0) found.run = record.run;
+  found.newest_claim = std::max(found.newest_claim, record.stamp.attempt);
+  found.is_copy = file.is_copy();
+  if (!found.is_copy) return 0;
+  // It may have been copied into a folder that had a name already.
+  std::set<DiskName> names;
+  for (const std::string& name : names_in(path_ / kDisk))
+    names.insert({hexadecimal_in(name, ""), hexadecimal_in(name, kCopyOf)});
+  found.copy_of = 0;
+  for (const DiskSet& set : record.disk_sets) {
+    if (const auto name = std::ranges::find_first_of(set, names); name != set.end())
+      found.copy_of = *name;
+  }
+  // Some file systems that tell of no births make up the inodes anew on each machine.
+  const FileOrigin origin = file.origin.birth == 0 ? FileOrigin() : file.origin;
+  return base::checksum(fmt::format("{} {} {} {}", name_of(kRecord, record.stamp), found.copy_of,
+                                    origin.inode, origin.birth)) |
+         1;
+}
+
+// The folder answers for the original at every step.
+void CheckpointFolder::rename_disk(DiskName original, DiskName own) const {
+  const fs::path disk = path_ / kDisk;
+  const std::set kept = {fmt::format("{}{:016x}", kCopyOf, original), fmt::format("{:016x}", own)};
+  for (const std::string& name : kept) make_empty_file(disk / name);
+  sync_folder(disk);
+  for (const std::string& name : names_in(disk)) {
+    if (!kept.contains(name) && (hexadecimal_in(name, "") != 0 || name.starts_with(kCopyOf)))
+      fs::remove(disk / name);
+  }
+  sync_folder(disk);
 }
 
 DiskRecord CheckpointFolder::read_record(const Stamp& stamp) const {
@@ -217,13 +288,25 @@ Listing CheckpointFolder::require_newest(std::uint64_t run, const AttemptId& att
 Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) const {
   const Listing before = require_newest(run, attempt);
   if (before.disk == 0) make_disk();
+  Listing examined = before;
+  if (before.newest_record.attempt != attempt) {
+    const DiskName own = add_what_the_record_shows(examined);
+    if (examined.is_copy) rename_disk(examined.copy_of, own);
+  }
   if (before.run == 0) make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
   if (before.newest_claim != attempt) make_empty_file(path_ / name_of(kClaim, {attempt}));
   sync_folder(path_);
-  const Listing found = require_newest(run, attempt);
+  Listing found = require_newest(run, attempt);
+  found.is_copy = examined.is_copy;
   if (found.disk == 0)
     throw std::runtime_error((path_ / kDisk).string() + " does not hold a disk's name: remove it");
   return found;
+}
+
+void CheckpointFolder::note_founding(const AttemptId& attempt) const {
+  make_folder(path_);
+  make_empty_file(path_ / name_of(kTemporary, {attempt}) += kFounding);
+  sync_folder(path_);
 }
 
 void CheckpointFolder::write_part(const PartId& part, bool is_copy,
@@ -249,7 +332,7 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
     const fs::path draft =
         path_ / temporary_name(kind == kRecord ? stamp : after_all_of(stamp.attempt));
     try {
-      write_stored_file(draft, header, {});
+      write_sealed_file(draft, header);
       fs::rename(draft, file);
     } catch (const std::system_error&) {
       ::unlink(draft.c_str());  // It may be tried again for days.
@@ -262,6 +345,7 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
 
 void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) const {
   write_twice(kRecord, record.run, record.stamp, base::encode(record), disk);
+  touch_lasting_files();
 }
 
 void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) const {
@@ -299,6 +383,16 @@ void CheckpointFolder::prove_writable() const {
     throw std::system_error(error.code(), "cannot write in " + path_.string());
   }
   ::unlink(draft.c_str());
+}
+
+void CheckpointFolder::touch_lasting_files() const {
+  for (const std::string& name : names_in(path_ / kDisk)) touch(path_ / kDisk / name);
+  for (const std::string& name : names_in(path_)) {
+    if (name == kDisk || hexadecimal_in(name, kRun) != 0 || stamp_in(name, kClaim) ||
+        stamp_in(name, kRunRecord)) {
+      touch(path_ / name);
+    }
+  }
 }
 
 void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,

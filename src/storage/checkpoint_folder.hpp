@@ -19,10 +19,15 @@ struct Listing {
   Stamp newest_record;
   std::uint64_t checkpoints = 0;  // Whole or not.
   Stamp newest_run_record;
+  DiskName copy_of = 0;      // The disk from which the folder was once copied.
+  bool is_founding = false;  // A job that began afresh has claimed it, and has confirmed no record.
+  bool is_copy = false;      // Its newest record was not written here. list() does not tell.
 
+  void add_to(Votes& votes) const;
   bool operator==(const Listing&) const = default;
   auto fields() {
-    return std::tie(disk, run, newest_claim, newest_record, checkpoints, newest_run_record);
+    return std::tie(disk, run, newest_claim, newest_record, checkpoints, newest_run_record, copy_of,
+                    is_founding, is_copy);
   }
 };
 
@@ -46,6 +51,8 @@ class CheckpointFolder {
 
   // These change nothing. A folder that does not exist is empty.
   Listing list() const;
+  // It also reads the newest record, which shows a copy, and makes up for names that are missing.
+  Listing examine() const;
   // Each tries the file and then its copy. What it throws follows the file's name.
   DiskRecord read_record(const Stamp& stamp) const;
   RunRecord read_run_record(const Stamp& stamp) const;
@@ -57,8 +64,10 @@ class CheckpointFolder {
   // These return once what they made is synced.
   //
   // Makes the folder and its name if need be. Throws if a newer attempt has a claim here, or
-  // another run. The listing is from after the claim.
+  // another run. A copy takes a name of its own. The listing is from after the claim.
   Listing claim(std::uint64_t run, const AttemptId& attempt) const;
+  // Before the claim of a job that has found no record on any disk.
+  void note_founding(const AttemptId& attempt) const;
   void write_part(const PartId& part, bool is_copy, std::span<const std::byte> image) const;
   // Throws unless no newer attempt has a claim even afterwards, and this is still that disk.
   void write_record(const DiskRecord& record, DiskName disk) const;
@@ -68,6 +77,8 @@ class CheckpointFolder {
   void prove_writable() const;
 
   // These do what they can. What is left goes with the next.
+  // Scratch file systems remove what has long lain untouched, and some files are written only once.
+  void touch_lasting_files() const;
   void remove_all_before(const DiskRecord& confirmed, std::uint64_t own_rank) const;
   // Removes every checkpoint before `next` but the confirmed one.
   void make_room_for(const Stamp& next, const DiskRecord& confirmed) const;
@@ -75,6 +86,8 @@ class CheckpointFolder {
 
  private:
   void make_disk() const;
+  DiskName add_what_the_record_shows(Listing& found) const;
+  void rename_disk(DiskName original, DiskName own) const;
   void write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
                    std::span<const std::byte> header, DiskName disk) const;
   Listing require_newest(std::uint64_t run, const AttemptId& attempt) const;

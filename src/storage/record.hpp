@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -44,7 +45,16 @@ struct DiskRecord {
   auto fields() { return std::tie(run, stamp, checkpoint, ranks, layout, disk_sets); }
 };
 
-// Empty if `disks` hold a majority of each of the record's sets.
-std::string lack_of_majority(const DiskRecord& record, const DiskSet& disks);
+// The disks that a job has.
+struct Votes {
+  std::set<DiskName> originals;
+  // It has copies or backups of these, which may lack what the disks themselves have confirmed.
+  std::set<DiskName> copies;
+  std::set<DiskName> unused;  // It cannot claim these, but they are on its machines.
+};
+
+// Empty if the job has, of each of the record's sets, a majority of the originals. Copies
+// count too if no disk of that set is missing.
+std::string lack_of_majority(const DiskRecord& record, const Votes& votes);
 
 }  // namespace gridcast::storage

@@ -76,12 +76,23 @@ base::Bytes read_checked(const os::Descriptor& in, std::size_t size, std::uint64
   return bytes;
 }
 
-}  // namespace
+std::optional<FileOrigin> origin_of(const os::Descriptor& open) {
+  struct statx status {};
+  if (::statx(open.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
+    return std::nullopt;
+  if ((status.stx_mask & STATX_BTIME) == 0) return FileOrigin{status.stx_ino};
+  const auto seconds = static_cast<std::uint64_t>(status.stx_btime.tv_sec);
+  return FileOrigin{status.stx_ino, seconds * 1'000'000'000 + status.stx_btime.tv_nsec};
+}
 
-void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
-                       std::span<const std::byte> body) {
-  const os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
+os::Descriptor create(const std::filesystem::path& file) {
+  os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
   require_written(out ? 0 : errno, file);
+  return out;
+}
+
+void fill(const os::Descriptor& out, const std::filesystem::path& file,
+          std::span<const std::byte> header, std::span<const std::byte> body) {
   // The envelope comes last, so that the disk is at work while the checksum is made.
   write_at(out, sizeof(Envelope), header, file);
   write_at(out, sizeof(Envelope) + header.size(), body, file);
@@ -91,6 +102,28 @@ void write_stored_file(const std::filesystem::path& file, std::span<const std::b
                           .body_checksum = base::checksum(body)};
   write_at(out, 0, std::as_bytes(std::span(&envelope, 1)), file);
   sync(out, file);
+}
+
+}  // namespace
+
+// Of two machines that share a folder, only one may be told of births.
+bool StoredFile::is_copy() const {
+  const std::optional<FileOrigin> seal = base::decode<FileOrigin>(body);
+  if (!seal) return false;
+  return seal->inode != origin.inode ||
+         (seal->birth != 0 && origin.birth != 0 && seal->birth != origin.birth);
+}
+
+void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
+                       std::span<const std::byte> body) {
+  fill(create(file), file, header, body);
+}
+
+void write_sealed_file(const std::filesystem::path& file, std::span<const std::byte> header) {
+  const os::Descriptor out = create(file);
+  const std::optional<FileOrigin> origin = origin_of(out);
+  require_written(origin ? 0 : errno, file);
+  fill(out, file, header, base::encode(origin.value()));
 }
 
 void sync_folder(const std::filesystem::path& folder) {
@@ -103,6 +136,8 @@ StoredFile read_stored_file(const std::filesystem::path& file) {
   const os::Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status {};
   if (!in || ::fstat(in.get(), &status) != 0) fail_to_read();
+  const std::optional<FileOrigin> origin = origin_of(in);
+  if (!origin) fail_to_read();
   Envelope envelope;
   read_all(in, std::as_writable_bytes(std::span(&envelope, 1)));
   require_whole(envelope.magic == kMagic);
@@ -114,7 +149,7 @@ StoredFile read_stored_file(const std::filesystem::path& file) {
   require_whole(envelope.header_size <= size && envelope.body_size <= size &&
                 sizeof envelope + envelope.header_size + envelope.body_size == size);
   return {read_checked(in, envelope.header_size, envelope.header_checksum),
-          read_checked(in, envelope.body_size, envelope.body_checksum)};
+          read_checked(in, envelope.body_size, envelope.body_checksum), *origin};
 }
 
 }  // namespace gridcast::storage

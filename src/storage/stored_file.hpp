@@ -8,15 +8,29 @@
 
 namespace gridcast::storage {
 
+// What a file keeps through renamings and reboots, and what no copy of it can be given.
+struct FileOrigin {
+  std::uint64_t inode = 0;
+  std::uint64_t birth = 0;  // In nanoseconds, or 0 where the file system does not tell.
+
+  auto fields() { return std::tie(inode, birth); }
+};
+
 struct StoredFile {
   base::Bytes header;
   base::Bytes body;
+  FileOrigin origin;
+
+  // Of a record: whether it was written as another file. One that has no seal does not show that.
+  bool is_copy() const;
 };
 
 // Returns once the contents are synced. The name is not, until its folder is. Throws
 // std::system_error.
 void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
                        std::span<const std::byte> body);
+// Likewise. Its body is a *seal*, which holds its own origin.
+void write_sealed_file(const std::filesystem::path& file, std::span<const std::byte> header);
 void sync_folder(const std::filesystem::path& folder);
 
 // Throws std::runtime_error, whose text follows the file's name: "is damaged".

@@ -5,7 +5,8 @@
 // each save. That stands for cuts, for lost disks and for empty new ones. Each step touches one
 // disk, and writing a file is apart from looking for a rival's. An attempt that is never scheduled
 // again has lost its power. Any attempt may have any number, since one that is too low only fails
-// its claim. It checks that:
+// its claim. With BACKUPS, the power fails once, and a disk is put back as it was at the
+// start, or at any time if that is 2. It checks that:
 //
 // 1. No attempt begins from a checkpoint that is older than one which an older attempt confirms,
 //    even later. None begins without the run's record.
@@ -22,7 +23,11 @@
 // begins on set 0. Sets 1 and 2 are majorities of it, and sets 3 to 5 are not.
 #define SET(n) \
   ((n) == 0 -> 14 : ((n) == 1 -> 12 : ((n) == 2 -> 7 : ((n) == 3 -> 3 : ((n) == 4 -> 1 : 8)))))
-#define SUFFICES(some, list, n) (!HAS(list, n) || 2 * COUNT((some) & SET(n)) > COUNT(SET(n)))
+// `copies` are the disks that were put back, until they get their next record. The code gives those
+// new names, which only delays their votes.
+#define ALL_ARE_HERE(some, n) ((SET(n) & ~(some)) == 0)
+#define SUFFICES(some, list, n) \
+  (!HAS(list, n) || ALL_ARE_HERE(some, n) || 2 * COUNT((some) & ~copies & SET(n)) > COUNT(SET(n)))
 #define IS_QUORUM(some, list) \
   (SUFFICES(some, list, 0) && SUFFICES(some, list, 1) && SUFFICES(some, list, 2) && \
    SUFFICES(some, list, 3) && SUFFICES(some, list, 4) && SUFFICES(some, list, 5))
@@ -44,12 +49,14 @@ bool begins_empty;
 // A run's record is twice the number of its attempt, plus 1 if it tells of the ending.
 #define HAS_ENDED(named) ((named) % 2)
 
-byte claim[DISKS], parts[DISKS], named[DISKS];
+byte claim[DISKS], parts[DISKS], named[DISKS], copies;
+byte started, powerless;  // A bit for each attempt.
 Record record[DISKS];
 // Only the checks read these.
-byte written_to[ATTEMPTS + 1], confirmed, newest_begun, began_from, ended_by;
+byte written_to[ATTEMPTS + 1], confirmed, newest_begun, began_from, ended_by, lost;
 
-#define IS_ON(checkpoint, disk) (!HAS(written_to[checkpoint], disk) || HAS(parts[disk], checkpoint))
+#define IS_ON(checkpoint, disk) \
+  (!HAS(written_to[checkpoint] & ~lost, disk) || HAS(parts[disk], checkpoint))
 #define IS_WHOLE(c) (IS_ON(c, 0) && IS_ON(c, 1) && IS_ON(c, 2) && IS_ON(c, 3))
 #define LACKS_PARTS ((HERE & ~written_to[own.checkpoint]) != 0)
 
@@ -66,7 +73,8 @@ inline claim_and_list() {
 }
 
 inline write_record() {
-  atomic { if :: own.stamp > record[disk].stamp -> COPY(record[disk], own) :: else fi };
+  atomic { if :: own.stamp > record[disk].stamp -> COPY(record[disk], own) :: else fi;
+           copies = copies & ~(1 << disk) };
   require_newest()  // after the record
 }
 
@@ -102,11 +110,25 @@ inline write_named(has_ended) {
   require_newest()  // after the run's record
 }
 
-proctype attempt(byte self) {
+proctype backup() {
+  byte disk, old_claim, old_parts, old_named;
+  Record old;
+  atomic {
+    started == 0 || BACKUPS == 2 -> select(disk : 1 .. 3);
+    COPY(old, record[disk]); old_claim = claim[disk]; old_parts = parts[disk]; old_named = named[disk]
+  }
+  atomic {
+    powerless = started; copies = 1 << disk;
+    COPY(record[disk], old); claim[disk] = old_claim; parts[disk] = old_parts; named[disk] = old_named;
+    lost = copies
+  }
+}
+
+proctype attempt(byte self) provided (!HAS(powerless, _pid)) {
   byte reach, disk, newest_named;
   bool was_superseded, was_refused;
   Record own;
-  select(reach : 0 .. 5);
+  atomic { started = started | (BACKUPS > 0) << self; select(reach : 0 .. 5) }
   EACH_DISK(claim_and_list());
   atomic {
     if
@@ -156,9 +178,10 @@ end:
 init {
   byte n;
   atomic {
-    if :: begins_empty = true :: SAVERS > 0 fi;
+    if :: !BACKUPS -> begins_empty = true :: SAVERS > 0 fi;
     written_to[0] = SET(0);
     for (n : 1 .. 3) { record[n].stamp = 1; record[n].sets = 1; parts[n] = 1 }
     for (n : 1 .. ATTEMPTS) { run attempt(n) }
+    if :: BACKUPS -> run backup() :: else fi
   }
 }

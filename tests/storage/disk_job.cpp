@@ -6,6 +6,8 @@
 #include <mutex>
 #include <set>
 
+#include "storage/stored_file.hpp"
+
 namespace gridcast {
 namespace {
 
@@ -17,6 +19,14 @@ std::map<fs::path, SyncHook> hooks;  // By the job's root.
 fs::path new_folder() {
   std::string name = fs::canonical(fs::temp_directory_path()) / "disk-job-XXXXXX";
   return ::mkdtemp(name.data());
+}
+
+// A tree stands for the very disks that it was taken from, as after a power cut, and not for
+// copies.
+void seal_anew(const fs::path& record) try {
+  storage::write_sealed_file(record, storage::read_stored_file(record).header);
+} catch (const std::runtime_error&) {
+  return;  // A damaged one stays as it is.
 }
 
 }  // namespace
@@ -39,6 +49,7 @@ DiskJob::DiskJob(const Tree& tree) : root(new_folder()) {
   for (const auto& [path, contents] : tree) {
     if (contents) {
       std::ofstream(root / path, std::ios::binary) << *contents;
+      if (path.filename().string().starts_with("confirmed-")) seal_anew(root / path);
     } else {
       fs::create_directory(root / path);
     }

@@ -1,0 +1,46 @@
+#include "launch/host_disk.hpp"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <thread>
+
+#include "launch/scratch.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+bool becomes(HostDisk& disk, Fitness fitness) {
+  const Time latest = Time::clock::now() + 120s;
+  while (disk.look(true).fitness != fitness || !disk.look(true).report.is_read) {
+    if (Time::clock::now() > latest) return false;
+    std::this_thread::sleep_for(20ms);
+  }
+  return true;
+}
+
+TEST(HostDisk, NeedsNoMoreRoomOnceItsFolderHoldsTwoCheckpoints) {
+  const ScratchFolder scratch;
+  JobSpec job;
+  job.named = std::make_shared<NamedRun>();
+  job.settings = {{"checkpoints", "disk"}, {"checkpoint-folder", scratch.folder()}};
+  // By its links, this one seems to fill twice the room that is left.
+  const fs::path first = scratch.folder() / "checkpoint-1-0-1";
+  fs::create_directory(first);
+  std::string part(std::size_t{64} << 20, '\0');
+  std::ifstream("/dev/urandom").read(part.data(), std::ssize(part));
+  std::ofstream(first / "part") << part;
+  for (auto links = 2 * fs::space(first).available / part.size(); links > 0; --links)
+    fs::create_symlink("part", first / std::to_string(links));
+
+  HostDisk disk(job);
+  ASSERT_TRUE(becomes(disk, Fitness::unfit));
+  fs::create_symlink(first, scratch.folder() / "checkpoint-1-0-2");
+  EXPECT_TRUE(becomes(disk, Fitness::fit));
+}
+
+}  // namespace
+}  // namespace gridcast::launch

@@ -1,0 +1,112 @@
+// Folders that were copied, put back from a backup, or have lost some of their files.
+#include <gmock/gmock.h>
+
+#include "disk_job.hpp"
+#include "storage/checkpoint_folder.hpp"
+
+namespace gridcast {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+void copy_folder(const fs::path& from, const fs::path& to) {
+  fs::copy(from, to, fs::copy_options::recursive | fs::copy_options::skip_existing);
+}
+
+// Leaves the files that the backup has too, as `rsync --delete` does.
+void put_back_in_place(const fs::path& backup, const fs::path& disk) {
+  const std::vector<fs::path> entries(fs::directory_iterator(disk), {});
+  for (const fs::path& entry : entries) {
+    if (!fs::exists(backup / entry.filename())) fs::remove_all(entry);
+  }
+  copy_folder(backup, disk);
+}
+
+TEST(ABackup, OfOneDiskMakesNoMajorityWithAStaleDisk) {
+  for (const bool is_in_place : {false, true}) {
+    DiskJob job;
+    job.save(1);
+    copy_folder(job.disk(0), job.root / "backup");
+    job.disk_of_row = {0, 1, 3};
+    job.save(2);
+    if (!is_in_place) fs::remove_all(job.disk(0) / "disk");
+    put_back_in_place(job.root / "backup", job.disk(0));
+    job.disk_of_row = {0, 4, 2};
+    EXPECT_THAT(job.restored(), HasSubstr("2 of the run's 3 disks are here, 1 of them as a copy"));
+    job.disk_of_row = {0, 1, 3};
+    EXPECT_EQ(job.restored(), "mark 2");
+  }
+}
+
+TEST(Copies, OfAllDisksOpenAndThenOutliveAnyOne) {
+  DiskJob job;
+  job.save(1);
+  for (const int machine : {0, 1, 2}) {
+    storage::CheckpointFolder(job.disk(machine + 3)).prove_writable();  // As a launcher that waits.
+    copy_folder(job.disk(machine), job.disk(machine + 3));
+  }
+  job.disk_of_row = {3, 4, 5};
+  EXPECT_EQ(job.restored(), "mark 1");
+  fs::remove_all(job.disk(4));
+  EXPECT_EQ(job.restored(), "mark 1");
+}
+
+TEST(Copies, OfMostDisksOpenOnlyIfTheRestAreSaidToBeLost) {
+  DiskJob job;
+  job.save(1);
+  for (const int machine : {0, 1}) copy_folder(job.disk(machine), job.disk(machine + 3));
+  job.disk_of_row = {3, 4, 5};
+  EXPECT_THAT(job.restored(), HasSubstr("--lost-disks"));
+  job.settings.lost_disks = true;
+  EXPECT_EQ(job.restored(), "mark 1");
+}
+
+TEST(Copies, OfASharedFolderBecomeDisksOfTheirOwn) {
+  DiskJob job;
+  job.disk_of_row = {9, 9, 9};
+  job.save(1);
+  for (const int machine : {0, 1, 2}) copy_folder(job.disk(9), job.disk(machine));
+  job.disk_of_row = {0, 1, 2};
+  EXPECT_EQ(job.restored(), "mark 1");
+  job.disk_of_row = {0, 1, 3};
+  job.save(2);
+  job.disk_of_row = {4, 5, 2};
+  EXPECT_THAT(job.restored(), HasSubstr("only 1 of the run's 3 disks"));
+}
+
+TEST(Copies, ThatWereClaimedMayBeCopiedAgain) {
+  DiskJob job;
+  job.save(1);
+  for (const int machine : {0, 1, 2}) {
+    copy_folder(job.disk(machine), job.disk(machine + 3));
+    const storage::CheckpointFolder folder(job.disk(machine + 3));
+    folder.claim(folder.list().run, {2, 1});
+    copy_folder(folder.path(), job.disk(machine + 6));
+  }
+  job.disk_of_row = {6, 7, 8};
+  EXPECT_EQ(job.restored(), "mark 1");
+}
+
+TEST(ADiskWithOnlyAClaim, LetsNoJobBeginAfreshWhileTheOthersAreAway) {
+  DiskJob job;
+  job.save(1);
+  const storage::Listing found = storage::CheckpointFolder(job.disk(0)).list();
+  storage::CheckpointFolder(job.disk(3)).claim(found.run, found.newest_claim);
+  job.disk_of_row = {3, 4, 5};
+  EXPECT_THAT(job.restored(), HasSubstr("whose other disks are not here"));
+}
+
+TEST(AFolder, ThatHasLostTheNameOfItsRunHasItInItsRecord) {
+  DiskJob job;
+  job.disk_of_row = {0, 0, 0};
+  job.save(1);
+  const storage::CheckpointFolder folder(job.disk(0));
+  const storage::Listing whole = folder.list();
+  fs::remove(job.find(0, "run-"));
+  fs::remove(job.find(0, "attempt-"));
+  EXPECT_EQ(folder.examine(), whole);
+}
+
+}  // namespace
+}  // namespace gridcast
