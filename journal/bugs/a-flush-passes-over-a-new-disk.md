@@ -9,7 +9,7 @@ record made every disk in use a voter, and logged "is confirmed on disk", whatev
 
 **Fix.**
 - Any newcomer makes the checkpoint unwritten.
-- A flush with nothing to write looks whether each rank's files are still there, since a disk can be emptied under a rank that lives. It goes by their names alone.
+- A flush looks whether each rank's files are still there, since a disk can be emptied under a rank that lives. It goes by their names alone.
 - A job's first record keeps the sets of disks that it found. A disk joins only by a record that follows its parts.
 - That alone would leave the run one voter short until its second or third save. So a first restore that finds other disks ends with a flush. If that fails, the restore still succeeds.
 
@@ -19,4 +19,4 @@ many changes of sets. Sets still change at a start before the first checkpoint, 
 
 **Tests.** `ANewDisk.*` in `tests/storage`. `disks.pml` catches `disk-votes-without-its-parts` and `flush-passes-over-a-new-disk`.
 
-**Cost.** One short sum more in a flush. A first restore on changed disks also takes the time of one write.
+**Cost.** Each poll of a flush looks up two names. A first restore on changed disks also takes the time of one write.

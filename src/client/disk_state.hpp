@@ -35,6 +35,7 @@ struct DiskState {
     phase = DiskPhase::idle;
     abandoned.reset();  // The others may have gone on to record it.
     may_replace = false;
+    parts.clear();
   }
   bool is_record_confirmed() const { return record->stamp.call == confirmed_call; }
 
@@ -50,6 +51,9 @@ struct DiskState {
   bool may_replace = false;
   // When the record was begun, its checkpoint was on all the disks in use, and needed no other.
   bool is_complete = false;
+  // What it last began to write, and whether each is a copy.
+  std::vector<std::pair<storage::PartId, bool>> parts;
+  std::shared_ptr<bool> late_look;        // See DiskSteps::has_lost_parts().
   std::optional<Outcome> untold_refusal;  // Of a flush that the program did not call.
   std::optional<Time> last_write;
   storage::DiskThread thread;

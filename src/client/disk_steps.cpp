@@ -6,6 +6,8 @@ namespace gridcast::client {
 
 using storage::CheckpointFolder;
 
+constexpr Duration kLongestLook = std::chrono::seconds(1);
+
 DiskSteps::DiskSteps(CommHandle& world, Collective whole)
     : world_(world),
       store_(world.session->checkpoints()),
@@ -48,6 +50,28 @@ void DiskSteps::check_thread(Patience patience) {
       fmt::format("the disk of {} has not finished in `disk-timeout`", settings_.folder.string()));
 }
 
+// A person may remove them, or empty the disk, under a rank that lives. A save waits only a moment
+// for the answer, and once. If that comes later, it stands for the rest of the phase.
+bool DiskSteps::has_lost_parts(Patience patience) {
+  if (state_.parts.empty()) return false;
+  const auto look = [parts = state_.parts](const CheckpointFolder& folder) {
+    return std::ranges::any_of(
+        parts, [&](const auto& part) { return !folder.has_part(part.first, part.second); });
+  };
+  if (patience == Patience::waits) return on_disk(look);
+  if (state_.phase != DiskPhase::writing) return false;
+  if (state_.late_look) return *state_.late_look;
+  const auto are_lost = std::make_shared<bool>();
+  begin(DiskPhase::writing,
+        [=, folder = CheckpointFolder(settings_.folder)] { *are_lost = look(folder); });
+  if (!state_.thread.wait(kLongestLook)) {
+    state_.late_look = are_lost;
+    return false;
+  }
+  state_.thread.require_success();
+  return *are_lost;
+}
+
 Request DiskSteps::poll(Patience patience) {
   Progress mine;
   Request request = step("poll", [&] {
@@ -57,6 +81,11 @@ Request DiskSteps::poll(Patience patience) {
     mine.is_busy = state_.thread.wait({}) ? 0 : 1;
     if (patience != Patience::none && mine.is_busy == 0 && state_.phase != DiskPhase::idle)
       state_.thread.require_success();
+    if (patience != Patience::none && mine.is_busy == 0) {
+      const bool was_late = state_.late_look != nullptr;
+      mine.has_lost_parts = has_lost_parts(patience);
+      mine.is_busy = !was_late && state_.late_look;
+    }
     mine.is_new = is_open() ? 0 : 1;
     if (is_open()) {
       mine.teller = self_ + 1;
@@ -74,9 +103,11 @@ Request DiskSteps::poll(Patience patience) {
   if (has_failed(request)) return request;
   state_.confirmed_call = all_.confirmed_call;
   // A newcomer may have another disk, or an empty one.
-  state_.has_unwritten_checkpoint = all_.has_unwritten_checkpoint != 0 || all_.is_new != 0;
+  state_.has_unwritten_checkpoint =
+      all_.has_unwritten_checkpoint != 0 || all_.is_new != 0 || all_.has_lost_parts != 0;
   // A newcomer's part of the phase may never have been written.
-  if (all_.phase != ~all_.inverse_phase) {
+  if (all_.phase != ~all_.inverse_phase ||
+      (all_.has_lost_parts != 0 && state_.phase == DiskPhase::writing)) {
     give_up_phase();
     state_.has_unwritten_checkpoint = true;
     all_.is_busy = 1;
@@ -139,7 +170,15 @@ void DiskSteps::write_if_due() {
          disk = state_.disk] { *disk = ClaimedDisk::of(folder.claim(run, stamp.attempt)); });
 }
 
-void DiskSteps::write_parts() {
+void DiskSteps::write_parts() noexcept {
+  state_.parts.clear();
+  state_.late_look.reset();
+  for (const Images* images : {&store_.confirmed.own, &store_.confirmed.copies}) {
+    for (const auto& [rank, size] : images->list()) {
+      const storage::PartId part{state_.record->run, polled_, static_cast<std::uint64_t>(rank)};
+      state_.parts.emplace_back(part, images == &store_.confirmed.copies);
+    }
+  }
   state_.has_unwritten_checkpoint = false;
   state_.last_write = os::clock_now();
   state_.writing = polled_;
@@ -287,38 +326,14 @@ Request DiskSteps::advance() {
   return require_right_to_replace(std::move(request));
 }
 
-// A disk may have been emptied or replaced under a rank that lives.
-Request DiskSteps::look_for_parts() {
-  std::uint64_t lacks = 0;
-  std::uint64_t any_lacks = 0;
-  Request request = step("look", [&] {
-    std::vector<std::pair<storage::PartId, bool>> parts;
-    for (const Images* images : {&store_.confirmed.own, &store_.confirmed.copies}) {
-      for (const auto& [rank, size] : images->list()) {
-        parts.emplace_back(storage::PartId{state_.record->run, *state_.record->checkpoint,
-                                           static_cast<std::uint64_t>(rank)},
-                           images == &store_.confirmed.copies);
-      }
-    }
-    lacks = on_disk([parts](const CheckpointFolder& folder) {
-      return std::ranges::count_if(
-          parts, [&](const auto& part) { return !folder.has_part(part.first, part.second); });
-    });
-    return maximum(std::as_bytes(std::span(&lacks, 1)),
-                   std::as_writable_bytes(std::span(&any_lacks, 1)));
-  });
-  if (!has_failed(request)) state_.has_unwritten_checkpoint = any_lacks != 0;
-  return request;
-}
-
 Request DiskSteps::flush() {
   Request request = finish_phases();
   if (has_failed(request) || !is_open()) return request;
-  if (!state_.has_unwritten_checkpoint && state_.record->checkpoint) request = look_for_parts();
   if (!state_.has_unwritten_checkpoint) return request;
   request = require_right_to_replace(std::move(request));
   while (!has_failed(request)) {
     all_.is_due = 1;
+    all_.is_busy = 0;  // It has waited for all but a removal, which the write may follow.
     write_if_due();
     if (state_.phase == DiskPhase::idle) break;
     request = move_on(Patience::waits);

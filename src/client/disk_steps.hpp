@@ -10,10 +10,9 @@
 //
 // The messages are ordinary collectives of the world. If a disk fails, its rank refuses the next.
 //
-//   poll    allreduce  whether any thread is busy, and whether any rank is new to the attempt
+//   poll    allreduce  whether any thread is busy, any rank is new, or any disk has lost its parts
 //   tell    broadcast  the record, to ranks that are new, or from the disk that has the newest
 //   disks   allgather  which disk each rank wrote to
-//   look    allreduce  in a flush, whether any disk has lost its parts
 //
 // A job's first restore opens the run (disk_restore.cpp). It *surveys* the disks, *loads* the
 // newest record's checkpoint, *claims* the next attempt on every disk, and records that checkpoint
@@ -81,6 +80,7 @@ class DiskSteps {
     std::uint64_t is_busy = 0;
     std::uint64_t is_due = 0;
     std::uint64_t has_unwritten_checkpoint = 0;
+    std::uint64_t has_lost_parts = 0;
     std::uint64_t has_not_restored = 0;
     std::uint64_t confirmed_call = 0;
   };
@@ -98,13 +98,13 @@ class DiskSteps {
 
   Request poll(Patience patience);
   void check_thread(Patience patience);
+  bool has_lost_parts(Patience patience);
   Request tell(Rank teller, std::size_t size, std::optional<storage::DiskRecord>& record);
   Request move_on(Patience patience);
   Request finish_phases();
   Request require_right_to_replace(Request polled);
   Request refuse_to_replace();
-  Request look_for_parts();
-  void write_parts();
+  void write_parts() noexcept;
   Request record_written();
   std::string begin_record_of_parts(const storage::Stamp& stamp,
                                     const std::vector<ClaimedDisk>& disks,

@@ -48,19 +48,25 @@ bool take(std::string_view& text, std::string_view prefix, std::uint64_t& number
   return error == std::errc();
 }
 
-// A person's "confirmed-1-9f-7.bak" is none of ours.
-std::optional<Stamp> stamp_in(std::string_view name, std::string_view kind) {
-  Stamp stamp;
-  const bool is_ours =
-      take(name, kind, stamp.attempt.number, 10) && take(name, "-", stamp.attempt.nonce, 16) &&
-      take(name, "-", stamp.call, 10) && (name.empty() || name == kCopy || kind == kTemporary);
-  return is_ours ? std::optional(stamp) : std::nullopt;
-}
-
 std::uint64_t hexadecimal_in(std::string_view name, std::string_view kind) {
   std::uint64_t number = 0;
   return name.size() == kind.size() + 16 && take(name, kind, number, 16) && name.empty() ? number
                                                                                          : 0;
+}
+
+// A name is ours only if we would spell it so. A person's "checkpoint-01-09-2027" is not.
+std::optional<Stamp> stamp_in(std::string_view name, std::string_view kind) {
+  Stamp stamp;
+  std::string_view rest = name;
+  if (!take(rest, kind, stamp.attempt.number, 10) || !take(rest, "-", stamp.attempt.nonce, 16) ||
+      !take(rest, "-", stamp.call, 10) ||
+      name.substr(0, name.size() - rest.size()) != name_of(kind, stamp)) {
+    return std::nullopt;
+  }
+  const bool is_record = kind == kRecord || kind == kRunRecord;
+  const bool is_ours = kind == kTemporary ? rest == kFounding || hexadecimal_in(rest, ".") != 0
+                                          : rest.empty() || (is_record && rest == kCopy);
+  return is_ours ? std::optional(stamp) : std::nullopt;
 }
 
 std::vector<std::string> names_in(const fs::path& folder) {

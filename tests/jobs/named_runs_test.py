@@ -273,7 +273,7 @@ class ANamedRunGoesOn(NamedRunTest):
 
     def test_after_a_failure_without_a_machine_that_has_no_room_for_a_checkpoint(self) -> None:
         self.under_way(4, "--spares", "3,5", "--restarts", 0)
-        large = self.disk(0) / "checkpoint-99-0-0"  # It seems to fill twice the room that is left.
+        large = self.disk(0) / f"checkpoint-99-{0:016x}-0"  # It seems to fill twice the room that is left.
         large.mkdir()
         size = (large / "part").write_bytes(os.urandom(64 << 20))
         for number in range(2 * shutil.disk_usage(large).free // size):

@@ -28,7 +28,7 @@ TEST(HostDisk, NeedsNoMoreRoomOnceItsFolderHoldsTwoCheckpoints) {
   job.named = std::make_shared<NamedRun>();
   job.settings = {{"checkpoints", "disk"}, {"checkpoint-folder", scratch.folder()}};
   // By its links, this one seems to fill twice the room that is left.
-  const fs::path first = scratch.folder() / "checkpoint-1-0-1";
+  const fs::path first = scratch.folder() / "checkpoint-1-0000000000000001-1";
   fs::create_directory(first);
   std::string part(std::size_t{64} << 20, '\0');
   std::ifstream("/dev/urandom").read(part.data(), std::ssize(part));
@@ -38,7 +38,7 @@ TEST(HostDisk, NeedsNoMoreRoomOnceItsFolderHoldsTwoCheckpoints) {
 
   HostDisk disk(job);
   ASSERT_TRUE(becomes(disk, Fitness::unfit));
-  fs::create_symlink(first, scratch.folder() / "checkpoint-1-0-2");
+  fs::create_symlink(first, scratch.folder() / "checkpoint-1-0000000000000001-2");
   EXPECT_TRUE(becomes(disk, Fitness::fit));
 }
 

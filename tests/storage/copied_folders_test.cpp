@@ -88,6 +88,16 @@ TEST(Copies, ThatWereClaimedMayBeCopiedAgain) {
   EXPECT_EQ(job.restored(), "mark 1");
 }
 
+TEST(ASharedFolder, KeepsItsMajorityThoughOneMachineOnceLackedItsMount) {
+  DiskJob job;
+  job.disk_of_row = {0, 0, 0};
+  job.save(1);
+  job.disk_of_row = {0, 0, 1};
+  EXPECT_EQ(job.restored(), "mark 1");
+  job.disk_of_row = {0, 0, 0};
+  EXPECT_EQ(job.restored(), "mark 1");
+}
+
 TEST(ADiskWithOnlyAClaim, LetsNoJobBeginAfreshWhileTheOthersAreAway) {
   DiskJob job;
   job.save(1);

@@ -175,6 +175,25 @@ TEST(ANewDisk, ThatCannotTakeItsPartsNeitherVotesNorIsSaidToHoldTheCheckpoint) {
               testing::Each(testing::Not(testing::Contains(found.disk))));
 }
 
+TEST(AFolderOfParts, ThatIsRemovedBeforeItsRecordIsWrittenAgainAndCostsNoCheckpoint) {
+  for (const bool flushes : {false, true}) {
+    DiskJob job;
+    job.disk_of_row = {0, 0, 0};
+    job.save(1);
+    job.run([&](Communicator& world) {
+      EXPECT_TRUE(restore(world));
+      EXPECT_TRUE(world.save(Marked(world.rank(), 2).state()));
+      wait_for_disk(world);
+      EXPECT_TRUE(world.barrier());
+      if (world.rank() == 0) fs::remove_all(job.find(0, "checkpoint-2-"));
+      EXPECT_TRUE(world.barrier());
+      EXPECT_TRUE(flushes ? world.flush() : world.save(Marked(world.rank(), 3).state()));
+      wait_for_disk(world);
+    });
+    EXPECT_EQ(job.restored(), flushes ? "mark 2" : "mark 1");
+  }
+}
+
 TEST(AFolderOfParts, ThatCannotBeReadIsMadeUpByTheCopies) {
   const DiskJob job;
   job.save(1);
