@@ -11,8 +11,7 @@
 To refuse whenever theirs is older would strand a job whose power had failed in the middle of a record. So they go on if their own disks are a majority with no copy among them, since
 nothing newer can then have been confirmed. That fails only if `--lost-disks` or a snapshot has forked the run, which shows if the newer checkpoint is of a later attempt.
 
-A disk with only a claim, beside unmounted ones, also let a job begin afresh, under the same run's name and with a higher number. That was found by reading. A job that begins
-afresh now leaves a mark until its first record is confirmed, and a claim with neither mark nor record refuses the restore.
+[A disk with only a claim](late-mounts-lose-their-checkpoint.md) was a second way to begin afresh.
 
 **Not done.** The job is refused, and does not read those disks. A disk that fails, or does not answer in 12 s, counts as unmounted. The note is from the job's start.
 

@@ -1,6 +1,6 @@
 # Disks that are mounted late lose their checkpoint
 
-**Open.** `jobs.DisksThatAreMountedLate` shows it.
+**Fixed.** `jobs.DisksThatAreMountedLate` shows it.
 
 An independent check of the operator's tools found it. A new disk was full at one start, and so kept only the run's name and a claim. At the next, the
 other two were not mounted. The job began afresh, took them in as they were mounted in turn, and deleted their checkpoint.
@@ -8,3 +8,8 @@ other two were not mounted. The job began afresh, took them in as they were moun
 By reading, `DiskSteps::claim()` takes the run's name from a disk that has no record, so the new run passes for the old.
 
 Since `make_room_for()` removes older checkpoints before a disk is known to be one of the record's, it also shows if both are mounted at once.
+
+**Fix.** A job that begins afresh marks each disk until its first record is confirmed. A claim with neither that mark nor a record shows that the run has other disks, so the restore is refused.
+The cost is one more sync at a run's first start. A folder that the last release had only claimed must be emptied.
+
+By reading, one way is left: a disk that was dropped in a run's very first restore keeps its mark. It would have to come back while all the others are unmounted.

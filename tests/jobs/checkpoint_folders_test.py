@@ -5,20 +5,7 @@ import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
-from harness import CannotRun, JobTest, Process, known_issue, main, wait_until
-
-names_like_stamps = known_issue(
-    "lost data",
-    trigger="The checkpoint folder holds a file of yours such as `checkpoint-01-09-2027`.",
-    effect="The job deletes it, or refuses to start.",
-    way_round="Keep your own files in another folder.",
-)
-late_mounts = known_issue(
-    "lost data",
-    trigger="`gridcast run` finds only a disk that was full, and the rest are mounted later.",
-    effect="It begins afresh, and deletes their checkpoint.",
-    way_round="Use a named run.",
-)
+from harness import CannotRun, JobTest, Process, main, wait_until
 
 
 def confirmed(job: Process) -> int:
@@ -54,11 +41,9 @@ class OtherNamesInTheFolder(JobTest):
     def test_a_word_is_left_alone(self) -> None:
         self.resume_beside("checkpoint-january")
 
-    @names_like_stamps
     def test_a_date_is_left_alone(self) -> None:
         self.resume_beside("checkpoint-01-09-2027")
 
-    @names_like_stamps
     def test_a_date_does_not_keep_a_run_from_beginning(self) -> None:
         self.run_beside("checkpoint-2027-01-09")
 
@@ -124,11 +109,9 @@ class DisksThatAreMountedLate(JobTest):
     def test_keep_their_checkpoint(self) -> None:
         self.mount_under_a_new_job(was_full=False)
 
-    @late_mounts
     def test_keep_their_checkpoint_beside_a_disk_that_has_only_a_claim(self) -> None:
         self.mount_under_a_new_job(was_full=True)
 
-    @late_mounts
     def test_keep_their_checkpoint_if_all_are_mounted_at_once(self) -> None:
         self.mount_under_a_new_job(was_full=True, at_once=True)
 
@@ -176,12 +159,6 @@ class PartsThatVanish(JobTest):
     def test_a_checkpoint_that_is_left_alone_is_restored(self) -> None:
         self.restore_after_two_saves(removes=False)
 
-    @known_issue(
-        "lost data",
-        trigger="Somebody removes a running job's checkpoint that is not yet confirmed.",
-        effect="Later saves confirm it anyway, and delete the last whole one.",
-        way_round="Remove nothing from the folder of a running job.",
-    )
     def test_before_their_record_do_not_replace_the_last_checkpoint(self) -> None:
         self.restore_after_two_saves(removes=True)
 

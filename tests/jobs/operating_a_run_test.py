@@ -72,12 +72,6 @@ class OperatingANamedRun(NamedRunTest):
         run = self.spawn(GRIDCAST, "resume", *words, "--attempts", 1, *program)
         self.assertTrue(run.says("confirmed 1"), run.output())
 
-    @known_issue(
-        "lost job or node",
-        trigger="Under `gridcast run`, a machine of spares still has an earlier run's folder.",
-        effect="The job starts without a warning, and its first takeover gets every save refused.",
-        way_round="Empty that folder too.",
-    )
     def test_a_spares_old_folder_is_named_at_once_or_does_no_harm(self) -> None:
         self.machines, self.shared, self.flags = 1, False, ("--checkpoints", "disk")
         earlier = self.command("run", 2)
