@@ -7,4 +7,4 @@ refused, since that machine's folder held another run.
 
 By reading, only ranks survey the disks at the start.
 
-**Fix.** Every launcher now reports its folder as the job is founded. If two hold different runs, the first restore is refused, and names both machines. The cost is that such a job no longer starts.
+**Fix.** Every launcher now reports its folder as the job is founded. If only a machine of spares holds a run, or two machines hold different ones, the first restore is refused, and names them. The cost is that such a job no longer starts.

@@ -165,8 +165,8 @@ Request DiskSteps::require_newest_disk(const Loading& loading) {
     }
     throw std::runtime_error(fmt::format(
         "the run's newest `confirmed-` file is on {}, where no rank reads it. Nothing was changed. "
-        "Order the hosts so that those with the run's disks get ranks, or to begin afresh, choose "
-        "another folder",
+        "Order the hosts so that those with the run's disks get ranks. If it is of another run, "
+        "empty that folder",
         known.machine));
   });
 }
