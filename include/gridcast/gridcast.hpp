@@ -352,6 +352,9 @@ class GRIDCAST_API Communicator {
   // In a job with checkpoints on disk, returns once the newest is confirmed there. A save does not
   // wait for that. With checkpoints in memory, this only waits for all ranks.
   Outcome flush();
+  // If the job stops at a checkpoint, save() leaves the job, calls this, and then exit(75), which
+  // destroys no local variable. So this is the place to flush their files. It may throw instead.
+  void before_stop(std::function<void()> tidy_up);
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);

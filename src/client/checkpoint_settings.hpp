@@ -30,8 +30,10 @@ struct CheckpointSettings {
   storage::AttemptId attempt;
   NewestDisk newest_disk;
   // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`.
+  // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`. That
+  // tells the launcher, lets the program tidy up, and exits.
   std::function<bool()> is_asked_to_stop = [] { return false; };
-  std::function<void()> stop = [] {};
+  std::function<void(const std::function<void()>&)> stop = [](const auto& /*tidy_up*/) {};
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
   // Hears each restore's outcome before the program does.
   std::function<void(Error)> on_restore = [](Error /*outcome*/) {};

@@ -177,8 +177,7 @@ Outcome CheckpointSteps::stop(Outcome saved) {
   Outcome flushed = flush();
   if (flushed.error() == Error::none) {
     store_.disk.finish_removal();
-    session_.leave();
-    store_.settings.stop();
+    session_.stop_at_checkpoint();
   } else if (flushed.error() == Error::refused) {
     store_.disk.untold_refusal = std::move(flushed);
   }
@@ -498,6 +497,10 @@ Request Communicator::start_save(const RankState& state) {
 
 Outcome Communicator::flush() {
   return client::CheckpointSteps(*handle_, {}, Collective::save).flush();
+}
+
+void Communicator::before_stop(std::function<void()> tidy_up) {
+  handle_->session->before_stop(std::move(tidy_up));
 }
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have

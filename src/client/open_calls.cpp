@@ -89,9 +89,9 @@ void OpenCalls::keep_untold_change(const PendingCall& pending) {
   status.change_is_due_at = status.next;
 }
 
-void OpenCalls::fail_all() noexcept {
+void OpenCalls::fail_all(Error ending) noexcept {
   for (const auto& [number, pending] : std::exchange(calls_, {})) {
-    conclude(*pending, {.error = pending->due.value_or(Error::evicted)});
+    conclude(*pending, {.error = pending->due.value_or(ending)});
   }
 }
 

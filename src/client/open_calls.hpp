@@ -23,7 +23,7 @@ class OpenCalls {
   void finish(engine::Finished&& finished) noexcept;
   static void note_told(PendingCall& pending);                 // The program is given its outcome.
   static void keep_untold_change(const PendingCall& pending);  // It is destroyed. See DueChange.
-  void fail_all() noexcept;                                    // The node has ended.
+  void fail_all(Error ending) noexcept;                        // The node has ended.
   void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.
 
   bool empty() const { return calls_.empty(); }

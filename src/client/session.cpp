@@ -26,7 +26,7 @@ void Session::leave() noexcept {
     if (!has_joined_) return;
     // exit() destroys no local variable, so a failure that one holds is logged now.
     calls_.log_unchecked_failures();
-    if (!calls_.empty() || has_left_) return;
+    if ((!calls_.empty() && !is_stopping_) || has_left_) return;
     fail_open_batches();
     standing_.leaving = true;
     endpoint_->note_leaving(endings_.is_over(standing_.incarnation));
@@ -68,7 +68,11 @@ void Session::halt_if_a_call_is_open() {
   if (mutex_.inherited()) return;
   if (ProcessMutex::interrupted()) return halt();
   const Lock lock(mutex_);
-  if (!calls_.empty() || buffers_.has_output_to_write()) halt();
+  if (is_stopping_ && has_left_) {
+    standing_.halted = true;  // The node has ended, so this is no death.
+  } else if (!calls_.empty() || buffers_.has_output_to_write()) {
+    halt();
+  }
 }
 
 void Session::halt() {
@@ -91,9 +95,12 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
   } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {
     give_up_on_leader();
   } else {
-    if (const auto* refused = std::get_if<engine::Refused>(&notice)) refusal_ = refused->reason;
+    const auto* const refused = std::get_if<engine::Refused>(&notice);
+    const bool has_moved = refused != nullptr && refused->has_moved;
+    if (refused != nullptr) refusal_ = refused->reason;
+    if (has_moved) endings_.note(standing_.incarnation, Error::moved);
     standing_.ended = true;
-    calls_.fail_all();
+    calls_.fail_all(has_moved ? Error::moved : Error::evicted);
   }
 }
 
@@ -378,6 +385,24 @@ void Session::hand_over(Wish why) {
   if (!standing_.ended && !standing_.halted && !standing_.leaving)
     endpoint_->post(why == Wish::retire ? NodeRequest::hand_over_and_retire
                                         : NodeRequest::hand_over);
+}
+
+void Session::before_stop(std::function<void()> tidy_up) {
+  const Lock lock(mutex_);
+  std::swap(tidy_up_, tidy_up);
+}
+
+// The program is inside save(), so its requests' buffers still exist. To wait for those first could
+// hang, since their other members may have meant to call after the save.
+void Session::stop_at_checkpoint() {
+  std::function<void()> tidy_up;
+  {
+    const Lock lock(mutex_);
+    is_stopping_ = true;
+    std::swap(tidy_up_, tidy_up);
+  }
+  leave();
+  checkpoints_.settings.stop(tidy_up);
 }
 
 bool Session::begin_restore(const CommIdentity& communicator) {

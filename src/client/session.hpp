@@ -92,6 +92,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void hand_over(Wish why);                            // See NodeRequest.
   std::shared_ptr<const engine::NewEra> latest_era();  // Null if the job keeps no checkpoints.
   void require_unheld(std::span<const std::byte> bytes);
+  void before_stop(std::function<void()> tidy_up);
+  void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
   // Returns false unless this is the present incarnation's world.
   bool begin_restore(const CommIdentity& communicator);
   // Has the state written, and only then lets other calls through. Returns false if exit() may have
@@ -126,6 +128,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Heir heir_;
   bool never_leaves_ = false;
+  std::function<void()> tidy_up_;
+  bool is_stopping_ = false;
 
   // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.
   std::shared_ptr<CommStatus> world_;

@@ -229,7 +229,8 @@ struct Admitted {
 struct Refused {
   std::string reason;
   bool was_not_needed = false;  // The job has ended well while this node was a spare.
-  auto fields() { return std::tie(reason, was_not_needed); }
+  bool has_moved = false;       // It had given up its ranks in a save, and one of them has ended.
+  auto fields() { return std::tie(reason, was_not_needed, has_moved); }
 };
 
 // The node will not touch the call's buffers again. Those of a batch's calls come in issue order.

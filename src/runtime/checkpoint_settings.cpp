@@ -65,9 +65,10 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
                 return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);
               },
           .stop =
-              [folder = settings.mailbox] {
+              [folder = settings.mailbox](const std::function<void()>& tidy_up) {
                 const auto order = bootstrap::StopOrder::at_checkpoint();
                 Mailbox(folder).order_stop(order);
+                if (tidy_up) tidy_up();
                 std::exit(order.code);
               },
           .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },

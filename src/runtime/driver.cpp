@@ -257,7 +257,7 @@ void Driver::observe(const Event& event) {
   if (event.kind == EventKind::admitted) enter_run(event);
   if (event.kind == EventKind::moved) note_move(settings_, static_cast<Wish>(event.detail));
   update_claims(event);
-  ranks_.observe(event.kind);
+  ranks_.observe(event);
   recorder_.observe(event);
   strike(event.kind);
 }

@@ -230,7 +230,7 @@ class LocalRank final : public NodeClient {
   void lose_leader() {
     if (!closing_ && listening_) {
       loans_.take_back();
-      operations_.notify(die_unless_warned(settings_, "its node's leader has ended"));
+      operations_.notify(die_unless_warned(settings_, "its node's leader has ended", has_moved_));
       halted_ = true;
     }
     listening_ = false;
@@ -284,6 +284,8 @@ class LocalRank final : public NodeClient {
       };
       if (has_taken_calls_back_) return unanswered_.push_back(operation->communicator);
       operations_.run(std::move(*operation), answer);
+    } else if (std::holds_alternative<HasMoved>(message)) {
+      has_moved_ = true;
     } else if (std::holds_alternative<Halt>(message)) {
       listening_ = false;
       halted_ = true;
@@ -345,6 +347,7 @@ class LocalRank final : public NodeClient {
   int answers_owed_ = 1;     // The first is admission.
   int answers_forgone_ = 0;  // Of those that are owed. Nothing waits for them.
   bool listening_ = true;
+  bool has_moved_ = false;
   Duration silence_{};
   bool has_told_of_silence_ = false;
   RankOperations operations_{inbox_};

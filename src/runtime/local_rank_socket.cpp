@@ -59,7 +59,9 @@ bool is_last(const engine::Notice& notice) {
          std::holds_alternative<engine::Refused>(notice);
 }
 
-engine::Refused die_unless_warned(const config::Settings& settings, const std::string& why) {
+engine::Refused die_unless_warned(const config::Settings& settings, const std::string& why,
+                                  bool has_moved) {
+  if (has_moved) return {.reason = why, .has_moved = true};
   // A scheduler signals all processes at once, so a rank may end before its launcher has run.
   constexpr Duration kLaunchersLag = std::chrono::milliseconds(40);
   const std::filesystem::path note =

@@ -16,6 +16,9 @@ namespace gridcast::runtime {
 // A rank that exits with a call open sends this, and the node sends it back once it has halted.
 enum class Halt : std::uint8_t {};
 
+// The node has given up its ranks in a save. It says so before any call fails for that.
+enum class HasMoved : std::uint8_t {};
+
 // The node nudges each rank at this period, so that the rank can tell if its leader has stopped.
 inline constexpr Duration kRankHeartbeat = std::chrono::milliseconds(500);
 
@@ -35,7 +38,7 @@ struct Staged {
   auto fields() { return std::tie(loan, stage, sheet, station); }
 };
 
-using ToRank = std::variant<engine::Notice, CustomOperation, Halt, Staged>;
+using ToRank = std::variant<engine::Notice, CustomOperation, Halt, Staged, HasMoved>;
 // A call that has no loan gives its buffers as offsets in the rank's SharedHeap.
 using ToNode = std::variant<engine::Command, OperationResult, Halt>;
 
@@ -70,7 +73,9 @@ bool is_last(const engine::Notice& notice);
 // A fault hits all of a node's ranks: when one has died, the others follow.
 [[noreturn]] void die_with_node(const config::Settings& settings, const std::string& why);
 // Likewise, but it returns while the launcher's grace period runs, since the rank may be saving.
+// So it does once the node has moved, since no timestep is done again, and so none's output.
 // The caller must then give up the node for good, and tell its rank with this notice.
-engine::Refused die_unless_warned(const config::Settings& settings, const std::string& why);
+engine::Refused die_unless_warned(const config::Settings& settings, const std::string& why,
+                                  bool has_moved = false);
 
 }  // namespace gridcast::runtime

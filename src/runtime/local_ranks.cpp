@@ -151,8 +151,13 @@ void LocalRanks::note_silence(Slot slot) {
                   settings_.who(slot)));
 }
 
-void LocalRanks::observe(EventKind event) {
+void LocalRanks::observe(const Event& happened) {
   using enum EventKind;
+  const EventKind event = happened.kind;
+  if (event == moved && happened.number != kBetweenSaves) {
+    has_moved_ = true;
+    for (auto& [slot, rank] : ranks_) rank.send(HasMoved{});
+  }
   if (!shared_ || !shared_->room) return;
   if (event == admitted || event == evicted || event == isolated) is_member_ = event == admitted;
   if (event == admitted || event == installed) shared_->room->is_open = is_member_;
@@ -220,7 +225,7 @@ void LocalRanks::take_result(Slot slot, const OperationResult& result) {
 }
 
 void LocalRanks::lose_rank(Slot slot) const {
-  throw die_unless_warned(settings_, fmt::format("{} has ended", settings_.who(slot)));
+  throw die_unless_warned(settings_, fmt::format("{} has ended", settings_.who(slot)), has_moved_);
 }
 
 // The rank's process should end first, so that the launcher blames it and lets it finish its exit.
@@ -239,8 +244,8 @@ void LocalRanks::halt_for(Slot slot) {
     if (files[1].revents != 0) break;
     line.take_nudges();
   }
-  throw die_unless_warned(settings_,
-                          fmt::format("{} has exited with a call open", settings_.who(slot)));
+  throw die_unless_warned(
+      settings_, fmt::format("{} has exited with a call open", settings_.who(slot)), has_moved_);
 }
 
 std::unique_ptr<engine::Staging> LocalRanks::open_staging(std::span<const engine::LocalCall> calls,

@@ -40,7 +40,7 @@ class LocalRanks final : public ThreadedMemory {
   void notify(engine::Slot slot, engine::Notice&& notice);
   // Null unless the ranks may meet. It is open only between recoveries.
   std::shared_ptr<MeetingRoom> meeting_room() const { return shared_ ? shared_->room : nullptr; }
-  void observe(EventKind event);
+  void observe(const Event& happened);
   // These three are engine::Host's.
   bool is_silent(engine::Slot slot) const;
   bool is_behind(engine::Slot slot, engine::CommunicatorId communicator) const;
@@ -108,6 +108,7 @@ class LocalRanks final : public ThreadedMemory {
   std::vector<Order> orders_;
   bool lacks_descriptors_ = false;
   bool is_member_ = false;
+  bool has_moved_ = false;
   Time next_look_;
   std::map<std::pair<engine::Slot, engine::CommunicatorId>, Combining> combining_;
   RankOperations first_ranks_operations_;

@@ -5,6 +5,7 @@
 #include <pybind11/chrono.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <sysexits.h>
 #include <unistd.h>
 
 #include <future>
@@ -335,6 +336,20 @@ struct SpareExit : py::builtin_exception {
   void set_error() const override { PyErr_SetNone(PyExc_SystemExit); }
 };
 
+// Likewise for a stop at a checkpoint. SystemExit ends only its own thread, so unless that is the
+// main one, the main one gets it too.
+struct StopExit : py::builtin_exception {
+  StopExit() : builtin_exception("the job has stopped at a checkpoint") {}
+  void set_error() const override {
+    if (::gettid() != ::getpid()) Py_AddPendingCall(raise, nullptr);
+    raise(nullptr);
+  }
+  static int raise(void* /*unused*/) {
+    PyErr_SetObject(PyExc_SystemExit, py::int_(EX_TEMPFAIL).ptr());
+    return -1;
+  }
+};
+
 // An interrupted join() goes on, and holds the rank's sockets. So the next one takes it up.
 Communicator join_or_resume(const std::map<std::string, std::string>& settings) {
   struct Joining {
@@ -356,7 +371,9 @@ Communicator join_or_resume(const std::map<std::string, std::string>& settings) 
     }
     joining.reset(new Joining{::getpid(), settings, {}});
     joining->world = begin_joining([settings] {
-      return join({.settings = settings, .if_not_needed = [] { throw SpareExit(); }});
+      Communicator world = join({.settings = settings, .if_not_needed = [] { throw SpareExit(); }});
+      world.before_stop([] { throw StopExit(); });
+      return world;
     });
     await(joining->world);
   } catch (const py::error_already_set&) {
