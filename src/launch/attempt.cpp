@@ -48,8 +48,7 @@ void NamedAttempt::pass_on_requests(bool has_only_heard_of_stop) const {
 // An order would end an attempt's ranks unsaved. So a launcher that is of one, or may yet be, only
 // passes the request on, once its own ranks have started.
 void NamedAttempt::answer_stop_signal() {
-  const bool knows_an_attempt = launcher_.gossip.offer() || launcher_.gossip.newest_offer();
-  ticks_without_attempt_ = knows_an_attempt ? 0 : ticks_without_attempt_ + 1;
+  ticks_without_attempt_ = knows_an_attempt() ? 0 : ticks_without_attempt_ + 1;
   if (named_.has_had_stop_signal && !ending_ && ticks_without_attempt_ > kTicksWithoutAttempt)
     launcher_.mailbox.order_stop(named_.end_without_a_save());
 }
@@ -165,6 +164,7 @@ Gathering::Verdict NamedAttempt::gather() {
                       true);
     }
   }
+  if (knows_an_attempt()) named_.lost_disks = false;
   answer_stop_signal();
   launcher_.gossip.stand(launcher_.own);
   if (verdict.outcome == Outcome::waiting) note_wait(verdict.why);
@@ -179,7 +179,6 @@ void NamedAttempt::look_at_disk() {
   const storage::AttemptId& attempt = launcher_.gossip.offer().value().attempt;
   const DiskReport& report = disk_.view().report;
   if (report.listing.newest_claim > attempt) launcher_.own.named.disk = report;
-  if (report.listing.newest_record.attempt == attempt) named_.lost_disks = false;
   if (report.listing.newest_run_record == stamp_of(attempt, RunState::stopped))
     launcher_.mailbox.order_stop(StopOrder::stop("its folder says that it was stopped for good"));
   if (ticks_ % kLookTicks == 0) disk_.read();

@@ -26,6 +26,9 @@ class NamedAttempt {
   void pass_on_requests(bool has_only_heard_of_stop) const;
 
  private:
+  bool knows_an_attempt() const {
+    return launcher_.gossip.offer() || launcher_.gossip.newest_offer();
+  }
   void watch();
   void note_wait(const std::string& why);
   void note_start() const;

@@ -17,7 +17,7 @@ struct NamedRun {
   std::filesystem::path folder;
   Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.
   std::uint64_t most_fruitless_attempts = 10;
-  bool lost_disks = false;  // Until an attempt has had its first map.
+  bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.
 
   storage::AttemptId last_attempt;        // In which this machine started ranks,
   bool has_failed = false;                // and whether a rank failed in it, or aborted.

@@ -214,6 +214,7 @@ void PlaceKeeper::follow_run(const Places& places) {
   if (job_.named) {
     own_.run = places.largest_run();
     own_.attempt = places.attempt_of(own_.run);
+    if (own_.run != RunId::none) job_.named->lost_disks = false;
     if (const std::uint64_t run = places.named_run_of(own_.run); run != 0) {
       const std::uint64_t on_disk = own_.disk.report.listing.run;
       if (on_disk != 0 && on_disk != run) throw std::invalid_argument(another_run(*job_.named));

@@ -123,12 +123,6 @@ class LostDisksOnAStandby(NamedRunTest):
     def test_without_the_flag_the_run_waits_for_its_disks(self) -> None:
         self.reboot_unmounted_beside_a_stale_standby()
 
-    @known_issue(
-        "lost data",
-        trigger="A standby was given `--lost-disks`, and the other disks are later unmounted.",
-        effect="The run goes back to the standby's old checkpoint.",
-        way_round="Restart standbys without the flag.",
-    )
     def test_the_flag_ends_with_the_attempt_that_needed_it(self) -> None:
         self.reboot_unmounted_beside_a_stale_standby("--lost-disks")
 

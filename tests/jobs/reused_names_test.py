@@ -3,7 +3,7 @@
 import shutil
 
 from harness import main
-from steered_run import REFUSED, SteeredRun
+from steered_run import REFUSED, SAVED, SteeredRun
 
 
 class ARunThatIsCreatedAnew(SteeredRun):
@@ -73,6 +73,27 @@ class ARunThatIsCreatedAnew(SteeredRun):
         for at in 0, 2, 3:
             self.start(at)
         self.assertNotIn("restored", self.assert_all_end(0))
+
+
+class AnEarlierRunWithMoreAttempts(SteeredRun):
+    def test_on_one_disk_does_not_outvote_the_run_on_the_others(self) -> None:
+        self.plan(4, "--spares", 1)
+        self.create(3)
+        for _ in range(2):  # Each counts as an attempt.
+            self.must_end(self.start(3, "--from-checkpoint", verb="create"))
+        self.disk(3).rename(self.folder / "earlier")
+        self.under_way()
+        self.must_end(self.on(0, "stop", "--at-checkpoint"))
+        for machine in self.machines.values():
+            self.must_end(machine, SAVED)
+        shutil.rmtree(self.disk(3))
+        (self.folder / "earlier").rename(self.disk(3))
+        for at in range(3):
+            self.start(at)
+        self.machines[0].must_say("waiting, because")
+        self.start(3)
+        self.assertTrue(self.goes_on(), self.output())
+        self.assertIn("holds another run", self.assert_all_end(REFUSED, 3))
 
 
 if __name__ == "__main__":
