@@ -1,0 +1,98 @@
+"""A benchmark drops nothing that it is given, and one that goes on from disk reports truly."""
+
+import json
+import re
+
+from harness import GRIDCAST, Process, known_issue, main
+from steered_run import SteeredRun
+
+WORKLOAD = """
+name = "short"
+seed = 1
+timesteps = 8
+grid = {shape = "2x2"}
+step = [{op = "allreduce", bytes = "1kB"}, {op = "compute", time = "50ms"}]
+"""
+SAVES = 'checkpoint = {bytes = "1kB", every = 1}\n'
+ON_DISK = "--checkpoints", "disk", "--checkpoint-folder", "disk"
+
+
+class BenchTest(SteeredRun):
+    def bench(self, more: str, *flags: object) -> Process:
+        (self.folder / "job.toml").write_text(WORKLOAD + more)
+        return self.spawn(GRIDCAST, "bench", "job.toml", *flags)
+
+
+class WhatABenchmarkIsGiven(BenchTest):
+    is_dropped = known_issue(
+        "wrong report",
+        trigger="A cut or kill has a `duration`, or a benchmark's settings file has `spares` or `ranks_per_node`.",
+        effect="They are dropped without a word.",
+        way_round="Write a `heal` or `restart`, and give those settings as flags.",
+    )
+
+    @is_dropped
+    def test_as_the_duration_of_a_cut_is_used_or_named(self) -> None:
+        cut = 'fault = [{kind = "cut", timestep = 1, links = [[0, 1]]%s}]'
+        for_good = self.bench(cut % "", "--simulate", "--timesteps", 200)
+        self.must_end(for_good)
+        brief = self.bench(cut % ', duration = "100ms"', "--simulate", "--timesteps", 200)
+        brief.exit_code()
+        silence = re.findall(r"link 0-1 was silent in timesteps \d+ to \d+", for_good.output())[0]
+        self.assertTrue("duration" in brief.output() or silence not in brief.output(), silence)
+
+    @is_dropped
+    def test_in_a_settings_file_is_used_or_named(self) -> None:
+        (self.folder / "site.toml").write_text("ranks_per_node = 2\n")
+        bench = self.bench("", "--simulate", "--settings", "site.toml", "--json", "result.json")
+        bench.exit_code()
+        if "site.toml" not in bench.output():
+            self.assertEqual(json.loads((self.folder / "result.json").read_text())["timesteps"][0]["live_ranks"], 8)
+
+
+class ABenchmarkThatGoesOnFromDisk(BenchTest):
+    misreports = known_issue(
+        "wrong report",
+        trigger="A benchmark goes on from its checkpoint on disk.",
+        effect="Its log may lack a timestep, its report misplaces faults, and another `--seed` gives wrong results.",
+        way_round="Read the JSON, and give each seed its own folder.",
+    )
+
+    def stop_at_a_checkpoint(self) -> list[str]:
+        """Returns the lines of its log."""
+        first = self.bench(SAVES, *ON_DISK, "--timesteps", 10**4, "--timestep-log", "first")
+        first.must_say("timestep 2 ")
+        self.spawn(GRIDCAST, "stop", "--at-checkpoint")
+        self.must_end(first, 75)
+        return (self.folder / "first").read_text().splitlines()
+
+    @misreports
+    def test_has_logged_the_timestep_in_which_it_stopped(self) -> None:
+        lines = self.stop_at_a_checkpoint()
+        timesteps = len(lines) + 4
+        self.must_end(self.bench(SAVES, *ON_DISK, "--timesteps", timesteps, "--timestep-log", "second"))
+        lines += (self.folder / "second").read_text().splitlines()
+        self.assertEqual([json.loads(line)["timestep"] for line in lines], list(range(timesteps)))
+
+    @misreports
+    def test_has_a_report_that_gives_a_cause_to_its_own_timestep(self) -> None:
+        timesteps = len(self.stop_at_a_checkpoint()) + 8
+        self.must_end(self.bench(SAVES, *ON_DISK, "--timesteps", timesteps, "--json", "result.json"))
+        # What makes a timestep slow depends on the host. So the result is given one cause that does not.
+        result = json.loads((self.folder / "result.json").read_text())
+        result["slow_timesteps"] = [{"timestep": result["timesteps"][1]["timestep"], "causes": [{"text": "a pause"}]}]
+        (self.folder / "result.json").write_text(json.dumps(result))
+        self.must_end(self.spawn(GRIDCAST, "report", "result.json", "-o", "page.html"))
+        page = json.loads(re.findall(r'id="data">(.*?)</script>', (self.folder / "page.html").read_text(), re.S)[0])
+        self.assertEqual([at for at, shown in enumerate(page[0]["timesteps"]) if shown["causes"]], [1])
+
+    @misreports
+    def test_does_not_take_another_seeds_state_for_wrong_results(self) -> None:
+        timesteps = len(self.stop_at_a_checkpoint()) + 4
+        second = self.bench(SAVES, *ON_DISK, "--timesteps", timesteps, "--seed", 2)
+        second.exit_code()
+        self.assertNotRegex(second.output(), r"wrong results: [1-9]")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,103 @@
+"""Whether a job ends, with which code, and what it leaves behind."""
+
+import os
+import resource
+import signal
+from pathlib import Path
+
+from harness import GRIDCAST, known_issue, main, wait_until
+from steered_run import SteeredRun
+
+
+class ADeath(SteeredRun):
+    @known_issue(
+        "lost job or node",
+        trigger="A rank dies after the job's last call, before it has ended.",
+        effect="The job fails, though a spare is free.",
+        way_round="Write the results first, and then make a last call on the world.",
+    )
+    def test_after_the_last_call_is_made_good_by_a_spare(self) -> None:
+        self.plan(1, "--spares", 1, columns=4)
+        self.under_way("run")
+        self.steer("no-exit")
+        self.steer("finish")
+        wait_until(lambda: self.output().count("has made its last call") == 3, "the last call")
+        os.kill(self.process_of(1), signal.SIGKILL)
+        self.machines[0].must_say("SIGKILL")
+        self.allow("no-exit")
+        self.assert_all_end(0)
+
+    @known_issue(
+        "lost job or node",
+        trigger="Only `join()` is given `checkpoints`, and a rank dies that nothing can replace.",
+        effect="The job waits for ever.",
+        way_round="Give the setting to `gridcast run`.",
+    )
+    def test_that_nothing_can_mend_ends_a_job_whose_program_chose_checkpoints(self) -> None:
+        script = 'echo $$ > pid-$GRIDCAST_RANK; exec "$0" checkpoints memory'
+        job = self.launch("--grid", "2x2", "--isolation-timeout", "2s",
+                          "--", "sh", "-c", script, self.program("joins_with_settings"))
+        wait_until(lambda: job.output().count("joined") == 4, "the job")
+        os.kill(int((self.folder / "pid-3").read_text()), signal.SIGKILL)
+        self.assertTrue(job.says("the job was ended, because it had lost", 20), job.output())
+
+
+class TheExitCode(SteeredRun):
+    is_wrong = known_issue(
+        "wrong report",
+        trigger="A back-off outlasts `--patience`, a failed rank has no spare, or a spare's temporary folder is full.",
+        effect="The exit code is 69 for 1, 1 for the rank's own, or 137 for 0.",
+        way_round="Go by the launcher's messages.",
+    )
+
+    @is_wrong
+    def test_of_a_program_that_keeps_failing_is_1_whatever_the_patience(self) -> None:
+        words = "--job-name", "sea", "--checkpoint-folder", "disk", "--grid", "1x2"
+        self.must_end(self.spawn(GRIDCAST, "create", *words, "--", "false"))
+        self.assertEnds(self.spawn(GRIDCAST, "resume", *words, "--attempts", 5, "--patience", "3s", "--", "false"), 1)
+
+    @is_wrong
+    def test_is_that_of_a_rank_which_nothing_could_replace(self) -> None:
+        self.plan(1, "--isolation-timeout", "3s", columns=4)
+        self.under_way("run")
+        os.kill(self.process_of(1), signal.SIGUSR2)
+        self.machines[0].must_say("the job was ended, because it had lost")
+        self.assert_all_end(128 + signal.SIGUSR2)
+
+    @is_wrong
+    def test_is_0_if_a_spare_has_finished_that_could_write_no_note(self) -> None:
+        script = 'trap "" XFSZ; echo $$ > pid-$GRIDCAST_PROCESS; exec "$0"'
+        job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--transport", "tcp",
+                          "--", "sh", "-c", script, self.program("saves_until_told"))
+        job.must_say("rank 1 is in process 1.")
+        spare, victim = (int((self.folder / f"pid-{process}").read_text()) for process in (3, 1))
+        resource.prlimit(spare, resource.RLIMIT_FSIZE, (0, 0))  # As on a full disk.
+        os.kill(victim, signal.SIGKILL)
+        job.must_say("rank 1 is in process 3.")
+        (self.folder / "end").touch()
+        wait_until(lambda: job.output().count("] passed") == 3, "the ranks' ends")
+        self.assertEnds(job)
+
+
+class APowerCut(SteeredRun):
+    @known_issue(
+        "wrong report",
+        trigger="A machine loses power, and its temporary folder is on a disk.",
+        effect="The launcher's private folder stays, with a copy of the key and the environment.",
+        way_round="Empty the temporary folder at boot.",
+    )
+    def test_leaves_no_copy_of_the_key_once_the_next_launcher_has_run(self) -> None:
+        self.plan(1, columns=2)
+        self.under_way()
+        launcher = self.machines[0]
+        launcher.signal(signal.SIGSTOP)
+        for child in Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text().split():
+            os.kill(int(child), signal.SIGKILL)  # Its watcher is one.
+        launcher.end()
+        self.steer("finish")
+        self.must_end(self.start(0))
+        self.assertEqual(list(self.folder.glob("tmp-0/*/key")), [])
+
+
+if __name__ == "__main__":
+    main()

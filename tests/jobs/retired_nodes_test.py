@@ -1,0 +1,42 @@
+"""A retired node stays out until `gridcast restart`, or the next attempt."""
+
+import os
+import signal
+
+from harness import known_issue, main, wait_until
+from steered_run import SteeredRun
+
+comes_back = known_issue(
+    "stop or signal",
+    trigger="A retired node's machine rejoins its attempt, or is given `--rejoin` for another node.",
+    effect="The retired node runs again, and takes its ranks back.",
+    way_round="Retire it again.",
+)
+
+
+class ARetiredNode(SteeredRun):
+    def retire_node_6(self, verb: str) -> None:
+        """It has rank 4, and the last machine has rank 5 too."""
+        self.plan(3, "--spares", "column", columns=3, shared=True)
+        self.under_way(verb)
+        self.must_end(self.on(2, "retire", "--wait", 6))
+        wait_until(lambda: any(self.folder.glob("tmp-0/*/retired-nodes")), "the news to spread")
+
+    @comes_back
+    def test_stays_out_when_its_machine_rejoins_the_attempt(self) -> None:
+        self.retire_node_6("resume")
+        self.machines[2].end()
+        self.start(2, "--event-log", "events").must_say("confirmed")
+        self.assertNotRegex((self.folder / "events").read_text(), r'"node": ?6\b')
+
+    @comes_back
+    def test_stays_out_when_a_crashed_one_is_rejoined(self) -> None:
+        self.retire_node_6("run")
+        run = self.must_end(self.on(0, "status", "--run")).strip()
+        os.kill(self.process_of(5), signal.SIGKILL)
+        self.machines[2].must_say("SIGKILL")
+        self.assertIn("has restarted node 7,", self.must_end(self.start(2, "--rejoin", run, verb="run")))
+
+
+if __name__ == "__main__":
+    main()
