@@ -8,7 +8,7 @@ And a shared folder was copied to four machines, of which one had only spares. W
 **Cause.** A majority is safe only if no disk forgets. A disk was known by a file's name, which a copy keeps.
 
 **Fix.**
-- Each record holds its own file's inode and birth time. No tool that copies files can give them those. A folder whose newest record does not match is a copy.
+- Each record holds its own file's inode and birth time, and its folder's birth time, which shows `cp -al`. No tool that copies files can give them those. A folder whose newest record does not match is a copy.
 - Copies count only if no disk of the set is missing. That is a move, a whole backup, or one backup beside disks that know better.
 - A copy takes a new name when it is claimed, and keeps the old one as `copy-of-`. The new names join by the usual two records. So copies of one folder become as many disks.
 - A named run also waits if an attempt has begun on a copy and left no record on it, while machines that could have held all its ranks are away or empty.
@@ -31,7 +31,8 @@ And a shared folder was copied to four machines, of which one had only spares. W
 | One copy of a shared folder took no part in the next job, and now all the others are unmounted. Under `gridcast run`, a machine of spares takes no part. | The folder was copied to that machine alone. |
 
 **Tests.** `ABackup.*` and `Copies.*` in `tests/storage`, and `ACopiedFolder` in `tests/jobs/run_folders_test.py`. `tools/check-model backups 1` catches the planted bug `backup-votes-as-its-disk`.
+`ASnapshot` there is expected to fail, and stands for the impossible cases.
 The model has neither the renaming nor the last rule. The tests of power cuts build each image as new files, so their harness now seals those anew.
 
-**Cost.** A record has a body of up to 20 bytes, which the last release ignores. A run that is moved without one of its folders, or while a machine is away, needs `--lost-disks` where it went on before.
+**Cost.** A record has a body of up to 30 bytes, which the last release ignores. A run that is moved without one of its folders, or while a machine is away, needs `--lost-disks` where it went on before.
 So does one that loses a disk on a file system whose inodes change with each mount. The first restore after a move writes the checkpoint again.

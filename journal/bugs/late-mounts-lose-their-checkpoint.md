@@ -9,7 +9,7 @@ By reading, `DiskSteps::claim()` takes the run's name from a disk that has no re
 
 Since `make_room_for()` removes older checkpoints before a disk is known to be one of the record's, it also shows if both are mounted at once.
 
-**Fix.** A job that begins afresh marks each disk until its first record is confirmed. A claim with neither that mark nor a record shows that the run has other disks, so the restore is refused.
-The cost is one more sync at a run's first start. A folder that the last release had only claimed must be emptied.
+**Fix.** A job that begins afresh marks all its disks before it claims any, until its first record is confirmed. A claim with no record shows that the run has other disks, unless it and most ranks' disks have that mark. The restore is then refused.
+The cost is one more step and sync at a run's first start. A folder that the last release had only claimed must be emptied.
 
-By reading, one way is left: a disk that was dropped in a run's very first restore keeps its mark. It would have to come back while all the others are unmounted.
+The first version asked only for the claimed disk's own mark. But a disk that is dropped in a run's very first restore keeps that.

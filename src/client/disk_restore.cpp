@@ -113,6 +113,10 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
   if (is_named) run = settings_.named_run;
   if (is_named && !loading.record)
     return "no rank finds the run's record: is their `checkpoint-folder` that of the command?";
+  // A job that begins afresh marks all its disks before it claims any, and a record comes before
+  // the marks go. So claims with few marks and no record are of a run whose disks are away.
+  const auto is_founding = [](const Survey& survey) { return survey.listing.is_founding; };
+  const bool are_most_founding = 2 * std::ranges::count_if(loading.surveys, is_founding) > ranks_;
   for (Rank rank = 0; rank < ranks_; ++rank) {
     const storage::Listing& listing = loading.surveys[rank].listing;
     if (run == 0) run = listing.run;
@@ -122,7 +126,8 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
       return "the folder holds a named run, which only `gridcast resume` may go on with";
     if (!loading.record && listing.checkpoints > 0)
       return "the folder holds checkpoints, but no `confirmed-` file says which is whole";
-    if (!loading.record && listing.newest_claim.number > 0 && !listing.is_founding) {
+    if (!loading.record && listing.newest_claim.number > 0 &&
+        !(listing.is_founding && are_most_founding)) {
       return fmt::format(
           "the folder of rank {} is of a run whose other disks are not here. Bring them back, or "
           "to begin afresh, choose another folder",
@@ -287,14 +292,20 @@ Request DiskSteps::claim(Loading& loading) {
   if (next.run == 0) next.run = attempt.nonce;
   if (settings_.lost_disks) next.disk_sets.clear();
 
+  if (!loading.record) {
+    Request marked = step("founding", [&] {
+      on_disk(
+          [attempt](const CheckpointFolder& folder) { return folder.note_founding(attempt), 0; });
+      return Call();
+    });
+    if (has_failed(marked)) return marked;
+  }
   storage::Listing mine;
   std::vector<storage::Listing> all;
   Request request = step("claim", [&] {
-    mine = on_disk(
-        [run = next.run, attempt, founds = !loading.record](const CheckpointFolder& folder) {
-          if (founds) folder.note_founding(attempt);
-          return folder.claim(run, attempt);
-        });
+    mine = on_disk([run = next.run, attempt](const CheckpointFolder& folder) {
+      return folder.claim(run, attempt);
+    });
     all.resize(ranks_);
     return Communicator::typed(Collective::allgather, std::span(&mine, 1), all);
   });

@@ -6,13 +6,15 @@
 #include <filesystem>
 
 #include "launch/standard_input.hpp"
+#include "storage/checkpoint_folder.hpp"
 #include "storage/disk_thread.hpp"
 
 namespace gridcast::launch {
 
 class InputMark {
  public:
-  explicit InputMark(const std::filesystem::path& folder) : file_(folder / "reads-input") {}
+  explicit InputMark(const std::filesystem::path& folder)
+      : file_(folder / storage::CheckpointFolder::kReadsInput) {}
 
   // Once a tick. It reads the mark while nothing is known, and else makes it agree with what is.
   void tend(InputFacts::State known);

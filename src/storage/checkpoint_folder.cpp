@@ -213,8 +213,8 @@ DiskName CheckpointFolder::add_what_the_record_shows(Listing& found) const {
   }
   // Some file systems that tell of no births make up the inodes anew on each machine.
   const FileOrigin origin = file.origin.birth == 0 ? FileOrigin() : file.origin;
-  return base::checksum(fmt::format("{} {} {} {}", name_of(kRecord, record.stamp), found.copy_of,
-                                    origin.inode, origin.birth)) |
+  return base::checksum(fmt::format("{} {} {} {} {}", name_of(kRecord, record.stamp), found.copy_of,
+                                    origin.inode, origin.birth, origin.folders_birth)) |
          1;
 }
 
@@ -394,8 +394,8 @@ void CheckpointFolder::prove_writable() const {
 void CheckpointFolder::touch_lasting_files() const {
   for (const std::string& name : names_in(path_ / kDisk)) touch(path_ / kDisk / name);
   for (const std::string& name : names_in(path_)) {
-    if (name == kDisk || hexadecimal_in(name, kRun) != 0 || stamp_in(name, kClaim) ||
-        stamp_in(name, kRunRecord)) {
+    if (name == kDisk || name == kReadsInput || hexadecimal_in(name, kRun) != 0 ||
+        stamp_in(name, kClaim) || stamp_in(name, kRunRecord)) {
       touch(path_ / name);
     }
   }

@@ -43,6 +43,8 @@ struct PartId {
 
 class CheckpointFolder {
  public:
+  static constexpr std::string_view kReadsInput = "reads-input";  // See launch/input_mark.hpp.
+
   explicit CheckpointFolder(std::filesystem::path path) : path_(std::move(path)) {}
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path file_of(const Stamp& record) const;

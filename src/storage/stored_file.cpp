@@ -76,13 +76,21 @@ base::Bytes read_checked(const os::Descriptor& in, std::size_t size, std::uint64
   return bytes;
 }
 
-std::optional<FileOrigin> origin_of(const os::Descriptor& open) {
-  struct statx status {};
-  if (::statx(open.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0)
-    return std::nullopt;
-  if ((status.stx_mask & STATX_BTIME) == 0) return FileOrigin{status.stx_ino};
+std::uint64_t birth_in(const struct statx& status) {
+  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
   const auto seconds = static_cast<std::uint64_t>(status.stx_btime.tv_sec);
-  return FileOrigin{status.stx_ino, seconds * 1'000'000'000 + status.stx_btime.tv_nsec};
+  return seconds * 1'000'000'000 + status.stx_btime.tv_nsec;
+}
+
+std::optional<FileOrigin> origin_of(const os::Descriptor& open, const std::filesystem::path& path) {
+  const std::filesystem::path above = std::filesystem::path(path).replace_filename(".");
+  struct statx file {};
+  struct statx folder {};
+  if (::statx(open.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &file) != 0 ||
+      ::statx(AT_FDCWD, above.c_str(), 0, STATX_BTIME, &folder) != 0) {
+    return std::nullopt;
+  }
+  return FileOrigin{file.stx_ino, birth_in(file), birth_in(folder)};
 }
 
 os::Descriptor create(const std::filesystem::path& file) {
@@ -110,8 +118,9 @@ void fill(const os::Descriptor& out, const std::filesystem::path& file,
 bool StoredFile::is_copy() const {
   const std::optional<FileOrigin> seal = base::decode<FileOrigin>(body);
   if (!seal) return false;
-  return seal->inode != origin.inode ||
-         (seal->birth != 0 && origin.birth != 0 && seal->birth != origin.birth);
+  const auto differ = [](auto one, auto other) { return one != 0 && other != 0 && one != other; };
+  return seal->inode != origin.inode || differ(seal->birth, origin.birth) ||
+         differ(seal->folders_birth, origin.folders_birth);
 }
 
 void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
@@ -121,7 +130,7 @@ void write_stored_file(const std::filesystem::path& file, std::span<const std::b
 
 void write_sealed_file(const std::filesystem::path& file, std::span<const std::byte> header) {
   const os::Descriptor out = create(file);
-  const std::optional<FileOrigin> origin = origin_of(out);
+  const std::optional<FileOrigin> origin = origin_of(out, file);
   require_written(origin ? 0 : errno, file);
   fill(out, file, header, base::encode(origin.value()));
 }
@@ -136,7 +145,7 @@ StoredFile read_stored_file(const std::filesystem::path& file) {
   const os::Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status {};
   if (!in || ::fstat(in.get(), &status) != 0) fail_to_read();
-  const std::optional<FileOrigin> origin = origin_of(in);
+  const std::optional<FileOrigin> origin = origin_of(in, file);
   if (!origin) fail_to_read();
   Envelope envelope;
   read_all(in, std::as_writable_bytes(std::span(&envelope, 1)));

@@ -11,9 +11,10 @@ namespace gridcast::storage {
 // What a file keeps through renamings and reboots, and what no copy of it can be given.
 struct FileOrigin {
   std::uint64_t inode = 0;
-  std::uint64_t birth = 0;  // In nanoseconds, or 0 where the file system does not tell.
+  std::uint64_t birth = 0;          // In nanoseconds, or 0 where the file system does not tell.
+  std::uint64_t folders_birth = 0;  // Likewise. It shows a copy that is made of hard links.
 
-  auto fields() { return std::tie(inode, birth); }
+  auto fields() { return std::tie(inode, birth, folders_birth); }
 };
 
 struct StoredFile {

@@ -4,10 +4,10 @@ import contextlib
 import os
 import re
 import shutil
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from harness import PATIENCE, main, within
+from harness import GRIDCAST, PATIENCE, known_issue, main, wait_until, within
 from named_runs_test import NamedRunTest
 
 
@@ -17,6 +17,19 @@ class FoldersTest(NamedRunTest):
         within(PATIENCE, lambda: re.search("--lost-disks|of run sea begins", said()))
         self.assertIn("--lost-disks", said())
         self.assertNotIn("of run sea begins", said())
+
+    def run_all(self) -> None:
+        self.running = {at: self.command("run", at, "--checkpoints", "disk") for at in range(self.machines)}
+        self.all += self.running.values()
+
+    def wait_for_flushes(self) -> None:
+        known = self.confirmed()
+        wait_until(lambda: self.confirmed() > known + 3, "flushes")
+
+    def stop_at_a_checkpoint(self) -> None:
+        self.spawn(GRIDCAST, "stop", "--at-checkpoint", f"state-{min(self.running)}")
+        wait_until(lambda: all(it.popen.poll() is not None for it in self.all), "the stop")
+        self.running = {}
 
     def move_by_copying(self, machines: Iterable[int]) -> None:
         for machine in machines:
@@ -45,26 +58,76 @@ class ACopiedFolder(FoldersTest):
         self.assert_goes_on()
 
     def test_from_a_backup_waits_for_the_machine_that_has_the_newest_checkpoint(self) -> None:
+        self.put_back_beside_a_stale_disk(shutil.copy2)
+
+    def test_of_hard_links_waits_for_the_machine_that_has_the_newest_checkpoint(self) -> None:
+        if self.assertEnds(self.spawn("stat", "--format=%W", self.folder)).strip() == "0":
+            self.skipTest("this file system tells no birth times")
+        self.put_back_beside_a_stale_disk(os.link)
+
+    def put_back_beside_a_stale_disk(self, copy: Callable[[str, str], object]) -> None:
         self.under_way(3, "--spares", "3,5")
         self.cut_power()
-        backup = shutil.copytree(self.disk(0), self.folder / "backup")
+        backup = shutil.copytree(self.disk(0), self.folder / "backup", copy_function=copy)
         self.resume([0, 1])
         self.assert_goes_on()
         self.cut_power()
         shutil.rmtree(self.disk(0))
-        shutil.copytree(backup, self.disk(0))
+        shutil.copytree(backup, self.disk(0), copy_function=copy)
         self.resume([0, 2])
         self.assert_waits_for_disks(0)
         self.resume([1])
         self.assert_goes_on()
 
 
+class ASnapshot(FoldersTest):
+    """Hard links stand in for it: the very files come back into the very folder."""
+
+    @known_issue(
+        "lost data",
+        trigger="One disk is rolled back to a snapshot, another is stale, and the newest is away.",
+        effect="The run goes back to the snapshot's checkpoint.",
+        way_round="Give a machine that has lost its disk an empty folder.",
+    )
+    def test_of_one_disk_does_not_take_the_run_back(self) -> None:
+        self.machines, self.shared, self.flags = 3, False, ("--grid", "3x2", "--spares", "3,5")
+        self.command("create", 0).must_say("is recorded")
+        self.resume()
+        self.wait_for_flushes()
+        self.stop_at_a_checkpoint()
+        snapshot = shutil.copytree(self.disk(0), self.folder / "snapshot", copy_function=os.link)
+        self.resume([0, 1])
+        self.wait_for_flushes()
+        self.cut_power()
+        for entry in list(self.disk(0).iterdir()):
+            entry.rename(self.folder / f"gone-{entry.name}")
+        shutil.copytree(snapshot, self.disk(0), copy_function=os.link, dirs_exist_ok=True)
+        self.resume([0, 2])
+        self.assert_waits_for_disks(0)
+
+
+class AFolderThatCannotBeListed(FoldersTest):
+    @known_issue(
+        "stranded run",
+        trigger="Under `gridcast run`, one machine cannot list its checkpoint folder.",
+        effect="The restore is refused, though the other disks have every part.",
+        way_round="Give that machine an empty folder.",
+    )
+    def test_is_made_up_by_the_other_disks(self) -> None:
+        self.machines, self.shared, self.flags = 3, False, ("--grid", "3x2")
+        self.run_all()
+        self.wait_for_flushes()
+        self.cut_power()
+        self.disk(1).rename(self.folder / "lost")
+        self.disk(1).touch()
+        self.run_all()
+        said = self.running[0].output
+        wait_until(lambda: re.search(r"\] restored|Not a directory", said()), "the restore")
+        self.assertIn("] restored", said())
+
+
 class MachinesOfSpares(FoldersTest):
     """Under `gridcast run`, the last two of five machines have taken the ranks of lost ones."""
-
-    def run_all(self) -> None:
-        self.running = {at: self.command("run", at, "--checkpoints", "disk") for at in range(5)}
-        self.all += self.running.values()
 
     def take_over_from(self, *lost: int) -> None:
         self.machines, self.shared, self.flags = 5, False, ("--grid", "5x2", "--spares", 4)
@@ -74,10 +137,10 @@ class MachinesOfSpares(FoldersTest):
             self.cut_power([machine])
             self.disk(machine).rename(self.folder / f"lost-{machine}")
             self.assert_goes_on()
-        self.cut_power()
 
     def test_that_alone_have_the_checkpoint_keep_the_job_from_beginning_afresh(self) -> None:
         self.take_over_from(0, 1)
+        self.cut_power()
         self.disk(2).rename(self.folder / "lost-2")
         self.run_all()
         said = self.running[0].output
@@ -87,6 +150,7 @@ class MachinesOfSpares(FoldersTest):
 
     def test_do_not_keep_a_run_from_being_moved_by_copying_all_its_folders(self) -> None:
         self.take_over_from(0)
+        self.stop_at_a_checkpoint()
         self.move_by_copying(at for at in range(5) if self.disk(at).exists())
         self.run_all()
         self.assert_goes_on()

@@ -105,6 +105,9 @@ TEST(ADiskWithOnlyAClaim, LetsNoJobBeginAfreshWhileTheOthersAreAway) {
   storage::CheckpointFolder(job.disk(3)).claim(found.run, found.newest_claim);
   job.disk_of_row = {3, 4, 5};
   EXPECT_THAT(job.restored(), HasSubstr("whose other disks are not here"));
+  // As if it had been dropped in the run's very first restore.
+  storage::CheckpointFolder(job.disk(3)).note_founding(found.newest_claim);
+  EXPECT_THAT(job.restored(), HasSubstr("whose other disks are not here"));
 }
 
 TEST(AFolder, ThatHasLostTheNameOfItsRunHasItInItsRecord) {
