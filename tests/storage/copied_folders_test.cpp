@@ -1,6 +1,8 @@
 // Folders that were copied, put back from a backup, or have lost some of their files.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "disk_job.hpp"
 #include "storage/checkpoint_folder.hpp"
 
@@ -43,7 +45,10 @@ TEST(Copies, OfAllDisksOpenAndThenOutliveAnyOne) {
   DiskJob job;
   job.save(1);
   for (const int machine : {0, 1, 2}) {
-    storage::CheckpointFolder(job.disk(machine + 3)).prove_writable();  // As a launcher that waits.
+    // A launcher that waits has named the new folder, and the greatest name would count.
+    fs::create_directories(job.disk(machine + 3) / "disk");
+    std::ofstream(job.disk(machine + 3) / "disk/fffffffffffffff" += std::to_string(machine))
+        .close();
     copy_folder(job.disk(machine), job.disk(machine + 3));
   }
   job.disk_of_row = {3, 4, 5};
