@@ -9,6 +9,8 @@
 #include "launch/named_run.hpp"
 #include "launch/scratch.hpp"
 #include "observe/wording.hpp"
+#include "os/first_readings.hpp"
+#include "storage/disk_thread.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -33,7 +35,18 @@ std::optional<std::string> take_answer(const bootstrap::Mailbox& mailbox) {
   return mailbox.take(kShortAnswer) ? "the nodes that had ended" : mailbox.take(kAnswer);
 }
 
-std::string identity(const NamedRun& named) { return named.folder.string() + '\n'; }
+// Links are followed, unless the folder hangs.
+std::string real_path(const std::string& folder) {
+  const auto found = std::make_shared<std::string>(folder);
+  storage::DiskThread thread;
+  thread.post([found] { *found = std::filesystem::weakly_canonical(*found); });
+  return thread.wait(2s) ? *found : folder;
+}
+
+std::string identity(const NamedRun& named) {
+  static os::FirstReadings<std::string> paths;
+  return paths.of(named.folder, real_path) + '\n';
+}
 
 // It goes by the host, since one that has lost its place may not know that yet.
 std::string named_identity(const JobSpec& job) {

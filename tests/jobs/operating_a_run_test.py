@@ -26,12 +26,6 @@ class OperatingANamedRun(NamedRunTest):
     def test_it_is_created_on_a_small_machine_of_spares(self) -> None:
         self.begin_after_creating_on(2)
 
-    @known_issue(
-        "stranded run",
-        trigger="A run on one machine is resumed twice, once through a link to its folder.",
-        effect="The two keep taking the run from each other.",
-        way_round="Always give the same path.",
-    )
     def test_a_second_resume_through_a_link_leaves_the_attempt_alone(self) -> None:
         self.create(1)
         self.resume()
