@@ -20,5 +20,8 @@ spares were used up. Now the others end the attempt for it.
 
 **Cost.** Each `join()` reads the executable once. Builds that differ on purpose need `--programs-differ`, and so can have no standbys.
 
-**Still open.** Code that a program loads by itself is not compared. Ranks of a right program may differ in what they have imported by
-`join()`, and import more afterwards, so a checksum of it all would refuse right programs and still miss wrong ones.
+**Modules.** Ranks of a right program may differ in what they have imported or opened, so one checksum of it all would refuse right
+programs. Neighbours compare only the files that both have (`bootstrap/modules.hpp`). For that, a greeting may have 8 KiB, and not 4.
+
+**Still open.** What is loaded after `join()` has not been read when the nodes meet. To compare every file that a program might load
+would refuse a restart for an edit to a script beside it, and still miss wrong ones.

@@ -32,7 +32,7 @@ struct Seal {
 
 // The most that is read on a stranger's word. A longer message's seal is followed by a signature of
 // its size alone. Only answers may be longer.
-constexpr std::size_t kMostUnsignedBytes = 4096;
+constexpr std::size_t kMostUnsignedBytes = 8192;
 
 template <class T>
 asio::mutable_buffer buffer_of(T& plain) {

@@ -10,6 +10,7 @@
 #include "base/checksum.hpp"
 #include "bootstrap/attempt_note.hpp"
 #include "bootstrap/local_socket.hpp"
+#include "bootstrap/modules.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "config/spares_text.hpp"
@@ -27,6 +28,7 @@ namespace {
 constexpr const char* kCommand = "the command";
 constexpr const char* kLaunchersVariables = "the launcher's variables";
 constexpr const char* kBuild = "the program's build";
+constexpr const char* kModules = "the program's modules";
 constexpr const char* kVariables = "the variables";
 
 bool is_executable_script(const std::string& path) {
@@ -160,6 +162,7 @@ JobConfig JobConfig::from_files(const config::Settings& given) {
   if (!settings.programs_differ) {
     job.command = own_command_digest();
     job.build = fmt::format("{:x} {:x}", os::own_build_digest(), script_digest);
+    job.modules = own_modules_digest(settings.modules);
   }
   job.variables = own_variables_digest(settings, job.key);
   if (const auto digest = Mailbox(settings.mailbox).read(Mailbox::kVariables))
@@ -253,6 +256,7 @@ AgreedSettings JobConfig::terms() const {
       {"programs-differ", settings.programs_differ ? "true" : "false"},
       {kCommand, command},
       {kBuild, build},
+      {kModules, modules},
       {kVariables, variables},
       {kLaunchersVariables, launchers_variables},
       {"heartbeat", config::time_text(settings.timeouts.heartbeat)},
@@ -271,14 +275,16 @@ std::optional<std::string> JobConfig::disagreement(const AgreedSettings& theirs,
           "--programs-differ, or GRIDCAST_PROGRAMS_DIFFER=true",
           settings.who(), mine, who, found->second);
     }
+    if (setting == kModules && (found == theirs.end() || !modules_differ(mine, found->second)))
+      continue;
     // With another version, that is the better complaint.
     if ((setting == kBuild || setting == kLaunchersVariables) &&
         (!theirs.contains("version") || theirs.at("version") != GRIDCAST_SOURCES)) {
       continue;
     }
-    if (setting == kBuild) {
+    if (setting == kBuild || setting == kModules) {
       return fmt::format(
-          "{} and {} run different builds of the program, its script or its libraries. If that is "
+          "{} and {} run different builds of the program, its scripts or its libraries. If that is "
           "on purpose, give all of the job --programs-differ, or GRIDCAST_PROGRAMS_DIFFER=true",
           settings.who(), who);
     }

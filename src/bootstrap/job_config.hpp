@@ -35,8 +35,9 @@ struct JobConfig {
   std::filesystem::file_time_type addresses_written = {};  // The file that gave `neighbours`.
 
   // Digests, which are among the terms(). Every way into a job leads through a comparison of those.
-  std::string command = {};  // These two are empty if programs may differ.
+  std::string command = {};  // These three are empty if programs may differ.
   std::string build = {};
+  std::string modules = {};    // See modules.hpp.
   std::string variables = {};  // Those that have changed since the launcher (config/variables.hpp),
   std::string launchers_variables = {};  // and its own.
   // What tells the programs of one script apart, alike on every rank.

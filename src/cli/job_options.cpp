@@ -16,7 +16,7 @@ constexpr std::string_view kOfTheGrid[] = {
     "bandwidth",  "latency",   "spares",           "dead",  "cut",
     "algorithms", "placement", "machine-bandwidth"};
 constexpr std::string_view kOfTheLauncher[] = {"rank",  "process",      "addresses", "key-file",
-                                               "state", "window-table", "mailbox"};
+                                               "state", "window-table", "mailbox",   "modules"};
 constexpr std::string_view kOfEveryDay[] = {
     "emulate", "encrypt",      "log",         "settings",
     "trace",   "grace-period", "checkpoints", "checkpoint-folder"};

@@ -70,6 +70,7 @@ struct Settings {
   RunId rejoin = RunId::none;
   bool programs_differ = false;
   std::string may_differ;
+  std::string modules;
   Duration grace_period{};
   std::string listen;
   std::filesystem::path state;

@@ -83,7 +83,6 @@ std::vector<LoadedObject> loaded_objects() {
   return objects;
 }
 
-// What one rank has preloaded or opened by itself, such as a profiler, is no part of the build.
 void mark_linked(std::vector<LoadedObject>& objects, LoadedObject& object) {
   if (std::exchange(object.is_linked, true)) return;
   for (const std::string& name : object.needs) {
@@ -94,8 +93,19 @@ void mark_linked(std::vector<LoadedObject>& objects, LoadedObject& object) {
   }
 }
 
-bool is_the_systems(const std::string& path) {
-  return path.starts_with("/lib") || path.starts_with("/usr/lib");
+std::map<std::string, std::uint64_t> library_digests(bool linked) {
+  std::vector<LoadedObject> objects = loaded_objects();
+  mark_linked(objects, objects.front());
+  std::map<std::string, std::uint64_t> digests;
+  for (const LoadedObject& library : std::span(objects).subspan(1)) {
+    const std::string& path = library.path;
+    const bool is_the_systems =
+        path.starts_with("/lib") || path.starts_with("/usr/lib") || path.starts_with("linux-");
+    if (library.is_linked != linked || is_the_systems || library.soname.starts_with("libgridcast"))
+      continue;
+    digests[path] = library.build_id.empty() ? file_digest(path) : base::checksum(library.build_id);
+  }
+  return digests;
 }
 
 }  // namespace
@@ -113,23 +123,16 @@ std::uint64_t file_digest(const Descriptor& file) {
 }
 
 std::uint64_t file_digest(const std::string& path) {
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (!file && lacks_descriptors(errno)) checked(-1, "open");
   return file_digest(file);
 }
 
+std::map<std::string, std::uint64_t> opened_library_digests() { return library_digests(false); }
+
 std::uint64_t own_build_digest() {
-  std::vector<LoadedObject> objects = loaded_objects();
-  mark_linked(objects, objects.front());
   std::vector<std::uint64_t> sums;
-  for (const LoadedObject& library : std::span(objects).subspan(1)) {
-    if (!library.is_linked || is_the_systems(library.path) ||
-        library.soname.starts_with("libgridcast")) {
-      continue;
-    }
-    sums.push_back(library.build_id.empty() ? file_digest(library.path)
-                                            : base::checksum(library.build_id));
-  }
+  for (const auto& [path, digest] : library_digests(true)) sums.push_back(digest);
   std::ranges::sort(sums);
   sums.push_back(file_digest("/proc/self/exe"));
   return base::checksum(std::as_bytes(std::span(sums)));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 #include "os/descriptor.hpp"
@@ -16,5 +17,7 @@ std::uint64_t file_digest(const std::string& path);
 // shared libraries that it was linked with. The system's are left out, since machines take their
 // updates one by one. So is Gridcast's, which is compared by its sources.
 std::uint64_t own_build_digest();
+// Likewise of each library that it has preloaded or opened by itself, by its path.
+std::map<std::string, std::uint64_t> opened_library_digests();
 
 }  // namespace gridcast::os

@@ -6,6 +6,7 @@ from harness import PATIENCE, SOURCE, Process, known_issue, main, unsanitized, w
 from shares_harness import SharesTest
 
 OTHER = {"INPUT": "100"}
+SCRIPT = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
 
 
 class IdentityTest(SharesTest):
@@ -154,27 +155,42 @@ class AfterARebuild(IdentityTest):
 
     @unsanitized
     def test_an_edited_python_script_gets_into_the_next_attempt_only(self) -> None:
-        script = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
-        self.words = (sys.executable, "-W", "error", self.replace("model.py", script))
+        self.words = (sys.executable, "-W", "error", self.replace("model.py", SCRIPT))
         launchers = self.under_way("resume")
-        self.replace("model.py", script.replace("GAIN = 1", "GAIN = 7"))
+        self.replace("model.py", SCRIPT.replace("GAIN = 1", "GAIN = 7"))
         self.check_restart_is_refused(launchers)
+
+    def with_an_edited_module(self, main_script: str) -> list[Process]:
+        self.replace("physics.py", "GAIN = 1\n")
+        self.words = (sys.executable, self.replace("model.py", main_script))
+        launchers = self.under_way("resume")
+        self.replace("physics.py", "GAIN = 7\n")
+        return launchers
+
+    @unsanitized
+    def test_an_edited_python_module_gets_into_the_next_attempt_only(self) -> None:
+        self.replace("plots.py", "")
+        imports = 'from physics import GAIN\nif os.environ["GRIDCAST_RANK"] == "0": import plots'
+        self.check_restart_is_refused(self.with_an_edited_module(SCRIPT.replace("GAIN = 1", imports)))
 
     @unsanitized
     @known_issue("wrong result",
-                 trigger="A module that the program imports, or opens by `dlopen`, is changed under a running job, "
-                         "or differs between its machines.",
+                 trigger="A module that the program loads only after `join()` is changed under a running job.",
                  effect="Ranks with the old and the new code run as one job.",
-                 way_round="Give each job a copy of its modules that nobody changes.")
-    def test_an_edited_python_module_gets_into_the_next_attempt_only(self) -> None:
-        module = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
-        self.replace("physics.py", module)
-        self.words = (sys.executable, self.replace("model.py", "import physics\n"))
-        launchers = self.under_way("resume")
-        self.replace("physics.py", module.replace("GAIN = 1", "GAIN = 7"))
+                 way_round="Load modules before `join()`.")
+    def test_a_module_that_is_imported_late_gets_into_the_next_attempt_only(self) -> None:
+        launchers = self.with_an_edited_module(SCRIPT.replace("= GAIN", '= __import__("physics").GAIN'))
         self.kill(1, launchers[1])
         self.must_go_on(*launchers)
         self.assertEqual(set(self.sums(launchers[0])), {3, 21})
+
+    @unsanitized
+    def test_a_rebuilt_library_that_is_preloaded_gets_into_the_next_attempt_only(self) -> None:
+        self.replace("plugin.so", self.program("libgain_7.so").read_bytes())
+        self.words = ("env", "LD_PRELOAD=./plugin.so", "./model")
+        launchers = self.under_way("resume")
+        self.replace("plugin.so", self.program("libsums_without_rtti.so").read_bytes())
+        self.check_restart_is_refused(launchers)
 
     def test_a_program_with_a_rebuilt_library_gets_into_the_next_attempt_only(self) -> None:
         self.replace("libgain_1.so", self.program("libgain_1.so").read_bytes())

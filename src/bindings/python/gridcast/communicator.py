@@ -17,6 +17,15 @@ EAST, SOUTH, WEST, NORTH = range(4)
 _untaken_world: dict[object, Any] = {}  # For the next join(), if the last was interrupted at its very end.
 
 
+def _own_modules() -> bytes:
+    """The files that the program has imported, one a line, but for Python's own and installed packages."""
+    others = tuple(os.path.dirname(file) + os.sep for file in (os.__file__, __file__))
+    # A lazy module would be loaded by getattr().
+    files = (inspect.getattr_static(module, "__file__", None) for module in list(sys.modules.values()))
+    return b"\n".join(os.fsencode(file) for file in files if isinstance(file, str) and file.endswith(".py")
+                      and not file.startswith(others) and "-packages/" not in file)
+
+
 def join(**settings):
     """Joins the job that the environment describes, and returns the world. Raises JoinError."""
     given = {name.replace("_", "-"): str(value).lower() if isinstance(value, bool) else str(value)
@@ -25,7 +34,7 @@ def join(**settings):
     if key not in _untaken_world:
         _untaken_world.clear()
         # A signal's handler can raise after any call, but not inside one that runs no Python.
-        _untaken_world.update(zip([key], map(_native.join, [given])))
+        _untaken_world.update(zip([key], map(_native.join, [{"modules": _own_modules(), **given}])))
     world = Communicator(_untaken_world[key])
     del _untaken_world[key]
     return world
