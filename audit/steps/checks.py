@@ -186,22 +186,8 @@ def _could_lose_memory(record: StepRecord, restore: list[Line], since: int) -> b
     return min(len({place[axis] for place in lost}) for axis in axes) > 1
 
 
-def _half_died_together(record: StepRecord, since: int, until: int) -> bool:
-    """Neighbours that restart together wait 1.5 s for one another before they ask to be admitted."""
-    deaths = [event for event in record.events if event["event"] in ("kill", "restart")]
-    deaths = [event for event in deaths if since - 2.5e9 < event["time_ns"] < until]
-    spells = ([x for x in deaths if 0 <= x["time_ns"] - first["time_ns"] < 2.5e9] for first in deaths)
-    most = max((len({node for x in spell for node in x["nodes"]}) for spell in spells), default=0)
-    return bool(2 * most >= record.scenario.rows * record.scenario.columns)
-
-
 def nothing_confirmed_is_lost(record: StepRecord) -> Breaches:
     """A restore gives the newest confirmed checkpoint, and never one whose save has failed."""
-    if record.fresh_start:
-        # So the old job has had no success since, and has none beside the new one.
-        last = max((x["time"] for x in _good(record.of(*OUTCOMES)) if x["attempt"] == 0), default=0)
-        if last > record.fresh_start or not _half_died_together(record, last, record.fresh_start):
-            yield "the job began afresh, though no loss of half its nodes had ended it"
     saves = record.lines["saved"]
     moving = {line["save"] for line in saves if line["error"] == "moved"}
     confirmed = [line for line in saves if line["error"] == "none" or line["save"] in moving]
@@ -235,6 +221,15 @@ def nothing_confirmed_is_lost(record: StepRecord) -> Breaches:
         failed = [x for x in saves if x["save"] == got and x["error"] not in ("none", *ENDINGS)]
         if any(not line["left"] for line in failed) and got not in moving:
             yield f"{where(first)} gave {got}, whose save had failed"
+
+
+def never_begins_afresh(record: StepRecord) -> Breaches:
+    """A save needs every rank. So whoever joins after one comes into the running job."""
+    first_save = {line["attempt"]: line["time"] for line in reversed(_good(record.lines["saved"]))}
+    for line in record.lines["joined"]:
+        if not line["rejoined"] and line["time"] > first_save.get(line["attempt"], 2**63):
+            yield f"{where(line)} began the job again"
+            return
 
 
 def numbers_go_forward(record: StepRecord) -> Breaches:
@@ -307,6 +302,7 @@ CHECKS = (
     nobody_runs_ahead,
     restored_as_saved,
     nothing_confirmed_is_lost,
+    never_begins_afresh,
     numbers_go_forward,
     retired_nodes_stay_out,
     ranks_go_home,

@@ -101,7 +101,7 @@ FORGERIES: tuple[tuple[Callable[[StepRecord], Iterator[str]], Forgery], ...] = (
     (checks.nothing_confirmed_is_lost, _restores(error="no_checkpoint")),
     (checks.nothing_confirmed_is_lost, _restore_a_failed_save),
     (checks.nothing_confirmed_is_lost, _forget_the_disk),
-    (checks.nothing_confirmed_is_lost, lambda record: setattr(record, "fresh_start", 1)),
+    (checks.never_begins_afresh, lambda record: record.lines["joined"][-1].update(rejoined=False)),
     (checks.numbers_go_forward, _set("restore", GOOD, next=0)),
     (checks.retired_nodes_stay_out, _retire_a_busy_node),
     (checks.ranks_go_home, _stay_away),

@@ -103,20 +103,6 @@ class StepRecord:
         everything = (line for lines in self.lives.values() for line in lines)
         for line in sorted(everything, key=lambda line: line["time"]):
             self.lines[line["event"]].append(line)
-        self.fresh_start = None if scenario.earlier else self._set_fresh_start_apart()
-
-    def _set_fresh_start_apart(self) -> int | None:
-        """A job whose nodes were all isolated and restarted numbers from 0 again. Returns since when."""
-        lost = min((x["time"] for x in self.lines["ended"] if x["error"] == "isolated"), default=2**63)
-        joins = (x["time"] for x in self.lines["joined"] if x["time"] > lost and not x["rejoined"])
-        since: int | None = min(joins, default=None)
-        for life in [key for key, lines in self.lives.items() if since and lines[0]["time"] >= since]:
-            self.lives[(1, *life[1:])] = lines = self.lives.pop(life)
-            for line in lines:
-                line.update(attempt=1, life=(1, *life[1:]))
-                if "save" in line and line.get("nonce", since) >= since:
-                    line["save"] = (1, line["save"][1])
-        return since
 
     def _add_process(self, attempt: int, path: Path) -> None:
         process, start = map(int, path.stem.split("."))
