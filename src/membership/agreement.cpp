@@ -157,7 +157,10 @@ void Agreement::seek_admission() {
   });
   const bool is_straggler =
       !last_->admitted.empty() && map_.live_count() + 1 < first_map_.live_count();
-  if ((has_absent_neighbour || is_straggler) && waited < timeouts_.suspicion / 2) return;
+  if ((has_absent_neighbour || is_straggler) && waited < timeouts_.suspicion / 2 &&
+      !roll_call_.all_are_back()) {
+    return;
+  }
   for (const Direction link : neighbours_.up_links()) {
     if (asked_to_admit_.insert(link).second) neighbours_.send(link, JoinRequest{epoch()});
   }
@@ -165,8 +168,8 @@ void Agreement::seek_admission() {
 
 // Returns when this node stops waiting for the rest of its machine.
 Time Agreement::answer_roll() {
-  if (!roll_call_.concerns_self()) return joining_since_;
   roll_call_.hear({self_}, neighbours_.awake());
+  if (!roll_call_.concerns_self()) return joining_since_;
   return std::clamp(roll_call_.end(), joining_since_,
                     joining_since_ + timeouts_.wait_for_machine());
 }

@@ -13,6 +13,10 @@ void RollCall::on_new_map(const Map& map) {
   incomplete_.clear();
   answered_.clear();
   news_.clear();
+  awaited_.clear();
+  for (const NodeId node : map.dead_nodes()) {
+    if (first_map_.live(node)) awaited_.insert(node);
+  }
   if (placement_.machines() == 1) return;
   absent_.assign(placement_.machines(), 0);
   for (const NodeId node : first_map_.live_nodes()) ++absent_[placement_.machine(node)];
@@ -22,9 +26,11 @@ void RollCall::on_new_map(const Map& map) {
 
 void RollCall::hear(const std::vector<NodeId>& nodes, Time now) {
   for (const NodeId node : nodes) {
-    const std::size_t machine = placement_.machine(node);
-    if (absent_[machine] == 0 || !answered_.insert(node).second) continue;
+    if (awaited_.erase(node) == 0) continue;
+    answered_.insert(node);
     news_.push_back(node);
+    const std::size_t machine = placement_.machine(node);
+    if (absent_[machine] == 0) continue;
     last_answer_ = now;
     if (--absent_[machine] > 0) {
       incomplete_.insert(machine);

@@ -9,6 +9,9 @@
 //   2. The roll call is over when every lost machine that has answered at all is complete, or when
 //      nobody has answered for a while.
 //
+// Other nodes that give each other a moment to start answer too, so that none waits once all are
+// back. Until they are admitted, the job has fewer copies of its checkpoint, and fewer voters.
+//
 // Answers last until the next map. They decide only when a node asks, and never who is admitted.
 #pragma once
 
@@ -37,6 +40,8 @@ class RollCall {
   bool concerns_self() const { return concerns_self_; }
   // When it ended, or when it will if nobody else answers.
   Time end() const;
+  // Whether every node that the map lacks has answered.
+  bool all_are_back() const { return awaited_.empty(); }
   void list_working_set(base::WorkingSet& set) const { set.add(news_); }
 
  private:
@@ -48,6 +53,7 @@ class RollCall {
   // For each lost machine, how many of its nodes have not answered. 0 for the other machines.
   std::vector<std::size_t> absent_;
   std::set<std::size_t> incomplete_;  // The lost machines of which only some nodes have answered.
+  std::set<NodeId> awaited_;
   std::set<NodeId> answered_;
   std::vector<NodeId> news_;
   Time last_answer_;

@@ -104,6 +104,18 @@ std::vector<NodeId> nodes_on(const Placement& placement, const std::set<std::siz
   return nodes;
 }
 
+// Until they are admitted, a few more deaths could cost the job its checkpoint or its majority.
+TEST(Returns, NeighboursWaitForNobodyOnceAllThatWereLostAreBack) {
+  for (const Placement& placement : {Placement(), Placement::row_on_each_machine(kGrid)}) {
+    std::vector<NodeId> lost = nodes_on(Placement::row_on_each_machine(kGrid), {1});
+    lost.push_back(kGrid.node(4, 4));
+    std::vector<Outage::Restart> restarts;
+    restarts.reserve(lost.size());
+    for (const NodeId node : lost) restarts.push_back({node, 10ms * (index(node) % 8)});
+    EXPECT_LT(Outage(placement, lost, restarts).maps.back(), 500ms);
+  }
+}
+
 // As on a machine whose processes compete for its cores: two are ready long before the others.
 std::vector<Outage::Restart> two_early(const std::vector<NodeId>& nodes) {
   std::vector<Outage::Restart> restarts;
