@@ -1,13 +1,13 @@
 // How a blocking save moves living ranks: home to a repaired node, or off one that retires.
 //
-// A move is a departure. The node ends its incarnation, and its ranks are taken over and restored
-// as after a death. So agreement has no part of its own, and a process keeps one rank for life.
+// A move is a departure. The node votes for a map that leaves it out, and its ranks are taken over
+// and restored as after a death. So a process keeps one rank for life.
 // Once the checkpoint is confirmed, and only if a node has wished to go, the save goes on:
 //
 //   movers   broadcast  rank 0 chooses the nodes that go, by its map (grid/movers.hpp)
 //   entrust  exchange   each image that a mover holds is copied to a stand-in, by its other holder
 //   move     barrier    the movers' nodes leave instead, so this fails with `restore_needed`.
-//                       It succeeds if all of them have declined.
+//                       It succeeds if all of them have declined, or must stay.
 //
 // Invariants, which tests/model/checkpoints.pml checks with -DMOVES:
 //

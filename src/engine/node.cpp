@@ -94,6 +94,7 @@ class Node::Parts {
   Time joining_since_;
   Time wakes_at_ = kNever;
   Epoch told_wish_under_{};
+  Era told_wish_in_ = 0;
   bool is_told_to_retire_ = false;
   bool finished_ = false;
 };
@@ -187,17 +188,22 @@ void Node::Parts::hand_over(Wish why) {
   const std::optional<NodeId> home = map.holders().home_held_by(config_.node);
   const std::string ranks = home ? context_.ranks.describe_ranks_from(*home) : "no rank";
   const bool is_home_idle = home && map.live(*home) && !map.holders().home_held_by(*home);
-  if (why == Wish::retire) {
-    context_.host.warn(fmt::format("retires {}, and gives up {}",
-                                   is_told_to_retire_ ? "as it was told" : "by `retire-below`",
-                                   ranks));
-  } else {
-    context_.host.warn(is_home_idle ? fmt::format("gives {} back to node {}", ranks, index(*home))
-                                    : fmt::format("gives up {}, to make room for its own", ranks));
-  }
-  context_.host.observe({EventKind::moved, context_.epoch, index(home.value_or(config_.node)),
-                         why == Wish::retire ? home.has_value() : is_home_idle,
-                         static_cast<std::uint32_t>(why)});
+  const std::string news =
+      why == Wish::retire
+          ? fmt::format("retires {}, and gives up {}",
+                        is_told_to_retire_ ? "as it was told" : "by `retire-below`", ranks)
+      : is_home_idle ? fmt::format("gives {} back to node {}", ranks, index(*home))
+                     : fmt::format("gives up {}, to make room for its own", ranks);
+  const Event event{EventKind::moved, context_.epoch, index(home.value_or(config_.node)),
+                    why == Wish::retire ? home.has_value() : is_home_idle,
+                    static_cast<std::uint32_t>(why)};
+  const auto tell = [this, news, event] {
+    context_.host.warn(news);
+    context_.host.observe(event);
+  };
+  if (!home || context_.era == told_wish_in_) return agreement_.ask_to_leave(tell);
+  // A map has just failed the save, so its ranks would return from that before there is another.
+  tell();
   agreement_.retire(Error::moved);
 }
 
@@ -245,6 +251,7 @@ void Node::Parts::obey(Slot slot, Command&& command) {
 void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
   if (ask == NodeRequest::statistics) {
     told_wish_under_ = agreement_.epoch();
+    told_wish_in_ = context_.era;
     return context_.host.notify(slot, counted());
   }
   if (ask == NodeRequest::hand_over) return hand_over(wish());

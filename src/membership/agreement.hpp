@@ -15,6 +15,7 @@
 // nodes answers, so that a cut alone never evicts half of a job.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -54,6 +55,10 @@ class Agreement {
   // that has fallen, a collective is interrupted only as PlanningDebt allows.
   void consider_changes(bool is_between_collectives, bool awaits_plan);
   void retire(Error why = Error::evicted);
+  // Asks for a map without this member, and retires with `moved` once it has that. It votes until
+  // then, since others may have died unnoticed. It stays if the next map cannot do without it.
+  // `on_leaving` is called before any rank hears that it goes. See tests/model/movers.pml.
+  void ask_to_leave(std::function<void()> on_leaving);
   void rejoin();
   void send_register_news(Direction to, Bytes bytes) {
     neighbours_.send(to, RegisterNews{epoch(), std::move(bytes)});
@@ -177,6 +182,7 @@ class Agreement {
   int repeated_surveys_ = 0;
   bool had_two_answers_ = false;  // To the last survey that this node led to its end.
   std::optional<Vote> vote_;
+  std::function<void()> on_leaving_;  // Empty unless this node has asked to leave.
   std::map<NodeId, Time> missing_since_;
   bool has_heard_missing_ = false;  // Since the last Stalled.
   std::set<NodeId> stranded_;  // Those that a joiner has heard from since any of its links fell.

@@ -1,6 +1,7 @@
 // What a decision means for this node: its map, and whether it is a member.
 #include <algorithm>
 
+#include "grid/movers.hpp"
 #include "membership/agreement.hpp"
 
 namespace gridcast::membership {
@@ -75,6 +76,13 @@ void Agreement::take_member_state(const Decision& decision, bool is_next) {
       left_out_by_[index(link)] = decision.epoch;
   }
   router_.open(decision.epoch);
+  // If it asked too late for this map, the survey has at least just shown who is there.
+  if (const auto on_leaving = std::exchange(on_leaving_, {});
+      on_leaving && is_next && !admits(self_) &&
+      (!map_.live(self_) || can_do_without(map_, self_))) {
+    on_leaving();
+    return retire(Error::moved);
+  }
   if (member_state_ == MemberState::member && (!is_next || !map_.live(self_) || admits(self_))) {
     return retire();
   }
@@ -90,10 +98,17 @@ void Agreement::take_member_state(const Decision& decision, bool is_next) {
   collectives_.install(decision, map_);
 }
 
+void Agreement::ask_to_leave(std::function<void()> on_leaving) {
+  if (on_leaving_ || ended_) return;
+  on_leaving_ = std::move(on_leaving);
+  if (!wave_ || wave_->phase == Phase::reported || wave_->phase == Phase::stalled) lead();
+}
+
 void Agreement::retire(Error why) {
   if (member_state_ == MemberState::retired) return;
   member_state_ = MemberState::retired;
   aside_until_.reset();
+  on_leaving_ = {};
   wave_.reset();
   router_.close();
   if (why != Error::moved)

@@ -21,6 +21,7 @@ void append(std::vector<T>& all, const std::vector<T>& more) {
 void merge(Findings& all, Findings more, OpenCollectives& collectives) {
   append(all.members, more.members);
   append(all.joiners, more.joiners);
+  append(all.leaving, more.leaving);
   append(all.links, more.links);
   all.some_were_members = all.some_were_members || more.some_were_members;
   all.missing_were_heard = all.missing_were_heard || more.missing_were_heard;
@@ -127,6 +128,7 @@ void Agreement::report() {
   own.some_were_members = was_member_;
   if (member_state_ == MemberState::member) {
     own.members = {self_};
+    if (on_leaving_) own.leaving = {self_};
     own.collectives = collectives_.report();
   } else {
     own.joiners = {self_};

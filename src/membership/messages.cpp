@@ -20,7 +20,7 @@ bool fits(const Findings& findings, const Map& any) {
     return index(port.first) < shape.size() && is_share(port.second);
   };
   return exist(findings.members, shape) && exist(findings.joiners, shape) &&
-         std::ranges::all_of(findings.links, is_link) &&
+         exist(findings.leaving, shape) && std::ranges::all_of(findings.links, is_link) &&
          std::ranges::all_of(findings.slow_ports, is_port) &&
          (!findings.highest_vote || fits(findings.highest_vote->decision, any));
 }

@@ -74,10 +74,11 @@ struct Findings {
   base::Bytes collectives;
   bool missing_were_heard = false;  // Since the last Stalled. See Stranded.
   bool some_were_members = false;   // A process that answered has been in a map, if only once.
+  std::vector<NodeId> leaving;      // Members that ask to be left out.
 
   auto fields() {
     return std::tie(members, joiners, links, slow_ports, highest_vote, collectives,
-                    missing_were_heard, some_were_members);
+                    missing_were_heard, some_were_members, leaving);
   }
 };
 

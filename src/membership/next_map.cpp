@@ -1,6 +1,7 @@
 #include "membership/next_map.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "grid/paths.hpp"
 
@@ -42,10 +43,34 @@ Map connected_over_best_links(const Map& answered, const Findings& findings) {
   return map;
 }
 
+// They all stay if the rest would be too few for the ranks. But if a holder is lost, the save fails
+// anyway, and tells every rank that its movers have gone. Nobody goes whom the rest need as a way.
+Map without_those_leaving(const Map& last, const Findings& findings) {
+  Map map = those_who_answered(last.shape(), findings);
+  if (findings.leaving.empty()) return map;
+  const auto holds_ranks = [&](NodeId node) {
+    return last.holders().home_held_by(node).has_value();
+  };
+  const std::size_t homes = last.shape().size() - last.holders().spares().size();
+  const bool rest_suffice = map.live_count() >= homes + findings.leaving.size();
+  const bool save_fails =
+      std::cmp_less(std::ranges::count_if(findings.members, holds_ranks), homes);
+  for (const NodeId node : findings.leaving) {
+    if (!rest_suffice && !(save_fails && holds_ranks(node))) continue;
+    map.set_live(node, false);
+    if (map.live_count() == 0 ||
+        !without_bad_links(map, findings, LinkState::on_probation).connected())
+      map.set_live(node, true);
+  }
+  return map;
+}
+
 // A link gets the lower of what its two ends have measured.
 Map with_measured_rates(Map map, const Findings& findings) {
   Rates& rates = map.rates();
-  for (const auto& [node, share] : findings.slow_ports) rates.set(node, share);
+  for (const auto& [node, share] : findings.slow_ports) {
+    if (map.live(node)) rates.set(node, share);
+  }
   for (const LinkReport& report : findings.links) {
     const std::optional<NodeId> other = map.across(report.node, report.direction);
     if (!other) continue;
@@ -143,8 +168,8 @@ std::vector<NodeId> those_who_answered_twice(const Shape& shape, const Findings&
 }
 
 Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
-  const Map answered = those_who_answered(last.shape(), findings);
-  const Map map = with_measured_rates(connected_over_best_links(answered, findings), findings);
+  const Map staying = without_those_leaving(last, findings);
+  const Map map = with_measured_rates(connected_over_best_links(staying, findings), findings);
 
   Decision decision{.epoch = static_cast<Epoch>(static_cast<std::uint32_t>(last_epoch) + 1),
                     .dead = map.dead_nodes(),

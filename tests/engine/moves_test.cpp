@@ -252,6 +252,43 @@ TEST(Moves, TheCheckpointOutlivesAnyRowOrNodeThatDiesAsARankMoves) {
   }
 }
 
+// The row and the two movers are five of the nine voters.
+TEST(Moves, MoversVoteUntilAMapLeavesThemOut) {
+  const auto undisturbed = Job(with_spares({3, 3})).run().results;
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    sim::Setup setup = with_spares({3, 3});
+    setup.seed = seed;
+    Job job(setup);
+    bool is_armed = false;
+    job.simulation.after(1500ms, [&] {
+      for (const std::size_t node : {3, 4}) job.simulation.retire(node_id(node));
+      is_armed = true;
+    });
+    job.simulation.observe([&](NodeId /*node*/, const Event& event) {
+      if (event.kind != EventKind::frozen || !std::exchange(is_armed, false)) return;
+      for (const std::size_t node : {0, 1, 2}) {
+        job.simulation.kill(node_id(node));
+        job.simulation.after(seed % 2 == 0 ? 1us : 10s,
+                             [&, node] { job.simulation.restart(node_id(node)); });
+      }
+    });
+    EXPECT_EQ(job.run().results, undisturbed);
+    EXPECT_EQ(job.timesteps, 40);
+  }
+}
+
+TEST(Moves, ANodeStaysIfItsSpareHasJustFallenSilent) {
+  Job job(with_spares({3, 3}, 8));
+  job.simulation.after(1500ms, [&] { job.simulation.retire(node_id(1)); });
+  job.simulation.observe([&](NodeId /*node*/, const Event& event) {
+    if (event.kind == EventKind::frozen && event.epoch == Epoch{1})
+      job.simulation.power_off(node_id(8));
+  });
+  EXPECT_THAT(job.run().moves, IsEmpty());
+  EXPECT_THAT(job.failures, IsEmpty());
+}
+
 sim::Setup retiring_below_half() {
   sim::Setup setup = with_spares();
   setup.timeouts.retire_below = 0.5;

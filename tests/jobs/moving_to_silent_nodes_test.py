@@ -3,7 +3,7 @@ import json
 import os
 import signal
 
-from harness import GRIDCAST, JobTest, Process, known_issue, main, wait_until, within
+from harness import GRIDCAST, JobTest, Process, main, wait_until, within
 
 MACHINE = [0, 1, 2]
 
@@ -45,10 +45,6 @@ class MovingToSilentNodes(JobTest):
         (self.folder / "end").touch()
         self.assertEnds(job)
 
-    @known_issue("lost job or node",
-                 trigger="A machine with a third of the nodes is lost just before a save sends its ranks home.",
-                 effect="The ranks' holders leave all the same, and the job loses its majority and its checkpoint.",
-                 way_round="Put under a quarter of the nodes on each machine.")
     def test_the_job_outlives_it_though_a_save_comes_before_the_next_map(self) -> None:
         # The first holder's going may stop the second in its save, which leaves a majority by luck.
         for _ in range(4):

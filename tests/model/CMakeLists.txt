@@ -38,6 +38,7 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model backups 1)
   add_test(NAME model.AnAttemptHasOneFirstMapThoughItLacksANode
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model founders)
+  add_test(NAME model.AMoveCostsNoMajority COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model movers)
   get_directory_property(models TESTS)
   set_tests_properties(${models} PROPERTIES COST 60)  # They are long, so they start first.
 endif()
