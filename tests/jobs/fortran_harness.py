@@ -52,17 +52,17 @@ class FortranTest(JobTest):
             self.skipTest("the Fortran module is not part of this build")
         super().setUp()
 
-    def compile(self, source: Path, level: str = "-O0") -> Path:
+    def compile(self, source: Path, level: str = "-O0", *flags: str) -> Path:
         """A program of the source tree is kept for the other tests that run it."""
         archive = MODULE / "libgridcast_fortran.a"
         home = MODULE / "fortran-programs" if source.parent != self.folder else self.folder
         home.mkdir(exist_ok=True)
-        program = home / f"{source.stem}{level}"
+        program = home / f"{source.stem}{level}{''.join(flags)}"
         is_kept = home != self.folder and program.exists()
         if is_kept and all(program.stat().st_mtime > it.stat().st_mtime for it in (source, archive)):
             return program
         unfinished = program.with_suffix(f".{os.getpid()}")
-        build = self.spawn(compiler(), level, "-I", MODULE / "fortran", source, "-o", unfinished,
+        build = self.spawn(compiler(), level, *flags, "-I", MODULE / "fortran", source, "-o", unfinished,
                            archive, BUILD / "libgridcast.so", "-pthread",
                            f"-Wl,-rpath,{BUILD},--allow-shlib-undefined")  # It may link with an older libc.
         if build.exit_code() != 0:

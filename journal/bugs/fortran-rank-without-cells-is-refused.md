@@ -1,0 +1,11 @@
+# A Fortran rank with no cells has its call refused
+
+**Found by** an independent check of the bindings.
+
+**How it showed.** One rank's `heat` was empty. An exact sum of `heat**2`, and an exchange of `2*heat`, were refused on all ranks.
+
+**Cause.** gfortran describes an empty expression as it does an assumed-size array. The module tells them apart by the call's other buffer, whose length says nothing in these two calls.
+
+**Fix.** None yet. An exchange could go by its counts. An exact sum needs another sign.
+
+**Test.** `jobs.ARankWithoutCells.*`, a known issue.

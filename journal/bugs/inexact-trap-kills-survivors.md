@@ -1,0 +1,11 @@
+# A death or a save raises SIGFPE under the trap `inexact`
+
+**Found by** an independent check of the bindings.
+
+**How it showed.** A program had [all traps on](join-raises-sigfpe.md), and did no arithmetic. A death killed every survivor. So did a first save to disk, with no fault.
+
+**Cause.** libstdc++'s `path::operator/=` multiplies by 1.5. The library builds paths on the program's thread, under its traps. So it shows only for some depths of folder.
+
+**Fix.** None yet. One `os::StandardArithmetic` could go round each wait and each step of a checkpoint.
+
+**Test.** `jobs.WithAllTrapsOn.*`, a known issue.

@@ -1,0 +1,55 @@
+! usage: left_behind lock|allocation. Batches fail, and must leave nothing behind.
+module left_behind_model
+  use gridcast
+  implicit none
+  type :: scratch
+    real(8) :: values(1000) = 0
+  contains
+    final :: count_as_freed
+  end type
+  type(gridcast_comm) :: world
+  integer :: live = 0
+contains
+  subroutine count_as_freed(space)
+    type(scratch), intent(inout) :: space
+    live = live - 1
+  end subroutine
+
+  subroutine refused_sum()
+    real(8) :: mine(2), too_long(3)
+    mine = 1
+    too_long = 0
+    call world%allreduce(mine, too_long, gridcast_sum)
+  end subroutine
+
+  subroutine with_a_lock()
+    !$omp critical (sums)
+    call refused_sum()
+    !$omp end critical (sums)
+  end subroutine
+
+  subroutine with_an_allocation()
+    type(scratch), allocatable :: space
+    allocate (space)
+    live = live + 1
+    call refused_sum()
+  end subroutine
+end module
+
+program left_behind
+  use left_behind_model
+  implicit none
+  type(gridcast_outcome) :: outcome
+  character(10) :: name
+  integer :: batch
+
+  call gridcast_join(world)
+  call get_command_argument(1, name)
+  do batch = 1, 2
+    if (name == "lock") call world%batch(with_a_lock, outcome)
+    if (name == "allocation") call world%batch(with_an_allocation, outcome)
+    if (outcome%status /= gridcast_refused) error stop "the batch was not refused"
+    print "(a, i0, a, i0)", "allocations after batch ", batch, ": ", live
+    flush (6)
+  end do
+end program

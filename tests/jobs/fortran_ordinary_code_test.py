@@ -1,0 +1,55 @@
+"""What Fortran models commonly have round their calls: locks, local allocations, and ranks with no cells."""
+from fortran_harness import PROGRAMS, FortranTest, compiler_is, shows_only_with
+from harness import Process, known_issue, main, unsanitized
+
+# journal/bugs/fortran-rank-without-cells-is-refused.md
+empty_expression = known_issue(
+    "hang or refusal",
+    trigger="With gfortran, a rank gives an exact sum or an exchange an empty expression, such as `heat**2`.",
+    effect="The call is refused on all ranks.",
+    way_round="Assign the expression to an array first.")
+
+
+@unsanitized
+class ARankWithoutCells(FortranTest):
+    @shows_only_with("gfortran")
+    @empty_expression
+    def test_takes_part_in_an_exact_sum(self) -> None:
+        self.check("rank_without_cells", "sum")
+
+    @shows_only_with("gfortran")
+    @empty_expression
+    def test_takes_part_in_an_exchange(self) -> None:
+        self.check("rank_without_cells", "exchange")
+
+
+@unsanitized
+class AFailedFortranBatch(FortranTest):
+    def start(self, case: str, *flags: str) -> Process:
+        job = self.launch("--grid", "1x1", "--", self.compile(PROGRAMS / "left_behind.f90", "-O0", *flags), case)
+        job.must_say("after batch 1")
+        return job
+
+    # journal/bugs/fortran-skip-leaves-a-lock-held.md
+    @known_issue(
+        "lost job or node",
+        trigger="A call in a Fortran batch fails inside `!$omp critical`, with no parallel region round it.",
+        effect="The lock stays held, and the next batch hangs.",
+        way_round="Give that call an `outcome`.")
+    def test_leaves_no_lock_held(self) -> None:
+        if not compiler_is("gfortran"):
+            self.skipTest("only gfortran is sure to come with OpenMP")
+        self.assertTrue(self.start("lock", "-fopenmp").says("after batch 2", seconds=10), "the next batch hangs")
+
+    # journal/bugs/fortran-skip-leaks-allocations.md
+    @known_issue(
+        "memory",
+        trigger="A Fortran batch fails while its routines have local allocations.",
+        effect="They leak, each time.",
+        way_round="Allocate outside the batch, or give its calls an `outcome`.")
+    def test_leaks_no_allocation(self) -> None:
+        self.assertIn("allocations after batch 1: 0", self.start("allocation").output())
+
+
+if __name__ == "__main__":
+    main()

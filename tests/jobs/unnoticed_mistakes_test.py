@@ -1,0 +1,35 @@
+"""Mistakes of a program's that should fail its call, and that give a success instead."""
+import signal
+
+from harness import JobTest, known_issue, main
+
+
+class UnnoticedMistakes(JobTest):
+    # journal/bugs/operations-with-other-tables-pass-for-one.md
+    @known_issue(
+        "program's error",
+        trigger="Ranks give one custom operation different tables or captures, or different operations one signature.",
+        effect="The call succeeds with a mixture.",
+        way_round="Put a checksum of the table into the signature.")
+    def test_operations_whose_tables_differ_mismatch(self) -> None:
+        job = self.launch("--grid", "1x2", "--", self.program("unnoticed_mistakes"), "tables")
+        job.must_say("[1] got")
+        self.assertNotIn("got none", job.output())
+
+    # journal/bugs/unhooked-exit-spoils-a-sum.md
+    @known_issue(
+        "program's error",
+        trigger="With `exit-hook` off, a rank exits in the middle of a call on a `thread_local` buffer.",
+        effect="The other ranks can get a wrong sum as a success.",
+        way_round="Keep `exit-hook` on.")
+    def test_an_exit_that_is_not_hooked_spoils_no_sum(self) -> None:
+        job = self.ranks([self.program("unnoticed_mistakes"), "exit"], "1x2", exit_hook="off", log="debug",
+                         isolation_timeout="5s").start()
+        job[0].must_say(": started: ")
+        job[0].signal(signal.SIGUSR1)
+        job[1].must_say("got ")
+        self.assertNotIn("667", job[1].output().partition("got none")[2].partition("\n")[0])
+
+
+if __name__ == "__main__":
+    main()
