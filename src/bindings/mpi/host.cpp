@@ -56,17 +56,7 @@ MPI_Comm private_copy_of(MPI_Comm comm) {
   return made;
 }
 
-const void* file_of(const void* function) {
-  Dl_info place{};
-  return ::dladdr(function, &place) != 0 ? place.dli_fbase : nullptr;
-}
-
 }  // namespace
-
-void* programs_layer(const char* profiling_name) {
-  void* const next = ::dlsym(RTLD_NEXT, profiling_name + 1);
-  return file_of(next) == file_of(::dlsym(RTLD_NEXT, profiling_name)) ? nullptr : next;
-}
 
 void say_if_passed_by() {
   if (rank_process != 0 || world_rank() != 0) return;

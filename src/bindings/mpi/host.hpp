@@ -19,6 +19,8 @@
 #include <string>
 #include <vector>
 
+#include "programs_layer.hpp"
+
 // The host's own function. Those that the drop-in does not define are called by their plain names.
 #define GRIDCAST_HOST(function)                                                            \
   [] {                                                                                     \
@@ -59,8 +61,6 @@ inline constexpr bool kForOpenMpi = false;
 
 inline constexpr int kBadInput = 2;  // An exit code.
 
-// Given "PMPI_X": the MPI_X that the drop-in hides, or null if that is only the host's.
-void* programs_layer(const char* profiling_name);
 // A layer that finds PMPI_Init by dlsym(RTLD_NEXT) gets the host's, and the drop-in never starts.
 void say_if_passed_by();
 
