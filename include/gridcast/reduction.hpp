@@ -132,11 +132,13 @@ void combine_each(void* into, const void* from, std::size_t count, const Operati
     T right;
     __builtin_memcpy(&left, static_cast<std::byte*>(into) + at, sizeof(T));
     __builtin_memcpy(&right, static_cast<const std::byte*>(from) + at, sizeof(T));
-    T result = operation(left, right, table...);
-#if __has_builtin(__builtin_clear_padding)
-    // Not for a longer T. GCC 12 clears an array of over 64 bytes in a loop, and then takes values
+    // Outside a union, GCC 12 clears an array of over 64 bytes in a loop, and then takes values
     // inside it for the padding that follows.
-    if constexpr (sizeof(T) <= 64) __builtin_clear_padding(&result);
+    union {
+      T value;
+    } result{static_cast<T>(operation(left, right, table...))};
+#if __has_builtin(__builtin_clear_padding)
+    __builtin_clear_padding(&result);  // The same operands must give the same bits.
 #endif
     __builtin_memcpy(static_cast<std::byte*>(into) + at, &result, sizeof(T));
   }

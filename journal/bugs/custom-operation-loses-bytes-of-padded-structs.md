@@ -4,9 +4,12 @@
 
 **Cause.** Each result went through `__builtin_clear_padding`. GCC 12.2 clears an array of over 64 bytes in a loop, and then clears the padding that follows at an offset inside the array.
 
-**Fix.** The builtin gets only a `T` of up to 64 bytes, which cannot hold such an array. Dropping it altogether would have been shorter. But a program that compares the bytes of its `long double`s
-or pairs between runs would then have seen junk from the stack, where it saw zeros.
+**Fix.** The result lies in a union, for which GCC works out every byte's place and uses no loop.
+
+The first fix gave the builtin only a `T` of up to 64 bytes. An independent check showed that ranks then got different junk in a longer one's padding.
 
 **Test.** `jobs.CompiledOperations.padded_structs_that_hold_arrays_get_the_values_of_a_plain_loop` sums seven types under GCC and Clang, at `-O0` and `-O2`. Before the fix, the four of over 80 bytes were wrong.
 
-**Cost.** The padding of a longer `T` is as the operation left it, as it always was under Clang. The program must be compiled again.
+150 random nested types then lost no byte and kept no junk, at both levels.
+
+**Cost.** The code has a store for each gap in `T`. One with 16,000 gaps took 14 s to compile. The program must be compiled again.

@@ -5,9 +5,9 @@
 **Cause.** An operation that is no plain function was known by its type's name. The test showed two more cases: lambdas in `static` functions of one name, and functions at one
 offset in two libraries of one name. By reading, code that was compiled without RTTI has no names at all.
 
-**Fix.** Every operation is known by a place: a function's own, or that of the code by which `std::function` calls it. A place includes its file's build id.
+**Fix.** A type that is local to its file is known by a place too: that of the code by which `std::function` calls it. A place includes its file's build id.
 
-Adding the place only for local types lost. GCC marks their names and Clang does not, so it would have taken guesses from mangled names.
+The first fix added the place for every type, which needs no reading of mangled names. An independent check showed that `std::plus` then mismatched between an executable and its own library.
 
 **Tests.** Three in `jobs.CompiledOperations`. Two gave sums before the fix, where `mismatch` was due.
 

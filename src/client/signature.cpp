@@ -96,8 +96,25 @@ bool begins_with_a_function(std::string_view type) {
 }
 
 #ifndef __GLIBCXX__
-#error "Find out how this standard library lays out a std::function."
+#error "Find out how this standard library lays out a std::function and a std::type_info."
 #endif
+
+// Whether another source file may have another type of this name. GCC puts a star before such a
+// name, which name() skips. Clang shows it only inside: by an unnamed namespace, a numbered lambda,
+// or the "L" before a static function. Without RTTI, every type is void.
+bool may_have_namesakes(const std::type_info& type) {
+  std::array<const char*, 2> table_and_name{};
+  std::memcpy(table_and_name.data(), static_cast<const void*>(&type), sizeof table_and_name);
+  const std::string_view name = table_and_name.back();
+  const auto is_static = [](char one, char next) {
+    return one == 'L' && next >= '1' && next <= '9';
+  };
+  return name.starts_with('*') || type == typeid(void) ||
+         name.find("_GLOBAL__N") != std::string_view::npos ||
+         name.find("$_") != std::string_view::npos ||
+         std::ranges::adjacent_find(name, is_static) != name.end();
+}
+
 struct FunctionLayout {
   std::array<const void*, 2> target;  // One that is as small as this lies here.
   const void* manager;
@@ -116,12 +133,12 @@ std::string signature_of(const void* function) {
   return fmt::format("{}@{:x}+{:#x}", place.file, base::checksum(place.build), place.offset);
 }
 
-// All plain functions of one prototype have one type, whereas each lambda has its own. But a type's
-// name does not identify it, since each source file may have a local one of that name.
+// All plain functions of one prototype have one type, whereas each lambda has its own.
 std::string signature_of(const void* wrapper, const std::type_info& type) {
   FunctionLayout layout{};
   std::memcpy(&layout, wrapper, sizeof layout);
-  if (!begins_with_a_function(type.name())) return type.name() + signature_of(layout.invoker);
+  if (!begins_with_a_function(type.name()))
+    return type.name() + (may_have_namesakes(type) ? signature_of(layout.invoker) : "");
   const void* function = layout.target.front();
   // A pointer to a virtual member holds no address, but its place in the class's table.
   constexpr std::uintptr_t kLowestAddress = 1 << 16;
