@@ -13,6 +13,7 @@
 #include "cli/running_job.hpp"
 #include "config/quantities.hpp"
 #include "launch/job_locator.hpp"
+#include "launch/launcher_process.hpp"
 #include "launch/retired_nodes.hpp"
 #include "launch/scratch.hpp"
 #include "launch/standby.hpp"
@@ -23,6 +24,7 @@ namespace gridcast::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using bootstrap::Mailbox;
 
 struct StatusOptions : JobToAsk {
   bool only_run = false;
@@ -111,28 +113,33 @@ int stop(const fs::path& given) {
   const auto order =
       bootstrap::StopOrder::stop("`gridcast stop` was run on " + asio::ip::host_name());
   // Each is told, since one that only waits for its reader no longer hears the others.
-  std::vector<fs::path> told;
+  std::vector<launch::LauncherProcess> told;
   std::ifstream absent_note;
   for (const fs::path& folder : folders) {
-    const fs::path mailbox = mailbox_of(folder);
-    if (told.empty()) absent_note = std::ifstream(mailbox / bootstrap::Mailbox::kAbsent);
-    if (bootstrap::Mailbox(mailbox).order_stop(order)) told.push_back(mailbox);
+    launch::LauncherProcess process(mailbox_of(folder));
+    if (told.empty()) absent_note = std::ifstream(process.folder() / Mailbox::kAbsent);
+    if (Mailbox(process.folder()).order_stop(order) || process.runs())
+      told.push_back(std::move(process));
   }
   if (told.empty()) {
     throw std::invalid_argument(fmt::format("{} leads to no launcher here. {}, without a folder",
                                             folders.front().string(), kElsewhere));
   }
-  const auto grace = bootstrap::Mailbox(told.front()).read(bootstrap::Mailbox::kGracePeriod);
-  const Time latest =
-      std::chrono::steady_clock::now() + 30s + config::parse_time(grace.value_or("0s"));
-  for (const fs::path& mailbox : told) {
-    while (launch::ScratchFolder::in_use(mailbox)) {
-      if (std::chrono::steady_clock::now() > latest) {
-        throw std::runtime_error(
-            fmt::format("the launcher of {} does not answer", mailbox.string()));
+  fs::path noted = told.front().folder();
+  const Duration patience =
+      30s + config::parse_time(Mailbox(noted).read(Mailbox::kGracePeriod).value_or("0s"));
+  Time latest = Time::clock::now() + patience;
+  for (launch::LauncherProcess& process : told) {
+    for (; process.runs(); std::this_thread::sleep_for(50ms)) {
+      if (&process == &told.front() && std::exchange(noted, process.folder()) != process.folder()) {
+        absent_note = std::ifstream(noted / Mailbox::kAbsent);
+        latest = Time::clock::now() + patience;
       }
-      std::this_thread::sleep_for(50ms);
-      bootstrap::Mailbox(mailbox).order_stop(order);  // An abort's order may have held its place.
+      if (Time::clock::now() > latest) {
+        throw std::runtime_error(
+            fmt::format("the launcher of {} does not answer", process.folder().string()));
+      }
+      Mailbox(process.folder()).order_stop(order);  // An abort's order may have held its place.
     }
   }
   std::string absent;
@@ -148,13 +155,12 @@ int stop(const fs::path& given) {
 
 // A save may be a long way off, so it waits without a limit.
 int stop_at_checkpoint(const fs::path& given) {
-  using bootstrap::Mailbox;
-  std::vector<fs::path> told;
+  std::vector<launch::LauncherProcess> told;
   for (const fs::path& folder : folders_of(given)) {
-    const fs::path mailbox = mailbox_of(folder);
-    if (Mailbox(mailbox).read(Mailbox::kSavesToDisk) &&
-        Mailbox(mailbox).leave(Mailbox::kStopAtCheckpoint))
-      told.push_back(mailbox);
+    launch::LauncherProcess process(mailbox_of(folder));
+    const Mailbox mailbox(process.folder());
+    if (mailbox.read(Mailbox::kSavesToDisk) && mailbox.leave(Mailbox::kStopAtCheckpoint))
+      told.push_back(std::move(process));
   }
   if (told.empty()) {
     throw std::invalid_argument(
@@ -163,8 +169,12 @@ int stop_at_checkpoint(const fs::path& given) {
   }
   fmt::print("The job ends in its next blocking save.\n");
   std::fflush(stdout);
-  while (std::ranges::any_of(told, launch::ScratchFolder::in_use))
-    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  for (launch::LauncherProcess& process : told) {
+    for (; process.runs(); std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
+      const Mailbox mailbox(process.folder());
+      if (!mailbox.read(Mailbox::kStopAtCheckpoint)) mailbox.leave(Mailbox::kStopAtCheckpoint);
+    }
+  }
   fmt::print("The job has ended here. Its exit code is 75 if it has saved.\n");
   return 0;
 }

@@ -9,6 +9,7 @@
 #include "base/checksum.hpp"
 #include "config/quantities.hpp"
 #include "os/read_text.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::config {
 namespace {
@@ -84,7 +85,7 @@ std::string addresses_text(std::span<const NodeAddress> addresses) {
 
 void write_addresses(const std::filesystem::path& file, std::span<const NodeAddress> addresses) {
   if (!(std::ofstream(file) << addresses_text(addresses)).flush()) {
-    throw std::invalid_argument("cannot write the address file " + file.string());
+    throw os::Unavailable("cannot write the address file " + file.string());
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/invariant.hpp"
 #include "os/descriptor.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::config {
 namespace {
@@ -96,7 +97,7 @@ void Key::create_file(const std::filesystem::path& file, std::string_view secret
   const bool written = out >= 0 && ::write(out, secret.data(), secret.size()) == std::ssize(secret);
   const std::string reason = std::strerror(errno);
   if (out >= 0) ::close(out);
-  if (!written) throw std::invalid_argument("cannot create " + file.string() + ": " + reason);
+  if (!written) throw os::Unavailable("cannot create " + file.string() + ": " + reason);
 }
 
 Digest Key::sign(std::span<const std::byte> message) const {

@@ -5,6 +5,8 @@
 #include <asio/write.hpp>
 #include <cstring>
 
+#include "os/unavailable.hpp"
+
 namespace gridcast::launch {
 namespace {
 
@@ -27,10 +29,13 @@ asio::ip::tcp::acceptor listen_for_launchers(asio::io_context& io,
                                              const config::HostPort& address) try {
   return {io, asio::ip::tcp::endpoint(asio::ip::make_address(address.host), address.port)};
 } catch (const std::system_error& error) {
-  throw config::PortTaken(
-      fmt::format("cannot listen on {}: {}; check --machine, end an earlier job with `gridcast "
-                  "stop`, or choose another --port",
-                  address.text(), error.code().message()));
+  const std::string why = fmt::format(
+      "cannot listen on {}: {}; check --machine, end an earlier job with `gridcast "
+      "stop`, or choose another --port",
+      address.text(), error.code().message());
+  // An address may go with its link.
+  if (error.code().value() == EADDRNOTAVAIL) throw os::Unavailable(why);
+  throw config::PortTaken(why);
 }
 
 LauncherChannel::LauncherChannel(asio::ip::tcp::socket socket, const config::Key& key)

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "observe/own_files.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -44,6 +45,10 @@ Disks::Disks(const fs::path& state, const fs::path& scratch, const std::vector<N
     // All of a machine's nodes may be declared dead.
     if (nodes.empty()) observe::make_state_folder(folder(NodeId{}).parent_path());
     for (const NodeId node : nodes) observe::make_node_folder(folder(node));
+  } catch (const std::system_error& error) {
+    if (error.code().value() == ENOSPC || error.code().value() == EDQUOT)
+      throw os::Unavailable(error.what());
+    throw std::invalid_argument(error.what());
   } catch (const std::runtime_error& error) {
     throw std::invalid_argument(error.what());
   }

@@ -13,6 +13,7 @@
 #include "config/quantities.hpp"
 #include "os/first_readings.hpp"
 #include "os/read_text.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -129,7 +130,7 @@ std::optional<std::string> look_up_address(const std::string& host, std::string_
 
 std::string numeric_address(const std::string& host) {
   if (const auto address = look_up_address(host)) return *address;
-  throw std::invalid_argument(fmt::format("the host \"{}\" has no address", host));
+  throw os::Unavailable(fmt::format("the host \"{}\" has no address", host));
 }
 
 bool is_this_machine(const std::string& host) {

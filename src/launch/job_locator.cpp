@@ -7,7 +7,6 @@
 #include <fstream>
 #include <set>
 
-#include "launch/scratch.hpp"
 #include "observe/own_files.hpp"
 
 namespace gridcast::launch {
@@ -86,10 +85,10 @@ JobLocator read_directions(const fs::path& file) {
   return found;
 }
 
-std::vector<fs::path> running_launchers() {
+std::vector<fs::path> running_launchers(const fs::path& parent) {
   std::vector<fs::path> found;
-  if (!fs::exists(ScratchFolder::parent())) return found;
-  for (const fs::path& folder : fs::directory_iterator(ScratchFolder::parent())) {
+  if (!fs::exists(parent)) return found;
+  for (const fs::path& folder : fs::directory_iterator(parent)) {
     if (folder.filename().string().starts_with("gridcast-") && has_my_launcher(folder) &&
         ::access(directions_in(folder).c_str(), R_OK) == 0) {
       found.push_back(folder);

@@ -9,6 +9,7 @@
 
 #include "config/addresses.hpp"
 #include "config/run_id.hpp"
+#include "launch/scratch.hpp"
 
 namespace gridcast::launch {
 
@@ -32,7 +33,8 @@ JobLocator read_directions(const std::filesystem::path& file);
 
 bool has_my_launcher(const std::filesystem::path& folder);
 // The temporary folders of this user's launchers on this machine.
-std::vector<std::filesystem::path> running_launchers();
+std::vector<std::filesystem::path> running_launchers(
+    const std::filesystem::path& parent = ScratchFolder::parent());
 // The same, if all are of one job, as tasks of mpirun or Slurm are. Otherwise it throws
 // std::invalid_argument, which ends with the advice `if_none` if there is none.
 std::vector<std::filesystem::path> launchers_of_only_job(std::string_view if_none);

@@ -11,6 +11,7 @@
 #include "launch/host_watch.hpp"
 #include "launch/job_files.hpp"
 #include "launch/job_locator.hpp"
+#include "launch/launcher_process.hpp"
 #include "launch/lost_machines.hpp"
 #include "launch/rerun.hpp"
 #include "launch/retired_nodes.hpp"
@@ -19,6 +20,7 @@
 #include "launch/standby.hpp"
 #include "launch/start_watch.hpp"
 #include "launch/stranded_watch.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -92,6 +94,7 @@ class Launcher::Parts {
         own_(first_status(job_, layout_, gossip_log_)) {
     note_run(layout_.rejoin);
     if (layout_.machines.size() > 1 || job_.named) accept_reruns(job_, mailbox_);
+    if (job_.named || job_.cluster.seat) LauncherProcess::leave_note(mailbox_);
     // By now the share has made the state folder, and checked who controls it.
     leave_all_directions();
     if (mailbox_.leave(Mailbox::kLauncherVersion))
@@ -217,11 +220,18 @@ class Launcher::Parts {
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
     // Should this launcher be ended now, only those that have answered are known to have its order.
-    const bool may_end_early = ending_.order && (phase_ == Phase::running || is_interrupted());
-    note_absent(context_.machines_that([&](const LauncherStatus& it, auto at) {
-      const bool is_untold = left_untold_ || (may_end_early && !it.stopped && at != layout_.self);
-      return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at) || is_untold);
-    }));
+    const bool may_end_early = ending_.order && (phase_ == Phase::running || is_interrupted() ||
+                                                 (attempt_ && !own_.began));
+    std::vector<std::string> absent =
+        context_.machines_that([&](const LauncherStatus& it, auto at) {
+          const bool is_untold =
+              left_untold_ || (may_end_early && !it.stopped && at != layout_.self);
+          return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at) || is_untold);
+        });
+    if (job_.cluster.seat && ending_.order)
+      std::ranges::copy(job_.cluster.seat->keeper->silent_with_ranks(true),
+                        std::back_inserter(absent));
+    note_absent(absent);
     gossip_log_.tick();
     if (phase_ != Phase::closing || !(gossip_log_.finished() || farewell_is_over())) {
       return context_.at(Clock::now() + GossipLog::kTick, [this] { tick(); });
@@ -434,7 +444,9 @@ Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
   };
   try {
     parts_ = make_parts();
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
+    // What has served for one attempt is no bad input for the next.
+    if (job.named && job.named->last_attempt.number != 0) throw os::Unavailable(error.what());
     // Its ports are taken if an earlier launcher runs. But a full disk stops it before it knows.
     if (job.named || !hand_over_to_earlier_launcher(job)) throw;
     parts_ = make_parts();

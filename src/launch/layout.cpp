@@ -14,6 +14,7 @@
 #include "config/starters.hpp"
 #include "launch/hosts.hpp"
 #include "os/first_readings.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -80,7 +81,9 @@ std::size_t find_self(const Hosts& hosts, const Cluster& cluster,
   if (!cluster.machine.empty()) return named_host(hosts, cluster.machine);
   if (std::ranges::count_if(hosts, is_this_machine) != 1) {
     if (task) return task->number;
-    throw std::invalid_argument("cannot tell which of the hosts this is; say so with --machine");
+    constexpr auto kUnknown = "cannot tell which of the hosts this is; say so with --machine";
+    if (std::ranges::none_of(hosts, is_this_machine)) throw os::Unavailable(kUnknown);
+    throw std::invalid_argument(kUnknown);
   }
   const std::size_t host = std::ranges::find_if(hosts, is_this_machine) - hosts.begin();
   if (!task) return host;

@@ -6,16 +6,20 @@
 #include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <fstream>
 #include <thread>
 
 #include "base/invariant.hpp"
 #include "os/file_message.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -56,6 +60,30 @@ bool remove_without_allocating(int parent, const char* name) {
   return ::unlinkat(parent, name, AT_REMOVEDIR) == 0 || errno == ENOENT;
 }
 
+// It is made only once the folder is locked. It names the host, since another's lock may not show
+// in a shared folder, and the folder, since a person's copy is not ours.
+std::filesystem::path mark_in(const std::filesystem::path& folder) {
+  utsname host{};
+  ::uname(&host);
+  return folder / (folder.filename().string() + "-on-" + host.nodename);
+}
+
+// A power cut takes the watcher too, and such a folder holds a key.
+void remove_abandoned_folders(const std::filesystem::path& parent) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(parent, error), end; entry != end;
+       entry.increment(error)) {
+    const std::filesystem::path& folder = entry->path();
+    struct stat status {};
+    if (folder.filename().string().starts_with("gridcast-") &&
+        ::lstat(folder.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+        status.st_uid == ::geteuid() && ::access(mark_in(folder).c_str(), F_OK) == 0 &&
+        !ScratchFolder::in_use(folder)) {
+      remove_without_allocating(AT_FDCWD, folder.c_str());
+    }
+  }
+}
+
 }  // namespace
 
 // Where the file system has no locks, any folder that exists counts as in use.
@@ -70,13 +98,14 @@ std::filesystem::path ScratchFolder::parent() {
 }
 
 ScratchFolder::ScratchFolder() {
+  remove_abandoned_folders(parent());
   std::string folder = parent() / "gridcast-XXXXXX";
   if (::mkdtemp(folder.data()) == nullptr) {
-    throw std::invalid_argument("cannot create " + folder + ": " + std::strerror(errno));
+    throw os::Unavailable("cannot create " + folder + ": " + std::strerror(errno));
   }
   folder_ = folder;
   lock_ = open_folder(folder_);
-  ::flock(lock_.get(), LOCK_EX);
+  if (::flock(lock_.get(), LOCK_EX) == 0) std::ofstream(mark_in(folder_)).close();
 
   int ends[2];
   GRIDCAST_ASSERT(::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) == 0);

@@ -7,12 +7,15 @@
 
 #include "base/printable.hpp"
 #include "bootstrap/admin.hpp"
+#include "config/starters.hpp"
 #include "launch/held_program.hpp"
 #include "launch/job_files.hpp"
 #include "launch/meant_run.hpp"
 #include "launch/rerun.hpp"
 #include "launch/run_disk.hpp"
+#include "launch/spool.hpp"
 #include "launch/warnings.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -43,7 +46,9 @@ int looks_to_settle(const Places& places) {
 JobHost::JobHost(const JobSpec& job)
     : job_(job.cluster.standby.empty() ? job : with_paths_from_settings(job)) {
   catch_warnings();
-  if (job_.cluster.standby.empty()) return;
+}
+
+void JobHost::join_pool() {
   try {
     standby_ = std::make_unique<PlaceKeeper>(job_);
   } catch (const config::PortTaken&) {
@@ -55,7 +60,24 @@ JobHost::JobHost(const JobSpec& job)
 JobHost::~JobHost() = default;
 
 int JobHost::in_a_place(const std::function<int(const JobSpec&)>& launch) {
-  return standby_ ? standby_->run(launch) : launch(job_);
+  // The other hosts give this one's place away only once it has been silent for a while.
+  const Duration pause = job_.cluster.standby.empty() ? 1s : 15s;
+  for (Duration waited{};; waited += pause) {
+    try {
+      if (job_.cluster.standby.empty()) return launch(job_);
+      if (!standby_) join_pool();
+      return standby_->run(launch);
+    } catch (const os::Unavailable& lack) {
+      if (!job_.named) throw;
+      standby_.reset();
+      if ((job_.cluster.patience_given || config::this_task()) && waited >= job_.cluster.patience) {
+        say(fmt::format("no attempt could begin within --patience: {}", lack.what()));
+        return bootstrap::StopOrder::kUnavailable;
+      }
+      if (waited % 1min == 0s) say(fmt::format("waiting, because {}", lack.what()));
+    }
+    std::this_thread::sleep_for(pause);
+  }
 }
 
 std::optional<observe::StandbyReport> read_standby_report(const std::filesystem::path& mailbox) {
@@ -101,6 +123,9 @@ int PlaceKeeper::run(const std::function<int(const JobSpec&)>& launch) {
       return (saw_the_end_ || has_ended) && code >= 0 ? tell_of_end(code) : code;
     } catch (const PlaceLost& lost) {
       say(lost.what());
+    } catch (const os::Unavailable& lack) {
+      if (!job_.named) tell_of_failure({kRefused, lack.what()});
+      throw;
     } catch (const std::invalid_argument& refusal) {
       tell_of_failure({kRefused, refusal.what()});
       throw;
@@ -298,13 +323,16 @@ void PlaceKeeper::follow_holders(const Places& places) {
 }
 
 void PlaceKeeper::tend_folder(const Places& places) {
+  if (job_.named && !own_.order) own_.order = job_.named->order;
   if (folder_ && !own_.order) own_.order = folder_->stop_order();
+  if (own_.order) give_up_on_stalled_readers();
   own_.stops_at_checkpoint = has_had_stop_signal_ || (folder_ && folder_->stops_at_checkpoint());
   if (own_.run != RunId::none) follow_holders(places);
-  // `gridcast stop` takes the end of the folder for that of the job.
+  // `gridcast stop` may be able to watch only this folder.
   const bool is_watched = own_.order || own_.stops_at_checkpoint;
   if (!folder_ || (!is_watched && in_folder_ != std::pair(own_.run, holders_))) {
     in_folder_ = {own_.run, holders_};
+    if (job_.spools_output) listen_for_stop_while_finishing(nullptr);  // A launcher's folder goes.
     folder_ = std::make_unique<StandbyFolder>(job_in(0), own_.run);
   }
   std::vector<std::string> unreached = missing_hosts(places);
@@ -312,7 +340,8 @@ void PlaceKeeper::tend_folder(const Places& places) {
     unreached = names_;
     std::erase(unreached, names_[self_]);
   }
-  folder_->show(report(), places.launchers_in(own_.run) > 0 ? "" : first_few(unreached));
+  folder_->show(report(), first_few(places.launchers_in(own_.run) > 0 ? silent_with_ranks(false)
+                                                                      : unreached));
   if (!job_.named) return;
   folder_->show({.name = job_.named->command.name,
                  .waits_because = own_.run == RunId::none ? why_waiting(places) : "",
@@ -348,6 +377,17 @@ std::vector<std::string> PlaceKeeper::may_have_record() const {
 
 std::vector<DiskReport> PlaceKeeper::disks() const {
   return Places(roster_->heard(), nodes_, lost_after_).disks();
+}
+
+std::vector<std::string> PlaceKeeper::silent_with_ranks(bool only_replaced) const {
+  const Places places(roster_->heard(), nodes_, lost_after_);
+  std::vector<std::string> names;
+  for (HostNumber host = 0; host < names_.size(); ++host) {
+    const HostStanding& last = places.hosts()[host].standing;
+    if (places.is_alive(host) || !last.has_begun || last.exit_code) continue;
+    if (!only_replaced || std::ranges::count(holders_, host) == 0) names.push_back(names_[host]);
+  }
+  return names;
 }
 
 std::vector<std::string> PlaceKeeper::missing_hosts(const Places& places) const {

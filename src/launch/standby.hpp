@@ -19,10 +19,13 @@ class JobHost {
 
   // Calls `launch` for each place that this machine gets, with the job as it is there, or at once
   // if there are no standby machines. Returns its exit code, or the run's if this machine is
-  // waiting then. A negative code ends nothing on other machines.
+  // waiting then. A negative code ends nothing on other machines. A named run waits out
+  // whatever is os::Unavailable.
   int in_a_place(const std::function<int(const JobSpec&)>& launch);
 
  private:
+  void join_pool();
+
   const JobSpec job_;
   std::unique_ptr<PlaceKeeper> standby_;
 };
@@ -51,6 +54,8 @@ class PlaceKeeper {
   observe::StandbyReport report() const;
   std::optional<bootstrap::StopOrder> order_of_a_standby() const;
   bool a_standby_stops_at_checkpoint() const;
+  // Hosts that had ranks when they were last heard. `only_replaced` leaves out those with a place.
+  std::vector<std::string> silent_with_ranks(bool only_replaced) const;
   // Of a named run, among the hosts that have no place.
   std::vector<std::string> may_have_record() const;
   std::vector<DiskReport> disks() const;  // By host.

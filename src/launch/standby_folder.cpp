@@ -1,8 +1,10 @@
 #include "launch/standby_folder.hpp"
 
 #include "base/printable.hpp"
+#include "config/quantities.hpp"
 #include "launch/job_files.hpp"
 #include "launch/job_locator.hpp"
+#include "launch/launcher_process.hpp"
 
 namespace gridcast::launch {
 
@@ -11,8 +13,12 @@ StandbyFolder::StandbyFolder(const JobSpec& job, RunId run) {
   const std::filesystem::path& folder = scratch_.folder();
   const config::SettingTexts files = write_job_files(job, layout, folder);
   mailbox_.open_stop_pipe();
+  LauncherProcess::leave_note(mailbox_);
   if (given_settings(job).checkpoints_on_disk && run != RunId::none)
     mailbox_.leave(bootstrap::Mailbox::kSavesToDisk);
+  mailbox_.leave(bootstrap::Mailbox::kGracePeriod,
+                 config::time_text(given_settings(job).grace_period));
+  mailbox_.rewrite(bootstrap::Mailbox::kAbsent, "");
   leave_directions(folder, layout.addresses, {files.at("key-file"), run, folder});
 }
 

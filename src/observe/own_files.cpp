@@ -23,8 +23,7 @@ void make_trusted_folder(const fs::path& folder) {
   struct stat target {};
   if ((::mkdir(folder.c_str(), kClosedToOthers) != 0 && errno != EEXIST) ||
       ::lstat(folder.c_str(), &name) != 0 || ::stat(folder.c_str(), &target) != 0) {
-    throw std::runtime_error(
-        fmt::format("cannot create {}: {}", folder.string(), std::strerror(errno)));
+    throw std::system_error(errno, std::generic_category(), "cannot create " + folder.string());
   }
   if (!S_ISDIR(target.st_mode)) refuse(folder, "is not a folder");
   for (const uid_t owner : {name.st_uid, target.st_uid}) {

@@ -2,6 +2,7 @@
 
 import os
 import resource
+import shutil
 import signal
 from pathlib import Path
 
@@ -80,13 +81,7 @@ class TheExitCode(SteeredRun):
 
 
 class APowerCut(SteeredRun):
-    @known_issue(
-        "wrong report",
-        trigger="A machine loses power, and its temporary folder is on a disk.",
-        effect="The launcher's private folder stays, with a copy of the key and the environment.",
-        way_round="Empty the temporary folder at boot.",
-    )
-    def test_leaves_no_copy_of_the_key_once_the_next_launcher_has_run(self) -> None:
+    def test_leaves_a_folder_that_the_next_launcher_removes_but_not_a_persons_copy(self) -> None:
         self.plan(1, columns=2)
         self.under_way()
         launcher = self.machines[0]
@@ -94,9 +89,11 @@ class APowerCut(SteeredRun):
         for child in Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text().split():
             os.kill(int(child), signal.SIGKILL)  # Its watcher is one.
         launcher.end()
+        [left] = self.folder.glob("tmp-0/*")
+        kept = shutil.copytree(left, left.with_name("gridcast-a-copy"), ignore=shutil.ignore_patterns("*pipe"))
         self.steer("finish")
         self.must_end(self.start(0))
-        self.assertEqual(list(self.folder.glob("tmp-0/*/key")), [])
+        self.assertEqual(list(self.folder.glob("tmp-0/*/key")), [kept / "key"])
 
 
 if __name__ == "__main__":

@@ -34,12 +34,6 @@ class OperatingANamedRun(NamedRunTest):
         second = self.command("resume", 1)
         self.assertFalse(second.says("attempt 2 of run sea begins"), second.output())
 
-    @known_issue(
-        "stop or signal",
-        trigger="`gridcast stop` is run on a machine that a bad disk keeps out of its named run.",
-        effect="It says that the job has ended and gives 0, but the run goes on.",
-        way_round="Stop the run on a machine that has ranks.",
-    )
     def test_a_stop_on_a_machine_that_is_kept_out_says_what_it_did(self) -> None:
         self.create(3, "--spares", "2,3")
         self.disk(2).touch()

@@ -1,19 +1,11 @@
 """Trouble that passes does not make `resume` exit with 2, after which systemd never starts it again."""
 
-from harness import GRIDCAST, known_issue, main, unsanitized
+from harness import GRIDCAST, main, unsanitized
 from sites_test import Site
 from steered_run import SteeredRun
 
-ends_the_run = known_issue(
-    "stranded run",
-    trigger="A named run's machine has no name server, or no room in its temporary folder, as an attempt begins.",
-    effect="`resume` exits with 2, and systemd does not restart it.",
-    way_round="Start it again.",
-)
-
 
 class PassingTrouble(SteeredRun, Site):
-    @ends_the_run
     def test_with_the_temporary_folder_is_waited_out(self) -> None:
         words = "--job-name", "sea", "--checkpoint-folder", "disk", "--grid", "1x2", "--", self.program("steered")
         self.must_end(self.spawn(GRIDCAST, "create", *words))
@@ -23,7 +15,6 @@ class PassingTrouble(SteeredRun, Site):
         self.assertTrue(self.goes_on(), self.output())
 
     @unsanitized
-    @ends_the_run
     def test_with_the_machines_own_name_is_waited_out(self) -> None:
         addresses = [self.host(at) for at in range(2)]
         inside = self.with_hosts("hosts", addresses)

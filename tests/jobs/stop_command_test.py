@@ -4,15 +4,8 @@ import contextlib
 import signal
 from pathlib import Path
 
-from harness import Process, known_issue, main, wait_until
+from harness import Process, main, wait_until
 from steered_run import SAVED, STOPPED, SteeredRun
-
-misses_the_next_attempt = known_issue(
-    "stop or signal",
-    trigger="`gridcast stop` is run as a named run's attempt fails, or on a host that has become a standby.",
-    effect="It gives 0 while the run goes on, or finds several jobs.",
-    way_round="Check with `gridcast status`, and repeat it on another machine.",
-)
 
 
 def has_found_its_launcher(stop: Process) -> bool:
@@ -22,7 +15,6 @@ def has_found_its_launcher(stop: Process) -> bool:
 
 
 class AStopBetweenAttempts(SteeredRun):
-    @misses_the_next_attempt
     def test_ends_a_run_whose_attempt_is_failing(self) -> None:
         self.plan(3)
         self.under_way()
@@ -36,7 +28,6 @@ class AStopBetweenAttempts(SteeredRun):
         self.assertFalse(self.goes_on(20), stop.output())
         self.assertIn("stopped for good", self.assert_all_end(STOPPED))
 
-    @misses_the_next_attempt
     def test_at_a_checkpoint_waits_for_the_next_attempts_save(self) -> None:
         self.plan(1, columns=2)
         self.under_way()
@@ -50,7 +41,6 @@ class AStopBetweenAttempts(SteeredRun):
         self.assertEnds(stop)
         self.assert_all_end(SAVED)
 
-    @misses_the_next_attempt
     def test_works_on_a_host_that_has_left_its_attempt_and_has_no_place(self) -> None:
         self.plan(3, standbys=1)
         self.under_way()
@@ -63,24 +53,15 @@ class AStopBetweenAttempts(SteeredRun):
 
 
 class AStopWithAHostOutOfReach(SteeredRun):
-    hides_it = known_issue(
-        "stop or signal",
-        trigger="A host is out of reach, and `gridcast stop` is run on a standby, or after one has replaced it.",
-        effect="It gives 0, and does not name that host, whose ranks may still run.",
-        way_round="Look for missing machines in `gridcast status` first.",
-    )
-
     def freeze_a_host(self) -> None:
         self.plan(3, standbys=1)
         self.under_way("run")
         self.signal_machine(2, signal.SIGSTOP)
 
-    @hides_it
     def test_names_it_on_a_standby(self) -> None:
         self.freeze_a_host()
         self.assertIn(self.host(2), self.assertEnds(self.on(3, "stop"), 1))
 
-    @hides_it
     def test_names_it_after_a_standby_has_replaced_it(self) -> None:
         self.freeze_a_host()
         self.machines[3].must_say("rejoins the running job")
