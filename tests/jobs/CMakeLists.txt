@@ -44,6 +44,10 @@ target_link_libraries(fork_fails PRIVATE ${CMAKE_DL_LIBS})
 add_library(sync_hangs MODULE libraries/sync_hangs.cpp)
 set_target_properties(sync_hangs PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
+add_library(stale_listings MODULE libraries/stale_listings.cpp)
+set_target_properties(stale_listings PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(stale_listings PRIVATE ${CMAKE_DL_LIBS})
+
 add_library(no_malloc_after_fork MODULE libraries/no_malloc_after_fork.cpp)
 set_target_properties(no_malloc_after_fork PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 

@@ -5,6 +5,7 @@
 //   abort      Rank 1 removes the file, and calls abort() with the number in it.
 //   no-join    A process that starts waits before join().
 //   no-exit    A rank that has finished, or has had SIGTERM, waits before it exits.
+//   bytes      The state has a field of the size in it. It must be there from the start.
 #include <unistd.h>
 
 #include <array>
@@ -12,6 +13,7 @@
 #include <fstream>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
+#include <vector>
 
 namespace {
 
@@ -23,7 +25,11 @@ void wait_while(const char* file) {
 
 gridcast::Outcome take_steps(gridcast::Communicator& world) {
   std::int64_t step = 0;
-  const gridcast::RankState state{{"step", step}};
+  gridcast::RankState state{{"step", step}};
+  std::size_t bytes = 0;
+  std::ifstream("bytes") >> bytes;
+  std::vector<char> field(bytes, 1);
+  if (bytes > 0) state.parts.emplace_back("field", std::span(field));
   gridcast::Outcome outcome = world.restore(state);
   if (outcome.error() == gridcast::Error::no_checkpoint) outcome = world.start_over(state);
   if (outcome) std::cout << "restored " << step << " in process " << ::getpid() << std::endl;

@@ -1,0 +1,9 @@
+# A run is lost with the disk on which it was created
+
+**Open.** `jobs.OneLostDisk.is_outlived_if_the_run_was_created_on_it` shows it.
+
+It was a known limit, which an independent check showed on the real programs. The power failed while the first attempt's ranks were starting, and that
+disk was lost. The other two had the run's `named-` record, but all three machines waited for ever. Neither `--lost-disks` nor `create` helped.
+
+By reading, a launcher's claim copies only the `named-` record (`RunDisk::record()`). The machine that founds an attempt needs a `confirmed-` one,
+which only ranks copy, in their first restore.

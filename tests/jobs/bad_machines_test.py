@@ -1,0 +1,146 @@
+"""A machine that is broken, hung, cut off or late costs a named run only itself."""
+
+import signal
+
+from harness import known_issue, main, unsanitized, wait_until, within
+from machine_room import send
+from sites_test import Site
+from troubled_run import TroubledRun
+
+PROMISED_SECONDS = 30  # N4 and N8 of audit/PROMISES.md.
+
+
+class OneBadMachine(TroubledRun, Site):
+    @known_issue(
+        "stranded run",
+        trigger="The program cannot start on one machine as an attempt begins.",
+        effect="Every attempt fails, though spares or a standby could replace that machine.",
+        way_round="End `resume` on that machine.",
+    )
+    def test_that_cannot_start_the_program_is_replaced(self) -> None:
+        self.plan(4, "--spares", 1, "--attempts", 3, standbys=1)
+        self.flags += ["--", "sh", "-c", '[ -e "$TMPDIR.broken" ] && exit 127; exec "$1"']
+        self.under_way()
+        confirmed = self.cut_power()
+        self.steer("tmp-1.broken")
+        self.assert_resumes(confirmed, unless="was given up, because 3 attempts in a row have failed")
+
+    @unsanitized
+    @known_issue(
+        "delay",
+        trigger="One machine's checkpoint folder hangs, on NFS, Btrfs, ZFS or Lustre.",
+        effect="The run stands still for `disk-timeout`, though spares are free.",
+        way_round="Set a shorter `disk-timeout`.",
+    )
+    def test_whose_folder_hangs_is_replaced_though_the_kernel_counts_no_writes_there(self) -> None:
+        self.plan(4, "--spares", 1, "--may-differ", "LD_PRELOAD")
+        mounts = self.enclosure("-m", "mkdir tmp disk-1 && mount -t tmpfs none disk-1")
+        preload = f"LD_PRELOAD={self.program('libsync_hangs.so')}"
+        self.entries[1] = ["nsenter", "-t", mounts.pid, "-m", "-w", "env", preload]
+        self.under_way()
+        self.stop_saving()
+        known = self.last("confirmed")
+        self.steer("tmp/sync-hangs")
+        self.allow("no-saves")
+        wait_until((self.folder / "tmp/sync-has-hung").exists, "a sync to hang")
+        self.assertTrue(within(PROMISED_SECONDS, lambda: self.last("confirmed") > known), "the run stands still")
+
+    @known_issue(
+        "stop or signal",
+        trigger="A machine is away while spares finish its named run.",
+        effect="Its next `resume` waits for ever.",
+        way_round="Give `--patience`, or run `resume` on another machine too.",
+    )
+    def test_that_was_away_at_the_end_does_not_wait_for_ever(self) -> None:
+        self.plan(4, "--spares", 1)
+        self.under_way()
+        self.cut_power(1)
+        self.must_go_on()
+        self.steer("finish")
+        for machine in self.machines.values():
+            self.must_end(machine)
+        late = self.start(1)
+        self.assertIsNotNone(late.exit_code(PROMISED_SECONDS), late.output())
+
+
+class AnAttemptWithNoMembers(TroubledRun):
+    @known_issue(
+        "stranded run",
+        trigger="Machines return from a reboot just as their attempt loses its last members.",
+        effect="All join that attempt, `join()` throws, and that counts as the program's failure.",
+        way_round="Allow more `--attempts`, and leave `--give-up-after` at its default.",
+    )
+    def test_is_followed_by_the_next_with_no_failure_of_the_program(self) -> None:
+        self.plan(3, "--attempts", 1, "--", "prlimit", "--core=0")
+        self.under_way()
+        self.steer("no-join")
+        # While its rank is paused, the first machine cannot learn that the majority has gone.
+        send([self.process_of(0)], signal.SIGSTOP)
+        self.cut_power(1, 2)
+        returned = [self.start(at) for at in (1, 2)]
+        for machine in returned:
+            machine.must_say("waits to join")
+        # For these two, the first machine's reboot then takes no time.
+        send([machine.pid for machine in returned], signal.SIGSTOP)
+        self.cut_power(0)
+        self.start(0).must_say("waiting, because")
+        send([machine.pid for machine in returned], signal.SIGCONT)
+        self.machines[0].must_say("waits to join")
+        self.allow("no-join")
+        self.assert_goes_on(unless="cannot join the job.*")
+
+
+class StandbysThatAreCutOff(TroubledRun, Site):
+    @known_issue(
+        "stranded run",
+        trigger="Enough standbys for an attempt are cut off from the hosts, but reach their shared folder.",
+        effect="The two sides keep taking the run from each other.",
+        way_round="Have no more standbys than half of the hosts.",
+    )
+    def test_leave_a_shared_folder_to_the_hosts(self) -> None:
+        self.network = "10.0.0"
+        sides = [self.enclosure("-n", "ip link set lo up").pid for _ in range(2)]
+        self.entries = {at: ["nsenter", "-t", sides[at // 2], "-n"] for at in range(4)}
+        self.succeed(*self.entries[0], "ip", "link", "add", "eth0", "type", "veth", "peer", "eth0", "netns", sides[1])
+        for at, entry in self.entries.items():
+            self.succeed(*entry, "sh", "-c", f"ip address add {self.host(at)}/24 dev eth0 && ip link set eth0 up")
+        self.plan(2, standbys=2, shared=True)
+        self.under_way()
+        self.stop_saving()
+        self.succeed(*self.entries[2], "ip", "link", "set", "eth0", "down")
+        a_minute_later = self.last("unsaved") + 1200
+        self.wait_for(lambda: self.last("unsaved") > a_minute_later, unless=r"attempt \d+ has been claimed since")
+
+
+class AFolderWithCachedListings(TroubledRun):
+    def overlap_two_jobs(self, *first_jobs_entry: object) -> None:
+        self.plan(1, columns=2, shared=True)
+        self.entries[0] = list(first_jobs_entry)
+        self.under_way("run")
+        self.stop_saving()
+        self.start(1, verb="run").must_say("restored")
+        self.cut_power(1)
+        self.allow("no-saves")
+        self.goes_on()  # Or it is refused, and ends.
+        confirmed = self.cut_power()
+        self.entries = {}
+        self.start_all("run")
+        self.wait_for(lambda: self.last("confirmed"), unless="refused.*No other disk has it whole")
+        self.assertGreaterEqual(self.last("restored"), confirmed, "the run went back")
+
+    def test_is_safe_from_an_older_job_if_the_cache_is_off(self) -> None:
+        self.overlap_two_jobs()
+
+    @unsanitized
+    @known_issue(
+        "lost data",
+        trigger="Two jobs overlap on a folder whose listings are cached, as NFS may do.",
+        effect="The older one goes on confirming, and removes the newer one's checkpoint.",
+        way_round="Mount it with `lookupcache=positive,acdirmin=0,acdirmax=0`.",
+    )
+    def test_is_safe_from_an_older_job(self) -> None:
+        self.overlap_two_jobs("env", f"LD_PRELOAD={self.program('libstale_listings.so')}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,186 @@
+"""A run goes on whenever its checkpoint is whole, whichever machines have its ranks."""
+
+import shutil
+
+from harness import CannotRun, known_issue, main
+from troubled_run import TroubledRun
+
+TOO_FEW_DISKS = r"refused.*only \d of the run's \d disks"
+WAITS_FOR_DISKS = r"waiting, because only \d of the run's \d disks"  # And for no machine.
+PART_IS_MISSING = r"refused.*No other disk has it whole"
+
+idle_disks_do_not_vote = known_issue(
+    "stranded run",
+    trigger="Machines reboot in turn, or one is lost while another has only spares.",
+    effect="Saves are refused for lack of disks, though most or all are there.",
+    way_round="Put spares on every machine, and let ranks come home before the next reboot.",
+)
+idle_disks_are_not_read = known_issue(
+    "stranded run",
+    trigger="The power fails after ranks have moved to machines that had only spares.",
+    effect="The restore may be refused, since it does not read those disks.",
+    way_round="Put spares on every machine, or use a shared folder.",
+)
+hopeless_attempts = known_issue(
+    "stranded run",
+    trigger="Both machines that have a rank's files are away, and spares could replace them.",
+    effect="Attempts begin and fail, and the run may be given up as those machines return.",
+    way_round="Run `resume` again, as the systemd unit does.",
+)
+
+
+class DisksWithoutRanks(TroubledRun):
+    @idle_disks_do_not_vote
+    def test_vote_when_one_machine_of_three_is_lost(self) -> None:
+        self.plan(3, "--spares", 1)
+        self.under_way()
+        self.stop_saving()
+        self.cut_power(1)
+        self.allow("no-saves")
+        self.assert_goes_on(unless=TOO_FEW_DISKS)
+
+    @idle_disks_do_not_vote
+    def test_vote_when_two_machines_reboot_in_turn(self) -> None:
+        self.plan(3, "--spares", "column", columns=3)
+        self.under_way()
+        self.cut_power(1)
+        self.must_go_on()
+        self.stop_saving()  # So no rank goes home.
+        self.start(1)
+        self.wait_for_members(9)
+        self.cut_power(2)
+        self.allow("no-saves")
+        self.assert_goes_on(unless=TOO_FEW_DISKS)
+
+    @idle_disks_do_not_vote
+    def test_vote_when_the_ranks_of_two_machines_go_home_at_once(self) -> None:
+        self.plan(5, "--spares", 2)
+        self.under_way()
+        for at in 1, 2:
+            self.cut_power(at)
+            self.must_go_on()
+        self.stop_saving()
+        for at in 1, 2:
+            self.start(at)
+        self.wait_for_members(5)
+        self.allow("no-saves")
+        self.wait_for(lambda: all("] confirmed" in self.machines[at].output() for at in (1, 2)), unless=TOO_FEW_DISKS)
+
+    @idle_disks_are_not_read
+    def test_are_read_by_a_run_with_no_name(self) -> None:
+        self.plan(5, "--spares", 2)
+        self.under_way("run")
+        for at in 1, 2:
+            self.cut_power(at)
+            self.must_go_on()
+        self.assert_resumes(self.cut_power(), unless=TOO_FEW_DISKS, verb="run")
+
+    @idle_disks_are_not_read
+    def test_are_read_when_both_files_of_a_rank_are_on_them(self) -> None:
+        self.plan(5, "--spares", 4, columns=2)
+        self.under_way()
+        self.retire(0, 4, 2)  # Every machine keeps a rank.
+        self.stop_saving()
+        if not any(self.keepers(rank) == {3, 4} for rank in range(6)):
+            raise CannotRun("no rank has both of its files on the machines of spares")
+        confirmed = self.cut_power()
+        self.allow("no-saves")
+        self.assert_resumes(confirmed, unless=PART_IS_MISSING)
+
+    @idle_disks_are_not_read
+    def test_are_read_when_the_middle_of_a_mesh_has_lost_its_disk(self) -> None:
+        self.plan(4, "--wrap", "false", "--spares", 2, columns=2)
+        self.under_way()
+        self.retire(0)
+        confirmed = self.cut_power()
+        shutil.rmtree(self.disk(1))
+        self.assert_resumes(confirmed, unless=TOO_FEW_DISKS)
+
+
+class BothKeepersOfARankAreAway(TroubledRun):
+    def resume_without_them(self, *flags: object) -> set[int]:
+        self.plan(7, "--spares", 2, *flags)
+        self.under_way()
+        self.stop_saving()
+        away = self.keepers(2)
+        if away not in ({1, 2}, {2, 3}):
+            raise CannotRun(f"without machines {away}, the grid is in pieces")
+        self.cut_power()
+        self.allow("no-saves")
+        for at in set(range(self.count)) - away:
+            self.start(at)
+        return away
+
+    def has_waited_a_minute(self) -> bool:
+        return self.machines[0].output().count("waiting, because these machines") > 1
+
+    @hopeless_attempts
+    def test_no_restore_is_refused_meanwhile(self) -> None:
+        away = self.resume_without_them()
+        self.wait_for(self.has_waited_a_minute, unless=PART_IS_MISSING)
+        for at in away:
+            self.start(at)
+        self.assert_goes_on(unless=PART_IS_MISSING)
+
+    @hopeless_attempts
+    def test_the_run_goes_on_when_they_return(self) -> None:
+        away = self.resume_without_them("--attempts", 1)
+        given_up = "was given up, because .* in a row have failed"
+        self.wait_for(lambda: self.has_waited_a_minute() or "leaves its attempt" in self.output(), unless=given_up)
+        for at in away:
+            self.start(at)
+        self.assert_goes_on(unless=given_up)
+
+
+class OneLostDisk(TroubledRun):
+    @known_issue(
+        "stranded run",
+        trigger="The disk on which a run was created is lost before the first `restore()`.",
+        effect="All machines wait for ever, though the others have the run's record.",
+        way_round="Empty every folder, and create the run again.",
+    )
+    def test_is_outlived_if_the_run_was_created_on_it(self) -> None:
+        self.plan(3)
+        self.create()
+        self.steer("no-join")
+        self.start_all()
+        for machine in self.machines.values():
+            machine.must_say("waits to join")
+        self.cut_power()
+        shutil.rmtree(self.disk(0))
+        self.allow("no-join")
+        self.assert_resumes(0, unless="because none here can read the newest `confirmed-` file")
+
+    @known_issue(
+        "stranded run",
+        trigger="A run on two machines loses one of its two disks.",
+        effect="It goes on only once a person gives `--lost-disks`.",
+        way_round="Use three machines or more, or a shared folder.",
+    )
+    def test_is_outlived_by_a_run_on_two_machines(self) -> None:
+        self.plan(2)
+        self.under_way()
+        confirmed = self.cut_power()
+        shutil.rmtree(self.disk(1))
+        self.assert_resumes(confirmed, unless=WAITS_FOR_DISKS)
+
+
+class FoldersThatHaveMoved(TroubledRun):
+    @known_issue(
+        "stranded run",
+        trigger="The folders of a run's machines are merged into one shared folder.",
+        effect="The run waits for its disks, though all their files are there.",
+        way_round="Start it once with `--lost-disks`.",
+    )
+    def test_count_when_they_are_merged_into_a_shared_one(self) -> None:
+        self.plan(3)
+        self.under_way()
+        confirmed = self.cut_power()
+        self.shared = True
+        for at in range(3):
+            shutil.copytree(self.folder / f"disk-{at}", self.disk(0), dirs_exist_ok=True)
+        self.assert_resumes(confirmed, unless=WAITS_FOR_DISKS)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,48 @@
+"""No rank needs more memory for checkpoints than docs/checkpoints.md says, however uneven the machines are."""
+
+import re
+from pathlib import Path
+
+from harness import known_issue, main, unsanitized
+from troubled_run import TroubledRun
+
+STATE = 12 << 20
+ALL_ELSE = 36 << 20  # The program, the library and its packets.
+
+states_pile_up = known_issue(
+    "memory",
+    trigger="With checkpoints on disk, one machine has few ranks and many spares.",
+    effect="Its ranks need ten times their state or more, and not five.",
+    way_round="Give each machine as many spares as the others.",
+)
+
+
+class AMachineWithOneRank(TroubledRun):
+    def assert_five_states_suffice(self, rank: int) -> None:
+        status = Path(f"/proc/{self.process_of(rank)}/status").read_text()
+        peak = int(re.findall(r"VmHWM:\s+(\d+) kB", status)[0]) << 10
+        self.assertLessEqual(peak, 5 * STATE + ALL_ELSE, f"that is {peak / STATE:.1f} times its state")
+
+    @unsanitized
+    @states_pile_up
+    def test_does_not_keep_all_the_copies_of_a_full_one_in_that_rank(self) -> None:
+        self.plan(2, "--spares", 4, columns=5)
+        self.steer("bytes", STATE)
+        self.under_way()
+        self.assert_five_states_suffice(5)
+
+    @unsanitized
+    @states_pile_up
+    def test_does_not_read_all_that_its_spares_wrote_at_once(self) -> None:
+        self.plan(3, "--spares", 4, columns=5)
+        self.steer("bytes", STATE)
+        self.under_way()
+        self.retire(0, 1, 5, 6)
+        self.cut_power()
+        self.steer("no-saves")
+        self.start_all()
+        self.assert_five_states_suffice(10)
+
+
+if __name__ == "__main__":
+    main()
