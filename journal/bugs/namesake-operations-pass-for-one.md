@@ -11,5 +11,5 @@ The first fix added the place for every type, which needs no reading of mangled 
 
 **Tests.** Three in `jobs.CompiledOperations`. Two gave sums before the fix, where `mismatch` was due.
 
-**Cost.** Two builds of one source now need a `signature` for a lambda too, as the manual always said. Each custom call looks through the loaded files.
+**Cost.** Two builds of one source now need a `signature` for a local type or a lambda too, as the manual always said. Each call with one looks through the loaded files.
 A file that was linked with no build id is known by its name alone.

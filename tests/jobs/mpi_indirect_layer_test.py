@@ -1,7 +1,7 @@
 """A profiling layer that one of the program's libraries needs, and not the executable itself."""
 import re
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -19,12 +19,6 @@ class ALibrarysLayer(JobTest):
                                 "-n", 2, "env", *variables, self.folder / "program")
         return re.findall(r"counted (\d+)", output)
 
-    # journal/bugs/drop-in-skips-a-librarys-profiling-layer.md
-    @known_issue(
-        "wrong result",
-        trigger="The drop-in is preloaded, and a profiling layer is linked to one of the program's libraries.",
-        effect="The layer is skipped, so a sum can be over other ranks than without the drop-in.",
-        way_round="Preload the layer too.")
     def test_still_sees_each_call(self) -> None:
         drop_in, layer = self.built("libgridcast_openmpi.so"), self.built("tests/libensemble_layer_openmpi.so")
         model = self.folder / "libmodel.so"

@@ -2,7 +2,7 @@
 import re
 from pathlib import Path
 
-from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import BUILD, SOURCE, CannotRun, JobTest, main, unsanitized
 
 PADDED = """
 #include <unistd.h>
@@ -66,21 +66,9 @@ class OneOperation(JobTest):
     def test_gives_all_ranks_the_same_bytes_of_a_short_struct(self) -> None:
         self.check_bytes(7)
 
-    # journal/bugs/padding-of-a-result-differs-between-ranks.md
-    @known_issue(
-        "wrong result",
-        trigger="A short allreduce has a custom operation on a padded struct of over 64 bytes.",
-        effect="The result's padding differs between ranks, and so does a checksum of it.",
-        way_round="Give the struct no padding, or compare its members.")
     def test_gives_all_ranks_the_same_bytes_of_a_long_struct(self) -> None:
         self.check_bytes(8)
 
-    # journal/bugs/one-operation-in-two-libraries-mismatches.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Some ranks make a custom operation in the executable, and others the same in a library.",
-        effect="The call gives `mismatch`.",
-        way_round="Give the operation a signature.")
     def test_may_come_from_the_executable_or_from_its_library(self) -> None:
         library = self.compile("library.so", LIBRARY, "-shared", "-fPIC", "-fvisibility=hidden")
         output = self.output_of(BUILD / "gridcast", "run", "--grid", "1x2", "--", self.compile("user", USER, library))
