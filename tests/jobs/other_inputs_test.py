@@ -1,0 +1,103 @@
+"""Each life of rank 0 has the input of its first, however that is read and whatever else a machine is given."""
+
+import os
+import subprocess
+
+from harness import PATIENCE, Process, known_issue, main, wait_until, within
+from shares_harness import SharesTest
+
+REFUSAL = "rank 0 cannot have its standard input"
+
+
+class OtherInputs(SharesTest):
+    def open_pipe(self, content: bytes = b"") -> tuple[int, int]:
+        """The caller closes the second end."""
+        out, into = os.pipe()
+        self.addCleanup(os.close, out)
+        os.write(into, content)
+        return out, into
+
+    def file(self) -> int:
+        file = os.open(self.replace("input", "1000\n"), os.O_RDONLY)
+        self.addCleanup(os.close, file)
+        return file
+
+    def with_inputs(self, verb: str, *inputs: int) -> list[Process]:
+        """Machines that are not listed have none."""
+        padded = [*inputs, subprocess.DEVNULL, subprocess.DEVNULL]
+        launchers = [self.on(machine, verb, stdin=padded[machine]) for machine in range(3)]
+        self.must_go_on(launchers[0])
+        return launchers
+
+    def assert_right_or_refused(self, launcher: Process, lives: int, total: int) -> None:
+        """Once rank 0 has had so many lives there."""
+        wait_until(lambda: len(self.lives(0, launcher)) >= lives or REFUSAL in launcher.output(), "rank 0")
+        if REFUSAL not in launcher.output():
+            self.must_go_on(launcher)
+        self.assertEqual({made for it in self.all_spawned for made in self.sums(it)}, {total})
+
+
+class AnEmptyInput(OtherInputs):
+    grid = ("--grid", "3x2", "--spares", 2)
+
+    @known_issue("wrong result",
+                 trigger="Rank 0 has no standard input, and goes to a machine whose launcher has one, as under `ssh`.",
+                 effect="It reads that machine's bytes, or waits for ever on its idle pipe.",
+                 way_round="Start every launcher with `< /dev/null`.")
+    def test_stays_empty_on_a_machine_that_has_another(self) -> None:
+        first, _, spares = self.with_inputs("run", subprocess.DEVNULL, subprocess.DEVNULL, self.file())
+        first.end()
+        self.assert_right_or_refused(spares, 1, 4)
+
+
+class AFileAsInput(OtherInputs):
+    @known_issue("wrong result",
+                 trigger="Rank 0 opens its input file as `/dev/stdin`, and later starts on a machine that has none.",
+                 effect="It finds its input empty, and is not refused.",
+                 way_round="Give every machine the same input.")
+    def test_is_missed_elsewhere_if_it_was_opened_by_name(self) -> None:
+        self.grid, self.shares_a_disk = ("--grid", "3x2", "--spares", 2), True
+        self.words = ("sh", "-c", "exec ./model < /dev/stdin")
+        self.on(0, "create").must_say("is recorded")
+        for launcher in reversed(self.with_inputs("resume", self.file())):
+            launcher.end()
+        self.on(1, "resume")
+        self.assert_right_or_refused(self.on(2, "resume"), 1, 1004)
+
+    @known_issue("wrong result",
+                 trigger="The file that is a job's standard input is overwritten while the job runs.",
+                 effect="A restarted rank 0 goes on with the new contents.",
+                 way_round="Give each job a file of its own.")
+    def test_is_not_given_again_once_it_has_been_overwritten(self) -> None:
+        job = self.launch(*self.grid, "--restarts", 1, "--checkpoints", "memory", "--", "./model", stdin=self.file())
+        self.must_go_on(job)
+        (self.folder / "input").write_text("7\n")
+        self.kill(0, job)
+        self.assert_right_or_refused(job, 2, 1003)
+
+
+class APipeThatIsAllRight(OtherInputs):
+    @known_issue("lost job or node",
+                 trigger="Rank 0's machine rejoins with its old input, from a pipe whose first bytes are slow to come.",
+                 effect="Rank 0 is refused, as if the input were another.",
+                 way_round="Give the input as a file.")
+    def test_is_awaited_if_its_first_bytes_are_late(self) -> None:
+        out, into = self.open_pipe(b"1000\n")
+        os.close(into)
+        self.words = ("sh", "-c", "echo has started; exec ./model")
+        first, *others = self.with_inputs("run", out)
+        first.end()
+        out, into = self.open_pipe()
+        back = self.on(0, "run", *self.rejoin(), stdin=out)
+        back.must_say("rejoins the running job")
+        # A launcher may also hold rank 0 back until the bytes come.
+        within(20, lambda: REFUSAL in back.output() or "has started" in back.output())
+        os.write(into, b"1000\n")
+        os.close(into)
+        within(PATIENCE, lambda: REFUSAL in back.output() or self.sums(back))
+        self.assertNotIn(REFUSAL, back.output())
+        self.assert_go_on(back, *others, sums={1003})
+
+
+if __name__ == "__main__":
+    main()

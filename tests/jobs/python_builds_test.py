@@ -1,0 +1,76 @@
+"""Two versions of a Python program never run as one job, however the second gets there."""
+
+import sys
+import zipapp
+
+from harness import SOURCE, Process, known_issue, main, unsanitized, wait_until
+from shares_harness import SharesTest
+
+SCRIPT = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
+REFUSAL = "different builds"
+
+
+class ANewerPythonProgram(SharesTest):
+    def job_of(self, program: str) -> Process:
+        return self.launch(*self.grid, "--restarts", 1, "--checkpoints", "memory", "--", sys.executable, program)
+
+    def check_restart(self, job: Process) -> None:
+        self.kill(1, job)
+        wait_until(lambda: len(self.lives(1, job)) > 1 or REFUSAL in job.output(), "the restart")
+        if REFUSAL not in job.output():
+            self.must_go_on(job)
+        self.assertEqual(set(self.sums(job)), {3})
+
+    @unsanitized
+    @known_issue("wrong result",
+                 trigger="A Python program is started through a link to its folder, which is then repointed.",
+                 effect="A restarted rank runs the new modules beside the others' old ones.",
+                 way_round="Give the program's real path.")
+    def test_does_not_get_in_through_a_link_to_its_folder(self) -> None:
+        for gain in 1, 7:
+            self.replace(f"release-{gain}/model.py", SCRIPT.replace("GAIN = 1", "from physics import GAIN"))
+            self.replace(f"release-{gain}/physics.py", f"GAIN = {gain}\n")
+        link = self.folder / "current"
+        link.symlink_to("release-1")
+        job = self.job_of("current/model.py")
+        self.must_go_on(job)
+        link.unlink()
+        link.symlink_to("release-7")
+        self.check_restart(job)
+
+    @unsanitized
+    @known_issue("wrong result",
+                 trigger="A job's Python zip file, or script with neither `.py` nor `#!`, is replaced.",
+                 effect="A restarted rank runs the new code beside the others' old.",
+                 way_round="Make it executable, with a `#!` line.")
+    def test_does_not_get_in_as_a_zip_file(self) -> None:
+        def pack(gain: int) -> None:
+            source = self.replace("source/__main__.py", SCRIPT.replace("GAIN = 1", f"GAIN = {gain}"))
+            zipapp.create_archive(source.parent, self.folder / "model.pyz")
+
+        pack(1)
+        job = self.job_of("model.pyz")
+        self.must_go_on(job)
+        pack(7)
+        self.check_restart(job)
+
+    @unsanitized
+    @known_issue("wrong result",
+                 trigger="A Python module is edited after the ranks have imported it, but before their `join()`.",
+                 effect="They pass for the new code, so a restarted rank that runs it is let in.",
+                 way_round="Call `join()` right after the imports.")
+    def test_does_not_get_in_by_an_edit_before_the_first_join(self) -> None:
+        self.replace("physics.py", "GAIN = 1\n")
+        setting_up = 'print("set", flush=True)\nwhile not os.path.exists("go"): time.sleep(0.02)'
+        self.replace("model.py", SCRIPT.replace("GAIN = 1", f"from physics import GAIN\n{setting_up}"))
+        job = self.job_of("model.py")
+        wait_until(lambda: job.output().count("] set\n") == 3, "the imports")
+        self.replace("physics.py", "GAIN = 7\n")
+        (self.folder / "go").touch()
+        if self.go_on(job) and set(self.sums(job)) == {3}:  # The first lives may be refused instead.
+            self.check_restart(job)
+        self.assertNotIn(9, self.sums(job))
+
+
+if __name__ == "__main__":
+    main()
