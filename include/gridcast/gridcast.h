@@ -305,11 +305,11 @@ GRIDCAST_NODISCARD gridcast_status gridcast_end_batch(gridcast_comm* comm);
 GRIDCAST_NODISCARD gridcast_status gridcast_abandon_batch(gridcast_comm* comm);
 
 /* For the Fortran module, which jumps out of a batch's body when a call fails. The first and the
- * last begin and end the batch. The second says whether a body of this thread's will give the last
+ * last begin and end the batch. The second says whether some batch's end will give the last
  * call's failure. The third gives the `start` to jump to, or NULL. */
 GRIDCAST_NODISCARD gridcast_status gridcast_begin_body(gridcast_comm* comm, void* start,
                                                        int parallel_level);
-int gridcast_body_catches_last_failure(void);
+int gridcast_leave_failure_to_batch(void);
 void* gridcast_unwind_bodies(int parallel_level);
 GRIDCAST_NODISCARD gridcast_status gridcast_end_body(void);
 

@@ -13,8 +13,12 @@ own era has ended. So survivors return to a place in the program that the newcom
 
 ## Fix
 
-None yet. A rank that has restored before, and has had no `restore_needed` since, could get that from its restore.
+On a rank that holds a checkpoint and has had no `restore_needed` since, a restore stays in the rank's own era. So a death
+fails it like any call. A save that succeeds does not count as having told of one that its last steps heard of.
+
+It costs nothing, but a program that restores unasked must now expect `restore_needed`, as the manual's loop does.
+Four tests in `tests/engine/checkpoints_test.cpp` restored by the clock. They now first check that a barrier tells of the death.
 
 ## Test
 
-`jobs.GoingBack.does_not_hide_a_death`, a known issue.
+`jobs.GoingBack.does_not_hide_a_death`.

@@ -13,7 +13,14 @@ any request keeps its failure beyond the restore.
 
 ## Fix
 
-None yet. It may be a gap in the manual.
+None. The manual now says to wait for or drop every request first. These were weighed, and none was built:
+
+| option | verdict |
+| --- | --- |
+| Have the late wait succeed | It would confirm a save that never happened. |
+| Give it another error | One call would have two outcomes, and the manual's loop exits on any other. |
+| Refuse a restore while a request has not given its outcome | It ends programs that never look at that request, which work today. |
+| Have the second restore fail the newcomer's call with `restore_needed` | The newcomer may be on another communicator. So a rank would have to be able to end an era, which changes the agreement. |
 
 ## Test
 

@@ -13,8 +13,12 @@ not stay due.
 
 ## Fix
 
-None yet. It could count only once the program has looked at it.
+A failure inside a batch counts as told only once the program has looked at it, as for the log of unchecked failures.
+So a C program that only tests the status and then frees the handle hears of the change once more.
+
+That alone made this program loop for ever: the next batch's first call failed for the change, unseen again. So a change
+that was overlooked waits for the next batch's end. If that is dropped too, the first call of the one after has it.
 
 ## Test
 
-`jobs.ADeathThatABodyOverlooks.is_told_after_the_body_has_thrown`, a known issue.
+`jobs.ADeathThatABodyOverlooks.is_told_after_the_body_has_thrown`.

@@ -12,8 +12,8 @@ error for an argument into a refusal.
 
 ## Fix
 
-None yet. They could refuse as the collectives do.
+They refuse as the collectives do, at no cost.
 
 ## Test
 
-`jobs.PythonCheckpointArguments.that_are_wrong_are_refused_on_all_ranks`, a known issue.
+`jobs.PythonCheckpointArguments.that_are_wrong_are_refused_on_all_ranks`.

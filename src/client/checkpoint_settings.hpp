@@ -29,7 +29,6 @@ struct CheckpointSettings {
   std::uint64_t named_run = 0;
   storage::AttemptId attempt;
   NewestDisk newest_disk;
-  // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`.
   // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`. That
   // tells the launcher, lets the program tidy up, and exits.
   std::function<bool()> is_asked_to_stop = [] { return false; };

@@ -174,7 +174,10 @@ Outcome CheckpointSteps::copy_in_pieces(std::size_t count) {
 // The checkpoint is confirmed, so the save has succeeded even if the flush fails. The next call
 // then tells of a death, and the next save or flush of a bad disk. A later save tries again.
 Outcome CheckpointSteps::stop(Outcome saved) {
+  // The program's deadline is for a save that waits for no disk. This has `disk-timeout`.
+  const std::optional<Duration> deadline = std::exchange(handle_.deadline, std::nullopt);
   Outcome flushed = flush();
+  handle_.deadline = deadline;
   if (flushed.error() == Error::none) {
     store_.disk.finish_removal();
     session_.stop_at_checkpoint();
@@ -488,7 +491,10 @@ Outcome CheckpointSteps::remake() {
 using Saves = client::CheckpointSteps::Saves;
 
 Outcome Communicator::save(const RankState& state) {
-  return client::CheckpointSteps(*handle_, state, Collective::save, Saves::blocking).save();
+  Outcome outcome =
+      client::CheckpointSteps(*handle_, state, Collective::save, Saves::blocking).save();
+  if (!client::failed(outcome)) handle_->session->note_success_of_save();
+  return outcome;
 }
 
 Request Communicator::start_save(const RankState& state) {
@@ -504,7 +510,8 @@ void Communicator::before_stop(std::function<void()> tidy_up) {
 }
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have
-// one outcome only if none returns those.
+// one outcome only if none returns those. But a restore that only goes back fails like any call,
+// since it may return to a place in the program that the newcomer will not pass.
 Outcome Communicator::restore(const RankState& state) {
   for (;;) {
     const bool may_succeed = handle_->session->begin_restore(handle_->identity());

@@ -19,6 +19,9 @@ class Numbering {
   void forget_eras() { restored_ = restoring_ = known_ = 0; }
   // The program has been given `restore_needed`, or has just joined.
   void note_known(engine::Era era) { known_ = era; }
+  // What a step has heard goes no further, if the whole call gives a success.
+  void forget_known() { known_ = restoring_; }
+  bool is_known_to_need_restore() const { return known_ != restored_; }
   // From here until the restore has succeeded, only its own steps bear the new era.
   void begin_restore(engine::Era era);
   void finish_restore(CommStatus& world);

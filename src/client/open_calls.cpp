@@ -18,6 +18,17 @@ MemberList changed(const std::vector<Rank>& members, const OutcomeData& change) 
   return now;
 }
 
+void note_failed_batch(CommStatus& status, OutcomeData& report, const engine::Finished& finished) {
+  status.last_failed_batch = report.sequence;
+  if (!status.batch || status.batch->sequence != report.sequence) return;
+  OpenBatch& batch = *status.batch;
+  if (!batch.failure) {
+    batch.failure = std::make_shared<engine::Finished>(finished);
+    batch.failure_is_seen = std::make_shared<std::atomic<bool>>(false);
+  }
+  report.batchs_failure_is_seen = batch.failure_is_seen;
+}
+
 }  // namespace
 
 OpenCalls::Key OpenCalls::key_of(const PendingCall& pending) {
@@ -70,13 +81,6 @@ void OpenCalls::finish(engine::Finished&& finished) noexcept {
     if (report.unchecked) report.unchecked->dismiss();
     if (report.error == Error::membership_changed) status.change_is_due_at = status.next;
   }
-}
-
-void OpenCalls::note_told(PendingCall& pending) {
-  pending.is_told = true;
-  std::optional<OpenBatch>& batch = pending.status->batch;
-  if (pending.report.error != Error::none && batch && batch->sequence == pending.report.sequence)
-    batch->has_told_failure = true;
 }
 
 // In a batch, that is left to its end.
@@ -133,10 +137,7 @@ void OpenCalls::conclude_calls_in_line(engine::CommunicatorId communicator) noex
 void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexcept {
   OutcomeData& report = pending.report;
   CommStatus& status = *pending.status;
-  if (finished.error != Error::none && report.place && status.batch && !status.batch->failure &&
-      status.batch->sequence == report.sequence) {
-    status.batch->failure = std::make_shared<engine::Finished>(finished);
-  }
+  if (finished.error != Error::none && report.place) note_failed_batch(status, report, finished);
   report.error = finished.error;
   report.left = finished.left.expand();
   report.came = finished.came.expand();

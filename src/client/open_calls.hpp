@@ -21,7 +21,6 @@ class OpenCalls {
   // The end of a batch that was abandoned. Its outcome may still tell of a change of members.
   void add_unawaited(std::shared_ptr<CommStatus> status, const engine::CollectiveArgs& end);
   void finish(engine::Finished&& finished) noexcept;
-  static void note_told(PendingCall& pending);                 // The program is given its outcome.
   static void keep_untold_change(const PendingCall& pending);  // It is destroyed. See DueChange.
   void fail_all(Error ending) noexcept;                        // The node has ended.
   void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.

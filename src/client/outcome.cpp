@@ -73,7 +73,7 @@ std::string explain(const client::OutcomeData& report) {
 }  // namespace
 
 Error Outcome::error() const {
-  if (report_->unchecked) report_->unchecked->dismiss();
+  report_->note_look();
   return peek();
 }
 
@@ -97,7 +97,7 @@ std::string client::describe(const OutcomeData& report) {
 }
 
 std::string Outcome::message() const {
-  if (report_->unchecked) report_->unchecked->dismiss();
+  report_->note_look();
   return client::describe(*report_);
 }
 

@@ -235,7 +235,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
       pending.status->next > pending.report.sequence + 1 || pending.report.place;
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
-  if (pending.outcome) OpenCalls::note_told(pending);
+  pending.is_told = pending.outcome != nullptr;
   if (pending.outcome && pending.outcome->error == Error::restore_needed)
     numbering_.note_known(latest_era_->number);
   return pending.outcome;
@@ -256,10 +256,12 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status) noexcept {
   if (out_of_reach() || endpoint_->abandoned()) return;
   const Lock lock(mutex_);
   if (!status->batch) return;
-  engine::CollectiveArgs end{.communicator = status->identity->id,
-                             .collective = Collective::batch,
-                             .refusal = std::string(kBatchWasAbandoned),
-                             .is_unawaited = !status->batch->has_told_failure};
+  engine::CollectiveArgs end{
+      .communicator = status->identity->id,
+      .collective = Collective::batch,
+      .refusal = std::string(kBatchWasAbandoned),
+      .is_unawaited = !status->batch->failure || !*status->batch->failure_is_seen};
+  end.was_overlooked = end.is_unawaited && status->batch->failure;
   numbering_.number(*status, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
   calls_.add_unawaited(status, end);
@@ -329,10 +331,21 @@ void Session::discard(PendingCall& pending) noexcept {
   if (!pending.outcome) calls_.forget(pending);
 }
 
+// Its era or its batch is over. So its outcome is decided, and needs no other rank.
+bool Session::is_decided(const PendingCall& pending) const {
+  const Sequence number = pending.report.sequence;
+  return (latest_era_ && number < engine::first_number_of(latest_era_->number)) ||
+         number == pending.status->last_failed_batch;
+}
+
 // Returns whether the call was open. One without an outcome is of the present incarnation, since
 // rejoin() waits for all. So a late abandon() cannot end the next.
 bool Session::retire_if_open(Lock& lock, PendingCall& pending) {
   if (!pending.outcome) reader_.hear_outcomes_so_far(lock);
+  // The node answers such a call at once, unless it is stopped. By then the job has given it up.
+  constexpr Duration kWaitForTheNode = std::chrono::seconds(3);
+  if (is_decided(pending))
+    reader_.wait_until(lock, kWaitForTheNode, [&] { return pending.outcome != nullptr; });
   if (pending.outcome) return false;
   retire(lock, *pending.status->identity);
   reader_.wait_until(lock, std::nullopt, [&] { return pending.outcome != nullptr; });
@@ -405,11 +418,17 @@ void Session::stop_at_checkpoint() {
   checkpoints_.settings.stop(tidy_up);
 }
 
+void Session::note_success_of_save() {
+  const Lock lock(mutex_);
+  numbering_.forget_known();
+}
+
 bool Session::begin_restore(const CommIdentity& communicator) {
   if (ProcessMutex::interrupted()) return false;
   const Lock lock(mutex_);
   if (!latest_era_ || !world_ || world_->identity.get() != &communicator || world_->batch)
     return false;
+  if (!checkpoints_.sizes.empty() && !numbering_.is_known_to_need_restore()) return false;
   numbering_.begin_restore(latest_era_->number);
   return true;
 }

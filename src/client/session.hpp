@@ -94,7 +94,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void require_unheld(std::span<const std::byte> bytes);
   void before_stop(std::function<void()> tidy_up);
   void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
-  // Returns false unless this is the present incarnation's world.
+  void note_success_of_save();
+  // Returns whether the restore outlasts deaths. It does only on the present incarnation's world,
+  // and not if a rank with a checkpoint has heard of no death, and so only means to go back.
   bool begin_restore(const CommIdentity& communicator);
   // Has the state written, and only then lets other calls through. Returns false if exit() may have
   // destroyed it.
@@ -103,6 +105,7 @@ class Session : public std::enable_shared_from_this<Session> {
  private:
   using Lock = ProcessMutex::Lock;
 
+  bool is_decided(const PendingCall& pending) const;
   bool retire_if_open(Lock& lock, PendingCall& pending);
   void retire(Lock& lock, const CommIdentity& communicator);
   void fail_open_batches();

@@ -37,8 +37,8 @@ struct OpenBatch {
   engine::Era era = 0;
   Sequence sequence = 0;
   engine::BatchPlace calls = 0;
-  std::shared_ptr<const engine::Finished> failure;  // Once any of its calls has failed.
-  bool has_told_failure = false;                    // To the program.
+  std::shared_ptr<const engine::Finished> failure;     // Once any of its calls has failed.
+  std::shared_ptr<std::atomic<bool>> failure_is_seen;  // Likewise. By the program.
 };
 
 // A communicator as of the last outcome. Guarded by the session's lock.
@@ -50,6 +50,7 @@ struct CommStatus {
   engine::Era era = 0;  // To which `next` belongs.
   int handles = 0;      // See names.hpp.
   std::optional<OpenBatch> batch;
+  std::optional<Sequence> last_failed_batch;
   engine::DueChange due_change;  // Of dropped requests. The next call takes it to the node.
   // The node may hold a change that is due, until a call from this number on has succeeded.
   std::optional<Sequence> change_is_due_at;
@@ -75,7 +76,12 @@ struct OutcomeData {
   std::string reason;
   std::shared_ptr<UncheckedFailure> unchecked;  // Null for a success.
   std::optional<engine::BatchPlace> place;      // In a batch.
+  std::shared_ptr<std::atomic<bool>> batchs_failure_is_seen;
 
+  void note_look() const {
+    if (unchecked) unchecked->dismiss();
+    if (batchs_failure_is_seen) *batchs_failure_is_seen = true;
+  }
   bool is_provisional() const { return place && collective != Collective::batch; }
 };
 

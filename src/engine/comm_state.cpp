@@ -52,7 +52,8 @@ void CommState::issue(Slot slot, CollectiveArgs&& call) {
 void CommState::Caller::pass_due_change_on() {
   if (!has_own_call()) return;
   CollectiveArgs& call = queue.front().call;
-  if (!due_change.empty()) call.due_change.add(std::exchange(due_change, {}));
+  if (!due_change.empty() && (!overlooks_calls_in_batches || call.is_last_of_its_number()))
+    call.due_change.add(std::exchange(due_change, {}));
   if (!call.due_change.empty()) call.refusal = "a change of members is due";
 }
 
@@ -259,7 +260,10 @@ void CommState::finish(Caller& caller, Finished&& outcome) {
   if (const CollectiveArgs& call = caller.queue.front().call; error != Error::none) {
     const DueChange told{outcome.left, outcome.came};
     if (!call.due_change.is_told_by(told)) caller.due_change.add(call.due_change);
-    if (call.is_unawaited) caller.due_change.add(told);
+    if (call.is_unawaited) {
+      caller.due_change.add(told);
+      caller.overlooks_calls_in_batches = call.was_overlooked;
+    }
   }
   caller.queue.pop_front();
   caller.pass_due_change_on();

@@ -134,8 +134,9 @@ class CommState {
     std::deque<Queued> queue;
     Sequence issued = 0;
     bool has_given_up = false;
-    bool owes_reason = false;  // It was shut out, and the log has yet to say so.
-    DueChange due_change;      // Until a call is first in the queue, and takes it.
+    bool owes_reason = false;                 // It was shut out, and the log has yet to say so.
+    DueChange due_change;                     // Until a call is first in the queue, and takes it.
+    bool overlooks_calls_in_batches = false;  // So only a batch's end can tell it.
 
     void pass_due_change_on();
     bool has_own_call() const {

@@ -116,8 +116,9 @@ struct CollectiveArgs {
   std::optional<BatchPlace> place;
   // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
   std::uint64_t loan = 0;
-  bool is_unawaited = false;  // The program will not be given its outcome.
-  DueChange due_change;       // The node adds what it knows of.
+  bool is_unawaited = false;    // The program will not be given its outcome.
+  bool was_overlooked = false;  // Nor did it look when an earlier call of this batch failed.
+  DueChange due_change;         // The node adds what it knows of.
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -126,7 +127,7 @@ struct CollectiveArgs {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
-                    confirms_checkpoint, loan, place, is_unawaited, due_change);
+                    confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };

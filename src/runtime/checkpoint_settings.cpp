@@ -40,7 +40,14 @@ client::NewestDisk newest_disk_for(const std::filesystem::path& folder, const Ma
 client::CheckpointSettings checkpoint_settings_of(const config::Settings& settings) {
   const auto on_restore = std::bind_front(&CheckpointWitness::on_restore,
                                           std::make_shared<CheckpointWitness>(settings));
+  const Mailbox launcher(settings.mailbox);
+  const auto named = bootstrap::AttemptNote::read(launcher).value_or(bootstrap::AttemptNote());
   if (!settings.checkpoints_on_disk) {
+    if (settings.keeps_checkpoints && named.run != 0) {
+      throw std::invalid_argument(
+          "checkpoints: with `memory`, a named run would begin afresh in each attempt. Give join() "
+          "that only as a default");
+    }
     if (settings.stop_signal != 0)
       throw std::invalid_argument("stop-signal: only a job with checkpoints on `disk` can stop so");
     return {.racks = settings.racks, .on_restore = on_restore};
@@ -48,9 +55,7 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
   if (settings.checkpoint_folder.empty())
     throw std::invalid_argument("checkpoints: `disk` needs the setting `checkpoint-folder`");
   if (settings.stop_signal != 0) listen_for(settings.stop_signal);
-  const Mailbox launcher(settings.mailbox);
   if (!launcher.read(Mailbox::kSavesToDisk)) launcher.leave(Mailbox::kSavesToDisk);
-  const auto named = bootstrap::AttemptNote::read(launcher).value_or(bootstrap::AttemptNote());
   return {.racks = settings.racks,
           // The program may change its working directory later.
           .folder = std::filesystem::absolute(settings.checkpoint_folder),

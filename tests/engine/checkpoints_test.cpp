@@ -60,6 +60,7 @@ TEST(Checkpoints, EveryCallFailsUntilARestoreHoweverOftenEachRankRetries) {
 
 TEST(Checkpoints, ARankAndItsCopyBothLostFailAllAlikeUntilTheJobStartsOver) {
   after_restarting({0, 4}, [](Communicator& world, int& value) {
+    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
     const Outcome lost = world.restore({{"value", value}});
     EXPECT_EQ(lost.error(), Error::no_checkpoint);
     EXPECT_THAT(lost.culprits(), ElementsAre(0));
@@ -93,6 +94,7 @@ TEST(Checkpoints, NextSequenceSaysWhereAllRanksGoOnWhileARestoreIsNeeded) {
 
 TEST(Checkpoints, ARestoreIntoOtherPartsIsRefusedOnAllAndWritesNothing) {
   after_restarting({4}, [](Communicator& world, int& value) {
+    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
     const Outcome wrong = world.restore({{world.rank() == 4 ? "other" : "value", value}});
     EXPECT_THAT(wrong.culprits(), ElementsAre(4));
     EXPECT_EQ(wrong.reason(),
@@ -184,12 +186,14 @@ TEST(Checkpoints, AnyNodeMayDieAfterARestoreWithAStandInOrAfterTheNextSave) {
         EXPECT_TRUE(world.rejoined() || world.save(state()));
         if (process.now() < sim::kStart + 2s) {
           sleep_until(2s);
+          EXPECT_EQ(world.barrier().error(), Error::restore_needed);
           EXPECT_TRUE(world.restore(state()));
           field = field_of(world.rank(), last_size);
           ++saves;
           EXPECT_TRUE(!saves_again || world.save(state()));
         }
         sleep_until(4s);
+        EXPECT_EQ(world.barrier().error(), Error::restore_needed);
         field.assign(last_size + world.rank(), 0);
         EXPECT_TRUE(world.restore(state()));
         EXPECT_EQ(field, field_of(world.rank(), last_size));
@@ -229,6 +233,7 @@ TEST(Checkpoints, EachOfANodesRanksGetsItsOwnPartsBackWhetherOrNotTheirSizesDiff
         for (const Time then : {sim::kStart + 2s, sim::kStart + 4s}) {
           if (process.now() > then) continue;
           process.sleep(then - process.now());
+          EXPECT_EQ(world.barrier().error(), Error::restore_needed);
           for (std::vector<int>& field : fields) std::ranges::fill(field, -1);
           EXPECT_TRUE(world.restore(state));
           EXPECT_EQ(fields, fields_of(world.rank()));

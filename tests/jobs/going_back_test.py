@@ -1,5 +1,5 @@
 """A restore that a program makes in order to go back, and not because it has heard of a death."""
-from harness import CannotRun, JobTest, known_issue, main
+from harness import CannotRun, JobTest, main
 
 
 class GoingBack(JobTest):
@@ -14,11 +14,6 @@ class GoingBack(JobTest):
         self.check(victim=-1)
 
     # journal/bugs/going-back-hides-a-death.md
-    @known_issue(
-        "wrong result",
-        trigger="A rank dies just as the program calls `restore()` from a second place, to go back.",
-        effect="Nobody is told, so the newcomer goes on from the first place, and wrong sums can succeed.",
-        way_round="Call `restore()` from one place, and let nothing outside the state decide what follows.")
     def test_does_not_hide_a_death(self) -> None:
         self.check(victim=1)
 

@@ -133,12 +133,6 @@ class TheProgramsOwnSettings(JobTest):
     def test_may_repeat_that_a_named_run_is_on_disk(self) -> None:
         self.resume_after_a_power_cut("checkpoints", "disk")
 
-    @known_issue(
-        "lost data",
-        trigger="A named run's program gives `join()` the setting `checkpoints = memory`.",
-        effect="`flush()` writes nothing, and each attempt begins afresh without a warning.",
-        way_round="Put it in `JoinOptions::defaults`.",
-    )
     def test_do_not_make_a_named_run_begin_afresh(self) -> None:
         self.resume_after_a_power_cut("checkpoints", "memory")
 
@@ -169,12 +163,6 @@ class AStopOnASlowDisk(JobTest):
         self.stop_while_one_disk_pauses("confirm")
 
     @unsanitized
-    @known_issue(
-        "stop or signal",
-        trigger="A job is to stop at a checkpoint, and a disk lags by over the world's deadline.",
-        effect="The job goes on or fails with `deadline_missed`, and has not saved.",
-        way_round="Set no deadline around `save()`.",
-    )
     def test_waits_for_it_whatever_the_programs_deadline(self) -> None:
         self.stop_while_one_disk_pauses("deadline")
 

@@ -1,17 +1,12 @@
 """Python's wrong arguments to a save, a restore or a flush."""
 import sys
 
-from harness import SOURCE, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, JobTest, main, unsanitized
 
 
 @unsanitized
 class PythonCheckpointArguments(JobTest):
     # journal/bugs/python-wrong-checkpoint-argument-evicts.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Python's `save`, `restore`, `start_over` or `flush` is given an argument that it does not take.",
-        effect="The node is evicted, where all ranks should get `Refused`.",
-        way_round="Give `wait=False` only to `save`.")
     def test_that_are_wrong_are_refused_on_all_ranks(self) -> None:
         self.built("python")
         job = self.launch("--grid", "1x3", "--checkpoints", "memory", "--fail-fast", "--",

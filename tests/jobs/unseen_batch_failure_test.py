@@ -1,5 +1,5 @@
 """A batch's body leaves its calls' outcomes to the batch's end."""
-from harness import CannotRun, JobTest, known_issue, main
+from harness import CannotRun, JobTest, main
 
 
 class ADeathThatABodyOverlooks(JobTest):
@@ -13,11 +13,6 @@ class ADeathThatABodyOverlooks(JobTest):
         self.is_told("returns")
 
     # journal/bugs/overlooked-failure-counts-as-told.md
-    @known_issue(
-        "wrong result",
-        trigger="In C++, a batch's body ignores a call that a death has failed, and then throws.",
-        effect="The death is never told, and later sums lack a rank.",
-        way_round="Check each outcome before throwing, or check `members()`.")
     def test_is_told_after_the_body_has_thrown(self) -> None:
         self.is_told("throws")
 

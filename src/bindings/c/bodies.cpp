@@ -117,12 +117,15 @@ gridcast_status gridcast_begin_body(gridcast_comm* comm, void* start, int parall
   });
 }
 
-int gridcast_body_catches_last_failure() {
+int gridcast_leave_failure_to_batch() {
   const std::optional<gridcast::Outcome>& failure = last_outcome();
   if (!failure) return 0;
   Body* const catcher = catcher_of(*failure);
-  if (catcher == nullptr) return 0;
-  if (failure->error() == gridcast::Error::membership_changed || !catcher->caught)
+  if (catcher == nullptr) return failure->provisional() ? 1 : 0;
+  // A look makes it count as told, which a batch's own failure is only by that batch's end.
+  const gridcast::Batch* const batch = open_batch(*catcher);
+  if (batch == nullptr || !FortranAccess::is_failed_by(*batch, *failure)) failure->error();
+  if (failure->peek() == gridcast::Error::membership_changed || !catcher->caught)
     catcher->caught = failure;
   return 1;
 }

@@ -3,7 +3,7 @@ module gridcast_bodies
   use, intrinsic :: iso_c_binding
   implicit none
   private
-  public :: batch_body, status_of_batch, body_catches_last_failure, leave_failed_body
+  public :: batch_body, status_of_batch, leave_failure_to_batch, leave_failed_body
 
   abstract interface
     subroutine batch_body()
@@ -20,8 +20,8 @@ module gridcast_bodies
       type(c_ptr), value :: comm, context
       type(c_funptr), value :: run
     end function
-    integer(c_int) function body_catches_last_failure() &
-      bind(c, name="gridcast_body_catches_last_failure")
+    integer(c_int) function leave_failure_to_batch() &
+      bind(c, name="gridcast_leave_failure_to_batch")
       import
     end function
     subroutine leave_failed_body() bind(c, name="gridcast_fortran_leave_failed_body")

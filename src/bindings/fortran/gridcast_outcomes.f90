@@ -28,14 +28,12 @@ contains
     type(c_outcome), pointer :: last
     if (status == gridcast_ok .and. .not. present(outcome)) return
     if (.not. present(outcome)) then
-      if (body_catches_last_failure() /= 0) then
+      if (leave_failure_to_batch() /= 0) then
         call leave_failed_body()
         return
       end if
     end if
     call c_f_pointer(c_last_outcome(), last)
-    ! A batch's end tells of the failure of any of its calls.
-    if (.not. present(outcome) .and. last%provisional /= 0) return
     if (.not. present(outcome)) call stop_with(text_at(last%message))
     outcome%status = status
     outcome%collective = last%collective

@@ -157,6 +157,29 @@ def _split(describe):
     return method
 
 
+def _of_checkpoints(issue: Callable[..., Any]) -> Callable[..., Any]:
+    """Like _in_step, but arguments that `issue` does not take refuse the call."""
+
+    @functools.wraps(issue)
+    @_in_step
+    def method(self: "Communicator", *arguments: Any, **named: Any) -> Any:
+        try:
+            return issue(self, *arguments, **named)
+        except TypeError as error:
+            if error.__traceback__ is None or error.__traceback__.tb_next is not None:  # It has begun.
+                raise
+            call = Call("barrier")
+            call.refuse(error)
+        name, native = issue.__name__, self._handle()
+        if name == "flush":
+            return self._issue(call, wait=True)
+        if name == "save" and named.get("wait") is False:
+            return Request(native.start_save([], call.refusal), call, native)
+        return successful(getattr(native, name)([], call.refusal))
+
+    return method
+
+
 class Communicator:
     """A group of ranks that make the same collectives in the same order.
 
@@ -268,7 +291,7 @@ class Communicator:
     def duplicate(self, name):
         return (split_name(name),)
 
-    @_in_step
+    @_of_checkpoints
     def save(self, state: states.State, *, wait: bool = True) -> Any:
         """Makes every rank's state, a dict of arrays, the job's checkpoint: see docs/checkpoints.md.
 
@@ -279,12 +302,12 @@ class Communicator:
             return successful(self._handle().save(*arguments))
         return Request(self._handle().start_save(*arguments), Call("save"), self._handle())
 
-    @_in_step
+    @_of_checkpoints
     def restore(self, state: states.State) -> Any:
         """Writes the newest checkpoint into the arrays, and ends RestoreNeeded."""
         return successful(self._handle().restore(*states.spelled(state, is_written=True)))
 
-    @_in_step
+    @_of_checkpoints
     def start_over(self, state: states.State) -> Any:
         """After NoCheckpoint: ends RestoreNeeded with a state that all ranks have made afresh."""
         return successful(self._handle().start_over(*states.spelled(state, is_written=False)))
@@ -296,7 +319,7 @@ class Communicator:
         """
         return Batch(self._handle())
 
-    @_in_step
+    @_of_checkpoints
     def flush(self) -> Any:
         """With checkpoints on disk, returns once the newest is confirmed there."""
         return successful(self._handle().flush())
