@@ -6,7 +6,7 @@ but the restore gave `no_checkpoint`, in 4 of 4 runs.
 **Cause.** Partners were chosen by what they share, and not by what a loss cuts off. The same held for a column, a machine or a rack, for one node of a line, and for a torus that earlier
 deaths or cuts had opened.
 
-**Fix.** `grid/cut_offs.hpp` works out what each such loss leaves outside the majority, on the map of the last takeover. Partners and stand-ins avoid those sets.
+**Fix.** `grid/cut_offs.hpp` works out what each such loss leaves outside the majority. Partners and stand-ins avoid those sets.
 
 The other choice was to let a node that rejoins keep its images, with a version. That costs no time, but saves little: a process that is left out usually exits, and in a job with spares it must.
 
@@ -23,4 +23,4 @@ The other choice was to let a node that rejoins keep its images, with a version.
 The links at the middle would allow half of those times. A whole torus has the partners that it had. To choose them takes a rank 2.6 ms on 64x65, where it took 1.0, and on such a mesh 42 ms, or 170 after five takeovers.
 No stored format changed.
 
-**What is left.** Partners change only with a takeover. Links that have been cut since then are not allowed for, nor is an idle spare that has died since and was the only way round.
+An independent check of this fix found [a second case](partners-ignore-a-lost-idle-row.md).

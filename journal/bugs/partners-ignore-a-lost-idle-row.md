@@ -1,9 +1,16 @@
 # Partners ignore a lost idle row
 
-Open. An independent check showed what [the fix for meshes](a-lost-row-cuts-off-its-copies.md) had left.
+An independent check showed what [the fix for meshes](a-lost-row-cuts-off-its-copies.md) had left.
 
 **How it showed.** A 7x2 torus lost its last row, of idle spares, and went on saving. It then lost row 1, and row 0, which that cuts off. Eight of twelve nodes lived, but the restore gave `no_checkpoint`. A mesh outlives the same.
 
-**Cause.** Partners go by the first map of an era, and the loss of an idle node begins none. So every later save still counts on the way round the torus.
+**Cause.** Partners went by the first map of an era, and the loss of an idle node begins none. So every later save still counted on the way round the torus.
 
-**Test.** `jobs.AnOpenedTorus.so_does_a_torus_without_its_idle_row`, which is expected to fail.
+**Fix.** In each blocking save, rank 0 looks whether its map gives other partners, and if so tells all (`client/new_partners.cpp`). That covers cuts too, and brings partners near again after a repair.
+To begin an era instead would have failed a call for an idle spare's death.
+
+**Test.** `jobs.AnOpenedTorus.so_does_a_torus_without_its_idle_row` and `engine.NewPartners.*`.
+
+**Cost.** Rank 0 asks its node one question in each blocking save, whose agenda has one more word. Each change of partners takes a short broadcast.
+
+**What is left.** `start_save()` is one collective, and cannot change partners. A job that saves only so goes by the map of its last takeover.

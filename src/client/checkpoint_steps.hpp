@@ -68,6 +68,11 @@ class CheckpointSteps {
   Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
   std::vector<PeerCount> copies_to_keep(const std::vector<std::size_t>& sizes);
   const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }
+  // For pattern_name(), of a step whose messages change with the partners and stand-ins.
+  std::string with_damage(const char* step) const {
+    return store_.agreed_damage(*era_).empty() ? step
+                                               : pattern_name(step, store_.agreed_damage(*era_));
+  }
 
   // One of `count` equal pieces of every image. The last may overlap the one before.
   struct Piece {
@@ -87,6 +92,8 @@ class CheckpointSteps {
   };
 
   Outcome agree_on(Agenda& agenda);
+  base::Bytes damage_to_tell();
+  Outcome hear_of_damage(base::Bytes told, std::size_t size);
   Outcome copy_in_pieces(std::size_t count);
   Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes, Piece piece, bool blocks);
   Outcome stop(Outcome saved);

@@ -3,6 +3,16 @@
 #include "client/session.hpp"
 
 namespace gridcast::client {
+namespace {
+
+std::vector<Rank> partners_in(const engine::NewEra& era, const RankTable& homes,
+                              const FailureDomains& domains) {
+  const RankTable ranks(homes.shape(), homes.per_node(),
+                        Holders(homes.holders().spares(), era.moves));
+  return choose_partners(ranks, domains, era.ports);
+}
+
+}  // namespace
 
 void Images::make_room_for(std::vector<PeerCount> images, ImageMemory& memory) {
   list_.clear();
@@ -63,8 +73,11 @@ FailureDomains CheckpointStore::domains(const engine::NewEra& era) const {
   FailureDomains domains{Placement(era.machines)};
   domains.racks = settings.racks;
   domains.planned = Placement(era.planned_machines);
-  domains.dead = era.dead;
-  domains.cuts = era.cuts;
+  const base::Bytes agreed = agreed_damage(era);
+  GridDamage damage =
+      agreed.empty() ? GridDamage{era.dead, era.cuts} : base::decode<GridDamage>(agreed).value();
+  domains.dead = std::move(damage.dead);
+  domains.cuts = std::move(damage.cuts);
   domains.avoids_large_ones = settings.uses_disks();
   return domains;
 }
@@ -72,12 +85,30 @@ FailureDomains CheckpointStore::domains(const engine::NewEra& era) const {
 const std::vector<Rank>& CheckpointStore::partners(const engine::NewEra& era,
                                                    const RankTable& homes) {
   if (partners_.empty() || partners_era_ != era.number) {
-    const RankTable ranks(homes.shape(), homes.per_node(),
-                          Holders(homes.holders().spares(), era.moves));
-    partners_ = choose_partners(ranks, domains(era), era.ports);
+    const FailureDomains present = domains(era);
+    harmless_damage_ = {present.dead, present.cuts};
+    partners_ = partners_in(era, homes, present);
     partners_era_ = era.number;
   }
   return partners_;
+}
+
+bool CheckpointStore::would_change_partners(const GridDamage& damage, const engine::NewEra& era,
+                                            const RankTable& homes) {
+  const std::vector<Rank>& present = partners(era, homes);
+  if (damage == harmless_damage_) return false;
+  FailureDomains changed = domains(era);
+  changed.dead = damage.dead;
+  changed.cuts = damage.cuts;
+  if (partners_in(era, homes, changed) != present) return true;
+  harmless_damage_ = GridDamage(damage);
+  return false;
+}
+
+void CheckpointStore::choose_partners_by(base::Bytes damage, const engine::NewEra& era) noexcept {
+  agreed_damage_ = std::move(damage);
+  damage_era_ = era.number;
+  partners_.clear();
 }
 
 }  // namespace gridcast::client

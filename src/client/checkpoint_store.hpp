@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/codec.hpp"
 #include "client/checkpoint_settings.hpp"
 #include "client/disk_state.hpp"
 #include "client/image_memory.hpp"
@@ -37,6 +38,14 @@ struct CheckpointShare {
   Images escrow;  // What it keeps as a stand-in: after a restore, or while ranks move.
 };
 
+struct GridDamage {
+  std::vector<NodeId> dead;
+  std::vector<Link> cuts;
+
+  auto fields() { return std::tie(dead, cuts); }
+  bool operator==(const GridDamage&) const = default;
+};
+
 class CheckpointStore {
  public:
   explicit CheckpointStore(CheckpointSettings given) : settings(std::move(given)) {}
@@ -55,6 +64,14 @@ class CheckpointStore {
   FailureDomains domains(const engine::NewEra& era) const;
   // By rank. See grid/partners.hpp.
   const std::vector<Rank>& partners(const engine::NewEra& era, const RankTable& homes);
+  // These two are for new_partners.cpp. The second takes an encoded GridDamage, since what follows
+  // from an agreed outcome must need no memory.
+  bool would_change_partners(const GridDamage& damage, const engine::NewEra& era,
+                             const RankTable& homes);
+  void choose_partners_by(base::Bytes damage, const engine::NewEra& era) noexcept;
+  base::Bytes agreed_damage(const engine::NewEra& era) const {
+    return damage_era_ == era.number ? agreed_damage_ : base::Bytes();
+  }
 
   const CheckpointSettings settings;
   DiskState disk;
@@ -69,6 +86,9 @@ class CheckpointStore {
   std::weak_ptr<PendingCall> request_;
   std::vector<Rank> partners_;
   engine::Era partners_era_ = 0;
+  GridDamage harmless_damage_;  // It is known to give `partners_`.
+  base::Bytes agreed_damage_;   // If there is any, it replaces that of this era's first map:
+  engine::Era damage_era_ = 0;
 };
 
 }  // namespace gridcast::client

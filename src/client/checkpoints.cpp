@@ -2,6 +2,7 @@
 // double checkpoints of Charm++. The messages are ordinary collectives of the world:
 //
 //   save     agenda  allreduce  whether any rank has news, and whether any is a stand-in
+//            damage  broadcast  only if the map calls for other partners (new_partners.cpp)
 //            sizes   allgather  if there is news: each image's size, and who wishes to go or stop
 //            copy    exchange   each image goes to its partner. Its success confirms them.
 //                               A request makes only this step.
@@ -123,8 +124,9 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
   constexpr unsigned kPetitionShift = 56;
   constexpr std::size_t kStop = std::size_t{1} << (kPetitionShift - 1);
   std::size_t word = 0;
-  std::array<std::uint32_t, 2> own{};
-  std::array<std::uint32_t, 2> any{};
+  base::Bytes damage;
+  std::array<std::uint32_t, 3> own{};
+  std::array<std::uint32_t, 3> any{};
   Outcome outcome =
       step("agenda", [&](PendingCall& /*pending*/) {
         if (image().size() >= kStop) throw std::bad_alloc();
@@ -133,13 +135,18 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
         if (whole_ == Collective::save && store_.settings.is_asked_to_stop()) word |= kStop;
         sizes_ = store_.sizes;
         sizes_.resize(ranks_);
+        damage = damage_to_tell();
         own = {word != sizes_[self_] || petition.wish != Wish::stay,
-               !store_.confirmed.escrow.list().empty() && !disk_ && each_has_one_partner()};
+               !store_.confirmed.escrow.list().empty() && !disk_ && each_has_one_partner(),
+               static_cast<std::uint32_t>(damage.size())};
         word |= std::size_t{petition.packed()} << kPetitionShift;
         return maximum(std::as_bytes(std::span(own)), std::as_writable_bytes(std::span(any)));
       }).wait();
-  const auto [has_news, has_stand_ins] = any;
-  agenda.has_stand_ins = has_stand_ins != 0;
+  const auto [has_news, has_stand_ins, damage_size] = any;
+  // New partners may give a rank two copies, which cannot come in pieces.
+  agenda.has_stand_ins = has_stand_ins != 0 && damage_size == 0;
+  if (!failed(outcome) && damage_size != 0)
+    outcome = hear_of_damage(std::move(damage), damage_size);
   if (failed(outcome) || has_news == 0) return outcome;
   outcome = step("sizes", [&](PendingCall& /*pending*/) {
               agenda.petitions.reserve(ranks_);
@@ -230,7 +237,7 @@ Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>&
     draft.copies.make_room_for(copies_to_keep(sizes), memory_);
   }
   const auto input = draft.own.bytes().subspan(packs_afterwards ? 0 : piece.offset(whole), length);
-  pattern_ = {.name = pattern_name(piece.count == 1 ? "copy" : "piece", sizes),
+  pattern_ = {.name = pattern_name(with_damage(piece.count == 1 ? "copy" : "piece").c_str(), sizes),
               .sends = {{partners()[self_], length}},
               .receives = draft.copies.list()};
   for (PeerCount& coming : pattern_.receives) coming.count = piece.length(coming.count);
@@ -430,7 +437,7 @@ Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, Holding::Place pla
       pattern_.sends = {{copy.to, own.size}};
       input = store_.confirmed.own.bytes();
     }
-    pattern_.name = pattern_name("fetch", holdings_);
+    pattern_.name = pattern_name(with_damage("fetch").c_str(), holdings_);
     return exchange(input, output);
   };
   Outcome outcome = step("fetch", spell).wait();
@@ -472,7 +479,7 @@ Outcome CheckpointSteps::remake() {
       store_.draft.copies.make_room_for(pattern_.receives, memory_);
       output = store_.draft.copies.bytes();
     }
-    pattern_.name = pattern_name("remake", holdings_);
+    pattern_.name = pattern_name(with_damage("remake").c_str(), holdings_);
     return exchange(own.first(pattern_.sends.empty() ? 0 : own.size()), output);
   });
   Outcome outcome = request.wait();

@@ -289,6 +289,27 @@ TEST(Moves, ANodeStaysIfItsSpareHasJustFallenSilent) {
   EXPECT_THAT(job.failures, IsEmpty());
 }
 
+// Row 0 then hangs on row 1 alone, and goes with it.
+TEST(NewPartners, AreChosenOnceIdleSparesOrCutsHaveOpenedATorus) {
+  sim::Setup setup{.first_map = Map({7, 2}), .keeps_checkpoints = true};
+  setup.first_map.set_holders(Holders({node_id(12), node_id(13)}));
+  for (const bool by_cuts : {false, true}) {
+    Job job(setup);
+    for (const std::size_t node : {0, 1}) {
+      job.simulation.after(5500ms, [&, node] {
+        by_cuts ? job.simulation.cut({node_id(node), node_id(12 + node)})
+                : job.simulation.kill(node_id(12 + node));
+      });
+    }
+    for (const std::size_t node : {0, 1, 2, 3}) {
+      job.simulation.after(18500ms, [&, node] { job.simulation.kill(node_id(node)); });
+      job.simulation.after(30s, [&, node] { job.simulation.restart(node_id(node)); });
+    }
+    EXPECT_EQ(job.run().results, Job(setup).run().results);
+    EXPECT_THAT(job.restored, Contains(by_cuts ? 12 : 16));  // Cuts take a while to notice.
+  }
+}
+
 sim::Setup retiring_below_half() {
   sim::Setup setup = with_spares();
   setup.timeouts.retire_below = 0.5;

@@ -4,7 +4,7 @@ import os
 import re
 import signal
 
-from harness import JobTest, known_issue, main, wait_until
+from harness import JobTest, main, wait_until
 
 
 class AnOpenedTorus(JobTest):
@@ -34,12 +34,6 @@ class AnOpenedTorus(JobTest):
     def test_a_mesh_outlives_a_row(self) -> None:
         self.loses_a_row("--wrap=false")
 
-    # journal/bugs/partners-ignore-a-lost-idle-row.md
-    @known_issue(
-        "lost data",
-        trigger="A torus loses a row of idle spares, and any number of saves later a row that cuts another off.",
-        effect="The checkpoint in memory is lost, and the job starts over.",
-        way_round="Keep checkpoints on disk, or the spares in a column.")
     def test_so_does_a_torus_without_its_idle_row(self) -> None:
         self.loses_a_row()
 
