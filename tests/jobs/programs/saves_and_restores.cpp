@@ -1,6 +1,7 @@
 // A model that keeps checkpoints, and prints a digest of its final state. Its output is a history.
 // usage: saves_and_restores STEPS DOUBLES [STEP:RANK[,RANK...]]...
-// Those ranks die as they first reach that step.
+// Those ranks die as they first reach that step. If the file `only-requests` exists, no save
+// blocks.
 #include <unistd.h>
 
 #include <bit>
@@ -55,9 +56,10 @@ Outcome timestep(gridcast::Communicator& world, gridcast::Communicator& rows, Mo
   ++model.step;
   if (!outcome || model.step % 5 != 0) return outcome;
   lines(world).offered(model.step, model.state());
-  return lines(world).saved(model.step, model.step % 2 == 0
-                                            ? world.save(model.state())
-                                            : world.start_save(model.state()).wait());
+  return lines(world).saved(model.step,
+                            model.step % 2 == 0 && !std::filesystem::exists("only-requests")
+                                ? world.save(model.state())
+                                : world.start_save(model.state()).wait());
 }
 
 int main(int count, char** arguments) {
