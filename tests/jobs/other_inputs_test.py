@@ -2,8 +2,9 @@
 
 import os
 import subprocess
+import sys
 
-from harness import PATIENCE, Process, known_issue, main, wait_until, within
+from harness import PATIENCE, SOURCE, Process, known_issue, main, unsanitized, wait_until, within
 from shares_harness import SharesTest
 
 REFUSAL = "rank 0 cannot have its standard input"
@@ -72,6 +73,20 @@ class AFileAsInput(OtherInputs):
         job = self.launch(*self.grid, "--restarts", 1, "--checkpoints", "memory", "--", "./model", stdin=self.file())
         self.must_go_on(job)
         (self.folder / "input").write_text("7\n")
+        self.kill(0, job)
+        self.assert_right_or_refused(job, 2, 1003)
+
+    @unsanitized
+    @known_issue("wrong result",
+                 trigger="A spare opens `/dev/stdin`, or learns its input's size, before `join()` makes it rank 0.",
+                 effect="It finds its input empty, even if it reads only after `join()`.",
+                 way_round="Have the program open the file by its own name.")
+    def test_reaches_a_spare_that_has_opened_it_before_it_joined(self) -> None:
+        script = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
+        self.replace("model.py", script.replace("GAIN = 1", 'GAIN = 1\nsys.stdin = open("/dev/stdin")'))
+        job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--", sys.executable, "model.py",
+                          stdin=self.file())
+        self.must_go_on(job)
         self.kill(0, job)
         self.assert_right_or_refused(job, 2, 1003)
 
