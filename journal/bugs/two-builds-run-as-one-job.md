@@ -25,3 +25,6 @@ programs. Neighbours compare only the files that both have (`bootstrap/modules.h
 
 **Still open.** What is loaded after `join()` has not been read when the nodes meet. To compare every file that a program might load
 would refuse a restart for an edit to a script beside it, and still miss wrong ones.
+
+**Checked.** An independent check of the launcher got new Python code in by a repointed link and as a zip file (`tests/jobs/python_builds_test.py`).
+Modules now go by their names, and Python's script may have any name. A module that is edited between its import and the first `join()` still passes for the new one.

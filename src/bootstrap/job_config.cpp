@@ -45,12 +45,16 @@ std::optional<std::string> own_script() {
   if (command.empty()) return std::nullopt;
   const bool is_python =
       std::filesystem::path(command[0]).filename().string().starts_with("python");
+  bool runs_a_file = true;
   for (const std::string& word : std::span(command).subspan(1)) {
+    if (word.starts_with('-') && (word == "-" || word.find_first_of("cm") != word.npos))
+      runs_a_file = false;
     if (word.starts_with('-')) continue;
     std::error_code ignored;
     if (is_executable_script(word)) return word;
     if (!is_python) break;
-    if (word.ends_with(".py") && std::filesystem::is_regular_file(word, ignored)) return word;
+    if ((runs_a_file || word.ends_with(".py")) && std::filesystem::is_regular_file(word, ignored))
+      return word;
   }
   return std::nullopt;
 }

@@ -15,8 +15,10 @@ namespace gridcast::bootstrap {
 std::string own_modules_digest(std::string_view files) {
   constexpr std::size_t kMostWords = 200;
   std::map<std::string, std::uint64_t> digests = os::opened_library_digests();
-  for (const std::string_view file : config::words(files, "\n"))
-    digests.emplace(file, os::file_digest(std::string(file)));
+  for (const std::string_view line : config::words(files, "\n")) {
+    const std::size_t equals = line.find('=');
+    digests.emplace(line.substr(0, equals), os::file_digest(std::string(line.substr(equals + 1))));
+  }
   std::map<std::uint64_t, std::pair<std::string, std::string>> groups;
   for (const auto& [path, digest] : digests) {
     auto& [paths, contents] =

@@ -7,7 +7,7 @@
 
 namespace gridcast::bootstrap {
 
-// Of those libraries, and of these files, one a line. It fits in a greeting.
+// Of those libraries, and of these files, each a line NAME=PATH. It fits in a greeting.
 std::string own_modules_digest(std::string_view files);
 bool modules_differ(std::string_view digest, std::string_view other);
 

@@ -384,7 +384,8 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"may-differ", "", "Variables that may differ between machines or ranks, such as `PWD,CUDA_*`.",
      [](Settings& into, Text text) { into.may_differ = text; }},
     {"modules", "",
-     "Files of code that the program has loaded, one a line, which count as its build. Python "
+     "Files of code that the program has loaded, each a line `NAME=PATH`, which count as its "
+     "build. Python "
      "gives its own.",
      [](Settings& into, Text text) { into.modules = text; }},
     {"listen", "", "A numeric address to listen on, instead of the node's own.", read_listen},

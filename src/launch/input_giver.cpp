@@ -1,5 +1,6 @@
 #include "launch/input_giver.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -42,6 +43,9 @@ os::Descriptor InputGiver::open_afresh() {
       !input_.has_bytes())
     throw NoInput(
         "this machine has none, but it has read some before. Give every machine the same");
+  // Whatever this machine has inherited, as from ssh, was never meant for rank 0.
+  if (!is_first_host_ && input_.learn().state == State::empty)
+    return os::Descriptor(os::checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
   return input_.open_afresh();
 }
 

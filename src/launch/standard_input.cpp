@@ -20,6 +20,12 @@ bool may_be_the_same(const InputFacts& own, const InputFacts& known) {
   return own.head == known.head && (own.file == known.file || own.file == 0 || known.file == 0);
 }
 
+std::string read_file(off_t offset, std::size_t most) {
+  std::string bytes(most, '\0');
+  bytes.resize(std::max<ssize_t>(::pread(STDIN_FILENO, bytes.data(), most, offset), 0));
+  return bytes;
+}
+
 }  // namespace
 
 StandardInput& StandardInput::of_this_process() {
@@ -38,9 +44,9 @@ StandardInput::StandardInput() : is_terminal_(::isatty(STDIN_FILENO) != 0) {
   }
   first_offset_ = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
   const off_t size = status.st_size - first_offset_;
-  std::string bytes(std::clamp<off_t>(size, KeptStream::kHeadBytes, kMostCompared), '\0');
-  bytes.resize(
-      std::max<ssize_t>(::pread(STDIN_FILENO, bytes.data(), bytes.size(), first_offset_), 0));
+  const std::string bytes =
+      read_file(first_offset_, std::clamp<off_t>(size, KeptStream::kHeadBytes, kMostCompared));
+  if (S_ISREG(status.st_mode)) first_bytes_ = {bytes.size(), base::checksum(bytes)};
   file_head_ = bytes.substr(0, KeptStream::kHeadBytes);
   file_checksum_ = base::checksum(fmt::format("{} {}", size, base::checksum(bytes))) | 1;
 }
@@ -48,7 +54,8 @@ StandardInput::StandardInput() : is_terminal_(::isatty(STDIN_FILENO) != 0) {
 InputFacts StandardInput::own_facts(std::size_t head_size) {
   KeptStream::Progress now = {.head = file_head_, .has_ended = true};
   if (stream_) now = stream_->progress();
-  if (!file_head_.empty()) now.was_read = ::lseek(STDIN_FILENO, 0, SEEK_CUR) != first_offset_;
+  // No offset would show that a file was mapped, or opened as /dev/stdin.
+  if (!file_head_.empty()) now.was_read = true;
   if (now.head.empty()) return {now.has_ended ? State::empty : State::may_come};
   const std::string head = now.head.substr(0, head_size);
   return {now.was_read ? State::read : State::unread, head.size(), base::checksum(head),
@@ -82,6 +89,9 @@ os::Descriptor StandardInput::open_afresh() {
   }
   if (is_terminal_)
     return os::Descriptor(os::checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
+  if (const auto [size, checksum] = first_bytes_;
+      size > 0 && base::checksum(read_file(first_offset_, size)) != checksum)
+    throw NoInput("that file has been overwritten. Give each job a file of its own");
   ::lseek(STDIN_FILENO, first_offset_, SEEK_SET);
   return os::Descriptor(os::checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
 }

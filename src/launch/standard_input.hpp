@@ -54,6 +54,7 @@ class StandardInput {
   off_t first_offset_ = -1;
   std::string file_head_;
   std::uint64_t file_checksum_ = 0;
+  std::pair<std::size_t, std::uint64_t> first_bytes_;  // How many of a file's, and their checksum.
   std::optional<KeptStream> stream_;
   bool is_terminal_ = false;
 

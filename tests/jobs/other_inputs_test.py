@@ -41,10 +41,6 @@ class OtherInputs(SharesTest):
 class AnEmptyInput(OtherInputs):
     grid = ("--grid", "3x2", "--spares", 2)
 
-    @known_issue("wrong result",
-                 trigger="Rank 0 has no standard input, and goes to a machine whose launcher has one, as under `ssh`.",
-                 effect="It reads that machine's bytes, or waits for ever on its idle pipe.",
-                 way_round="Start every launcher with `< /dev/null`.")
     def test_stays_empty_on_a_machine_that_has_another(self) -> None:
         first, _, spares = self.with_inputs("run", subprocess.DEVNULL, subprocess.DEVNULL, self.file())
         first.end()
@@ -52,10 +48,6 @@ class AnEmptyInput(OtherInputs):
 
 
 class AFileAsInput(OtherInputs):
-    @known_issue("wrong result",
-                 trigger="Rank 0 opens its input file as `/dev/stdin`, and later starts on a machine that has none.",
-                 effect="It finds its input empty, and is not refused.",
-                 way_round="Give every machine the same input.")
     def test_is_missed_elsewhere_if_it_was_opened_by_name(self) -> None:
         self.grid, self.shares_a_disk = ("--grid", "3x2", "--spares", 2), True
         self.words = ("sh", "-c", "exec ./model < /dev/stdin")
@@ -65,10 +57,6 @@ class AFileAsInput(OtherInputs):
         self.on(1, "resume")
         self.assert_right_or_refused(self.on(2, "resume"), 1, 1004)
 
-    @known_issue("wrong result",
-                 trigger="The file that is a job's standard input is overwritten while the job runs.",
-                 effect="A restarted rank 0 goes on with the new contents.",
-                 way_round="Give each job a file of its own.")
     def test_is_not_given_again_once_it_has_been_overwritten(self) -> None:
         job = self.launch(*self.grid, "--restarts", 1, "--checkpoints", "memory", "--", "./model", stdin=self.file())
         self.must_go_on(job)

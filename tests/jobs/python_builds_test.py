@@ -22,10 +22,6 @@ class ANewerPythonProgram(SharesTest):
         self.assertEqual(set(self.sums(job)), {3})
 
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="A Python program is started through a link to its folder, which is then repointed.",
-                 effect="A restarted rank runs the new modules beside the others' old ones.",
-                 way_round="Give the program's real path.")
     def test_does_not_get_in_through_a_link_to_its_folder(self) -> None:
         for gain in 1, 7:
             self.replace(f"release-{gain}/model.py", SCRIPT.replace("GAIN = 1", "from physics import GAIN"))
@@ -39,10 +35,6 @@ class ANewerPythonProgram(SharesTest):
         self.check_restart(job)
 
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="A job's Python zip file, or script with neither `.py` nor `#!`, is replaced.",
-                 effect="A restarted rank runs the new code beside the others' old.",
-                 way_round="Make it executable, with a `#!` line.")
     def test_does_not_get_in_as_a_zip_file(self) -> None:
         def pack(gain: int) -> None:
             source = self.replace("source/__main__.py", SCRIPT.replace("GAIN = 1", f"GAIN = {gain}"))

@@ -18,11 +18,12 @@ _untaken_world: dict[object, Any] = {}  # For the next join(), if the last was i
 
 
 def _own_modules() -> bytes:
-    """The files that the program has imported, one a line, but for Python's own and installed packages."""
+    """The files that the program has imported, as lines NAME=PATH, but for Python's own and installed packages."""
     others = tuple(os.path.dirname(file) + os.sep for file in (os.__file__, __file__))
     # A lazy module would be loaded by getattr().
-    files = (inspect.getattr_static(module, "__file__", None) for module in list(sys.modules.values()))
-    return b"\n".join(os.fsencode(file) for file in files if isinstance(file, str) and file.endswith(".py")
+    files = ((name, inspect.getattr_static(module, "__file__", None)) for name, module in sys.modules.copy().items())
+    return b"\n".join(os.fsencode(f"{name}={file}") for name, file in files
+                      if isinstance(file, str) and file.endswith(".py")
                       and not file.startswith(others) and "-packages/" not in file)
 
 
