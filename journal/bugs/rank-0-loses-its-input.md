@@ -30,11 +30,12 @@ not have read it again.
 **Still open.** A new run may begin without its first host. If only that has input, no machine can know so. To wait for it would
 hold up every run that has none.
 
-**Checked.** An independent check of the launcher broke the first fix in six ways (`tests/jobs/other_inputs_test.py`). Three are mended:
+**Checked.** An independent check of the launcher broke the first fix in six ways (`tests/jobs/other_inputs_test.py`). Four are mended:
 
 - Where rank 0 had no input, another machine gave it its own, or its idle pipe. It now gets `/dev/null` there.
 - A file that was opened as `/dev/stdin` never counted as read. Any file with bytes now does, so even one that is only inherited is needed on every machine.
 - A file that was overwritten was given again. Its first bytes are now checked at each start.
+- A pipe whose first bytes were late was refused as another input. The first host now waits for them, but not for ever, since `ssh` gives an idle one.
 
-Three are open. A pipe whose first bytes are late is refused as another input: to wait for them would hang on an idle `ssh`. A spare
+Two are open. A spare
 that opens its input by name, or asks for its size, before `join()` finds it empty. And a refusal counts as the program's failure for `--attempts`.

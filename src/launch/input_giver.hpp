@@ -26,6 +26,8 @@ class InputGiver {
   Start for_start(const ProcessInfo& process);
   // Once a tick, with the most that any machine has told. Gives what this one has to tell.
   InputFacts tick(const InputFacts& heard);
+  // Whether the launcher should wait for it. Other hosts' pipes may be idle for good, as under ssh.
+  bool is_late() const { return is_first_host_ && input_.is_late(); }
 
  private:
   struct Files {

@@ -33,6 +33,7 @@ constexpr Duration kLongestFarewell = std::chrono::seconds(15);
 // For one that was interrupted, or started nothing.
 constexpr Duration kHurriedFarewell = std::chrono::seconds(2);
 constexpr std::size_t kTendTicks = 2;
+constexpr std::size_t kMostTicksForInput = std::chrono::seconds(30) / GossipLog::kTick;
 
 // The first letter of each published line says whom it is for.
 constexpr char kForObserver = 'o';
@@ -286,6 +287,11 @@ class Launcher::Parts {
 
   void gather() {
     if (is_interrupted()) return leave();
+    if (!own_.stopped && ticks_for_input_ < kMostTicksForInput && share_.input().is_late()) {
+      if (++ticks_for_input_ == kMostTicksForInput / 30)
+        tell("waiting for rank 0's standard input");
+      return;
+    }
     const auto [outcome, why] = attempt_ ? attempt_->gather() : gathering_.tick();
     if (outcome == Gathering::Outcome::waiting) return;
     if (outcome == Gathering::Outcome::begun) return start();
@@ -423,6 +429,7 @@ class Launcher::Parts {
   std::string refusal_;
   std::optional<std::string> absent_;
   std::size_t ticks_ = 0;
+  std::size_t ticks_for_input_ = 0;
   bool has_only_heard_of_stop_ = false;  // At a checkpoint, from another machine.
   bool rejoins_ = false;                 // It came back to a run that has had its first map.
   bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.

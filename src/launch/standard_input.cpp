@@ -96,6 +96,12 @@ os::Descriptor StandardInput::open_afresh() {
   return os::Descriptor(os::checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
 }
 
+bool StandardInput::is_late() {
+  if (!stream_) return false;
+  const KeptStream::Progress now = stream_->progress();
+  return !now.has_ended && now.head.size() < learn().head_size;
+}
+
 void StandardInput::drain() {
   if (stream_) stream_->drain();
 }

@@ -80,10 +80,6 @@ class AFileAsInput(OtherInputs):
 
 
 class APipeThatIsAllRight(OtherInputs):
-    @known_issue("lost job or node",
-                 trigger="Rank 0's machine rejoins with its old input, from a pipe whose first bytes are slow to come.",
-                 effect="Rank 0 is refused, as if the input were another.",
-                 way_round="Give the input as a file.")
     def test_is_awaited_if_its_first_bytes_are_late(self) -> None:
         out, into = self.open_pipe(b"1000\n")
         os.close(into)
@@ -92,9 +88,8 @@ class APipeThatIsAllRight(OtherInputs):
         first.end()
         out, into = self.open_pipe()
         back = self.on(0, "run", *self.rejoin(), stdin=out)
-        back.must_say("rejoins the running job")
-        # A launcher may also hold rank 0 back until the bytes come.
-        within(20, lambda: REFUSAL in back.output() or "has started" in back.output())
+        signs = REFUSAL, "has started", "waiting for rank 0's standard input"
+        wait_until(lambda: any(sign in back.output() for sign in signs), "the launcher to need the input")
         os.write(into, b"1000\n")
         os.close(into)
         within(PATIENCE, lambda: REFUSAL in back.output() or self.sums(back))
