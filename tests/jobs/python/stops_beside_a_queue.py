@@ -1,0 +1,44 @@
+"""stops_beside_a_queue.py model|writer BEHAVIOUR: a model hands lines to a writer, and is stopped at a checkpoint.
+
+The first word says which of them is the main thread. With `tells`, the model ends the writer in a `finally`.
+"""
+import queue
+import signal
+import sys
+import threading
+
+import numpy
+
+import gridcast
+
+world = gridcast.join()
+lines: queue.Queue[str] = queue.Queue()
+
+
+def writer() -> None:
+    with open(f"diary-{world.rank}", "w") as diary:
+        for line in iter(lines.get, ""):
+            print(line, file=diary)
+            lines.task_done()
+
+
+def model() -> None:
+    state = {"step": numpy.array(0)}
+    try:
+        world.restore(state)
+    except gridcast.NoCheckpoint:
+        world.start_over(state)
+    lines.put("step 1")
+    lines.join()
+    signal.raise_signal(signal.SIGUSR1)
+    try:
+        world.save(state)
+    finally:
+        if sys.argv[2] == "tells":
+            lines.put("")
+    lines.put("")
+
+
+main, other = (model, writer) if sys.argv[1] == "model" else (writer, model)
+threading.Thread(target=other).start()
+main()
