@@ -1,8 +1,10 @@
 """One custom operation gives all ranks one result, wherever it was compiled and whatever its type."""
 import re
+import shutil
+import unittest
 from pathlib import Path
 
-from harness import BUILD, SOURCE, CannotRun, JobTest, main, unsanitized
+from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
 
 PADDED = """
 #include <unistd.h>
@@ -51,15 +53,15 @@ class OneOperation(JobTest):
             raise CannotRun(process.output())
         return str(process.output())
 
-    def compile(self, name: str, text: str, *flags: object) -> Path:
+    def compile(self, name: str, text: str, *flags: object, compiler: str = "g++") -> Path:
         made = Path(self.folder / name)
         made.with_suffix(".cpp").write_text(text)
-        self.output_of("g++", "-std=c++20", "-O2", f"-I{SOURCE}/include", made.with_suffix(".cpp"), *flags,
+        self.output_of(compiler, "-std=c++20", "-O2", f"-I{SOURCE}/include", made.with_suffix(".cpp"), *flags,
                        f"-L{BUILD}", "-lgridcast", f"-Wl,-rpath,{BUILD}", "-o", made)
         return made
 
-    def check_bytes(self, sums: int) -> None:
-        program = self.compile("padded", PADDED, f"-DSUMS={sums}")
+    def check_bytes(self, sums: int, compiler: str = "g++") -> None:
+        program = self.compile("padded", PADDED, f"-DSUMS={sums}", compiler=compiler)
         output = self.output_of(BUILD / "gridcast", "run", "--grid", "2x2", "--emulate=false", "--", program)
         self.assertEqual(len(set(re.findall(r"bytes (\w+)", output))), 1, output)
 
@@ -68,6 +70,16 @@ class OneOperation(JobTest):
 
     def test_gives_all_ranks_the_same_bytes_of_a_long_struct(self) -> None:
         self.check_bytes(8)
+
+    # journal/bugs/clang-leaves-a-results-padding.md
+    @unittest.skipUnless(shutil.which("clang++-16"), "it needs Clang")
+    @known_issue(
+        "wrong result",
+        trigger="A short allreduce has a custom operation on a padded struct, and was compiled by Clang.",
+        effect="The result's padding differs between ranks, and so does a checksum of it.",
+        way_round="Give the struct no padding, or compare its members.")
+    def test_gives_all_ranks_the_same_bytes_under_clang(self) -> None:
+        self.check_bytes(3, "clang++-16")
 
     def test_may_come_from_the_executable_or_from_its_library(self) -> None:
         library = self.compile("library.so", LIBRARY, "-shared", "-fPIC", "-fvisibility=hidden")
