@@ -206,8 +206,6 @@ void take_up(int step, const std::vector<Cell>& cells, const Area& tile, State& 
   gridcast::abort(code);
 }
 
-}  // namespace
-
 gridcast::Outcome restore_version_2(gridcast::Communicator& world, const Tiling& tiling,
                                     State& state, const gridcast::Outcome& refusal) {
   if (side_of(tiling) == 0) return refusal;
@@ -240,6 +238,20 @@ void load_version_1(gridcast::Communicator& world, const Tiling& tiling, const O
   if (world.rank() == speaker) stop(2, why);
   world.barrier().error();  // The speaker's abort ends this wait.
   gridcast::abort(2);
+}
+
+}  // namespace
+
+gridcast::Outcome try_earlier_versions(gridcast::Communicator& world, const Tiling& tiling,
+                                       const Options& options, State& state,
+                                       const gridcast::Outcome& failure) {
+  if (failure.error() == gridcast::Error::refused)
+    return restore_version_2(world, tiling, state, failure);
+  if (failure.error() == gridcast::Error::no_checkpoint) {
+    world.set_deadline(std::nullopt);  // Every rank has a holder, and may take long to read.
+    load_version_1(world, tiling, options, state);
+  }
+  return failure;
 }
 
 }  // namespace ocean

@@ -9,14 +9,12 @@
 
 namespace ocean {
 
-// A collective. Loads the newest step that all ranks hold, if there is one. If to go on from there
-// would pass over saved work, it names the files and ends the job with 2.
-void load_version_1(gridcast::Communicator& world, const Tiling& tiling, const Options& options,
-                    State& state);
-
-// A collective, for after a restore has given `refusal`. It returns that unless the checkpoint
-// is of version 2, and of this tiling.
-gridcast::Outcome restore_version_2(gridcast::Communicator& world, const Tiling& tiling,
-                                    State& state, const gridcast::Outcome& refusal);
+// A collective, for after a restore has given `failure`. It restores a checkpoint of version 2 and
+// of this tiling, or else returns that failure. After `no_checkpoint` it first loads the newest
+// step of version 1 that all ranks hold, if there is one. If to go on from there would pass over
+// saved work, it names the files and ends the job with 2.
+gridcast::Outcome try_earlier_versions(gridcast::Communicator& world, const Tiling& tiling,
+                                       const Options& options, State& state,
+                                       const gridcast::Outcome& failure);
 
 }  // namespace ocean

@@ -9,7 +9,7 @@
 // command takes it up again.
 //
 // model.cpp has the timestep. The lines here that end with a plus are all that it has beyond a
-// model that survives nothing, and three of those only open earlier versions' checkpoints.
+// model that survives nothing, and two of those only open earlier versions' checkpoints.
 #include <iostream>
 #include <set>
 
@@ -52,17 +52,15 @@ gridcast::Outcome sail(gridcast::Communicator& world, const Options& options) tr
   const Tiling tiling(world, options.basin_for(extent_of(world)));
   State state(tiling, world.rank());
   auto& [step, cells, basin] = state;
-  const gridcast::RankState parts{{"step", step}, {"cells", cells}, {"basin", basin}};          // +
-  world.set_deadline(std::chrono::seconds(options.wait));                                       // +
-  gridcast::Outcome found = world.restore(parts);                                               // +
-  if (found.error() == Error::refused) found = restore_version_2(world, tiling, state, found);  // +
-  world.set_deadline(std::nullopt);                                                             // +
-  if (found.error() == Error::no_checkpoint) load_version_1(world, tiling, options, state);     // +
-  require(found.error() == Error::no_checkpoint ? world.start_over(parts) : found);             // +
-  if (basin.size != tiling.basin()) give_up(kBadInput, "the checkpoint is of another basin");   // +
-  if (step > options.steps) give_up(kBadInput, "the checkpoint is past the last step");         // +
-  // Such a coast is from an earlier version's files, which may be removed once the ocean has
-  // started.
+  const gridcast::RankState parts{{"step", step}, {"cells", cells}, {"basin", basin}};         // +
+  world.set_deadline(std::chrono::seconds(options.wait));                                      // +
+  gridcast::Outcome found = world.restore(parts);                                              // +
+  if (!found) found = try_earlier_versions(world, tiling, options, state, found);              // +
+  world.set_deadline(std::nullopt);                                                            // +
+  require(found.error() == Error::no_checkpoint ? world.start_over(parts) : found);            // +
+  if (basin.size != tiling.basin()) give_up(kBadInput, "the checkpoint is of another basin");  // +
+  if (step > options.steps) give_up(kBadInput, "the checkpoint is past the last step");        // +
+  // Such a coast is from an earlier version's files, which may be removed after the start.
   if (basin.coast == Coast::islands) require(world.flush());  // +
 
   if (world.rank() == kRoot) std::cout << "starting from step " << step << std::endl;
