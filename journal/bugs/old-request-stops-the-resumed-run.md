@@ -11,7 +11,8 @@ Every machine that had heard of the request carried it into its next attempt, an
 
 ## Fix
 
-Only the machine that was asked carries the request on. There it is still due, since its command has not seen the job end.
+The machine that was asked carries the request on, since its command has not seen the job end. The others do so only while no newer record is on any disk.
+At first they never did, and that [lost requests](heard-stop-is-forgotten.md).
 
 ## Test
 
@@ -19,4 +20,4 @@ Only the machine that was asked carries the request on. There it is still due, s
 
 ## Cost
 
-If the machine that was asked is lost together with the attempt, the request is lost too.
+If the machine that was asked is lost together with the attempt, the request can still be lost, as that entry says.

@@ -77,6 +77,10 @@ void NamedAttempt::note_start() const {
   }
   if (!is_noted)
     throw std::runtime_error("cannot write in " + launcher_.mailbox.place_of("").string());
+  for (const LauncherStatus& status : launcher_.statuses()) {
+    if (status.named.disk.listing.newest_record > named_.record_at_request)
+      named_.record_at_request.reset();
+  }
   named_.last_attempt = offer.attempt;
   named_.last_change = Time::clock::now();
   const auto absent = launcher_.machines_that([&](const auto&, auto at) { return !founders[at]; });
@@ -181,7 +185,11 @@ void NamedAttempt::look_at_disk() {
   if (report.listing.newest_claim > attempt) launcher_.own.named.disk = report;
   if (report.listing.newest_run_record == stamp_of(attempt, RunState::stopped))
     launcher_.mailbox.order_stop(StopOrder::stop("its folder says that it was stopped for good"));
-  if (ticks_ % kLookTicks == 0) disk_.read();
+  if (has_read_since_request_ && !named_.record_at_request)
+    named_.record_at_request = report.listing.newest_record;
+  const bool is_news =
+      launcher_.own.stops_at_checkpoint && !std::exchange(has_read_since_request_, true);
+  if (is_news || ticks_ % kLookTicks == 0) disk_.read();
 }
 
 void NamedAttempt::supervise(bool has_finished) {

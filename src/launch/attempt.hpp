@@ -22,7 +22,7 @@ class NamedAttempt {
     return ending_ ? !ending_->is_over() : has_finished;
   }
   // As the launcher ends: keeps for the next one what it was asked too late. A stop at a checkpoint
-  // is kept only where it was asked for, since the others may not hear that it has been granted.
+  // is kept so only where it was asked for. The others go by NamedRun::record_at_request.
   void pass_on_requests(bool has_only_heard_of_stop) const;
 
  private:
@@ -48,6 +48,7 @@ class NamedAttempt {
   std::string waits_because_;
   std::size_t ticks_ = 0;
   std::size_t ticks_without_attempt_ = 0;
+  bool has_read_since_request_ = false;
 };
 
 // Whether it is that of `gridcast stop`.

@@ -327,6 +327,7 @@ class Launcher::Parts {
     if (own_.stops_at_checkpoint) return;
     const std::optional<GivenPlace>& seat = job_.cluster.seat;
     const bool is_asked_elsewhere = context_.any(&LauncherStatus::stops_at_checkpoint) ||
+                                    (job_.named && job_.named->record_at_request) ||
                                     (seat && seat->keeper->a_standby_stops_at_checkpoint());
     if (is_asked_elsewhere && !mailbox_.read(Mailbox::kStopAtCheckpoint))
       has_only_heard_of_stop_ = mailbox_.leave(Mailbox::kStopAtCheckpoint);

@@ -32,6 +32,8 @@ struct NamedRun {
   // What a launcher was asked too late to do itself.
   std::optional<bootstrap::StopOrder> order;
   bool stops_at_checkpoint = false;
+  // The newest on its disk when it heard of such a request. That is due until there is a newer.
+  std::optional<storage::Stamp> record_at_request;
   bool has_had_stop_signal = false;
   bool owes_a_save = false;  // An attempt has run since that signal, and has not saved.
 

@@ -2,15 +2,11 @@
 
 import signal
 
-from harness import known_issue, main, wait_until
+from harness import main, wait_until
 from steered_run import SAVED, SteeredRun
 
 
 class AStopThatAllHaveHeardOf(SteeredRun):
-    @known_issue("stop or signal",
-                 trigger="The one machine that had the stop signal reboots, and the attempt is lost before it saves.",
-                 effect="The others forget the request, and the next attempt does not stop.",
-                 way_round="Signal every machine.")
     def test_is_granted_though_its_machine_and_its_attempt_are_lost(self) -> None:
         self.plan(3, "--stop-signal", "USR1")
         self.under_way()
