@@ -154,6 +154,10 @@ fs::path CheckpointFolder::file_of(const PartId& part) const {
 }
 
 void Listing::add_to(Votes& votes) const {
+  if (newest_record == Stamp() && checkpoints == 0) {
+    votes.blank.insert(disk);
+    return;
+  }
   (is_copy ? votes.copies : votes.originals).insert(disk);
   votes.copies.insert(copy_of);
 }

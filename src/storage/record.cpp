@@ -7,9 +7,11 @@
 namespace gridcast::storage {
 
 std::string lack_of_majority(const DiskRecord& record, const Votes& votes) {
-  const auto is_original = [&](DiskName disk) { return votes.originals.contains(disk); };
+  const auto is_original = [&](DiskName disk) {
+    return votes.originals.contains(disk) || (!record.checkpoint && votes.blank.contains(disk));
+  };
   const auto is_copy = [&](DiskName disk) {
-    return !is_original(disk) && votes.copies.contains(disk);
+    return !is_original(disk) && (votes.copies.contains(disk) || votes.blank.contains(disk));
   };
   for (const DiskSet& recorded : record.disk_sets) {
     const std::size_t present = std::ranges::count_if(recorded, is_original);

@@ -51,6 +51,9 @@ struct Votes {
   // It has copies or backups of these, which may lack what the disks themselves have confirmed.
   std::set<DiskName> copies;
   std::set<DiskName> unused;  // It cannot claim these, but they are on its machines.
+  // These hold no record and no parts, so they have no seal. Once there is a checkpoint, a disk
+  // joins a set only with its parts. Such a one is then a backup from before it joined.
+  std::set<DiskName> blank;
 };
 
 // Empty if the job has, of each of the record's sets, a majority of the originals. Copies

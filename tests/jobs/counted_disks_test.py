@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import CannotRun, known_issue, main
+from harness import CannotRun, known_issue, main, wait_until
 from troubled_run import TroubledRun
 
 TOO_FEW_DISKS = r"refused.*only \d of the run's \d disks"
@@ -180,6 +180,36 @@ class FoldersThatHaveMoved(TroubledRun):
         for at in range(3):
             shutil.copytree(self.folder / f"disk-{at}", self.disk(0), dirs_exist_ok=True)
         self.assert_resumes(confirmed, unless=WAITS_FOR_DISKS)
+
+
+class AFormerSparesDisk(TroubledRun):
+    def replace_it_beside_a_stale_one(self, from_backup: bool) -> None:
+        self.plan(3, "--spares", 2, columns=2)
+        self.under_way()
+        self.cut_power()
+        shutil.copytree(self.disk(2), self.folder / "backup")
+        self.start_all()
+        self.must_go_on()
+        self.retire(0)
+        self.cut_power()
+        for at in 0, 2:  # Machine 1 keeps every rank's part, and a record with all three disks.
+            self.start(at)
+        self.must_go_on()
+        confirmed = self.cut_power()
+        shutil.rmtree(self.disk(2))
+        if from_backup:
+            shutil.copytree(self.folder / "backup", self.disk(2))
+        for at in 1, 2:
+            self.start(at)
+        wait_until(lambda: self.last("restored") or "--lost-disks" in self.output(), "a verdict")
+        if restored := self.last("restored"):
+            self.assertGreaterEqual(restored, confirmed, "the run went back")
+
+    def test_does_not_vote_if_it_is_empty(self) -> None:
+        self.replace_it_beside_a_stale_one(from_backup=False)
+
+    def test_does_not_vote_if_it_is_a_backup_with_no_record(self) -> None:
+        self.replace_it_beside_a_stale_one(from_backup=True)
 
 
 if __name__ == "__main__":
