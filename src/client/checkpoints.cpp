@@ -185,10 +185,11 @@ Outcome CheckpointSteps::stop(Outcome saved) {
   const std::optional<Duration> deadline = std::exchange(handle_.deadline, std::nullopt);
   Outcome flushed = flush();
   handle_.deadline = deadline;
-  if (flushed.error() == Error::none) {
+  dismiss(flushed);
+  if (!failed(flushed)) {
     store_.disk.finish_removal();
     session_.stop_at_checkpoint();
-  } else if (flushed.error() == Error::refused) {
+  } else if (error_of(flushed) == Error::refused) {
     store_.disk.untold_refusal = std::move(flushed);
   }
   return saved;
@@ -264,7 +265,7 @@ Outcome CheckpointSteps::find_checkpoint() {
   if (failed(outcome)) return outcome;
   if (disk_->is_open()) {
     outcome = survey();
-    if (outcome.peek() != Error::no_checkpoint) return outcome;
+    if (error_of(outcome) != Error::no_checkpoint) return outcome;
   }
   outcome = disk_->load(&state_).wait();
   return failed(outcome) ? outcome : survey();
@@ -498,10 +499,7 @@ Outcome CheckpointSteps::remake() {
 using Saves = client::CheckpointSteps::Saves;
 
 Outcome Communicator::save(const RankState& state) {
-  Outcome outcome =
-      client::CheckpointSteps(*handle_, state, Collective::save, Saves::blocking).save();
-  if (!client::failed(outcome)) handle_->session->note_success_of_save();
-  return outcome;
+  return client::CheckpointSteps(*handle_, state, Collective::save, Saves::blocking).save();
 }
 
 Request Communicator::start_save(const RankState& state) {
@@ -525,7 +523,7 @@ Outcome Communicator::restore(const RankState& state) {
     Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
     handle_->session->checkpoints().settings.on_restore(outcome.peek());
     if (outcome.peek() != Error::restore_needed || !may_succeed) return outcome;
-    outcome.error();  // Or it would be logged as one that the program overlooked.
+    client::dismiss(outcome);
   }
 }
 

@@ -310,11 +310,11 @@ Request DiskSteps::refuse_to_replace() {
 // The restore has succeeded even if the flush fails. The next call then tells of a death, and a
 // later save finds a bad disk again.
 void DiskSteps::end_restore(const Outcome& outcome) {
-  const Error error = outcome.peek();
+  const Error error = error_of(outcome);
   if (error == Error::refused) state_.may_replace = false;
   if (error == Error::none || error == Error::no_checkpoint) state_.may_replace = true;
   if (error == Error::none && has_opened_ && !state_.is_complete)
-    DiskSteps(world_, Collective::save).flush().wait().error();
+    dismiss(DiskSteps(world_, Collective::save).flush().wait());
 }
 
 Request DiskSteps::advance() {

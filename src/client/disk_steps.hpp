@@ -143,7 +143,7 @@ Request DiskSteps::step(const char* name, Spell spell) {
     world_.session->require_no_batch("a checkpoint cannot be saved or restored");
     return spell();
   });
-  if (request.wait().peek() == Error::refused) give_up_phase();
+  if (error_of(request.wait()) == Error::refused) give_up_phase();
   return request;
 }
 

@@ -47,11 +47,19 @@ Petition CheckpointSteps::own_petition() {
 }
 
 // The checkpoint is confirmed, so a step that fails only puts the move off until the next save.
+// But a rank that is left out cannot know whether the others went on to move.
 Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outcome saved) {
   if (std::ranges::all_of(petitions, [](Petition it) { return it.wish == Wish::stay; }))
     return saved;
   std::vector<NodeId> movers;
-  if (!choose_movers(petitions, movers) || movers.empty() || !entrust(movers)) return saved;
+  const auto put_off = [&](const Outcome& last) {
+    if (needs_rejoin(error_of(last))) return last;
+    dismiss(last);
+    return saved;
+  };
+  Outcome outcome = choose_movers(petitions, movers);
+  if (!failed(outcome) && !movers.empty()) outcome = entrust(movers);
+  if (failed(outcome) || movers.empty()) return put_off(outcome);
 
   const RankTable ranks = present_ranks();
   const auto moves = [&](Rank rank) {
@@ -60,9 +68,9 @@ Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outco
   // Each of its ranks asks, or another node's going could fail that rank's call first.
   if (moves(self_)) session_.hand_over(petitions[ranks.rank_from(ranks.home(self_))].wish);
   Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
-  Outcome outcome = request.wait();
-  if (needs_rejoin(outcome.peek())) return outcome;
-  if (outcome.error() != Error::restore_needed) return saved;
+  outcome = request.wait();
+  if (error_of(outcome) != Error::restore_needed) return put_off(outcome);
+  dismiss(outcome);
   const auto report = std::make_shared<OutcomeData>(Access::pending(request).report);
   for (Rank rank = 0; rank < ranks_; ++rank) {
     if (moves(rank)) report->left.push_back(rank);

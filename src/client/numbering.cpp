@@ -37,12 +37,18 @@ void Numbering::bring_up_to_date(CommStatus& status) const {
 
 Sequence Numbering::next_number(CommStatus status, bool is_world) const {
   bring_up_to_date(status);
-  if (known_ == restored_ || status.batch) return status.next;
-  return is_world && restoring_ == known_ ? next_step_ : engine::first_number_of(known_);
+  const engine::Era known = *latest_.known;
+  if (known == restored_ || status.batch) return status.next;
+  return is_world && restoring_ == known ? next_step_ : engine::first_number_of(known);
+}
+
+void Numbering::forget_eras() {
+  restored_ = restoring_ = 0;
+  latest_.tell();
 }
 
 void Numbering::begin_restore(engine::Era era) {
-  known_ = era;
+  EraNews{era, latest_.known}.tell();
   if (era == restoring_) return;
   restoring_ = era;
   next_step_ = engine::first_number_of(era);

@@ -15,13 +15,12 @@ class Numbering {
   // step of the restore, or comes after it.
   Sequence next_number(CommStatus status, bool is_world) const;
 
-  // For a new incarnation, beside which the old one's batches may still be open.
-  void forget_eras() { restored_ = restoring_ = known_ = 0; }
-  // The program has been given `restore_needed`, or has just joined.
-  void note_known(engine::Era era) { known_ = era; }
-  // What a step has heard goes no further, if the whole call gives a success.
-  void forget_known() { known_ = restoring_; }
-  bool is_known_to_need_restore() const { return known_ != restored_; }
+  // For a new incarnation, beside which the old one's batches may still be open. Having just
+  // joined, the program knows of the latest era.
+  void forget_eras();
+  void note_era(engine::Era era) { latest_.era = era; }
+  const EraNews& news() const { return latest_; }
+  bool is_known_to_need_restore() const { return *latest_.known != restored_; }
   // From here until the restore has succeeded, only its own steps bear the new era.
   void begin_restore(engine::Era era);
   void finish_restore(CommStatus& world);
@@ -31,7 +30,7 @@ class Numbering {
   void bring_up_to_date(CommStatus& status) const;
 
   std::vector<CommStatus*> open_batches_;
-  engine::Era known_ = 0;
+  EraNews latest_{0, std::make_shared<std::atomic<engine::Era>>(0)};
   engine::Era restored_ = 0;
   engine::Era restoring_ = 0;
   Sequence next_step_ = 0;  // Of the world, while those two differ.

@@ -149,6 +149,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
     endpoint_.note_change(report.left, report.came, report.identity->roster);
   }
   report.members = status.members;
+  if (report.error == Error::restore_needed) report.news = news_;
   if (needs_rejoin(report.error)) endings_.note(report.identity->incarnation, report.error);
 
   if (report.error == Error::none && !report.is_provisional()) {

@@ -13,8 +13,13 @@ namespace gridcast::client {
 
 class OpenCalls {
  public:
-  OpenCalls(Endpoint& endpoint, const Standing& standing, Endings& endings, HeldBuffers& buffers)
-      : endpoint_(endpoint), standing_(standing), endings_(endings), buffers_(buffers) {}
+  OpenCalls(Endpoint& endpoint, const Standing& standing, Endings& endings, HeldBuffers& buffers,
+            const EraNews& news)
+      : endpoint_(endpoint),
+        standing_(standing),
+        endings_(endings),
+        buffers_(buffers),
+        news_(news) {}
 
   // For a call that has its number. Returns false if it fails without the node.
   bool add(PendingCall& pending);
@@ -46,6 +51,7 @@ class OpenCalls {
   const Standing& standing_;
   Endings& endings_;
   HeldBuffers& buffers_;
+  const EraNews& news_;
   std::map<Key, PendingCall*> calls_;
   std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall> unawaited_;
   std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;

@@ -77,7 +77,11 @@ Error Outcome::error() const {
   return peek();
 }
 
-Error Outcome::peek() const { return report_->error; }
+Error Outcome::peek() const {
+  report_->news.tell();
+  return report_->error;
+}
+
 Sequence Outcome::sequence() const { return report_->sequence; }
 Collective Outcome::collective() const { return report_->collective; }
 const std::vector<Rank>& Outcome::members() const { return *report_->members; }

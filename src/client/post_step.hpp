@@ -7,8 +7,6 @@
 
 namespace gridcast::client {
 
-inline bool failed(const Outcome& outcome) { return outcome.peek() != Error::none; }
-
 // Issues the Call that `spell(pending)` returns. If that throws, the step is refused on all ranks.
 // Its buffers are the library's own, so the node uses them where they lie. `spell` may give
 // `pending` those buffers with an input that is yet to be filled.

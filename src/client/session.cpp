@@ -87,9 +87,9 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     world_ = names_.admit(*admitted);
     admitted_ = std::move(*admitted);
     numbering_.forget_eras();
-    if (latest_era_) numbering_.note_known(latest_era_->number);
   } else if (auto* era = std::get_if<engine::NewEra>(&notice)) {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
+    numbering_.note_era(latest_era_->number);
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
   } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {
@@ -236,8 +236,6 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
   pending.is_told = pending.outcome != nullptr;
-  if (pending.outcome && pending.outcome->error == Error::restore_needed)
-    numbering_.note_known(latest_era_->number);
   return pending.outcome;
 }
 
@@ -416,11 +414,6 @@ void Session::stop_at_checkpoint() {
   }
   leave();
   checkpoints_.settings.stop(tidy_up);
-}
-
-void Session::note_success_of_save() {
-  const Lock lock(mutex_);
-  numbering_.forget_known();
 }
 
 bool Session::begin_restore(const CommIdentity& communicator) {

@@ -94,7 +94,6 @@ class Session : public std::enable_shared_from_this<Session> {
   void require_unheld(std::span<const std::byte> bytes);
   void before_stop(std::function<void()> tidy_up);
   void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
-  void note_success_of_save();
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world,
   // and not if a rank with a checkpoint has heard of no death, and so only means to go back.
   bool begin_restore(const CommIdentity& communicator);
@@ -127,7 +126,7 @@ class Session : public std::enable_shared_from_this<Session> {
                        [this](engine::Notice&& notice) { on_notice(std::move(notice)); }};
   Names names_{*endpoint_, standing_};
   HeldBuffers buffers_{*endpoint_, standing_};
-  OpenCalls calls_{*endpoint_, standing_, endings_, buffers_};
+  OpenCalls calls_{*endpoint_, standing_, endings_, buffers_, numbering_.news()};
 
   Heir heir_;
   bool never_leaves_ = false;

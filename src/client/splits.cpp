@@ -45,7 +45,7 @@ Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
   };
   Request request = post(handle, {.collective = Collective::split}, prepare);
   Outcome outcome = request.wait();
-  if (outcome.peek() != Error::none) return {std::move(outcome)};
+  if (client::failed(outcome)) return {std::move(outcome)};
   const std::optional<engine::Opened>& created = Access::pending(request).created;
   // The split has succeeded everywhere. A rank that threw here would be out of step, so it dies.
   const auto adopt = [&](Names& names) noexcept {
@@ -125,7 +125,7 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
   Request request = post(*child, {}, [&](PendingCall&) { return std::move(first); });
   Outcome outcome = wait(request);
   // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
-  if (outcome.peek() != Error::none) return {std::move(outcome)};
+  if (client::failed(outcome)) return {std::move(outcome)};
   const auto adopt = [&](Names& names) {
     return names.on_split(*handle_, opened.path, child->status);
   };

@@ -62,6 +62,17 @@ struct CommStatus {
   }
 };
 
+// An era that a `restore_needed` tells of, once the program has read that error.
+struct EraNews {
+  engine::Era era = 0;
+  std::shared_ptr<std::atomic<engine::Era>> known;  // See Numbering. Null for any other outcome.
+
+  void tell() const {
+    for (engine::Era old = 0; known && old < era && !known->compare_exchange_weak(old, era);) {
+    }
+  }
+};
+
 struct OutcomeData {
   std::shared_ptr<const CommIdentity> identity;
   Collective collective{};
@@ -77,6 +88,7 @@ struct OutcomeData {
   std::shared_ptr<UncheckedFailure> unchecked;  // Null for a success.
   std::optional<engine::BatchPlace> place;      // In a batch.
   std::shared_ptr<std::atomic<bool>> batchs_failure_is_seen;
+  EraNews news;
 
   void note_look() const {
     if (unchecked) unchecked->dismiss();
@@ -149,5 +161,13 @@ struct Access {
     return *communicator.handle_;
   }
 };
+
+// How the library reads an outcome. Outcome's own methods would count as telling the program.
+inline Error error_of(const Outcome& outcome) { return Access::report(outcome).error; }
+inline bool failed(const Outcome& outcome) { return error_of(outcome) != Error::none; }
+// For one that goes no further, and so must not be logged as one that the program overlooked.
+inline void dismiss(const Outcome& outcome) {
+  if (const auto& unchecked = Access::report(outcome).unchecked) unchecked->dismiss();
+}
 
 }  // namespace gridcast::client

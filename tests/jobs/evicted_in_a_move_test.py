@@ -4,7 +4,7 @@ import re
 import signal
 import sys
 
-from harness import GRIDCAST, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, SOURCE, CannotRun, JobTest, main, unsanitized, wait_until
 
 MOVERS, ENTRUST = 8, 9  # Steps of src/client/hand_over.cpp, counted from the job's first.
 
@@ -32,12 +32,6 @@ class ASaveThatMovesARank(JobTest):
     def test_has_one_outcome_if_a_node_is_evicted_before_the_copies(self) -> None:
         self.has_one_outcome(MOVERS)
 
-    # journal/bugs/save-that-moves-ranks-has-two-outcomes.md
-    @known_issue(
-        "wrong result",
-        trigger="A node is evicted late in a `save()` that moves ranks.",
-        effect="The save succeeds there, and gives `restore_needed` on the rest.",
-        way_round="None is needed for the state: the checkpoint is confirmed either way.")
     def test_has_one_outcome_if_a_node_is_evicted_after_the_copies(self) -> None:
         self.has_one_outcome(ENTRUST)
 

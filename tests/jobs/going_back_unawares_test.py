@@ -2,14 +2,7 @@
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
-
-# journal/bugs/unseen-failure-hides-a-death-from-a-restore.md
-hides_a_death = known_issue(
-    "wrong result",
-    trigger="A death fails a `start_save()` or a dropped batch unseen, and `restore()` is called to go back.",
-    effect="Nobody is told, so the newcomer goes on from another place, and wrong sums can succeed.",
-    way_round="Wait for the request, or end the batch, before going back.")
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 class GoingBackUnawares(JobTest):
@@ -29,11 +22,9 @@ class GoingBackUnawares(JobTest):
         self.tells_python("waits")
 
     @unsanitized
-    @hides_a_death
     def test_past_a_request_to_save_hides_no_death(self) -> None:
         self.tells_python("hurries")
 
-    @hides_a_death
     def test_past_a_dropped_batch_hides_no_death(self) -> None:
         self.tells_of_a_death(self.program("goes_back_past_a_batch"))
 
