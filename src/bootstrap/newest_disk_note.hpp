@@ -15,9 +15,10 @@ struct NewestDiskNote {
   std::uint64_t number = 0;  // These three are the record's stamp, as in storage/record.hpp.
   std::uint64_t nonce = 0;
   std::uint64_t call = 0;
-  std::uint64_t last_fruitful = 0;       // The number of the attempt that wrote its checkpoint.
-  std::vector<std::uint64_t> all_names;  // Of every machine's disk.
-  std::string clash;                     // Names two machines whose folders hold different runs.
+  std::uint64_t last_fruitful = 0;  // The number of the attempt that wrote its checkpoint.
+  // Of every machine's disk, as in storage::FolderNames.
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> all_names;
+  std::string clash;  // Names two machines whose folders hold different runs.
 
   auto fields() {
     return std::tie(own_folder, machine, number, nonce, call, last_fruitful, all_names, clash);

@@ -14,8 +14,9 @@ namespace gridcast::client {
 struct NewestDisk {
   std::string machine;
   storage::Stamp record;
-  std::uint64_t last_fruitful = 0;           // The number of the attempt that wrote its checkpoint.
-  std::vector<storage::DiskName> all_names;  // Of every machine's disk.
+  std::uint64_t last_fruitful = 0;  // The number of the attempt that wrote its checkpoint.
+  // Of every machine's disk, as in storage::FolderNames.
+  std::vector<std::pair<storage::DiskName, storage::DiskName>> all_names;
   std::string clash;  // Names two machines whose folders hold different runs.
 };
 

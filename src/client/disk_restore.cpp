@@ -88,8 +88,8 @@ Request DiskSteps::survey(Loading& loading) {
     survey.listing.add_to(loading.votes);
     loading.newest = std::max(loading.newest, survey.listing.newest_record);
   }
-  const std::vector<storage::DiskName>& all_names = settings_.newest_disk.all_names;
-  loading.votes.unused.insert(all_names.begin(), all_names.end());
+  for (const auto& [name, copy_of] : settings_.newest_disk.all_names)
+    loading.votes.unused.insert({.name = name, .copy_of = copy_of});
   if (loading.newest == storage::Stamp()) {
     loading.record.reset();
     return request;
@@ -264,11 +264,9 @@ storage::DiskSet DiskSteps::Loading::voters(const storage::DiskRecord& next,
     const storage::DiskSet& last = next.disk_sets.back();
     holders = last;
     for (const storage::Listing& it : claimed) {
-      if (it.newest_record != newest || votes.originals.contains(it.copy_of) ||
-          !std::ranges::binary_search(last, it.copy_of)) {
-        continue;
-      }
-      std::erase(holders, it.copy_of);
+      const storage::DiskName place = it.names().place_in(last);
+      if (it.newest_record != newest || place == 0 || votes.originals.contains(place)) continue;
+      std::erase(holders, place);
       if (std::ranges::count(holders, it.disk) == 0) holders.push_back(it.disk);
     }
     return set_of(std::move(holders));
@@ -328,7 +326,7 @@ Request DiskSteps::claim(Loading& loading) {
   next.ranks = ranks_;
   next.layout = layout();
   state_.record = std::move(next);
-  state_.disk = std::make_shared<ClaimedDisk>(ClaimedDisk::of(mine));
+  state_.disk = std::make_shared<storage::FolderNames>(mine.names());
   begin_record({attempt, request.sequence()}, voters);
   return finish_phases();
 }

@@ -11,14 +11,6 @@ namespace gridcast::client {
 
 enum class DiskPhase : std::uint8_t { idle, claiming, writing, recording };
 
-// As in storage::Listing, after a claim.
-struct ClaimedDisk {
-  storage::DiskName name = 0;
-  storage::DiskName copy_of = 0;
-
-  static ClaimedDisk of(const storage::Listing& found) { return {found.disk, found.copy_of}; }
-};
-
 struct DiskState {
   DiskState() = default;
   DiskState(const DiskState&) = delete;
@@ -59,7 +51,7 @@ struct DiskState {
   storage::DiskThread thread;
   bool is_removing = false;  // The thread's last task is to remove what a record has replaced.
   Time timed_from;           // For the thread's present work.
-  std::shared_ptr<ClaimedDisk> disk;  // Known once a write or a claim has finished.
+  std::shared_ptr<storage::FolderNames> disk;  // Known once a write or a claim has finished.
 };
 
 }  // namespace gridcast::client

@@ -163,11 +163,11 @@ void DiskSteps::write_if_due() {
       !state_.has_unwritten_checkpoint || store_.sizes.empty()) {
     return;
   }
-  state_.disk = std::make_shared<ClaimedDisk>();
+  state_.disk = std::make_shared<storage::FolderNames>();
   if (state_.is_record_confirmed()) return write_parts();
   begin(DiskPhase::claiming,
         [folder = CheckpointFolder(settings_.folder), run = state_.record->run, stamp = polled_,
-         disk = state_.disk] { *disk = ClaimedDisk::of(folder.claim(run, stamp.attempt)); });
+         disk = state_.disk] { *disk = folder.claim(run, stamp.attempt).names(); });
 }
 
 void DiskSteps::write_parts() noexcept {
@@ -185,7 +185,7 @@ void DiskSteps::write_parts() noexcept {
   begin(DiskPhase::writing,
         [folder = CheckpointFolder(settings_.folder), record = *state_.record, stamp = polled_,
          own = store_.confirmed.own, copies = store_.confirmed.copies, disk = state_.disk] {
-          *disk = ClaimedDisk::of(folder.claim(record.run, stamp.attempt));
+          *disk = folder.claim(record.run, stamp.attempt).names();
           folder.make_room_for(stamp, record);
           for (const Images* images : {&own, &copies}) {
             std::span<const std::byte> rest = images->bytes();
@@ -208,7 +208,7 @@ void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet
 }
 
 Request DiskSteps::record_written() {
-  std::vector<ClaimedDisk> disks;
+  std::vector<storage::FolderNames> disks;
   std::vector<Rank> partners;
   Request request = step("disks", [&] {
     disks.resize(ranks_);
@@ -222,13 +222,10 @@ Request DiskSteps::record_written() {
 
 // Returns why not. A rank that stayed behind in the writing phase would remove what others record.
 std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
-                                             const std::vector<ClaimedDisk>& disks,
+                                             const std::vector<storage::FolderNames>& disks,
                                              const std::vector<Rank>& partners) noexcept {
-  storage::Votes votes;
-  for (const auto& [name, copy_of] : disks) {
-    votes.originals.insert(name);
-    votes.copies.insert(copy_of);
-  }
+  storage::Votes votes{.folders = {disks.begin(), disks.end()}};
+  for (const storage::FolderNames& disk : disks) votes.originals.insert(disk.name);
   const storage::DiskSet present(votes.originals.begin(), votes.originals.end());
   if (std::string lack = lack_of_majority(*state_.record, votes); !lack.empty()) return lack;
   if (state_.phase == DiskPhase::claiming) {

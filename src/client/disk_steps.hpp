@@ -28,7 +28,8 @@
 // 3. A record is written, or trusted to be the newest, only by a job that has a majority of each of
 //    the last record's sets of disks. A new set first appears beside the old, as in Raft's joint
 //    consensus. A copy or a backup of a disk may be stale, so it counts only if none of the set is
-//    missing. It then takes a name of its own, since there may be other copies.
+//    missing. It then takes a name of its own, since there may be other copies. No folder
+//    answers for two disks of one set.
 // 4. A writer syncs its record and then looks for a newer claim. A new attempt syncs its claim and
 //    then looks for a newer record. On the disk that their majorities share, one sees the other.
 // 5. Until a checkpoint has been loaded whole, nothing on any disk is changed.
@@ -107,7 +108,7 @@ class DiskSteps {
   void write_parts() noexcept;
   Request record_written();
   std::string begin_record_of_parts(const storage::Stamp& stamp,
-                                    const std::vector<ClaimedDisk>& disks,
+                                    const std::vector<storage::FolderNames>& disks,
                                     const std::vector<Rank>& partners) noexcept;
   void begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept;
   void begin(DiskPhase phase, std::function<void()> task) noexcept;

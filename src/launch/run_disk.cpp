@@ -79,7 +79,7 @@ void note_newest_disk(const LauncherContext& launcher) {
       .last_fruitful = newest->named.disk.last_fruitful};
   for (const LauncherStatus& status : statuses) {
     const storage::Listing& listing = status.named.disk.listing;
-    note.all_names.insert(note.all_names.end(), {listing.disk, listing.copy_of});
+    note.all_names.emplace_back(listing.disk, listing.copy_of);
     if (launcher.job.named || listing.run == 0 || listing.run == newest->named.disk.listing.run)
       continue;
     note.clash =

@@ -34,6 +34,8 @@ std::string name_of(std::string_view kind, const Stamp& stamp) {
                      stamp.call);
 }
 
+std::string copy_mark(DiskName original) { return fmt::format("{}{:016x}", kCopyOf, original); }
+
 // A name that no other process uses, and that goes once a later record is confirmed.
 std::string temporary_name(const Stamp& stamp) {
   return fmt::format("{}.{:016x}", name_of(kTemporary, stamp), random_name());
@@ -154,12 +156,12 @@ fs::path CheckpointFolder::file_of(const PartId& part) const {
 }
 
 void Listing::add_to(Votes& votes) const {
+  votes.folders.insert(names());
   if (newest_record == Stamp() && checkpoints == 0) {
     votes.blank.insert(disk);
     return;
   }
-  (is_copy ? votes.copies : votes.originals).insert(disk);
-  votes.copies.insert(copy_of);
+  if (!is_copy) votes.originals.insert(disk);
 }
 
 Listing CheckpointFolder::list() const {
@@ -207,13 +209,17 @@ DiskName CheckpointFolder::add_what_the_record_shows(Listing& found) const {
   found.is_copy = file.is_copy();
   if (!found.is_copy) return 0;
   // It may have been copied into a folder that had a name already.
-  std::set<DiskName> names;
-  for (const std::string& name : names_in(path_ / kDisk))
-    names.insert({hexadecimal_in(name, ""), hexadecimal_in(name, kCopyOf)});
+  std::set<DiskName> former;
+  std::set<DiskName> own;
+  for (const std::string& name : names_in(path_ / kDisk)) {
+    former.insert(hexadecimal_in(name, kCopyOf));
+    own.insert(hexadecimal_in(name, ""));
+  }
   found.copy_of = 0;
   for (const DiskSet& set : record.disk_sets) {
-    if (const auto name = std::ranges::find_first_of(set, names); name != set.end())
-      found.copy_of = *name;
+    auto name = std::ranges::find_first_of(set, own);
+    if (name == set.end()) name = std::ranges::find_first_of(set, former);
+    if (name != set.end()) found.copy_of = *name;
   }
   // Some file systems that tell of no births make up the inodes anew on each machine.
   const FileOrigin origin = file.origin.birth == 0 ? FileOrigin() : file.origin;
@@ -225,12 +231,13 @@ DiskName CheckpointFolder::add_what_the_record_shows(Listing& found) const {
 // The folder answers for the original at every step.
 void CheckpointFolder::rename_disk(DiskName original, DiskName own) const {
   const fs::path disk = path_ / kDisk;
-  const std::set kept = {fmt::format("{}{:016x}", kCopyOf, original), fmt::format("{:016x}", own)};
+  const std::set kept = {copy_mark(original), fmt::format("{:016x}", own)};
   for (const std::string& name : kept) make_empty_file(disk / name);
   sync_folder(disk);
-  for (const std::string& name : names_in(disk)) {
-    if (!kept.contains(name) && (hexadecimal_in(name, "") != 0 || name.starts_with(kCopyOf)))
-      fs::remove(disk / name);
+  for (const std::string_view kind : {kCopyOf, std::string_view()}) {
+    for (const std::string& name : names_in(disk)) {
+      if (!kept.contains(name) && hexadecimal_in(name, kind) != 0) fs::remove(disk / name);
+    }
   }
   sync_folder(disk);
 }
@@ -407,8 +414,14 @@ void CheckpointFolder::touch_lasting_files() const {
 
 void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
                                          std::uint64_t own_rank) const {
-  if (require_newest(confirmed.run, confirmed.stamp.attempt).newest_record < confirmed.stamp)
-    return;
+  const Listing found = require_newest(confirmed.run, confirmed.stamp.attempt);
+  if (found.newest_record < confirmed.stamp) return;
+  // Once a copy is a disk of its own, it says nothing of its original, even if it is dropped later.
+  const auto has_own_name = [&](const DiskSet& set) {
+    return found.names().place_in(set) == found.disk;
+  };
+  if (found.copy_of != 0 && std::ranges::all_of(confirmed.disk_sets, has_own_name))
+    ::unlink((path_ / kDisk / copy_mark(found.copy_of)).c_str());
   for (const std::string& name : names_in(path_)) {
     for (const std::string_view kind : {kClaim, kRecord, kCheckpoint, kTemporary}) {
       const std::optional<Stamp> stamp = stamp_in(name, kind);

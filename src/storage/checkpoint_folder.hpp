@@ -19,10 +19,11 @@ struct Listing {
   Stamp newest_record;
   std::uint64_t checkpoints = 0;  // Whole or not.
   Stamp newest_run_record;
-  DiskName copy_of = 0;      // The disk from which the folder was once copied.
+  DiskName copy_of = 0;      // The disk from which it was copied, while it may answer for that.
   bool is_founding = false;  // A job that began afresh has claimed it, and has confirmed no record.
   bool is_copy = false;      // Its newest record was not written here. list() does not tell.
 
+  FolderNames names() const { return {disk, copy_of}; }
   void add_to(Votes& votes) const;
   bool operator==(const Listing&) const = default;
   auto fields() {

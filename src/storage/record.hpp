@@ -33,6 +33,16 @@ struct Stamp {
 using DiskName = std::uint64_t;
 using DiskSet = std::vector<DiskName>;  // Ascending.
 
+// A folder that was copied has a name of its own, and for a while that of its original too.
+struct FolderNames {
+  DiskName name = 0;
+  DiskName copy_of = 0;
+
+  // The one disk of the set for which it answers, or 0.
+  DiskName place_in(const DiskSet& set) const;
+  auto operator<=>(const FolderNames&) const = default;
+};
+
 struct DiskRecord {
   std::uint64_t run = 0;
   Stamp stamp;
@@ -48,9 +58,9 @@ struct DiskRecord {
 // The disks that a job has.
 struct Votes {
   std::set<DiskName> originals;
-  // It has copies or backups of these, which may lack what the disks themselves have confirmed.
-  std::set<DiskName> copies;
-  std::set<DiskName> unused;  // It cannot claim these, but they are on its machines.
+  // These too. But a copy or a backup may lack what the disk itself has confirmed.
+  std::set<FolderNames> folders;
+  std::set<FolderNames> unused;  // It cannot claim these, but they are on its machines.
   // These hold no record and no parts, so they have no seal. Once there is a checkpoint, a disk
   // joins a set only with its parts. Such a one is then a backup from before it joined.
   std::set<DiskName> blank;

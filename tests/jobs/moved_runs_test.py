@@ -70,12 +70,6 @@ class DisksTest(SteeredRun):
 
 
 class AFolderThatWasHandedRound(DisksTest):
-    @known_issue(
-        "lost data",
-        trigger="A folder stays in use beside its copies. Later it is away, one is stale, and one is from a backup.",
-        effect="The run goes back to the backup's checkpoint.",
-        way_round="Give a machine that has lost its disk an empty folder.",
-    )
     def test_lets_no_backup_of_one_disk_take_the_run_back(self) -> None:
         self.spread(3, keeper=1)
         backup = shutil.copytree(self.disk(0), self.folder / "backup")

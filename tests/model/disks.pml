@@ -25,7 +25,9 @@
   ((n) == 0 -> 14 : ((n) == 1 -> 12 : ((n) == 2 -> 7 : ((n) == 3 -> 3 : ((n) == 4 -> 1 : 8)))))
 // `copies` are the disks that were put back, until they get their next record. The code gives those
 // new names, which only delays their votes.
-#define ALL_ARE_HERE(some, n) ((SET(n) & ~(some)) == 0)
+// Disk 3 began as a copy of disk 1, and answers for that only in a set that lacks its own name.
+#define PLACES(some, n) ((some) | (HAS(some, 3) && !HAS(SET(n), 3)) << 1)
+#define ALL_ARE_HERE(some, n) ((SET(n) & ~PLACES(some, n)) == 0)
 #define SUFFICES(some, list, n) \
   (!HAS(list, n) || ALL_ARE_HERE(some, n) || 2 * COUNT((some) & ~copies & SET(n)) > COUNT(SET(n)))
 #define IS_QUORUM(some, list) \

@@ -80,6 +80,28 @@ TEST(Copies, OfASharedFolderBecomeDisksOfTheirOwn) {
   EXPECT_THAT(job.restored(), HasSubstr("only 1 of the run's 3 disks"));
 }
 
+TEST(Copies, ThatHaveBecomeDisksNoLongerAnswerForTheirOriginal) {
+  DiskJob job;
+  job.disk_of_row = {0, 0, 0};
+  job.save(1);
+  for (const int machine : {1, 2}) copy_folder(job.disk(0), job.disk(machine));
+  job.disk_of_row = {0, 1, 2};
+  job.save(2);
+  job.disk_of_row = {0, 1, 3};
+  job.save(3);
+  copy_folder(job.disk(1), job.disk(5));
+  job.disk_of_row = {0, 1, 4};
+  job.save(4);
+  job.disk_of_row = {2, 5, 3};  // One that was dropped, a backup, and a stale one.
+  EXPECT_THAT(job.restored(), HasSubstr("2 of the run's 3 disks are here, 1 of them as a copy"));
+}
+
+TEST(AFolder, AnswersForOneDiskOfASet) {
+  const storage::Votes votes{.originals = {2}, .folders = {{2, 1}, {3, 3}}, .unused = {{2, 1}}};
+  EXPECT_THAT(lack_of_majority({.disk_sets = {{1, 2, 3}}}, votes), HasSubstr("only 2 of"));
+  EXPECT_EQ(lack_of_majority({.disk_sets = {{1, 3}}}, votes), "");
+}
+
 TEST(Copies, ThatWereClaimedMayBeCopiedAgain) {
   DiskJob job;
   job.save(1);
