@@ -18,7 +18,7 @@ And a shared folder was copied to four machines, of which one had only spares. W
 | Sealing the disk's name | `rsync --delete` leaves that file alone, and brings the old record back. |
 | The inode alone | ext4 gives a removed file's inode to the next. It is still all that there is where no birth time is told, as on older NFS. |
 | The device's number | It changes with a reboot, and between clients of a shared folder. |
-| A random new name | Ranks that share the folder would have to take turns. |
+| A random new name | Ranks that share the folder would have to take turns. It [proved necessary](copies-without-birth-times-share-a-name.md). |
 | Never counting a copy | A run that is moved must open. |
 
 **What is impossible.** A job can judge only by the disks that it reaches. In each pair below those are the same, bit for bit and inode for inode, and the second must open.

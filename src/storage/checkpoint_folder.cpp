@@ -36,9 +36,9 @@ std::string name_of(std::string_view kind, const Stamp& stamp) {
 
 std::string copy_mark(DiskName original) { return fmt::format("{}{:016x}", kCopyOf, original); }
 
-// A name that no other process uses, and that goes once a later record is confirmed.
-std::string temporary_name(const Stamp& stamp) {
-  return fmt::format("{}.{:016x}", name_of(kTemporary, stamp), random_name());
+// It goes once a later record is confirmed. By default, no other process uses it.
+std::string temporary_name(const Stamp& stamp, std::uint64_t ending = random_name()) {
+  return fmt::format("{}.{:016x}", name_of(kTemporary, stamp), ending);
 }
 
 // Takes `prefix` and a number off the front of `text`.
@@ -98,6 +98,17 @@ void make_folder(const fs::path& folder) {
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) throw std::system_error(error, "cannot make " + folder.string());
+}
+
+// No folder can be renamed onto one that holds anything, so of ranks that race, one gives the name.
+void propose_name(const fs::path& folder, DiskName name) {
+  const fs::path draft = folder.parent_path() / temporary_name({});
+  make_folder(draft);
+  make_empty_file(draft / fmt::format("{:016x}", name));
+  sync_folder(draft);
+  std::error_code error;
+  fs::rename(draft, folder, error);
+  if (error) fs::remove_all(draft, error);
 }
 
 template <class Read>
@@ -192,9 +203,8 @@ Listing CheckpointFolder::examine() const {
   return found;
 }
 
-// Returns the name that a copy is to take. All that share the folder work out the same one, so they
-// need not take turns, and can repeat the renaming after a crash.
-DiskName CheckpointFolder::add_what_the_record_shows(Listing& found) const {
+// Of a copy, it returns a checksum of what this machine can tell it by.
+std::uint64_t CheckpointFolder::add_what_the_record_shows(Listing& found) const {
   if (found.newest_record == Stamp()) return 0;
   StoredFile file;
   try {
@@ -221,11 +231,26 @@ DiskName CheckpointFolder::add_what_the_record_shows(Listing& found) const {
     if (name == set.end()) name = std::ranges::find_first_of(set, former);
     if (name != set.end()) found.copy_of = *name;
   }
-  // Some file systems that tell of no births make up the inodes anew on each machine.
-  const FileOrigin origin = file.origin.birth == 0 ? FileOrigin() : file.origin;
+  const FileOrigin& origin = file.origin;
   return base::checksum(fmt::format("{} {} {} {} {}", name_of(kRecord, record.stamp), found.copy_of,
                                     origin.inode, origin.birth, origin.folders_birth)) |
          1;
+}
+
+// The name is random, since copies on two machines may have the same inode, and no birth time. A
+// copy keeps it through attempts that confirm nothing, as their records may list it. But machines
+// that share a folder may be told different inodes, so in each attempt the first decides for all.
+DiskName CheckpointFolder::name_for_copy(const Stamp& record, std::uint64_t origin,
+                                         const AttemptId& attempt) const {
+  const auto agree_on = [&](const std::string& folder, DiskName proposed) {
+    if (names_in(path_ / folder).empty()) propose_name(path_ / folder, proposed);
+    for (const std::string& name : names_in(path_ / folder)) {
+      if (const DiskName agreed = hexadecimal_in(name, ""); agreed != 0) return agreed;
+    }
+    throw std::runtime_error("cannot give a name to the copy in " + path_.string());
+  };
+  const DiskName drawn = agree_on(temporary_name(record, origin), random_name());
+  return agree_on(temporary_name(after_all_of(attempt), 1), drawn);
 }
 
 // The folder answers for the original at every step.
@@ -273,7 +298,6 @@ std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) cons
   return ranks;
 }
 
-// No folder can be renamed onto one that holds anything, so of ranks that race, one names the disk.
 void CheckpointFolder::make_disk() const {
   make_folder(path_);
   for (fs::path above = fs::canonical(path_); above.has_relative_path();) {
@@ -281,13 +305,7 @@ void CheckpointFolder::make_disk() const {
     if (::access(above.c_str(), R_OK | W_OK) != 0) break;  // We made nothing there.
     sync_folder(above);
   }
-  const fs::path draft = path_ / temporary_name({});
-  make_folder(draft);
-  make_empty_file(draft / fmt::format("{:016x}", random_name()));
-  sync_folder(draft);
-  std::error_code error;
-  fs::rename(draft, path_ / kDisk, error);
-  if (error) fs::remove_all(draft, error);
+  propose_name(path_ / kDisk, random_name());
 }
 
 Listing CheckpointFolder::require_newest(std::uint64_t run, const AttemptId& attempt) const {
@@ -307,8 +325,9 @@ Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) con
   if (before.disk == 0) make_disk();
   Listing examined = before;
   if (before.newest_record.attempt != attempt) {
-    const DiskName own = add_what_the_record_shows(examined);
-    if (examined.is_copy) rename_disk(examined.copy_of, own);
+    const std::uint64_t origin = add_what_the_record_shows(examined);
+    if (examined.is_copy)
+      rename_disk(examined.copy_of, name_for_copy(before.newest_record, origin, attempt));
   }
   if (before.run == 0) make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
   if (before.newest_claim != attempt) make_empty_file(path_ / name_of(kClaim, {attempt}));

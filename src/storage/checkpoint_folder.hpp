@@ -89,7 +89,8 @@ class CheckpointFolder {
 
  private:
   void make_disk() const;
-  DiskName add_what_the_record_shows(Listing& found) const;
+  std::uint64_t add_what_the_record_shows(Listing& found) const;
+  DiskName name_for_copy(const Stamp& record, std::uint64_t origin, const AttemptId& attempt) const;
   void rename_disk(DiskName original, DiskName own) const;
   void write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
                    std::span<const std::byte> header, DiskName disk) const;

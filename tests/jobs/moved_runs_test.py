@@ -7,12 +7,6 @@ from pathlib import Path
 from harness import GRIDCAST, Process, known_issue, main, wait_until
 from steered_run import SAVED, SteeredRun
 
-share_one_name = known_issue(
-    "lost data",
-    trigger="A shared folder is copied to each machine, on a file system that tells no birth times.",
-    effect="The copies count as one disk, so a stale one takes the run back, and a lost one strands it.",
-    way_round="Copy the folder to one machine, and give the others empty ones.",
-)
 mount_point_votes = known_issue(
     "stranded run",
     trigger="One machine lacks the shared folder's mount, in a run's first attempt or in a run of two machines.",
@@ -106,7 +100,6 @@ class CopiesWithoutBirthTimes(DisksTest):
         enter = "nsenter", "-t", self.holder.pid, "-m", "-w"
         return self.spawn(*enter, GRIDCAST, *inside, variables={"TMPDIR": str(temporary)})
 
-    @share_one_name
     def test_let_no_stale_one_take_the_run_back(self) -> None:
         self.spread(2)
         self.unmount(1)
@@ -119,7 +112,6 @@ class CopiesWithoutBirthTimes(DisksTest):
         self.unmount(0)
         self.assert_does_not_go_back(known)
 
-    @share_one_name
     def test_outlive_the_loss_of_one(self) -> None:
         self.spread(3)
         shutil.rmtree(self.disk(2))

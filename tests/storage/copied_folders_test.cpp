@@ -102,6 +102,20 @@ TEST(AFolder, AnswersForOneDiskOfASet) {
   EXPECT_EQ(lack_of_majority({.disk_sets = {{1, 3}}}, votes), "");
 }
 
+// The same folder twice is a pair of copies that agree in every inode and birth time.
+TEST(Copies, ThatNothingTellsApartTakeTwoNamesAndKeepThem) {
+  DiskJob job;
+  job.save(1);
+  copy_folder(job.disk(0), job.disk(3));
+  const storage::CheckpointFolder folder(job.disk(3));
+  const std::uint64_t run = folder.list().run;
+  const storage::DiskName first = folder.claim(run, {2, 1}).disk;
+  EXPECT_EQ(folder.claim(run, {3, 1}).disk, first);
+  fs::remove_all(job.disk(3) / "disk");
+  put_back_in_place(job.disk(0), job.disk(3));
+  EXPECT_NE(folder.claim(run, {2, 1}).disk, first);
+}
+
 TEST(Copies, ThatWereClaimedMayBeCopiedAgain) {
   DiskJob job;
   job.save(1);
