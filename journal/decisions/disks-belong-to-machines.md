@@ -62,6 +62,7 @@ Its opening comment lists what it checks. In short: nothing confirmed is lost, a
 | 3 | 2 | 1 | 1 | 2 | 1.9 |
 | 3 | 2 | 1 | 2 | 1 | 2.7 |
 | 3 | 2 | 2 | 1 | 1 | 4.8 |
+| 3 | 2 | 2 | 1 | 2 | 51 |
 | 3 | 2 | 1 | 3 | 0 | 0.07 |
 | 3 | 2 | 2 | 2 | 0 | 0.27 |
 | 3 | 2 | 3 | 1 | 0 | 0.54 |
