@@ -53,6 +53,7 @@ Every entry has a line here.
 - [When a whole row is lost](decisions/lost-rows.md)
 - [Checkpoints on disk](decisions/checkpoints-on-disk.md)
 - [Named runs and their attempts](decisions/named-runs.md)
+- [Disks belong to machines](decisions/disks-belong-to-machines.md)
 - [Going on after a link fails](decisions/going-on.md)
 - [Waiting without a majority](decisions/isolation.md)
 - [Telling a bad link from a slow node](decisions/judging-links.md)
@@ -219,18 +220,22 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A machine that kept rebooting got its links called lossy](bugs/reboots-make-a-link-lossy.md)
 - [Stale news of an earlier process evicted a paused node](bugs/stale-news-evicts-a-paused-node.md)
 - [A node that was starved of CPU was evicted](bugs/starved-node-is-evicted.md)
+- [A mount point still becomes a voter](bugs/a-mount-point-still-becomes-a-voter.md) **open**
+- [Cached listings hide a newer job from an older one](bugs/cached-listings-hide-a-newer-job.md) **open**
+- [Clang leaves a result's padding as it was](bugs/clang-leaves-a-results-padding.md) **open**
 - [A side stream that dies in silence hangs a long call](bugs/dead-side-stream-hangs-a-long-call.md) **open**
 - [A death after the last call fails the job, with a spare free](bugs/death-after-the-last-call-fails-the-job.md) **open**
 - [Frames that a relay drops hang a long call](bugs/dropped-frames-hang-a-long-call.md) **open**
+- [With two requests open, one death evicted healthy nodes](bugs/dropping-a-doomed-request-evicts.md)
 - [A kill before the first map counts as the program's failure](bugs/early-kill-counts-as-a-failure.md) **open**
 - [A network that healed evicted healthy nodes](bugs/healed-network-evicts-healthy-nodes.md)
 - [A death or a save raises SIGFPE under the trap `inexact`](bugs/inexact-trap-kills-survivors.md) **open**
 - [A job deletes a user's files whose names are like stamps](bugs/job-deletes-files-with-names-like-stamps.md)
 - [Many failures at once silence a node](bugs/many-failures-silence-a-node.md)
 - [An exchange of millions of messages evicts its node](bugs/many-messages-evict-their-node.md) **open**
-- [A failure that a batch's body overlooks counts as told](bugs/overlooked-failure-counts-as-told.md) **open**
-- [The padding of a result differs between ranks](bugs/padding-of-a-result-differs-between-ranks.md) **open**
-- [Partners ignore a lost idle row](bugs/partners-ignore-a-lost-idle-row.md) **open**
+- [A failure that a batch's body overlooks counts as told](bugs/overlooked-failure-counts-as-told.md)
+- [The padding of a result differs between ranks](bugs/padding-of-a-result-differs-between-ranks.md)
+- [Partners ignore a lost idle row](bugs/partners-ignore-a-lost-idle-row.md)
 - [A pause in an all-to-all fills a relay's memory](bugs/pause-in-an-all-to-all-fills-a-relay.md) **open**
 - [`rank-timeout` misjudges who waits](bugs/rank-timeout-misjudges-who-waits.md) **open**
 - [Restarted neighbours waited for nobody](bugs/restarted-neighbours-wait-for-nobody.md)
@@ -269,35 +274,55 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 
 ### Checkpoints and named runs
 
+- [A copy stood in for its original, and a backup took the run back](bugs/a-copy-stands-in-for-its-original.md)
 - [A stale copy or a backup voted as its disk, and the run went back](bugs/a-copy-votes-as-its-disk.md) **open**
 - [A death during a write or a record left a checkpoint behind](bugs/a-death-leaves-a-third-checkpoint.md)
 - [A flush confirmed a checkpoint that a replaced disk lacked](bugs/a-flush-passes-over-a-new-disk.md)
 - [`gridcast run` began at step 0 while its checkpoint was on machines of spares](bugs/a-job-begins-afresh-beside-its-checkpoint.md)
 - [On a mesh, one lost row took the checkpoint](bugs/a-lost-row-cuts-off-its-copies.md)
+- [A moved run cannot lose a machine before its first restore](bugs/a-moved-run-cannot-lose-a-machine.md) **open**
 - [A move cost the job its majority](bugs/a-mover-gives-up-its-vote.md)
 - [A purge of old files ended a run that saved all the time](bugs/a-purge-of-old-files-ends-a-run.md)
 - [After a refused restore, a save replaced the confirmed checkpoint](bugs/a-save-replaces-a-checkpoint-that-was-never-restored.md)
+- [A backup of a spare's folder voted as its disk, and the run went back](bugs/a-spares-backup-votes-as-its-disk.md)
 - [One unreadable folder refused a restore that the copies could serve](bugs/an-unreadable-folder-refuses-a-restore.md)
+- [Attempts begin that cannot restore](bugs/attempts-begin-that-cannot-restore.md) **open**
 - [With `checkpoints` given only to `join()`, a death hangs the job](bugs/checkpoints-given-to-join-hang-after-a-death.md) **open**
 - [Folders that were copied, copied back or once unmounted lost their majority](bugs/copied-or-unmounted-folders-lose-their-majority.md)
-- [A deadline defeats a stop at a checkpoint](bugs/deadline-defeats-a-stop-at-a-checkpoint.md) **open**
-- [A restore that goes back hides a death](bugs/going-back-hides-a-death.md) **open**
+- [Copies shared one name where no birth times are told](bugs/copies-without-birth-times-share-a-name.md)
+- [Standbys that are cut off take the run from its hosts](bugs/cut-off-standbys-take-the-run.md) **open**
+- [A deadline defeats a stop at a checkpoint](bugs/deadline-defeats-a-stop-at-a-checkpoint.md)
+- [A restore that goes back hides a death](bugs/going-back-hides-a-death.md)
+- [A hung folder stalls a named run if the kernel counts no writes there](bugs/hung-folder-stalls-a-named-run.md) **open**
+- [The disks of machines without ranks are not read](bugs/idle-machines-disks-are-not-read.md) **open**
+- [The disks of machines without ranks do not vote](bugs/idle-machines-disks-do-not-vote.md) **open**
 - [Disks that are mounted late lose their checkpoint](bugs/late-mounts-lose-their-checkpoint.md)
 - [A late wait for a save loses the job](bugs/late-wait-for-a-save-loses-the-job.md) **open**
 - [A standby kept `--lost-disks` for good](bugs/lost-disks-stays-on-a-standby.md)
-- [A named run whose program chooses memory begins afresh](bugs/named-run-in-memory-begins-afresh.md) **open**
+- [Machines join a dead attempt, and that counts as the program's failure](bugs/machines-join-a-dead-attempt.md) **open**
+- [Folders that are merged into one lack a majority](bugs/merged-folders-lack-a-majority.md) **open**
+- [A named run whose program chooses memory begins afresh](bugs/named-run-in-memory-begins-afresh.md)
 - [An earlier run's record made a new run "finish" with no step made](bugs/new-run-passes-for-finished.md)
+- [A host that missed an upgrade held up the rest](bugs/older-host-holds-up-a-run.md)
+- [One broken machine spoils every attempt](bugs/one-broken-machine-spoils-every-attempt.md) **open**
+- [One lost disk of two strands a run](bugs/one-lost-disk-of-two-strands-a-run.md) **open**
 - [One machine with an earlier run's folder made the others exit with 2](bugs/one-old-disk-outvotes-the-run.md)
+- [Passing trouble made `resume` exit with 2](bugs/passing-trouble-ends-a-named-run.md)
+- [A request to save goes by the last checkpoint's types and shapes](bugs/request-to-save-goes-by-the-last-form.md) **open**
 - [A job that had lost half of its nodes began afresh, and exited with 0](bugs/restarted-job-begins-afresh.md)
 - [A restore hangs behind a restarted node](bugs/restore-hangs-behind-a-restarted-node.md)
 - [`restore()` spins past its deadline while spares are short](bugs/restore-spins-while-spares-are-short.md) **open**
 - [A restore swapped a record's fields, and took 2x3 for 3x2](bugs/restore-swaps-fields-and-shapes.md)
 - [A run that is created on a small machine of spares never runs](bugs/run-created-on-a-machine-of-spares.md) **open**
+- [A run is lost with the disk on which it was created](bugs/run-is-lost-with-its-first-disk.md) **open**
 - [A save confirmed a state that another thread's exception had destroyed](bugs/save-confirms-a-destroyed-state.md)
 - [A save confirms parts that have gone](bugs/save-confirms-parts-that-have-gone.md)
+- [A save that moves ranks has two outcomes](bugs/save-that-moves-ranks-has-two-outcomes.md)
 - [Two `resume`s on one machine kept taking the run from each other](bugs/second-resume-through-a-link.md)
 - [An old folder on a machine of spares ends the job at its first takeover](bugs/spares-old-folder-ends-the-job.md)
 - [`start_save()` was refused for a state that Python had saved](bugs/start-save-refused-after-another-language.md)
+- [States pile up on a machine's only rank](bugs/states-pile-up-on-one-rank.md) **open**
+- [An unseen failure hides a death from a restore that goes back](bugs/unseen-failure-hides-a-death-from-a-restore.md)
 
 ### A rank's process
 
@@ -353,7 +378,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A disk's thread passes for the program's](bugs/disk-thread-passes-for-the-programs.md)
 - [A forked child loses one of the program's eventfds](bugs/forked-child-loses-an-eventfd.md)
 - [Two operations of one name passed for one](bugs/namesake-operations-pass-for-one.md)
-- [One operation in two libraries gives a mismatch](bugs/one-operation-in-two-libraries-mismatches.md) **open**
+- [One operation in two libraries gives a mismatch](bugs/one-operation-in-two-libraries-mismatches.md)
 - [Open calls abort their rank under the documented `ulimit -f`](bugs/open-calls-outgrow-the-file-limit.md) **open**
 - [Custom operations whose tables differ pass for one](bugs/operations-with-other-tables-pass-for-one.md) **open**
 - [A program's name hides its threads](bugs/programs-name-hides-its-threads.md)
@@ -400,10 +425,14 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Skipping the rest of a Fortran batch leaks its allocations](bugs/fortran-skip-leaks-allocations.md) **open**
 - [Skipping the rest of a Fortran batch leaves a lock held](bugs/fortran-skip-leaves-a-lock-held.md) **open**
 - [Fortran's skip stopped survivors, left a batch open, or gave two outcomes](bugs/fortran-skip-stops-or-strands-survivors.md)
+- [A Fortran skip for a row's failure strands the columns](bugs/fortran-skip-strands-a-column.md) **open**
 - [A wait on another thread ends a Fortran batch's skipping](bugs/fortran-wait-on-another-thread-ends-skipping.md)
+- [Python is refused a Fortran array of one layer](bugs/one-layer-of-fortran-is-refused-in-python.md) **open**
+- [Python code that is not compared](bugs/python-code-that-is-not-compared.md) **open**
 - [In Python, Ctrl-C at a batch's end put a rank out of step](bugs/python-ctrl-c-at-a-batchs-end.md)
 - [Python mishandled Ctrl-C late in `join()`, and in `save(wait=False)`](bugs/python-ctrl-c-in-join-and-start-save.md)
-- [A wrong argument to Python's restore evicts the node](bugs/python-wrong-checkpoint-argument-evicts.md) **open**
+- [A wrong argument to Python's restore evicts the node](bugs/python-wrong-checkpoint-argument-evicts.md)
+- [A stop at a checkpoint leaves a Python thread waiting](bugs/stop-leaves-a-python-thread-waiting.md) **open**
 - [A stop at a checkpoint lost all that Python had buffered](bugs/stop-loses-pythons-output.md)
 
 ### The MPI drop-in
@@ -436,7 +465,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A worker thread's sum after exit() has begun kills an MPI job](bugs/mpi-worker-dies-at-exit.md) **open**
 - [Two kinds of wrong MPI program hung under the drop-in](bugs/mpi-wrong-programs-hang.md)
 - [MPICH over TCP hung in MPI_Finalize](bugs/mpich-hangs-in-finalize.md)
-- [The drop-in skips a library's profiling layer](bugs/drop-in-skips-a-librarys-profiling-layer.md) **open**
+- [The drop-in skips a library's profiling layer](bugs/drop-in-skips-a-librarys-profiling-layer.md)
 - [The drop-in skipped a program's profiling layer](bugs/drop-in-skips-a-profiling-layer.md)
 - [A forwarding layer turns the drop-in off](bugs/mpi-forwarding-layer-turns-the-drop-in-off.md) **open**
 - [The drop-in aborts a job whose rank ends as the nodes start](bugs/mpi-rank-that-ends-as-nodes-start.md) **open**
@@ -542,12 +571,18 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With a given placement, a state and its copy shared a machine](bugs/a-given-placement-hides-the-machines.md)
 - [A fault's `duration`, and half of a settings file, are dropped](bugs/bench-drops-what-it-is-given.md) **open**
 - [An edited settings file, or `--wiring`, changed a named run's bits](bugs/edited-settings-change-a-named-runs-bits.md)
+- [An empty input becomes another machine's](bugs/empty-input-becomes-another-machines.md) **open**
 - [The exit code is that of another cause](bugs/exit-code-of-another-cause.md) **open**
+- [A stop that all had heard of is forgotten](bugs/heard-stop-is-forgotten.md)
+- [An input that is opened by name counts as unread](bugs/input-opened-by-name-counts-as-unread.md) **open**
 - [A long input hung a job under Slurm](bugs/long-input-hangs-a-job-under-slurm.md)
+- [A machine that was away at the end waits for ever](bugs/machine-away-at-the-end-waits-for-ever.md) **open**
 - [Monitoring shows a stalled run as healthy, and a stuck batch as new](bugs/monitoring-shows-a-stalled-run-as-healthy.md) **open**
 - [The ocean went on from its old tile files before it had stored them anew](bugs/ocean-goes-on-from-tile-files-before-storing-them.md)
 - [An old request stopped a run that had been resumed](bugs/old-request-stops-the-resumed-run.md)
 - [A machine with other variables got into a job](bugs/other-variables-get-into-a-job.md)
+- [An overwritten input reaches a restarted rank](bugs/overwritten-input-reaches-a-restarted-rank.md) **open**
+- [Each power cut left a folder with the key](bugs/power-cuts-leave-copies-of-the-key.md)
 - [A program's `abort(143)` stopped its named run for good](bugs/programs-code-passes-for-a-stop.md)
 - [Rank 0 got an empty or partial input](bugs/rank-0-loses-its-input.md)
 - [Ranks go home to a lost machine](bugs/ranks-go-home-to-a-lost-machine.md) **open**
@@ -555,12 +590,16 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A benchmark that goes on from disk reports falsely](bugs/resumed-bench-misreports.md) **open**
 - [`bench --resume` of a finished run emptied its result](bugs/resuming-a-finished-bench-erases-its-result.md)
 - [A retired node comes back after its machine rejoins](bugs/retired-node-comes-back.md) **open**
+- [A slow pipe passes for another input](bugs/slow-pipe-passes-for-another-input.md) **open**
 - [A Slurm job is not requeued when it should be, and is when it should not](bugs/slurm-job-is-requeued-by-the-highest-code.md) **open**
+- [A spare keeps its empty input](bugs/spare-keeps-its-empty-input.md) **open**
 - [A stop at a checkpoint loses what a local C++ stream has buffered](bugs/stop-destroys-no-local-stream.md) **open**
-- [A stop on a machine that is kept out claims success](bugs/stop-on-a-machine-that-is-kept-out.md) **open**
+- [`stop` did not name hosts that may still run](bugs/stop-hides-hosts-out-of-reach.md)
+- [A stop on a machine that was kept out claimed success](bugs/stop-on-a-machine-that-is-kept-out.md)
 - [A stop at a checkpoint, or a move, killed ranks before they had closed their files](bugs/stop-or-move-kills-ranks-with-files-open.md)
 - [The stop signal ended a named run with 75, and nothing saved](bugs/stop-signal-ends-a-run-unsaved.md)
 - [The stop signal was lost, or killed a rank that was starting](bugs/stop-signal-is-lost-or-kills.md)
+- [`stop` took an attempt's end for the run's](bugs/stop-takes-an-attempts-end-for-the-runs.md)
 - [A paused program below a threaded wrapper misses its SIGTERM](bugs/stopped-program-below-a-thread-misses-its-signal.md) **open**
 - [`story` forgets why an attempt ended](bugs/story-forgets-why-an-attempt-ended.md) **open**
 - [Two builds of a program ran as one job](bugs/two-builds-run-as-one-job.md)

@@ -34,6 +34,7 @@
 #include <algorithm>
 
 #include "client/checkpoint_steps.hpp"
+#include "os/call_stack.hpp"
 
 namespace gridcast {
 namespace client {
@@ -516,15 +517,19 @@ void Communicator::before_stop(std::function<void()> tidy_up) {
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have
 // one outcome only if none returns those. But a restore that only goes back fails like any call,
-// since it may return to a place in the program that the newcomer will not pass.
-Outcome Communicator::restore(const RankState& state) {
+// unless it returns to where the first one did, and so to where the newcomer's will.
+Outcome Communicator::restore_at(std::uint64_t place, const RankState& state) {
   for (;;) {
-    const bool may_succeed = handle_->session->begin_restore(handle_->identity());
+    const bool may_succeed = handle_->session->begin_restore(handle_->identity(), place);
     Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
     handle_->session->checkpoints().settings.on_restore(outcome.peek());
     if (outcome.peek() != Error::restore_needed || !may_succeed) return outcome;
     client::dismiss(outcome);
   }
+}
+
+Outcome Communicator::restore(const RankState& state) {
+  return restore_at(os::checksum_of_call_stack(), state);
 }
 
 // It stays in the era of the restore that failed. After a further death it must fail in turn, since

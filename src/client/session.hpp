@@ -95,8 +95,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void before_stop(std::function<void()> tidy_up);
   void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world,
-  // and not if a rank with a checkpoint has heard of no death, and so only means to go back.
-  bool begin_restore(const CommIdentity& communicator);
+  // and not if a rank with a checkpoint has heard of no death, and goes back from another place in
+  // the program than that of its first restore.
+  bool begin_restore(const CommIdentity& communicator, std::uint64_t place);
   // Has the state written, and only then lets other calls through. Returns false if exit() may have
   // destroyed it.
   bool finish_restore(CommStatus& world, const std::function<void()>& write_state);
@@ -117,6 +118,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<Endpoint> endpoint_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   const os::ThreadCounter threads_;
+  std::optional<std::uint64_t> place_of_first_restore_;
   ProcessMutex mutex_;
 
   Standing standing_;

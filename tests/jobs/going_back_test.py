@@ -1,5 +1,9 @@
 """A restore that a program makes in order to go back, and not because it has heard of a death."""
-from harness import CannotRun, JobTest, main
+import sys
+
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized, wait_until
+
+IN_PYTHON = sys.executable, SOURCE / "tests/jobs/python/goes_back.py"
 
 
 class GoingBack(JobTest):
@@ -16,6 +20,21 @@ class GoingBack(JobTest):
     # journal/bugs/going-back-hides-a-death.md
     def test_does_not_hide_a_death(self) -> None:
         self.check(victim=1)
+
+    def outlives_a_death(self, *command: object) -> None:
+        job = self.launch("--grid", "2x3", "--spares", 2, "--checkpoints", "memory", "--", *command)
+        wait_until(lambda: job.output().count("unstable") >= 4 or job.popen.poll() is not None, "the last step")
+        (self.folder / "go").touch()
+        self.assertEqual(self.assertEnds(job).count("timestep 0.5, sum 20\n"), 4)
+
+    def test_outlasts_a_death_if_the_program_restores_at_one_place(self) -> None:
+        self.outlives_a_death(self.program("goes_back"), 1, "one-place")
+
+    @unsanitized
+    def test_python_has_one_place_or_two_by_its_own_stack(self) -> None:
+        self.built("python")
+        self.outlives_a_death(*IN_PYTHON, 1, "one-place")
+        self.outlives_a_death(*IN_PYTHON, 1)
 
 
 if __name__ == "__main__":

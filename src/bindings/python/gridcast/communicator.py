@@ -3,6 +3,7 @@ import functools
 import inspect
 import os
 import sys
+import traceback
 import weakref
 from typing import Any, Callable, Iterable
 
@@ -306,7 +307,8 @@ class Communicator:
     @_of_checkpoints
     def restore(self, state: states.State) -> Any:
         """Writes the newest checkpoint into the arrays, and ends RestoreNeeded."""
-        return successful(self._handle().restore(*states.spelled(state, is_written=True)))
+        place = hash(tuple((frame.f_code, line) for frame, line in traceback.walk_stack(inspect.currentframe())))
+        return successful(self._handle().restore(place, *states.spelled(state, is_written=True)))
 
     @_of_checkpoints
     def start_over(self, state: states.State) -> Any:
