@@ -416,16 +416,7 @@ void Session::stop_at_checkpoint() {
   checkpoints_.settings.stop(tidy_up);
 }
 
-<<<<<<< HEAD
-bool Session::begin_restore(const CommIdentity& communicator) {
-=======
-void Session::note_success_of_save() {
-  const Lock lock(mutex_);
-  numbering_.forget_known();
-}
-
 bool Session::begin_restore(const CommIdentity& communicator, std::uint64_t place) {
->>>>>>> 4b9f0ee0 (Let a restore at the program's one place outlast a death again)
   if (ProcessMutex::interrupted()) return false;
   const Lock lock(mutex_);
   if (!latest_era_ || !world_ || world_->identity.get() != &communicator || world_->batch)
