@@ -1,12 +1,23 @@
-# A moved run cannot lose a machine before its first restore
+# A moved run could not lose a machine before its first restore
 
 **Found by** an independent check of the fixes to checkpoints on disk.
 
 **How it showed.** A named run was moved by copying, and its next attempt began on all four machines. One was lost while the program started up.
 The run then waited for `--lost-disks`, though a machine of spares was free. `b901ad5f` goes on, and so does a run that was not moved.
 
-**Cause.** Folders count as copies until the ranks write a record, though the launchers have claimed all of them together.
+**Cause.** Folders counted as copies until the ranks wrote a record, though the launchers had claimed all of them together.
 
-**Not fixed.** That claim could end the doubt.
+**Fix.** The launchers write the two records that change the disks' names, before they start ranks. The rules of voting are as they were, and `disks.pml` does not tell launchers from ranks.
+They do so only if each disk is there once, with the newest record, so that the set neither grows nor gains a stale disk.
 
-**Test.** `AMachineThatIsLostBeforeTheFirstRestore` in `tests/jobs/moved_runs_test.py` is expected to fail.
+| not taken | why |
+| --- | --- |
+| Letting a claimed copy vote as its original | The original may come back and vote too. And a stale backup is claimed as well. |
+| One record, with the new names alone | If it reaches one disk only, the old set and the new have majorities that need not meet. |
+
+**What is left.** A machine that is lost before those records are written is as one that is away at the start. That lasts until the first restore under `gridcast run`, whose launchers claim nothing,
+and for folders whose records differ.
+
+**Test.** `AMachineThatIsLostBeforeTheFirstRestore` in `tests/jobs/moved_runs_test.py`.
+
+**Cost.** The first attempt after a move waits for every founder's claim, and for two more records. An offer and a launcher's status each have one more flag.

@@ -320,8 +320,9 @@ Request DiskSteps::claim(Loading& loading) {
   if (const std::string lack = lack_of_majority(next, votes); !lack.empty()) return refuse(lack);
   const storage::DiskSet voters = loading.voters(next, all);
   // Nobody need have synced a copy's files.
+  const auto was_copied = [](const storage::Listing& it) { return it.is_copy || it.copy_of != 0; };
   state_.is_complete = voters == disks && std::ranges::count(loading.has_own, 0) == 0 &&
-                       std::ranges::none_of(all, &storage::Listing::is_copy);
+                       std::ranges::none_of(all, was_copied);
   has_opened_ = true;
   next.ranks = ranks_;
   next.layout = layout();

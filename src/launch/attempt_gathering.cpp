@@ -256,7 +256,8 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
                      .command = own_.command,
                      .identity = launcher_.own.identity,
                      .attempt = {survey.newest_claim.number + 1, storage::random_name()},
-                     .lost_disks = named_.lost_disks};
+                     .lost_disks = named_.lost_disks,
+                     .has_moved = !disk_.moved_disks(founders).empty()};
   for (std::size_t at = 0; at < founders.size(); ++at)
     offer.founders.push_back(founders[at] ? launcher_.statuses()[at].life : 0);
   identity_.choose_build(offer);
@@ -301,6 +302,42 @@ Gathering::Verdict AttemptGathering::wait_because(const std::string& why) const 
   return {.why = why};
 }
 
+// Returns whether this machine has done its share. The stamps' calls are 0 and 1, and ranks make
+// more calls than that before their first record.
+bool AttemptGathering::record_move(const std::vector<bool>& claimed) {
+  const AttemptOffer& offer = launcher_.gossip.offer().value();
+  const std::size_t self = launcher_.layout.self;
+  const bool is_founder = offer.founders[self] == launcher_.statuses()[self].life;
+  if (!is_founder || step_ == Step::has_names) return true;
+  std::vector<bool> founders;
+  for (std::size_t at = 0; at < claimed.size(); ++at) {
+    founders.push_back(offer.founders[at] != 0);
+    if (founders[at] && !claimed[at]) return false;
+  }
+  if (step_ == Step::claimed) {
+    const storage::DiskSet names = disk_.moved_disks(founders);
+    if (!std::ranges::binary_search(names, own_.disk.listing.disk)) return true;
+    moved_ = disk_.view().record.value();
+    moved_.stamp = {.attempt = offer.attempt, .call = 0};
+    std::erase(moved_.disk_sets, names);
+    moved_.disk_sets.push_back(names);
+    step_ = Step::adding_names;
+  } else {
+    own_.has_new_names = true;
+    const storage::DiskSet names = moved_.disk_sets.back();
+    std::set<storage::DiskName> done;
+    for (const LauncherStatus& status : launcher_.statuses()) {
+      if (status.named.has_new_names) done.insert(status.named.disk.listing.disk);
+    }
+    if (!std::ranges::includes(done, names)) return false;
+    moved_.stamp.call = 1;
+    moved_.disk_sets = {names};
+    step_ = Step::has_names;
+  }
+  disk_.record(moved_);
+  return false;
+}
+
 Gathering::Verdict AttemptGathering::claim() {
   const AttemptOffer& offer = launcher_.gossip.offer().value();
   Verdict waiting{.why = fmt::format("attempt {} is being claimed", offer.attempt.number)};
@@ -314,7 +351,7 @@ Gathering::Verdict AttemptGathering::claim() {
   if (step_ == Step::claiming) own_.disk = disk_.view().report;
   if (!disk_.view().failure.empty()) return {Outcome::given_up, disk_.view().failure};
   if (step_ == Step::recording) return {Outcome::begun};
-  step_ = Step::claimed;
+  step_ = std::max(step_, Step::claimed);
   own_.has_claimed = true;
 
   std::vector<bool> claimed;
@@ -329,6 +366,7 @@ Gathering::Verdict AttemptGathering::claim() {
   if (!own_.is_won && (described.command != own_.command || described.state() != RunState::open))
     return waiting;
   own_.is_won = true;
+  if (offer.has_moved && !record_move(claimed)) return waiting;
   disk_.record(offer.run, offer.attempt, RunState::open);
   step_ = Step::recording;
   return waiting;

@@ -13,7 +13,10 @@
 // 4. *Claiming.* Each syncs the claim on its disk, and then reports that disk afresh. The attempt
 //    is *won* once those reports are a majority by the newest record among them, and the newest
 //    record of the run among them is still open and has this command.
-// 5. Each writes the run's record again as this attempt's, and starts its ranks.
+// 5. Copies vote only if none is missing. So if the run has moved, its disks wait for all founders'
+//    claims, and write the newest record again with their new names: beside the old ones, and once
+//    all have done that, alone. The ranks would, but a program may take long to reach its restore.
+// 6. Each writes the run's record again as this attempt's, and starts its ranks.
 //
 // A launcher that gives an attempt up ends, and `gridcast resume` makes another.
 //
@@ -44,7 +47,7 @@ class AttemptGathering {
   const std::optional<std::pair<std::uint64_t, storage::Stamp>>& ending() const { return ending_; }
 
  private:
-  enum class Step : std::uint8_t { seeking, claiming, claimed, recording };
+  enum class Step : std::uint8_t { seeking, claiming, claimed, adding_names, has_names, recording };
   // All that the seekers have reported of this run.
   struct Survey {
     std::uint64_t run = 0;
@@ -65,6 +68,7 @@ class AttemptGathering {
   std::string another_command() const;
   std::string doubt_of_copies(const Survey& survey) const;
   std::string try_to_found(const Survey& survey);
+  bool record_move(const std::vector<bool>& claimed);
   Verdict wait_because(const std::string& why) const;  // But no longer than --patience.
   Duration elapsed() const { return GossipLog::kTick * ticks_; }
 
@@ -74,6 +78,7 @@ class AttemptGathering {
   RunDisk& disk_;
   AttemptIdentity identity_{launcher_};
   Step step_ = Step::seeking;
+  storage::DiskRecord moved_;  // The last that it has written in step 5.
   bool has_told_of_back_off_ = false;
   std::size_t ticks_ = 0;
   std::size_t next_read_ = 0;                 // A tick.

@@ -77,9 +77,10 @@ struct AttemptStatus {
   std::uint64_t command = 0;  // A checksum of the one that this launcher was given.
   std::uint64_t early_failures = 0;
   DiskReport disk;
-  std::string lack_of_disks;  // As the leader, which alone can tell.
-  bool has_claimed = false;   // `disk` is from after that.
-  bool is_won = false;        // A majority of the disks have the claim. All repeat it.
+  std::string lack_of_disks;   // As the leader, which alone can tell.
+  bool has_claimed = false;    // `disk` is from after that.
+  bool is_won = false;         // A majority of the disks have the claim. All repeat it.
+  bool has_new_names = false;  // It has recorded those of moved disks beside the old ones.
   Health health = Health::unknown;
   bool disk_stalls = false;      // See HostDisk::stalls().
   bool is_ending = false;        // `disk` is from after it learned that the run is to end,
@@ -88,8 +89,8 @@ struct AttemptStatus {
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
-    return std::tie(command, early_failures, disk, lack_of_disks, has_claimed, is_won, health,
-                    disk_stalls, is_ending, has_ended, is_end_recorded);
+    return std::tie(command, early_failures, disk, lack_of_disks, has_claimed, is_won,
+                    has_new_names, health, disk_stalls, is_ending, has_ended, is_end_recorded);
   }
 };
 
@@ -101,13 +102,15 @@ struct AttemptOffer {
   storage::AttemptId attempt;           // Its nonce is the launchers' RunId.
   std::vector<std::uint64_t> founders;  // By machine, a launcher's life. 0: it begins without.
   bool lost_disks = false;
+  bool has_moved = false;  // Its disks are copies, so the founders record their new names.
   // Only these two change.
   bool admits = false;  // Launchers that are no founders.
   storage::RunState state = storage::RunState::open;
 
   bool operator==(const AttemptOffer&) const = default;
   auto fields() {
-    return std::tie(run, command, identity, attempt, founders, lost_disks, admits, state);
+    return std::tie(run, command, identity, attempt, founders, lost_disks, has_moved, admits,
+                    state);
   }
 };
 

@@ -149,6 +149,39 @@ void RunDisk::record(std::uint64_t run, const storage::AttemptId& attempt,
   });
 }
 
+void RunDisk::record(const storage::DiskRecord& record) {
+  post([record, disk = view_.report.listing.disk](const CheckpointFolder& folder) {
+    folder.write_record(record, disk);
+  });
+}
+
+storage::DiskSet RunDisk::moved_disks(const std::vector<bool>& machines) const {
+  if (!view_.record || view_.record->disk_sets.empty()) return {};
+  const storage::DiskRecord& newest = *view_.record;
+  const storage::DiskSet& last = newest.disk_sets.back();
+  if (last.size() == 1) return {};  // Machines that are away may have further copies.
+  storage::Votes votes;
+  std::set<storage::DiskName> places;
+  std::set<storage::DiskName> names;
+  bool has_moved = false;
+  for (std::size_t machine = 0; machine < machines.size(); ++machine) {
+    const storage::Listing& listing = launcher_.statuses()[machine].named.disk.listing;
+    if (listing.run == newest.run && listing.newest_record > newest.stamp) return {};
+    const storage::DiskName place = listing.names().place_in(last);
+    if (!machines[machine] || place == 0 || listing.newest_record != newest.stamp) continue;
+    listing.add_to(votes);
+    places.insert(place);
+    names.insert(listing.disk);
+    const bool is_half_recorded = listing.copy_of != 0 && newest.disk_sets.size() > 1;
+    has_moved = has_moved || listing.is_copy || is_half_recorded;
+  }
+  if (!has_moved || places.size() != last.size() || names.size() != last.size() ||
+      !storage::lack_of_majority(newest, votes).empty()) {
+    return {};
+  }
+  return {names.begin(), names.end()};
+}
+
 std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const {
   if (!view_.record) return "this machine's disk has no record of the run";
   storage::Votes votes;

@@ -36,10 +36,14 @@ class RunDisk {
   void prove_writable();
   void claim(std::uint64_t run, const storage::AttemptId& attempt);
   void record(std::uint64_t run, const storage::AttemptId& attempt, storage::RunState state);
+  void record(const storage::DiskRecord& record);
 
   // Whether these machines' disks may speak for the run: none has a newer record than this disk,
   // and they are a majority of each of its sets. It gives why not, or nothing.
   std::string lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const;
+  // The names of the run's disks on these machines, if some are copies. It is empty unless each
+  // disk is there just once, with the newest record.
+  storage::DiskSet moved_disks(const std::vector<bool>& machines) const;
 
  private:
   void post(std::function<void(const storage::CheckpointFolder&)> write);

@@ -124,12 +124,6 @@ class AMachineThatIsLostBeforeTheFirstRestore(DisksTest):
         for at in range(self.count):
             shutil.copytree(self.disk(at).rename(self.folder / f"old-{at}"), self.disk(at))
 
-    @known_issue(
-        "stranded run",
-        trigger="A run that was moved by copying begins on all its machines, and loses one before its first restore.",
-        effect="It waits for that machine, though spares are free.",
-        way_round="Resume once with `--lost-disks`.",
-    )
     def test_is_replaced_in_a_run_that_was_moved(self) -> None:
         self.plan(4, "--spares", 2, columns=2)
         self.under_way()
