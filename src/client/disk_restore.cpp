@@ -26,7 +26,8 @@ struct DiskSteps::Loading {
   std::optional<storage::DiskRecord> record;
   std::vector<std::uint64_t> has_own;
   std::vector<std::uint64_t> finders;  // By rank: 1 + another that has found its image.
-  bool is_overtaken = false;           // An older attempt has written a record since the survey.
+  std::vector<Rank> partners;
+  bool is_overtaken = false;  // An older attempt has written a record since the survey.
 
   base::Bytes own;
   ImagesByRank found;
@@ -271,6 +272,14 @@ storage::DiskSet DiskSteps::Loading::voters(const storage::DiskRecord& next,
     }
     return set_of(std::move(holders));
   }
+  if (!next.checkpoint) {
+    // If partners share a disk, no save succeeds until all do. Any other is a bare mount point.
+    for (std::size_t rank = 0; rank < claimed.size(); ++rank) {
+      if (claimed[rank].disk == claimed[partners[rank]].disk) holders.push_back(claimed[rank].disk);
+    }
+    holders = set_of(std::move(holders));
+    if (holders.size() == 1) return holders;
+  }
   for (std::size_t rank = 0; rank < claimed.size(); ++rank) {
     const std::size_t reader = !next.checkpoint || has_own[rank] != 0 ? rank : finders[rank] - 1;
     holders.push_back(claimed[reader].disk);
@@ -305,6 +314,8 @@ Request DiskSteps::claim(Loading& loading) {
       return folder.claim(run, attempt);
     });
     all.resize(ranks_);
+    if (!next.checkpoint)
+      loading.partners = store_.partners(*world_.session->latest_era(), world_.identity().homes);
     return Communicator::typed(Collective::allgather, std::span(&mine, 1), all);
   });
   if (has_failed(request)) return request;

@@ -9,7 +9,7 @@ from steered_run import SAVED, SteeredRun
 
 mount_point_votes = known_issue(
     "stranded run",
-    trigger="One machine lacks the shared folder's mount, in a run's first attempt or in a run of two machines.",
+    trigger="One of a run's two machines lacks the shared folder's mount.",
     effect="With the mount back, the run waits for a second disk.",
     way_round="Resume once with `--lost-disks`.",
 )
@@ -154,7 +154,6 @@ class ASharedFolderThatOneMachineLacked(DisksTest):
         self.start_all()
         self.assert_needs_no_person()
 
-    @mount_point_votes
     def test_in_the_first_attempt_keeps_its_majority(self) -> None:
         self.plan(3, shared=True)
         self.create()

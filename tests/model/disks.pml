@@ -141,7 +141,11 @@ proctype attempt(byte self) provided (!HAS(powerless, _pid)) {
     assert(own.checkpoint >= confirmed || newest_begun > self);
     if :: self > newest_begun -> newest_begun = self; began_from = own.checkpoint :: else fi;
     own.stamp = STAMP(0);
-    if :: !HAS_PARTS -> own.last = reach :: else fi;
+    if
+    :: !HAS_PARTS -> own.last = reach
+    :: !HAS_PARTS && reach == 1 -> own.last = 5  // Partners share disk 3.
+    :: else
+    fi;
     newest_named = 0
   }
   EACH_DISK(write_named(0));

@@ -139,6 +139,14 @@ TEST(ASharedFolder, KeepsItsMajorityThoughOneMachineOnceLackedItsMount) {
   EXPECT_EQ(job.restored(), "mark 1");
 }
 
+TEST(ASharedFolder, KeepsItsMajorityThoughOneMachineLackedItsMountInTheFirstJob) {
+  DiskJob job;
+  job.disk_of_row = {0, 0, 1};
+  EXPECT_EQ(job.restored(), "no_checkpoint");
+  job.disk_of_row = {0, 0, 0};
+  EXPECT_EQ(job.restored(), "no_checkpoint");
+}
+
 TEST(ADiskWithOnlyAClaim, LetsNoJobBeginAfreshWhileTheOthersAreAway) {
   DiskJob job;
   job.save(1);
