@@ -89,10 +89,10 @@ TEST(Copies, ThatHaveBecomeDisksNoLongerAnswerForTheirOriginal) {
   job.save(2);
   job.disk_of_row = {0, 1, 3};
   job.save(3);
-  copy_folder(job.disk(1), job.disk(5));
-  job.disk_of_row = {0, 1, 4};
+  copy_folder(job.disk(3), job.disk(5));
+  job.disk_of_row = {0, 4, 3};
   job.save(4);
-  job.disk_of_row = {2, 5, 3};  // One that was dropped, a backup, and a stale one.
+  job.disk_of_row = {2, 5, 1};  // One that was dropped, a backup, and a stale one.
   EXPECT_THAT(job.restored(), HasSubstr("2 of the run's 3 disks are here, 1 of them as a copy"));
 }
 
