@@ -280,7 +280,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A flush confirmed a checkpoint that a replaced disk lacked](bugs/a-flush-passes-over-a-new-disk.md)
 - [`gridcast run` began at step 0 while its checkpoint was on machines of spares](bugs/a-job-begins-afresh-beside-its-checkpoint.md)
 - [On a mesh, one lost row took the checkpoint](bugs/a-lost-row-cuts-off-its-copies.md)
-- [A moved run cannot lose a machine before its first restore](bugs/a-moved-run-cannot-lose-a-machine.md) **open**
+- [A moved run could not lose a machine before its first restore](bugs/a-moved-run-cannot-lose-a-machine.md)
 - [A move cost the job its majority](bugs/a-mover-gives-up-its-vote.md)
 - [A purge of old files ended a run that saved all the time](bugs/a-purge-of-old-files-ends-a-run.md)
 - [After a refused restore, a save replaced the confirmed checkpoint](bugs/a-save-replaces-a-checkpoint-that-was-never-restored.md)
