@@ -6,6 +6,6 @@
 
 **Cause.** The static `Store` in `launcher_allgather()` has been destroyed by then, so the launcher is sent freed bytes.
 
-**Fix.** None yet. The store could be left undestroyed.
+**Fix.** The store is never destroyed.
 
-**Test.** `jobs.FinalizingAtExit.the_summary_does_not_fail_a_job_of_mpich`, a known issue.
+**Test.** `jobs.FinalizingAtExit.the_summary_does_not_fail_a_job_of_mpich`.

@@ -60,12 +60,6 @@ class FinalizingAtExit(JobTest):
             if code != 0:
                 raise CannotRun(job.output())
 
-    # journal/bugs/mpi-summary-uses-a-destroyed-store.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Under the drop-in for MPICH, with `summary` on, an exit handler calls `MPI_Finalize`.",
-        effect="MPICH's launcher fails as the job ends.",
-        way_round="Leave `summary` off.")
     def test_the_summary_does_not_fail_a_job_of_mpich(self) -> None:
         plain = self.start("mpich", 1)
         if plain.exit_code() != 0:

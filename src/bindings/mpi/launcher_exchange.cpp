@@ -141,7 +141,7 @@ void meet_through_launcher() {
 // Were each rank to fetch each other's, the requests would grow as the square of the job. So rank 0
 // alone does, and packs them all into one word for the rest.
 std::vector<std::string> launcher_allgather(const std::string& mine, bool all_want_them) {
-  static const Store store;
+  static const Store& store = *new Store;  // An exit handler may call MPI_Finalize.
   static int rounds = 0;
   const std::string round = std::to_string(++rounds);
   const auto name_of = [&](int rank) { return fmt::format("{}-{}", round, rank); };
