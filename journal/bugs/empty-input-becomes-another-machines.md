@@ -4,6 +4,6 @@
 
 **Cause.** `may_be_the_same` in `launch/standard_input.cpp` accepts any input once rank 0's is known to be empty.
 
-**Fix.** None yet.
+**Fix.** A rank 0 that had no input gets `/dev/null` on every machine.
 
-**Test.** `jobs.AnEmptyInput.stays_empty_on_a_machine_that_has_another`, marked as a known issue.
+**Test.** `jobs.AnEmptyInput.stays_empty_on_a_machine_that_has_another`.

@@ -4,6 +4,6 @@
 
 **Cause.** A file counts as read only if the launcher's own offset has moved, and opening it anew gives another offset.
 
-**Fix.** None yet.
+**Fix.** Any file with bytes counts as read.
 
-**Test.** `jobs.AFileAsInput.is_missed_elsewhere_if_it_was_opened_by_name`, marked as a known issue.
+**Test.** `jobs.AFileAsInput.is_missed_elsewhere_if_it_was_opened_by_name`.

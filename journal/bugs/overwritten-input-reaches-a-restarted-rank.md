@@ -4,6 +4,6 @@
 
 **Cause.** The file's checksum is taken once, and only compared between machines. `open_afresh` does not take it again.
 
-**Fix.** None yet.
+**Fix.** The file's first 16 MiB are checked at each start.
 
-**Test.** `jobs.AFileAsInput.is_not_given_again_once_it_has_been_overwritten`, marked as a known issue.
+**Test.** `jobs.AFileAsInput.is_not_given_again_once_it_has_been_overwritten`.

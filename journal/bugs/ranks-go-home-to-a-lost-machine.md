@@ -1,6 +1,6 @@
 # Ranks go home to a lost machine
 
-Open. One independent check of the core suspected it, and the next showed it on real processes.
+One independent check of the core suspected it, and the next showed it on real processes.
 
 ## How it showed
 
@@ -13,6 +13,10 @@ With no save in that time, the job goes on. Nor did it show on 1x5, or with a fo
 Only read. A save needs no idle node, so its success says nothing of them. `choose_movers()` and `Node::Parts::hand_over()` go by the last map, and a mover gives up its vote before
 the next is agreed. Movers may be a quarter of the nodes, which with a machine of a third is over half.
 
+## Fix
+
+[A mover votes until a map leaves it out](a-mover-gives-up-its-vote.md).
+
 ## Test
 
-`jobs.MovingToSilentNodes`, which is expected to fail.
+`jobs.MovingToSilentNodes`.

@@ -4,6 +4,6 @@
 
 **Cause.** `may_be_the_same` compares the bytes that have come so far, and does not wait for as many as it knows of.
 
-**Fix.** None yet.
+**Fix.** The first host waits up to 30 s for its first bytes.
 
-**Test.** `jobs.APipeThatIsAllRight.is_awaited_if_its_first_bytes_are_late`, marked as a known issue.
+**Test.** `jobs.APipeThatIsAllRight.is_awaited_if_its_first_bytes_are_late`.
