@@ -235,7 +235,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [An exchange of millions of messages evicts its node](bugs/many-messages-evict-their-node.md) **open**
 - [A failure that a batch's body overlooks counts as told](bugs/overlooked-failure-counts-as-told.md)
 - [The padding of a result differs between ranks](bugs/padding-of-a-result-differs-between-ranks.md)
-- [Partners ignore a lost idle row](bugs/partners-ignore-a-lost-idle-row.md)
+- [Partners ignore a lost idle row](bugs/partners-ignore-a-lost-idle-row.md) **open**
 - [A pause in an all-to-all fills a relay's memory](bugs/pause-in-an-all-to-all-fills-a-relay.md) **open**
 - [`rank-timeout` misjudges who waits](bugs/rank-timeout-misjudges-who-waits.md) **open**
 - [Restarted neighbours waited for nobody](bugs/restarted-neighbours-wait-for-nobody.md)
@@ -285,7 +285,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A purge of old files ended a run that saved all the time](bugs/a-purge-of-old-files-ends-a-run.md)
 - [After a refused restore, a save replaced the confirmed checkpoint](bugs/a-save-replaces-a-checkpoint-that-was-never-restored.md)
 - [A backup of a spare's folder voted as its disk, and the run went back](bugs/a-spares-backup-votes-as-its-disk.md)
-- [One unreadable folder refused a restore that the copies could serve](bugs/an-unreadable-folder-refuses-a-restore.md)
+- [One unreadable folder refused a restore that the copies could serve](bugs/an-unreadable-folder-refuses-a-restore.md) **open**
 - [Attempts begin that cannot restore](bugs/attempts-begin-that-cannot-restore.md) **open**
 - [With `checkpoints` given only to `join()`, a death hangs the job](bugs/checkpoints-given-to-join-hang-after-a-death.md) **open**
 - [Folders that were copied, copied back or once unmounted lost their majority](bugs/copied-or-unmounted-folders-lose-their-majority.md)
@@ -419,7 +419,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Python refused `b""` for a buffer that only the root uses](bugs/python-refuses-empty-bytes.md)
 - [Under NumPy 2, calls succeeded and moved nothing](bugs/python-numpy-2-moves-nothing.md)
 - [Python refused two valid calls](bugs/python-refuses-valid-calls.md)
-- [A Fortran batch computed on with a sum that had failed](bugs/fortran-batch-computes-with-a-failed-sum.md) **open**
+- [A Fortran batch computed on with a sum that had failed](bugs/fortran-batch-computes-with-a-failed-sum.md)
 - [A Fortran rank with no cells has its call refused](bugs/fortran-rank-without-cells-is-refused.md) **open**
 - [A refused restore skips nothing of a Fortran batch](bugs/fortran-refused-restore-skips-nothing.md)
 - [Skipping the rest of a Fortran batch leaks its allocations](bugs/fortran-skip-leaks-allocations.md) **open**
@@ -469,7 +469,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The drop-in skipped a program's profiling layer](bugs/drop-in-skips-a-profiling-layer.md)
 - [A forwarding layer turns the drop-in off](bugs/mpi-forwarding-layer-turns-the-drop-in-off.md) **open**
 - [The drop-in aborts a job whose rank ends as the nodes start](bugs/mpi-rank-that-ends-as-nodes-start.md) **open**
-- [The drop-in's summary fails an MPICH job that finalizes at exit](bugs/mpi-summary-uses-a-destroyed-store.md) **open**
+- [The drop-in's summary fails an MPICH job that finalizes at exit](bugs/mpi-summary-uses-a-destroyed-store.md)
 - [A program without the drop-in got the drop-in's numbers](bugs/program-without-the-drop-in-gets-its-numbers.md)
 
 ### The launcher, the benchmark and the ocean
@@ -571,26 +571,26 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With a given placement, a state and its copy shared a machine](bugs/a-given-placement-hides-the-machines.md)
 - [A fault's `duration`, and half of a settings file, are dropped](bugs/bench-drops-what-it-is-given.md) **open**
 - [An edited settings file, or `--wiring`, changed a named run's bits](bugs/edited-settings-change-a-named-runs-bits.md)
-- [An empty input becomes another machine's](bugs/empty-input-becomes-another-machines.md) **open**
+- [An empty input becomes another machine's](bugs/empty-input-becomes-another-machines.md)
 - [The exit code is that of another cause](bugs/exit-code-of-another-cause.md) **open**
 - [A stop that all had heard of is forgotten](bugs/heard-stop-is-forgotten.md)
-- [An input that is opened by name counts as unread](bugs/input-opened-by-name-counts-as-unread.md) **open**
+- [An input that is opened by name counts as unread](bugs/input-opened-by-name-counts-as-unread.md)
 - [A long input hung a job under Slurm](bugs/long-input-hangs-a-job-under-slurm.md)
 - [A machine that was away at the end waits for ever](bugs/machine-away-at-the-end-waits-for-ever.md) **open**
 - [Monitoring shows a stalled run as healthy, and a stuck batch as new](bugs/monitoring-shows-a-stalled-run-as-healthy.md) **open**
 - [The ocean went on from its old tile files before it had stored them anew](bugs/ocean-goes-on-from-tile-files-before-storing-them.md)
 - [An old request stopped a run that had been resumed](bugs/old-request-stops-the-resumed-run.md)
 - [A machine with other variables got into a job](bugs/other-variables-get-into-a-job.md)
-- [An overwritten input reaches a restarted rank](bugs/overwritten-input-reaches-a-restarted-rank.md) **open**
+- [An overwritten input reaches a restarted rank](bugs/overwritten-input-reaches-a-restarted-rank.md)
 - [Each power cut left a folder with the key](bugs/power-cuts-leave-copies-of-the-key.md)
 - [A program's `abort(143)` stopped its named run for good](bugs/programs-code-passes-for-a-stop.md)
 - [Rank 0 got an empty or partial input](bugs/rank-0-loses-its-input.md)
-- [Ranks go home to a lost machine](bugs/ranks-go-home-to-a-lost-machine.md) **open**
+- [Ranks go home to a lost machine](bugs/ranks-go-home-to-a-lost-machine.md)
 - [A replaced key file kept a running machine out](bugs/replaced-key-keeps-a-running-machine-out.md)
 - [A benchmark that goes on from disk reports falsely](bugs/resumed-bench-misreports.md) **open**
 - [`bench --resume` of a finished run emptied its result](bugs/resuming-a-finished-bench-erases-its-result.md)
 - [A retired node comes back after its machine rejoins](bugs/retired-node-comes-back.md) **open**
-- [A slow pipe passes for another input](bugs/slow-pipe-passes-for-another-input.md) **open**
+- [A slow pipe passes for another input](bugs/slow-pipe-passes-for-another-input.md)
 - [A Slurm job is not requeued when it should be, and is when it should not](bugs/slurm-job-is-requeued-by-the-highest-code.md) **open**
 - [A spare keeps its empty input](bugs/spare-keeps-its-empty-input.md) **open**
 - [A stop at a checkpoint loses what a local C++ stream has buffered](bugs/stop-destroys-no-local-stream.md) **open**
