@@ -111,7 +111,7 @@ class [[nodiscard]] GRIDCAST_API Batch {
   // For the failure of a call that was made while this was open, on any communicator.
   friend struct client::FortranAccess;
   bool is_failed_by(const Outcome& failure) const;  // That call is one of this batch's.
-  bool can_pass_on(const Outcome& failure) const;   // Not a change of other ranks than its own.
+  bool can_pass_on(const Outcome& failure) const;   // To all, and with none left waiting.
   Outcome abandon_for(const Outcome& failure);
 
   friend class Communicator;

@@ -68,9 +68,16 @@ bool Batch::is_failed_by(const Outcome& failure) const {
          failure.sequence() == status.batch->sequence;
 }
 
+// Only the ranks that have the failure skip the rest. Others would wait for them for ever, in any
+// call that is no part of this batch, unless the failure ends such calls too.
 bool Batch::can_pass_on(const Outcome& failure) const {
-  return failure.peek() != Error::membership_changed ||
-         !change_in(handle_->identity(), failure).empty();
+  const Error error = client::error_of(failure);
+  if (error == Error::restore_needed || needs_rejoin(error)) return true;
+  if (error == Error::membership_changed && change_in(handle_->identity(), failure).empty())
+    return false;
+  return !handle_->session->with_names([&](const client::Names& names) {
+    return names.any_reaches_beyond(*Access::report(failure).identity, handle_->identity());
+  });
 }
 
 Outcome Batch::abandon_for(const Outcome& failure) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "engine/split_record.hpp"
@@ -96,6 +97,16 @@ void Names::explain_miss(const CommIdentity& from, std::string_view name) const 
     endpoint_->warn(fmt::format(R"(reopen("{}") finds nothing, since a name is a path: try "{}")",
                                 name, path.substr(engine::kWorldPath.size() + 1)));
   }
+}
+
+bool Names::any_reaches_beyond(const CommIdentity& group, const CommIdentity& but) const {
+  if (group.size == group.homes.size()) return false;
+  if (but.id != engine::CommunicatorId::world) return true;
+  const std::set<Rank> inside(group.roster.begin(), group.roster.end());
+  return std::ranges::any_of(by_path_, [&](const auto& named) {
+    return std::ranges::any_of(named.second.status->identity->roster,
+                               [&](Rank rank) { return !inside.contains(rank); });
+  });
 }
 
 void Names::drop(const std::shared_ptr<CommStatus>& status) {

@@ -36,6 +36,8 @@ class Names {
   std::shared_ptr<CommHandle> reopen(const CommHandle& from, std::string_view name);
   void drop(const std::shared_ptr<CommStatus>& status);  // A handle from those two has gone.
   void close(CommStatus& status) { give_up(status, /*closes=*/true); }
+  // Whether the rank has a communicator, other than `but`, with a rank that `group` lacks.
+  bool any_reaches_beyond(const CommIdentity& group, const CommIdentity& but) const;
 
   // The session calls the rest.
   std::shared_ptr<CommStatus> admit(const engine::Admitted& welcome);  // Returns the world.
