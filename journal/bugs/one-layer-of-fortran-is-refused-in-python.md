@@ -1,9 +1,13 @@
 # Python is refused a Fortran array of one layer
 
-Open. An independent check of the comparison of shapes in a restore found that it came with that.
+An independent check of the comparison of shapes in a restore found that it came with that.
 
 **How it shows.** Fortran saves `heat(6, 1)`. Python's restore into `numpy.zeros((6, 1), order="F")` is `refused`, for 6x1 against 1x6. With two layers it succeeds.
 
 **Cause.** By reading, such an array is in C order too, so Python does not reverse its shape as Fortran does.
 
-**Test.** `jobs.FortransArrayInPython.may_have_one_layer` is expected to fail.
+**Fix.** Shapes are compared without their extents of 1, which move no element.
+
+**Cost.** None.
+
+**Test.** `jobs.FortransArrayInPython`.

@@ -1,6 +1,6 @@
 # A request to save goes by the last checkpoint's types and shapes
 
-Open. An independent check of the comparison of shapes in a restore found it.
+An independent check of the comparison of shapes in a restore found it.
 
 **How it shows.** A part keeps its 800 bytes throughout. With a blocking save, all three cases are right.
 
@@ -12,4 +12,10 @@ Open. An independent check of the comparison of shapes in a restore found it.
 
 **Cause.** A request's image must have the last one's size, and the text of each form counts towards that. `StateImage::give_forms_as_in()` drops or borrows whole traits to fit, and cannot fit a text of another length.
 
-**Tests.** Three of `jobs.APartThatChangesItsForm` are expected to fail.
+**Fix.** Each part has at least 48 bytes for its form, filled up with zeros. A request writes its own form into the room that the part had, and borrows nothing.
+
+**Still open.** An earlier release's checkpoint has no such room, and a record's longer list of fields may not fit. A request then leaves traits out, until a blocking save. Its partner must know the size in advance, so a cure needs a further step in the restore. That was not tried.
+
+**Cost.** Up to 48 bytes a part. Files keep version 1.
+
+**Tests.** `jobs.APartThatChangesItsForm` and `engine.PartForms`. One of the latter required the borrowing, and now requires what a blocking save does.

@@ -9,6 +9,14 @@ namespace {
 
 constexpr std::string_view kBeforeOrder = ", order ";
 
+// An extent of 1 moves no element, and with it NumPy cannot always tell C's order from Fortran's.
+std::string without_ones(std::string_view shape) {
+  std::string text = fmt::format("x{}x", shape);
+  for (auto at = text.find("x1x"); at != std::string::npos; at = text.find("x1x"))
+    text.erase(at, 2);
+  return text;
+}
+
 }  // namespace
 
 std::string_view bare_name(std::string_view name) { return name.substr(0, name.find('\0')); }
@@ -33,21 +41,24 @@ std::optional<std::pair<std::string, std::string>> PartForm::difference(
     const std::string_view own = traits_[trait];
     const std::string_view others = other.traits_[trait];
     if (own == others || own.empty() || others.empty()) continue;
+    if (trait == kShape && without_ones(own) == without_ones(others)) continue;
     const auto phrase = fmt::runtime(kPhrases[trait]);
     return std::pair(fmt::format(phrase, own), fmt::format(phrase, others));
   }
   return std::nullopt;
 }
 
-std::string PartForm::spelled_like(const PartForm& other) const {
+std::string PartForm::spelled_in(std::size_t room) const {
   std::string text;
   for (std::size_t trait = 0; trait < kTraits; ++trait) {
-    if (trait != kOrder) text += '\0';
-    if (other.traits_[trait].empty()) continue;
-    if (trait == kOrder) text += kBeforeOrder;
-    text += traits_[trait].empty() ? other.traits_[trait] : traits_[trait];
+    if (trait == kOrder && traits_[trait].empty()) continue;
+    std::string next = trait == kOrder ? std::string(kBeforeOrder) : std::string(1, '\0');
+    next += traits_[trait];
+    if (text.size() + next.size() > room) break;
+    text += next;
   }
-  return text.erase(text.find_last_not_of('\0') + 1);
+  text.resize(room);
+  return text;
 }
 
 }  // namespace gridcast::client

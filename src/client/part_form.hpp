@@ -18,9 +18,8 @@ class PartForm {
 
   // The first trait that both give and that differs, as a message puts it for each.
   std::optional<std::pair<std::string, std::string>> difference(const PartForm& other) const;
-  // What follows a name that gives just the traits that `other` gives. Those that this lacks are
-  // the other's.
-  std::string spelled_like(const PartForm& other) const;
+  // What follows a name, in just that many bytes. The last traits are left out if they do not fit.
+  std::string spelled_in(std::size_t room) const;
 
  private:
   enum Trait : std::size_t { kType, kOrder, kShape, kOffsets, kTraits };

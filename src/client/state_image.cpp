@@ -15,12 +15,16 @@ using Contents = std::vector<std::pair<std::string, std::size_t>>;
 
 // An image begins with the length of its encoded Contents.
 constexpr std::size_t kLengthBytes = sizeof(std::size_t);
+// Each part has at least this, so that its type and shape can change while the image's size stays.
+constexpr std::size_t kRoomForAForm = 48;
 constexpr const char* kNoSense = "the checkpoint makes no sense";
 
 Contents contents_of(const RankState& state) {
   Contents contents;
-  for (const RankState::Part& part : state.parts)
-    contents.emplace_back(part.name, part.bytes.size());
+  for (const RankState::Part& part : state.parts) {
+    std::string& name = contents.emplace_back(part.name, part.bytes.size()).first;
+    name.resize(std::max(name.size(), bare_name(name).size() + kRoomForAForm));
+  }
   return contents;
 }
 
@@ -63,7 +67,8 @@ void StateImage::give_forms_as_in(std::span<const std::byte> last) {
   Contents given = contents_of(state_);
   for (std::size_t part = 0; part < std::min(given.size(), saved.size()); ++part) {
     std::string& name = given[part].first;
-    name = std::string(bare_name(name)) + PartForm(name).spelled_like(PartForm(saved[part].first));
+    const std::size_t room = saved[part].first.size() - bare_name(saved[part].first).size();
+    name = std::string(bare_name(name)) + PartForm(name).spelled_in(room);
   }
   begin_with(base::encode(given));
 }

@@ -14,7 +14,7 @@ class StateImage {
   StateImage(const RankState& state, ImageMemory& memory);
 
   // For a request, whose image must have the size of the `last`. That may be from an earlier
-  // release or another language, so each part then gives just as much of its form as it did there.
+  // release, or have had long records, so each part's form takes just the room that it had there.
   void give_forms_as_in(std::span<const std::byte> last);
   std::size_t size() const { return size_; }
   // Fills `piece` with the image's bytes from `offset` on.

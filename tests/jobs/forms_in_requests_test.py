@@ -2,18 +2,11 @@
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 RESHAPED = "10x10", "4x25", "4x25"
 TRANSPOSED = "bytes", "4x25", "25x4"
 AS_BYTES = "10x10", "bytes", "integers"
-
-# journal/bugs/request-to-save-goes-by-the-last-form.md
-refused_for_the_last_form = known_issue(
-    "hang or refusal",
-    trigger="`start_save()` is given a part of the last checkpoint's size, in another shape or as bytes.",
-    effect="That save, or a later restore, can be `refused`.",
-    way_round="Make one blocking `save()` after such a change.")
 
 
 @unsanitized
@@ -31,20 +24,12 @@ class APartThatChangesItsForm(JobTest):
         self.ends_as("refused", *TRANSPOSED, "blocking")
         self.ends_as("restored", *AS_BYTES, "blocking")
 
-    @refused_for_the_last_form
     def test_may_be_saved_by_a_request(self) -> None:
         self.ends_as("restored", *RESHAPED, "request")
 
-    @refused_for_the_last_form
     def test_fits_any_type_once_a_request_has_saved_it_as_bytes(self) -> None:
         self.ends_as("restored", *AS_BYTES, "request")
 
-    # journal/bugs/request-to-save-goes-by-the-last-form.md
-    @known_issue(
-        "wrong result",
-        trigger="Only `start_save()` follows a checkpoint that has no shapes, such as an earlier release's.",
-        effect="A restore into another shape succeeds, and misreads the array.",
-        way_round="Make one blocking `save()` first.")
     def test_is_not_transposed_once_a_request_has_saved_its_shape(self) -> None:
         self.ends_as("refused", *TRANSPOSED, "request")
 

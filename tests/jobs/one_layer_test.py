@@ -2,7 +2,7 @@
 import sys
 
 from fortran_harness import PROGRAMS, FortranTest
-from harness import CannotRun, known_issue, main, unsanitized
+from harness import CannotRun, main, unsanitized
 
 JOB = "--grid", "1x2", "--checkpoints", "disk", "--checkpoint-folder", "sea", "--"
 READER = """
@@ -26,12 +26,6 @@ class FortransArrayInPython(FortranTest):
     def test_may_have_two_layers(self) -> None:
         self.is_restored(2)
 
-    # journal/bugs/one-layer-of-fortran-is-refused-in-python.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Python restores a Fortran array such as `a(6, 1)` into an array of that shape.",
-        effect="The restore is `refused` for its shape.",
-        way_round="Give the array's `.T`.")
     def test_may_have_one_layer(self) -> None:
         self.is_restored(1)
 
