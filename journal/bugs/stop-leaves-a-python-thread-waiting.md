@@ -1,9 +1,20 @@
 # A stop at a checkpoint leaves a Python thread waiting
 
-Open. An independent check of [the fix for Python's output](stop-loses-pythons-output.md) found it.
+An independent check of [the fix for Python's output](stop-loses-pythons-output.md) found it.
 
 **How it shows.** A model hands lines to a writer thread through a queue, and is stopped at a checkpoint. The writer waits on, whether or not it is the main thread. The ranks are killed after the grace period, the writer's file is empty, and the job exits with 75. Before that fix the file was empty too, but the job ended at once.
 
 **Cause.** `SystemExit` ends only the thread that saves. The main thread is sent one by `Py_AddPendingCall`, which wakes no wait for a lock. Other threads are sent none, and Python waits for them before it ends.
 
-**Tests.** `jobs.AWriterThatWaitsForLines.closes_its_file_on_the_main_thread` and `closes_its_file_on_another_thread` are expected to fail.
+**Fix.** `gridcast/stopping.py` wakes the main thread for its `SystemExit`. A watcher sends the others one once all only wait for each other, and flushes open files until then.
+
+| option | verdict |
+| --- | --- |
+| Send all threads `SystemExit` at once | A writer would lose the lines that are still queued. |
+| Flush and exit after a fixed time | It cuts a slow writer short, and closes no compressed file. |
+
+**Still open.** Python can wake no `SimpleQueue` or bare lock, and a thread that polls looks busy. Such a rank is killed after the grace period, with its plain files flushed.
+
+**Cost.** About a second, where threads wait for each other. It reads the local variables of `threading.Condition.wait()`. If a later Python renames those, only the flush remains.
+
+**Tests.** `jobs.AWriterThatWaitsForLines`.

@@ -1,14 +1,7 @@
 """A stop at a checkpoint, in a Python program whose threads wait for each other."""
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
-
-# journal/bugs/stop-leaves-a-python-thread-waiting.md
-thread_waits_on = known_issue(
-    "lost data",
-    trigger="A Python program stops at a checkpoint while a thread waits for the one that saves.",
-    effect="It is killed after the grace period, and that thread's buffered output is lost.",
-    way_round="End the other threads in a `finally` round `save()`.")
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -27,13 +20,17 @@ class AWriterThatWaitsForLines(JobTest):
         self.closes_its_file("model", "tells")
         self.closes_its_file("writer", "tells")
 
-    @thread_waits_on
     def test_closes_its_file_on_the_main_thread(self) -> None:
         self.closes_its_file("writer", "plain", "--grace-period", "5s")
 
-    @thread_waits_on
     def test_closes_its_file_on_another_thread(self) -> None:
         self.closes_its_file("model", "plain", "--grace-period", "5s")
+
+    def test_writes_what_is_queued_and_then_runs_its_finally(self) -> None:
+        self.closes_its_file("model", "lags")
+
+    def test_has_its_file_flushed_if_it_cannot_be_woken(self) -> None:
+        self.closes_its_file("model", "sleeps", "--grace-period", "5s")
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@
 #include <pybind11/chrono.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
-#include <sysexits.h>
 #include <unistd.h>
 
 #include <future>
@@ -342,19 +341,8 @@ struct SpareExit : py::builtin_exception {
   void set_error() const override { PyErr_SetNone(PyExc_SystemExit); }
 };
 
-// Likewise for a stop at a checkpoint. SystemExit ends only its own thread, so unless that is the
-// main one, the main one gets it too.
-struct StopExit : py::builtin_exception {
-  StopExit() : builtin_exception("the job has stopped at a checkpoint") {}
-  void set_error() const override {
-    if (::gettid() != ::getpid()) Py_AddPendingCall(raise, nullptr);
-    raise(nullptr);
-  }
-  static int raise(void* /*unused*/) {
-    PyErr_SetObject(PyExc_SystemExit, py::int_(EX_TEMPFAIL).ptr());
-    return -1;
-  }
-};
+// For a stop at a checkpoint. stopping.py goes on from there.
+struct StopExit : std::exception {};
 
 // An interrupted join() goes on, and holds the rank's sockets. So the next one takes it up.
 Communicator join_or_resume(const std::map<std::string, std::string>& settings) {
@@ -472,6 +460,7 @@ PYBIND11_MODULE(_native, module) {
       .def(
           "test", [](Held& it) { return it.request->test(); }, WithoutGil());
   py::register_exception<JoinError>(module, "JoinError");
+  py::register_exception<StopExit>(module, "StopExit", PyExc_SystemExit);
   module.def("abort", &gridcast::abort);
   module.def("join", join_or_resume);
 }

@@ -1,11 +1,13 @@
 """stops_beside_a_queue.py model|writer BEHAVIOUR: a model hands lines to a writer, and is stopped at a checkpoint.
 
 The first word says which of them is the main thread. With `tells`, the model ends the writer in a `finally`.
+A writer that `lags` is still busy at the stop, and writes only in its `finally`. One that `sleeps` never wakes.
 """
 import queue
 import signal
 import sys
 import threading
+import time
 
 import numpy
 
@@ -20,6 +22,20 @@ def writer() -> None:
         for line in iter(lines.get, ""):
             print(line, file=diary)
             lines.task_done()
+            if sys.argv[2] == "sleeps":
+                queue.SimpleQueue().get()
+
+
+def lagging_writer() -> None:
+    text = ""
+    try:
+        for line in iter(lines.get, ""):
+            lines.task_done()
+            time.sleep(3)
+            text += line
+    finally:
+        with open(f"diary-{world.rank}", "w") as diary:
+            print(text, file=diary)
 
 
 def model() -> None:
@@ -40,5 +56,5 @@ def model() -> None:
 
 
 main, other = (model, writer) if sys.argv[1] == "model" else (writer, model)
-threading.Thread(target=other).start()
+threading.Thread(target=lagging_writer if sys.argv[2] == "lags" else other).start()
 main()

@@ -7,7 +7,7 @@ import traceback
 import weakref
 from typing import Any, Callable, Iterable
 
-from . import _native, arrays, states
+from . import _native, arrays, states, stopping
 from .batches import Batch
 from .calls import Call, int32, split_name
 from .failures import Failure, successful
@@ -301,7 +301,11 @@ class Communicator:
         """
         arguments = states.spelled(state, is_written=False)
         if wait:
-            return successful(self._handle().save(*arguments))
+            try:
+                return successful(self._handle().save(*arguments))
+            except _native.StopExit:
+                stopping.end_other_threads()
+                raise SystemExit(os.EX_TEMPFAIL) from None
         return Request(self._handle().start_save(*arguments), Call("save"), self._handle())
 
     @_of_checkpoints
