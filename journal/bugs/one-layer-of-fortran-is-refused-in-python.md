@@ -6,7 +6,7 @@ An independent check of the comparison of shapes in a restore found that it came
 
 **Cause.** By reading, such an array is in C order too, so Python does not reverse its shape as Fortran does.
 
-**Fix.** Shapes are compared without their extents of 1, which move no element.
+**Fix.** Between Python and another language, shapes are compared without their extents of 1, which move no element. A first try did so everywhere, and took Python's own 1x6 for its 6x1.
 
 **Cost.** None.
 

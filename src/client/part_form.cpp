@@ -37,11 +37,12 @@ std::optional<std::pair<std::string, std::string>> PartForm::difference(
     const PartForm& other) const {
   constexpr std::array<std::string_view, kTraits> kPhrases{
       "type {}", "order {}", "shape {}, slowest index first", "fields at {}"};
+  const bool one_is_pythons = traits_[kOrder].empty() != other.traits_[kOrder].empty();
   for (std::size_t trait = 0; trait < kTraits; ++trait) {
     const std::string_view own = traits_[trait];
     const std::string_view others = other.traits_[trait];
     if (own == others || own.empty() || others.empty()) continue;
-    if (trait == kShape && without_ones(own) == without_ones(others)) continue;
+    if (trait == kShape && one_is_pythons && without_ones(own) == without_ones(others)) continue;
     const auto phrase = fmt::runtime(kPhrases[trait]);
     return std::pair(fmt::format(phrase, own), fmt::format(phrase, others));
   }

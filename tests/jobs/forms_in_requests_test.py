@@ -2,7 +2,7 @@
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
 
 RESHAPED = "10x10", "4x25", "4x25"
 TRANSPOSED = "bytes", "4x25", "25x4"
@@ -23,6 +23,7 @@ class APartThatChangesItsForm(JobTest):
         self.ends_as("restored", *RESHAPED, "blocking")
         self.ends_as("refused", *TRANSPOSED, "blocking")
         self.ends_as("restored", *AS_BYTES, "blocking")
+        self.ends_as("refused", "bytes", "record", "swapped", "blocking")
 
     def test_may_be_saved_by_a_request(self) -> None:
         self.ends_as("restored", *RESHAPED, "request")
@@ -32,6 +33,15 @@ class APartThatChangesItsForm(JobTest):
 
     def test_is_not_transposed_once_a_request_has_saved_its_shape(self) -> None:
         self.ends_as("refused", *TRANSPOSED, "request")
+
+    # journal/bugs/request-to-save-goes-by-the-last-form.md
+    @known_issue(
+        "wrong result",
+        trigger="Only `start_save()` follows an earlier release's checkpoint, or a part's change to a long record.",
+        effect="A restore into another shape or other fields succeeds, and misreads the array.",
+        way_round="Make one blocking `save()` first.")
+    def test_keeps_its_fields_where_the_last_checkpoint_left_no_room_for_them(self) -> None:
+        self.ends_as("refused", "bytes", "record", "swapped", "request")
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 """A stop at a checkpoint, in a Python program whose threads wait for each other."""
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
 
 
 @unsanitized
@@ -31,6 +31,15 @@ class AWriterThatWaitsForLines(JobTest):
 
     def test_has_its_file_flushed_if_it_cannot_be_woken(self) -> None:
         self.closes_its_file("model", "sleeps", "--grace-period", "5s")
+
+    # journal/bugs/stop-leaves-a-python-thread-waiting.md
+    @known_issue(
+        "lost data",
+        trigger="A Python program stops at a checkpoint while a thread polls, or waits in a `SimpleQueue`.",
+        effect="That thread is killed after the grace period. Its files are flushed, but its `finally` does not run.",
+        way_round="End such threads in a `finally` round `save()`.")
+    def test_runs_its_finally_if_it_waits_in_a_simple_queue(self) -> None:
+        self.closes_its_file("model", "lags and sleeps", "--grace-period", "5s")
 
 
 if __name__ == "__main__":

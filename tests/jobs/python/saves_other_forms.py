@@ -5,8 +5,10 @@ import numpy
 
 import gridcast
 
+FIELDS = [("potential_temperature_in_kelvin", "f8"), ("absolute_salinity_by_mass", "f8")]
 FORMS = {"10x10": numpy.zeros((10, 10)), "4x25": numpy.zeros((4, 25)), "25x4": numpy.zeros((25, 4)),
-         "bytes": numpy.zeros(800, "u1"), "integers": numpy.zeros(100, "i8")}
+         "bytes": numpy.zeros(800, "u1"), "integers": numpy.zeros(100, "i8"),
+         "record": numpy.zeros(50, FIELDS), "swapped": numpy.zeros(50, FIELDS[::-1])}
 first, second, restored = ({"field": FORMS[word]} for word in sys.argv[1:4])
 
 with gridcast.join() as world:

@@ -28,13 +28,16 @@ def writer() -> None:
 
 def lagging_writer() -> None:
     text = ""
+    diary = open(f"diary-{world.rank}", "w")
     try:
         for line in iter(lines.get, ""):
             lines.task_done()
             time.sleep(3)
             text += line
+            if sys.argv[2] == "lags and sleeps":
+                queue.SimpleQueue().get()
     finally:
-        with open(f"diary-{world.rank}", "w") as diary:
+        with diary:
             print(text, file=diary)
 
 
@@ -56,5 +59,5 @@ def model() -> None:
 
 
 main, other = (model, writer) if sys.argv[1] == "model" else (writer, model)
-threading.Thread(target=lagging_writer if sys.argv[2] == "lags" else other).start()
+threading.Thread(target=lagging_writer if "lags" in sys.argv[2] else other).start()
 main()
