@@ -15,6 +15,7 @@ class AWriterThatWaitsForLines(JobTest):
             raise CannotRun(job.output())
         diaries = [(self.folder / f"diary-{rank}").read_text() for rank in range(2)]
         self.assertEqual(diaries, 2 * ["step 1\n"], job.output())
+        self.assertNotIn("Traceback", job.output())
 
     def test_closes_its_file_if_the_model_tells_it_to(self) -> None:
         self.closes_its_file("model", "tells")

@@ -42,9 +42,11 @@ def _endless_wait(frame: Optional[FrameType]) -> Any:
 
 
 def _interrupt(thread: int) -> None:
+    # threading would print a traceback for a subclass, and only the main thread's code counts.
+    kind = Stopped if thread == threading.main_thread().ident else SystemExit
     # In this order, or the thread could have gone on to a wait in its `finally`.
     lock = _endless_wait(sys._current_frames().get(thread))
-    ctypes.pythonapi.PyThreadState_SetAsyncExc(ctypes.c_ulong(thread), ctypes.py_object(Stopped))
+    ctypes.pythonapi.PyThreadState_SetAsyncExc(ctypes.c_ulong(thread), ctypes.py_object(kind))
     if lock is not None:
         with contextlib.suppress(RuntimeError):  # It has just been woken.
             lock.release()
