@@ -159,6 +159,11 @@ def _split(describe):
     return method
 
 
+def _place() -> int:
+    """Tells one place from which the program restores from another."""
+    return hash(tuple((frame.f_code, line) for frame, line in traceback.walk_stack(inspect.currentframe())))
+
+
 def _of_checkpoints(issue: Callable[..., Any]) -> Callable[..., Any]:
     """Like _in_step, but arguments that `issue` does not take refuse the call."""
 
@@ -177,6 +182,8 @@ def _of_checkpoints(issue: Callable[..., Any]) -> Callable[..., Any]:
             return self._issue(call, wait=True)
         if name == "save" and named.get("wait") is False:
             return Request(native.start_save([], call.refusal), call, native)
+        if name == "restore":
+            return successful(native.restore(_place(), [], call.refusal))
         return successful(getattr(native, name)([], call.refusal))
 
     return method
@@ -311,8 +318,7 @@ class Communicator:
     @_of_checkpoints
     def restore(self, state: states.State) -> Any:
         """Writes the newest checkpoint into the arrays, and ends RestoreNeeded."""
-        place = hash(tuple((frame.f_code, line) for frame, line in traceback.walk_stack(inspect.currentframe())))
-        return successful(self._handle().restore(place, *states.spelled(state, is_written=True)))
+        return successful(self._handle().restore(_place(), *states.spelled(state, is_written=True)))
 
     @_of_checkpoints
     def start_over(self, state: states.State) -> Any:
