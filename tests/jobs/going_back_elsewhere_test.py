@@ -1,0 +1,54 @@
+"""Going back from a place that the newcomer does not pass, though the call stack is that of the first restore."""
+import sys
+
+from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+
+
+@unsanitized
+class GoingBackElsewhere(JobTest):
+    def check(self, how: str, victim: int) -> None:
+        self.built("python")
+        job = self.launch("--grid", "2x3", "--spares", 2, "--checkpoints", "memory", "--",
+                          sys.executable, SOURCE / "tests/jobs/python/goes_back_elsewhere.py", victim, how)
+        wait_until(lambda: job.output().count("unstable") >= 4 or job.popen.poll() is not None, "the last step")
+        (self.folder / "go").touch()
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        self.assertEqual(job.output().count("timestep 0.5, sum 20\n"), 4, job.output())
+
+    def test_serves_without_a_death(self) -> None:
+        self.check("founders-save", victim=-1)
+        self.check("worker", victim=-1)
+        self.check("flag", victim=-1)
+
+    def test_tells_of_a_death_if_all_began_with_a_restore(self) -> None:
+        self.check("plain", victim=1)
+
+    # journal/bugs/two-places-pass-for-one.md
+    @known_issue(
+        "wrong result",
+        trigger="Ranks began with a `save()`, and one dies as they make their first `restore()`, to go back.",
+        effect="No call tells of the death, so the newcomer misses what the others do next.",
+        way_round="Begin every process with `restore()`.")
+    def test_tells_of_a_death_if_the_founders_began_with_a_save(self) -> None:
+        self.check("founders-save", victim=1)
+
+    @known_issue(
+        "wrong result",
+        trigger="A worker thread makes a program's restores, and a rank dies as the program goes back.",
+        effect="No call tells of the death, so the newcomer misses what the others do next.",
+        way_round="Call `restore()` from the thread that goes on with its result.")
+    def test_tells_of_a_death_if_a_worker_makes_the_restores(self) -> None:
+        self.check("worker", victim=1)
+
+    @known_issue(
+        "wrong result",
+        trigger="A program goes back by its only `restore()` for a reason outside its state, as a rank dies.",
+        effect="No call tells of the death, so the newcomer misses what the others do next.",
+        way_round="Let only the restored state decide what follows a restore.")
+    def test_tells_of_a_death_if_a_variable_says_why_the_program_restores(self) -> None:
+        self.check("flag", victim=1)
+
+
+if __name__ == "__main__":
+    main()
