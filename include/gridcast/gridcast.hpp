@@ -346,7 +346,8 @@ class GRIDCAST_API Communicator {
   // `restore_needed`. It waits until every rank has a holder, and outlasts further deaths. A
   // failure leaves the state as it was.
   Outcome restore(const RankState& state);
-  // For an interpreter, whose own call stack does not show where its program is. `place` says that.
+  // For an interpreter, whose own call stack does not show where its program is. `place` says that,
+  // or is 0 if it is not known.
   Outcome restore_at(std::uint64_t place, const RankState& state);
   // After restore() has given `no_checkpoint`: ends `restore_needed` with a state that all ranks
   // have made afresh, and saves that.

@@ -19,8 +19,11 @@ But the stack does not show that a rank will go on as the newcomer does.
 
 ## Fix
 
-None yet.
+Only a restore that the main thread makes before it holds a checkpoint now sets the place. That mends the first two.
+
+The third is open. To the library it looks like a correct program that restores unasked at its only place, and which has always been promised that this outlasts deaths.
+Failing every such restore ends it, and breaks those programs. Not tried: to let the restore succeed, and keep the death due for the next call.
 
 ## Test
 
-`tests/jobs/going_back_elsewhere_test.py`, marked as known issues.
+`tests/jobs/going_back_elsewhere_test.py`. The third is a known issue.

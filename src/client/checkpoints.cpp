@@ -30,6 +30,7 @@
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 // disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -529,7 +530,8 @@ Outcome Communicator::restore_at(std::uint64_t place, const RankState& state) {
 }
 
 Outcome Communicator::restore(const RankState& state) {
-  return restore_at(os::checksum_of_call_stack(), state);
+  // A worker's stack does not show for whom it works.
+  return restore_at(::gettid() == ::getpid() ? os::checksum_of_call_stack() : 0, state);
 }
 
 // It stays in the era of the restore that failed. After a further death it must fail in turn, since

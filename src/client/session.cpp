@@ -421,7 +421,8 @@ bool Session::begin_restore(const CommIdentity& communicator, std::uint64_t plac
   const Lock lock(mutex_);
   if (!latest_era_ || !world_ || world_->identity.get() != &communicator || world_->batch)
     return false;
-  if (!place_of_first_restore_) place_of_first_restore_ = place;
+  if (!place_of_first_restore_ && place != 0 && checkpoints_.sizes.empty())
+    place_of_first_restore_ = place;
   if (place != place_of_first_restore_ && !checkpoints_.sizes.empty() &&
       !numbering_.is_known_to_need_restore())
     return false;

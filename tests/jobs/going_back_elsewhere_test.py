@@ -24,20 +24,9 @@ class GoingBackElsewhere(JobTest):
     def test_tells_of_a_death_if_all_began_with_a_restore(self) -> None:
         self.check("plain", victim=1)
 
-    # journal/bugs/two-places-pass-for-one.md
-    @known_issue(
-        "wrong result",
-        trigger="Ranks began with a `save()`, and one dies as they make their first `restore()`, to go back.",
-        effect="No call tells of the death, so the newcomer misses what the others do next.",
-        way_round="Begin every process with `restore()`.")
     def test_tells_of_a_death_if_the_founders_began_with_a_save(self) -> None:
         self.check("founders-save", victim=1)
 
-    @known_issue(
-        "wrong result",
-        trigger="A worker thread makes a program's restores, and a rank dies as the program goes back.",
-        effect="No call tells of the death, so the newcomer misses what the others do next.",
-        way_round="Call `restore()` from the thread that goes on with its result.")
     def test_tells_of_a_death_if_a_worker_makes_the_restores(self) -> None:
         self.check("worker", victim=1)
 

@@ -3,6 +3,7 @@ import functools
 import inspect
 import os
 import sys
+import threading
 import traceback
 import weakref
 from typing import Any, Callable, Iterable
@@ -161,6 +162,8 @@ def _split(describe):
 
 def _place() -> int:
     """Tells one place from which the program restores from another."""
+    if threading.current_thread() is not threading.main_thread():
+        return 0  # A worker's stack does not show for whom it works.
     return hash(tuple((frame.f_code, line) for frame, line in traceback.walk_stack(inspect.currentframe())))
 
 
