@@ -240,6 +240,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [`rank-timeout` misjudges who waits](bugs/rank-timeout-misjudges-who-waits.md) **open**
 - [Restarted neighbours waited for nobody](bugs/restarted-neighbours-wait-for-nobody.md)
 - [Nodes that stall together retire together, with too few spares](bugs/stalling-nodes-retire-together.md) **open**
+- [Going back hides a death where the call stack is the first restore's](bugs/two-places-pass-for-one.md) **open**
 - [With `exit-hook` off, an exit spoils another rank's sum](bugs/unhooked-exit-spoils-a-sum.md) **open**
 - [A run that finished on a full disk gave 0, and later ran again](bugs/unrecorded-end-passes-for-a-success.md)
 - [A wrong MTU evicts a node after 3 s](bugs/wrong-mtu-evicts-too-soon.md) **open**
@@ -308,7 +309,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [One lost disk of two strands a run](bugs/one-lost-disk-of-two-strands-a-run.md) **open**
 - [One machine with an earlier run's folder made the others exit with 2](bugs/one-old-disk-outvotes-the-run.md)
 - [Passing trouble made `resume` exit with 2](bugs/passing-trouble-ends-a-named-run.md)
-- [A request to save goes by the last checkpoint's types and shapes](bugs/request-to-save-goes-by-the-last-form.md) **open**
+- [A request to save goes by the last checkpoint's types and shapes](bugs/request-to-save-goes-by-the-last-form.md)
 - [A job that had lost half of its nodes began afresh, and exited with 0](bugs/restarted-job-begins-afresh.md)
 - [A restore hangs behind a restarted node](bugs/restore-hangs-behind-a-restarted-node.md)
 - [`restore()` spins past its deadline while spares are short](bugs/restore-spins-while-spares-are-short.md) **open**
@@ -425,14 +426,14 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Skipping the rest of a Fortran batch leaks its allocations](bugs/fortran-skip-leaks-allocations.md) **open**
 - [Skipping the rest of a Fortran batch leaves a lock held](bugs/fortran-skip-leaves-a-lock-held.md) **open**
 - [Fortran's skip stopped survivors, left a batch open, or gave two outcomes](bugs/fortran-skip-stops-or-strands-survivors.md)
-- [A Fortran skip for a row's failure strands the columns](bugs/fortran-skip-strands-a-column.md) **open**
+- [A Fortran skip for a row's failure strands the columns](bugs/fortran-skip-strands-a-column.md)
 - [A wait on another thread ends a Fortran batch's skipping](bugs/fortran-wait-on-another-thread-ends-skipping.md)
-- [Python is refused a Fortran array of one layer](bugs/one-layer-of-fortran-is-refused-in-python.md) **open**
+- [Python is refused a Fortran array of one layer](bugs/one-layer-of-fortran-is-refused-in-python.md)
 - [Python code that is not compared](bugs/python-code-that-is-not-compared.md) **open**
 - [In Python, Ctrl-C at a batch's end put a rank out of step](bugs/python-ctrl-c-at-a-batchs-end.md)
 - [Python mishandled Ctrl-C late in `join()`, and in `save(wait=False)`](bugs/python-ctrl-c-in-join-and-start-save.md)
 - [A wrong argument to Python's restore evicts the node](bugs/python-wrong-checkpoint-argument-evicts.md)
-- [A stop at a checkpoint leaves a Python thread waiting](bugs/stop-leaves-a-python-thread-waiting.md) **open**
+- [A stop at a checkpoint leaves a Python thread waiting](bugs/stop-leaves-a-python-thread-waiting.md)
 - [A stop at a checkpoint lost all that Python had buffered](bugs/stop-loses-pythons-output.md)
 
 ### The MPI drop-in
