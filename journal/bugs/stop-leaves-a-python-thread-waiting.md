@@ -18,3 +18,5 @@ An independent check of [the fix for Python's output](stop-loses-pythons-output.
 **Cost.** About a second, where threads wait for each other. It reads the local variables of `threading.Condition.wait()`. If a later Python renames those, only the flush remains.
 
 **Tests.** `jobs.AWriterThatWaitsForLines`.
+
+An independent check of this fix found that a main thread which writes a worker's lines is ended before it has written them. That is open, and `writes_its_backlog_on_the_main_thread` shows it.

@@ -33,6 +33,17 @@ class AWriterThatWaitsForLines(JobTest):
     def test_has_its_file_flushed_if_it_cannot_be_woken(self) -> None:
         self.closes_its_file("model", "sleeps", "--grace-period", "5s")
 
+    def test_writes_its_backlog_on_another_thread(self) -> None:
+        self.closes_its_file("model", "late")
+
+    @known_issue(
+        "lost data",
+        trigger="A Python worker saves and is stopped, while the main thread has lines left to write.",
+        effect="The main thread gets `SystemExit` at once, and those lines are lost.",
+        way_round="Save on the main thread.")
+    def test_writes_its_backlog_on_the_main_thread(self) -> None:
+        self.closes_its_file("writer", "late")
+
     # journal/bugs/stop-leaves-a-python-thread-waiting.md
     @known_issue(
         "lost data",

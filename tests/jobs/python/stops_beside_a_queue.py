@@ -2,6 +2,7 @@
 
 The first word says which of them is the main thread. With `tells`, the model ends the writer in a `finally`.
 A writer that `lags` is still busy at the stop, and writes only in its `finally`. One that `sleeps` never wakes.
+One that is `late` has not begun at the stop, and is told to end.
 """
 import queue
 import signal
@@ -15,10 +16,14 @@ import gridcast
 
 world = gridcast.join()
 lines: queue.Queue[str] = queue.Queue()
+is_stopped = threading.Event()
 
 
 def writer() -> None:
     with open(f"diary-{world.rank}", "w") as diary:
+        if sys.argv[2] == "late":
+            is_stopped.wait()
+            time.sleep(3)
         for line in iter(lines.get, ""):
             print(line, file=diary)
             lines.task_done()
@@ -48,12 +53,14 @@ def model() -> None:
     except gridcast.NoCheckpoint:
         world.start_over(state)
     lines.put("step 1")
-    lines.join()
+    if sys.argv[2] != "late":
+        lines.join()
     signal.raise_signal(signal.SIGUSR1)
     try:
         world.save(state)
     finally:
-        if sys.argv[2] == "tells":
+        is_stopped.set()
+        if sys.argv[2] in ("tells", "late"):
             lines.put("")
     lines.put("")
 
