@@ -37,5 +37,4 @@ hold up every run that has none.
 - A file that was overwritten was given again. Its first bytes are now checked at each start.
 - A pipe whose first bytes were late was refused as another input. The first host now waits for them, but not for ever, since `ssh` gives an idle one.
 
-Two are open. A spare
-that opens its input by name, or asks for its size, before `join()` finds it empty. And a refusal counts as the program's failure for `--attempts`.
+The other two are [a spare's empty input](spare-keeps-its-empty-input.md) and [refusals that used up `--attempts`](lack-of-input-uses-up-attempts.md).

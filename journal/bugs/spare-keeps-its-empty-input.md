@@ -5,6 +5,9 @@ asked for its input's size before `join()`, or with gfortran's `inquire` after i
 
 **Cause.** `join()` replaces only descriptor 0, and the launcher sees only whether the empty file in its place has been read by then.
 
-**Fix.** None yet.
+**Fix.** `join()` replaces every descriptor of that empty file. It costs one listing of `/proc/self/fd`.
 
-**Test.** `jobs.AFileAsInput.reaches_a_spare_that_has_opened_it_before_it_joined`, marked as a known issue.
+**Still open.** A size that was asked early is 0. No fix was tried. With the real file from the start, a spare that becomes another rank has seen
+what that rank never had. A sparse file of the right size would give zeros to one that reads it by name.
+
+**Tests.** `jobs.AFileAsInput.reaches_a_spare_that_*`. That of the size is marked as a known issue.

@@ -5,6 +5,7 @@
 #include <sys/epoll.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "base/printable.hpp"
@@ -18,12 +19,19 @@ constexpr std::string_view kRequest = "wants-input";
 // It goes when the process is restarted, and is empty if there is nothing to do.
 std::string answer_to(int process) { return Mailbox::stages(process) + "input"; }
 
-bool is_standard_input(const std::string& path) {
-  struct stat own {};
-  struct stat other {};
-  os::checked(::stat(path.c_str(), &other), path.c_str());
-  return ::fstat(STDIN_FILENO, &own) == 0 && own.st_dev == other.st_dev &&
-         own.st_ino == other.st_ino;
+// The program may have copied descriptor 0, or opened it anew as /dev/stdin.
+std::vector<int> descriptors_of(const std::string& placeholder) {
+  struct stat wanted {};
+  os::checked(::stat(placeholder.c_str(), &wanted), placeholder.c_str());
+  std::vector<int> found;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int number = std::stoi(entry.path().filename());
+    if (number != STDIN_FILENO && !S_ISREG(wanted.st_mode)) continue;  // /dev/null has other uses.
+    struct stat own {};
+    if (::fstat(number, &own) == 0 && own.st_dev == wanted.st_dev && own.st_ino == wanted.st_ino)
+      found.push_back(number);
+  }
+  return found;
 }
 
 }  // namespace
@@ -56,15 +64,19 @@ std::string take_standard_input(const Mailbox& launcher, int process) try {
   }
   const auto note = base::from_printable<InputNote>(launcher.read(answer_to(process)).value_or(""));
   if (!note) return "";
-  // A script may have given the program another input.
-  if (!note->refusal.empty() || !is_standard_input(note->placeholder)) return note->refusal;
+  if (!note->refusal.empty()) return note->refusal;
+  const std::vector<int> readers = descriptors_of(note->placeholder);
+  if (readers.empty()) return "";  // A script has given the program another input.
   const char* path = note->input.c_str();
   const os::Descriptor input =
       note->input.empty() ? unreadable_input()
                           : os::Descriptor(os::checked(::open(path, O_RDONLY | O_CLOEXEC), path));
   if (!note->input.empty() && note->offset > 0)
     os::checked(::lseek(input.get(), note->offset, SEEK_SET), "lseek");
-  os::checked(::dup2(input.get(), STDIN_FILENO), "dup2");
+  for (const int reader : readers) {
+    const int flags = (::fcntl(reader, F_GETFD) & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
+    os::checked(::dup3(input.get(), reader, flags), "dup3");
+  }
   return "";
 } catch (const std::system_error& error) {
   return fmt::format("gridcast: rank 0 cannot open its standard input: {}\n", error.what());

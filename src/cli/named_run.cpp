@@ -129,6 +129,8 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
   named.has_failed = ending.gave_up.empty() || std::ranges::any_of(deaths, [](const auto& death) {
                        return death.code != kBySignal + SIGKILL;
                      });
+  // So does the loss of the machine that has rank 0's input.
+  if (named.has_lacked_input) named.has_failed = false;
   named.has_given_up = !ending.gave_up.empty();
   const Time now = Time::clock::now();
   const bool is_early = now - std::exchange(named.last_change, now) < kEarly;

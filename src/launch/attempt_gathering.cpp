@@ -184,6 +184,26 @@ std::string AttemptGathering::doubt_of_copies(const Survey& survey) const {
       own.newest_claim.number);
 }
 
+// Without its home, rank 0 goes to a spare. If only some of those lack its input, one attempt shows
+// whether it goes to one of them.
+std::string AttemptGathering::lack_of_input(const Survey& survey) {
+  const JobSpec& job = launcher_.job;
+  if (survey.present[home_of_rank_0(job, launcher_.layout)]) return "";
+  bool any_has = false;
+  bool any_lacks = false;
+  for (const NodeId spare : job.map.holders().spares()) {
+    const std::size_t at = launcher_.layout.machine_of_node[index(spare)];
+    if (!survey.present[at]) continue;
+    (launcher_.statuses()[at].named.input == InputSupply::will_do ? any_has : any_lacks) = true;
+  }
+  if (!any_lacks || (any_has && !named_.has_lacked_input)) return "";
+  std::string lack =
+      "rank 0 cannot have its standard input until its machine is back. Give every machine the "
+      "same, and a spare can take its place";
+  if (!std::exchange(has_told_of_input_, true)) launcher_.tell("waiting, because " + lack);
+  return lack;
+}
+
 // Gives what it waits for.
 std::string AttemptGathering::try_to_found(const Survey& survey) {
   const std::optional<Duration> had_enough_since = std::exchange(has_enough_since_, std::nullopt);
@@ -206,6 +226,7 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
   }
   if (const std::string lack = lack_of_nodes(survey.present, launcher_.job, layout); !lack.empty())
     return for_machines(lack);
+  if (const std::string lack = lack_of_input(survey); !lack.empty()) return for_machines(lack);
 
   std::size_t leader = 0;
   for (const LauncherStatus& status : launcher_.statuses()) {

@@ -67,6 +67,7 @@ class AttemptGathering {
   std::string objection(const Survey& survey) const;
   std::string another_command() const;
   std::string doubt_of_copies(const Survey& survey) const;
+  std::string lack_of_input(const Survey& survey);
   std::string try_to_found(const Survey& survey);
   bool record_move(const std::vector<bool>& claimed);
   Verdict wait_because(const std::string& why) const;  // But no longer than --patience.
@@ -79,6 +80,7 @@ class AttemptGathering {
   AttemptIdentity identity_{launcher_};
   Step step_ = Step::seeking;
   storage::DiskRecord moved_;  // The last that it has written in step 5.
+  bool has_told_of_input_ = false;
   bool has_told_of_back_off_ = false;
   std::size_t ticks_ = 0;
   std::size_t next_read_ = 0;                 // A tick.

@@ -29,6 +29,13 @@ std::string lack_of_nodes(const std::vector<bool>& machines, const JobSpec& job,
   return map.connected() ? "" : "the rest of the grid is in pieces";
 }
 
+std::size_t home_of_rank_0(const JobSpec& job, const JobLayout& layout) {
+  for (const NodeId node : job.map.live_nodes()) {
+    if (!job.map.holders().is_spare(node)) return layout.machine_of_node[index(node)];
+  }
+  return 0;
+}
+
 std::vector<bool> choose_founders(std::vector<bool> present, const std::vector<bool>& recorded,
                                   const JobSpec& job, const JobLayout& layout) {
   std::vector<bool> has_home(present.size());

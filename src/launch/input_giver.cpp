@@ -38,9 +38,19 @@ InputGiver::InputGiver(const JobSpec& job, const JobLayout& layout,
   if (job.named && layout.machines.size() > 1) mark_.emplace(job.named->folder);
 }
 
+bool InputGiver::lacks_marked_input() const {
+  return mark_ && mark_->was_found() && !is_first_host_ && input_.learn().state == State::unknown &&
+         !input_.has_bytes();
+}
+
+InputSupply InputGiver::supply() const {
+  if (!lacks_marked_input() && !input_.is_another()) return InputSupply::will_do;
+  return was_asked_ ? InputSupply::refused : InputSupply::lacking;
+}
+
 os::Descriptor InputGiver::open_afresh() {
-  if (mark_ && mark_->was_found() && !is_first_host_ && input_.learn().state == State::unknown &&
-      !input_.has_bytes())
+  was_asked_ = true;
+  if (lacks_marked_input())
     throw NoInput(
         "this machine has none, but it has read some before. Give every machine the same");
   // Whatever this machine has inherited, as from ssh, was never meant for rank 0.

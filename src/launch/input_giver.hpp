@@ -11,6 +11,7 @@
 #include "launch/input_mark.hpp"
 #include "launch/launcher.hpp"
 #include "launch/layout.hpp"
+#include "launch/named_run.hpp"
 
 namespace gridcast::launch {
 
@@ -28,6 +29,7 @@ class InputGiver {
   InputFacts tick(const InputFacts& heard);
   // Whether the launcher should wait for it. Other hosts' pipes may be idle for good, as under ssh.
   bool is_late() const { return is_first_host_ && input_.is_late(); }
+  InputSupply supply() const;
 
  private:
   struct Files {
@@ -35,6 +37,7 @@ class InputGiver {
     os::Descriptor input = {};
   };
 
+  bool lacks_marked_input() const;
   os::Descriptor open_afresh();
   bootstrap::InputNote answer(ProcessNumber process);
 
@@ -43,6 +46,7 @@ class InputGiver {
   bool has_spares_;
   bool is_first_host_;  // What it is given, even nothing, is what the user means rank 0 to have.
   std::optional<InputMark> mark_;
+  bool was_asked_ = false;
   bool has_announced_input_ = false;
   std::map<ProcessNumber, Files> files_;
 };

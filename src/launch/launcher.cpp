@@ -7,6 +7,7 @@
 #include "config/quantities.hpp"
 #include "launch/attempt.hpp"
 #include "launch/capacity.hpp"
+#include "launch/founders.hpp"
 #include "launch/gathering.hpp"
 #include "launch/host_watch.hpp"
 #include "launch/job_files.hpp"
@@ -218,6 +219,7 @@ class Launcher::Parts {
     if (signals_.take_news_of_children() || share_.holds_an_end()) share_.collect();
     if (phase_ != Phase::closing && !is_interrupted()) host_watch_.tick();
     if (phase_ != Phase::closing) tend_input();
+    if (attempt_ && own_.began) note_lack_of_input();
     if (phase_ == Phase::gathering) gather();
     if (phase_ == Phase::running) supervise();
     // Should this launcher be ended now, only those that have answered are known to have its order.
@@ -249,6 +251,14 @@ class Launcher::Parts {
     const auto how_far = [](const LauncherStatus& it) { return it.input.state; };
     own_.input =
         share_.input().tick(std::ranges::max_element(context_.statuses(), {}, how_far)->input);
+    if (attempt_) own_.named.input = share_.input().supply();
+  }
+
+  void note_lack_of_input() {
+    const auto has_refused = [&](const LauncherStatus& it, std::size_t at) {
+      return it.named.input == InputSupply::refused && at != home_of_rank_0(job_, layout_);
+    };
+    job_.named->has_lacked_input = !context_.machines_that(has_refused).empty();
   }
 
   bool farewell_is_over() const {

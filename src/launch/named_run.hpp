@@ -19,10 +19,11 @@ struct NamedRun {
   std::uint64_t most_fruitless_attempts = 10;
   bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.
 
-  storage::AttemptId last_attempt;        // In which this machine started ranks,
-  bool has_failed = false;                // and whether a rank failed in it, or aborted.
-  Time last_change = Time::clock::now();  // When its ranks last started or ended.
-  bool has_given_up = false;              // That attempt.
+  storage::AttemptId last_attempt;  // In which this machine started ranks,
+  bool has_failed = false;          // and whether a rank failed in it, or aborted.
+  bool has_lacked_input = false;    // In its last attempt, rank 0 went to a machine without that.
+  Time last_change = Time::clock::now();               // When its ranks last started or ended.
+  bool has_given_up = false;                           // That attempt.
   Duration claim_patience = std::chrono::seconds(15);  // It doubles whenever it has run out.
   // Attempts in a row in which the program failed soon. It may have saved the same state in each.
   std::uint64_t early_failures = 0;
@@ -72,6 +73,9 @@ struct DiskReport {
 // What a machine's nodes say. See attempt_watch.hpp.
 enum class Health : std::uint8_t { unknown, well, lacks_majority, has_no_member };
 
+// Whether a machine has the input that rank 0 has read. `refused`: no, and rank 0 has come to it.
+enum class InputSupply : std::uint8_t { will_do, lacking, refused };
+
 // Part of a LauncherStatus.
 struct AttemptStatus {
   std::uint64_t command = 0;  // A checksum of the one that this launcher was given.
@@ -86,11 +90,13 @@ struct AttemptStatus {
   bool is_ending = false;        // `disk` is from after it learned that the run is to end,
   bool has_ended = false;        // and now from after it has tried to record that.
   bool is_end_recorded = false;  // On a majority of the disks. All repeat it.
+  InputSupply input = InputSupply::will_do;
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
     return std::tie(command, early_failures, disk, lack_of_disks, has_claimed, is_won,
-                    has_new_names, health, disk_stalls, is_ending, has_ended, is_end_recorded);
+                    has_new_names, health, disk_stalls, is_ending, has_ended, is_end_recorded,
+                    input);
   }
 };
 

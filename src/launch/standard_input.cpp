@@ -96,6 +96,11 @@ os::Descriptor StandardInput::open_afresh() {
   return os::Descriptor(os::checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
 }
 
+bool StandardInput::is_another() {
+  const InputFacts known = learn();
+  return known.state == State::read && !may_be_the_same(own_facts(known.head_size), known);
+}
+
 bool StandardInput::is_late() {
   if (!stream_) return false;
   const KeptStream::Progress now = stream_->progress();

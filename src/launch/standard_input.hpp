@@ -42,6 +42,7 @@ class StandardInput {
   bool has_bytes() { return own_facts().state >= InputFacts::State::unread; }
   // Whether too little of a pipe has come yet to tell if it is what rank 0 has had.
   bool is_late();
+  bool is_another();  // Than the one that rank 0 has read.
   bool has_failed() { return stream_ && stream_->progress().has_failed; }
   // For a life of rank 0. If this is not its input, but it has never read any, the result is empty.
   // Throws NoInput or std::system_error.

@@ -64,19 +64,45 @@ class AFileAsInput(OtherInputs):
         self.kill(0, job)
         self.assert_right_or_refused(job, 2, 1003)
 
-    @unsanitized
-    @known_issue("wrong result",
-                 trigger="A spare opens `/dev/stdin`, or learns its input's size, before `join()` makes it rank 0.",
-                 effect="It finds its input empty, even if it reads only after `join()`.",
-                 way_round="Have the program open the file by its own name.")
-    def test_reaches_a_spare_that_has_opened_it_before_it_joined(self) -> None:
-        script = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
-        self.replace("model.py", script.replace("GAIN = 1", 'GAIN = 1\nsys.stdin = open("/dev/stdin")'))
+    def check_spare(self, before_join: str, reading: str = "sys.stdin.read()") -> None:
+        script = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text().replace("sys.stdin.read()", reading)
+        self.replace("model.py", script.replace("GAIN = 1", f"GAIN = 1\n{before_join}"))
         job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--", sys.executable, "model.py",
                           stdin=self.file())
         self.must_go_on(job)
         self.kill(0, job)
         self.assert_right_or_refused(job, 2, 1003)
+
+    @unsanitized
+    def test_reaches_a_spare_that_has_opened_it_before_it_joined(self) -> None:
+        self.check_spare('sys.stdin = open("/dev/stdin")')
+
+    @unsanitized
+    def test_reaches_a_spare_that_has_copied_its_descriptor(self) -> None:
+        self.check_spare("sys.stdin = open(os.dup(0))")
+
+    @unsanitized
+    @known_issue("wrong result",
+                 trigger="A spare learns its input's size before `join()` makes it rank 0, or by Fortran's `inquire`.",
+                 effect="It is told 0, and may take its input for empty.",
+                 way_round="Read to the end, or open the file by its own name.")
+    def test_reaches_a_spare_that_has_asked_for_its_size(self) -> None:
+        self.check_spare("size = os.fstat(0).st_size", "sys.stdin.read(size)")
+
+
+class TheOnlyHostWithInput(OtherInputs):
+    grid = ("--grid", "3x2", "--spares", 2)
+    flags = ("--attempts", 1)
+    shares_a_disk = True
+
+    def test_is_awaited_and_costs_no_attempt(self) -> None:
+        self.on(0, "create").must_say("is recorded")
+        first, *others = self.with_inputs("resume", self.file())
+        first.end()
+        for launcher in others:
+            launcher.must_say("leaves its attempt")
+        self.assertTrue(others[0].says("until its machine is back"))
+        self.assert_go_on(self.on(0, "resume", stdin=self.file()), others[0], sums={1004})
 
 
 class APipeThatIsAllRight(OtherInputs):
