@@ -4,6 +4,6 @@
 
 **Cause.** Modules are compared only under equal paths, and Python resolves the link. Only files that end in `.py` or begin with `#!` are read, and they are read in `join()`, not as they are imported.
 
-**Fix.** None yet.
+**Fix.** Modules go by their names, and the script may have any name. The edit before `join()` is still open.
 
-**Test.** `jobs.ANewerPythonProgram.*`, marked as a known issue.
+**Test.** `jobs.ANewerPythonProgram.*`. That case is a known issue.
