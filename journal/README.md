@@ -576,6 +576,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The exit code is that of another cause](bugs/exit-code-of-another-cause.md) **open**
 - [A stop that all had heard of is forgotten](bugs/heard-stop-is-forgotten.md)
 - [An input that is opened by name counts as unread](bugs/input-opened-by-name-counts-as-unread.md)
+- [A lack of input used up a run's attempts](bugs/lack-of-input-uses-up-attempts.md)
 - [A long input hung a job under Slurm](bugs/long-input-hangs-a-job-under-slurm.md)
 - [A machine that was away at the end waits for ever](bugs/machine-away-at-the-end-waits-for-ever.md) **open**
 - [Monitoring shows a stalled run as healthy, and a stuck batch as new](bugs/monitoring-shows-a-stalled-run-as-healthy.md) **open**
