@@ -59,6 +59,7 @@ struct DiskReport {
   std::uint64_t command = 0;        // A checksum of the run's, or 0 if it cannot read that,
   std::uint64_t machines = 0;       // and this, as in storage::RunRecord.
   bool is_writable = false;
+  std::optional<storage::PartList> parts;  // Listed only until ranks start.
 
   storage::RunState state() const {
     return command == 0 ? storage::RunState::open
@@ -66,7 +67,7 @@ struct DiskReport {
   }
   bool operator==(const DiskReport&) const = default;
   auto fields() {
-    return std::tie(is_read, listing, has_record, last_fruitful, command, machines, is_writable);
+    return std::tie(is_read, listing, has_record, last_fruitful, command, machines, is_writable, parts);
   }
 };
 

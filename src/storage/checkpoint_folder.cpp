@@ -298,6 +298,18 @@ std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) cons
   return ranks;
 }
 
+PartList CheckpointFolder::list_parts() const {
+  PartList parts;
+  for (const std::string& name : names_in(path_)) {
+    try {
+      if (const auto stamp = stamp_in(name, kCheckpoint)) parts.add(*stamp, ranks_in(*stamp));
+    } catch (const std::system_error&) {
+      continue;  // Other disks may have all that is in it.
+    }
+  }
+  return parts;
+}
+
 void CheckpointFolder::make_disk() const {
   make_folder(path_);
   for (fs::path above = fs::canonical(path_); above.has_relative_path();) {

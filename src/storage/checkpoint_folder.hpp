@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/codec.hpp"
+#include "storage/part_list.hpp"
 #include "storage/run_record.hpp"
 
 namespace gridcast::storage {
@@ -62,6 +63,7 @@ class CheckpointFolder {
   base::Bytes read_part(const PartId& part) const;
   bool has_part(const PartId& part, bool is_copy) const;  // By its name alone.
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
+  PartList list_parts() const;  // A checkpoint whose folder cannot be read has none.
   std::uintmax_t room_for_next_checkpoint() const;  // In bytes, if it is like the largest here.
 
   // These return once what they made is synced.

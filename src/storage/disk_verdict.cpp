@@ -1,0 +1,216 @@
+#include "storage/disk_verdict.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/checksum.hpp"
+
+namespace gridcast::storage {
+namespace {
+
+using Kind = DiskVerdict::Kind;
+
+bool counts(DiskState state) { return state >= DiskState::empty; }
+
+// A job with no name is of the run that has the newest record, or else of any that has a claim.
+std::uint64_t run_among(std::span<const SeenDisk> disks) {
+  Listing newest;
+  for (const SeenDisk& disk : disks) {
+    if (disk.reach != Reach::here) continue;
+    if (newest.run == 0 || disk.listing.newest_record > newest.newest_record) newest = disk.listing;
+  }
+  return newest.run;
+}
+
+// The disks, each with its state.
+class Judge {
+ public:
+  Judge(std::span<const SeenDisk> disks, const DiskTerms& terms)
+      : disks_(disks), states_(states_of(disks, terms.named_run)), terms_(terms) {
+    for (std::size_t at = 0; at < disks.size(); ++at) {
+      if (!counts(states_[at])) continue;
+      counted_.push_back(at);
+      newest_ = std::max(newest_, disks[at].listing.newest_record);
+    }
+    // So no rank moves to a disk that another would read anyway.
+    std::ranges::stable_partition(counted_, [&](std::size_t at) { return disks[at].has_ranks; });
+  }
+
+  bool can_tell(std::size_t at) const {
+    return counts(states_[at]) && disks_[at].has_record &&
+           disks_[at].listing.newest_record == newest_;
+  }
+
+  DiskVerdict verdict(const std::optional<DiskRecord>& record) const {
+    if (std::string why = strangers(); !why.empty()) return {Kind::refuse, why};
+    if (newest_ == Stamp()) return without_a_record();
+    if (!record || record->stamp != newest_)
+      return {Kind::wait, "none here can read the newest `confirmed-` file"};
+    if (std::string why = misfit(*record, terms_); !why.empty()) return {Kind::refuse, why};
+    Votes votes;
+    for (const std::size_t at : counted_) disks_[at].listing.add_to(votes);
+    if (std::string why = lack_of_majority(*record, votes); !why.empty() && !terms_.lost_disks)
+      return {Kind::wait, why};
+    return with_seats(*record);
+  }
+
+ private:
+  std::string strangers() const {
+    for (std::size_t at = 0; at < disks_.size() && terms_.named_run == 0; ++at) {
+      if (states_[at] == DiskState::foreign)
+        return fmt::format("the folder of {} holds another run than the others", disks_[at].owner);
+      if (counts(states_[at]) && disks_[at].listing.newest_run_record != Stamp())
+        return "the folder holds a named run, which only `gridcast resume` may go on with";
+    }
+    return "";
+  }
+
+  DiskVerdict without_a_record() const {
+    for (const SeenDisk& disk : disks_) {
+      if (disk.reach == Reach::here) continue;
+      return {Kind::wait, fmt::format("the folder of {} cannot be read, and may hold a checkpoint",
+                                      disk.owner)};
+    }
+    if (terms_.named_run != 0) {
+      return {Kind::refuse,
+              "no rank finds the run's record: is their `checkpoint-folder` that of the command?"};
+    }
+    // A job that begins afresh marks all its disks before it claims any, and a record comes before
+    // the marks go. So claims with few marks and no record are of a run whose disks are away.
+    const auto is_founding = [](const SeenDisk& disk) { return disk.listing.is_founding; };
+    const bool are_most_founding = 2 * std::ranges::count_if(disks_, is_founding) >
+                                   std::ranges::count_if(disks_, &SeenDisk::has_ranks);
+    for (const SeenDisk& disk : disks_) {
+      if (disk.listing.checkpoints > 0) {
+        return {Kind::refuse,
+                "the folder holds checkpoints, but no `confirmed-` file says which is whole"};
+      }
+      if (disk.listing.newest_claim.number > 0 && !(is_founding(disk) && are_most_founding)) {
+        return {Kind::wait,
+                fmt::format("the folder of {} is of a run whose other disks are not here. Bring "
+                            "them back, or to begin afresh, choose another folder",
+                            disk.owner)};
+      }
+    }
+    return {Kind::afresh};
+  }
+
+  // An empty folder may be a voter's disk that is not mounted yet.
+  bool may_more_come(const DiskRecord& record) const {
+    if (terms_.lost_disks) return false;
+    std::set<DiskName> originals;
+    for (std::size_t at = 0; at < disks_.size(); ++at) {
+      if (disks_[at].reach != Reach::here) return true;
+      if (states_[at] >= DiskState::stale) originals.insert(disks_[at].listing.disk);
+    }
+    return !std::ranges::all_of(record.disk_sets, [&](const DiskSet& voters) {
+      return std::ranges::includes(originals, voters);
+    });
+  }
+
+  // Returns whether it has found any that was lacking.
+  bool find_parts(std::size_t at, const DiskRecord& record,
+                  std::set<std::uint64_t>& lacking) const {
+    const std::optional<PartList>& parts = disks_[at].parts;
+    if (!parts) return !std::exchange(lacking, {}).empty();
+    const std::size_t before = lacking.size();
+    for (const std::uint64_t rank : ranks_at(at, record)) lacking.erase(rank);
+    return lacking.size() < before;
+  }
+
+  std::vector<std::uint64_t> ranks_at(std::size_t at, const DiskRecord& record) const {
+    const std::optional<PartList>& parts = disks_[at].parts;
+    if (!parts || !record.checkpoint) return {};
+    return parts->ranks_below(record.ranks, *record.checkpoint);
+  }
+
+  DiskVerdict with_seats(const DiskRecord& record) const {
+    DiskVerdict verdict{record.checkpoint ? Kind::restore : Kind::afresh};
+    std::vector<std::size_t>& seats = verdict.seats;
+    std::set<std::uint64_t> lacking;
+    for (std::uint64_t rank = 0; record.checkpoint && rank < record.ranks; ++rank)
+      lacking.insert(rank);
+    for (const std::size_t at : counted_) {
+      if (find_parts(at, record, lacking)) seats.push_back(at);
+    }
+    if (!lacking.empty()) {
+      return {may_more_come(record) ? Kind::wait : Kind::refuse,
+              fmt::format(
+                  "no disk here has rank {}'s part of the newest checkpoint{}", *lacking.begin(),
+                  lacking.size() > 1 ? fmt::format(", or {} more", lacking.size() - 1) : "")};
+    }
+    const auto tells = [this](std::size_t at) { return can_tell(at); };
+    const auto teller = std::ranges::find_if(counted_, tells);
+    if (teller != counted_.end() && std::ranges::none_of(seats, tells)) seats.push_back(*teller);
+    verdict.needed = seats.size();
+
+    // Machines that share a folder show the same, and one of them is enough.
+    std::set<std::pair<DiskName, std::vector<std::uint64_t>>> read;
+    const auto is_unread = [&](std::size_t at) {
+      std::vector<std::uint64_t> ranks = ranks_at(at, record);
+      return !ranks.empty() && read.emplace(disks_[at].listing.disk, std::move(ranks)).second;
+    };
+    std::ranges::for_each(seats, is_unread);
+    std::ranges::copy_if(counted_, std::back_inserter(seats), is_unread);
+    return verdict;
+  }
+
+  std::span<const SeenDisk> disks_;
+  std::vector<DiskState> states_;
+  DiskTerms terms_;
+  std::vector<std::size_t> counted_;
+  Stamp newest_;
+};
+
+}  // namespace
+
+std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes) {
+  return base::checksum(base::encode(homes));
+}
+
+std::string misfit(const DiskRecord& record, const DiskTerms& terms) {
+  if (!record.checkpoint || (record.ranks == terms.ranks && record.layout == terms.layout))
+    return "";
+  return fmt::format(
+      "the checkpoint on disk is of another grid, with {} ranks. To begin afresh, choose another "
+      "folder",
+      record.ranks);
+}
+
+std::vector<DiskState> states_of(std::span<const SeenDisk> disks, std::uint64_t named_run) {
+  const std::uint64_t run = named_run != 0 ? named_run : run_among(disks);
+  const auto by_itself = [run](const SeenDisk& disk) {
+    if (disk.reach == Reach::away) return DiskState::away;
+    if (disk.reach == Reach::unreadable) return DiskState::unreadable;
+    if (disk.listing.run != 0 && disk.listing.run != run) return DiskState::foreign;
+    if (disk.listing.newest_record == Stamp()) return DiskState::empty;
+    return disk.listing.is_copy ? DiskState::copy : DiskState::current;
+  };
+  std::vector<DiskState> states;
+  Stamp newest;
+  for (const SeenDisk& disk : disks) {
+    states.push_back(by_itself(disk));
+    if (counts(states.back())) newest = std::max(newest, disk.listing.newest_record);
+  }
+  for (std::size_t at = 0; at < disks.size(); ++at) {
+    if (states[at] == DiskState::current && disks[at].listing.newest_record < newest)
+      states[at] = DiskState::stale;
+  }
+  return states;
+}
+
+std::optional<std::size_t> teller_among(std::span<const SeenDisk> disks, std::uint64_t named_run) {
+  const Judge judge(disks, {.named_run = named_run});
+  for (std::size_t at = 0; at < disks.size(); ++at) {
+    if (judge.can_tell(at)) return at;
+  }
+  return std::nullopt;
+}
+
+DiskVerdict judge_disks(std::span<const SeenDisk> disks, const std::optional<DiskRecord>& newest,
+                        const DiskTerms& terms) {
+  return Judge(disks, terms).verdict(newest);
+}
+
+}  // namespace gridcast::storage
