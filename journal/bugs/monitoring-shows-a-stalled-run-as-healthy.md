@@ -1,8 +1,9 @@
-# Monitoring shows a stalled run as healthy, and a stuck batch as new
+# Monitoring showed a stalled run as healthy, and a stuck batch as new
 
-**Open.** `Monitoring` in `tests/jobs/what_tools_say_test.py` shows both.
+An independent check of the operator's tools found them. While a named run waited for machines, `status --prometheus` failed, so the manual's line kept
+the last good file. So it did after a job's death. And `status` said that a batch had run for 0 us, however long a rank had hung in it.
 
-An independent check of the operator's tools found them. While a named run waits for machines, `status --prometheus` fails, so the manual's line keeps
-the last good file. And `status` says that a batch has run for 0 us, however long a rank has hung in it.
+A job that did not answer was an exception. Now the metrics say `gridcast_job_up 0` whatever the reason, as other exporters do, and the JSON gives the reason.
+`CommState::status()` took a call's age only from its attempt. A call in a batch has none, nor has one that waits for another rank of its node. Those now count from when they were first in their queue.
 
-By reading, the wait is an exception in `settings_told()`, where it should be a state that every format prints. `CommState::status()` sets `running_for` only for a call outside a batch.
+`Monitoring` in `tests/jobs/what_tools_say_test.py` shows both.

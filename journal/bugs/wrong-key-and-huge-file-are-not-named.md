@@ -1,8 +1,7 @@
-# A wrong key is not named, nor is a huge file
+# A wrong key is not named
 
-**Open.** `AMistake` in `tests/jobs/what_tools_say_test.py` shows both.
+**Open.** `AMistake` in `tests/jobs/what_tools_say_test.py` shows it.
 
-An independent check of bad input found them. With `--standby`, a machine that has another key says only that the others have not come.
-A data file of 64 GB that is given as settings or a workload is read whole, and gives `std::bad_alloc`.
+An independent check of bad input found it. With `--standby`, a machine that has another key says only that the others have not come.
 
-By reading, the roster drops refusals. `os::read_text()` applies its limit, and its test for text, only to streams.
+By reading, the roster drops refusals.

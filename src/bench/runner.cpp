@@ -259,6 +259,11 @@ void BenchRunner::give_up(std::string problem) {
 }
 
 Result BenchRunner::conclude(RunInfo run_info) {
+  if (rest_.has_foreign_checkpoint) {
+    throw std::invalid_argument(
+        "--checkpoint-folder holds a checkpoint of another seed or workload. Give that one, or "
+        "another folder");
+  }
   Result result = results_.conclude();
   result.run_info = std::move(run_info);
   timeline_.conclude(result);

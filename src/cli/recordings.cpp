@@ -30,8 +30,11 @@ std::shared_ptr<Folders> add_folders(CLI::App& command) {
 bool a_later_run_used(const std::filesystem::path& folder,
                       std::span<const observe::Recording> recordings) {
   const std::filesystem::path file = launch::directions_in(folder);
-  const config::RunId run = launch::read_directions(file).run;
-  if (run == config::RunId::none || recordings.front().job_name.ends_with(run_text(run)))
+  const launch::JobLocator last = launch::read_directions(file);
+  const std::string& name = recordings.front().job_name;
+  if (last.run == config::RunId::none || name.ends_with(run_text(last.run))) return false;
+  if (recordings.front().attempt &&
+      last.attempt_of == config::job_name_from(name.substr(0, name.rfind('/'))))
     return false;
   const auto written = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(file));
   return written.time_since_epoch() > observe::first_start(recordings);

@@ -65,8 +65,8 @@ std::string name_of_run(const StatusOptions& options) {
   return run_text(run) + '\n';
 }
 
-std::string describe_job(const StatusOptions& options) {
-  const std::vector<config::NodeAddress> addresses = config::read_addresses(options.addresses);
+std::string describe_job(const StatusOptions& options,
+                         const std::vector<config::NodeAddress>& addresses) {
   const Time second_round = std::chrono::steady_clock::now() + options.patience;
   Replies earlier = ask_all(options, addresses);
   const config::Settings job = settings_told(options, earlier);
@@ -94,6 +94,22 @@ std::string describe_job(const StatusOptions& options) {
     advice.on_return = [](const std::string& host) { return "run `gridcast resume` on " + host; };
   }
   return options.json ? status_json(diagnosis, advice) : status_text(diagnosis, advice);
+}
+
+// Metrics that say "down" are a success, or the last ones that said "up" would stay in their place.
+int show_status(StatusOptions& options) {
+  std::vector<config::NodeAddress> addresses;
+  try {
+    locate(options);
+    if (!options.only_run) addresses = config::read_addresses(options.addresses);
+    fmt::print("{}", options.only_run ? name_of_run(options) : describe_job(options, addresses));
+  } catch (const std::exception& silence) {
+    if (options.json) fmt::print("{}", observe::json_of_silent_job(silence.what()));
+    if (!options.prometheus) throw;
+    fmt::print(stderr, "gridcast: {}\n", silence.what());
+    fmt::print("{}", observe::metrics_of_silent_job(addresses.size()));
+  }
+  return 0;
 }
 
 constexpr auto kElsewhere = "Run this on any machine of the job";
@@ -201,11 +217,7 @@ Action define_status(CLI::App& command) {
       command.add_flag("--prometheus", options->prometheus, "Print metrics.")->excludes(json);
   command.add_flag("--run", options->only_run, "Print only the run's name, for --rejoin.")
       ->excludes(json, metrics);
-  return [options] {
-    locate(*options);
-    fmt::print("{}", options->only_run ? name_of_run(*options) : describe_job(*options));
-    return 0;
-  };
+  return [options] { return show_status(*options); };
 }
 
 }  // namespace gridcast::cli

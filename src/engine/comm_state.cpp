@@ -266,6 +266,7 @@ void CommState::finish(Caller& caller, Finished&& outcome) {
     }
   }
   caller.queue.pop_front();
+  caller.last_answered = context_.now;
   caller.pass_due_change_on();
   if (!caller.queue.empty())
     caller.queue.front().expired_in_queue = caller.queue.front().deadline <= context_.now;
@@ -335,6 +336,10 @@ Status::Open CommState::status() const {
       open.called.push_back(rank);
       const CollectiveArgs& call = caller.queue.front().call;
       open.collective = call.part_of.value_or(call.collective);
+    }
+    if (caller.has_own_call()) {
+      const Time since = std::max(caller.queue.front().issued, caller.last_answered);
+      open.running_for = std::max(open.running_for, context_.now - since);
     }
     if (const std::optional<Time> began = context_.host.operation_began(caller.slot, id())) {
       open.in_operation = rank;

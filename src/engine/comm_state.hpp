@@ -133,6 +133,7 @@ class CommState {
     Rank rank = 0;
     std::deque<Queued> queue;
     Sequence issued = 0;
+    Time last_answered;
     bool has_given_up = false;
     bool owes_reason = false;                 // It was shut out, and the log has yet to say so.
     DueChange due_change;                     // Until a call is first in the queue, and takes it.

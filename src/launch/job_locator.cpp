@@ -7,6 +7,7 @@
 #include <fstream>
 #include <set>
 
+#include "bootstrap/attempt_note.hpp"
 #include "observe/own_files.hpp"
 
 namespace gridcast::launch {
@@ -17,6 +18,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kBeforeKeyFile = "# key-file: ";
 constexpr std::string_view kBeforeMailbox = "# mailbox: ";
 constexpr std::string_view kBeforeRun = "# run: ";
+constexpr std::string_view kBeforeName = "# attempt of: ";
 
 // In a folder that others may write in, only the owner can replace such a file.
 bool is_own(const fs::path& file) {
@@ -58,9 +60,12 @@ fs::path directions_in(const fs::path& folder) { return folder / "gridcast-job";
 void leave_directions(const fs::path& folder, std::span<const config::NodeAddress> addresses,
                       const JobLocator& job) {
   const std::string run = job.run == config::RunId::none ? "" : run_text(job.run);
-  const std::string text =
-      fmt::format("{}{}\n{}{}\n{}{}\n{}", kBeforeKeyFile, job.key_file.string(), kBeforeMailbox,
-                  job.mailbox.string(), kBeforeRun, run, config::addresses_text(addresses));
+  const auto attempt = bootstrap::AttemptNote::read(bootstrap::Mailbox(job.mailbox));
+  const std::string text = fmt::format(
+      "{}{}\n{}{}\n{}{}\n{}{}", kBeforeKeyFile, job.key_file.string(), kBeforeMailbox,
+      job.mailbox.string(), kBeforeRun, run,
+      attempt ? fmt::format("{}{}\n", kBeforeName, config::job_name_from(attempt->name)) : "",
+      config::addresses_text(addresses));
   try {
     observe::replace_file(directions_in(folder), directions_in(folder).concat(".draft"), text);
     // Whatever the umask, since nobody would believe a file that all may write.
@@ -78,6 +83,7 @@ JobLocator read_directions(const fs::path& file) {
   for (std::string line; std::getline(in, line);) {
     if (line.starts_with(kBeforeKeyFile)) found.key_file = line.substr(kBeforeKeyFile.size());
     if (line.starts_with(kBeforeMailbox)) found.mailbox = line.substr(kBeforeMailbox.size());
+    if (line.starts_with(kBeforeName)) found.attempt_of = line.substr(kBeforeName.size());
     if (line.starts_with(kBeforeRun)) found.run = config::parse_run(line.substr(kBeforeRun.size()));
   }
   // A shared state folder may name another machine's, and then anyone could make one of that name.

@@ -17,6 +17,7 @@ struct JobLocator {
   std::filesystem::path key_file;
   config::RunId run = config::RunId::none;  // Until it has begun.
   std::filesystem::path mailbox;  // Empty unless that launcher is this user's, and runs here.
+  std::string attempt_of = {};    // As read: config::job_name_from() of a named run's name.
 };
 
 std::filesystem::path directions_in(const std::filesystem::path& folder);

@@ -97,12 +97,26 @@ void add_verdicts(Exposition& out, const Diagnosis& diagnosis) {
   for (const auto& [labels, count] : counts) out.add(labels, count);
 }
 
+// Samples of `node_up` come next.
+void begin_with_job(Exposition& out, bool is_up) {
+  out.begin("job_up", "Whether any node answered. Not so while a named run waits for machines.");
+  out.add("", is_up ? 1 : 0);
+  out.begin("node_up", "Whether the node answered.");
+}
+
 }  // namespace
+
+std::string metrics_of_silent_job(std::size_t nodes) {
+  Exposition out;
+  begin_with_job(out, false);
+  for (std::size_t node = 0; node < nodes; ++node) out.add(label(node_id(node)), 0);
+  return out.text();
+}
 
 std::string status_metrics(const JobStatus& survey, const Diagnosis& diagnosis) {
   Exposition out;
   std::vector<const Status*> nodes;
-  out.begin("node_up", "Whether the node answered.");
+  begin_with_job(out, true);
   for (const NodeId node : survey.first_map.live_nodes()) {
     const auto& status = survey.latest[index(node)].status;
     out.add(label(node), status ? 1 : 0);

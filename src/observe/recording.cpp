@@ -13,9 +13,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFirstLine = "gridcast flight recording 4\n";
-// It lacks the last two fields, and a zero byte stands for each of those when it is empty.
-constexpr std::string_view kFirstLineWithoutSpares = "gridcast flight recording 3\n";
+constexpr std::string_view kFirstLine = "gridcast flight recording 5\n";
+// How many of the last fields each version lacks. A zero byte stands for such a field, if empty.
+constexpr std::pair<std::string_view, std::size_t> kFieldsLacking[] = {
+    {kFirstLine, 0}, {"gridcast flight recording 4\n", 1}, {"gridcast flight recording 3\n", 3}};
 constexpr std::string_view kExtension = ".flight";
 constexpr std::size_t kMostRanksOnANode = 1024;
 constexpr std::size_t kIncarnationsKept = 4;
@@ -53,11 +54,10 @@ bool makes_sense(const Recording& recording) {
 std::optional<Recording> load(const fs::path& file) {
   std::ifstream in(file, std::ios::binary);
   std::string text(std::istreambuf_iterator<char>(in), {});
-  if (text.starts_with(kFirstLineWithoutSpares)) {
-    text.append(2, '\0');
-  } else if (!text.starts_with(kFirstLine)) {
-    return std::nullopt;
-  }
+  const auto* version = std::ranges::find_if(
+      kFieldsLacking, [&](const auto& known) { return text.starts_with(known.first); });
+  if (version == std::end(kFieldsLacking)) return std::nullopt;
+  text.append(version->second, '\0');
   auto recording =
       base::decode<Recording>(std::as_bytes(std::span(text)).subspan(kFirstLine.size()));
   return recording && makes_sense(*recording) ? std::move(recording) : std::nullopt;
@@ -100,7 +100,10 @@ Recordings load_recordings(std::span<const fs::path> folders) {
     }
   }
   if (all.readable.empty()) return all;
-  const auto run_of = [](const Recording& it) { return std::pair(it.job_name, it.shape); };
+  const auto run_of = [](const Recording& it) {
+    return it.attempt ? std::tuple(it.attempt->run, std::string(), it.shape)
+                      : std::tuple(std::uint64_t{0}, it.job_name, it.shape);
+  };
   const auto latest = run_of(*std::ranges::max_element(
       all.readable, {}, [](const Recording& it) { return it.since_1970(it.began); }));
   all.of_earlier_runs =

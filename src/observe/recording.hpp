@@ -35,6 +35,12 @@ struct Burst {
   auto fields() { return std::tie(direction, begin, end, bytes); }
 };
 
+struct AttemptOfRun {
+  std::uint64_t run = 0;  // Both as in storage/record.hpp.
+  std::uint64_t number = 0;
+  auto fields() { return std::tie(run, number); }
+};
+
 struct Recording {
   std::string job_name;
   Shape shape;
@@ -51,7 +57,8 @@ struct Recording {
   int ended_by = 0;                // The signal that was about to end its process, if any.
   bool forgets_incidents = false;  // Its loop of them has come round. This is not saved.
   std::vector<NodeId> spares;
-  std::optional<NodeId> home;  // With spares: that of the node's ranks, once it has any.
+  std::optional<NodeId> home;           // With spares: that of the node's ranks, once it has any.
+  std::optional<AttemptOfRun> attempt;  // In a named run.
 
   Duration since_1970(Time time) const { return time.time_since_epoch() + calendar_offset; }
   RankTable ranks() const { return {shape, ranks_per_node, Holders(spares)}; }
@@ -62,7 +69,7 @@ struct Recording {
   auto fields() {
     return std::tie(shape.rows, shape.columns, shape.wrap, node, ranks_per_node, calendar_offset,
                     began, taken, communicators, moments, calls, bursts, ended_by, job_name, spares,
-                    home);
+                    home, attempt);
   }
 };
 
@@ -74,7 +81,7 @@ Duration first_start(std::span<const Recording> recordings);
 void save(const Recording& recording, const std::filesystem::path& node_folder);
 
 struct Recordings {
-  std::vector<Recording> readable;  // Of the latest run, by node and then by age.
+  std::vector<Recording> readable;  // Of all attempts of the latest run, by node and then by age.
   std::vector<std::filesystem::path> unreadable;
   std::size_t of_earlier_runs = 0;
 };

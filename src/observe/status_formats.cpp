@@ -230,6 +230,11 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
          section("To blame", blame_lines(diagnosis), std::identity());
 }
 
+std::string json_of_silent_job(std::string_view why) {
+  const ordered_json all = {{"answered", 0}, {"problem", why}};
+  return all.dump(2, ' ', false, ordered_json::error_handler_t::replace) + '\n';
+}
+
 std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
   const Shape& shape = diagnosis.map.shape();
   ordered_json all = {{"map",

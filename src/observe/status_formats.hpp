@@ -19,4 +19,8 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice);
 std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice);
 std::string status_metrics(const JobStatus& survey, const Diagnosis& diagnosis);
 
+// Of a job in which no node answers.
+std::string json_of_silent_job(std::string_view why);
+std::string metrics_of_silent_job(std::size_t nodes);
+
 }  // namespace gridcast::observe

@@ -152,6 +152,10 @@ void add_last_reports(const Recording& recording, std::vector<Report>& reports) 
 
 void add_reports(const Recording& recording, const Hosts& hosts, std::vector<Report>& reports) {
   if (recording.ended_by != 0 && recording.has_ranks()) add_last_reports(recording, reports);
+  if (recording.attempt && recording.attempt->number > 1) {
+    reports.push_back({recording.since_1970(recording.began), static_cast<int>(recording.node),
+                       "node", fmt::format("started in attempt {}", recording.attempt->number)});
+  }
   Listener listener(recording, hosts);
   for (const TimedEvent& moment : recording.moments) {
     if (moment.kind == EventKind::leaving) break;

@@ -9,17 +9,21 @@
 namespace gridcast::os {
 
 std::string read_text(const std::filesystem::path& file, std::string_view what) {
-  constexpr std::size_t kMostFromAStream = 256 << 20;  // A device or a pipe may never end.
+  constexpr std::size_t kMostMiB = 256;
   std::ifstream in(file);
   std::error_code ignored;
   const bool has_an_end = is_regular_file(file, ignored);
+  if (has_an_end && in && file_size(file) > kMostMiB << 20) {
+    throw std::invalid_argument(fmt::format("the {} {} is over {} MiB. Is it the right one?", what,
+                                            file.string(), kMostMiB));
+  }
   std::string text;
   for (std::array<char, 1 << 14> block{}; in;) {
     in.read(block.data(), block.size());
     const std::string_view more(block.data(), in.gcount());
     text += more;
     if (!has_an_end &&
-        (more.find('\0') != std::string_view::npos || text.size() > kMostFromAStream)) {
+        (more.find('\0') != std::string_view::npos || text.size() > kMostMiB << 20)) {
       throw std::invalid_argument(fmt::format("{} is no text, or has no end", file.string()));
     }
   }

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <set>
 
 #include "observe/wording.hpp"
-#include "os/read_text.hpp"
 #include "report/page_machines.hpp"
 #include "report/page_schedules.hpp"
 #include "report/page_spares.hpp"
@@ -26,6 +26,10 @@ std::string short_seconds(const json& seconds) {
   return observe::short_time(std::chrono::round<Duration>(time));
 }
 
+std::uint64_t number_in(const json& entry) {
+  return whole_number(entry.at("timestep"), 0, UINT32_MAX);
+}
+
 // What the page's scripts are given about one result. Nothing is passed on without being read as
 // the type that they expect.
 class PageData {
@@ -34,7 +38,8 @@ class PageData {
       : result_(result),
         workload_(read_workload(result.at("workload"))),
         shape_(workload_.map.shape()),
-        timesteps_(list_at(result, "timesteps")) {}
+        timesteps_(list_at(result, "timesteps")),
+        first_(timesteps_.empty() ? 0 : number_in(timesteps_.front())) {}
 
   json make() const {
     const json& window = result_.at("workload").at("window_seconds");
@@ -51,6 +56,7 @@ class PageData {
             {"damage", damage_json(all_damage(maps))},
             {"links", links()},
             {"bad_links", bad_links()},
+            {"first", first_},
             {"timesteps", timesteps()},
             {"events", events()},
             {"causes", causes()},
@@ -184,10 +190,10 @@ class PageData {
     }
     if (!result_.contains("slow_timesteps")) return all;
     for (const json& slow : list_at(result_, "slow_timesteps")) {
-      const std::uint64_t number = whole_number(slow.at("timestep"), 0, UINT32_MAX);
-      if (number >= all.size()) continue;
+      const std::uint64_t number = number_in(slow);
+      if (number < first_ || number - first_ >= all.size()) continue;
       for (const json& cause : list_at(slow, "causes")) {
-        all[number]["causes"].push_back(cause.at("text").get<std::string>());
+        all[number - first_]["causes"].push_back(cause.at("text").get<std::string>());
       }
     }
     return all;
@@ -202,9 +208,10 @@ class PageData {
 
   // In timesteps, with the fraction of one that had passed.
   double position(const json& event) const {
-    const std::uint64_t number = whole_number(event.at("timestep"), 0, UINT32_MAX);
-    if (number >= timesteps_.size()) return static_cast<double>(timesteps_.size());
-    const json& timestep = timesteps_[number];
+    const std::uint64_t number = number_in(event);
+    if (number < first_ || number - first_ >= timesteps_.size())
+      return static_cast<double>(std::clamp(number, first_, first_ + timesteps_.size()));
+    const json& timestep = timesteps_[number - first_];
     const double passed =
         event.at("at_seconds").get<double>() - timestep.at("began_seconds").get<double>();
     const double length = timestep.at("seconds");
@@ -269,21 +276,24 @@ class PageData {
   const workload::Workload workload_;
   const Shape& shape_;
   const json& timesteps_;
+  const std::uint64_t first_;  // A job that went on from disk begins with a later timestep than 0.
 };
 
 // The parser's own message quotes the file, which may hold codes for the terminal.
 json page_data(const std::filesystem::path& file) {
-  const std::string text = os::read_text(file);
+  // A week's result may be of any size, so it is not read whole before it is judged.
+  std::ifstream in(file);
+  if (in.peek(); in.fail()) throw std::invalid_argument("cannot read the file " + file.string());
   const auto foreign = [&](std::string_view why) {
     return std::invalid_argument(
         fmt::format("{} is not a result of `gridcast bench --json`: {}", file.string(), why));
   };
   try {
-    const json result = json::parse(text);
+    const json result = json::parse(in);
     return PageData(result).make();
   } catch (const json::parse_error& error) {
-    throw foreign(error.byte > text.size() ? "it ends too soon, so it may be truncated"
-                                           : fmt::format("byte {} is not JSON", error.byte));
+    throw foreign(in.eof() ? "it ends too soon, so it may be truncated"
+                           : fmt::format("byte {} is not JSON", error.byte));
   } catch (const json::exception& error) {
     const std::string_view why = error.what();
     throw foreign(why.substr(why.find("] ") + 2));

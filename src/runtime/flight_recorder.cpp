@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bootstrap/attempt_note.hpp"
 #include "os/poller.hpp"
 
 namespace gridcast::runtime {
@@ -17,6 +18,12 @@ constexpr std::size_t kLongRing = 16384;
 constexpr Duration kDiskTimeout = 50ms;
 constexpr int kTimeoutRefillRatio = 20;
 
+std::optional<observe::AttemptOfRun> attempt_of(const config::Settings& settings) {
+  const auto note = bootstrap::AttemptNote::read(bootstrap::Mailbox(settings.mailbox));
+  if (!note) return std::nullopt;
+  return observe::AttemptOfRun{note->run, note->number};
+}
+
 observe::Recording blank_recording(const config::Settings& settings) {
   const Time began = os::clock_now();
   const auto calendar = std::chrono::system_clock::now().time_since_epoch();
@@ -26,7 +33,8 @@ observe::Recording blank_recording(const config::Settings& settings) {
           .ranks_per_node = settings.ranks_per_node,
           .calendar_offset = calendar - began.time_since_epoch(),
           .began = began,
-          .spares = settings.spares.spares()};
+          .spares = settings.spares.spares(),
+          .attempt = attempt_of(settings)};
 }
 
 std::string ranks_of(NodeId node, const RankTable& ranks) {

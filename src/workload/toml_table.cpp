@@ -30,6 +30,11 @@ void TomlTable::refuse(Key key, std::string_view why) const {
   refuse_at((blamed != nullptr ? blamed : table_)->source(), fmt::format("`{}`: {}", key, why));
 }
 
+bool TomlTable::takes(Key key, bool is_used, std::string_view users) const {
+  if (!is_used && has(key)) refuse(key, fmt::format("is only for {}", users));
+  return is_used;
+}
+
 const toml::node& TomlTable::value(Key key) const {
   if (!has(key)) refuse_at(table_->source(), fmt::format("{} needs `{}`", title_, key));
   return *table_->get(key);

@@ -21,6 +21,8 @@ class TomlTable {
   bool has(Key key) const { return table_->contains(key); }
   bool has_text(Key key) const { return (*table_)[key].is_string(); }
   bool has_list(Key key) const { return (*table_)[key].is_array(); }
+  // Returns `is_used`. Refuses the key if it is there to no purpose, as being only for `users`.
+  bool takes(Key key, bool is_used, std::string_view users) const;
   std::string text(Key key) const;
   bool flag(Key key) const;
   std::int64_t integer(Key key, std::int64_t least, std::int64_t most) const;

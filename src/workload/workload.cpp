@@ -22,6 +22,19 @@ constexpr double kMostSkew = 100;
 constexpr double kLeastShare = 1.0 / config::Impairment::kWhole;
 constexpr std::size_t kMostBytes = std::size_t{1} << 44U;
 
+// Each key of [grid], and the setting that says the same.
+constexpr std::pair<const char*, const char*> kGridSettings[] = {
+    {"shape", "grid"},
+    {"wrap", "wrap"},
+    {"ports", "ports"},
+    {"forwarding", "forwarding"},
+    {"bandwidth", "bandwidth"},
+    {"latency", "latency"},
+    {"ranks_per_node", "ranks-per-node"},
+    {"dead", "dead"},
+    {"cut", "cut"},
+    {"spares", "spares"}};
+
 Shape read_shape(const TomlTable& grid) {
   const auto shape = Shape::parse(grid.text("shape"), !grid.has("wrap") || grid.flag("wrap"));
   if (shape) return *shape;
@@ -52,12 +65,22 @@ void read_grid(Workload& into, const TomlTable& file, const Overrides& overrides
   const TomlTable grid =
       file.section("grid", {"shape", "wrap", "ports", "forwarding", "bandwidth", "latency",
                             "ranks_per_node", "dead", "cut", "spares"});
-  config::SettingTexts texts = overrides.settings;
-  texts.merge(grid_settings(read_shape(grid)));
-  config::Settings read = config::read_settings(texts);
   const auto from_file = [&](const char* key, const char* setting) {
     return grid.has(key) && !overrides.settings.contains(setting);
   };
+  config::SettingTexts blank = grid_settings(read_shape(grid));
+  for (const auto& [key, setting] : kGridSettings) {
+    if (!grid.has(key)) blank.erase(setting);
+    if (from_file(key, setting) && !config::given_text(overrides.settings, setting).empty()) {
+      into.notices.push_back(fmt::format(
+          "the workload's `{0}` outranks the setting {1} of a variable or settings file. Only "
+          "--{1} would change it",
+          key, setting));
+    }
+  }
+  config::SettingTexts texts = overrides.settings;
+  texts.merge(blank);
+  config::Settings read = config::read_settings(texts);
   const std::size_t ports =
       from_file("ports", "ports") ? read_ports(grid) : ports_of(read.forwarding);
   if (from_file("forwarding", "forwarding")) {
@@ -116,6 +139,7 @@ WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
   if (step.has("reduce")) read.reduce = kReductions.at(step.choice("reduce", kReduceNames));
   if (read.reduce == Op::exact && !(read.is_exact_sum() && read.type == Type::f64))
     step.refuse("reduce", "an exact sum is an allreduce of f64");
+  step.takes("reduce", read.combines(), "a reduction");
   if (step.has("over")) read.over = static_cast<Over>(step.choice("over", kOverNames));
   if (workload.batch && read.over != Over::all)
     step.refuse("over", "a batch has one communicator, so with `batch` every step is over \"all\"");
@@ -124,13 +148,14 @@ WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
   if (step.has("skew"))
     read.skew = std::llround(step.number("skew", 0, kMostSkew) / WorkloadStep::kSkewUnit);
   if (step.has("in_place")) read.in_place = step.flag("in_place");
-  if (step.has("peers")) {
-    if (read.op != StepOp::exchange) step.refuse("peers", "is only for an exchange");
+  if (step.has("peers") && step.takes("peers", read.op == StepOp::exchange, "an exchange"))
     read.peers = static_cast<Peers>(step.choice("peers", kPeersNames));
-  }
-  if (step.has("root")) read_root(read, step, workload);
-  if (read.op == StepOp::compute || step.has("time")) read.time = step.time("time");
-  if (read.moves_data() || step.has("bytes")) {
+  if (step.has("root") &&
+      step.takes("root", read.rooted(), "a broadcast, scatter, gather or reduce"))
+    read_root(read, step, workload);
+  if (step.takes("time", read.op == StepOp::compute, "the op compute"))
+    read.time = step.time("time");
+  if (step.takes("bytes", read.moves_data(), "a step that moves data")) {
     if (step.size("bytes") > kMostBytes) step.refuse("bytes", "is over 16 TiB");
     read.set_bytes(step.size("bytes"), workload.scale);
     if (read.is_exact_sum() && read.count == 0) step.refuse("bytes", "leaves nothing to sum");
@@ -179,24 +204,21 @@ launch::Fault read_fault(const TomlTable& table, const Map& map) {
   if (on_links) fault.links = table.links(wanted, map.shape());
   if (!on_links) fault.nodes = table.nodes(wanted, map.shape());
   if (fault.links.empty() && fault.nodes.empty()) table.refuse(wanted, "is empty");
-  if (fault.kind == FaultKind::pause || fault.kind == FaultKind::stall || table.has("duration")) {
+  const auto is = [&](FaultKind kind) { return fault.kind == kind; };
+  if (table.takes("duration", is(FaultKind::pause) || is(FaultKind::stall),
+                  "the kinds pause and stall. A heal or a restart ends the others"))
     fault.duration = table.time("duration");
-  }
-  if (fault.kind == FaultKind::flap) {
+  if (table.takes("period", is(FaultKind::flap), "a flap")) {
     fault.duration = table.time("period");
     if (fault.duration < std::chrono::milliseconds(1)) table.refuse("period", "is under 1ms");
-  } else if (table.has("period")) {
-    table.refuse("period", "is only for a flap");
   }
-  if (fault.kind == FaultKind::corrupt || fault.kind == FaultKind::slow) {
+  if (table.takes("share", is(FaultKind::corrupt) || is(FaultKind::slow),
+                  "the kinds corrupt and slow"))
     fault.share = table.number("share", kLeastShare, 1);
-  } else if (table.has("share")) {
-    table.refuse("share", "is only for the kinds corrupt and slow");
-  }
-  if (table.has("disk")) {
+  if (table.has("disk") && table.takes("disk", is(FaultKind::restart), "a restart"))
     fault.disk = static_cast<launch::Disk>(table.choice("disk", launch::kDiskNames));
-  }
-  if (table.has("one_way")) fault.one_way = table.flag("one_way");
+  if (table.has("one_way") && table.takes("one_way", is(FaultKind::cut), "a cut"))
+    fault.one_way = table.flag("one_way");
   for (const NodeId node : fault.nodes) {
     if (map.live(node)) continue;
     table.refuse(wanted, map.shape().describe(node) + " is declared dead, and never starts");

@@ -55,7 +55,8 @@ struct Overrides {
   std::size_t scale = 1;
   std::optional<std::uint32_t> timesteps;
   std::optional<std::uint64_t> seed;
-  config::SettingTexts settings;  // Those that describe the grid outrank the file's [grid].
+  // These outrank the file's [grid], which outranks variables and the settings file.
+  config::SettingTexts settings;
   std::optional<Duration> window;
   bool drops_faults = false;
 };

@@ -9,13 +9,6 @@ import time
 from harness import BUILD, GRIDCAST, SOURCE, known_issue, main, unsanitized, wait_until
 from steered_run import SteeredRun
 
-looks_healthy = known_issue(
-    "wrong report",
-    trigger="A named run waits for machines, or a rank hangs in a batch.",
-    effect="`status --prometheus` fails, so the last metrics stay. Or `status` says that the batch has just begun.",
-    way_round="Alert on the age of the metrics' file, and on the count of collectives.",
-)
-
 
 class Monitoring(SteeredRun):
     def nodes_up(self) -> int:
@@ -25,7 +18,6 @@ class Monitoring(SteeredRun):
         metrics = "".join(file.read_text() for file in self.folder.glob("gridcast.prom"))
         return len(re.findall(r"^gridcast_node_up\S* 1", metrics, re.M))
 
-    @looks_healthy
     def test_does_not_show_a_run_that_waits_for_machines_as_whole(self) -> None:
         self.plan(3)
         self.create()
@@ -38,7 +30,14 @@ class Monitoring(SteeredRun):
         wait_until(lambda: "waiting, because" in self.machines[0].output().partition("leaves its")[2], "its wait")
         self.assertLess(self.nodes_up(), 3)
 
-    @looks_healthy
+    def test_does_not_show_a_job_that_has_died_as_whole(self) -> None:
+        job = self.launch("--grid", "1x2", "--state", "STATE", "--", self.program("hangs_in_a_batch"))
+        wait_until(lambda: self.nodes_up() == 2, "the first metrics")
+        job.end()
+        wait_until(lambda: self.nodes_up() == 0, "metrics of the dead job")
+        self.assertIn("gridcast_job_up{} 0", (self.folder / "gridcast.prom").read_text())
+        self.assertIn('"answered": 0', self.assertEnds(self.spawn("sh", "-c", f"! {GRIDCAST} status STATE --json")))
+
     def test_shows_how_long_a_batch_has_been_stuck(self) -> None:
         job = self.launch("--grid", "1x2", "--", self.program("hangs_in_a_batch"))
         wait_until(lambda: job.output().count("has made its first call") == 2, "the batch")
@@ -48,12 +47,6 @@ class Monitoring(SteeredRun):
 
 
 class TheStoryOfANamedRun(SteeredRun):
-    @known_issue(
-        "wrong report",
-        trigger="A named run's next attempt has begun.",
-        effect="`gridcast story` and `trace` skip the recordings that say why the last one ended.",
-        way_round="Read the launcher's output.",
-    )
     def test_tells_why_the_last_attempt_ended(self) -> None:
         self.plan(1, "--state", "state", columns=3)
         self.under_way()
@@ -81,12 +74,6 @@ class AMistake(SteeredRun):
         self.assertTrue(self.machines[2].says("another key", 5), self.machines[2].output())
 
     @unsanitized
-    @known_issue(
-        "wrong report",
-        trigger="A huge data file is given as settings, hosts, a workload or a result.",
-        effect="The command reads all of it, and says only `std::bad_alloc`.",
-        way_round="Check the file's name.",
-    )
     def test_of_a_huge_data_file_for_a_text_is_refused_by_its_name(self) -> None:
         with open(self.folder / "ocean.dat", "wb") as sparse:
             sparse.truncate(4 << 30)

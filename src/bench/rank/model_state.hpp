@@ -18,21 +18,29 @@ class ModelState {
 
   // Makes it what it is before this part, which begins a timestep.
   void advance_to(workload::PartNumber next, Rank rank) {
-    next_ = next;
+    place_ = mark() << kPartBits | next;
     store_.fill(bytes_, inputs(), rank);
   }
   bool is_right(Rank rank) { return store_.holds(bytes_, inputs(), {&rank, 1}, 0); }
-  workload::PartNumber next() const { return next_; }
-  RankState parts() { return {{"next", next_}, {"bytes", bytes_}}; }
+  workload::PartNumber next() const { return place_ % (std::uint64_t{1} << kPartBits); }
+  // Checkpoints of the first version have no mark.
+  bool is_of_this_script() const { return place_ == next() || place_ >> kPartBits == mark(); }
+  RankState parts() { return {{"next", place_}, {"bytes", bytes_}}; }
   std::size_t size() const { return bytes_.size(); }
 
  private:
-  Inputs inputs() const { return {.key = workload::mix(~script_.seed, next_)}; }
+  static constexpr unsigned kPartBits = 40;
+
+  Inputs inputs() const { return {.key = workload::mix(~script_.seed, next())}; }
+  // Of all that gives the state its meaning. Never 0.
+  std::uint64_t mark() const {
+    return workload::mix(script_.seed, script_.parts.size()) >> kPartBits | 1U;
+  }
 
   const workload::Script& script_;
   Store& store_;
   ByteSpan bytes_;
-  workload::PartNumber next_ = 0;
+  std::uint64_t place_ = 0;  // The mark, and below it the number of the next part.
 };
 
 }  // namespace gridcast::bench

@@ -97,6 +97,7 @@ class Stay {
 
   void play_with_checkpoints() {
     restore();
+    if (!state_->is_of_this_script()) return send({.has_foreign_checkpoint = true});
     if (!world().communicator().rejoined()) send({.resumed_at = state_->next()});
     check_state();
     for (number_ = state_->next();; number_ = state_->next()) {
@@ -158,9 +159,16 @@ class Stay {
     judge_and_report(read_gauges(state_->size()));
   }
 
-  void save() {
+  // If the job stops at this checkpoint, the save does not return, but the part is done.
+  void save(const std::function<void()>& report_part) {
+    Communicator& all = world().communicator();
     const Time start = environment_.now();
-    const Outcome outcome = world().communicator().save(state_->parts());
+    all.before_stop([&] {
+      totals_.saving = environment_.now() - start;
+      report_part();
+    });
+    const Outcome outcome = all.save(state_->parts());
+    all.before_stop(nullptr);
     totals_.saving = environment_.now() - start;
     throw_unless_usual(outcome);
     world().go_on_from_checkpoint();
@@ -214,9 +222,13 @@ class Stay {
     if (state_ && (number_ + 1) % script_.parts.size() == 0)
       environment_.compute_untimed([this] { state_->advance_to(number_ + 1, rank_); });
     if (opens) world().barrier(Return::kOpening, totals_);
-    run_timed(opens);
+    run_timed(opens, buffer_bytes);
     // Checking starts only once nobody is being timed, since ranks share cores.
     world().barrier(Return::kClosing, totals_);
+    close_part(buffer_bytes);
+  }
+
+  void close_part(std::size_t buffer_bytes) {
     totals_.closers = world().members()->size();
     totals_.closed = 1;
     judge_and_report(read_gauges(buffer_bytes));
@@ -272,7 +284,7 @@ class Stay {
             delay_statistics(), environment_.times_continued()};
   }
 
-  void run_timed(bool opens) {
+  void run_timed(bool opens, std::size_t buffer_bytes) {
     std::optional<DelayGauge> gauge;
     if (script_.measures_delays)
       gauge.emplace(rank_, environment_.ranks().shape(), environment_.process().node,
@@ -303,14 +315,20 @@ class Stay {
       std::ranges::for_each(turns_, take_in_time);
     }
     note_times_of_loops();
+    const auto stop_the_clock = [&](Time end) {
+      began_.reset();
+      totals_.counters.cpu = environment_.cpu_time() - cpu_at_start;
+      totals_.timings[0].timed = {opens ? start : kNever, end};
+      if (gauge) totals_.delays = gauge->finish(step, read_delays());
+    };
     if (script_.ends_with_a_save(number_)) {
-      save();
+      save([&] {
+        stop_the_clock(environment_.now());
+        close_part(buffer_bytes);
+      });
       last = environment_.now();
     }
-    began_.reset();
-    totals_.counters.cpu = environment_.cpu_time() - cpu_at_start;
-    totals_.timings[0].timed = {opens ? start : kNever, last};
-    if (gauge) totals_.delays = gauge->finish(step, read_delays());
+    stop_the_clock(last);
   }
 
   void announce(Time start) {

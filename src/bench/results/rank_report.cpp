@@ -82,6 +82,7 @@ void RankReport::add(RankReport more) {
   append(killed, more.killed);
   append(moved, more.moved);
   resumed_at = std::max(resumed_at, more.resumed_at);
+  has_foreign_checkpoint |= more.has_foreign_checkpoint;
   append(problems, more.problems);
   append(notices, more.notices);
 }

@@ -131,6 +131,7 @@ struct RankReport {
   std::vector<NodeId> killed;                   // By something outside the job.
   std::vector<std::pair<NodeId, Epoch>> moved;  // Nodes that gave up their ranks, after that map.
   workload::PartNumber resumed_at = 0;          // If the job began with a checkpoint from disk.
+  bool has_foreign_checkpoint = false;  // That one was of another script, so nothing is played.
   std::vector<std::string> problems;
   std::vector<std::string> notices;
   // Whose process could not join, as `notices` says. It stays on its machine.
@@ -140,8 +141,8 @@ struct RankReport {
 
   void add(RankReport more);
   auto fields() {
-    return std::tie(parts, loads, began, killed, moved, resumed_at, problems, notices, unjoined,
-                    history);
+    return std::tie(parts, loads, began, killed, moved, resumed_at, has_foreign_checkpoint,
+                    problems, notices, unjoined, history);
   }
 };
 
