@@ -324,6 +324,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [`start_save()` was refused for a state that Python had saved](bugs/start-save-refused-after-another-language.md)
 - [States pile up on a machine's only rank](bugs/states-pile-up-on-one-rank.md) **open**
 - [An unseen failure hides a death from a restore that goes back](bugs/unseen-failure-hides-a-death-from-a-restore.md)
+- [A huge file gave only `std::bad_alloc`](bugs/huge-file-is-not-named.md)
 
 ### A rank's process
 
@@ -570,7 +571,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A job that had finished in part was failed for a crash that had been made good](bugs/finished-jobs-joiners-blame-a-mended-crash.md)
 - [`--fail-fast` ended a job whose dead node was to be restarted](bugs/fail-fast-ends-a-job-that-restarts-should-mend.md)
 - [With a given placement, a state and its copy shared a machine](bugs/a-given-placement-hides-the-machines.md)
-- [A fault's `duration`, and half of a settings file, are dropped](bugs/bench-drops-what-it-is-given.md) **open**
+- [A fault's `duration`, and half of a settings file, were dropped](bugs/bench-drops-what-it-is-given.md)
 - [An edited settings file, or `--wiring`, changed a named run's bits](bugs/edited-settings-change-a-named-runs-bits.md)
 - [An empty input becomes another machine's](bugs/empty-input-becomes-another-machines.md)
 - [The exit code is that of another cause](bugs/exit-code-of-another-cause.md) **open**
@@ -579,7 +580,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A lack of input used up a run's attempts](bugs/lack-of-input-uses-up-attempts.md)
 - [A long input hung a job under Slurm](bugs/long-input-hangs-a-job-under-slurm.md)
 - [A machine that was away at the end waits for ever](bugs/machine-away-at-the-end-waits-for-ever.md) **open**
-- [Monitoring shows a stalled run as healthy, and a stuck batch as new](bugs/monitoring-shows-a-stalled-run-as-healthy.md) **open**
+- [Monitoring showed a stalled run as healthy, and a stuck batch as new](bugs/monitoring-shows-a-stalled-run-as-healthy.md)
 - [The ocean went on from its old tile files before it had stored them anew](bugs/ocean-goes-on-from-tile-files-before-storing-them.md)
 - [An old request stopped a run that had been resumed](bugs/old-request-stops-the-resumed-run.md)
 - [A machine with other variables got into a job](bugs/other-variables-get-into-a-job.md)
@@ -589,7 +590,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Rank 0 got an empty or partial input](bugs/rank-0-loses-its-input.md)
 - [Ranks go home to a lost machine](bugs/ranks-go-home-to-a-lost-machine.md)
 - [A replaced key file kept a running machine out](bugs/replaced-key-keeps-a-running-machine-out.md)
-- [A benchmark that goes on from disk reports falsely](bugs/resumed-bench-misreports.md) **open**
+- [A benchmark that went on from disk reported falsely](bugs/resumed-bench-misreports.md)
 - [`bench --resume` of a finished run emptied its result](bugs/resuming-a-finished-bench-erases-its-result.md)
 - [A retired node comes back after its machine rejoins](bugs/retired-node-comes-back.md) **open**
 - [A slow pipe passes for another input](bugs/slow-pipe-passes-for-another-input.md)
@@ -603,9 +604,9 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The stop signal was lost, or killed a rank that was starting](bugs/stop-signal-is-lost-or-kills.md)
 - [`stop` took an attempt's end for the run's](bugs/stop-takes-an-attempts-end-for-the-runs.md)
 - [A paused program below a threaded wrapper misses its SIGTERM](bugs/stopped-program-below-a-thread-misses-its-signal.md) **open**
-- [`story` forgets why an attempt ended](bugs/story-forgets-why-an-attempt-ended.md) **open**
+- [`story` forgot why an attempt ended](bugs/story-forgets-why-an-attempt-ended.md)
 - [Two builds of a program ran as one job](bugs/two-builds-run-as-one-job.md)
-- [A wrong key is not named, nor is a huge file](bugs/wrong-key-and-huge-file-are-not-named.md) **open**
+- [A wrong key is not named](bugs/wrong-key-and-huge-file-are-not-named.md) **open**
 
 ### Strangers and keys
 
