@@ -1,0 +1,145 @@
+"""A checkpoint in memory outlives any one row or column if a majority survives, at five states a rank."""
+
+import json
+import os
+import re
+import signal
+from pathlib import Path
+
+from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+
+
+class SavingJob(JobTest):
+    def begin(self, *flags: object, state: int = 1) -> None:
+        usual = "--checkpoints", "memory", "--restarts", 1, "--log", "info", "--event-log", "events", "--state", "state"
+        self.job = self.launch(*flags, *usual, "--", self.program("restores_when_told"), state)
+        self.job.must_say("has saved")
+        starts = map(json.loads, (self.folder / "events").read_text().splitlines())
+        self.pids: dict[int, int] = {start["node"]: start["pid"] for start in starts}
+
+    def send(self, number: int, *nodes: int) -> None:
+        for node in nodes:
+            os.kill(self.pids[node], number)
+
+    def assert_succeeds(self, restore: int) -> None:
+        """Restore 0 is the one with which the job began."""
+
+        def restores() -> list[str]:
+            return re.findall(r"restore gave (\w+)\n", self.job.output())
+
+        wait_until(lambda: len(restores()) > restore, "the restore")
+        self.assertEqual(restores()[restore], "none")
+
+
+class AMeshOfFourRows(SavingJob):
+    """It loses row 2, which cuts row 3 off."""
+
+    def test_outlives_a_row_that_goes_at_once(self) -> None:
+        self.begin("--grid", "4x3", "--wrap=false")
+        self.send(signal.SIGSTOP, 6, 7, 8)
+        self.job.must_say("majority")
+        self.send(signal.SIGKILL, 6, 7, 8)
+        self.assert_succeeds(restore=1)
+
+    # journal/bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md
+    @known_issue(
+        "lost data",
+        trigger="A middle row or column of an even mesh is lost, but one of its nodes went before the rest.",
+        effect="The checkpoint in memory is lost with the nodes behind it, and the job starts over.",
+        way_round="Give the mesh odd sides, or keep checkpoints on disk.",
+    )
+    def test_outlives_a_row_whose_nodes_go_in_turn(self) -> None:
+        self.begin("--grid", "4x3", "--wrap=false")
+        self.send(signal.SIGSTOP, 6)
+        self.job.must_say("has 11 nodes")
+        self.send(signal.SIGSTOP, 7, 8)
+        self.job.must_say("has 6 nodes")
+        self.send(signal.SIGKILL, 6, 7, 8)
+        self.assert_succeeds(restore=1)
+
+
+class ATorusThatRetiresARow(SavingJob):
+    """The grid is 7x3. Row 1 retires, and row 3 is lost, which cuts row 2 off."""
+
+    def retire_row(self) -> None:
+        (self.folder / "no-saves").touch()
+        self.job.must_say("sees no-saves")
+        retire = self.spawn(GRIDCAST, "retire", "3,4,5", "state")
+        if retire.exit_code() != 0:
+            raise CannotRun(retire.output())
+        self.job.must_say("has 20 nodes")
+        (self.folder / "no-saves").unlink()
+        self.job.must_say("has 18 nodes")
+
+    def lose_row(self) -> None:
+        self.send(signal.SIGSTOP, 9, 10, 11)
+        self.job.must_say("has 12 nodes")
+        self.send(signal.SIGKILL, 9, 10, 11)
+
+    def test_outlives_another_row_after_the_move(self) -> None:
+        self.begin("--grid", "7x3", "--spares", "column")
+        self.retire_row()
+        self.job.must_say("restore gave none")
+        self.lose_row()
+        self.assert_succeeds(restore=2)
+
+    # journal/bugs/a-move-opens-the-torus-under-its-copies.md
+    @known_issue(
+        "lost data",
+        trigger="A save moves a whole row off a torus, and a row near it is lost before the restore has ended.",
+        effect="The checkpoint in memory is lost, and the job starts over.",
+        way_round="Keep checkpoints on disk.",
+    )
+    def test_outlives_another_row_during_the_move(self) -> None:
+        self.begin("--grid", "7x3", "--spares", "column")
+        (self.folder / "no-restores").touch()
+        self.retire_row()
+        self.lose_row()
+        (self.folder / "no-restores").unlink()
+        self.assert_succeeds(restore=1)
+
+
+class TwoRowsWithSparesInOne(SavingJob):
+    def outlive_a_column(self, spares: int) -> None:
+        self.begin("--grid", "2x4", "--spares", spares)
+        self.send(signal.SIGSTOP, 0, 4)
+        self.send(signal.SIGKILL, 0, 4)
+        self.assert_succeeds(restore=1)
+
+    def test_outlive_a_column_with_two_spares(self) -> None:
+        self.outlive_a_column(2)
+
+    # journal/bugs/partners-avoid-a-row-that-no-job-outlives.md
+    @known_issue(
+        "lost data",
+        trigger="A grid has two rows, only one node of the second has ranks, and that node's column is lost.",
+        effect="The checkpoint in memory is lost, and the job starts over.",
+        way_round="Give both rows as many spares.",
+    )
+    def test_outlive_a_column_with_three_spares(self) -> None:
+        self.outlive_a_column(3)
+
+    def need_five_states(self, spares: str) -> None:
+        state, all_else = 12 << 20, 48 << 20
+        self.begin("--grid", "2x4", "--spares", spares, state=state)
+        statuses = "".join(Path(f"/proc/{pid}/status").read_text() for pid in self.pids.values())
+        peak = max(map(int, re.findall(r"VmHWM:\s+(\d+) kB", statuses))) << 10
+        self.assertLessEqual(peak, 5 * state + all_else, f"that is {peak / state:.1f} times its state")
+
+    @unsanitized
+    def test_need_five_states_a_rank_with_a_spare_in_each(self) -> None:
+        self.need_five_states("column")
+
+    @unsanitized
+    @known_issue(
+        "memory",
+        trigger="With checkpoints in memory, one row has over half of the ranks, as on two rows with spares in one.",
+        effect="Some other ranks need seven times their state or more, and not five.",
+        way_round="Give both rows as many spares.",
+    )
+    def test_need_five_states_a_rank_with_three_spares(self) -> None:
+        self.need_five_states("3")
+
+
+if __name__ == "__main__":
+    main()
