@@ -87,7 +87,9 @@ class Machine:
             self.restart_at = time.monotonic() + RESTART_SECONDS
 
     def processes(self) -> list[int]:
-        return [self.service.pid, *descendants(self.service.pid)] if self.service else []
+        if not self.service or self.service.popen.returncode is not None:  # Its id may be another's by now.
+            return []
+        return [self.service.pid, *descendants(self.service.pid)]
 
     def nodes(self) -> dict[int, int]:
         """The process id of each that runs here, with one rank a node."""
