@@ -1,0 +1,24 @@
+# A named run forgets rank 0's input in a power cut
+
+## How it showed
+
+An independent check of the operator's tools gave rank 0 a thousand ones, and the sums were 1003. With no word from any launcher, the run then went on from its checkpoint with other sums:
+
+- 3, after a power cut from which the first host did not return. A standby with no input took its place. With no power cut, that standby is refused.
+- 1002 in the same story, if the standby's copy of the file lacked a line.
+- 3, if the first host came back with no input, though the other two had it.
+- 1503 with no power cut, if a line was added to the file and rank 0 was restarted.
+
+## Cause
+
+What rank 0 has read is known only in the launchers' memory (`launch/standard_input.cpp`). The mark `reads-input` is empty, so any input passes for the old one.
+A machine goes only by its own disk's mark, which a standby never writes, and the first host goes by none (`InputGiver::lacks_marked_input`).
+`open_afresh` compares only as many bytes as the file had at first, and not its size.
+
+## Fix
+
+None yet.
+
+## Test
+
+`tests/jobs/input_across_attempts_test.py`, marked as known issues.

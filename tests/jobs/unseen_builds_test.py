@@ -1,0 +1,53 @@
+"""A node that is restarted with other code is refused, or runs the job's own."""
+
+import re
+
+from harness import CannotRun, known_issue, main, unsanitized, wait_until
+from shares_harness import SharesTest
+
+
+class ANodeWithOtherCode(SharesTest):
+    def check(self, name: str, old: bytes | str, new: bytes | str) -> None:
+        """The file gives each rank a share of 1, and then of 7."""
+        self.replace(name, old)
+        launchers = self.under_way("resume")
+        self.replace(name, new)
+        self.kill(1, launchers[1])
+        wait_until(lambda: len(self.lives(1, launchers[1])) > 1, "the rank's return")
+        self.must_go_on(*launchers)
+        self.assertLessEqual({total for it in launchers for total in self.sums(it)}, {3, 21})
+
+    @known_issue("wrong result",
+                 trigger="The job's program is a `#!` script that starts the model, and is edited while the job runs.",
+                 effect="A restarted node runs the new script beside the others' old one.",
+                 way_round="Give each job a copy of its script.")
+    def test_does_not_get_in_by_an_edited_shell_script(self) -> None:
+        self.words = ("./run-model",)
+        self.replace("calm", "0\n")
+        self.replace("storm", "6\n")
+        self.check("run-model", "#!/bin/sh\nexec ./model < calm\n", "#!/bin/sh\nexec ./model < storm\n")
+
+    @known_issue("wrong result",
+                 trigger="A library is rebuilt whose path only begins like the system's, as `/libs` or `linux-x64`.",
+                 effect="Ranks with the old and the new build run as one job.",
+                 way_round="Keep it under another path.")
+    def test_does_not_get_in_by_a_library_whose_folder_is_named_for_linux(self) -> None:
+        self.words = ("env", "LD_LIBRARY_PATH=linux-x86_64", "./model")
+        self.check("linux-x86_64/libgain_1.so", *(self.program(f"libgain_{it}.so").read_bytes() for it in (1, 7)))
+
+    @unsanitized
+    @known_issue("wrong result",
+                 trigger="A program is started through its loader, as `ld.so ./model`, and is rebuilt.",
+                 effect="Ranks with the old and the new build run as one job.",
+                 way_round="Give each job a copy of its program.")
+    def test_does_not_get_in_through_the_loader(self) -> None:
+        old, new = (self.build("model", gain).read_bytes() for gain in (1, 7))
+        loader = re.search(rb"/lib\w*/ld-[\w.-]+", old)
+        if not loader:
+            raise CannotRun("the program names no loader")
+        self.words = (loader[0].decode(), "./model")
+        self.check("model", old, new)
+
+
+if __name__ == "__main__":
+    main()
