@@ -11,6 +11,7 @@
 #include "bootstrap/attempt_note.hpp"
 #include "bootstrap/local_socket.hpp"
 #include "bootstrap/modules.hpp"
+#include "bootstrap/seats_note.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "config/spares_text.hpp"
@@ -112,6 +113,10 @@ config::Settings with_run(config::Settings settings) {
     if (!settings.is_too_late_to_found) settings.absent = attempt->absent;
     settings.timeouts.retires_between_saves = true;
   }
+  // A program may join another job than the launcher's.
+  if (SeatsNote note = SeatsNote::read(launcher);
+      settings.spares.allows(note.moves, settings.shape))
+    settings.seats = std::move(note.moves);
   settings.hosts_may_change = launcher.read(Mailbox::kStandby).has_value();
   return settings;
 }

@@ -91,6 +91,7 @@ struct Settings {
   // Nor these two, which are for named runs (bootstrap/attempt_note.hpp).
   std::vector<NodeId> absent;
   bool is_too_late_to_found = false;
+  Holders::Moves seats;  // Nor this (bootstrap/seats_note.hpp).
 
   // For warnings: "node 5 at (1,1) of rack2-03".
   std::string describe(NodeId any) const;

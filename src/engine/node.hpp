@@ -26,6 +26,7 @@ std::shared_ptr<RankMapCache> make_rank_map_cache();
 struct NodeConfig {
   Map first_map;  // The grid, less the nodes and links that were declared dead and cut.
   std::vector<NodeId> absent;  // The first map does not wait for these, and they may come later.
+  Holders::Moves seats;        // It gives these homes' ranks to these spares.
   NodeId node{};
   Slot ranks_per_node = 1;
   bool emulated = true;

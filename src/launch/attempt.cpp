@@ -77,6 +77,7 @@ void NamedAttempt::note_start() const {
   }
   if (!is_noted)
     throw std::runtime_error("cannot write in " + launcher_.mailbox.place_of("").string());
+  note_seats(launcher_, offer.seats);
   for (const LauncherStatus& status : launcher_.statuses()) {
     if (status.named.disk.listing.newest_record > named_.record_at_request)
       named_.record_at_request.reset();

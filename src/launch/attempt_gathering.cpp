@@ -18,6 +18,8 @@ using storage::RunState;
 constexpr Duration kSettling = 3s;
 // To begin without a machine costs little, since it can join later.
 constexpr Duration kWaitForTheRest = 8s;
+// Each launcher of a live attempt touches its claim every 5 s.
+constexpr Duration kSilentClaim = 10s;
 constexpr std::size_t kReadTicks = 40;
 
 bool has_read_its_disk(const LauncherStatus& status) { return status.named.disk.is_read; }
@@ -54,6 +56,8 @@ AttemptGathering::AttemptGathering(const LauncherContext& launcher, RunDisk& dis
 void AttemptGathering::tend_disk(bool has_heard_of_run) {
   if (!disk_.is_idle()) return;
   own_.disk = disk_.view().report;
+  const std::pair claim(own_.disk.listing.newest_claim, disk_.view().claim_touched);
+  if (std::exchange(last_claim_, claim) != claim) claim_changed_at_ = elapsed();
   const bool needs_proof = has_heard_of_run && own_.disk.is_read && !own_.disk.is_writable;
   if (ticks_ < next_read_ && !(needs_proof && disk_.view().failure.empty())) return;
   next_read_ = ticks_ + kReadTicks;
@@ -87,9 +91,10 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
     survey.present[at] = is_in_reach(launcher_.gossip, at) && status.beat > first_beats_[at] &&
                          disk.is_writable && status.named.command == own_.command &&
                          identity_.agrees_with(status);
-    if (survey.present[at])
-      survey.newest_record = std::max(survey.newest_record, disk.listing.newest_record);
   }
+  if (survey.described.command != 0 && survey.described.machines == 0)
+    named_.created_as = survey.described.listing.newest_run_record.attempt.number;
+  last_fruitful = std::max(last_fruitful, named_.created_as);
   if (survey.newest_claim.number > last_fruitful)
     survey.fruitless = std::max(survey.fruitless, survey.newest_claim.number - last_fruitful);
   survey.is_settled = all_have_come || elapsed() >= kSettling;
@@ -184,6 +189,21 @@ std::string AttemptGathering::doubt_of_copies(const Survey& survey) const {
       own.newest_claim.number);
 }
 
+// One shared disk is a majority on both sides of a cut, and with standbys both may have machines
+// enough. A live attempt keeps touching its claim, so only a side with most of all machines takes
+// the run from it.
+std::string AttemptGathering::sign_of_a_live_attempt(const storage::DiskRecord& record) const {
+  const std::optional<GivenPlace>& place = launcher_.job.cluster.seat;
+  const std::uint64_t attempt = disk_.view().report.listing.newest_claim.number;
+  const auto is_one_disk = [](const storage::DiskSet& voters) { return voters.size() == 1; };
+  if (!place || attempt <= named_.created_as || elapsed() >= claim_changed_at_ + kSilentClaim ||
+      !std::ranges::all_of(record.disk_sets, is_one_disk) || place->keeper->hears_most_hosts()) {
+    return "";
+  }
+  return fmt::format("attempt {} may still be using the shared folder, on machines out of reach",
+                     attempt);
+}
+
 // Without its home, rank 0 goes to a spare. If only some of those lack its input, one attempt shows
 // whether it goes to one of them.
 std::string AttemptGathering::lack_of_input(const Survey& survey) {
@@ -207,6 +227,7 @@ std::string AttemptGathering::lack_of_input(const Survey& survey) {
 // Gives what it waits for.
 std::string AttemptGathering::try_to_found(const Survey& survey) {
   const std::optional<Duration> had_enough_since = std::exchange(has_enough_since_, std::nullopt);
+  const std::optional<Duration> refused_since = std::exchange(refuses_since_, std::nullopt);
   const JobLayout& layout = launcher_.layout;
   const RunDisk::View& view = disk_.view();
   if (!view.failure.empty()) return view.failure;
@@ -228,26 +249,27 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
     return for_machines(lack);
   if (const std::string lack = lack_of_input(survey); !lack.empty()) return for_machines(lack);
 
-  std::size_t leader = 0;
-  for (const LauncherStatus& status : launcher_.statuses()) {
-    const DiskReport& disk = status.named.disk;
-    if (survey.present[leader] && disk.has_record &&
-        disk.listing.newest_record == survey.newest_record) {
-      break;
-    }
-    ++leader;
-  }
-  if (leader == layout.machines.size()) {
+  const std::vector<storage::SeenDisk> disks = disks_of(launcher_, survey.present);
+  const std::optional<std::size_t> leader = teller_among(disks, survey.run);
+  if (!leader) {
     return for_machines(view.damage.empty() ? "none here can read the newest `confirmed-` file"
                                             : view.damage);
   }
-  if (leader != layout.self) {
-    const std::string& lack = launcher_.statuses()[leader].named.lack_of_disks;
-    return for_machines(lack.empty() ? layout.machines[leader].name + " has yet to begin an attempt"
-                                     : lack);
+  if (leader != layout.self || !view.record) {
+    const std::string& lack = launcher_.statuses()[*leader].named.lack_of_disks;
+    return for_machines(
+        lack.empty() ? layout.machines[*leader].name + " has yet to begin an attempt" : lack);
   }
-  own_.lack_of_disks = disk_.lack_of_majority(survey.present, named_.lost_disks);
-  if (own_.lack_of_disks.empty()) own_.lack_of_disks = doubt_of_copies(survey);
+  const bool has_input = launcher_.own.input.state != InputFacts::State::empty;
+  const LaunchVerdict verdict = judge_launch(launcher_, disks, *view.record, has_input);
+  own_.lack_of_disks = verdict.may_begin() ? doubt_of_copies(survey) : verdict.why;
+  if (own_.lack_of_disks.empty()) own_.lack_of_disks = sign_of_a_live_attempt(*view.record);
+  if (verdict.kind == storage::DiskVerdict::Kind::refuse) {
+    // Every disk has been read again by then.
+    refuses_since_ = refused_since.value_or(elapsed());
+    if (elapsed() > *refuses_since_ + kSettling)
+      launcher_.mailbox.order_stop(StopOrder::for_now(1, verdict.why + ". Nothing was changed"));
+  }
   if (!own_.lack_of_disks.empty()) return for_machines(own_.lack_of_disks);
   has_enough_since_ = had_enough_since.value_or(elapsed());
   // It has waited for the rest before it gave up, or before it got its place among standbys.
@@ -263,22 +285,16 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
     if (Time::clock::now() < named_.last_change + pause) return why;
   }
 
-  std::set<storage::DiskName> disks;
-  for (const storage::DiskSet& set : view.record.value().disk_sets)
-    disks.insert(set.begin(), set.end());
-  std::vector<bool> recorded;
-  for (const LauncherStatus& status : launcher_.statuses()) {
-    const storage::Listing& listing = status.named.disk.listing;
-    recorded.push_back(disks.contains(listing.disk) || disks.contains(listing.copy_of));
-  }
-  const std::vector<bool> founders =
-      choose_founders(survey.present, recorded, launcher_.job, layout);
+  const std::vector<bool>& founders = survey.present;
   AttemptOffer offer{.run = survey.run,
                      .command = own_.command,
                      .identity = launcher_.own.identity,
                      .attempt = {survey.newest_claim.number + 1, storage::random_name()},
                      .lost_disks = named_.lost_disks,
-                     .has_moved = !disk_.moved_disks(founders).empty()};
+                     .has_moved = !disk_.moved_disks(founders).empty(),
+                     .seats = verdict.moves};
+  if (offer.has_moved || (!view.record->checkpoint && !offer.lost_disks))
+    offer.record = view.record;
   for (std::size_t at = 0; at < founders.size(); ++at)
     offer.founders.push_back(founders[at] ? launcher_.statuses()[at].life : 0);
   identity_.choose_build(offer);
@@ -291,6 +307,9 @@ Gathering::Verdict AttemptGathering::seek() {
   identity_.tick();
   const Survey survey = take_survey();
   tend_disk(survey.described.command == own_.command || launcher_.gossip.newest_offer());
+  // A machine that is away may have what the restore has lacked, so it gets one attempt more.
+  const bool is_exhausted = named_.has_failed && survey.fruitless >= named_.most_fruitless_attempts;
+  is_last_try_ = is_exhausted && std::ranges::all_of(launcher_.statuses(), has_read_its_disk);
   if (const std::optional<Verdict> verdict = consider_offers()) return *verdict;
   if (const std::string why = objection(survey); !why.empty())
     return {survey.is_settled ? Outcome::refused : Outcome::waiting, why};
@@ -304,9 +323,7 @@ Gathering::Verdict AttemptGathering::seek() {
     return {.why = "the run has ended"};
   }
   if (const std::string why = identity_.refusal(); !why.empty()) return {Outcome::refused, why};
-  // A machine that is away may have what the restore has lacked.
-  const bool is_exhausted = named_.has_failed && survey.fruitless >= named_.most_fruitless_attempts;
-  if (is_exhausted && std::ranges::all_of(launcher_.statuses(), has_read_its_disk)) {
+  if (is_last_try_ && named_.has_tried_with_all) {
     return {Outcome::given_up, fmt::format("{} in a row have failed (see --attempts)",
                                            observe::counted(survey.fruitless, "attempt"))};
   }
@@ -323,39 +340,37 @@ Gathering::Verdict AttemptGathering::wait_because(const std::string& why) const 
   return {.why = why};
 }
 
-// Returns whether this machine has done its share. The stamps' calls are 0 and 1, and ranks make
+// Returns whether this machine has done its share. The stamps' calls are 0 to 2, and ranks make
 // more calls than that before their first record.
-bool AttemptGathering::record_move(const std::vector<bool>& claimed) {
+bool AttemptGathering::change_voters(const std::vector<bool>& claimed) {
   const AttemptOffer& offer = launcher_.gossip.offer().value();
-  const std::size_t self = launcher_.layout.self;
-  const bool is_founder = offer.founders[self] == launcher_.statuses()[self].life;
-  if (!is_founder || step_ == Step::has_names) return true;
-  std::vector<bool> founders;
-  for (std::size_t at = 0; at < claimed.size(); ++at) {
-    founders.push_back(offer.founders[at] != 0);
-    if (founders[at] && !claimed[at]) return false;
-  }
-  if (step_ == Step::claimed) {
-    const storage::DiskSet names = disk_.moved_disks(founders);
-    if (!std::ranges::binary_search(names, own_.disk.listing.disk)) return true;
-    moved_ = disk_.view().record.value();
-    moved_.stamp = {.attempt = offer.attempt, .call = 0};
-    std::erase(moved_.disk_sets, names);
-    moved_.disk_sets.push_back(names);
-    step_ = Step::adding_names;
-  } else {
-    own_.has_new_names = true;
-    const storage::DiskSet names = moved_.disk_sets.back();
-    std::set<storage::DiskName> done;
-    for (const LauncherStatus& status : launcher_.statuses()) {
-      if (status.named.has_new_names) done.insert(status.named.disk.listing.disk);
+  if (!offer.record || launcher_.gossip.came_back()) return true;
+  if (!change_) {
+    std::vector<Founder> founders;
+    for (std::size_t at = 0; at < claimed.size(); ++at) {
+      if (offer.founders[at] == 0) continue;
+      if (!claimed[at]) return false;
+      founders.push_back(
+          {launcher_.layout.machines[at].host, launcher_.statuses()[at].named.disk.listing});
     }
-    if (!std::ranges::includes(done, names)) return false;
-    moved_.stamp.call = 1;
-    moved_.disk_sets = {names};
-    step_ = Step::has_names;
+    change_ = offer.has_moved
+                  ? after_a_move(*offer.record,
+                                 disk_.moved_disks({offer.founders.begin(), offer.founders.end()}))
+                  : before_any_checkpoint(*offer.record, founders);
   }
-  disk_.record(moved_);
+  if (!std::ranges::binary_search(change_->writers, own_.disk.listing.disk)) return true;
+  own_.records_written = records_begun_;
+  if (records_begun_ == change_->steps.size()) return true;
+  std::set<storage::DiskName> ready;
+  for (const LauncherStatus& status : launcher_.statuses()) {
+    if (status.named.records_written >= records_begun_)
+      ready.insert(status.named.disk.listing.disk);
+  }
+  if (!std::ranges::includes(ready, change_->writers)) return false;
+  storage::DiskRecord next = *offer.record;
+  next.stamp = {.attempt = offer.attempt, .call = records_begun_};
+  next.disk_sets = change_->steps[records_begun_++];
+  disk_.record(next);
   return false;
 }
 
@@ -365,6 +380,7 @@ Gathering::Verdict AttemptGathering::claim() {
   if (!disk_.is_idle()) return waiting;
   if (step_ == Step::seeking) {
     disk_.claim(offer.run, offer.attempt);
+    named_.has_tried_with_all = is_last_try_ || std::ranges::count(offer.founders, 0) == 0;
     step_ = Step::claiming;
     return waiting;
   }
@@ -387,7 +403,7 @@ Gathering::Verdict AttemptGathering::claim() {
   if (!own_.is_won && (described.command != own_.command || described.state() != RunState::open))
     return waiting;
   own_.is_won = true;
-  if (offer.has_moved && !record_move(claimed)) return waiting;
+  if (!change_voters(claimed)) return waiting;
   disk_.record(offer.run, offer.attempt, RunState::open);
   step_ = Step::recording;
   return waiting;

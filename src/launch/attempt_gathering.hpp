@@ -6,16 +6,16 @@
 //
 // 1. *Seeking.* Launchers that are of no attempt report their disks to each other. They refuse if
 //    the newest record of the run has another command, or if all have come and none has a record.
-// 2. The *leader* is the first machine in reach that has the newest checkpoint's record. It needs a
-//    majority of that record's disks, and enough nodes for all ranks. It then waits a little for
-//    the rest, and for the back-off, and offers an attempt whose number is above every claim.
+// 2. The *leader* is the first machine in reach that has the newest checkpoint's record. It needs
+//    enough nodes for all ranks, and the disks' verdict (storage/disk_verdict.hpp). It then waits a
+//    little for the rest, and for the back-off, and offers an attempt whose number is above every
+//    claim, with the ranks' seats.
 // 3. A launcher enters an attempt that names it as a founder, or that is running and admits others.
 // 4. *Claiming.* Each syncs the claim on its disk, and then reports that disk afresh. The attempt
 //    is *won* once those reports are a majority by the newest record among them, and the newest
 //    record of the run among them is still open and has this command.
-// 5. Copies vote only if none is missing. So if the run has moved, its disks wait for all founders'
-//    claims, and write the newest record again with their new names: beside the old ones, and once
-//    all have done that, alone. The ranks would, but a program may take long to reach its restore.
+// 5. If the run has moved, or has no checkpoint yet, the founders wait for all their claims, and
+//    make their disks its voters (voter_change.hpp).
 // 6. Each writes the run's record again as this attempt's, and starts its ranks.
 //
 // A launcher that gives an attempt up ends, and `gridcast resume` makes another.
@@ -30,6 +30,7 @@
 #include "launch/attempt_identity.hpp"
 #include "launch/gathering.hpp"
 #include "launch/run_disk.hpp"
+#include "launch/voter_change.hpp"
 
 namespace gridcast::launch {
 
@@ -47,14 +48,13 @@ class AttemptGathering {
   const std::optional<std::pair<std::uint64_t, storage::Stamp>>& ending() const { return ending_; }
 
  private:
-  enum class Step : std::uint8_t { seeking, claiming, claimed, adding_names, has_names, recording };
+  enum class Step : std::uint8_t { seeking, claiming, claimed, recording };
   // All that the seekers have reported of this run.
   struct Survey {
     std::uint64_t run = 0;
     bool is_own_run = false;    // This machine cannot be of another.
     std::vector<bool> present;  // In reach, and ready to found.
     DiskReport described;       // The one with the newest record of the run.
-    storage::Stamp newest_record;
     storage::AttemptId newest_claim;
     // How many attempts in a row have confirmed no checkpoint of their own, or have failed early.
     std::uint64_t fruitless = 0;
@@ -67,9 +67,10 @@ class AttemptGathering {
   std::string objection(const Survey& survey) const;
   std::string another_command() const;
   std::string doubt_of_copies(const Survey& survey) const;
+  std::string sign_of_a_live_attempt(const storage::DiskRecord& record) const;
   std::string lack_of_input(const Survey& survey);
   std::string try_to_found(const Survey& survey);
-  bool record_move(const std::vector<bool>& claimed);
+  bool change_voters(const std::vector<bool>& claimed);
   Verdict wait_because(const std::string& why) const;  // But no longer than --patience.
   Duration elapsed() const { return GossipLog::kTick * ticks_; }
 
@@ -79,13 +80,18 @@ class AttemptGathering {
   RunDisk& disk_;
   AttemptIdentity identity_{launcher_};
   Step step_ = Step::seeking;
-  storage::DiskRecord moved_;  // The last that it has written in step 5.
+  std::optional<VoterChange> change_;  // These two are of step 5.
+  std::uint32_t records_begun_ = 0;
+  bool is_last_try_ = false;
   bool has_told_of_input_ = false;
   bool has_told_of_back_off_ = false;
   std::size_t ticks_ = 0;
-  std::size_t next_read_ = 0;                 // A tick.
-  std::optional<Duration> has_enough_since_;  // As the leader.
-  std::vector<std::uint64_t> first_beats_;    // By machine.
+  std::size_t next_read_ = 0;                               // A tick.
+  std::optional<Duration> has_enough_since_;                // As the leader.
+  std::optional<Duration> refuses_since_;                   // Likewise.
+  std::pair<storage::AttemptId, std::int64_t> last_claim_;  // On its disk, and when it was touched.
+  Duration claim_changed_at_{};
+  std::vector<std::uint64_t> first_beats_;  // By machine.
   std::optional<std::pair<std::uint64_t, storage::Stamp>> ending_;
 };
 

@@ -36,25 +36,4 @@ std::size_t home_of_rank_0(const JobSpec& job, const JobLayout& layout) {
   return 0;
 }
 
-std::vector<bool> choose_founders(std::vector<bool> present, const std::vector<bool>& recorded,
-                                  const JobSpec& job, const JobLayout& layout) {
-  std::vector<bool> has_home(present.size());
-  for (const NodeId node : job.map.live_nodes()) {
-    if (!job.map.holders().is_spare(node)) has_home[layout.machine_of_node[index(node)]] = true;
-  }
-  bool has_unread_disk = false;
-  for (std::size_t at = 0; at < present.size(); ++at)
-    has_unread_disk = has_unread_disk || (present[at] && recorded[at] && !has_home[at]);
-  if (!has_unread_disk) return present;
-  // Other machines of spares go first, or they might get those ranks.
-  for (const bool with_homes : {false, true}) {
-    for (std::size_t at = 0; at < present.size(); ++at) {
-      if (!present[at] || recorded[at] || has_home[at] != with_homes) continue;
-      present[at] = false;
-      present[at] = !lack_of_nodes(present, job, layout).empty();
-    }
-  }
-  return present;
-}
-
 }  // namespace gridcast::launch

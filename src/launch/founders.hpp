@@ -15,10 +15,4 @@ std::string lack_of_nodes(const std::vector<bool>& machines, const JobSpec& job,
 
 std::size_t home_of_rank_0(const JobSpec& job, const JobLayout& layout);  // A machine.
 
-// Only ranks read checkpoints. So if a `recorded` disk is on a machine that has only spares, then
-// machines whose disks are old or empty wait for a later map, and their ranks begin on spares.
-// Otherwise all that are `present` are founders.
-std::vector<bool> choose_founders(std::vector<bool> present, const std::vector<bool>& recorded,
-                                  const JobSpec& job, const JobLayout& layout);
-
 }  // namespace gridcast::launch

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/checksum.hpp"
+#include "launch/run_disk.hpp"
 #include "os/machine.hpp"
 
 namespace gridcast::launch {
@@ -39,7 +40,21 @@ void Gathering::look_at_disk() {
   if (!disk_) disk_.emplace(launcher_.job);
   const DiskCondition& found = disk_->look(false);
   own.named.disk = found.report;
+  own.named.had_no_input = own.input.state == InputFacts::State::empty;
   own.has_tried_disk = found.fitness != Fitness::unknown;
+}
+
+// No founder's report changes once it has tried its disk, so all work out the same seats. It is for
+// the ranks to count votes, and to refuse a restore.
+void Gathering::seat_ranks_at_their_disks() const {
+  const std::vector<LauncherStatus>& statuses = launcher_.statuses();
+  const auto disks = disks_of(launcher_, std::vector(statuses.size(), true));
+  const std::optional<std::size_t> teller = teller_among(disks, 0);
+  if (!teller) return;
+  const bool has_input =
+      std::ranges::none_of(statuses, [](const auto& it) { return it.named.had_no_input; });
+  const storage::DiskRecord& newest = statuses[*teller].named.disk.brief;
+  note_seats(launcher_, judge_launch(launcher_, disks, newest, has_input).moves);
 }
 
 Gathering::Verdict Gathering::tick() {
@@ -85,6 +100,7 @@ Gathering::Verdict Gathering::found() {
   const auto unready =
       launcher_.machines_that([](const auto& it, auto) { return !it.has_met_all; });
   if (runs.contains(run) || (unready.empty() && gone.empty())) {
+    seat_ranks_at_their_disks();
     gossip.begin_run(run);
     return {Outcome::begun};
   }

@@ -45,6 +45,7 @@ class Gathering {
 
  private:
   void look_at_disk();
+  void seat_ranks_at_their_disks() const;
   Verdict found();
   Verdict rejoin() const;
   bool is_out_of_patience() const;

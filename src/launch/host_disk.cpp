@@ -59,7 +59,7 @@ const DiskCondition& HostDisk::look(bool is_wanted) {
   // Whatever it throws leaves the disk unfit.
   thread_.post([found = next_, folder = CheckpointFolder(folder_), named = named_, is_wanted] {
     RunDisk::View view;
-    read_into(view, folder, named.get());
+    read_into(view, folder, named.get(), !is_wanted);
     found->condition.report = view.report;
     if (named && (is_wanted || view.report.listing.run != 0)) {
       found->device = device_that_counts_a_write_in(folder);

@@ -10,6 +10,7 @@
 
 #include "bootstrap/job_config.hpp"
 #include "bootstrap/mailbox.hpp"
+#include "bootstrap/seats_note.hpp"
 #include "config/placement_text.hpp"
 #include "launch/capacity.hpp"
 #include "launch/cores.hpp"
@@ -180,7 +181,9 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
     if (ranks_.holders().has_spares()) {
       own["process"] = std::exchange(own["rank"], "");
       const std::optional<Rank> first = ranks_.rank_of(ranks_.process(slot.process.number));
-      const bool founds = node.starts == 0 && !job_had_a_map_;
+      const bool founds =
+          node.starts == 0 && !job_had_a_map_ &&
+          !bootstrap::SeatsNote::read(bootstrap::Mailbox(scratch_.folder())).moves.contains(number);
       slot.process.rank = founds && first ? *first : ProcessInfo::kNoRank;
     }
     for (auto& [name, value] : config::as_variables(own)) command.variables[name] = value;

@@ -2,8 +2,9 @@
 #pragma once
 
 #include "bootstrap/mailbox.hpp"
+#include "grid/holders.hpp"
 #include "launch/identity.hpp"
-#include "storage/checkpoint_folder.hpp"
+#include "storage/disk_verdict.hpp"
 
 namespace gridcast::launch {
 
@@ -27,6 +28,8 @@ struct NamedRun {
   Duration claim_patience = std::chrono::seconds(15);  // It doubles whenever it has run out.
   // Attempts in a row in which the program failed soon. It may have saved the same state in each.
   std::uint64_t early_failures = 0;
+  std::uint64_t created_as = 0;     // `create` claims an attempt, and none up to that was in vain.
+  bool has_tried_with_all = false;  // Its last attempt lacked no machine that could be had.
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
   // The run and the attempt in which all ranks have finished, until enough disks say so.
   std::optional<std::pair<std::uint64_t, storage::AttemptId>> unrecorded_finish;
@@ -59,15 +62,21 @@ struct DiskReport {
   std::uint64_t command = 0;        // A checksum of the run's, or 0 if it cannot read that,
   std::uint64_t machines = 0;       // and this, as in storage::RunRecord.
   bool is_writable = false;
+  storage::DiskRecord brief;  // That record without its disks, which every launcher would repeat.
   std::optional<storage::PartList> parts;  // Listed only until ranks start.
 
+  storage::SeenDisk seen(std::string owner) const {
+    return {std::move(owner), is_read ? storage::Reach::here : storage::Reach::unreadable, listing,
+            has_record, parts};
+  }
   storage::RunState state() const {
     return command == 0 ? storage::RunState::open
                         : static_cast<storage::RunState>(listing.newest_run_record.call);
   }
   bool operator==(const DiskReport&) const = default;
   auto fields() {
-    return std::tie(is_read, listing, has_record, last_fruitful, command, machines, is_writable, parts);
+    return std::tie(is_read, listing, has_record, last_fruitful, command, machines, is_writable,
+                    brief, parts);
   }
 };
 
@@ -82,22 +91,23 @@ struct AttemptStatus {
   std::uint64_t command = 0;  // A checksum of the one that this launcher was given.
   std::uint64_t early_failures = 0;
   DiskReport disk;
-  std::string lack_of_disks;   // As the leader, which alone can tell.
-  bool has_claimed = false;    // `disk` is from after that.
-  bool is_won = false;         // A majority of the disks have the claim. All repeat it.
-  bool has_new_names = false;  // It has recorded those of moved disks beside the old ones.
+  std::string lack_of_disks;          // As the leader, which alone can tell.
+  bool has_claimed = false;           // `disk` is from after that.
+  bool is_won = false;                // A majority of the disks have the claim. All repeat it.
+  std::uint32_t records_written = 0;  // Of those that change the voters before any rank starts.
   Health health = Health::unknown;
   bool disk_stalls = false;      // See HostDisk::stalls().
   bool is_ending = false;        // `disk` is from after it learned that the run is to end,
   bool has_ended = false;        // and now from after it has tried to record that.
   bool is_end_recorded = false;  // On a majority of the disks. All repeat it.
   InputSupply input = InputSupply::will_do;
+  bool had_no_input = false;  // Rank 0, as of when a job with no name reported its disk.
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
     return std::tie(command, early_failures, disk, lack_of_disks, has_claimed, is_won,
-                    has_new_names, health, disk_stalls, is_ending, has_ended, is_end_recorded,
-                    input);
+                    records_written, health, disk_stalls, is_ending, has_ended, is_end_recorded,
+                    input, had_no_input);
   }
 };
 
@@ -110,14 +120,17 @@ struct AttemptOffer {
   std::vector<std::uint64_t> founders;  // By machine, a launcher's life. 0: it begins without.
   bool lost_disks = false;
   bool has_moved = false;  // Its disks are copies, so the founders record their new names.
+  // The newest, if the founders are to write it again: after a move, or if it has no checkpoint.
+  std::optional<storage::DiskRecord> record;
+  Holders::Moves seats;
   // Only these two change.
   bool admits = false;  // Launchers that are no founders.
   storage::RunState state = storage::RunState::open;
 
   bool operator==(const AttemptOffer&) const = default;
   auto fields() {
-    return std::tie(run, command, identity, attempt, founders, lost_disks, has_moved, admits,
-                    state);
+    return std::tie(run, command, identity, attempt, founders, lost_disks, has_moved, record, seats,
+                    admits, state);
   }
 };
 

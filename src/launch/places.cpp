@@ -13,6 +13,12 @@ bool Places::is_alive(HostNumber host) const {
   return hosts_[host].standing.life != 0 && hosts_[host].silent_for < lost_after_;
 }
 
+bool Places::are_most_alive() const {
+  std::size_t alive = 0;
+  for (HostNumber host = 0; host < hosts_.size(); ++host) alive += is_alive(host) ? 1 : 0;
+  return 2 * alive > hosts_.size();
+}
+
 std::uint64_t Places::latest_tenure() const {
   std::uint64_t latest = 0;
   for (const HeardHost& host : hosts_)
@@ -206,10 +212,25 @@ std::optional<std::size_t> Places::vacancy_for(HostNumber waiting) const {
   return own == takers.end() ? std::nullopt : std::optional(vacant[own - takers.begin()]);
 }
 
+// A host that was replaced may have parts of a checkpoint whose newest record it has missed.
+std::vector<HostNumber> Places::seats_among(const std::vector<HostNumber>& waiting,
+                                            std::uint64_t run) const {
+  std::vector<storage::SeenDisk> seen(hosts_.size(), {.reach = storage::Reach::away});
+  for (const HostNumber host : waiting) {
+    const DiskCondition& disk = hosts_[host].standing.disk;
+    if (disk.report.parts && disk.fitness != Fitness::unfit) seen[host] = disk.report.seen("");
+  }
+  const std::optional<HostNumber> teller = teller_among(seen, run);
+  if (!teller) return {};
+  const storage::DiskRecord& newest = hosts_[*teller].standing.disk.report.brief;
+  return judge_disks(seen, newest, {run, newest.ranks, newest.layout}).seats;
+}
+
 // Those with the newest disks get one, and each that can gets the one that --hosts gives it.
 std::vector<std::optional<HostNumber>> Places::share_out(const std::vector<std::size_t>& places,
                                                          std::vector<HostNumber> waiting) const {
   const std::uint64_t run = meant_run(disks());
+  const std::vector<HostNumber> seats = seats_among(waiting, run);
   std::ranges::stable_sort(waiting, std::greater(), [&](HostNumber host) {
     const DiskCondition& disk = hosts_[host].standing.disk;
     storage::Stamp newest = disk.report.listing.newest_record;
@@ -218,7 +239,7 @@ std::vector<std::optional<HostNumber>> Places::share_out(const std::vector<std::
       newest.call = std::numeric_limits<std::uint64_t>::max();
     const std::uint64_t its_run = disk.report.listing.run;
     return std::tuple(run == 0 || its_run == 0 || its_run == run, disk.fitness != Fitness::unfit,
-                      newest, std::ranges::count(places, host));
+                      std::ranges::count(seats, host), newest, std::ranges::count(places, host));
   });
   waiting.resize(std::min(waiting.size(), places.size()));
   std::vector<std::optional<HostNumber>> takers(places.size());

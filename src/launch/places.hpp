@@ -4,9 +4,9 @@
 // The one message is a host's HostStanding, which all pass on (roster.hpp). Nothing is stored, and
 // no host leads: each works out the same rules from what it has heard, and acts only for itself.
 //
-// 1. To found a run, the hosts with the newest disks get the places. So a machine that was replaced
-//    while it held part of the only checkpoint is put back once it returns. One whose disk is
-//    unfit comes last, but for those that hold another run (meant_run.hpp).
+// 1. To found a run, the hosts with parts of the newest checkpoint get the places, and then those
+//    with the newest records. So a machine that was replaced is put back if need be. One whose disk
+//    is unfit comes last, but for those that hold another run (meant_run.hpp).
 // 2. In a run, a place belongs to the claim with the highest tenure. It is vacant if that host is
 //    silent, or has been started again. Fit hosts that wait share those out by rule 1.
 // 3. A host that hears of a higher claim to its place kills its ranks, and waits. In a named
@@ -90,6 +90,7 @@ class Places {
 
   const std::vector<HeardHost>& hosts() const { return hosts_; }
   bool is_alive(HostNumber host) const;
+  bool are_most_alive() const;
   std::uint64_t latest_tenure() const;
 
   std::size_t launchers_in(RunId run) const;  // That are alive, and have not seen its end.
@@ -122,6 +123,8 @@ class Places {
   std::optional<std::size_t> vacancy_for(HostNumber waiting) const;
 
  private:
+  std::vector<HostNumber> seats_among(const std::vector<HostNumber>& waiting,
+                                      std::uint64_t run) const;
   std::vector<std::optional<HostNumber>> share_out(const std::vector<std::size_t>& places,
                                                    std::vector<HostNumber> waiting) const;
 

@@ -4,7 +4,9 @@
 
 #include "base/checksum.hpp"
 #include "bootstrap/newest_disk_note.hpp"
+#include "bootstrap/seats_note.hpp"
 #include "launch/hosts.hpp"
+#include "launch/seats.hpp"
 #include "os/machine.hpp"
 
 namespace gridcast::launch {
@@ -21,11 +23,21 @@ std::uint64_t checksum_of_machines(const Cluster& cluster, const JobLayout& layo
   return base::checksum(fmt::format("{} {}", fmt::join(hosts, ","), layout.schedulers_job));
 }
 
+auto records_in(const storage::Listing& listing) {
+  return std::pair(listing.newest_record, listing.newest_run_record);
+}
+
+storage::DiskTerms terms_of(const storage::DiskRecord& record, bool is_named, bool lost_disks) {
+  return {is_named ? record.run : 0, record.ranks, record.layout, lost_disks};
+}
+
 }  // namespace
 
-void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedRun* named) {
+void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedRun* named,
+               bool lists_parts) {
   DiskReport& report = view.report;
   report.listing = folder.examine();
+  if (lists_parts) report.parts = folder.list_parts();
   report.is_read = true;
   const auto try_to = [&](std::string_view kind, const storage::Stamp& stamp, auto read) {
     try {
@@ -38,6 +50,8 @@ void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedR
   try_to("confirmed-", report.listing.newest_record, [&](const storage::Stamp& stamp) {
     view.record = folder.read_record(stamp);
     report.has_record = true;
+    report.brief = *view.record;
+    report.brief.disk_sets.clear();
     report.last_fruitful = view.record->checkpoint.value_or(storage::Stamp()).attempt.number;
   });
   try_to("named-", report.listing.newest_run_record, [&](const storage::Stamp& stamp) {
@@ -90,6 +104,37 @@ void note_newest_disk(const LauncherContext& launcher) {
     throw std::runtime_error("cannot write in " + launcher.mailbox.place_of("").string());
 }
 
+std::vector<storage::SeenDisk> disks_of(const LauncherContext& launcher,
+                                        const std::vector<bool>& machines) {
+  std::vector<storage::SeenDisk> disks;
+  for (std::size_t at = 0; at < machines.size(); ++at) {
+    disks.push_back(launcher.statuses()[at].named.disk.seen(launcher.layout.machines[at].name));
+    disks[at].has_ranks = false;
+    if (!machines[at]) disks[at].reach = storage::Reach::away;
+  }
+  for (const NodeId node : launcher.job.map.live_nodes()) {
+    if (!launcher.job.map.holders().is_spare(node))
+      disks[launcher.layout.machine_of_node[index(node)]].has_ranks = true;
+  }
+  return disks;
+}
+
+LaunchVerdict judge_launch(const LauncherContext& launcher,
+                           std::span<const storage::SeenDisk> disks,
+                           const storage::DiskRecord& newest, bool rank_0_has_input) {
+  const JobSpec& job = launcher.job;
+  const storage::DiskVerdict verdict = judge_disks(
+      disks, newest, terms_of(newest, job.named != nullptr, job.named && job.named->lost_disks));
+  const SeatingTerms terms{job.ranks(), job.map.live_nodes(), launcher.layout.machine_of_node,
+                           rank_0_has_input};
+  return {verdict, seat_ranks(verdict, disks, newest, terms)};
+}
+
+void note_seats(const LauncherContext& launcher, const Holders::Moves& moves) {
+  if (!bootstrap::SeatsNote{moves}.leave(launcher.mailbox))
+    throw std::runtime_error("cannot write in " + launcher.mailbox.place_of("").string());
+}
+
 RunDisk::RunDisk(const LauncherContext& launcher)
     : launcher_(launcher), machines_(checksum_of_machines(launcher.job.cluster, launcher.layout)) {}
 
@@ -103,7 +148,7 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
   next_->report.is_writable = !write && view_.report.is_writable;
   thread_.post([view = next_, folder = CheckpointFolder(launcher_.job.named->folder),
                 named = launcher_.job.named, write = std::move(write),
-                has_begun = launcher_.own.began] {
+                has_begun = launcher_.own.began, lists_parts = !launcher_.gossip.offer()] {
     try {
       if (write) write(folder);
       if (write) view->report.is_writable = true;
@@ -112,12 +157,14 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
     }
     try {
       if (has_begun) folder.touch_lasting_files();  // The machine may have only spares.
-      read_into(*view, folder, named.get());
-      // A rank may have replaced the record between the listing and the reading.
-      while (!view->damage.empty() && folder.examine() != view->report.listing) {
+      read_into(*view, folder, named.get(), lists_parts);
+      // A rank may have replaced the record, and its parts, between the listing and the reading.
+      while ((lists_parts || !view->damage.empty()) &&
+             records_in(folder.list()) != records_in(view->report.listing)) {
         *view = {.report = {.is_writable = view->report.is_writable}, .failure = view->failure};
-        read_into(*view, folder, named.get());
+        read_into(*view, folder, named.get(), lists_parts);
       }
+      view->claim_touched = folder.time_of_claim(view->report.listing.newest_claim);
     } catch (const std::runtime_error& error) {
       view->failure = error.what();
     }
@@ -184,14 +231,9 @@ storage::DiskSet RunDisk::moved_disks(const std::vector<bool>& machines) const {
 
 std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const {
   if (!view_.record) return "this machine's disk has no record of the run";
-  storage::Votes votes;
-  for (std::size_t machine = 0; machine < machines.size(); ++machine) {
-    if (!machines[machine]) continue;
-    const storage::Listing& listing = launcher_.statuses()[machine].named.disk.listing;
-    if (listing.newest_record > view_.record->stamp) return "another disk has a newer record";
-    listing.add_to(votes);
-  }
-  return lost_disks ? "" : storage::lack_of_majority(*view_.record, votes);
+  std::vector<storage::SeenDisk> disks = disks_of(launcher_, machines);
+  for (storage::SeenDisk& disk : disks) disk.parts.reset();
+  return judge_disks(disks, view_.record, terms_of(*view_.record, true, lost_disks)).why;
 }
 
 }  // namespace gridcast::launch

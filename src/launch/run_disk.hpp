@@ -14,14 +14,29 @@ bool is_in_reach(const GossipLog& gossip, std::size_t machine);
 // Just before it starts its ranks: tells them of the newest record that any launcher has reported.
 void note_newest_disk(const LauncherContext& launcher);
 
+// The disks as the launchers have reported them. Those of all other `machines` are away.
+std::vector<storage::SeenDisk> disks_of(const LauncherContext& launcher,
+                                        const std::vector<bool>& machines);
+
+// What those mean to a launcher, and which ranks must then begin on spares. Only ranks know their
+// grid for certain, so it is not compared.
+struct LaunchVerdict : storage::DiskVerdict {
+  Holders::Moves moves;
+};
+LaunchVerdict judge_launch(const LauncherContext& launcher,
+                           std::span<const storage::SeenDisk> disks,
+                           const storage::DiskRecord& newest, bool rank_0_has_input);
+void note_seats(const LauncherContext& launcher, const Holders::Moves& moves);
+
 class RunDisk {
  public:
   struct View {
     DiskReport report;
     std::optional<storage::DiskRecord> record;
     std::optional<storage::RunRecord> run_record;
-    std::string failure;  // Of the last task.
-    std::string damage;   // Why a record cannot be read.
+    std::string failure;             // Of the last task.
+    std::string damage;              // Why a record cannot be read.
+    std::int64_t claim_touched = 0;  // See CheckpointFolder::time_of_claim().
   };
 
   explicit RunDisk(const LauncherContext& launcher);
@@ -38,8 +53,8 @@ class RunDisk {
   void record(std::uint64_t run, const storage::AttemptId& attempt, storage::RunState state);
   void record(const storage::DiskRecord& record);
 
-  // Whether these machines' disks may speak for the run: none has a newer record than this disk,
-  // and they are a majority of each of its sets. It gives why not, or nothing.
+  // Whether these machines' disks may speak for the run, by this disk's record and whatever parts
+  // they have. It gives why not, or nothing.
   std::string lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const;
   // The names of the run's disks on these machines, if some are copies. It is empty unless each
   // disk is there just once, with the newest record.
@@ -56,6 +71,7 @@ class RunDisk {
 };
 
 // It may block, and throw std::runtime_error.
-void read_into(RunDisk::View& view, const storage::CheckpointFolder& folder, const NamedRun* named);
+void read_into(RunDisk::View& view, const storage::CheckpointFolder& folder, const NamedRun* named,
+               bool lists_parts);
 
 }  // namespace gridcast::launch

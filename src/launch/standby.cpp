@@ -375,6 +375,10 @@ std::vector<std::string> PlaceKeeper::may_have_record() const {
   return names;
 }
 
+bool PlaceKeeper::hears_most_hosts() const {
+  return Places(roster_->heard(), nodes_, lost_after_).are_most_alive();
+}
+
 std::vector<DiskReport> PlaceKeeper::disks() const {
   return Places(roster_->heard(), nodes_, lost_after_).disks();
 }

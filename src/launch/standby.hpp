@@ -51,6 +51,7 @@ class PlaceKeeper {
   // Each place's host by now. Call it a few times a second. Throws PlaceLost.
   // `entered` is the launcher's run, even while that is still being claimed.
   std::vector<std::string> keep_place(RunId entered);
+  bool hears_most_hosts() const;  // Standbys included.
   observe::StandbyReport report() const;
   std::optional<bootstrap::StopOrder> order_of_a_standby() const;
   bool a_standby_stops_at_checkpoint() const;

@@ -41,6 +41,7 @@ class Agreement {
 
   // Before anything else. The first map may lack these nodes (tests/model/founders.pml).
   void begin_without(const std::vector<NodeId>& absent);
+  void begin_with(Holders::Moves seats) { seats_ = std::move(seats); }  // See takeover.hpp.
   void set_time(Time now) { neighbours_.set_time(now); }
   void showed_life(Time now) { neighbours_.showed_life(now); }
   void on_arrival(const fabric::Arrival& arrival);
@@ -158,6 +159,7 @@ class Agreement {
   EventSink& event_sink_;
   Placement placement_;
   Map first_map_;
+  Holders::Moves seats_;
   Map map_;
   Neighbours neighbours_;
   RollCall roll_call_;

@@ -244,7 +244,7 @@ void Agreement::try_to_propose() {
     decision = findings.highest_vote->decision;
   } else {
     decision = next_map(map_, epoch(), findings);
-    give_out_ranks(decision, map_, placement_);
+    give_out_ranks(decision, map_, placement_, last_ ? Holders::Moves() : seats_);
     decision.origin = wave_->ballot;
     decision.verdicts = collectives_.judge(findings.collectives,
                                            !decision.admitted.empty() || !decision.takers.empty());

@@ -30,7 +30,8 @@ void put_in_order(Holders::Moves& given, Together belong_together) {
 
 }  // namespace
 
-void give_out_ranks(Decision& decision, const Map& last, const Placement& placement) {
+void give_out_ranks(Decision& decision, const Map& last, const Placement& placement,
+                    const Holders::Moves& seats) {
   const Holders& before = last.holders();
   if (!before.has_spares()) return;
   const Shape& shape = last.shape();
@@ -80,6 +81,12 @@ void give_out_ranks(Decision& decision, const Map& last, const Placement& placem
     return !placement.separates(one, other);
   };
   const auto is_live = [&](NodeId node) { return next.live(node); };
+  for (const auto& [home, spare] : seats) {
+    std::erase(orphans, home);
+    free.erase(spare);
+    free.insert(home);
+  }
+  settle(seats);
   settle(offer([&](NodeId home, NodeId node) { return node == home && is_live(node); }));
   const auto idle = static_cast<std::size_t>(std::ranges::count_if(free, is_live));
   if (orphans.size() <= idle || 2 * idle >= next.live_count()) {

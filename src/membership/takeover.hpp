@@ -29,7 +29,9 @@ namespace gridcast::membership {
 //
 // If the idle are too few, ranks go only home, unless that would break invariant 4. The job must
 // wait for a repair anyway, and a machine that then returns finds its ranks not scattered over the
-// others.
-void give_out_ranks(Decision& decision, const Map& last, const Placement& placement);
+// others. Before all that, `seats` move ranks to idle nodes, even from a home that lives. Only a
+// first map may have any, or it would break invariant 2.
+void give_out_ranks(Decision& decision, const Map& last, const Placement& placement,
+                    const Holders::Moves& seats);
 
 }  // namespace gridcast::membership

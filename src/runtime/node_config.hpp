@@ -9,6 +9,7 @@ namespace gridcast::runtime {
 inline engine::NodeConfig config_of(const config::Settings& settings) {
   return {.first_map = settings.first_map(),
           .absent = settings.absent,
+          .seats = settings.seats,
           .node = settings.node(),
           .ranks_per_node = settings.ranks_per_node,
           .emulated = settings.emulate,

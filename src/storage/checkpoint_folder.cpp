@@ -310,6 +310,14 @@ PartList CheckpointFolder::list_parts() const {
   return parts;
 }
 
+// NFS asks its server when a file is opened, and may answer a mere stat() from its cache.
+std::int64_t CheckpointFolder::time_of_claim(const AttemptId& attempt) const {
+  const os::Descriptor claim(
+      ::open((path_ / name_of(kClaim, {attempt})).c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  return claim && ::fstat(claim.get(), &status) == 0 ? status.st_mtime : 0;
+}
+
 void CheckpointFolder::make_disk() const {
   make_folder(path_);
   for (fs::path above = fs::canonical(path_); above.has_relative_path();) {

@@ -64,6 +64,8 @@ class CheckpointFolder {
   bool has_part(const PartId& part, bool is_copy) const;  // By its name alone.
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
   PartList list_parts() const;  // A checkpoint whose folder cannot be read has none.
+  // When it was last touched, by the file system's clock, or 0. That changes while its job lives.
+  std::int64_t time_of_claim(const AttemptId& attempt) const;
   std::uintmax_t room_for_next_checkpoint() const;  // In bytes, if it is like the largest here.
 
   // These return once what they made is synced.

@@ -45,7 +45,7 @@ class Judge {
   DiskVerdict verdict(const std::optional<DiskRecord>& record) const {
     if (std::string why = strangers(); !why.empty()) return {Kind::refuse, why};
     if (newest_ == Stamp()) return without_a_record();
-    if (!record || record->stamp != newest_)
+    if (!record || record->stamp < newest_)
       return {Kind::wait, "none here can read the newest `confirmed-` file"};
     if (std::string why = misfit(*record, terms_); !why.empty()) return {Kind::refuse, why};
     Votes votes;

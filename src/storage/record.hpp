@@ -52,6 +52,7 @@ struct DiskRecord {
   // The next record needs a majority of each. There are several only while the disks change.
   std::vector<DiskSet> disk_sets;
 
+  bool operator==(const DiskRecord&) const = default;
   auto fields() { return std::tie(run, stamp, checkpoint, ranks, layout, disk_sets); }
 };
 

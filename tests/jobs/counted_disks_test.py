@@ -15,18 +15,6 @@ idle_disks_do_not_vote = known_issue(
     effect="Saves are refused for lack of disks, though most or all are there.",
     way_round="Put spares on every machine, and let ranks come home before the next reboot.",
 )
-idle_disks_are_not_read = known_issue(
-    "stranded run",
-    trigger="The power fails after ranks have moved to machines that had only spares.",
-    effect="The restore may be refused, since it does not read those disks.",
-    way_round="Put spares on every machine, or use a shared folder.",
-)
-hopeless_attempts = known_issue(
-    "stranded run",
-    trigger="Both machines that have a rank's files are away, and spares could replace them.",
-    effect="Attempts begin and fail, and the run may be given up as those machines return.",
-    way_round="Run `resume` again, as the systemd unit does.",
-)
 
 
 class DisksWithoutRanks(TroubledRun):
@@ -66,7 +54,6 @@ class DisksWithoutRanks(TroubledRun):
         self.allow("no-saves")
         self.wait_for(lambda: all("] confirmed" in self.machines[at].output() for at in (1, 2)), unless=TOO_FEW_DISKS)
 
-    @idle_disks_are_not_read
     def test_are_read_by_a_run_with_no_name(self) -> None:
         self.plan(5, "--spares", 2)
         self.under_way("run")
@@ -75,7 +62,6 @@ class DisksWithoutRanks(TroubledRun):
             self.must_go_on()
         self.assert_resumes(self.cut_power(), unless=TOO_FEW_DISKS, verb="run")
 
-    @idle_disks_are_not_read
     def test_are_read_when_both_files_of_a_rank_are_on_them(self) -> None:
         self.plan(5, "--spares", 4, columns=2)
         self.under_way()
@@ -87,7 +73,6 @@ class DisksWithoutRanks(TroubledRun):
         self.allow("no-saves")
         self.assert_resumes(confirmed, unless=PART_IS_MISSING)
 
-    @idle_disks_are_not_read
     def test_are_read_when_the_middle_of_a_mesh_has_lost_its_disk(self) -> None:
         self.plan(4, "--wrap", "false", "--spares", 2, columns=2)
         self.under_way()
@@ -114,7 +99,6 @@ class BothKeepersOfARankAreAway(TroubledRun):
     def has_waited_a_minute(self) -> bool:
         return self.machines[0].output().count("waiting, because these machines") > 1
 
-    @hopeless_attempts
     def test_no_restore_is_refused_meanwhile(self) -> None:
         away = self.resume_without_them()
         self.wait_for(self.has_waited_a_minute, unless=PART_IS_MISSING)
@@ -122,7 +106,6 @@ class BothKeepersOfARankAreAway(TroubledRun):
             self.start(at)
         self.assert_goes_on(unless=PART_IS_MISSING)
 
-    @hopeless_attempts
     def test_the_run_goes_on_when_they_return(self) -> None:
         away = self.resume_without_them("--attempts", 1)
         given_up = "was given up, because .* in a row have failed"
@@ -133,12 +116,6 @@ class BothKeepersOfARankAreAway(TroubledRun):
 
 
 class OneLostDisk(TroubledRun):
-    @known_issue(
-        "stranded run",
-        trigger="The disk on which a run was created is lost before the first `restore()`.",
-        effect="All machines wait for ever, though the others have the run's record.",
-        way_round="Empty every folder, and create the run again.",
-    )
     def test_is_outlived_if_the_run_was_created_on_it(self) -> None:
         self.plan(3)
         self.create()

@@ -17,12 +17,6 @@ class OperatingANamedRun(NamedRunTest):
     def test_it_is_created_on_a_machine_with_ranks(self) -> None:
         self.begin_after_creating_on(1)
 
-    @known_issue(
-        "stranded run",
-        trigger="A run is created on a machine of spares that has fewer nodes than the others.",
-        effect="Every attempt's restore is refused.",
-        way_round="Create it on a machine with ranks.",
-    )
     def test_it_is_created_on_a_small_machine_of_spares(self) -> None:
         self.begin_after_creating_on(2)
 
