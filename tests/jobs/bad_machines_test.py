@@ -91,12 +91,6 @@ class AnAttemptWithNoMembers(TroubledRun):
 
 
 class StandbysThatAreCutOff(TroubledRun, Site):
-    @known_issue(
-        "stranded run",
-        trigger="Enough standbys for an attempt are cut off from the hosts, but reach their shared folder.",
-        effect="The two sides keep taking the run from each other.",
-        way_round="Have no more standbys than half of the hosts.",
-    )
     def test_leave_a_shared_folder_to_the_hosts(self) -> None:
         self.network = "10.0.0"
         sides = [self.enclosure("-n", "ip link set lo up").pid for _ in range(2)]

@@ -54,6 +54,7 @@ class DisksWithoutRanks(TroubledRun):
         self.allow("no-saves")
         self.wait_for(lambda: all("] confirmed" in self.machines[at].output() for at in (1, 2)), unless=TOO_FEW_DISKS)
 
+    @idle_disks_do_not_vote
     def test_are_read_by_a_run_with_no_name(self) -> None:
         self.plan(5, "--spares", 2)
         self.under_way("run")

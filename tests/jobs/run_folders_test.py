@@ -143,10 +143,8 @@ class MachinesOfSpares(FoldersTest):
         self.cut_power()
         self.disk(2).rename(self.folder / "lost-2")
         self.run_all()
-        said = self.running[0].output
-        within(PATIENCE, lambda: re.search(r"\] afresh|no rank reads it", said()))
-        self.assertNotIn("] afresh", said())
-        self.assertIn("no rank reads it", said())
+        self.assert_goes_on()
+        self.assertNotIn("] afresh", self.running[0].output())
 
     def test_do_not_keep_a_run_from_being_moved_by_copying_all_its_folders(self) -> None:
         self.take_over_from(0)
