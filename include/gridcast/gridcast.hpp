@@ -344,11 +344,9 @@ class GRIDCAST_API Communicator {
   Request start_save(const RankState& state);
   // Writes the newest checkpoint into `state`, which must have the parts that were saved, and ends
   // `restore_needed`. It waits until every rank has a holder, and outlasts further deaths. A
-  // failure leaves the state as it was.
+  // failure leaves the state as it was. If it outlasts a death of which no call has told, the next
+  // call gives `restore_needed`.
   Outcome restore(const RankState& state);
-  // For an interpreter, whose own call stack does not show where its program is. `place` says that,
-  // or is 0 if it is not known.
-  Outcome restore_at(std::uint64_t place, const RankState& state);
   // After restore() has given `no_checkpoint`: ends `restore_needed` with a state that all ranks
   // have made afresh, and saves that.
   Outcome start_over(const RankState& state);

@@ -23,6 +23,8 @@ A compiler that copies a loop's first pass makes two places of one, which errs o
 A program that goes back from a second place must now expect `restore_needed`, as the manual's loop does.
 Four tests in `tests/engine/checkpoints_test.cpp` restored by the clock. They now first check that a barrier tells of the death.
 
+[A later rule](two-places-pass-for-one.md) has replaced all of this.
+
 ## Test
 
 `jobs.GoingBack.does_not_hide_a_death`.

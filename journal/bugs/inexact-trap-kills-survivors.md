@@ -6,6 +6,6 @@
 
 **Cause.** libstdc++'s `path::operator/=` multiplies by 1.5. The library builds paths on the program's thread, under its traps. So it shows only for some depths of folder.
 
-**Fix.** None yet. One `os::StandardArithmetic` could go round each wait and each step of a checkpoint.
+**Fix.** A thread has standard arithmetic for as long as it is inside the session, waits included, and throughout a save or a restore. The program's own is back before `before_stop()` and exit handlers run.
 
-**Test.** `jobs.WithAllTrapsOn.*`, a known issue.
+**Test.** `jobs.WithAllTrapsOn.*`.

@@ -13,14 +13,14 @@ any request keeps its failure beyond the restore.
 
 ## Fix
 
-None. The manual now says to wait for or drop every request first. These were weighed, and none was built:
+None. The manual now says to wait for or drop every request first. These were weighed, and the last was built:
 
 | option | verdict |
 | --- | --- |
 | Have the late wait succeed | It would confirm a save that never happened. |
 | Give it another error | One call would have two outcomes, and the manual's loop exits on any other. |
 | Refuse a restore while a request has not given its outcome | It ends programs that never look at that request, which work today. |
-| Have the second restore fail the newcomer's call with `restore_needed` | The newcomer may be on another communicator. So a rank would have to be able to end an era, which changes the agreement. |
+| Have the second restore fail the newcomer's call with `restore_needed` | It was built on [a call that ends the era](two-places-pass-for-one.md), and taken out again. While the survivors fail in their late wait, the newcomer starts a save, which fails too. After the next restore the roles are swapped, for ever: the test's four ranks printed 1,319 such failures in 3 s. So no fix is possible while the late wait gives `restore_needed`, and promise 1 allows it nothing else. |
 
 ## Test
 

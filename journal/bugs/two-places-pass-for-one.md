@@ -19,11 +19,20 @@ But the stack does not show that a rank will go on as the newcomer does.
 
 ## Fix
 
-Only a restore that the main thread makes before it holds a checkpoint now sets the place. That mends the first two.
+The call stack is no longer read. Every restore outlasts deaths. If no call had told the rank of one, it stays due: the rank's next call is never begun, and its node asks for a new era instead (`client/untold_death.hpp`).
+So all ranks get `restore_needed`, the newcomer too, and no rank need know why another restored. An era that was asked for fails an unasked restore. Otherwise ranks that begin each trial with one take turns to hide it.
 
-The third is open. To the library it looks like a correct program that restores unasked at its only place, and which has always been promised that this outlasts deaths.
-Failing every such restore ends it, and breaks those programs. Not tried: to let the restore succeed, and keep the death due for the next call.
+| tried or weighed | verdict |
+| --- | --- |
+| Only the main thread's first restore sets the place | It mended the first two programs alone. |
+| Fail every restore for a death not yet told | It ends programs that take a failed restore for fatal, as they were promised they could. |
+| Keep the death due without exception | It fails a program that hears of a death from outside, restores, and then saves or flushes. |
+
+**Cost.** One more recovery and restore, if a death meets a restore that goes back.
+
+**Still open.** For the last row's sake, a restore that changed no byte lets a save or a flush follow, and the death is then never told. A program that changes its state between the two, for a reason that the newcomer lacks,
+makes the very same calls with the same bytes as one that has told its newcomer the reason. No rule can pass one and fail the other.
 
 ## Test
 
-`tests/jobs/going_back_elsewhere_test.py`. The third is a known issue.
+`engine.GoingBack.*` and `tests/jobs/going_back_elsewhere_test.py`, whose last test is the known issue.

@@ -101,6 +101,7 @@ class CheckpointSteps {
   Outcome survey();
   Request survey_in_groups(Rank group, std::vector<Holding>& held);
   bool spread_over_groups(Rank group);
+  std::optional<Outcome> compare_names(std::size_t most_claims);
   Outcome fetch(Images CheckpointShare::*kept, Holding::Place place);
   bool each_has_one_partner();
   bool may_rely_on_stand_ins();
@@ -116,6 +117,8 @@ class CheckpointSteps {
   RankTable present_ranks() const;
   Map present_map();
 
+  // See ProcessMutex. It ends early if the program's own code is to run.
+  std::optional<os::StandardArithmetic> arithmetic_{std::in_place};
   CommHandle& handle_;
   Session& session_;
   CheckpointStore& store_;

@@ -8,6 +8,7 @@
 //                               A request makes only this step.
 //
 //   restore  survey  allreduce  who still holds what: by node, and if sizes differ again by rank
+//            names   allgather  if any rank has split: which splits stand (names.hpp)
 //            fetch   exchange   copies go to the ranks that have lost their own, if any have.
 //                               Meanwhile those that have lost their copy send one to a stand-in.
 //            remake  exchange   unless every image has a safe copy by now, images go to the present
@@ -30,12 +31,10 @@
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 // disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <algorithm>
 
 #include "client/checkpoint_steps.hpp"
-#include "os/call_stack.hpp"
 
 namespace gridcast {
 namespace client {
@@ -104,6 +103,9 @@ std::vector<PeerCount> CheckpointSteps::copies_to_keep(const std::vector<std::si
 }
 
 Outcome CheckpointSteps::save() {
+  if (whole_ == Collective::restore && is_world() && store_.claims_to_compare > 0) {
+    if (std::optional<Outcome> failure = compare_names(store_.claims_to_compare)) return *failure;
+  }
   if (disk_) {
     if (Outcome outcome = disk_->advance().wait(); failed(outcome)) return outcome;
   }
@@ -190,6 +192,7 @@ Outcome CheckpointSteps::stop(Outcome saved) {
   dismiss(flushed);
   if (!failed(flushed)) {
     store_.disk.finish_removal();
+    arithmetic_.reset();
     session_.stop_at_checkpoint();
   } else if (error_of(flushed) == Error::refused) {
     store_.disk.untold_refusal = std::move(flushed);
@@ -274,6 +277,7 @@ Outcome CheckpointSteps::find_checkpoint() {
 }
 
 Outcome CheckpointSteps::restore() {
+  if (is_world()) store_.claims_to_compare = 0;
   Outcome outcome = find_checkpoint();
   for (const auto& [kept, kept_on] : {std::pair(&CheckpointShare::copies, &Holding::copy_on),
                                       std::pair(&CheckpointShare::escrow, &Holding::escrow_on)}) {
@@ -293,23 +297,29 @@ Outcome CheckpointSteps::survey() {
   std::vector<Holding> held;
   Request request = survey_in_groups(group, held);
   Outcome outcome = request.wait();
-  if (!failed(outcome) && group > 1 && !spread_over_groups(group)) {
+  if (failed(outcome)) return outcome;
+  const std::size_t most_claims = holdings_.back().size;
+  holdings_.pop_back();
+  if (group > 1 && !spread_over_groups(group)) {
     request = survey_in_groups(1, held);
     outcome = request.wait();
+    if (failed(outcome)) return outcome;
+    holdings_.pop_back();
   }
   const auto is_lost = [](const Holding& holding) { return holding.size == 0; };
-  if (failed(outcome) || std::ranges::none_of(holdings_, is_lost)) return outcome;
+  if (std::ranges::none_of(holdings_, is_lost)) return compare_names(most_claims).value_or(outcome);
+  if (session_.is_restoring()) store_.claims_to_compare = most_claims;
   return no_checkpoint(Access::pending(request).report);
 }
 
 // For groups of several, two more entries have the greatest size, and the greatest complement of
-// one.
+// one. The very last has the most claims on names that any rank has.
 Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held) {
   return step("survey", [&](PendingCall& /*pending*/) {
     image();
     held.assign(group > 1 ? ranks_ / group + 2 : ranks_, {});
     holdings_.reserve(ranks_);
-    holdings_.resize(held.size());
+    holdings_.resize(held.size() + 1);
     const auto entry = [&](const PeerCount& kept) -> Holding& {
       if (group > 1) {
         held.end()[-2].size |= kept.count;
@@ -326,8 +336,27 @@ Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held
       own.has_own = 1;
       own.has_saved_by_request = store_.has_saved_by_request ? 1 : 0;
     }
+    held.push_back({.size = session_.with_names(std::mem_fn(&Names::claims)).size()});
     return maximum(std::as_bytes(std::span(held)), std::as_writable_bytes(std::span(holdings_)));
   });
+}
+
+// Returns a failure, if any. The others act on the result too, so a rank that cannot dies.
+std::optional<Outcome> CheckpointSteps::compare_names(std::size_t most_claims) {
+  std::vector<std::uint64_t> own;
+  std::vector<std::uint64_t> all;
+  const auto spell = [&](PendingCall& /*pending*/) {
+    own = session_.with_names(std::mem_fn(&Names::claims));
+    own.resize(most_claims);
+    all.resize(most_claims * ranks_);
+    return Communicator::typed(Collective::allgather, own, all);
+  };
+  if (most_claims > 0) {
+    if (Outcome outcome = step("names", spell).wait(); failed(outcome)) return outcome;
+  }
+  session_.with_names([&](Names& names) noexcept { names.settle(all); });
+  store_.claims_to_compare = 0;
+  return std::nullopt;
 }
 
 // Gives each rank its entry, or returns false if sizes differ.
@@ -490,9 +519,7 @@ Outcome CheckpointSteps::remake() {
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
   if (!stands_in) store_.confirmed.escrow = {};
   store_.sizes = std::move(sizes_);
-  if (session_.finish_restore(*handle_.status,
-                              [this] { image().unpack(store_.confirmed.own.bytes()); }))
-    return outcome;
+  if (session_.finish_restore(*handle_.status, &image())) return outcome;
   return Access::outcome(evicted_outcome(Access::pending(request).report));
 }
 
@@ -517,21 +544,17 @@ void Communicator::before_stop(std::function<void()> tidy_up) {
 }
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have
-// one outcome only if none returns those. But a restore that only goes back fails like any call,
-// unless it returns to where the first one did, and so to where the newcomer's will.
-Outcome Communicator::restore_at(std::uint64_t place, const RankState& state) {
+// one outcome only if none returns those. untold_death.hpp sees to it that the program still hears.
+Outcome Communicator::restore(const RankState& state) {
+  const os::StandardArithmetic arithmetic;
   for (;;) {
-    const bool may_succeed = handle_->session->begin_restore(handle_->identity(), place);
+    const bool may_succeed = handle_->session->begin_restore(handle_->identity());
     Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
-    handle_->session->checkpoints().settings.on_restore(outcome.peek());
-    if (outcome.peek() != Error::restore_needed || !may_succeed) return outcome;
+    const Error error = client::error_of(outcome);
+    handle_->session->checkpoints().settings.on_restore(error);
+    if (error != Error::restore_needed || !may_succeed) return outcome;
     client::dismiss(outcome);
   }
-}
-
-Outcome Communicator::restore(const RankState& state) {
-  // A worker's stack does not show for whom it works.
-  return restore_at(::gettid() == ::getpid() ? os::checksum_of_call_stack() : 0, state);
 }
 
 // It stays in the era of the restore that failed. After a further death it must fail in turn, since
@@ -541,7 +564,7 @@ Outcome Communicator::start_over(const RankState& state) {
       client::CheckpointSteps(*handle_, state, Collective::restore, Saves::blocking).save();
   if (client::failed(outcome)) return outcome;
   client::Session& session = *handle_->session;
-  session.finish_restore(*handle_->status, [] {});
+  session.finish_restore(*handle_->status, nullptr);
   session.checkpoints().warm_draft(session.image_memory());
   return outcome;
 }

@@ -1,6 +1,7 @@
 #include "client/names.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <set>
@@ -16,6 +17,32 @@ bool holds_whole_nodes(const std::vector<Rank>& roster, const RankTable& table) 
   std::map<NodeId, Slot> ranks_on;
   for (const Rank rank : roster) ++ranks_on[table.home(rank)];
   return std::ranges::all_of(ranks_on, [&](auto node) { return node.second == table.per_node(); });
+}
+
+enum Claim : std::uint8_t { kCanReopen = 1, kHasLetGo = 2, kHolds = 3 };
+
+// All rows may have a split of one path, so the upper half of a key is the path's and the lower the
+// parent's.
+constexpr std::uint64_t kPathBits = ~std::uint64_t{0} << 32U;
+
+std::uint64_t key_of_path(std::string_view path) {
+  return XXH3_64bits(path.data(), path.size()) & kPathBits;
+}
+
+std::uint64_t key_of(engine::CommunicatorId parent, std::string_view path) {
+  const std::uint64_t both =
+      XXH3_64bits_withSeed(path.data(), path.size(), static_cast<std::uint64_t>(parent));
+  return key_of_path(path) | (both & ~kPathBits & ~std::uint64_t{kHolds});
+}
+
+// Nothing for a subgroup, which cannot be made again.
+std::optional<std::uint64_t> key_of(const CommIdentity& part) {
+  const engine::CommunicatorId parent = part.ancestors.back();
+  const auto as_subgroup =
+      engine::SplitRecord::subgroup({part.ancestors.begin(), part.ancestors.end() - 1}, parent,
+                                    part.name, engine::RankList(part.roster));
+  if (as_subgroup.child(0) == part.id) return std::nullopt;
+  return key_of(parent, part.name);
 }
 
 }  // namespace
@@ -60,7 +87,9 @@ std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std:
     // It may keep the name for other members. If not, the next recovery closes it.
     if (older.mapped().is_unopened) give_up(*older.mapped().status);
   }
-  for (const auto& status : std::exchange(given_up_, {})) close(*status);
+  close_given_up();
+  let_go_.erase(key_of(parent.identity().id, path));
+  left_out_.erase(key_of(parent.identity().id, path));
   // Last, since an exception that destroyed the handle would take the session's lock again.
   return made ? hold(by_path_[path] = {made}, parent.session) : nullptr;
 }
@@ -68,8 +97,13 @@ std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std:
 std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_view name) {
   const CommIdentity& ancestor = from.identity();
   if (!standing_.is_current(ancestor)) return nullptr;
-  const auto found = by_path_.find(engine::path_below(ancestor.name, name));
+  const std::string path = engine::path_below(ancestor.name, name);
+  const auto found = by_path_.find(path);
   if (found == by_path_.end()) {
+    // Only the first search counts, since the members may give theirs up at any time after theirs.
+    const auto last = left_out_.upper_bound(key_of_path(path) | ~kPathBits);
+    for (auto key = left_out_.lower_bound(key_of_path(path)); key != last;)
+      missed_.insert(left_out_.extract(key++));
     explain_miss(ancestor, name);
     return nullptr;
   }
@@ -78,6 +112,7 @@ std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_vi
   if (std::ranges::count(named.status->identity->ancestors, ancestor.id) == 0) return nullptr;
   std::shared_ptr<CommHandle> handle = hold(named, from.session);
   std::erase(dropped_, named.status);
+  named.status->is_unused_since_restore = false;
   return handle;
 }
 
@@ -111,14 +146,62 @@ bool Names::any_reaches_beyond(const CommIdentity& group, const CommIdentity& bu
 
 void Names::drop(const std::shared_ptr<CommStatus>& status) {
   if (--status->handles > 0 || status->has_left || !standing_.is_current(*status->identity)) return;
+  if (status->is_unused_since_restore && !status->has_lost_name) {
+    by_path_.find(status->identity->name)->second.is_unopened = true;
+    return;
+  }
   dropped_.push_back(status);
   // The call that another thread waits for may not end until the others have heard.
   if (standing_.awaited_calls > 0) give_up_dropped();
 }
 
-void Names::on_call(const CommStatus& status) {
+std::vector<std::uint64_t> Names::claims() const {
+  std::vector<std::uint64_t> claims;
+  for (const std::uint64_t key : let_go_) claims.push_back(key | kHasLetGo);
+  for (const auto& [path, named] : by_path_) {
+    const Claim claim = named.is_unopened           ? kCanReopen
+                        : named.status->handles > 0 ? kHolds
+                                                    : kHasLetGo;
+    if (const auto key = key_of(*named.status->identity)) claims.push_back(*key | claim);
+  }
+  return claims;
+}
+
+void Names::settle(std::span<std::uint64_t> all_claims) {
+  std::ranges::sort(all_claims);
+  const auto lapses = [&](std::uint64_t key) {
+    return std::ranges::binary_search(all_claims, key | kHasLetGo) &&
+           !std::ranges::binary_search(all_claims, key | kHolds);
+  };
+  left_out_.clear();
+  for (const std::uint64_t claim : all_claims) {
+    const std::uint64_t key = claim & ~std::uint64_t{kHolds};
+    if (claim != 0 && !left_out_.contains(key) && !lapses(key)) left_out_.insert(key);
+  }
+  for (auto next = by_path_.begin(); next != by_path_.end();) {
+    Named& named = next++->second;
+    const std::shared_ptr<CommStatus> status = named.status;
+    const std::optional<std::uint64_t> key = key_of(*status->identity);
+    if (key) left_out_.erase(*key);
+    if (std::erase(dropped_, status) > 0) named.is_unopened = true;
+    status->is_unused_since_restore = true;
+    if (key && lapses(*key) && named.is_unopened) close(*status);
+  }
+}
+
+void Names::close_given_up() {
+  for (const auto& status : std::exchange(given_up_, {})) close(*status);
+}
+
+bool Names::is_left_out_again(const CommIdentity& parent, std::string_view name) {
+  return !missed_.empty() && standing_.is_current(parent) &&
+         missed_.erase(key_of(parent.id, engine::path_below(parent.name, name))) > 0;
+}
+
+void Names::on_call(CommStatus& status) {
   status.require_open();
-  give_up_dropped();
+  status.is_unused_since_restore = false;
+  missed_.clear();
   if (!status.has_lost_name || status.identity->rank != 0 ||
       std::exchange(has_warned_of_lost_name_, true))
     return;
@@ -141,7 +224,10 @@ void Names::give_up(CommStatus& status, bool closes) {
   if (!standing_.halted && !standing_.leaving)
     endpoint_->post(engine::GiveUp{status.identity->id, closes});
   const auto named = by_path_.find(status.identity->name);
-  if (named != by_path_.end() && named->second.status.get() == &status) by_path_.erase(named);
+  if (named == by_path_.end() || named->second.status.get() != &status) return;
+  if (const auto key = expects_restores_ ? key_of(*status.identity) : std::nullopt)
+    let_go_.insert(*key);
+  by_path_.erase(named);
 }
 
 std::shared_ptr<CommStatus> Names::admit(const engine::Admitted& welcome) {
@@ -159,6 +245,9 @@ void Names::forget() {
   by_path_.clear();
   dropped_.clear();
   given_up_.clear();
+  let_go_.clear();
+  left_out_.clear();
+  missed_.clear();
 }
 
 void Names::on_closing(engine::CommunicatorId id) {

@@ -12,9 +12,21 @@
 // A failing program drops its handles too, so the node hears nothing until the rank goes on to a
 // call or a wait. Even then the name stays, for the rank's next incarnation. It goes at leave(), or
 // when the rank makes a new communicator, which bounds what a program that keeps splitting holds.
+// A save closes what is given up too, so that no newcomer finds what the survivors cannot.
+//
+// After a restore a program may split whatever reopen() does not find, so all ranks must decide
+// alike. But a death leaves survivors at different places, and has unwound some of their handles.
+// So each restore compares all ranks' *claims* on the splits that they know:
+//
+// 1. A split *lapses* if no rank holds a part of it, and some rank has let go of its part since the
+//    last save. All close theirs, and so all split again.
+// 2. Any other *stands*. Every part of it counts as unopened until it is used, like a newcomer's.
+// 3. A rank that a standing split left out finds nothing, and so splits alone. That is answered
+//    here, and takes no number.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/comm_handle.hpp"
 #include "client/standing.hpp"
@@ -39,12 +51,20 @@ class Names {
   // Whether the rank has a communicator, other than `but`, with a rank that `group` lacks.
   bool any_reaches_beyond(const CommIdentity& group, const CommIdentity& but) const;
 
+  // For checkpoints. A claim is a split's key, with what this rank has of it in the lowest bits.
+  std::vector<std::uint64_t> claims() const;
+  void settle(std::span<std::uint64_t> all_claims);  // It may be padded with zeros.
+  void close_given_up();
+  void on_saved() { let_go_.clear(); }
+  bool is_left_out_again(const CommIdentity& parent, std::string_view name);  // See 3.
+
   // The session calls the rest.
+  void expect_restores() { expects_restores_ = true; }
   std::shared_ptr<CommStatus> admit(const engine::Admitted& welcome);  // Returns the world.
   void forget();                               // rejoin() has asked for the next.
   void on_closing(engine::CommunicatorId id);  // Another member has closed it.
-  void on_call(const CommStatus& status);      // Throws if the rank has left it.
-  void give_up_dropped();                      // The rank waits.
+  void on_call(CommStatus& status);            // Throws if the rank has left it.
+  void give_up_dropped();                      // The rank calls or waits, but not to restore.
 
  private:
   struct Named {
@@ -60,11 +80,15 @@ class Names {
   Endpoint* endpoint_;
   const Standing& standing_;
   bool has_warned_of_lost_name_ = false;
+  bool expects_restores_ = false;
 
   // All are of the present incarnation.
   std::map<std::string, Named, std::less<>> by_path_;  // Unopened, held or dropped.
   std::vector<std::shared_ptr<CommStatus>> dropped_;
   std::vector<std::shared_ptr<CommStatus>> given_up_;
+  std::set<std::uint64_t> let_go_;    // The keys of those given up or closed since the last save.
+  std::set<std::uint64_t> left_out_;  // Of those that stood in the last restore without this rank.
+  std::set<std::uint64_t> missed_;    // Of those among them that were sought since the last call.
 };
 
 }  // namespace gridcast::client

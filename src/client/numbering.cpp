@@ -3,6 +3,7 @@
 namespace gridcast::client {
 
 void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore) {
+  untold_.mark(call);
   if (status.batch) {
     call.era = status.batch->era;
     call.sequence = status.batch->sequence;
@@ -44,17 +45,22 @@ Sequence Numbering::next_number(CommStatus status, bool is_world) const {
 
 void Numbering::forget_eras() {
   restored_ = restoring_ = 0;
+  untold_ = {};
   latest_.tell();
 }
 
-void Numbering::begin_restore(engine::Era era) {
-  EraNews{era, latest_.known}.tell();
-  if (era == restoring_) return;
-  restoring_ = era;
-  next_step_ = engine::first_number_of(era);
+bool Numbering::begin_restore(const engine::NewEra& era, bool holds_checkpoint) {
+  if (era.number == restoring_) return true;
+  if (holds_checkpoint && *latest_.known == restored_ && !untold_.hide(era)) return false;
+  untold_.on_new_era();
+  EraNews{era.number, latest_.known}.tell();
+  restoring_ = era.number;
+  next_step_ = engine::first_number_of(era.number);
+  return true;
 }
 
-void Numbering::finish_restore(CommStatus& world) {
+void Numbering::finish_restore(CommStatus& world, bool has_changed_state) {
+  untold_.on_restored(has_changed_state);
   if (restored_ == restoring_) return;
   world.era = restored_ = restoring_;
   world.next = next_step_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/state.hpp"
+#include "client/untold_death.hpp"
 
 namespace gridcast::client {
 
@@ -20,10 +21,13 @@ class Numbering {
   void forget_eras();
   void note_era(engine::Era era) { latest_.era = era; }
   const EraNews& news() const { return latest_; }
-  bool is_known_to_need_restore() const { return *latest_.known != restored_; }
-  // From here until the restore has succeeded, only its own steps bear the new era.
-  void begin_restore(engine::Era era);
-  void finish_restore(CommStatus& world);
+  bool is_restoring() const { return restoring_ != restored_; }
+  bool needs_restore() const { return latest_.era != restored_; }
+  // From here until the restore has succeeded, only its own steps bear the new era. Returns false
+  // if the restore is to fail instead, like any other call.
+  bool begin_restore(const engine::NewEra& era, bool holds_checkpoint);
+  bool hides_a_death() const { return untold_.is_hidden(); }
+  void finish_restore(CommStatus& world, bool has_changed_state);
 
  private:
   // Moves a communicator on to the era of the last restore, if it has not been used since.
@@ -31,6 +35,7 @@ class Numbering {
 
   std::vector<CommStatus*> open_batches_;
   EraNews latest_{0, std::make_shared<std::atomic<engine::Era>>(0)};
+  UntoldDeath untold_;
   engine::Era restored_ = 0;
   engine::Era restoring_ = 0;
   Sequence next_step_ = 0;  // Of the world, while those two differ.

@@ -15,6 +15,7 @@
 #include <stdexcept>
 
 #include "os/forks.hpp"
+#include "os/library_thread.hpp"
 
 namespace gridcast::client {
 
@@ -24,6 +25,9 @@ class ProcessMutex {
     Entry() { add_entries(1); }
     Entry(const Entry&) = delete;
     ~Entry() { add_entries(-1); }
+
+    // The standard library multiplies floats to grow a path or a table, which the program may trap.
+    os::StandardArithmetic arithmetic;
   };
 
  public:

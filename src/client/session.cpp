@@ -90,6 +90,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
   } else if (auto* era = std::get_if<engine::NewEra>(&notice)) {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
     numbering_.note_era(latest_era_->number);
+    names_.expect_restores();
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
   } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {
@@ -191,6 +192,12 @@ ScratchBuffer Session::share(std::size_t size, ScratchBuffer spare) {
   return out_of_reach() ? std::move(spare) : endpoint_->share(size, std::move(spare));
 }
 
+// A call that can only fail, and the restore after it, do not show that a rank does without what it
+// has dropped. The failure may have unwound that.
+bool Session::goes_on_by(const PendingCall& pending) const {
+  return pending.part_of != Collective::restore && !numbering_.needs_restore();
+}
+
 void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   call.part_of = pending.part_of;
   call.confirms_checkpoint = pending.notes_success_in != nullptr;
@@ -204,6 +211,8 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
   names_.on_call(*pending.status);
+  if (goes_on_by(pending)) names_.give_up_dropped();
+  if (call.part_of == Collective::save) names_.close_given_up();
   buffers_.hold(pending, call);
   call.communicator = pending.status->identity->id;
   const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;
@@ -221,7 +230,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
                                                   std::optional<Duration> timeout) {
   if (ProcessMutex::interrupted()) return evicted_outcome(pending.report);
   Lock lock(mutex_);
-  if (!pending.outcome && !standing_.halted) names_.give_up_dropped();
+  if (!pending.outcome && !standing_.halted && goes_on_by(pending)) names_.give_up_dropped();
   {
     struct Count {
       int& calls;
@@ -235,6 +244,9 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
       pending.status->next > pending.report.sequence + 1 || pending.report.place;
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
+  const bool has_saved = pending.notes_success_in != nullptr && pending.outcome &&
+                         pending.outcome->error == Error::none;
+  if (has_saved && !pending.is_told) names_.on_saved();
   pending.is_told = pending.outcome != nullptr;
   return pending.outcome;
 }
@@ -416,26 +428,27 @@ void Session::stop_at_checkpoint() {
   checkpoints_.settings.stop(tidy_up);
 }
 
-bool Session::begin_restore(const CommIdentity& communicator, std::uint64_t place) {
+bool Session::begin_restore(const CommIdentity& communicator) {
   if (ProcessMutex::interrupted()) return false;
   const Lock lock(mutex_);
   if (!latest_era_ || !world_ || world_->identity.get() != &communicator || world_->batch)
     return false;
-  if (!place_of_first_restore_ && place != 0 && checkpoints_.sizes.empty())
-    place_of_first_restore_ = place;
-  if (place != place_of_first_restore_ && !checkpoints_.sizes.empty() &&
-      !numbering_.is_known_to_need_restore())
-    return false;
-  numbering_.begin_restore(latest_era_->number);
-  return true;
+  return numbering_.begin_restore(*latest_era_, !checkpoints_.sizes.empty());
 }
 
-bool Session::finish_restore(CommStatus& world, const std::function<void()>& write_state) {
+bool Session::is_restoring() {
+  const Lock lock(mutex_);
+  return numbering_.is_restoring();
+}
+
+bool Session::finish_restore(CommStatus& world, const StateImage* state) {
   const Lock lock(mutex_);
   if (!standing_.ended && !endpoint_->may_lend_buffers()) halt();
   if (standing_.halted) return false;
-  write_state();
-  if (&world == world_.get()) numbering_.finish_restore(world);
+  const std::span<const std::byte> saved = checkpoints_.confirmed.own.bytes();
+  const bool is_as_saved = state != nullptr && numbering_.hides_a_death() && state->equals(saved);
+  if (state != nullptr) state->unpack(saved);
+  if (&world == world_.get()) numbering_.finish_restore(world, !is_as_saved);
   return true;
 }
 

@@ -13,6 +13,7 @@
 #include "client/open_calls.hpp"
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
+#include "client/state_image.hpp"
 #include "os/library_thread.hpp"
 
 namespace gridcast::client {
@@ -94,17 +95,17 @@ class Session : public std::enable_shared_from_this<Session> {
   void require_unheld(std::span<const std::byte> bytes);
   void before_stop(std::function<void()> tidy_up);
   void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
-  // Returns whether the restore outlasts deaths. It does only on the present incarnation's world,
-  // and not if a rank with a checkpoint has heard of no death, and goes back from another place in
-  // the program than that of its first restore.
-  bool begin_restore(const CommIdentity& communicator, std::uint64_t place);
-  // Has the state written, and only then lets other calls through. Returns false if exit() may have
-  // destroyed it.
-  bool finish_restore(CommStatus& world, const std::function<void()>& write_state);
+  // Returns whether the restore outlasts deaths. It does only on the present incarnation's world.
+  bool begin_restore(const CommIdentity& communicator);
+  bool is_restoring();  // In a new era, a restore has begun but none has succeeded.
+  // Writes the checkpoint into `state`, if there is one, and only then lets other calls through.
+  // Returns false if exit() may have destroyed it.
+  bool finish_restore(CommStatus& world, const StateImage* state);
 
  private:
   using Lock = ProcessMutex::Lock;
 
+  bool goes_on_by(const PendingCall& pending) const;
   bool is_decided(const PendingCall& pending) const;
   bool retire_if_open(Lock& lock, PendingCall& pending);
   void retire(Lock& lock, const CommIdentity& communicator);
@@ -118,7 +119,6 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<Endpoint> endpoint_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   const os::ThreadCounter threads_;
-  std::optional<std::uint64_t> place_of_first_restore_;
   ProcessMutex mutex_;
 
   Standing standing_;

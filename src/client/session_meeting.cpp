@@ -44,6 +44,7 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
     return nullptr;
   }
   names_.on_call(status);
+  names_.give_up_dropped();
   engine::CollectiveArgs& issue = checked->issue;
   issue.communicator = communicator.id;
   issue.sequence = status.next;

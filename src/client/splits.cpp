@@ -26,6 +26,11 @@ void check_name(std::string_view name) {
       "a communicator's name may not hold '/', which separates a path's names");
 }
 
+Outcome success_without_a_call(const client::CommStatus& parent) noexcept {
+  return Access::outcome(std::make_shared<client::OutcomeData>(client::OutcomeData{
+      .identity = parent.identity, .collective = Collective::split, .members = parent.members}));
+}
+
 Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
                engine::SplitChoice choice = {}) {
   const auto prepare = [&](PendingCall& pending) {
@@ -66,6 +71,12 @@ CommHandle::~CommHandle() {
 }
 
 Split Communicator::split(std::string_view name, int colour, int key) {
+  const auto is_answered = [&](Names& names) noexcept {
+    return names.is_left_out_again(handle_->identity(), name);
+  };
+  client::Session& session = *handle_->session;
+  if (colour < 0 && !session.out_of_reach() && session.with_names(is_answered))
+    return {success_without_a_call(session.snapshot(*handle_->status))};
   return split_by(*handle_, SplitBy::colour, name, {colour, key});
 }
 Split Communicator::split_rows(std::string_view name) {

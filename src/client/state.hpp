@@ -55,6 +55,7 @@ struct CommStatus {
   // The node may hold a change that is due, until a call from this number on has succeeded.
   std::optional<Sequence> change_is_due_at;
   bool has_lost_name = false;
+  bool is_unused_since_restore = false;
   bool has_left = false;  // The node takes no more calls on it from this rank.
 
   void require_open() const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 #include <stdexcept>
+#include <utility>
 
 #include "client/part_form.hpp"
 
@@ -133,6 +134,15 @@ void StateImage::unpack(std::span<const std::byte> image) const {
     memory_.copy(image.subspan(next, part.bytes.size()), part.bytes.data());
     next += part.bytes.size();
   }
+}
+
+bool StateImage::equals(std::span<const std::byte> image) const {
+  std::size_t next = image.size() - bytes_of_parts();
+  const auto is_as_saved = [&](const RankState::Part& part) {
+    const std::size_t size = part.bytes.size();
+    return std::ranges::equal(part.bytes, image.subspan(std::exchange(next, next + size), size));
+  };
+  return memory_.has_real_bytes() && std::ranges::all_of(state_.parts, is_as_saved);
 }
 
 }  // namespace gridcast::client

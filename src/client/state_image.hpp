@@ -22,7 +22,9 @@ class StateImage {
   // Throws std::invalid_argument, naming the first part that is not as it was saved. `image`
   // may be any bytes.
   void require_fit(std::span<const std::byte> image) const;
+  // These two take one that fits.
   void unpack(std::span<const std::byte> image) const;
+  bool equals(std::span<const std::byte> image) const;
 
  private:
   void begin_with(base::Bytes contents);

@@ -118,6 +118,7 @@ bool CommState::advance() {
 bool CommState::may_begin() {
   const auto is_ready = [this](const Caller& caller) {
     return !caller.queue.empty() && !caller.queue.front().expired_in_queue &&
+           !caller.queue.front().call.ends_era &&
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
   if (!std::ranges::all_of(callers_, is_ready)) return false;

@@ -61,6 +61,7 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
   CommState* comm = find(call.communicator);
   if (!comm)
     return context_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
+  if (call.ends_era) asked_era_ = context_.era + 1;
   activate(*comm);
   comm->issue(slot, std::move(call));
 }
@@ -258,7 +259,7 @@ CommTable::Needs CommTable::advance() {
   }
   decision_due = std::max(decision_due, cool_down_ends_);
   needs.wake_at = std::min(needs.wake_at, decision_due);
-  needs.decision = decision_due <= context_.now || has_early_leaver_;
+  needs.decision = decision_due <= context_.now || has_early_leaver_ || asked_era_ > context_.era;
   if (std::ranges::any_of(active_, &CommState::has_ended)) drop_ended();
   // One that has just finished a call may have a `leave` to begin.
   std::erase_if(active_, [&](const CommState* comm) {

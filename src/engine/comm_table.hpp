@@ -151,6 +151,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Time cool_down_ends_;
   bool just_finished_ = false;
   bool has_held_ranks_ = false;
+  std::optional<Era> asked_era_;  // See era.hpp.
   bool has_early_leaver_ = false;
   Ending ending_ = Ending::none;
   Error why_out_ = Error::evicted;  // What calls get, from evict() until the next admission.

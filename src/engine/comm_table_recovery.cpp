@@ -60,7 +60,9 @@ base::Bytes CommTable::report() {
   survey_.answered = context_.now;
   RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared,
                           .families = register_.families(),
-                          .era = context_.era};
+                          .era = context_.era,
+                          .unheld_homes = static_cast<std::uint32_t>(context_.unheld_homes),
+                          .asked_era = asked_era_};
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     recovery.communicators[comm->id()] = comm->report(survey_.came);
@@ -115,8 +117,10 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   tell_of_takeovers(context_, decision, map);
   const auto& newcomers = map.holders().has_spares() ? decision.takers : decision.admitted;
   const std::size_t unheld_homes = awaited_homes(context_.config, map).size();
-  const bool ends_era = context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
-                        (!newcomers.empty() || unheld_homes > context_.unheld_homes);
+  const bool was_asked_for = verdicts.asked_era > verdicts.era;
+  const bool ends_era =
+      context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
+      (!newcomers.empty() || unheld_homes > verdicts.unheld_homes || was_asked_for);
   const Era era = verdicts.era + (ends_era ? 1 : 0);
   context_.epoch = decision.epoch;
   context_.ranks = context_.config.ranks_on(map);
@@ -132,7 +136,7 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   note_judged(verdicts);
   if (map.holders().home_held_by(context_.config.node)) {
     const bool is_newcomer = comms_.empty();
-    if (ends_era || is_newcomer) tell_ranks_of_era(context_, era, map);
+    if (ends_era || is_newcomer) tell_ranks_of_era(context_, era, map, was_asked_for);
     is_newcomer ? admit(decision, map, verdicts) : settle(verdicts);
     if (!is_newcomer && !ends_era) move_to(map, newcomers, verdicts);
   }
@@ -259,6 +263,7 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
 void CommTable::evict(Error why) {
   why_out_ = why;
   context_.era = 0;
+  asked_era_.reset();
   for (const auto& comm : comms_) comm->evict(why);
   active_.clear();
   by_id_.clear();

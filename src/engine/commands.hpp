@@ -119,6 +119,7 @@ struct CollectiveArgs {
   bool is_unawaited = false;    // The program will not be given its outcome.
   bool was_overlooked = false;  // Nor did it look when an earlier call of this batch failed.
   DueChange due_change;         // The node adds what it knows of.
+  bool ends_era = false;        // See era.hpp.
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -127,7 +128,8 @@ struct CollectiveArgs {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
-                    confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change);
+                    confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
+                    ends_era);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
@@ -204,7 +206,11 @@ struct NewEra {
   std::vector<std::uint16_t> planned_machines;  // By node, as the placement has them.
   std::vector<NodeId> dead;                     // These two are of the era's first map.
   std::vector<Link> cuts;
-  auto fields() { return std::tie(number, moves, machines, ports, planned_machines, dead, cuts); }
+  bool was_asked_for = false;  // By a call that `ends_era`.
+
+  auto fields() {
+    return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, was_asked_for);
+  }
 };
 
 // A rank's join() waits for this. The world comes first, and then all that have a name for it.

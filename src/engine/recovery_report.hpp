@@ -119,7 +119,10 @@ struct RecoveryReport {
   // Those to which some node was invited that will never open them again, with how each ended.
   // The error of one that was opened is `none`.
   std::map<CommunicatorId, Failure> spent_subgroups;
-  Era era = 0;  // Before the decision.
+  // Before the decision. A node that is joining knows neither, so all go by the verdict's.
+  Era era = 0;
+  std::uint32_t unheld_homes = 0;
+  std::optional<Era> asked_era;  // A call has asked for this one to begin.
   // World ranks whose leaving has met another call. Any makes this map the last (comm_table.hpp).
   RankList early_leavers;
 
@@ -132,7 +135,7 @@ struct RecoveryReport {
 
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, pending_subgroups,
-                    spent_subgroups, era, early_leavers);
+                    spent_subgroups, era, unheld_homes, asked_era, early_leavers);
   }
 };
 

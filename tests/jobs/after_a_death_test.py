@@ -8,14 +8,6 @@ from harness import GRIDCAST, SOURCE, CannotRun, JobTest, Process, known_issue, 
 
 PROGRAMS = SOURCE / "tests/jobs/python"
 
-# journal/bugs/reopen-or-split-loses-the-job.md
-reopen_or_split = known_issue(
-    "lost job or node",
-    trigger="After a restore, a program splits if `reopen()` gives nothing, but had dropped that communicator or left "
-            "a rank out of it.",
-    effect="Only some ranks split, so the first death loses the job.",
-    way_round="Split again after every restore.")
-
 
 @unsanitized
 class AModelOutlivesADeath(JobTest):
@@ -27,11 +19,10 @@ class AModelOutlivesADeath(JobTest):
         if job.exit_code() != 0:
             raise CannotRun(job.output())
 
-    @reopen_or_split
+    # journal/bugs/reopen-or-split-loses-the-job.md
     def test_with_its_rows_in_a_local_variable(self) -> None:
         self.check_that_it_finishes("with_rows_in_a_local_variable")
 
-    @reopen_or_split
     def test_with_a_split_that_leaves_a_rank_out(self) -> None:
         self.check_that_it_finishes("with_a_rank_left_out")
 
@@ -54,11 +45,6 @@ def kill_after_a_save(job: Process, rank: int) -> None:
 
 class AJobThatIsShortOfSpares(JobTest):
     # journal/bugs/restore-spins-while-spares-are-short.md
-    @known_issue(
-        "lost job or node",
-        trigger="A job with checkpoints lacks two spares, and only one node is restarted.",
-        effect="`restore()` spins on every rank, past its deadline.",
-        way_round="Restart enough nodes at once.")
     def test_keeps_its_deadlines_once_too_few_have_returned(self) -> None:
         job = self.launch("--grid", "2x4", "--spares", 1, "--checkpoints", "memory", "--state", "state",
                           "--log", "info", "--", self.program("saves_for_ever"), "deadline")
@@ -86,13 +72,6 @@ class AJobThatIsShortOfSpares(JobTest):
 
 
 # journal/bugs/inexact-trap-kills-survivors.md
-inexact_trap = known_issue(
-    "lost job or node",
-    trigger="A program traps the floating-point exception `inexact`, and saves to disk or outlives a death.",
-    effect="The library can kill it with SIGFPE.",
-    way_round="Trap only `invalid`, `zero` and `overflow`.")
-
-
 class WithAllTrapsOn(JobTest):
     def start(self, depth: int, *flags: object) -> Process:
         """Whether a trap springs depends on the number of parts in a path."""
@@ -109,14 +88,12 @@ class WithAllTrapsOn(JobTest):
         self.assertNotIn("FPE", job.output())
         job.end()
 
-    @inexact_trap
     def test_ranks_outlive_a_death(self) -> None:
         for depth in range(1, 5):
             job = self.start(depth, "--checkpoints", "memory")
             kill_after_a_save(job, 1)
             self.check_that_it_comes_to("restore gave none", job)
 
-    @inexact_trap
     def test_ranks_save_to_disk(self) -> None:
         for depth in range(1, 5):
             job = self.start(depth, "--checkpoints", "disk", "--checkpoint-folder", "saved")

@@ -20,6 +20,7 @@ class GoingBackElsewhere(JobTest):
         self.check("founders-save", victim=-1)
         self.check("worker", victim=-1)
         self.check("flag", victim=-1)
+        self.check("saves", victim=-1)
 
     def test_tells_of_a_death_if_all_began_with_a_restore(self) -> None:
         self.check("plain", victim=1)
@@ -30,13 +31,18 @@ class GoingBackElsewhere(JobTest):
     def test_tells_of_a_death_if_a_worker_makes_the_restores(self) -> None:
         self.check("worker", victim=1)
 
-    @known_issue(
-        "wrong result",
-        trigger="A program goes back by its only `restore()` for a reason outside its state, as a rank dies.",
-        effect="No call tells of the death, so the newcomer misses what the others do next.",
-        way_round="Let only the restored state decide what follows a restore.")
     def test_tells_of_a_death_if_a_variable_says_why_the_program_restores(self) -> None:
         self.check("flag", victim=1)
+
+    # journal/bugs/two-places-pass-for-one.md
+    @known_issue(
+        "wrong result",
+        trigger="As a rank dies, a program restores unasked, though its state is just as it was saved. It then acts "
+                "on a reason outside its state, and its next call is a save or a flush.",
+        effect="No call tells of the death, so the newcomer misses what the others did.",
+        way_round="Make any other call first.")
+    def test_tells_of_a_death_if_the_restore_changes_nothing_and_a_save_follows(self) -> None:
+        self.check("saves", victim=1)
 
 
 if __name__ == "__main__":

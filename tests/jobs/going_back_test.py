@@ -31,7 +31,7 @@ class GoingBack(JobTest):
         self.outlives_a_death(self.program("goes_back"), 1, "one-place")
 
     @unsanitized
-    def test_python_has_one_place_or_two_by_its_own_stack(self) -> None:
+    def test_python_outlives_a_death_with_one_place_or_two(self) -> None:
         self.built("python")
         self.outlives_a_death(*IN_PYTHON, 1, "one-place")
         self.outlives_a_death(*IN_PYTHON, 1)

@@ -306,12 +306,6 @@ auto with_state(Outcome (Communicator::*method)(const RankState&)) {
   };
 }
 
-Outcome restore(Communicator& world, std::int64_t place, const NamedArrays& arrays,
-                const std::string& refusal) {
-  const BorrowedState held(arrays, refusal);
-  return run_or_abandon(world, [&] { return world.restore_at(place, held.state); });
-}
-
 Held start_save(Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
   const BorrowedState read(arrays, refusal);
   Held held{{py::bytes(), PyBUF_SIMPLE}, {py::bytes(), PyBUF_SIMPLE}, nullptr};
@@ -428,7 +422,7 @@ void define_communicator(py::module_& module) {
       .def("duplicate", as_pair(&Communicator::duplicate))
       .def("save", with_state(&Communicator::save))
       .def("start_save", start_save)
-      .def("restore", restore)
+      .def("restore", with_state(&Communicator::restore))
       .def("start_over", with_state(&Communicator::start_over))
       .def("flush",
            [](Communicator& world) { return run_or_abandon(world, [&] { return world.flush(); }); })

@@ -48,7 +48,7 @@ while True:
         model[TIMESTEP] /= 2
         if is_stable():
             break
-    except gridcast.RestoreNeeded:
-        if has_one_place:
+    except gridcast.RestoreNeeded as failure:
+        if has_one_place and failure.outcome.collective == "restore":
             raise
 print(f"timestep {model[TIMESTEP]:g}, sum {total[0]:g}")

@@ -1,7 +1,8 @@
 """usage: goes_back_elsewhere.py VICTIM HOW. As goes_back.py, but HOW may give all restores one call stack.
 
 `founders-save`: only a rank that has rejoined begins with a restore. `worker`: one thread makes all restores.
-`flag`: there is only one place, and a local variable says why the program has come there."""
+`flag`: there is only one place, and a local variable says why the program has come there.
+`saves`: likewise, but the program has reset its own state, so that the restore changes nothing, and then it saves."""
 import os
 import signal
 import sys
@@ -36,6 +37,8 @@ def is_stable() -> bool:
                 time.sleep(0.01)
             if world.rank == victim and not world.rejoined:
                 os.kill(os.getpid(), signal.SIGKILL)
+            if how == "saves":
+                step[0] = height[0] = 0
             return False
     return True
 
@@ -52,7 +55,9 @@ def run() -> None:
             world.start_over(state)
         if was_unstable:
             timestep[0] /= 2
-        while (was_unstable := not is_stable()) and how != "flag":
+        if how == "saves":
+            world.save(state)
+        while (was_unstable := not is_stable()) and how not in ("flag", "saves"):
             restore()
             timestep[0] /= 2
         if not was_unstable:

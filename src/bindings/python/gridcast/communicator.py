@@ -3,8 +3,6 @@ import functools
 import inspect
 import os
 import sys
-import threading
-import traceback
 import weakref
 from typing import Any, Callable, Iterable
 
@@ -160,13 +158,6 @@ def _split(describe):
     return method
 
 
-def _place() -> int:
-    """Tells one place from which the program restores from another."""
-    if threading.current_thread() is not threading.main_thread():
-        return 0  # A worker's stack does not show for whom it works.
-    return hash(tuple((frame.f_code, line) for frame, line in traceback.walk_stack(inspect.currentframe())))
-
-
 def _of_checkpoints(issue: Callable[..., Any]) -> Callable[..., Any]:
     """Like _in_step, but arguments that `issue` does not take refuse the call."""
 
@@ -185,8 +176,6 @@ def _of_checkpoints(issue: Callable[..., Any]) -> Callable[..., Any]:
             return self._issue(call, wait=True)
         if name == "save" and named.get("wait") is False:
             return Request(native.start_save([], call.refusal), call, native)
-        if name == "restore":
-            return successful(native.restore(_place(), [], call.refusal))
         return successful(getattr(native, name)([], call.refusal))
 
     return method
@@ -321,7 +310,7 @@ class Communicator:
     @_of_checkpoints
     def restore(self, state: states.State) -> Any:
         """Writes the newest checkpoint into the arrays, and ends RestoreNeeded."""
-        return successful(self._handle().restore(_place(), *states.spelled(state, is_written=True)))
+        return successful(self._handle().restore(*states.spelled(state, is_written=True)))
 
     @_of_checkpoints
     def start_over(self, state: states.State) -> Any:
