@@ -4,8 +4,16 @@
 
 **How it showed.** With emulation off, a link lost all packets for about 2.5 s in a long sum. The sum never ended, with no warning and no new map. So it was after a firewall had forgotten the idle side streams.
 
-**Cause.** A side stream dies of `TCP_USER_TIMEOUT` with bytes in the kernel. By reading, `OutgoingStream::serve()` leaves it `ready` for the next write to find, and none comes. The reader hears no reset, and waits. Why no later redial mends it was not traced.
+**Cause.** A side stream died of `TCP_USER_TIMEOUT` with bytes in the kernel. `OutgoingStream::serve()` left it `ready` for the next write to find, and none came. The reader heard no reset, and set no limit on a gap.
+No redial mended it, since only an answer by a way round prompted one, and only while the link was up.
 
-**Fix.** None yet. The writer could fail the connection when a ready stream hangs up, and the reader when a gap lasts.
+**Fix.** One rule for every stream, in `runtime/links.hpp`. A writer times how long nothing is acknowledged, and a reader how long frames wait behind one that does not come (`transport/stall_clocks.hpp`).
+After a second the node dials its neighbour, and resets the connection if that is answered while the stream still stands. A stream that hangs up fails its connection at once.
 
-**Test.** `jobs.BehindAFirewall.streams_that_it_forgets_only_delay_a_long_call`, a known issue. The link recovered from about a quarter of such strikes, for a reason that was not traced, so the test strikes again. The outage has no test of its own: it must end within a few tenths of a second, which a busy host cannot be held to.
+The dial keeps a slow port's connections alive: it waits in the same queue as the bytes, so it cannot be answered before they are acknowledged.
+
+**What was tried.** At first the stalled end made the new connection itself. Then both ends call at once, and a firewall may pass only the usual caller. So it only resets the old one.
+
+**Cost.** Such a stall delays a call by about 1.2 s, and counts as one loss against the link. A node makes one more system call for each stream, up to 13 times a second.
+
+**Test.** `jobs.BehindAFirewall.streams_that_it_forgets_only_delay_a_long_call`, `jobs.Outages.*` and `SideStreams.BreakTheConnectionAtAWriterWhoseIdleStreamHangsUp`.

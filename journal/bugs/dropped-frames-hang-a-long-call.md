@@ -4,8 +4,8 @@
 
 **How it showed.** A relay dropped what one side stream carried for one sum. The stream stayed open, and no sum ended in the next minute. A dropped frame should close the connection, and cost only time.
 
-**Cause.** By reading, no later frame comes on that stream to fail its check, since only the first stream is padded. And `SideStreams::receive()` sets no limit on a gap while all streams are open.
+**Cause.** No later frame came on that stream to fail its check. The writer's bytes were acknowledged, and the reader set no limit on a gap while all streams were open.
 
-**Fix.** None yet. A limit on that gap would also end [the hang after a stream's death](dead-side-stream-hangs-a-long-call.md).
+**Fix.** The reader's half of [the rule for stalled streams](dead-side-stream-hangs-a-long-call.md). Its clock runs only while the first stream brings more frames, so a paused writer costs no connection.
 
-**Test.** `jobs.BehindARelay.frames_that_it_drops_only_delay_a_long_call`, a known issue.
+**Test.** `jobs.BehindARelay.frames_that_it_drops_only_delay_a_long_call`, and `StallClocks.*`.

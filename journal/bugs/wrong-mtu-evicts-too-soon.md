@@ -4,8 +4,16 @@
 
 **How it showed.** A node's only link lost each packet of over 1,500 bytes for 9 s. The node was evicted after 3 s, where 10 to 20 are promised.
 
-**Cause.** By reading, hellos wait in TCP behind the first long packet, so the link is silent. A connection is replaced only after an answer by a way round, and there is none.
+**Cause.** Three things.
 
-**Fix.** None yet. A node could redial an only link that has stalled, and count the answer as hearing its neighbour.
+1. Hellos waited in TCP behind the first long packet, so the link was silent. A connection was replaced only after an answer by a way round, or by the kernel after 3.2 s.
+2. No new connection could have been made, since a neighbour's greeting is itself over 1,500 bytes.
+3. The test for long packets counts losses, and TCP hides them.
 
-**Test.** `jobs.BehindAFirewall.a_node_stays_though_its_only_link_loses_long_packets_for_8_s`, a known issue.
+**Fix.** [A stalled stream is replaced](dead-side-stream-hangs-a-long-call.md) after a second, so the kernel's timeout no longer decides. The greeting goes in segments of 500 bytes. While the link is up, the new connection begins with a sign of life,
+and the stall counts as twelve losses. With a namespace for each node and an MTU of 9,000, a fault that lasted left the node out after 11.5 to 13.6 s, one way or both, with side streams or none.
+
+**What failed.** At first the sign of life was sent on a link that had fallen, too. Each hello shared a segment with a trial, and was lost with it. So the other end heard life and never the fall, and waited for ever.
+A trial now gets a segment of its own.
+
+**Test.** The three tests of `jobs.BehindAFirewall` that lose long packets.

@@ -67,6 +67,19 @@ Coroutine<std::vector<asio::ip::tcp::endpoint>> resolve(const config::HostPort& 
   co_return places;
 }
 
+// A link must be able to reconnect over a path whose MTU is wrong.
+Coroutine<> write_in_short_segments(Socket& socket, std::span<const std::byte> bytes) {
+  constexpr std::size_t kFitsAnyPath = 500;
+  std::error_code is_not_tcp;
+  socket.set_option(asio::ip::tcp::no_delay(true), is_not_tcp);
+  while (!bytes.empty()) {
+    const asio::const_buffer piece(bytes.data(), std::min(bytes.size(), kFitsAnyPath));
+    const std::size_t sent =
+        co_await socket.async_send(piece, Socket::message_end_of_record, use_awaitable);
+    bytes = bytes.subspan(sent);
+  }
+}
+
 }  // namespace
 
 Coroutine<> say_last_word(Socket& socket, const config::Key& key, LastWord word) {
@@ -116,14 +129,20 @@ config::Digest Handshake::secret(Role sender) const {
   return key_.derive("frames", transcript(sender, {}));
 }
 
-Coroutine<> Handshake::send(base::Bytes message) {
+Coroutine<> Handshake::send(base::Bytes message, bool in_short_segments) {
   Seal seal{static_cast<std::uint32_t>(message.size()), key_.sign(transcript(role_, message))};
   const config::Digest of_size =
       key_.subkey("sizes").sign(transcript(role_, base::encode(seal.size)));
   const std::array<asio::const_buffer, 3> parts = {
       buffer_of(seal), asio::buffer(of_size, seal.size > kMostUnsignedBytes ? sizeof(of_size) : 0),
       asio::buffer(message)};
-  co_await asio::async_write(socket_, parts, use_awaitable);
+  if (in_short_segments) {
+    Bytes whole(asio::buffer_size(parts));
+    asio::buffer_copy(asio::buffer(whole), parts);
+    co_await write_in_short_segments(socket_, whole);
+  } else {
+    co_await asio::async_write(socket_, parts, use_awaitable);
+  }
 }
 
 Coroutine<base::Bytes> Handshake::receive() {
@@ -155,7 +174,7 @@ Coroutine<base::Bytes> Handshake::receive() {
 
 Coroutine<base::Bytes> Handshake::greet(const Greeting& greeting) {
   co_await trade_nonces();
-  co_await send(base::encode(greeting));
+  co_await send(base::encode(greeting), std::holds_alternative<NeighbourGreeting>(greeting));
   co_return co_await receive();
 }
 

@@ -117,7 +117,7 @@ class Handshake {
   Coroutine<> trade_nonces();
   // The same, for a callee that may get this instead.
   Coroutine<std::optional<LastWord>> trade_nonces_or_hear_last_word();
-  Coroutine<> send(base::Bytes message);
+  Coroutine<> send(base::Bytes message, bool in_short_segments = false);
   Coroutine<base::Bytes> receive();
   // The caller's whole part.
   Coroutine<base::Bytes> greet(const Greeting& greeting);

@@ -461,6 +461,7 @@ void Node::disconnected(Direction direction) {
   parts_->arrive({direction, LinkChange::disconnected});
 }
 void Node::reachable(Direction direction) { parts_->arrive({direction, LinkChange::reachable}); }
+void Node::stalled(Direction direction) { parts_->arrive({direction, LinkChange::stalled}); }
 void Node::gone(Direction direction) { parts_->arrive({direction, LinkChange::gone}); }
 void Node::receive(Direction direction, fabric::Packet packet) {
   parts_->arrive({direction, std::move(packet)});

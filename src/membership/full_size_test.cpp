@@ -72,6 +72,17 @@ void FullSizeTest::on_connected(Time now) {
   if (tried_at_ && now - *tried_at_ >= timeouts_.heartbeat) try_again(now);
 }
 
+// TCP hides each loss, and tries the same bytes again until its connection is replaced, which takes
+// a second. So that counts as many losses, and a hundred take about as long as on any other link.
+void FullSizeTest::on_stalled() {
+  constexpr std::uint64_t kLossesOfAStall = 12;
+  std::optional<fabric::LinkSession::LostData>& lost = prober_.session().lost_data();
+  if (!lost) lost = fabric::LinkSession::LostData{};
+  // Short packets may have shared the segment that was too long.
+  lost->bytes = std::max(lost->bytes, kJumboFrame);
+  lost->times += kLossesOfAStall;
+}
+
 void FullSizeTest::try_again(Time now) {
   if (bytes_to_try() == 0) return;
   if (auto& lost = prober_.session().lost_data()) ++lost->times;

@@ -35,6 +35,7 @@ class FullSizeTest {
   // While the neighbour is heard. Times are on the node's awake clock.
   void on_heartbeat(Time now);
   void on_connected(Time now);
+  void on_stalled();
   void on_new_session(Time now);
   void on_pong(const Pong& pong, Time now);
   void on_crossed(std::size_t bytes);

@@ -55,6 +55,9 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
       silence_.on_reachable(now);
       if (up() && silence_.note_stall()) rate_.on_loss(Loss::stall, now);
       return;
+    case fabric::LinkChange::stalled:
+      if (up()) full_size_.on_stalled();
+      return;
     case fabric::LinkChange::broken:
       return new_session(now);
     case fabric::LinkChange::gone:

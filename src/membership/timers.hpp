@@ -33,12 +33,13 @@ struct Timers : Timeouts {
   // A ping whose answer takes longer has waited in a queue.
   Duration late_answer() const { return 3 * tick() / 2; }
   // A new connection loses what the old one held. Were that repeated, a link so slow that it seems
-  // stalled would never deliver a long packet. And a path that drops long packets stalls every
-  // connection, so the suspicion timeout must get its turn between two.
+  // stalled would never deliver a long packet. Meanwhile, only stalled_stream() applies.
   Duration between_replacements() const { return std::max(kMemory, suspicion + 10 * heartbeat); }
   // A stall's effects last so long: a reset is taken to be the replacement of its connection, and
   // word of a backlog may itself have been held up.
   Duration after_stall() const { return 4 * link; }
+  // A stream that has stood still for so long is replaced, whether or not there is a way round.
+  Duration stalled_stream() const { return std::min(after_stall(), outage()); }
   // A link falls once it has lost every long packet for so long.
   Duration lost_data() const { return std::max(2 * kMemory, 3 * suspicion); }
 

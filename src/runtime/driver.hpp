@@ -100,7 +100,10 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   void neighbour_said_farewell(Direction side, const fabric::Label& hello) override {
     if (node_) links_.hear_farewell(*node_, side, hello);
   }
-  void neighbour_reachable(Direction side) override { node_->reachable(side); }
+  void neighbour_reachable(Direction side) override {
+    links_.neighbour_reachable(side);
+    node_->reachable(side);
+  }
   void line_trouble(Direction side, std::string why, bool hopeless) override;
   void stray_call(std::string why) override;
   void rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) override;

@@ -40,6 +40,7 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
   }
   if (std::exchange(side.gone, false) && !side.loses_incoming) node.gone(direction);
   side.stuck_packet.reset();
+  side.is_given_up = false;
   side.longest_payload = 0;
   side.is_in_memory = static_cast<bool>(line.own.memory);
   side.is_on_this_machine = line.other_machine == 0;
@@ -56,6 +57,21 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
   }
   side.number = number;
   side.delivery.reconnect();
+  announce_new_connection(node, direction);
+}
+
+// What stalled the last connection may be the first thing that the node sends again, as on a path
+// that loses long packets. So a sign of life goes ahead of it, in a segment of its own, and
+// membership::FullSizeTest decides how long to bear with that.
+void Links::announce_new_connection(engine::Node& node, Direction direction) {
+  Side& side = sides_[index(direction)];
+  // The other end's clock may have run out first.
+  if (std::exchange(side.stall, {}).outward >= timers_.stalled_stream() / 2 && side.is_up) {
+    const Time now = os::clock_now();
+    send(direction, {.kind = fabric::Kind::padding, .head = now, .tail = now}, kNever);
+    side.connection->settle({});
+    node.stalled(direction);
+  }
   node.connected(direction);
 }
 
@@ -77,6 +93,31 @@ void Links::redial(Direction direction, fabric::Redial request) {
   if (side.loses_outgoing || side.loses_incoming) return;
   if (side.connection && !may_hold(side, request.stuck_packet)) return;
   connector_.redial(direction, side.number, request.replaces);
+}
+
+bool Links::is_stalled(Side& side, Time now) {
+  if (!side.connection || side.loses_outgoing || side.loses_incoming) return false;
+  side.stall = side.connection->sample_stall(now);
+  return std::max(side.stall.outward, side.stall.inward) >= timers_.stalled_stream();
+}
+
+void Links::watch_stalls(Time now) {
+  // A dial that gets no answer holds a descriptor for a second.
+  constexpr Duration kBetweenDials = std::chrono::milliseconds(150);
+  if (now < next_stall_sample_) return;
+  next_stall_sample_ = now + kBetweenDials / 2;
+  for (const Direction direction : kDirections) {
+    Side& side = sides_[index(direction)];
+    if (!is_stalled(side, now) || now < side.next_dial) continue;
+    side.next_dial = now + kBetweenDials;
+    if (side.stall.inward >= 2 * timers_.outage()) side.is_given_up = true;
+    connector_.redial(direction, side.number, /*replaces=*/false);
+  }
+}
+
+void Links::neighbour_reachable(Direction direction) {
+  Side& side = sides_[index(direction)];
+  side.is_given_up = side.is_given_up || is_stalled(side, os::clock_now());
 }
 
 // Later packets are on their way all the time, and say nothing of this one.
@@ -124,6 +165,9 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
     if (!is_padding && ++side.hellos_held_back > kMostHellosHeldBack) return;
   }
   side.longest_payload = std::max(side.longest_payload, packet.payload.size);
+  // A trial that is too long for the path must not share its segment with the hello before it.
+  if (packet.kind == fabric::Kind::probe && packet.label.tag == membership::kIsATrial)
+    side.connection->settle({});
   side.connection->send(packet, needed_by, damages(side, packet));
   last_arrival_ = std::max(last_arrival_, packet.tail);
   if (packet.is_bulk && side.streams_asked_beside != side.number) note_bulk(direction, packet);
@@ -161,6 +205,7 @@ void Links::show_life() {
 }
 
 void Links::link_changed(Direction direction, bool up) {
+  sides_[index(direction)].is_up = up;
   sides_[index(direction)].fill_from = up ? kNever : os::clock_now() + std::chrono::seconds(1);
 }
 
@@ -223,6 +268,7 @@ void Links::end_stall(engine::Node& node, Direction direction) {
 
 void Links::close(engine::Node& node, Direction direction) {
   Side& side = sides_[index(direction)];
+  if (side.is_given_up) side.connection->abandon();
   side.connection.reset();
   connector_.line_broke(direction, side.number);
   node.disconnected(direction);
@@ -250,7 +296,7 @@ void Links::deliver(engine::Node& node) {
   for (const Direction direction : kDirections) {
     Side& side = sides_[index(direction)];
     impair(node, direction);
-    if (side.connection && !drain(node, direction)) {
+    if (side.connection && (!drain(node, direction) || side.is_given_up)) {
       end_stall(node, direction);
       close(node, direction);
     }
@@ -301,6 +347,7 @@ std::size_t Links::bytes_arriving(Direction direction) const {
 
 void Links::watch_delivery(Time now) {
   if (now < next_sample_) return;
+  watch_stalls(now);
   const Duration period = transport::DeliveryWatch::kPeriod;
   const std::chrono::duration<double> since =
       now - std::exchange(next_sample_, now + period) + period;

@@ -1,11 +1,22 @@
 // A node's four links, as its progress thread sees them: what the lines carry goes to the node,
 // unless a test has cut or impaired them.
+//
+// TCP may wait for minutes on a path that works again, and for ever for bytes that a relay has
+// dropped. So every wait for a stream's bytes ends here, at its writer and at its reader:
+//
+// 1. Once any stream has stood still for Timers::stalled_stream(), the neighbour is dialled.
+// 2. If its machine answers, and the stream has still not moved, then the bytes were in no queue,
+//    and the connection is reset with all its streams.
+// 3. If nobody answers, the reader resets it after twice Timers::outage(), and the writer's kernel
+//    a little later (see bootstrap::tune_tcp()).
+// 4. The end that calls makes a new one, and the link's session sends again what was lost.
 #pragma once
 
 #include <random>
 
 #include "bootstrap/connector.hpp"
 #include "engine/node.hpp"
+#include "membership/timers.hpp"
 #include "runtime/fast_link_watch.hpp"
 #include "transport/delivery_watch.hpp"
 
@@ -21,6 +32,7 @@ class Links {
   void neighbour_gone(Direction direction) { sides_[index(direction)].gone = true; }
   void hear_farewell(engine::Node& node, Direction direction, const fabric::Label& hello);
   void redial(Direction direction, fabric::Redial request);
+  void neighbour_reachable(Direction direction);
   // The node has dropped the link, or taken it up again.
   void link_changed(Direction direction, bool up);
   void call_ended(const engine::Finished& call);
@@ -42,7 +54,7 @@ class Links {
   double measured_rate() const { return measured_rate_; }
   std::size_t bytes_arriving(Direction direction) const;
   void list_working_set(base::WorkingSet& set) const;
-  // Samples the links' delivery, if that is due.
+  // Samples the links' delivery, if that is due, and acts on their stalls.
   void watch_delivery(Time now);
   const transport::DeliveryWatch& delivery(Direction direction) const {
     return sides_[index(direction)].delivery;
@@ -58,6 +70,7 @@ class Links {
   struct Side {
     std::unique_ptr<transport::Connection> connection;
     bootstrap::ConnectionId number = bootstrap::ConnectionId::none;
+    bool is_up = false;  // The link, as the node sees it.
     bool is_in_memory = false;
     std::optional<bool> is_on_this_machine;  // The neighbour, as of the last line.
     bool gone = false;                       // News that the node has not had yet.
@@ -69,6 +82,9 @@ class Links {
     std::uint64_t stuck_before_byte = 0;        // Of the connection's stream.
     std::size_t longest_payload = 0;            // That the connection has been given.
     Time fill_from = kNever;                    // See fill_cut_frame().
+    transport::Stall stall;                     // As last sampled. It outlasts the connection.
+    Time next_dial;
+    bool is_given_up = false;  // The connection, which the next delivery closes.
     bool loses_outgoing = false;
     bool loses_incoming = false;
     bool corrupt_next = false;
@@ -88,6 +104,9 @@ class Links {
   static bool may_hold(Side& side, std::uint32_t packet);
   std::unique_ptr<transport::WindowShare> join_window(Direction direction,
                                                       std::uint64_t other_machine);
+  bool is_stalled(Side& side, Time now);
+  void watch_stalls(Time now);
+  void announce_new_connection(engine::Node& node, Direction direction);
   void note_bulk(Direction direction, const fabric::Packet& packet);
   void fill_cut_frame(Direction direction);
   void leave_last_words();
@@ -99,6 +118,7 @@ class Links {
   bool drain(engine::Node& node, Direction direction);
 
   const config::Settings& settings_;
+  const membership::Timers timers_{settings_.timeouts};
   os::Poller& poller_;
   bootstrap::Connector& connector_;
   const bool driver_has_turns_;
@@ -111,6 +131,7 @@ class Links {
   std::uint64_t packets_heard_ = 0;
   Time last_arrival_;  // Of anything sent.
   Time next_sample_;
+  Time next_stall_sample_;
   double measured_rate_ = 0;
   double lasting_rate_ = 0;  // The most that a link has ever carried between two samples.
   std::minstd_rand random_;

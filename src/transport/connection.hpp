@@ -50,8 +50,15 @@ struct Delivery {
   // Of the last time that the network was the limit, or the highest since.
   std::uint64_t bytes_per_second = 0;
   bool receiver_is_full = false;  // Then the neighbour holds bytes up, and not the network.
+  bool awaits_network = false;    // Some bytes are unacknowledged, though the neighbour has room.
 };
 std::optional<Delivery> tcp_delivery(const os::Descriptor& socket);
+
+// For how long any one of a connection's streams has stood still. See stall_clocks.hpp.
+struct Stall {
+  Duration outward{};
+  Duration inward{};
+};
 
 class Connection {
  public:
@@ -75,8 +82,12 @@ class Connection {
   virtual std::size_t bytes_arriving() const { return 0; }
   // Nothing if no network is involved. It is asked up to 50 times a second.
   virtual std::optional<Delivery> delivery() const { return std::nullopt; }
+  // To be called every few tenths of a second, or more often.
+  virtual Stall sample_stall(Time /*now*/) { return {}; }
   // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
   virtual void finish() = 0;
+  // Before it is destroyed, so that the news of that does not wait behind bytes which are stuck.
+  virtual void abandon() {}
   // Gives up the backlog, and leaves this packet without a payload in its place, if that can be
   // done.
   virtual void leave_last_word(const fabric::Packet& /*packet*/) {}

@@ -1,5 +1,6 @@
 #include "transport/side_streams.hpp"
 
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -40,9 +41,14 @@ bool OutgoingStream::serve() {
     state_ = ::recv(line_.socket.get(), &word, 1, MSG_DONTWAIT) == 1 ? State::ready : State::ended;
     return is_ready();
   }
-  if (!is_within_frame()) return false;  // It has hung up, as the next write will find.
-  write();
+  // Between frames, only a hang-up is awaited. The kernel may have dropped bytes with it.
+  is_within_frame() ? write() : fail();
   return is_ready();
+}
+
+void OutgoingStream::fail() {
+  state_ = State::failed;
+  thread_.wake_driver();
 }
 
 void OutgoingStream::copy_borrowed_bytes() {
@@ -67,8 +73,7 @@ void OutgoingStream::write() {
     const ssize_t count = ::sendmsg(line_.socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
     if (count < 0 && errno == EAGAIN) return;
     if (count < 0) {
-      state_ = State::failed;
-      thread_.wake_driver();
+      fail();
       break;
     }
     const std::size_t of_rest = count - std::min<std::size_t>(count, start_.size());
@@ -132,6 +137,23 @@ bool IncomingStream::collect() {
 std::size_t IncomingStream::bytes_arriving(std::uint32_t place) const {
   const std::uint64_t arriving = arriving_;
   return arriving >> 32U == place ? static_cast<std::uint32_t>(arriving) : 0;
+}
+
+bool IncomingStream::has_unread_bytes() const {
+  int bytes = 0;
+  ::ioctl(line_.socket.get(), FIONREAD, &bytes);
+  return bytes > 0;
+}
+
+// Bytes that wait for a starved thread of this node are no fault of their stream.
+Stall SideStreams::sample_stall(Time now) {
+  Duration outward{};
+  for (const auto& stream : outgoing_) outward = std::max(outward, stream->sample_stall(now));
+  std::uint64_t progress = released_.all;
+  for (const auto& stream : incoming_) progress += stream->progress();
+  const bool waits =
+      !early_.empty() && std::ranges::none_of(incoming_, &IncomingStream::has_unread_bytes);
+  return {outward, stall_clock_.sample(now, waits ? early_.size() : 0, progress)};
 }
 
 void SideStreams::add(std::shared_ptr<OutgoingStream> stream) {

@@ -15,7 +15,8 @@
 // Invariants:
 //
 // 1. The node gets a link's packets in order, with none left out, as if there were one stream.
-// 2. A side stream that fails breaks the whole connection, unless it never got ready.
+// 2. A side stream that fails or hangs up breaks the whole connection, unless it never got ready.
+// 3. One that stands still shows in sample_stall(), at one end at least.
 #pragma once
 
 #include <atomic>
@@ -24,6 +25,7 @@
 #include "transport/connection.hpp"
 #include "transport/frame_stream.hpp"
 #include "transport/link_threads.hpp"
+#include "transport/stall_clocks.hpp"
 
 namespace gridcast::transport {
 
@@ -69,6 +71,9 @@ class OutgoingStream final : public SideStream,
   void send(PlacedPacket packet);
   std::size_t waiting_bytes() const { return waiting_bytes_; }  // That the kernel has not taken.
   const os::Descriptor& socket() const { return line_.socket; }
+  Duration sample_stall(Time now) {
+    return stall_clock_.sample(now, tcp_delivery(line_.socket).value_or(Delivery()));
+  }
 
  private:
   pollfd awaited() const override;
@@ -76,7 +81,9 @@ class OutgoingStream final : public SideStream,
   void copy_borrowed_bytes() override;
   bool is_within_frame() const { return !start_.empty() || rest_.size > 0; }
   void write();
+  void fail();
 
+  WritersStallClock stall_clock_;
   std::atomic<std::size_t> waiting_bytes_ = 0;
   // The rest are the link thread's.
   alignas(base::kCacheLine) FrameWriter writer_{line_.outgoing_key};
@@ -95,6 +102,8 @@ class IncomingStream final : public SideStream {
   std::deque<PlacedPacket>& packets() { return packets_; }
   // What has come of the frame at this place, if the stream is in the middle of it.
   std::size_t bytes_arriving(std::uint32_t place) const;
+  std::uint64_t progress() const { return arriving_; }  // It changes as bytes are read.
+  bool has_unread_bytes() const;
 
  private:
   pollfd awaited() const override;
@@ -119,6 +128,8 @@ class SideStreams {
 
   void add(std::shared_ptr<OutgoingStream> stream);
   void add(std::shared_ptr<IncomingStream> stream) { incoming_.push_back(std::move(stream)); }
+
+  Stall sample_stall(Time now);
 
   // Outward.
 
@@ -160,6 +171,7 @@ class SideStreams {
   std::vector<std::shared_ptr<IncomingStream>> incoming_;
   std::deque<PlacedPacket> early_;  // Of the first stream.
   Counts released_;
+  ReadersStallClock stall_clock_;
   Time give_up_at_ = kNever;
 };
 

@@ -98,8 +98,20 @@ class TcpConnection final : public Connection {
     return all;
   }
 
+  Stall sample_stall(Time now) override {
+    Stall stall = side_streams_.sample_stall(now);
+    const Duration own = stall_clock_.sample(now, tcp_delivery(line_.socket).value_or(Delivery()));
+    stall.outward = std::max(stall.outward, own);
+    return stall;
+  }
+
   void finish() override {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
+  }
+
+  void abandon() override {
+    const linger at_once{.l_onoff = 1, .l_linger = 0};
+    ::setsockopt(line_.socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof(at_once));
   }
 
   // Links that share a path have its window to keep to, and between them keep many cores busy.
@@ -271,6 +283,7 @@ class TcpConnection final : public Connection {
   bool reads_unasked_ = false;
   bool broken_ = false;
   bool has_ended_ = false;  // The neighbour has closed this stream.
+  WritersStallClock stall_clock_;
   SideStreams side_streams_;
 };
 

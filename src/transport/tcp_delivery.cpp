@@ -22,12 +22,18 @@ std::optional<Delivery> tcp_delivery(const os::Descriptor& socket) {
   std::memcpy(&info, bytes.data(), sizeof(info));
   std::memcpy(&timeouts, &bytes[kTimeoutsAt], sizeof(timeouts));
   const bool has_window = size > offsetof(tcp_info, tcpi_snd_wnd);
+  const bool is_full = has_window && info.tcpi_snd_wnd < info.tcpi_snd_mss &&
+                       info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0;
+  // Bytes stay unsent while this machine itself has no route for them, or drops them.
+  const bool awaits_network = has_window ? !is_full && info.tcpi_snd_wnd > 0 &&
+                                               info.tcpi_unacked + info.tcpi_notsent_bytes > 0
+                                         : info.tcpi_unacked > 0;
   return Delivery{.acknowledged_bytes = info.tcpi_bytes_acked,
                   .retransmissions = info.tcpi_total_retrans,
                   .timeouts = timeouts,
                   .bytes_per_second = info.tcpi_delivery_rate,
-                  .receiver_is_full = has_window && info.tcpi_snd_wnd < info.tcpi_snd_mss &&
-                                      info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0};
+                  .receiver_is_full = is_full,
+                  .awaits_network = awaits_network};
 }
 
 }  // namespace gridcast::transport

@@ -6,7 +6,7 @@ import socket
 import time
 from collections.abc import Callable
 
-from harness import CannotRun, JobTest, known_issue, loopback_network, main, wait_until
+from harness import CannotRun, JobTest, loopback_network, main, wait_until
 from relay import Relay
 
 IDLE = 1.5  # Seconds. A link's first stream never is, since it carries heartbeats.
@@ -38,7 +38,7 @@ class LongSums(JobTest):
             self.assertTrue(goes_on, f"the sum hangs:\n{self.job.output()}")
 
 
-class BehindAFirewall(LongSums):
+class InAPrivateNetwork(LongSums):
     def setUp(self) -> None:
         super().setUp()
         holder = self.spawn("unshare", "-n", "sh", "-c",
@@ -54,6 +54,84 @@ class BehindAFirewall(LongSums):
             raise CannotRun(command.output())
         return command.output()
 
+
+class Outages(InAPrivateNetwork):
+    """The kernel itself begins and ends each, so a busy host cannot change their lengths. No side has a majority."""
+
+    MILLISECONDS = 500, 1500, 2500, 2900, 4000, 10000
+
+    def start(self, grid: str = "1x2", *, one_way: bool) -> None:
+        self.prepare(grid, 2, *self.inside)
+        (_, first), (_, second) = self.job.addresses[:2]
+        self.ways = [f"tcp sport {first}", f"tcp dport {second}"] if one_way else [""]
+        self.job.start(variables={"GRIDCAST_LOG": "debug"})
+
+    def open_side_streams(self) -> None:
+        def are_open() -> bool:
+            self.play_a_round()
+            return all(any(f"a side stream to the {side}" in process.output().rpartition(f"a line to the {side}")[2]
+                           for side in ("east", "west", "north", "south")) for process in self.job.processes.values())
+
+        wait_until(are_open, "side streams")
+
+    def strike(self, milliseconds: int, after_bytes: int = 0) -> None:
+        self.open_side_streams()
+        out, struck = f"out{milliseconds}", f"struck{milliseconds}"
+        self.run_inside("nft", ";".join([
+            *(f"add set ip faults {name} {{ type inet_proto; flags dynamic, timeout; }}" for name in (out, struck)),
+            f"add rule ip faults in ip protocol != @{struck} quota over {after_bytes} bytes "
+            f"add @{struck} {{ ip protocol }} add @{out} {{ ip protocol timeout {milliseconds}ms }}",
+            *(f"add rule ip faults in ip protocol @{out} {way} counter drop" for way in self.ways)]))
+
+    def await_the_end_of(self, milliseconds: int) -> None:
+        def is_over() -> bool:
+            table = self.run_inside("nft", "list table ip faults")
+            return bool(re.search(rf"@out{milliseconds} .*packets [1-9]", table)) and "expires" not in table
+
+        wait_until(is_over, "the outage's end")
+
+    def assert_a_round_ends(self) -> None:
+        self.assertTrue(self.job.all_say(range(self.job.size), self.begin_round(), seconds=120), self.job.output())
+
+    def check(self, after_bytes: int = 0, *, calls_meanwhile: bool = True) -> None:
+        for milliseconds in self.MILLISECONDS:
+            self.strike(milliseconds, after_bytes)
+            if calls_meanwhile:
+                self.assert_a_round_ends()
+            self.await_the_end_of(milliseconds)
+            self.assert_a_round_ends()
+
+    def test_only_delay_the_long_calls_that_begin_in_them(self) -> None:
+        self.start(one_way=False)
+        self.check()
+
+    def test_of_one_way_only_delay_the_long_calls_that_begin_in_them(self) -> None:
+        self.start(one_way=True)
+        self.check()
+
+    # journal/bugs/dead-side-stream-hangs-a-long-call.md
+    def test_only_delay_the_long_calls_that_they_interrupt(self) -> None:
+        self.start(one_way=False)
+        self.check(after_bytes=1 << 20)
+
+    def test_of_one_way_only_delay_the_long_calls_that_they_interrupt(self) -> None:
+        self.start(one_way=True)
+        self.check(after_bytes=1 << 20)
+
+    def test_of_a_whole_grid_only_delay_the_long_calls_that_they_interrupt(self) -> None:
+        self.start("2x2", one_way=False)
+        self.check(after_bytes=1 << 20)
+
+    def test_after_a_long_call_leave_the_next_unharmed(self) -> None:
+        self.start(one_way=False)
+        self.check(calls_meanwhile=False)
+
+    def test_of_one_way_after_a_long_call_leave_the_next_unharmed(self) -> None:
+        self.start(one_way=True)
+        self.check(calls_meanwhile=False)
+
+
+class BehindAFirewall(InAPrivateNetwork):
     def drop(self, port: object, condition: str = "") -> None:
         self.run_inside("nft", ";".join(f"add rule ip faults in tcp {end} {port} {condition} drop"
                                         for end in ("sport", "dport")))
@@ -67,24 +145,30 @@ class BehindAFirewall(LongSums):
         return bool(ports)
 
     # journal/bugs/dead-side-stream-hangs-a-long-call.md
-    @known_issue(
-        "lost job or node",
-        trigger="With emulation off, a link is out for about 2.5 s in a long call, or a firewall forgets idle streams.",
-        effect="The call can hang for good, with no warning.",
-        way_round="Set `link-streams` to 0.")
     def test_streams_that_it_forgets_only_delay_a_long_call(self) -> None:
         self.prepare("1x2", 2, *self.inside)
         self.job.start()
         self.check_that_it_only_delays(self.forget_idle_connections)
 
     # journal/bugs/wrong-mtu-evicts-too-soon.md
-    @known_issue(
-        "lost job or node",
-        trigger="With emulation off, a node's only link loses long packets, as with a wrong MTU.",
-        effect="The node is evicted after 3 s, and not 10 to 20.",
-        way_round="Raise `suspicion-timeout`.")
     def test_a_node_stays_though_its_only_link_loses_long_packets_for_8_s(self) -> None:
-        self.prepare("1x3", 0, *self.inside)
+        self.lose_long_packets_for_8_s(link_streams=0)
+
+    def test_a_node_stays_though_its_side_streams_lose_long_packets_for_8_s(self) -> None:
+        self.lose_long_packets_for_8_s(link_streams=2)
+
+    def test_a_node_whose_only_link_loses_long_packets_for_good_is_left_out(self) -> None:
+        self.prepare("1x3", 2, *self.inside)
+        self.job.start()
+        self.play_a_round()
+        began = time.monotonic()
+        self.drop(self.job.addresses[2][1], "meta length > 1500")
+        self.begin_round()
+        self.assertTrue(self.job.all_say([0, 1], "(allreduce) failed: rank 2"), self.job.output())
+        self.assertGreater(time.monotonic() - began, 10)
+
+    def lose_long_packets_for_8_s(self, link_streams: int) -> None:
+        self.prepare("1x3", link_streams, *self.inside)
         self.job.start()
         for _ in range(3):  # A node that is short of CPU does not count that time against its neighbour.
             self.play_a_round()
@@ -119,11 +203,6 @@ class DroppingRelay(Relay):
 
 class BehindARelay(LongSums):
     # journal/bugs/dropped-frames-hang-a-long-call.md
-    @known_issue(
-        "lost job or node",
-        trigger="With emulation off, a relay drops the last frames that one of a link's streams carries for a call.",
-        effect="The stream stays open, and the call hangs for good.",
-        way_round="Set `link-streams` to 0.")
     def test_frames_that_it_drops_only_delay_a_long_call(self) -> None:
         self.prepare("1x2", 1)
         relay = DroppingRelay(self, self.job.addresses[1])

@@ -139,6 +139,19 @@ TEST_P(SideStreams, BreakTheConnectionWhenOneEndsWithAFrameLost) {
   expect_received_in_order();
 }
 
+TEST_P(SideStreams, BreakTheConnectionAtAWriterWhoseIdleStreamHangsUp) {
+  auto [near, far] = connected_ends(GetParam());
+  const auto outgoing = add_outgoing(std::move(near));
+  ASSERT_EQ(::send(far.socket.get(), "!", 1, 0), 1);
+  while (!outgoing->is_ready()) std::this_thread::sleep_for(1ms);
+  far = {};
+  const Time latest = os::clock_now() + 60s;
+  while (sender_->receive(received_)) {
+    ASSERT_LT(os::clock_now(), latest);
+    sender_poller_.wait(latest);
+  }
+}
+
 TEST_P(SideStreams, ShowLifeForAWhileIfHellosWaitBehindAStarvedThread) {
   add_stream();
   std::promise<void> gets_a_core;
@@ -176,6 +189,24 @@ TEST_P(SideStreams, BringAllThatWasSentBeforeTheFirstStreamEnded) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Frames, SideStreams, testing::Bool());
+
+TEST(StallClocks, AWritersRunsOnlyWhileTheNetworkHoldsItsBytesUp) {
+  transport::WritersStallClock clock;
+  EXPECT_EQ(clock.sample(Time(1s), {.acknowledged_bytes = 5, .awaits_network = true}), 0s);
+  EXPECT_EQ(clock.sample(Time(3s), {.acknowledged_bytes = 5, .awaits_network = true}), 2s);
+  EXPECT_EQ(clock.sample(Time(4s), {.acknowledged_bytes = 6, .awaits_network = true}), 0s);
+  EXPECT_EQ(clock.sample(Time(8s), {.acknowledged_bytes = 6, .receiver_is_full = true}), 0s);
+  EXPECT_EQ(clock.sample(Time(9s), {.acknowledged_bytes = 6, .awaits_network = true}), 0s);
+}
+
+TEST(StallClocks, AReadersCountsLittleOfAPause) {
+  transport::ReadersStallClock clock;
+  EXPECT_EQ(clock.sample(Time(1s), 1, 7), 0s);
+  EXPECT_EQ(clock.sample(Time(1100ms), 2, 7), 100ms);
+  EXPECT_EQ(clock.sample(Time(3s), 2, 7), 100ms);
+  EXPECT_EQ(clock.sample(Time(4s), 20, 7), 400ms);
+  EXPECT_EQ(clock.sample(Time(5s), 21, 8), 0s);
+}
 
 // Machines of one job may make their tags with different libraries.
 TEST(Tags, AreThoseOfOpenSslsGmac) {
