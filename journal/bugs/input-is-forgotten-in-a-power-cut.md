@@ -7,6 +7,7 @@ An independent check of the operator's tools gave rank 0 a thousand ones, and th
 - 3, after a power cut from which the first host did not return. A standby with no input took its place. With no power cut, that standby is refused.
 - 1002 in the same story, if the standby's copy of the file lacked a line.
 - 3, if the first host came back with no input, though the other two had it.
+- 6 for 1006, though every machine had the input, if the next attempt began with rank 0 on a spare and the program read before `join()`. In a live attempt that is an error.
 - 1503 with no power cut, if a line was added to the file and rank 0 was restarted.
 
 ## Cause

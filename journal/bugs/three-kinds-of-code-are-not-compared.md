@@ -10,7 +10,7 @@ An independent check of the operator's tools replaced a file under a running job
 
 ## Cause
 
-A launcher compares a script only as it meets the others, and restarts a node from the script's path. A rank compares only a script that its own process interprets.
+A launcher compares a script only as it meets the others, and restarts a node from the script's path. One that joins a live attempt leaves the comparison of builds to its ranks. A rank compares only a script that its own process interprets.
 In `os/program_digest.cpp`, any path that begins with `/lib`, `/usr/lib` or `linux-` is the system's, and the executable is `/proc/self/exe`, which may be the loader.
 
 ## Fix

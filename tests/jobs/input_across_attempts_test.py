@@ -63,6 +63,15 @@ class InputAfterAPowerCut(WholeInputTest):
         others = [self.on(machine, "resume", stdin=self.file()) for machine in (1, 2)]
         self.assert_whole_or_refused(self.on(3, "resume", stdin=self.file(THOUSAND[:-11])), *others, total=1003)
 
+    @known_issue("wrong result",
+                 trigger="Rank 0 reads standard input before `join()`, and an attempt begins with it on a spare.",
+                 effect="If no launcher has seen the last attempt, it goes on with an empty input.",
+                 way_round="Read it after `join()`.")
+    def test_is_missed_on_a_spare_that_has_read_before_it_joined(self) -> None:
+        self.grid, self.words = ("--grid", "3x3", "--spares", "column"), ("./model", "early")
+        self.cut_power(self.begin(self.file(), self.file(), self.file()))
+        self.assert_whole_or_refused(*(self.on(machine, "resume", stdin=self.file()) for machine in (1, 2)), total=1006)
+
 
 class AnInputFileThatHasGrown(WholeInputTest):
     @known_issue("wrong result",

@@ -5,27 +5,43 @@ import re
 from harness import CannotRun, known_issue, main, unsanitized, wait_until
 from shares_harness import SharesTest
 
+edited_script = known_issue(
+    "wrong result",
+    trigger="The job's program is a `#!` script that starts the model, and is edited while the job runs.",
+    effect="A restarted node or machine runs the new script beside the others' old one.",
+    way_round="Give each job a copy of its script.",
+)
+
 
 class ANodeWithOtherCode(SharesTest):
-    def check(self, name: str, old: bytes | str, new: bytes | str) -> None:
+    def check(self, name: str, old: bytes | str, new: bytes | str, reboots: bool = False) -> None:
         """The file gives each rank a share of 1, and then of 7."""
         self.replace(name, old)
         launchers = self.under_way("resume")
         self.replace(name, new)
-        self.kill(1, launchers[1])
-        wait_until(lambda: len(self.lives(1, launchers[1])) > 1, "the rank's return")
+        if reboots:
+            launchers[1].end()
+            launchers[0].must_say("no spare is left")
+            launchers[1] = self.on(1, "resume")
+        else:
+            self.kill(1, launchers[1])
+            wait_until(lambda: len(self.lives(1, launchers[1])) > 1, "the rank's return")
         self.must_go_on(*launchers)
         self.assertLessEqual({total for it in launchers for total in self.sums(it)}, {3, 21})
 
-    @known_issue("wrong result",
-                 trigger="The job's program is a `#!` script that starts the model, and is edited while the job runs.",
-                 effect="A restarted node runs the new script beside the others' old one.",
-                 way_round="Give each job a copy of its script.")
-    def test_does_not_get_in_by_an_edited_shell_script(self) -> None:
+    def check_script(self, reboots: bool) -> None:
         self.words = ("./run-model",)
         self.replace("calm", "0\n")
         self.replace("storm", "6\n")
-        self.check("run-model", "#!/bin/sh\nexec ./model < calm\n", "#!/bin/sh\nexec ./model < storm\n")
+        self.check("run-model", "#!/bin/sh\nexec ./model < calm\n", "#!/bin/sh\nexec ./model < storm\n", reboots)
+
+    @edited_script
+    def test_does_not_get_in_by_an_edited_shell_script(self) -> None:
+        self.check_script(reboots=False)
+
+    @edited_script
+    def test_does_not_get_in_by_an_edited_shell_script_after_a_reboot(self) -> None:
+        self.check_script(reboots=True)
 
     @known_issue("wrong result",
                  trigger="A library is rebuilt whose path only begins like the system's, as `/libs` or `linux-x64`.",
