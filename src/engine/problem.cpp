@@ -49,6 +49,7 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
       .root = has_root(call.collective) ? rank_map.node_of(call.root) : rank_map.nodes().front()};
   if (!has_blocks(problem.collective)) {
     problem.is_in_batch = call.place && call.collective == Collective::allreduce;
+    problem.is_custom = call.op == Op::custom && call.collective == Collective::allreduce;
     problem.bytes = call.count * call.element;
     return problem;
   }

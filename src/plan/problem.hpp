@@ -96,12 +96,16 @@ struct Problem {
   std::size_t unit = 1;                  // The bytes in one of their elements.
   // Of an allreduce that no commit follows. It may change the schedule, but never the bits.
   bool is_in_batch = false;
+  // Of an allreduce by the program's own operation. That need not give every node the
+  // same bytes, as in a struct's padding, so no two nodes may both work out a part of the result.
+  bool is_custom = false;
 
   bool operator==(const Problem& other) const {
     // The binding stops compiling when a member is added.
     const auto plain_members = [](const Problem& of) {
-      const auto& [collective, bytes, element, root, blocks, trades, unit, is_in_batch] = of;
-      return std::tie(collective, bytes, element, root, unit, is_in_batch, blocks);
+      const auto& [collective, bytes, element, root, blocks, trades, unit, is_in_batch, is_custom] =
+          of;
+      return std::tie(collective, bytes, element, root, unit, is_in_batch, is_custom, blocks);
     };
     return plain_members(*this) == plain_members(other) && are_equal(trades, other.trades);
   }

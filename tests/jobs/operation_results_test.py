@@ -4,7 +4,7 @@ import shutil
 import unittest
 from pathlib import Path
 
-from harness import BUILD, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import BUILD, SOURCE, CannotRun, JobTest, main, unsanitized
 
 PADDED = """
 #include <unistd.h>
@@ -26,6 +26,26 @@ int main() {
   std::printf("bytes ");
   for (std::byte byte : std::as_bytes(std::span(totals))) std::printf("%02x", static_cast<int>(byte));
   std::puts("");
+}
+"""
+STAMPED = """
+#include <unistd.h>
+#include <cstdio>
+#include <gridcast/gridcast.hpp>
+int main() {
+  gridcast::Communicator world = gridcast::join();
+  const auto stamp = gridcast::custom<int>([](int, int) { return getpid(); });
+  for (int in_batch : {0, 1}) {
+    for (std::size_t count = 1; count < 1'000'000; count *= 3) {
+      std::vector<int> stamps(count);
+      std::optional<gridcast::Batch> batch;
+      if (in_batch) batch.emplace(world.begin_batch());
+      if (!world.allreduce(stamps, stamps, stamp) || (batch && !batch->end())) return 1;
+      std::size_t digest = 0;
+      for (int one : stamps) digest = 31 * digest + one;
+      std::printf("call %d-%zu gave %zx\\n", in_batch, count, digest);
+    }
+  }
 }
 """
 LIBRARY = """
@@ -73,13 +93,15 @@ class OneOperation(JobTest):
 
     # journal/bugs/clang-leaves-a-results-padding.md
     @unittest.skipUnless(shutil.which("clang++-16"), "it needs Clang")
-    @known_issue(
-        "wrong result",
-        trigger="A short allreduce has a custom operation on a padded struct, and was compiled by Clang.",
-        effect="The result's padding differs between ranks, and so does a checksum of it.",
-        way_round="Give the struct no padding, or compare its members.")
     def test_gives_all_ranks_the_same_bytes_under_clang(self) -> None:
         self.check_bytes(3, "clang++-16")
+
+    def test_gives_all_ranks_the_same_bytes_whatever_it_leaves_in_them(self) -> None:
+        program = self.compile("stamped", STAMPED)
+        for grid, emulate in ("2x2", "false"), ("3x5", "false"), ("4x4", "false"), ("3x3", "true"):
+            output = self.output_of(BUILD / "gridcast", "run", "--grid", grid, f"--emulate={emulate}", "--", program)
+            results = set(re.findall(r"call (\S+) gave (\w+)", output))
+            self.assertEqual((len(dict(results)), len(results)), (26, 26), f"{grid}: {sorted(results)}")
 
     def test_may_come_from_the_executable_or_from_its_library(self) -> None:
         library = self.compile("library.so", LIBRARY, "-shared", "-fPIC", "-fvisibility=hidden")

@@ -105,6 +105,7 @@ Effort least_effort(const PlanContext& context, const Problem& problem) {
   const auto& stages = context.layout<Stages>();
   const double rate = rate_of(context.topology());
   Effort best(stages, stages.size(), problem.bytes);
+  if (problem.is_custom) return best;
   for (std::size_t at = stages.size(); at > 0 && stages[at - 1].front().are_all_neighbours();
        --at) {
     const Effort rival(stages, at - 1, problem.bytes);

@@ -11,6 +11,7 @@
 //    Each piece is summed toward its node, from both sides.
 // 2. Once the parts are so short that a step costs more than their bytes, the nodes of each line
 //    that is left send each other their whole parts, and all add them up in the line's order.
+//    A custom operation never does that.
 // 3. The totals spread back through the stages of step 1, in reverse.
 //
 // journal/decisions/middle-sums.md has the measurements.

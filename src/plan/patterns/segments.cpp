@@ -244,7 +244,9 @@ bool sums_by_segments(const PlanContext& context, const Problem& problem) {
 void sum_by_segments(Plan& plan) {
   const bool has_rounds =
       plan.context().topology().prefers_rounds() && Rectangle(plan.context()).is_small();
-  plan.problem().is_in_batch || has_rounds ? sum_in_one_crossing(plan) : sum_to_hub(plan);
+  const Problem& problem = plan.problem();
+  !problem.is_custom && (problem.is_in_batch || has_rounds) ? sum_in_one_crossing(plan)
+                                                            : sum_to_hub(plan);
 }
 
 }  // namespace gridcast::plan
