@@ -222,14 +222,14 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A node that was starved of CPU was evicted](bugs/starved-node-is-evicted.md)
 - [A mount point still becomes a voter](bugs/a-mount-point-still-becomes-a-voter.md) **open**
 - [Cached listings hide a newer job from an older one](bugs/cached-listings-hide-a-newer-job.md) **open**
-- [Clang leaves a result's padding as it was](bugs/clang-leaves-a-results-padding.md) **open**
-- [A side stream that dies in silence hangs a long call](bugs/dead-side-stream-hangs-a-long-call.md) **open**
+- [Clang left a result's padding as it was](bugs/clang-leaves-a-results-padding.md)
+- [A side stream that dies in silence hangs a long call](bugs/dead-side-stream-hangs-a-long-call.md)
 - [A death after the last call fails the job, with a spare free](bugs/death-after-the-last-call-fails-the-job.md) **open**
-- [Frames that a relay drops hang a long call](bugs/dropped-frames-hang-a-long-call.md) **open**
+- [Frames that a relay drops hang a long call](bugs/dropped-frames-hang-a-long-call.md)
 - [With two requests open, one death evicted healthy nodes](bugs/dropping-a-doomed-request-evicts.md)
 - [A kill before the first map counts as the program's failure](bugs/early-kill-counts-as-a-failure.md) **open**
 - [A network that healed evicted healthy nodes](bugs/healed-network-evicts-healthy-nodes.md)
-- [A death or a save raises SIGFPE under the trap `inexact`](bugs/inexact-trap-kills-survivors.md) **open**
+- [A death or a save raises SIGFPE under the trap `inexact`](bugs/inexact-trap-kills-survivors.md)
 - [A job deletes a user's files whose names are like stamps](bugs/job-deletes-files-with-names-like-stamps.md)
 - [Many failures at once silence a node](bugs/many-failures-silence-a-node.md)
 - [An exchange of millions of messages evicts its node](bugs/many-messages-evict-their-node.md) **open**
@@ -243,7 +243,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Going back hides a death where the call stack is the first restore's](bugs/two-places-pass-for-one.md) **open**
 - [With `exit-hook` off, an exit spoils another rank's sum](bugs/unhooked-exit-spoils-a-sum.md) **open**
 - [A run that finished on a full disk gave 0, and later ran again](bugs/unrecorded-end-passes-for-a-success.md)
-- [A wrong MTU evicts a node after 3 s](bugs/wrong-mtu-evicts-too-soon.md) **open**
+- [A wrong MTU evicts a node after 3 s](bugs/wrong-mtu-evicts-too-soon.md)
 
 ### Communicators
 
@@ -270,8 +270,9 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [An abandoned batch hid a death, and later sums lacked a rank](bugs/abandoned-batch-hides-a-death.md)
 - [A batch keeps an old pattern's name](bugs/batch-keeps-an-old-patterns-name.md)
 - [An exit before a batch's first call gave `mismatch`](bugs/exit-before-a-batchs-first-call.md)
-- ["Reopen, or else split" loses the job at its first death](bugs/reopen-or-split-loses-the-job.md) **open**
+- ["Reopen, or else split" loses the job at its first death](bugs/reopen-or-split-loses-the-job.md)
 - [A row's sum inside a failed batch hangs the job](bugs/row-sum-in-a-failed-batch-hangs.md) **open**
+- [`abandon()` waits on a communicator of a later era](bugs/abandon-waits-on-a-communicator-of-a-later-era.md)
 
 ### Checkpoints and named runs
 
@@ -298,7 +299,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The disks of machines without ranks are not read](bugs/idle-machines-disks-are-not-read.md) **open**
 - [The disks of machines without ranks do not vote](bugs/idle-machines-disks-do-not-vote.md) **open**
 - [Disks that are mounted late lose their checkpoint](bugs/late-mounts-lose-their-checkpoint.md)
-- [A late wait for a save loses the job](bugs/late-wait-for-a-save-loses-the-job.md) **open**
+- [A late wait for a save loses the job](bugs/late-wait-for-a-save-loses-the-job.md)
 - [A standby kept `--lost-disks` for good](bugs/lost-disks-stays-on-a-standby.md)
 - [Machines join a dead attempt, and that counts as the program's failure](bugs/machines-join-a-dead-attempt.md) **open**
 - [Folders that are merged into one lack a majority](bugs/merged-folders-lack-a-majority.md) **open**
@@ -312,7 +313,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A request to save goes by the last checkpoint's types and shapes](bugs/request-to-save-goes-by-the-last-form.md)
 - [A job that had lost half of its nodes began afresh, and exited with 0](bugs/restarted-job-begins-afresh.md)
 - [A restore hangs behind a restarted node](bugs/restore-hangs-behind-a-restarted-node.md)
-- [`restore()` spins past its deadline while spares are short](bugs/restore-spins-while-spares-are-short.md) **open**
+- [`restore()` spins past its deadline while spares are short](bugs/restore-spins-while-spares-are-short.md)
 - [A restore swapped a record's fields, and took 2x3 for 3x2](bugs/restore-swaps-fields-and-shapes.md)
 - [A run that is created on a small machine of spares never runs](bugs/run-created-on-a-machine-of-spares.md) **open**
 - [A run is lost with the disk on which it was created](bugs/run-is-lost-with-its-first-disk.md) **open**
@@ -325,6 +326,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [States pile up on a machine's only rank](bugs/states-pile-up-on-one-rank.md) **open**
 - [An unseen failure hides a death from a restore that goes back](bugs/unseen-failure-hides-a-death-from-a-restore.md)
 - [A huge file gave only `std::bad_alloc`](bugs/huge-file-is-not-named.md)
+- [A standby is refused only when it is needed](bugs/standby-is-refused-only-when-needed.md)
 
 ### A rank's process
 
@@ -607,6 +609,11 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [`story` forgot why an attempt ended](bugs/story-forgets-why-an-attempt-ended.md)
 - [Two builds of a program ran as one job](bugs/two-builds-run-as-one-job.md)
 - [A wrong key is not named](bugs/wrong-key-and-huge-file-are-not-named.md) **open**
+- [A move opens the torus under its copies](bugs/a-move-opens-the-torus-under-its-copies.md)
+- [A row that dies in turn takes half a mesh](bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md)
+- [A named run forgets rank 0's input in a power cut](bugs/input-is-forgotten-in-a-power-cut.md)
+- [Partners avoid a row that no job outlives](bugs/partners-avoid-a-row-that-no-job-outlives.md)
+- [Three kinds of code are left out of a job's build](bugs/three-kinds-of-code-are-not-compared.md)
 
 ### Strangers and keys
 
