@@ -5,20 +5,11 @@
 #include <functional>
 
 #include "base/time.hpp"
+#include "client/idle_disks.hpp"
 #include "grid/placement.hpp"
 #include "storage/record.hpp"
 
 namespace gridcast::client {
-
-// Of all that the job's launchers found as it began, also on machines that have no ranks.
-struct NewestDisk {
-  std::string machine;
-  storage::Stamp record;
-  std::uint64_t last_fruitful = 0;  // The number of the attempt that wrote its checkpoint.
-  // Of every machine's disk, as in storage::FolderNames.
-  std::vector<std::pair<storage::DiskName, storage::DiskName>> all_names;
-  std::string clash;  // Names two machines whose folders hold different runs.
-};
 
 struct CheckpointSettings {
   Placement racks;               // Each counts as one "machine".
@@ -29,7 +20,7 @@ struct CheckpointSettings {
   // Of a named run, whose launchers have claimed this attempt. Otherwise these are zero.
   std::uint64_t named_run = 0;
   storage::AttemptId attempt;
-  NewestDisk newest_disk;
+  IdleDisks idle;
   // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`. That
   // tells the launcher, lets the program tidy up, and exits.
   std::function<bool()> is_asked_to_stop = [] { return false; };

@@ -1,13 +1,13 @@
 // Opening a run, and loading its checkpoint. disk_steps.hpp has the invariants.
 #include <algorithm>
 
-#include "base/checksum.hpp"
 #include "client/disk_steps.hpp"
 #include "os/machine.hpp"
 
 namespace gridcast::client {
 
 using storage::CheckpointFolder;
+using Reply = storage::DiskReply::State;
 using ImagesByRank = std::map<Rank, base::Bytes>;
 
 // What one rank finds in its folder.
@@ -16,12 +16,14 @@ struct DiskSteps::Survey {
   std::uint64_t record_size = 0;  // Of its newest, or 0 if that cannot be read.
   std::uint64_t machine = 0;
   std::uint64_t nonce = 0;
+  RanksDisk seat;
+  bool is_read = false;
 };
 
-// All but the last three are the same on every rank.
+// All but the last four are the same on every rank.
 struct DiskSteps::Loading {
   std::vector<Survey> surveys;
-  storage::Votes votes;
+  DiskReplies idle;
   storage::Stamp newest;
   std::optional<storage::DiskRecord> record;
   std::vector<std::uint64_t> has_own;
@@ -31,13 +33,16 @@ struct DiskSteps::Loading {
 
   base::Bytes own;
   ImagesByRank found;
-  std::string flaw;  // Of the file that this rank wanted.
+  std::string flaw;        // Of the file that this rank wanted.
+  std::string why_unread;  // Of its whole folder.
 
   storage::PartId part(Rank rank) const {
     return {record->run, *record->checkpoint, static_cast<std::uint64_t>(rank)};
   }
+  std::vector<storage::SeenDisk> ranks_disks() const;
   storage::DiskSet voters(const storage::DiskRecord& next,
-                          const std::vector<storage::Listing>& claimed) const;
+                          const std::vector<storage::Listing>& claimed,
+                          const DiskReplies& replies) const;
 };
 
 namespace {
@@ -60,37 +65,113 @@ void fill(Images& images, const ImagesByRank& from) {
   for (const auto& [rank, image] : from) next = std::ranges::copy(image, next).out;
 }
 
+// Ranks read only the disks that they sit on. So an idle one whose record is newer has no vote: if
+// the others are a majority, that record was never confirmed.
+bool has_a_vote(const storage::DiskReply& idle, const storage::Stamp& newest) {
+  return idle.state == Reply::done && idle.listing.newest_record <= newest;
+}
+
+// All that a verdict needs but the idle machines' replies. A copy may go to the disk's thread.
+struct Evidence {
+  std::vector<storage::SeenDisk> ranks_disks;
+  std::vector<std::string> idle_names;
+  std::optional<storage::DiskRecord> record;
+  storage::DiskTerms terms;
+
+  storage::DiskVerdict verdict(const DiskReplies& idle) const {
+    const storage::Stamp newest = record ? record->stamp : storage::Stamp();
+    std::vector<storage::SeenDisk> disks = ranks_disks;
+    std::string unread;
+    bool has_forked = false;  // As --lost-disks or a snapshot can make it.
+    for (std::size_t at = 0; at < idle.size(); ++at) {
+      const storage::Listing& listing = idle[at].listing;
+      if (idle[at].state == Reply::away && listing.run == 0) continue;
+      const bool is_foreign = record && listing.run != 0 && listing.run != record->run;
+      const bool counts = is_foreign || has_a_vote(idle[at], newest);
+      disks.push_back({.owner = idle_names[at],
+                       .reach = counts ? storage::Reach::here : storage::Reach::away,
+                       .listing = listing,
+                       .has_ranks = false});
+      if (is_foreign || listing.newest_record <= newest) continue;
+      unread = idle_names[at];
+      has_forked = has_forked || terms.lost_disks || idle[at].last_fruitful > newest.attempt.number;
+    }
+    storage::DiskVerdict verdict = judge_disks(disks, record, terms);
+    if (unread.empty() || (verdict.may_begin() && !has_forked)) return verdict;
+    return {.why = fmt::format("the run's newest `confirmed-` file is on {}, where no rank reads "
+                               "it. Nothing was changed. Start the job again, or if that file is "
+                               "of another run, empty its folder",
+                               unread)};
+  }
+};
+
+std::vector<std::string> names_of(const std::vector<std::uint64_t>& machines,
+                                  const storage::MachinesNote& all) {
+  std::vector<std::string> names;
+  names.reserve(machines.size());
+  for (const std::uint64_t at : machines)
+    names.push_back(at < all.names.size() ? all.names[at] : fmt::format("machine {}", at));
+  return names;
+}
+
+std::string lack_of_claims(const storage::DiskRecord& newest, storage::Votes votes,
+                           const DiskReplies& idle) {
+  for (const storage::DiskReply& reply : idle) {
+    if (has_a_vote(reply, newest.stamp)) reply.listing.add_to(votes);
+  }
+  return lack_of_majority(newest, votes);
+}
+
 }  // namespace
 
-std::uint64_t DiskSteps::layout() const {
+storage::DiskTerms DiskSteps::terms() const {
   std::vector<std::pair<int, int>> homes;
   for (Rank rank = 0; rank < ranks_; ++rank) {
     const Position home = world_.identity().position(rank);
     homes.emplace_back(home.row, home.column);
   }
-  return base::checksum(base::encode(homes));
+  return {settings_.named_run, homes.size(), storage::layout_of(homes),
+          settings_.lost_disks && !is_open()};
+}
+
+std::vector<storage::SeenDisk> DiskSteps::Loading::ranks_disks() const {
+  std::vector<storage::SeenDisk> disks;
+  disks.reserve(surveys.size());
+  for (const Survey& survey : surveys) {
+    disks.push_back({fmt::format("rank {}", disks.size()),
+                     survey.is_read ? storage::Reach::here : storage::Reach::unreadable,
+                     survey.listing, survey.record_size > 0});
+  }
+  return disks;
 }
 
 Request DiskSteps::survey(Loading& loading) {
   Survey mine;
   Request request = step("disk survey", [&] {
-    mine = {on_disk([](const CheckpointFolder& folder) { return folder.examine(); }), 0,
-            os::machine_identity(), storage::random_name()};
+    const auto [listing, why_unread] = on_disk(
+        [](const CheckpointFolder& folder) { return attempted([&] { return folder.examine(); }); });
+    loading.why_unread = why_unread;
+    mine = {.listing = listing.value_or(storage::Listing()),
+            .machine = os::machine_identity(),
+            .nonce = storage::random_name(),
+            .seat = own_disk({}),
+            .is_read = listing.has_value()};
     std::tie(loading.record, loading.flaw) =
         on_disk([stamp = mine.listing.newest_record](const CheckpointFolder& folder) {
           return attempted([&] { return folder.read_record(stamp); });
         });
     if (loading.record) mine.record_size = base::encode(*loading.record).size();
+    const std::uint64_t run = is_open() ? state_.record->run : settings_.named_run;
+    if (run != 0 && mine.listing.run != 0 && mine.listing.run != run) {
+      throw std::runtime_error(
+          fmt::format("the folder of rank {} holds another run than the others", self_));
+    }
     loading.surveys.resize(ranks_);
     return Communicator::typed(Collective::allgather, std::span(&mine, 1), loading.surveys);
   });
   if (has_failed(request)) return request;
-  for (const Survey& survey : loading.surveys) {
-    survey.listing.add_to(loading.votes);
+  for (const Survey& survey : loading.surveys)
     loading.newest = std::max(loading.newest, survey.listing.newest_record);
-  }
-  for (const auto& [name, copy_of] : settings_.newest_disk.all_names)
-    loading.votes.unused.insert({.name = name, .copy_of = copy_of});
   if (loading.newest == storage::Stamp()) {
     loading.record.reset();
     return request;
@@ -108,73 +189,35 @@ Request DiskSteps::survey(Loading& loading) {
   });
 }
 
+Request DiskSteps::survey_idle(Loading& loading) {
+  const Evidence evidence{loading.ranks_disks(),
+                          names_of(state_.idle_machines, settings_.idle.machines), loading.record,
+                          terms()};
+  return ask_idle(loading.idle, {}, [evidence](const DiskReplies& idle) {
+    return evidence.verdict(idle).kind != storage::DiskVerdict::Kind::wait;
+  });
+}
+
 std::string DiskSteps::objection_to(const Loading& loading) const {
-  std::uint64_t run = is_open() ? state_.record->run : loading.record ? loading.record->run : 0;
-  const bool is_named = settings_.named_run != 0;
-  if (is_named) run = settings_.named_run;
-  if (is_named && !loading.record)
-    return "no rank finds the run's record: is their `checkpoint-folder` that of the command?";
-  // A job that begins afresh marks all its disks before it claims any, and a record comes before
-  // the marks go. So claims with few marks and no record are of a run whose disks are away.
-  const auto is_founding = [](const Survey& survey) { return survey.listing.is_founding; };
-  const bool are_most_founding = 2 * std::ranges::count_if(loading.surveys, is_founding) > ranks_;
-  for (Rank rank = 0; rank < ranks_; ++rank) {
-    const storage::Listing& listing = loading.surveys[rank].listing;
-    if (run == 0) run = listing.run;
-    if (listing.run != 0 && listing.run != run)
-      return fmt::format("the folder of rank {} holds another run than the others", rank);
-    if (!is_named && listing.newest_run_record != storage::Stamp())
-      return "the folder holds a named run, which only `gridcast resume` may go on with";
-    if (!loading.record && listing.checkpoints > 0)
-      return "the folder holds checkpoints, but no `confirmed-` file says which is whole";
-    if (!loading.record && listing.newest_claim.number > 0 &&
-        !(listing.is_founding && are_most_founding)) {
-      return fmt::format(
-          "the folder of rank {} is of a run whose other disks are not here. Bring them back, or "
-          "to begin afresh, choose another folder",
-          rank);
-    }
-    if (is_open() && listing.newest_claim > state_.record->stamp.attempt)
-      return "a newer job has claimed the run's disks, so this one must end";
-  }
   if (is_open()) {
-    if (std::string lack = lack_of_majority(*state_.record, loading.votes); !lack.empty())
+    storage::Votes votes;
+    for (const Survey& survey : loading.surveys) {
+      if (survey.listing.newest_claim > state_.record->stamp.attempt)
+        return "a newer job has claimed the run's disks, so this one must end";
+      survey.listing.add_to(votes);
+    }
+    if (std::string lack = lack_of_claims(*state_.record, votes, loading.idle); !lack.empty())
       return lack;
     if (state_.confirmed_call != 0 &&
         loading.newest < storage::Stamp{state_.record->stamp.attempt, state_.confirmed_call}) {
-      return "no disk has the last `confirmed-` file that this job wrote. Nothing was changed";
+      return "no rank's disk has the last `confirmed-` file that this job wrote. Nothing was "
+             "changed";
     }
   }
-  if (!loading.record) return {};
-  const storage::DiskRecord& record = *loading.record;
-  if (record.checkpoint &&
-      (std::cmp_not_equal(record.ranks, ranks_) || record.layout != layout())) {
-    return fmt::format(
-        "the checkpoint on disk is of another grid, with {} ranks. To begin afresh, "
-        "choose another folder",
-        record.ranks);
-  }
-  return settings_.lost_disks || is_open() ? "" : lack_of_majority(record, loading.votes);
-}
-
-// Ranks read only the disks that they sit on. If those are a majority, a newer record elsewhere was
-// never confirmed, unless --lost-disks or a snapshot has forked the run. A machine that came late
-// may know more than the others, so each rank speaks for itself.
-Request DiskSteps::require_newest_disk(const Loading& loading) {
-  return step("newest", [&] {
-    const NewestDisk& known = settings_.newest_disk;
-    if (!known.clash.empty()) throw std::runtime_error(known.clash);
-    if (known.record <= loading.newest) return Call();
-    if (loading.record && known.last_fruitful <= loading.newest.attempt.number &&
-        lack_of_majority(*loading.record, {loading.votes.originals}).empty()) {
-      return Call();
-    }
-    throw std::runtime_error(fmt::format(
-        "the run's newest `confirmed-` file is on {}, where no rank reads it. Nothing was changed. "
-        "Order the hosts so that those with the run's disks get ranks. If it is of another run, "
-        "empty that folder",
-        known.machine));
-  });
+  const Evidence evidence{loading.ranks_disks(),
+                          names_of(state_.idle_machines, settings_.idle.machines), loading.record,
+                          terms()};
+  return evidence.verdict(loading.idle).why;
 }
 
 // Ranks may have moved since the save. Those that share a disk share out the search of it.
@@ -255,45 +298,42 @@ Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
   return request;
 }
 
-// The newest set of an attempt's first record. No parts are written for it, so it gains no disk
-// that lacks them.
+// Those of an attempt's first record. They change with the next checkpoint, and now only if there
+// is none yet, or if copies are to become disks.
 storage::DiskSet DiskSteps::Loading::voters(const storage::DiskRecord& next,
-                                            const std::vector<storage::Listing>& claimed) const {
-  storage::DiskSet holders;
-  if (next.checkpoint && !next.disk_sets.empty()) {
-    // Copies that are up to date take the place of a disk that is not here.
-    const storage::DiskSet& last = next.disk_sets.back();
-    holders = last;
-    for (const storage::Listing& it : claimed) {
-      const storage::DiskName place = it.names().place_in(last);
-      if (it.newest_record != newest || place == 0 || votes.originals.contains(place)) continue;
-      std::erase(holders, place);
-      if (std::ranges::count(holders, it.disk) == 0) holders.push_back(it.disk);
+                                            const std::vector<storage::Listing>& claimed,
+                                            const DiskReplies& replies) const {
+  storage::DiskSet last = next.disk_sets.empty() ? storage::DiskSet() : next.disk_sets.back();
+  storage::Candidates here;
+  bool has_copies = false;
+  const auto add = [&](const storage::Listing& disk, std::vector<storage::DiskName>& to) {
+    has_copies = has_copies || disk.copy_of != 0;
+    if (disk.disk != 0 && (!next.checkpoint || disk.newest_record != storage::Stamp())) {
+      to.push_back(disk.disk);
+    } else {
+      here.is_any_away = true;
     }
-    return set_of(std::move(holders));
+  };
+  // If partners share a disk, no save succeeds until all do. Any other is a bare mount point.
+  for (std::size_t rank = 0; rank < partners.size(); ++rank) {
+    if (claimed[rank].disk == claimed[partners[rank]].disk) add(claimed[rank], here.holders);
   }
-  if (!next.checkpoint) {
-    // If partners share a disk, no save succeeds until all do. Any other is a bare mount point.
-    for (std::size_t rank = 0; rank < claimed.size(); ++rank) {
-      if (claimed[rank].disk == claimed[partners[rank]].disk) holders.push_back(claimed[rank].disk);
-    }
-    holders = set_of(std::move(holders));
-    if (holders.size() == 1) return holders;
-  }
-  for (std::size_t rank = 0; rank < claimed.size(); ++rank) {
-    const std::size_t reader = !next.checkpoint || has_own[rank] != 0 ? rank : finders[rank] - 1;
-    holders.push_back(claimed[reader].disk);
-  }
-  return set_of(std::move(holders));
+  const bool is_shared = !here.holders.empty();
+  for (const storage::Listing& disk : claimed) add(disk, is_shared ? here.others : here.holders);
+  for (const storage::DiskReply& reply : replies)
+    add(reply.state == Reply::done ? reply.listing : storage::Listing(), here.others);
+  return next.checkpoint && !last.empty() && !has_copies ? last : choose_voters(here, last);
 }
 
 Request DiskSteps::claim(Loading& loading) {
   storage::DiskRecord next = loading.record.value_or(storage::DiskRecord());
   storage::AttemptId attempt = loading.newest.attempt;
-  for (const Survey& survey : loading.surveys) {
-    attempt = std::max(attempt, survey.listing.newest_claim);
-    next.run = std::max(next.run, survey.listing.run);
-  }
+  const auto note = [&](const storage::Listing& listing) {
+    attempt = std::max(attempt, listing.newest_claim);
+    if (next.run == 0) next.run = listing.run;
+  };
+  for (const Survey& survey : loading.surveys) note(survey.listing);
+  for (const storage::DiskReply& reply : loading.idle) note(reply.listing);
   attempt = {attempt.number + 1, loading.surveys.front().nonce};
   if (settings_.named_run != 0) attempt = settings_.attempt;
   if (next.run == 0) next.run = attempt.nonce;
@@ -310,37 +350,79 @@ Request DiskSteps::claim(Loading& loading) {
   storage::Listing mine;
   std::vector<storage::Listing> all;
   Request request = step("claim", [&] {
-    mine = on_disk([run = next.run, attempt](const CheckpointFolder& folder) {
-      return folder.claim(run, attempt);
-    });
+    if (loading.surveys[self_].is_read) {
+      mine = on_disk([run = next.run, attempt](const CheckpointFolder& folder) {
+        return folder.claim(run, attempt);
+      });
+    }
     all.resize(ranks_);
     if (!next.checkpoint)
       loading.partners = store_.partners(*world_.session->latest_era(), world_.identity().homes);
     return Communicator::typed(Collective::allgather, std::span(&mine, 1), all);
   });
   if (has_failed(request)) return request;
-  storage::DiskSet disks;
-  storage::Votes votes{.unused = loading.votes.unused};
+  storage::Votes votes;
   for (const storage::Listing& listing : all) {
     listing.add_to(votes);
-    disks.push_back(listing.disk);
     loading.is_overtaken = loading.is_overtaken || listing.newest_record > loading.newest;
   }
   if (loading.is_overtaken) return request;
-  disks = set_of(std::move(disks));
-  if (const std::string lack = lack_of_majority(next, votes); !lack.empty()) return refuse(lack);
-  const storage::DiskSet voters = loading.voters(next, all);
-  // Nobody need have synced a copy's files.
-  const auto was_copied = [](const storage::Listing& it) { return it.is_copy || it.copy_of != 0; };
-  state_.is_complete = voters == disks && std::ranges::count(loading.has_own, 0) == 0 &&
-                       std::ranges::none_of(all, was_copied);
-  has_opened_ = true;
-  next.ranks = ranks_;
-  next.layout = layout();
-  state_.record = std::move(next);
-  state_.disk = std::make_shared<storage::FolderNames>(mine.names());
+  const auto lack = std::bind_front(lack_of_claims, next, std::move(votes));
+  DiskReplies idle;
+  if (!state_.idle_machines.empty()) {
+    request = ask_idle(idle, {.run = next.run, .attempt = attempt, .is_founding = !loading.record},
+                       [lack](const DiskReplies& so_far) { return lack(so_far).empty(); });
+  }
+  if (has_failed(request)) return request;
+  if (const std::string why = lack(idle); !why.empty()) return refuse(why);
+  const storage::DiskSet voters = loading.voters(next, all, idle);
+  open(loading, std::move(next), all, voters);
   begin_record({attempt, request.sequence()}, voters);
   return finish_phases();
+}
+
+void DiskSteps::open(const Loading& loading, storage::DiskRecord record,
+                     const std::vector<storage::Listing>& claimed,
+                     const storage::DiskSet& voters) noexcept {
+  // Nobody need have synced a copy's files.
+  const auto is_as_left = [&](const storage::Listing& it) {
+    return !it.is_copy && it.copy_of == 0 && std::ranges::binary_search(voters, it.disk);
+  };
+  std::vector<RanksDisk> disks;
+  std::set<storage::DiskName> missing(voters.begin(), voters.end());
+  for (const storage::DiskReply& reply : loading.idle) {
+    if (reply.state == Reply::done) missing.erase(reply.listing.disk);
+  }
+  for (const storage::Listing& listing : claimed) {
+    missing.erase(listing.disk);
+    disks.push_back(loading.surveys[disks.size()].seat);
+    disks.back().names = listing.names();
+  }
+  state_.is_complete = missing.empty() && std::ranges::all_of(claimed, is_as_left) &&
+                       std::ranges::count(loading.has_own, 0) == 0;
+  has_opened_ = true;
+  record.ranks = ranks_;
+  record.layout = terms().layout;
+  state_.record = std::move(record);
+  state_.disk = std::make_shared<storage::FolderNames>(disks[self_].names);
+  note_disks(disks);
+}
+
+// It makes a collective only if there are idle machines, or to refuse.
+Request DiskSteps::judge(Loading& loading, Request surveyed) {
+  std::vector<RanksDisk> seats;
+  seats.reserve(ranks_);
+  for (const Survey& survey : loading.surveys) seats.push_back(survey.seat);
+  state_.idle_machines = idle_beside(seats);
+  Request request = state_.idle_machines.empty() ? std::move(surveyed) : survey_idle(loading);
+  if (has_failed(request)) return request;
+  const std::string objection = objection_to(loading);
+  if (objection.empty()) return request;
+  if (std::ranges::all_of(loading.surveys, &Survey::is_read)) return refuse(objection);
+  return step("unread", [&] {
+    if (loading.why_unread.empty()) return Call();
+    throw std::runtime_error(loading.why_unread + ", and " + objection);
+  });
 }
 
 Request DiskSteps::load(const RankState* wanted) {
@@ -348,10 +430,7 @@ Request DiskSteps::load(const RankState* wanted) {
   for (;;) {
     Loading loading;
     Request request = survey(loading);
-    if (has_failed(request)) return request;
-    if (const std::string objection = objection_to(loading); !objection.empty())
-      return refuse(objection);
-    if (!is_open()) request = require_newest_disk(loading);
+    if (!has_failed(request)) request = judge(loading, std::move(request));
     if (has_failed(request)) return request;
     if (loading.record && loading.record->checkpoint) {
       if (wanted == nullptr) return refuse_to_replace();

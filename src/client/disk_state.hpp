@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "gridcast/gridcast.hpp"
-#include "storage/checkpoint_folder.hpp"
+#include "storage/disk_errand.hpp"
 #include "storage/disk_thread.hpp"
 
 namespace gridcast::client {
@@ -28,6 +28,7 @@ struct DiskState {
     abandoned.reset();  // The others may have gone on to record it.
     may_replace = false;
     parts.clear();
+    last_confirmed.reset();
   }
   bool is_record_confirmed() const { return record->stamp.call == confirmed_call; }
 
@@ -52,6 +53,15 @@ struct DiskState {
   bool is_removing = false;  // The thread's last task is to remove what a record has replaced.
   Time timed_from;           // For the thread's present work.
   std::shared_ptr<storage::FolderNames> disk;  // Known once a write or a claim has finished.
+
+  // These three are of the present phases, and the same on all ranks.
+  storage::Votes ranks_votes;
+  std::vector<std::uint64_t> idle_machines;
+  bool has_waited_for_voters = false;
+  // Only rank 0 has these three.
+  bool owes_idle_a_record = false;  // They may still have the parts that it replaces.
+  storage::DiskErrand errand;       // Its last.
+  std::optional<storage::DiskRecord> last_confirmed;
 };
 
 }  // namespace gridcast::client

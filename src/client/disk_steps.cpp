@@ -34,12 +34,6 @@ storage::Stamp DiskSteps::stamp_of(const Request& step) const {
   return {state_.record->stamp.attempt, step.sequence()};
 }
 
-storage::DiskSet DiskSteps::set_of(std::vector<storage::DiskName> disks) {
-  std::ranges::sort(disks);
-  disks.erase(std::ranges::unique(disks).begin(), disks.end());
-  return disks;
-}
-
 // A thread that hangs is reported once for each timeout. Saves in between succeed, in memory.
 void DiskSteps::check_thread(Patience patience) {
   const Duration left = state_.timed_from + settings_.disk_timeout - os::clock_now();
@@ -164,6 +158,7 @@ void DiskSteps::write_if_due() {
     return;
   }
   state_.disk = std::make_shared<storage::FolderNames>();
+  state_.has_waited_for_voters = false;
   if (state_.is_record_confirmed()) return write_parts();
   begin(DiskPhase::claiming,
         [folder = CheckpointFolder(settings_.folder), run = state_.record->run, stamp = polled_,
@@ -185,7 +180,10 @@ void DiskSteps::write_parts() noexcept {
   begin(DiskPhase::writing,
         [folder = CheckpointFolder(settings_.folder), record = *state_.record, stamp = polled_,
          own = store_.confirmed.own, copies = store_.confirmed.copies, disk = state_.disk] {
-          *disk = folder.claim(record.run, stamp.attempt).names();
+          const storage::Listing found = folder.claim(record.run, stamp.attempt);
+          *disk = found.names();
+          if (found.newest_record == storage::Stamp() || found.newest_record == record.stamp)
+            folder.write_record_if_missing(record, found.disk);
           folder.make_room_for(stamp, record);
           for (const Images* images : {&own, &copies}) {
             std::span<const std::byte> rest = images->bytes();
@@ -196,55 +194,6 @@ void DiskSteps::write_parts() noexcept {
             }
           }
         });
-}
-
-void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept {
-  storage::DiskRecord& record = *state_.record;
-  record.stamp = stamp;
-  std::erase(record.disk_sets, disks);
-  record.disk_sets.push_back(disks);
-  begin(DiskPhase::recording, [folder = CheckpointFolder(settings_.folder), record,
-                               disk = state_.disk->name] { folder.write_record(record, disk); });
-}
-
-Request DiskSteps::record_written() {
-  std::vector<storage::FolderNames> disks;
-  std::vector<Rank> partners;
-  Request request = step("disks", [&] {
-    disks.resize(ranks_);
-    partners = store_.partners(*world_.session->latest_era(), world_.identity().homes);
-    return Communicator::typed(Collective::allgather, std::span(state_.disk.get(), 1), disks);
-  });
-  if (has_failed(request)) return request;
-  const std::string objection = begin_record_of_parts(stamp_of(request), disks, partners);
-  return objection.empty() ? std::move(request) : refuse(objection);
-}
-
-// Returns why not. A rank that stayed behind in the writing phase would remove what others record.
-std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
-                                             const std::vector<storage::FolderNames>& disks,
-                                             const std::vector<Rank>& partners) noexcept {
-  storage::Votes votes{.folders = {disks.begin(), disks.end()}};
-  for (const storage::FolderNames& disk : disks) votes.originals.insert(disk.name);
-  const storage::DiskSet present(votes.originals.begin(), votes.originals.end());
-  if (std::string lack = lack_of_majority(*state_.record, votes); !lack.empty()) return lack;
-  if (state_.phase == DiskPhase::claiming) {
-    const storage::DiskSet voters = state_.record->disk_sets.back();
-    state_.is_complete = false;  // It is about to be replaced, so nobody has looked.
-    begin_record(stamp, voters);
-    return {};
-  }
-  for (Rank rank = 0; rank < ranks_ && present.size() > 1; ++rank) {
-    if (disks[rank].name != disks[partners[rank]].name) continue;
-    return fmt::format(
-        "rank {} and its partner, rank {}, share one of the job's {} disks. Give all ranks one "
-        "shared folder, or each machine its own, and name any that share one in `racks`",
-        rank, partners[rank], present.size());
-  }
-  state_.record->checkpoint = state_.writing;
-  state_.is_complete = true;
-  begin_record(stamp, present);
-  return {};
 }
 
 void DiskSteps::log_confirmation() const noexcept try {
@@ -271,9 +220,7 @@ Request DiskSteps::move_on(Patience patience) {
     sets.clear();
     begin_record(polled_, newest);
   } else {
-    begin(DiskPhase::idle, [folder = CheckpointFolder(settings_.folder), record = *state_.record,
-                            self = self_] { folder.remove_all_before(record, self); });
-    state_.is_removing = true;
+    begin_removal();
     state_.confirmed_call = state_.record->stamp.call;
     log_confirmation();
   }

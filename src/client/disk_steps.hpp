@@ -3,7 +3,8 @@
 //
 //   idle ---> writing ------------> recording -------------> confirmed, and idle again
 //             all parts are synced  a record is synced on    whatever is older is removed
-//                                   every disk
+//                                   every rank's disk, and on
+//                                   a majority of the voters
 //
 // A death or a refusal ends the phase. If that leaves a record unconfirmed, then *claiming* comes
 // before the next write. It is like writing with no parts, and leads to the same record again.
@@ -13,6 +14,8 @@
 //   poll    allreduce  whether any thread is busy, any rank is new, or any disk has lost its parts
 //   tell    broadcast  the record, to ranks that are new, or from the disk that has the newest
 //   disks   allgather  which disk each rank wrote to
+//   idle    broadcast  what rank 0 has heard of the disks of machines without ranks, if there are
+//   any
 //
 // A job's first restore opens the run (disk_restore.cpp). It *surveys* the disks, *loads* the
 // newest record's checkpoint, *claims* the next attempt on every disk, and records that checkpoint
@@ -28,24 +31,30 @@
 // 3. A record is written, or trusted to be the newest, only by a job that has a majority of each of
 //    the last record's sets of disks. A new set first appears beside the old, as in Raft's joint
 //    consensus. A copy or a backup of a disk may be stale, so it counts only if none of the set is
-//    missing. It then takes a name of its own, since there may be other copies. No folder
-//    answers for two disks of one set.
+//    missing. It then takes a name of its own, since there may be other copies. Only merged
+//    folders answer for two disks of one set, and as copies.
 // 4. A writer syncs its record and then looks for a newer claim. A new attempt syncs its claim and
 //    then looks for a newer record. On the disk that their majorities share, one sees the other.
 // 5. Until a checkpoint has been loaded whole, nothing on any disk is changed.
 // 6. A checkpoint is replaced only by ranks that have all restored or written it, and have had no
 //    restore refused since.
-// 7. A disk joins a set only with its parts, or before the first checkpoint. A flush succeeds only
-//    if each rank's disk has that rank's parts.
+// 7. A disk joins a set only once it has a record, or before the first checkpoint. A flush succeeds
+//    only if each rank's disk has that rank's parts.
 // 8. Parts are written only under a confirmed record, and after all other checkpoints are removed.
 #pragma once
 
 #include "client/post_step.hpp"
 #include "client/state_image.hpp"
 #include "os/poller.hpp"
-#include "storage/checkpoint_folder.hpp"
+#include "storage/disk_verdict.hpp"
 
 namespace gridcast::client {
+
+struct RanksDisk {
+  storage::FolderNames names;
+  std::uint64_t machine = 0;
+  std::uint64_t machines = 0;  // Of the job, or 0 if the rank can send no errands.
+};
 
 // For one call of the program's, on the world of a job that uses disks. Each of these makes at
 // least one collective, and returns the request of the last, which has its outcome.
@@ -106,24 +115,43 @@ class DiskSteps {
   Request require_right_to_replace(Request polled);
   Request refuse_to_replace();
   void write_parts() noexcept;
-  Request record_written();
-  std::string begin_record_of_parts(const storage::Stamp& stamp,
-                                    const std::vector<storage::FolderNames>& disks,
-                                    const std::vector<Rank>& partners) noexcept;
-  void begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept;
   void begin(DiskPhase phase, std::function<void()> task) noexcept;
   void log_confirmation() const noexcept;
   void give_up_phase();
   void remove_abandoned();
-  static storage::DiskSet set_of(std::vector<storage::DiskName> disks);
+
+  RanksDisk own_disk(const storage::FolderNames& names) const;
+  static std::vector<std::uint64_t> idle_beside(const std::vector<RanksDisk>& disks);
+  void note_disks(const std::vector<RanksDisk>& disks) noexcept;
+  Request tell_of_idle(DiskReplies& replies, const std::function<DiskReplies()>& find);
+  Request ask_idle(DiskReplies& replies, const storage::DiskErrand& errand,
+                   const IdleDisks::Test& suffice);
+  Request record_written();
+  std::string begin_record_of_parts(const storage::Stamp& stamp,
+                                    const std::vector<RanksDisk>& disks,
+                                    const std::vector<Rank>& partners,
+                                    const DiskReplies& idle) noexcept;
+  void begin_wait_for_voters() noexcept;
+  void begin_record(const storage::Stamp& stamp, const storage::DiskSet& disks) noexcept;
+  std::function<void()> gathering_of_votes();
+  void begin_removal() noexcept;
+  // Only rank 0 calls these four.
+  std::set<std::uint64_t> live_machines() const;
+  DiskReplies known_replies();
+  std::function<DiskReplies()> canvass(IdleDisks::Test suffice);
+  std::function<DiskReplies()> errand_task(storage::DiskErrand errand, IdleDisks::Test suffice,
+                                           std::set<std::uint64_t> expected);
 
   Request survey(Loading& loading);
   std::string objection_to(const Loading& loading) const;
-  Request require_newest_disk(const Loading& loading);
+  Request survey_idle(Loading& loading);
+  Request judge(Loading& loading, Request surveyed);
   Request read_parts(Loading& loading, const RankState& wanted);
   Request search_for_parts(Loading& loading);
   Request claim(Loading& loading);
-  std::uint64_t layout() const;
+  void open(const Loading& loading, storage::DiskRecord record,
+            const std::vector<storage::Listing>& claimed, const storage::DiskSet& voters) noexcept;
+  storage::DiskTerms terms() const;
 
   CommHandle& world_;
   CheckpointStore& store_;

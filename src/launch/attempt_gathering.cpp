@@ -291,7 +291,7 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
                      .identity = launcher_.own.identity,
                      .attempt = {survey.newest_claim.number + 1, storage::random_name()},
                      .lost_disks = named_.lost_disks,
-                     .has_moved = !disk_.moved_disks(founders).empty(),
+                     .has_moved = !disk_.moved_disks(*view.record, founders).empty(),
                      .seats = verdict.moves};
   if (offer.has_moved || (!view.record->checkpoint && !offer.lost_disks))
     offer.record = view.record;
@@ -355,7 +355,8 @@ bool AttemptGathering::change_voters(const std::vector<bool>& claimed) {
     }
     change_ = offer.has_moved
                   ? after_a_move(*offer.record,
-                                 disk_.moved_disks({offer.founders.begin(), offer.founders.end()}))
+                                 disk_.moved_disks(*offer.record,
+                                                   {offer.founders.begin(), offer.founders.end()}))
                   : before_any_checkpoint(*offer.record, founders);
   }
   if (!std::ranges::binary_search(change_->writers, own_.disk.listing.disk)) return true;

@@ -39,6 +39,7 @@
 #include "launch/majority_check.hpp"
 #include "launch/named_run.hpp"
 #include "launch/standard_input.hpp"
+#include "storage/disk_errand.hpp"
 
 namespace gridcast::launch {
 
@@ -86,11 +87,13 @@ struct LauncherStatus {
   std::vector<std::uint32_t> ended_without;  // The machines that were lost when it ended the run.
   InputFacts input;                          // Rank 0's. All repeat it.
   AttemptStatus named;
+  storage::DiskErrand errand;                         // The last from a rank 0 on this machine.
+  std::map<std::size_t, storage::DiskReply> replies;  // By the machine whose errand it was.
   auto fields() {
     return std::tie(beat, life, identity, port, has_tried_disk, has_met_all, began, joining, joined,
                     left, idle, finishing, stopped, stops_at_checkpoint, cut_short, any_ended,
                     had_a_last_life, has_a_survivor, census, stranded, order, refused_by,
-                    saw_the_end, ended_without, input, named);
+                    saw_the_end, ended_without, input, named, errand, replies);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

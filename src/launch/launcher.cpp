@@ -7,6 +7,7 @@
 #include "config/quantities.hpp"
 #include "launch/attempt.hpp"
 #include "launch/capacity.hpp"
+#include "launch/errand_runner.hpp"
 #include "launch/founders.hpp"
 #include "launch/gathering.hpp"
 #include "launch/host_watch.hpp"
@@ -320,7 +321,7 @@ class Launcher::Parts {
     phase_ = Phase::running;
     own_.began = true;
     note_run(run);
-    note_newest_disk(context_);
+    errands_.begin();
     leave_all_directions();
     if (!gossip_log_.came_back() && !layout_.tasks && !job_.own_command.empty()) {
       gossip_log_.publish(kWayBack + way_back(job_.own_command, attempt_ ? RunId::none : run));
@@ -345,6 +346,7 @@ class Launcher::Parts {
   }
 
   void supervise() {
+    errands_.tick();
     if (context_.any(&LauncherStatus::stopped)) stop();
     if (ticks_ % kTendTicks == 0) share_.tend(context_.any(&LauncherStatus::finishing));
     if (ticks_ % kTendTicks == 0) pass_on_stop_at_checkpoint();
@@ -431,6 +433,7 @@ class Launcher::Parts {
   StartWatch start_watch_{context_};
   StrandedWatch stranded_watch_{context_, faults_, config::Key::read(files_.at("key-file"))};
   LostMachines lost_machines_{context_};
+  ErrandRunner errands_{context_};
   RetiredNodes retired_nodes_{context_};
   HostWatch host_watch_{context_, std::bind_front(&Parts::move_machine, this)};
   std::optional<NamedAttempt> attempt_;

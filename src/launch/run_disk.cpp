@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/checksum.hpp"
-#include "bootstrap/newest_disk_note.hpp"
 #include "bootstrap/seats_note.hpp"
 #include "launch/hosts.hpp"
 #include "launch/seats.hpp"
@@ -70,38 +69,6 @@ std::uint64_t checksum_of(const storage::RunCommand& command) {
 bool is_in_reach(const GossipLog& gossip, std::size_t machine) {
   const LauncherStatus& status = gossip.launcher_statuses()[machine];
   return status.beat > 0 && !status.left && gossip.silent_ticks(machine) < kInReachTicks;
-}
-
-void note_newest_disk(const LauncherContext& launcher) {
-  const std::vector<LauncherStatus>& statuses = launcher.statuses();
-  // A named run knows which it is, and passes over other runs' folders.
-  const auto record_on = [offer = launcher.gossip.offer()](const LauncherStatus& status) {
-    const storage::Listing& listing = status.named.disk.listing;
-    return offer && offer->run != listing.run ? storage::Stamp() : listing.newest_record;
-  };
-  const auto newest = std::ranges::max_element(statuses, {}, record_on);
-  storage::Stamp stamp = record_on(*newest);
-  if (stamp == storage::Stamp()) return;
-  // Its ranks will find that themselves, unless their script empties the folder on purpose.
-  if (stamp == record_on(launcher.own)) stamp = {};
-  bootstrap::NewestDiskNote note{
-      .own_folder = given_settings(launcher.job).checkpoint_folder,
-      .machine = launcher.layout.machines[newest - statuses.begin()].name,
-      .number = stamp.attempt.number,
-      .nonce = stamp.attempt.nonce,
-      .call = stamp.call,
-      .last_fruitful = newest->named.disk.last_fruitful};
-  for (const LauncherStatus& status : statuses) {
-    const storage::Listing& listing = status.named.disk.listing;
-    note.all_names.emplace_back(listing.disk, listing.copy_of);
-    if (launcher.job.named || listing.run == 0 || listing.run == newest->named.disk.listing.run)
-      continue;
-    note.clash =
-        fmt::format("the folder on {} holds another run than that on {}",
-                    launcher.layout.machines[&status - statuses.data()].name, note.machine);
-  }
-  if (!note.leave(launcher.mailbox))
-    throw std::runtime_error("cannot write in " + launcher.mailbox.place_of("").string());
 }
 
 std::vector<storage::SeenDisk> disks_of(const LauncherContext& launcher,
@@ -202,10 +169,11 @@ void RunDisk::record(const storage::DiskRecord& record) {
   });
 }
 
-storage::DiskSet RunDisk::moved_disks(const std::vector<bool>& machines) const {
-  if (!view_.record || view_.record->disk_sets.empty()) return {};
-  const storage::DiskRecord& newest = *view_.record;
-  const storage::DiskSet& last = newest.disk_sets.back();
+storage::DiskSet RunDisk::moved_disks(const storage::DiskRecord& newest,
+                                      const std::vector<bool>& machines) const {
+  if (newest.disk_sets.empty()) return {};
+  storage::DiskSet last = newest.disk_sets.back();
+  last.erase(std::ranges::unique(last).begin(), last.end());
   if (last.size() == 1) return {};  // Machines that are away may have further copies.
   storage::Votes votes;
   std::set<storage::DiskName> places;
@@ -215,7 +183,7 @@ storage::DiskSet RunDisk::moved_disks(const std::vector<bool>& machines) const {
     const storage::Listing& listing = launcher_.statuses()[machine].named.disk.listing;
     if (listing.run == newest.run && listing.newest_record > newest.stamp) return {};
     const storage::DiskName place = listing.names().place_in(last);
-    if (!machines[machine] || place == 0 || listing.newest_record != newest.stamp) continue;
+    if (!machines[machine] || place == 0 || listing.newest_record == storage::Stamp()) continue;
     listing.add_to(votes);
     places.insert(place);
     names.insert(listing.disk);

@@ -11,9 +11,6 @@ std::uint64_t checksum_of(const storage::RunCommand& command);
 // Whether that launcher was heard just now. That is over long before it counts as lost.
 bool is_in_reach(const GossipLog& gossip, std::size_t machine);
 
-// Just before it starts its ranks: tells them of the newest record that any launcher has reported.
-void note_newest_disk(const LauncherContext& launcher);
-
 // The disks as the launchers have reported them. Those of all other `machines` are away.
 std::vector<storage::SeenDisk> disks_of(const LauncherContext& launcher,
                                         const std::vector<bool>& machines);
@@ -57,8 +54,9 @@ class RunDisk {
   // they have. It gives why not, or nothing.
   std::string lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const;
   // The names of the run's disks on these machines, if some are copies. It is empty unless each
-  // disk is there just once, with the newest record.
-  storage::DiskSet moved_disks(const std::vector<bool>& machines) const;
+  // disk is there just once, with a record.
+  storage::DiskSet moved_disks(const storage::DiskRecord& newest,
+                               const std::vector<bool>& machines) const;
 
  private:
   void post(std::function<void(const storage::CheckpointFolder&)> write);

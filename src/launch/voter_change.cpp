@@ -6,9 +6,12 @@ namespace gridcast::launch {
 
 VoterChange after_a_move(const storage::DiskRecord& newest, const storage::DiskSet& names) {
   std::vector<storage::DiskSet> both = newest.disk_sets;
-  std::erase(both, names);
-  both.push_back(names);
-  return {names, {both, {names}}};
+  if (names.empty()) return {};
+  const storage::DiskSet voters =
+      storage::choose_voters({.others = names}, both.empty() ? names : both.back());
+  std::erase(both, voters);
+  both.push_back(voters);
+  return {names, {both, {voters}}};
 }
 
 VoterChange before_any_checkpoint(const storage::DiskRecord& newest,

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <csignal>
 
+#include "base/printable.hpp"
 #include "bootstrap/attempt_note.hpp"
-#include "bootstrap/newest_disk_note.hpp"
 #include "config/log.hpp"
 #include "runtime/checkpoint_witness.hpp"
 
@@ -22,17 +22,25 @@ void listen_for(int signal) {
   ::sigaction(signal, &action, nullptr);
 }
 
-// A script or the program may have chosen another folder than the launcher's.
-client::NewestDisk newest_disk_for(const std::filesystem::path& folder, const Mailbox& launcher) {
-  const auto note = bootstrap::NewestDiskNote::read(launcher);
-  if (!note) return {};
+template <class Note>
+Note read_note(const std::filesystem::path& mailbox, std::string_view name) {
+  return base::from_printable<Note>(Mailbox(mailbox).read(name).value_or("")).value_or(Note());
+}
+
+client::IdleDisks idle_disks_of(const config::Settings& settings) {
+  const std::filesystem::path& mailbox = settings.mailbox;
+  auto machines = read_note<storage::MachinesNote>(mailbox, storage::MachinesNote::kNote);
+  // A script or the program may have chosen another folder than the launcher's.
   std::error_code is_missing;
-  if (folder != note->own_folder && !equivalent(folder, note->own_folder, is_missing)) return {};
-  return {note->machine,
-          {{note->number, note->nonce}, note->call},
-          note->last_fruitful,
-          note->all_names,
-          note->clash};
+  if (settings.checkpoint_folder != machines.folder &&
+      !std::filesystem::equivalent(settings.checkpoint_folder, machines.folder, is_missing)) {
+    machines.names.clear();
+  }
+  return {std::move(machines),
+          [mailbox](const storage::DiskErrand& errand) {
+            return Mailbox(mailbox).leave(storage::DiskErrand::kNote, base::to_printable(errand));
+          },
+          [mailbox] { return read_note<client::DiskReplies>(mailbox, storage::kRepliesNote); }};
 }
 
 }  // namespace
@@ -64,7 +72,7 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
           .lost_disks = settings.lost_disks || named.lost_disks,
           .named_run = named.run,
           .attempt = {named.number, named.nonce},
-          .newest_disk = newest_disk_for(settings.checkpoint_folder, launcher),
+          .idle = idle_disks_of(settings),
           .is_asked_to_stop =
               [folder = settings.mailbox] {
                 return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);

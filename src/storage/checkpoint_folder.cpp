@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <numeric>
 
 #include "base/checksum.hpp"
 #include "os/descriptor.hpp"
@@ -79,6 +80,16 @@ std::vector<std::string> names_in(const fs::path& folder) {
   if (error && error != std::errc::no_such_file_or_directory)
     throw std::system_error(error, "cannot read " + folder.string());
   return names;
+}
+
+std::set<DiskName> voters_among(const std::vector<std::string>& names, std::string_view kind,
+                                const DiskSet& set) {
+  std::set<DiskName> voters;
+  for (const std::string& name : names) {
+    const DiskName disk = hexadecimal_in(name, kind);
+    if (std::ranges::binary_search(set, disk)) voters.insert(disk);
+  }
+  return voters;
 }
 
 // Only its name counts, so no damage to its contents can.
@@ -180,7 +191,9 @@ Listing CheckpointFolder::list() const {
   for (const std::string& name : names_in(path_ / kDisk)) {
     found.disk = std::max(found.disk, hexadecimal_in(name, ""));
     found.copy_of = std::max(found.copy_of, hexadecimal_in(name, kCopyOf));
+    found.merged += hexadecimal_in(name, kCopyOf);
   }
+  found.merged -= found.copy_of;
   for (const std::string& name : names_in(path_)) {
     const std::uint64_t run = hexadecimal_in(name, kRun);
     if (run != 0 && std::exchange(found.run, run) != 0)
@@ -203,38 +216,45 @@ Listing CheckpointFolder::examine() const {
   return found;
 }
 
-// Of a copy, it returns a checksum of what this machine can tell it by.
-std::uint64_t CheckpointFolder::add_what_the_record_shows(Listing& found) const {
-  if (found.newest_record == Stamp()) return 0;
+// It may have been copied into a folder that had a name already, or have taken one of its own
+// since. It has several originals only if their folders were merged.
+std::set<DiskName> CheckpointFolder::originals_by(const DiskRecord& record) const {
+  const auto names = names_in(path_ / kDisk);
+  for (auto set = record.disk_sets.rbegin(); set != record.disk_sets.rend(); ++set) {
+    std::set<DiskName> own = voters_among(names, "", *set);
+    std::set<DiskName> former = voters_among(names, kCopyOf, *set);
+    // A renaming marks all the old names before it removes any.
+    if (former.size() > own.size()) return former;
+    if (!own.empty()) return own;
+  }
+  // A disk has its first record before any lists it.
+  const Listing found = list();
+  if (found.disk == 0) return {};
+  return {found.copy_of != 0 ? found.copy_of : found.disk};
+}
+
+CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& found) const {
+  if (found.newest_record == Stamp()) return {};
   StoredFile file;
   try {
     file = file_or_its_copy(file_of(found.newest_record), [](StoredFile read) { return read; });
   } catch (const std::runtime_error&) {
-    return 0;  // Whoever needs the record is told why it cannot be read.
+    return {};  // Whoever needs the record is told why it cannot be read.
   }
   const DiskRecord record = base::decode<DiskRecord>(file.header).value_or(DiskRecord());
-  if (record.stamp != found.newest_record) return 0;
+  if (record.stamp != found.newest_record) return {};
   if (found.run == 0) found.run = record.run;
   found.newest_claim = std::max(found.newest_claim, record.stamp.attempt);
-  found.is_copy = file.is_copy();
-  if (!found.is_copy) return 0;
-  // It may have been copied into a folder that had a name already.
-  std::set<DiskName> former;
-  std::set<DiskName> own;
-  for (const std::string& name : names_in(path_ / kDisk)) {
-    former.insert(hexadecimal_in(name, kCopyOf));
-    own.insert(hexadecimal_in(name, ""));
-  }
-  found.copy_of = 0;
-  for (const DiskSet& set : record.disk_sets) {
-    auto name = std::ranges::find_first_of(set, own);
-    if (name == set.end()) name = std::ranges::find_first_of(set, former);
-    if (name != set.end()) found.copy_of = *name;
-  }
+  const std::set<DiskName> originals = originals_by(record);
+  found.is_copy = file.is_copy() || originals.size() > 1;
+  if (!found.is_copy) return {};
+  found.copy_of = originals.empty() ? 0 : *originals.rbegin();
+  found.merged = std::reduce(originals.begin(), originals.end()) - found.copy_of;
   const FileOrigin& origin = file.origin;
-  return base::checksum(fmt::format("{} {} {} {} {}", name_of(kRecord, record.stamp), found.copy_of,
-                                    origin.inode, origin.birth, origin.folders_birth)) |
-         1;
+  return {originals, base::checksum(fmt::format("{} {} {} {} {}", name_of(kRecord, record.stamp),
+                                                found.copy_of, origin.inode, origin.birth,
+                                                origin.folders_birth)) |
+                         1};
 }
 
 // The name is random, since copies on two machines may have the same inode, and no birth time. A
@@ -254,9 +274,10 @@ DiskName CheckpointFolder::name_for_copy(const Stamp& record, std::uint64_t orig
 }
 
 // The folder answers for the original at every step.
-void CheckpointFolder::rename_disk(DiskName original, DiskName own) const {
+void CheckpointFolder::rename_disk(const std::set<DiskName>& originals, DiskName own) const {
   const fs::path disk = path_ / kDisk;
-  const std::set kept = {copy_mark(original), fmt::format("{:016x}", own)};
+  std::set kept = {fmt::format("{:016x}", own)};
+  for (const DiskName original : originals) kept.insert(copy_mark(original));
   for (const std::string& name : kept) make_empty_file(disk / name);
   sync_folder(disk);
   for (const std::string_view kind : {kCopyOf, std::string_view()}) {
@@ -345,9 +366,9 @@ Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) con
   if (before.disk == 0) make_disk();
   Listing examined = before;
   if (before.newest_record.attempt != attempt) {
-    const std::uint64_t origin = add_what_the_record_shows(examined);
+    const Copy copy = add_what_the_record_shows(examined);
     if (examined.is_copy)
-      rename_disk(examined.copy_of, name_for_copy(before.newest_record, origin, attempt));
+      rename_disk(copy.originals, name_for_copy(before.newest_record, copy.origin, attempt));
   }
   if (before.run == 0) make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
   if (before.newest_claim != attempt) make_empty_file(path_ / name_of(kClaim, {attempt}));
@@ -392,7 +413,9 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
       fs::rename(draft, file);
     } catch (const std::system_error&) {
       ::unlink(draft.c_str());  // It may be tried again for days.
-      throw;
+      // Another rank may have written it and tidied up. And NFS may deny a renaming that it has
+      // done.
+      if (::access(file.c_str(), F_OK) != 0) throw;
     }
   }
   sync_folder(path_);
@@ -402,6 +425,10 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
 void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) const {
   write_twice(kRecord, record.run, record.stamp, base::encode(record), disk);
   touch_lasting_files();
+}
+
+void CheckpointFolder::write_record_if_missing(const DiskRecord& record, DiskName disk) const {
+  if (!fs::exists(file_of(record.stamp) += kCopy)) write_record(record, disk);
 }
 
 void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) const {
@@ -445,7 +472,7 @@ void CheckpointFolder::touch_lasting_files() const {
   for (const std::string& name : names_in(path_ / kDisk)) touch(path_ / kDisk / name);
   for (const std::string& name : names_in(path_)) {
     if (name == kDisk || name == kReadsInput || hexadecimal_in(name, kRun) != 0 ||
-        stamp_in(name, kClaim) || stamp_in(name, kRunRecord)) {
+        stamp_in(name, kClaim) || stamp_in(name, kRunRecord) || stamp_in(name, kRecord)) {
       touch(path_ / name);
     }
   }
@@ -459,8 +486,11 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
   const auto has_own_name = [&](const DiskSet& set) {
     return found.names().place_in(set) == found.disk;
   };
-  if (found.copy_of != 0 && std::ranges::all_of(confirmed.disk_sets, has_own_name))
-    ::unlink((path_ / kDisk / copy_mark(found.copy_of)).c_str());
+  if (found.copy_of != 0 && std::ranges::all_of(confirmed.disk_sets, has_own_name)) {
+    for (const std::string& name : names_in(path_ / kDisk)) {
+      if (hexadecimal_in(name, kCopyOf) != 0) ::unlink((path_ / kDisk / name).c_str());
+    }
+  }
   for (const std::string& name : names_in(path_)) {
     for (const std::string_view kind : {kClaim, kRecord, kCheckpoint, kTemporary}) {
       const std::optional<Stamp> stamp = stamp_in(name, kind);

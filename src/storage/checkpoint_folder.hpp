@@ -21,15 +21,16 @@ struct Listing {
   std::uint64_t checkpoints = 0;  // Whole or not.
   Stamp newest_run_record;
   DiskName copy_of = 0;      // The disk from which it was copied, while it may answer for that.
+  std::uint64_t merged = 0;  // As in FolderNames.
   bool is_founding = false;  // A job that began afresh has claimed it, and has confirmed no record.
   bool is_copy = false;      // Its newest record was not written here. list() does not tell.
 
-  FolderNames names() const { return {disk, copy_of}; }
+  FolderNames names() const { return {disk, copy_of, merged}; }
   void add_to(Votes& votes) const;
   bool operator==(const Listing&) const = default;
   auto fields() {
     return std::tie(disk, run, newest_claim, newest_record, checkpoints, newest_run_record, copy_of,
-                    is_founding, is_copy);
+                    merged, is_founding, is_copy);
   }
 };
 
@@ -78,6 +79,7 @@ class CheckpointFolder {
   void write_part(const PartId& part, bool is_copy, std::span<const std::byte> image) const;
   // Throws unless no newer attempt has a claim even afterwards, and this is still that disk.
   void write_record(const DiskRecord& record, DiskName disk) const;
+  void write_record_if_missing(const DiskRecord& record, DiskName disk) const;
   // Likewise. It then removes the older ones.
   void write_run_record(const RunRecord& record, DiskName disk) const;
   // Makes the folder and its name if need be, and throws unless a file can be written there.
@@ -92,10 +94,16 @@ class CheckpointFolder {
   void remove_checkpoint(const Stamp& never_recorded) const;
 
  private:
+  struct Copy {
+    std::set<DiskName> originals;
+    std::uint64_t origin = 0;  // A checksum of what this machine can tell it by.
+  };
+
   void make_disk() const;
-  std::uint64_t add_what_the_record_shows(Listing& found) const;
+  std::set<DiskName> originals_by(const DiskRecord& record) const;
+  Copy add_what_the_record_shows(Listing& found) const;
   DiskName name_for_copy(const Stamp& record, std::uint64_t origin, const AttemptId& attempt) const;
-  void rename_disk(DiskName original, DiskName own) const;
+  void rename_disk(const std::set<DiskName>& originals, DiskName own) const;
   void write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
                    std::span<const std::byte> header, DiskName disk) const;
   Listing require_newest(std::uint64_t run, const AttemptId& attempt) const;

@@ -105,7 +105,7 @@ class Judge {
       if (states_[at] >= DiskState::stale) originals.insert(disks_[at].listing.disk);
     }
     return !std::ranges::all_of(record.disk_sets, [&](const DiskSet& voters) {
-      return std::ranges::includes(originals, voters);
+      return std::ranges::includes(originals, std::set(voters.begin(), voters.end()));
     });
   }
 

@@ -3,15 +3,20 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 namespace gridcast::storage {
 namespace {
 
-std::set<DiskName> places_of(const std::set<FolderNames>& folders, const DiskSet& set) {
-  std::set<DiskName> places;
-  for (const FolderNames& folder : folders) places.insert(folder.place_in(set));
-  places.erase(0);
-  return places;
+bool are_all_here(const std::set<FolderNames>& folders, const DiskSet& recorded) {
+  std::map<DiskName, std::uint64_t> merged;
+  for (const FolderNames& folder : folders) merged[folder.place_in(recorded)] = folder.merged;
+  std::uint64_t missing = 0;
+  std::uint64_t found = 0;
+  for (const DiskName disk : std::set(recorded.begin(), recorded.end())) {
+    merged.contains(disk) ? found += merged[disk] : missing += disk;
+  }
+  return missing == 0 || missing == found;
 }
 
 }  // namespace
@@ -21,22 +26,38 @@ DiskName FolderNames::place_in(const DiskSet& set) const {
   return std::ranges::binary_search(set, copy_of) ? copy_of : 0;
 }
 
+DiskSet choose_voters(const Candidates& here, const DiskSet& last) {
+  std::set<DiskName> disks(here.holders.begin(), here.holders.end());
+  if (disks.size() != 1) disks.insert(here.others.begin(), here.others.end());
+  DiskSet voters(disks.begin(), disks.end());
+  if (voters.size() != 2) return voters;
+  disks.insert(last.begin(), last.end());
+  if (here.is_any_away && disks.size() == 3) return {disks.begin(), disks.end()};
+  // A disk that has just come may be a bare mount point.
+  const auto seniority = [&](DiskName disk) {
+    return std::pair(std::ranges::count(last, disk),
+                     !here.holders.empty() && disk == here.holders.front());
+  };
+  const DiskName senior = std::ranges::max(voters, {}, seniority);
+  return {voters.front(), senior, voters.back()};
+}
+
 std::string lack_of_majority(const DiskRecord& record, const Votes& votes) {
   const auto is_original = [&](DiskName disk) {
     return votes.originals.contains(disk) || (!record.checkpoint && votes.blank.contains(disk));
   };
   for (const DiskSet& recorded : record.disk_sets) {
-    std::set<DiskName> here = places_of(votes.folders, recorded);
     const std::size_t present = std::ranges::count_if(recorded, is_original);
+    if (2 * present > recorded.size() || are_all_here(votes.folders, recorded)) continue;
+    std::set<DiskName> here;
+    for (const FolderNames& folder : votes.folders) here.insert(folder.place_in(recorded));
+    here.erase(0);
     const std::size_t copies = here.size() - std::ranges::count_if(here, is_original);
-    here.merge(places_of(votes.unused, recorded));
-    const bool are_all_here = here.size() == recorded.size();
-    if (2 * (present + (are_all_here ? copies : 0)) > recorded.size()) continue;
     return fmt::format(
         "only {} of the run's {} disks are here{}, and the others may hold a newer checkpoint. "
         "Bring "
         "them back, or if they are gone for good, start the job with --lost-disks",
-        present + copies, recorded.size(),
+        here.size(), std::set(recorded.begin(), recorded.end()).size(),
         copies == 0 ? "" : fmt::format(", {} of them as a copy or a backup", copies));
   }
   return {};

@@ -31,12 +31,15 @@ struct Stamp {
 
 // A folder's random name. Ranks that see the same one share a disk.
 using DiskName = std::uint64_t;
-using DiskSet = std::vector<DiskName>;  // Ascending.
+using DiskSet = std::vector<DiskName>;  // Ascending. One that is there twice has two votes.
 
 // A folder that was copied has a name of its own, and for a while that of its original too.
 struct FolderNames {
   DiskName name = 0;
   DiskName copy_of = 0;
+  // If several were merged into it, the sum of the other originals' names. Those are random, so a
+  // sum shows whether any of a set is missing.
+  std::uint64_t merged = 0;
 
   // The one disk of the set for which it answers, or 0.
   DiskName place_in(const DiskSet& set) const;
@@ -61,11 +64,22 @@ struct Votes {
   std::set<DiskName> originals;
   // These too. But a copy or a backup may lack what the disk itself has confirmed.
   std::set<FolderNames> folders;
-  std::set<FolderNames> unused;  // It cannot claim these, but they are on its machines.
   // These hold no record and no parts, so they have no seal. Once there is a checkpoint, a disk
-  // joins a set only with its parts. Such a one is then a backup from before it joined.
+  // joins a set only with a record. Such a one is then a backup from before it joined.
   std::set<DiskName> blank;
 };
+
+// The disks that may be the next voters.
+struct Candidates {
+  std::vector<DiskName> holders = {};  // These have the parts, or will. Rank 0's is the first.
+  std::vector<DiskName> others = {};
+  bool is_any_away = false;  // Some machine's disk is not among them.
+};
+
+// All the candidates, with two exceptions. A disk that has all parts votes alone. And two equal
+// voters could lose neither: so a third of the `last` stays while a machine is away, or else one
+// of the two gets a second vote.
+DiskSet choose_voters(const Candidates& here, const DiskSet& last);
 
 // Empty if the job has, of each of the record's sets, a majority of the originals. Copies
 // count too if no disk of that set is missing.

@@ -9,16 +9,8 @@ TOO_FEW_DISKS = r"refused.*only \d of the run's \d disks"
 WAITS_FOR_DISKS = r"waiting, because only \d of the run's \d disks"  # And for no machine.
 PART_IS_MISSING = r"refused.*No other disk has it whole"
 
-idle_disks_do_not_vote = known_issue(
-    "stranded run",
-    trigger="Machines reboot in turn, or one is lost while another has only spares.",
-    effect="Saves are refused for lack of disks, though most or all are there.",
-    way_round="Put spares on every machine, and let ranks come home before the next reboot.",
-)
-
 
 class DisksWithoutRanks(TroubledRun):
-    @idle_disks_do_not_vote
     def test_vote_when_one_machine_of_three_is_lost(self) -> None:
         self.plan(3, "--spares", 1)
         self.under_way()
@@ -27,7 +19,6 @@ class DisksWithoutRanks(TroubledRun):
         self.allow("no-saves")
         self.assert_goes_on(unless=TOO_FEW_DISKS)
 
-    @idle_disks_do_not_vote
     def test_vote_when_two_machines_reboot_in_turn(self) -> None:
         self.plan(3, "--spares", "column", columns=3)
         self.under_way()
@@ -40,7 +31,6 @@ class DisksWithoutRanks(TroubledRun):
         self.allow("no-saves")
         self.assert_goes_on(unless=TOO_FEW_DISKS)
 
-    @idle_disks_do_not_vote
     def test_vote_when_the_ranks_of_two_machines_go_home_at_once(self) -> None:
         self.plan(5, "--spares", 2)
         self.under_way()
@@ -54,7 +44,6 @@ class DisksWithoutRanks(TroubledRun):
         self.allow("no-saves")
         self.wait_for(lambda: all("] confirmed" in self.machines[at].output() for at in (1, 2)), unless=TOO_FEW_DISKS)
 
-    @idle_disks_do_not_vote
     def test_are_read_by_a_run_with_no_name(self) -> None:
         self.plan(5, "--spares", 2)
         self.under_way("run")
@@ -129,27 +118,27 @@ class OneLostDisk(TroubledRun):
         self.allow("no-join")
         self.assert_resumes(0, unless="because none here can read the newest `confirmed-` file")
 
-    @known_issue(
-        "stranded run",
-        trigger="A run on two machines loses one of its two disks.",
-        effect="It goes on only once a person gives `--lost-disks`.",
-        way_round="Use three machines or more, or a shared folder.",
-    )
-    def test_is_outlived_by_a_run_on_two_machines(self) -> None:
+    def lose_one_of_two(self, lost: int) -> None:
         self.plan(2)
         self.under_way()
         confirmed = self.cut_power()
-        shutil.rmtree(self.disk(1))
+        shutil.rmtree(self.disk(lost))
         self.assert_resumes(confirmed, unless=WAITS_FOR_DISKS)
+
+    def test_is_outlived_by_a_run_on_two_machines(self) -> None:
+        self.lose_one_of_two(1)
+
+    @known_issue(
+        "stranded run",
+        trigger="A run on two machines loses the disk on which it began.",
+        effect="It goes on only once a person gives `--lost-disks`.",
+        way_round="Use three machines or more, or a shared folder.",
+    )
+    def test_is_outlived_by_a_run_on_two_machines_if_it_began_there(self) -> None:
+        self.lose_one_of_two(0)
 
 
 class FoldersThatHaveMoved(TroubledRun):
-    @known_issue(
-        "stranded run",
-        trigger="The folders of a run's machines are merged into one shared folder.",
-        effect="The run waits for its disks, though all their files are there.",
-        way_round="Start it once with `--lost-disks`.",
-    )
     def test_count_when_they_are_merged_into_a_shared_one(self) -> None:
         self.plan(3)
         self.under_way()

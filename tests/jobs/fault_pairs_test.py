@@ -1,6 +1,6 @@
 """A few pairs of faults, which between them have every kind and layout. tools/fault-pairs plays all."""
 from fault_pairs import FaultPair
-from harness import JobTest, known_issue, main, unsanitized
+from harness import JobTest, main, unsanitized
 
 TOO_FEW_DISKS = r"refused.*only \d of the run's \d disks"
 
@@ -21,10 +21,6 @@ class APairOfFaults(JobTest):
     def test_a_reboot_of_the_spares_and_then_a_new_disk(self) -> None:
         self.play("five/lasting/reboot@4/new_disk@0")
 
-    @known_issue("stranded run",
-                 trigger="One of three machines gets a new disk, while another has only spares.",
-                 effect="Saves are refused, and the run waits for the old disk.",
-                 way_round="Put spares on every machine.")
     def test_a_power_cut_and_then_a_new_disk_beside_a_machine_of_spares(self) -> None:
         self.play("three/lasting/power_cut/new_disk@0")
 

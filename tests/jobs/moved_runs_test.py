@@ -4,15 +4,8 @@ import re
 import shutil
 from pathlib import Path
 
-from harness import GRIDCAST, Process, known_issue, main, wait_until
+from harness import GRIDCAST, Process, main, wait_until
 from steered_run import SAVED, SteeredRun
-
-mount_point_votes = known_issue(
-    "stranded run",
-    trigger="One of a run's two machines lacks the shared folder's mount.",
-    effect="With the mount back, the run waits for a second disk.",
-    way_round="Resume once with `--lost-disks`.",
-)
 
 
 class DisksTest(SteeredRun):
@@ -159,7 +152,6 @@ class ASharedFolderThatOneMachineLacked(DisksTest):
         self.create()
         self.start_once_without_the_mount()
 
-    @mount_point_votes
     def test_keeps_its_majority_on_two_machines(self) -> None:
         self.plan(2, shared=True)
         self.under_way()

@@ -371,7 +371,7 @@ class ANamedRunStartsNothing(NamedRunTest):
     def test_without_a_majority_of_its_disks_unless_it_is_told_to(self) -> None:
         self.under_way(2)
         self.cut_power()
-        shutil.rmtree(self.disk(1))
+        shutil.rmtree(self.disk(0))
         self.resume()
         for machine in range(2):
             self.assert_says(machine, "only 1 of the run's 2 disks")

@@ -107,12 +107,6 @@ class ASnapshot(FoldersTest):
 
 
 class AFolderThatCannotBeListed(FoldersTest):
-    @known_issue(
-        "stranded run",
-        trigger="Under `gridcast run`, one machine cannot list its checkpoint folder.",
-        effect="The restore is refused, though the other disks have every part.",
-        way_round="Give that machine an empty folder.",
-    )
     def test_is_made_up_by_the_other_disks(self) -> None:
         self.machines, self.shared, self.flags = 3, False, ("--grid", "3x2")
         self.run_all()

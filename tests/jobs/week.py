@@ -23,6 +23,13 @@ JOB = ("--job-name sea --checkpoint-folder disk/sea --grid 4x4 --spares column -
        "--key-file job.key --latency 300us --retire-below 50% --stop-signal USR1").split()
 
 
+def checkpoint_in(record: bytes) -> tuple[int, ...]:
+    """Its stamp, if it has one. See docs/checkpoint-format.md."""
+    numbers = [sum((byte & 127) << 7 * at for at, byte in enumerate(digits))
+               for digits in re.findall(rb"[\x80-\xff]*[\x00-\x7f]", record[48:])]
+    return tuple(numbers[5:8]) if numbers[4:5] == [1] else ()
+
+
 class Week:
     """The links' latency keeps the ocean from finishing before its faults do."""
 
@@ -94,17 +101,26 @@ class Week:
     def on_disks(self, pattern: str) -> set[str]:
         return {file.stem for it in self.room.with_power() for file in it.path("disk").glob("sea/" + pattern)}
 
+    def recorded_checkpoints(self) -> set[tuple[int, ...]]:
+        """Several records name the same one, after a death or while the disks change."""
+        found = set()
+        for machine in self.room.with_power():
+            for record in machine.path("disk").glob("sea/confirmed-*"):
+                with contextlib.suppress(FileNotFoundError):
+                    found.add(checkpoint_in(record.read_bytes()))
+        return found - {()}
+
     def see_it_recover(self) -> None:
-        """Of three new records, the second is of a later save, and the third shows that it was confirmed."""
+        """Of three new checkpoints, the second is of a later save, and the third shows that it was confirmed."""
         self.quiet_since = since = self.quiet_since or time.monotonic()
         self.until("a step", lambda: self.quiet_since != since)
-        step, seen = self.step, self.on_disks("confirmed-*")
+        step, seen = self.step, self.recorded_checkpoints()
         wanted = len(seen) + 3
 
         def has_saved() -> bool:
             nonlocal step
             step = min(step, self.step)
-            seen.update(self.on_disks("confirmed-*"))
+            seen.update(self.recorded_checkpoints())
             return len(seen) >= wanted
 
         self.until("new checkpoints on disk", has_saved)

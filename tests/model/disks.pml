@@ -6,7 +6,8 @@
 // disk, and writing a file is apart from looking for a rival's. An attempt that is never scheduled
 // again has lost its power. Any attempt may have any number, since one that is too low only fails
 // its claim. With BACKUPS, the power fails once, and a disk is put back as it was at the
-// start, or at any time if that is 2. It checks that:
+// start, or at any time if that is 2. In a save, disk 2 may be idle: it then gets no parts, and a
+// record only if its vote is needed. It checks that:
 //
 // 1. No attempt begins from a checkpoint that is older than one which an older attempt confirms,
 //    even later. None begins without the run's record.
@@ -15,7 +16,8 @@
 //    which the newest attempt began, until that attempt confirms another.
 // 4. An attempt never begins after an older one's ending, if that counts as recorded.
 // 5. Only an attempt that has restored a checkpoint replaces it.
-// 6. A disk joins the voters only with its parts, and a flush leaves no disk in use without them.
+// 6. A disk joins the voters only once it has a record, and a flush leaves no disk in use without
+//    its parts.
 #define DISKS 4
 #define HAS(set, disk) (((set) >> (disk)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
@@ -28,12 +30,15 @@
 // Disk 3 began as a copy of disk 1, and answers for that only in a set that lacks its own name.
 #define PLACES(some, n) ((some) | (HAS(some, 3) && !HAS(SET(n), 3)) << 1)
 #define ALL_ARE_HERE(some, n) ((SET(n) & ~PLACES(some, n)) == 0)
+// Of two disks, the first has two votes.
+#define HAS_SENIOR(some, n) ((n) == 1 && HAS(some, 2) || (n) == 3 && HAS(some, 0))
+#define CARRIES(some, n) (2 * COUNT(some) > COUNT(SET(n)) || HAS_SENIOR(some, n))
 #define SUFFICES(some, list, n) \
-  (!HAS(list, n) || ALL_ARE_HERE(some, n) || 2 * COUNT((some) & ~copies & SET(n)) > COUNT(SET(n)))
+  (!HAS(list, n) || ALL_ARE_HERE(some, n) || CARRIES((some) & ~copies & SET(n), n))
 #define IS_QUORUM(some, list) \
   (SUFFICES(some, list, 0) && SUFFICES(some, list, 1) && SUFFICES(some, list, 2) && \
    SUFFICES(some, list, 3) && SUFFICES(some, list, 4) && SUFFICES(some, list, 5))
-#define HERE SET(reach)
+#define HERE (SET(reach) & ~idle)
 #define EACH_DISK(steps) \
   do :: atomic { disk < DISKS && !HAS(HERE, disk) -> disk++ } \
      :: disk < DISKS && HAS(HERE, disk) -> steps; disk++ \
@@ -81,13 +86,17 @@ inline write_record() {
 }
 
 inline confirm() {
-  atomic { own.stamp++; was_superseded = newest_begun > self };
+  atomic {
+    own.stamp++; was_superseded = newest_begun > self;
+    assert(!HAS_PARTS || !HAS(SET(own.last), 0) || record[0].stamp > 0);
+    idle = has_idle << 2;
+    if :: !IS_QUORUM(HERE, own.sets) -> idle = 0 :: else fi
+  };
   EACH_DISK(write_record());
   atomic {
     assert(!was_superseded);
     assert(newest_begun == self || began_from >= own.checkpoint);
     raise(confirmed, own.checkpoint);
-    assert(!HAS_PARTS || (SET(own.last) & ~written_to[own.checkpoint]) == 0);
     assert(own.checkpoint != self || !was_refused);
     assert(IS_WHOLE(confirmed))
   }
@@ -104,7 +113,10 @@ inline remove_older() {
 inline write_part() {
   atomic { raise(claim[disk], self); require_newest() };
   remove_older();
-  parts[disk] = parts[disk] | 1 << self
+  atomic {
+    if :: record[disk].stamp == 0 -> COPY(record[disk], own) :: else fi;
+    parts[disk] = parts[disk] | 1 << self
+  }
 }
 
 inline write_named(has_ended) {
@@ -127,8 +139,8 @@ proctype backup() {
 }
 
 proctype attempt(byte self) provided (!HAS(powerless, _pid)) {
-  byte reach, disk, newest_named;
-  bool was_superseded, was_refused;
+  byte reach, idle, disk, newest_named;
+  bool was_superseded, was_refused, has_idle;
   Record own;
   atomic { started = started | (BACKUPS > 0) << self; select(reach : 0 .. 5) }
   EACH_DISK(claim_and_list());
@@ -166,17 +178,19 @@ record_it:
       if :: IS_QUORUM(HERE, own.sets) :: else -> goto end fi;
       // A flush with nothing new to write.
       if :: HERE == written_to[own.checkpoint] -> assert(!LACKS_PARTS); goto end :: skip fi;
+      if :: COUNT(HERE) == 3 -> has_idle = true; idle = 1 << 2 :: skip fi;
       written_to[self] = HERE
     }
     EACH_DISK(write_part());
     atomic { own.checkpoint = self; own.last = reach }
     goto record_it
-  :: EACH_DISK(write_named(1));
+  :: idle = 0; EACH_DISK(write_named(1));
     atomic { assert(newest_begun == self); ended_by = self }
   fi;
 end:
   atomic {
     reach = 0; disk = 0; newest_named = 0; was_superseded = 0; was_refused = 0;
+    idle = 0; has_idle = 0;
     own.stamp = 0; own.checkpoint = 0; own.sets = 0; own.last = 0
   }
 }

@@ -97,7 +97,7 @@ TEST(Copies, ThatHaveBecomeDisksNoLongerAnswerForTheirOriginal) {
 }
 
 TEST(AFolder, AnswersForOneDiskOfASet) {
-  const storage::Votes votes{.originals = {2}, .folders = {{2, 1}, {3, 3}}, .unused = {{2, 1}}};
+  const storage::Votes votes{.originals = {2}, .folders = {{2, 1}, {3, 3}}};
   EXPECT_THAT(lack_of_majority({.disk_sets = {{1, 2, 3}}}, votes), HasSubstr("only 2 of"));
   EXPECT_EQ(lack_of_majority({.disk_sets = {{1, 3}}}, votes), "");
 }
