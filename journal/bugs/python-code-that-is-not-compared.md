@@ -4,6 +4,9 @@
 
 **Cause.** Modules are compared only under equal paths, and Python resolves the link. Only files that end in `.py` or begin with `#!` are read, and they are read in `join()`, not as they are imported.
 
-**Fix.** Modules go by their names, and the script may have any name. The edit before `join()` is still open.
+**Fix.** Modules go by their names, and the script may have any name. `modules.py` reads each file as it is imported, or as `gridcast` is if that comes later.
+An audit hook did that first, but it cannot be removed, and made `id()` six times slower.
+
+**Open** for an edit before `import gridcast`, since Python keeps no module's source. A file that is newer than the process could be refused, but so is one that the program has just generated.
 
 **Test.** `jobs.ANewerPythonProgram.*`. That case is a known issue.

@@ -1,4 +1,4 @@
-# Three kinds of code are left out of a job's build
+# Three kinds of code were left out of a job's build
 
 ## How it showed
 
@@ -15,8 +15,11 @@ In `os/program_digest.cpp`, any path that begins with `/lib`, `/usr/lib` or `lin
 
 ## Fix
 
-None yet.
+A launcher gives each process the digest of the scripts in its command, as they are when it starts, and nodes compare that. Those are executable `#!` files, and a shell's first argument.
+The system's folders and Gridcast's libraries go by their whole names, and so do Python's folders of packages. Under the loader, the executable is the file that holds the program's headers.
+
+A script that only another script names is an input like any other file, and is not compared.
 
 ## Test
 
-`tests/jobs/unseen_builds_test.py`, marked as known issues.
+`tests/jobs/unseen_builds_test.py`.

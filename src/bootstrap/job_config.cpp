@@ -4,13 +4,13 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <set>
 
 #include "base/checksum.hpp"
 #include "bootstrap/attempt_note.hpp"
 #include "bootstrap/local_socket.hpp"
 #include "bootstrap/modules.hpp"
+#include "bootstrap/scripts.hpp"
 #include "bootstrap/seats_note.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
@@ -31,45 +31,6 @@ constexpr const char* kLaunchersVariables = "the launcher's variables";
 constexpr const char* kBuild = "the program's build";
 constexpr const char* kModules = "the program's modules";
 constexpr const char* kVariables = "the variables";
-
-bool is_executable_script(const std::string& path) {
-  std::error_code ignored;
-  if (!std::filesystem::is_regular_file(path, ignored) || ::access(path.c_str(), X_OK) != 0)
-    return false;
-  std::ifstream in(path);
-  return in.get() == '#' && in.get() == '!';
-}
-
-// That this process interprets, if any. Another file among its arguments may be one that it writes.
-std::optional<std::string> own_script() {
-  const std::vector<std::string> command = os::command_line();
-  if (command.empty()) return std::nullopt;
-  const bool is_python =
-      std::filesystem::path(command[0]).filename().string().starts_with("python");
-  bool runs_a_file = true;
-  for (const std::string& word : std::span(command).subspan(1)) {
-    if (word.starts_with('-') && (word == "-" || word.find_first_of("cm") != word.npos))
-      runs_a_file = false;
-    if (word.starts_with('-')) continue;
-    std::error_code ignored;
-    if (is_executable_script(word)) return word;
-    if (!is_python) break;
-    if ((runs_a_file || word.ends_with(".py")) && std::filesystem::is_regular_file(word, ignored))
-      return word;
-  }
-  return std::nullopt;
-}
-
-// As the library is loaded, since the program may go to another folder, or its script be edited,
-// before it joins.
-const std::uint64_t script_digest = []() noexcept -> std::uint64_t {
-  try {
-    const std::optional<std::string> script = own_script();
-    return script ? os::file_digest(*script) : 0;
-  } catch (const std::exception&) {
-    return 0;
-  }
-}();
 
 config::Key read_key(const config::Settings& settings) {
   if (!settings.key_file.empty()) return config::Key::read(settings.key_file);
@@ -170,7 +131,7 @@ JobConfig JobConfig::from_files(const config::Settings& given) {
   JobConfig job{.settings = settings, .key = read_key(settings)};
   if (!settings.programs_differ) {
     job.command = own_command_digest();
-    job.build = fmt::format("{:x} {:x}", os::own_build_digest(), script_digest);
+    job.build = fmt::format("{:x} {:x}", os::own_build_digest(), own_script_digest());
     job.modules = own_modules_digest(settings.modules);
   }
   job.variables = own_variables_digest(settings, job.key);

@@ -10,6 +10,7 @@
 
 #include "bootstrap/job_config.hpp"
 #include "bootstrap/mailbox.hpp"
+#include "bootstrap/scripts.hpp"
 #include "bootstrap/seats_note.hpp"
 #include "config/placement_text.hpp"
 #include "launch/capacity.hpp"
@@ -170,6 +171,8 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
   if (node.starts > 0) disks_.prepare(number, disk);
   CommandLine command = command_;
   command.open_file = HeldProgram::named(command.arguments.front()).replaced_file();
+  command.variables[bootstrap::kScriptsVariable] = bootstrap::digest_of_scripts(
+      HeldProgram::named(command.arguments.front()).path(), command.arguments);
   if (disk == Disk::full) command.full_folder = disks_.folder(number);
   config::SettingTexts own = link_faults_.at_start(number);
   for (Slot& slot : node.slots) {

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <link.h>
+#include <sys/auxv.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
+#include <fstream>
 #include <vector>
 
 #include "base/checksum.hpp"
@@ -93,16 +96,36 @@ void mark_linked(std::vector<LoadedObject>& objects, LoadedObject& object) {
   }
 }
 
+bool is_the_systems(const LoadedObject& library) {
+  constexpr std::array kPlaces = {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/", "linux-vdso.so."};
+  return std::ranges::any_of(kPlaces, [&](auto place) { return library.path.starts_with(place); });
+}
+
+bool is_gridcasts(const LoadedObject& library) {
+  constexpr std::array kNames = {"libgridcast.so", "libgridcast_openmpi.so",
+                                 "libgridcast_mpich.so"};
+  return std::ranges::any_of(kNames, [&](auto name) { return library.soname.starts_with(name); });
+}
+
+// If the program was started as `ld.so ./model`, that is not /proc/self/exe.
+std::string executable() {
+  const bool has_interpreter = ::getauxval(AT_BASE) != 0;
+  if (has_interpreter || loaded_objects().front().needs.empty()) return "/proc/self/exe";
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (std::stoull(line.substr(line.find('-') + 1), nullptr, 16) > ::getauxval(AT_PHDR))
+      return line.substr(std::min(line.find('/'), line.size()));
+  }
+  return "";
+}
+
 std::map<std::string, std::uint64_t> library_digests(bool linked) {
   std::vector<LoadedObject> objects = loaded_objects();
   mark_linked(objects, objects.front());
   std::map<std::string, std::uint64_t> digests;
   for (const LoadedObject& library : std::span(objects).subspan(1)) {
     const std::string& path = library.path;
-    const bool is_the_systems =
-        path.starts_with("/lib") || path.starts_with("/usr/lib") || path.starts_with("linux-");
-    if (library.is_linked != linked || is_the_systems || library.soname.starts_with("libgridcast"))
-      continue;
+    if (library.is_linked != linked || is_the_systems(library) || is_gridcasts(library)) continue;
     digests[path] = library.build_id.empty() ? file_digest(path) : base::checksum(library.build_id);
   }
   return digests;
@@ -134,7 +157,7 @@ std::uint64_t own_build_digest() {
   std::vector<std::uint64_t> sums;
   for (const auto& [path, digest] : library_digests(true)) sums.push_back(digest);
   std::ranges::sort(sums);
-  sums.push_back(file_digest("/proc/self/exe"));
+  sums.push_back(file_digest(executable()));
   return base::checksum(std::as_bytes(std::span(sums)));
 }
 

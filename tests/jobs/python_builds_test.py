@@ -8,6 +8,7 @@ from shares_harness import SharesTest
 
 SCRIPT = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
 REFUSAL = "different builds"
+SETTING_UP = 'from physics import GAIN\nprint("set", flush=True)\nwhile not os.path.exists("go"): time.sleep(0.02)'
 
 
 class ANewerPythonProgram(SharesTest):
@@ -47,14 +48,24 @@ class ANewerPythonProgram(SharesTest):
         self.check_restart(job)
 
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="A Python module is edited after the ranks have imported it, but before their `join()`.",
-                 effect="They pass for the new code, so a restarted rank that runs it is let in.",
-                 way_round="Call `join()` right after the imports.")
     def test_does_not_get_in_by_an_edit_before_the_first_join(self) -> None:
+        self.check_early_edit(SCRIPT.replace("GAIN = 1", SETTING_UP))
+
+    @unsanitized
+    def test_does_not_get_in_by_such_an_edit_of_a_module_that_was_imported_first(self) -> None:
+        self.check_early_edit("import physics\n" + SCRIPT.replace("GAIN = 1", SETTING_UP))
+
+    @unsanitized
+    @known_issue("wrong result",
+                 trigger="A Python module is edited after the ranks have imported it, but before `import gridcast`.",
+                 effect="They pass for the new code, so a restarted rank that runs it is let in.",
+                 way_round="Import `gridcast` first.")
+    def test_does_not_get_in_by_an_edit_before_the_library_is_imported(self) -> None:
+        self.check_early_edit(f"import os, time\n{SETTING_UP}\n" + SCRIPT.replace("GAIN = 1", ""))
+
+    def check_early_edit(self, script: str) -> None:
         self.replace("physics.py", "GAIN = 1\n")
-        setting_up = 'print("set", flush=True)\nwhile not os.path.exists("go"): time.sleep(0.02)'
-        self.replace("model.py", SCRIPT.replace("GAIN = 1", f"from physics import GAIN\n{setting_up}"))
+        self.replace("model.py", script)
         job = self.job_of("model.py")
         wait_until(lambda: job.output().count("] set\n") == 3, "the imports")
         self.replace("physics.py", "GAIN = 7\n")

@@ -2,15 +2,8 @@
 
 import re
 
-from harness import CannotRun, known_issue, main, unsanitized, wait_until
+from harness import CannotRun, main, unsanitized, wait_until
 from shares_harness import SharesTest
-
-edited_script = known_issue(
-    "wrong result",
-    trigger="The job's program is a `#!` script that starts the model, and is edited while the job runs.",
-    effect="A restarted node or machine runs the new script beside the others' old one.",
-    way_round="Give each job a copy of its script.",
-)
 
 
 class ANodeWithOtherCode(SharesTest):
@@ -35,27 +28,23 @@ class ANodeWithOtherCode(SharesTest):
         self.replace("storm", "6\n")
         self.check("run-model", "#!/bin/sh\nexec ./model < calm\n", "#!/bin/sh\nexec ./model < storm\n", reboots)
 
-    @edited_script
     def test_does_not_get_in_by_an_edited_shell_script(self) -> None:
         self.check_script(reboots=False)
 
-    @edited_script
     def test_does_not_get_in_by_an_edited_shell_script_after_a_reboot(self) -> None:
         self.check_script(reboots=True)
 
-    @known_issue("wrong result",
-                 trigger="A library is rebuilt whose path only begins like the system's, as `/libs` or `linux-x64`.",
-                 effect="Ranks with the old and the new build run as one job.",
-                 way_round="Keep it under another path.")
+    def test_does_not_get_in_by_an_edited_file_that_a_shell_is_given(self) -> None:
+        self.words = ("env", "sh", "-e", "run-model")
+        self.replace("calm", "0\n")
+        self.replace("storm", "6\n")
+        self.check("run-model", "exec ./model < calm\n", "exec ./model < storm\n")
+
     def test_does_not_get_in_by_a_library_whose_folder_is_named_for_linux(self) -> None:
         self.words = ("env", "LD_LIBRARY_PATH=linux-x86_64", "./model")
         self.check("linux-x86_64/libgain_1.so", *(self.program(f"libgain_{it}.so").read_bytes() for it in (1, 7)))
 
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="A program is started through its loader, as `ld.so ./model`, and is rebuilt.",
-                 effect="Ranks with the old and the new build run as one job.",
-                 way_round="Give each job a copy of its program.")
     def test_does_not_get_in_through_the_loader(self) -> None:
         old, new = (self.build("model", gain).read_bytes() for gain in (1, 7))
         loader = re.search(rb"/lib\w*/ld-[\w.-]+", old)

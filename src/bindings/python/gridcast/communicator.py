@@ -6,7 +6,7 @@ import sys
 import weakref
 from typing import Any, Callable, Iterable
 
-from . import _native, arrays, states, stopping
+from . import _native, arrays, modules, states, stopping
 from .batches import Batch
 from .calls import Call, int32, split_name
 from .failures import Failure, successful
@@ -17,16 +17,6 @@ EAST, SOUTH, WEST, NORTH = range(4)
 _untaken_world: dict[object, Any] = {}  # For the next join(), if the last was interrupted at its very end.
 
 
-def _own_modules() -> bytes:
-    """The files that the program has imported, as lines NAME=PATH, but for Python's own and installed packages."""
-    others = tuple(os.path.dirname(file) + os.sep for file in (os.__file__, __file__))
-    # A lazy module would be loaded by getattr().
-    files = ((name, inspect.getattr_static(module, "__file__", None)) for name, module in sys.modules.copy().items())
-    return b"\n".join(os.fsencode(f"{name}={file}") for name, file in files
-                      if isinstance(file, str) and file.endswith(".py")
-                      and not file.startswith(others) and "-packages/" not in file)
-
-
 def join(**settings):
     """Joins the job that the environment describes, and returns the world. Raises JoinError."""
     given = {name.replace("_", "-"): str(value).lower() if isinstance(value, bool) else str(value)
@@ -34,8 +24,9 @@ def join(**settings):
     key = os.getpid(), frozenset(given.items())
     if key not in _untaken_world:
         _untaken_world.clear()
-        # A signal's handler can raise after any call, but not inside one that runs no Python.
-        _untaken_world.update(zip([key], map(_native.join, [{"modules": _own_modules(), **given}])))
+        with modules.as_imported() as imported:
+            # A signal's handler can raise after any call, but not inside one that runs no Python.
+            _untaken_world.update(zip([key], map(_native.join, [{"modules": imported, **given}])))
     world = Communicator(_untaken_world[key])
     del _untaken_world[key]
     return world
