@@ -244,6 +244,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With `exit-hook` off, an exit spoils another rank's sum](bugs/unhooked-exit-spoils-a-sum.md) **open**
 - [A run that finished on a full disk gave 0, and later ran again](bugs/unrecorded-end-passes-for-a-success.md)
 - [A wrong MTU evicts a node after 3 s](bugs/wrong-mtu-evicts-too-soon.md)
+- [A stop at a checkpoint tells another thread that it is evicted](bugs/stop-evicts-another-threads-call.md) **open**
 
 ### Communicators
 
@@ -326,6 +327,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [States pile up on a machine's only rank](bugs/states-pile-up-on-one-rank.md) **open**
 - [An unseen failure hides a death from a restore that goes back](bugs/unseen-failure-hides-a-death-from-a-restore.md)
 - [A huge file gave only `std::bad_alloc`](bugs/huge-file-is-not-named.md)
+- [A save after going back hides a death](bugs/save-after-going-back-hides-a-death.md) **open**
 - [A standby is refused only when it is needed](bugs/standby-is-refused-only-when-needed.md)
 
 ### A rank's process
@@ -438,6 +440,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A wrong argument to Python's restore evicts the node](bugs/python-wrong-checkpoint-argument-evicts.md)
 - [A stop at a checkpoint leaves a Python thread waiting](bugs/stop-leaves-a-python-thread-waiting.md)
 - [A stop at a checkpoint lost all that Python had buffered](bugs/stop-loses-pythons-output.md)
+- [A stop at a checkpoint raises SystemError in Python's `finally`](bugs/stop-breaks-pythons-tuples.md) **open**
 
 ### The MPI drop-in
 
@@ -475,6 +478,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The drop-in aborts a job whose rank ends as the nodes start](bugs/mpi-rank-that-ends-as-nodes-start.md) **open**
 - [The drop-in's summary fails an MPICH job that finalizes at exit](bugs/mpi-summary-uses-a-destroyed-store.md)
 - [A program without the drop-in got the drop-in's numbers](bugs/program-without-the-drop-in-gets-its-numbers.md)
+- [The drop-in skips a profiling layer that is opened at run time](bugs/drop-in-skips-an-opened-layer.md) **open**
 
 ### The launcher, the benchmark and the ocean
 
@@ -613,7 +617,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A row that dies in turn takes half a mesh](bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md)
 - [A named run forgets rank 0's input in a power cut](bugs/input-is-forgotten-in-a-power-cut.md)
 - [Partners avoid a row that no job outlives](bugs/partners-avoid-a-row-that-no-job-outlives.md)
-- [Three kinds of code are left out of a job's build](bugs/three-kinds-of-code-are-not-compared.md)
+- [Python on a spare takes a piped input for a file](bugs/spare-takes-a-pipe-for-a-file.md) **open**
+- [Three kinds of code were left out of a job's build](bugs/three-kinds-of-code-are-not-compared.md)
 
 ### Strangers and keys
 
