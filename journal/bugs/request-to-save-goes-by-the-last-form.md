@@ -14,8 +14,9 @@ An independent check of the comparison of shapes in a restore found it.
 
 **Fix.** Each part has at least 48 bytes for its form, filled up with zeros. A request writes its own form into the room that the part had, and borrows nothing.
 
-**Still open.** An earlier release's checkpoint has no such room, and a record's longer list of fields may not fit. A request then leaves traits out, until a blocking save. Its partner must know the size in advance, so a cure needs a further step in the restore. That was not tried.
+That left two cases in which a request dropped traits. A record's long list of fields now becomes a checksum. An earlier release's checkpoint has no room at all, so with disks
+the first request after a restore tells its size to all, and blocks if any has changed.
 
-**Cost.** Up to 48 bytes a part. Files keep version 1.
+**Cost.** Up to 48 bytes a part, and one short allgather in that request. Files keep version 1.
 
-**Tests.** `jobs.APartThatChangesItsForm` and `engine.PartForms`. One of the latter required the borrowing, and now requires what a blocking save does.
+**Tests.** `jobs.APartThatChangesItsForm`, `jobs.AStoredPythonState` and `engine.PartForms`. One of the latter required the borrowing, and now requires what a blocking save does.

@@ -59,6 +59,7 @@ class CheckpointSteps {
   Outcome flush();
 
  private:
+  Request start_save_of_any_size();
   template <class Spell>
   Request step(const char* name, Spell spell);
   bool is_world() const { return handle_.identity().id == engine::CommunicatorId::world; }

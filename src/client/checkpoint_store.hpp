@@ -79,6 +79,8 @@ class CheckpointStore {
   CheckpointShare draft;
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
   bool has_saved_by_request = false;
+  bool may_lack_room_for_forms =
+      false;  // With disks, from a restore to the next save. Alike on all.
   std::size_t claims_to_compare =
       0;  // A restore that finds no checkpoint leaves that to start_over().
 

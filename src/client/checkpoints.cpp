@@ -68,7 +68,8 @@ const StateImage& CheckpointSteps::image() {
   if (image_) return *image_;
   for (const RankState::Part& part : state_.parts) session_.require_unheld(part.bytes);
   const std::size_t size = image_.emplace(state_, memory_).size();
-  if (saves_ == Saves::by_request && !store_.sizes.empty() && store_.sizes[self_] != size)
+  if (saves_ == Saves::by_request && !store_.may_lack_room_for_forms && !store_.sizes.empty() &&
+      store_.sizes[self_] != size)
     image_->give_forms_as_in(store_.confirmed.own.bytes());
   return *image_;
 }
@@ -114,6 +115,7 @@ Outcome CheckpointSteps::save() {
   if (!failed(outcome)) outcome = copy_in_pieces(agenda.has_stand_ins ? kPiecesWithStandIns : 1);
   if (failed(outcome)) return outcome;
   store_.sizes = std::move(sizes_);
+  store_.may_lack_room_for_forms = false;
   store_.disk.has_unwritten_checkpoint = true;
   if (agenda.stops) return stop(std::move(outcome));
   outcome = hand_over(agenda.petitions, std::move(outcome));
@@ -206,11 +208,32 @@ Outcome CheckpointSteps::flush() {
 }
 
 // A request is one collective, so each partner must know already how much will come.
+// A checkpoint from disk may be of an earlier release, whose images have no room for the parts'
+// forms. So the first request after a restore tells its size, and waits if any has changed.
+Request CheckpointSteps::start_save_of_any_size() {
+  std::size_t size = 0;
+  Request request = step("sizes of a request", [&](PendingCall& /*pending*/) {
+    size = image().size();
+    sizes_.resize(ranks_);
+    return Communicator::typed(Collective::allgather, std::span(&size, 1), sizes_);
+  });
+  if (failed(request.wait())) return request;
+  store_.may_lack_room_for_forms = false;
+  store_.has_saved_by_request = true;
+  request = step("request", [&](PendingCall& pending) {
+    return copy(pending, sizes_, {0, 1}, false);
+  });
+  store_.note_request(Access::shared_pending(request));
+  if (sizes_ != store_.sizes && !failed(request.wait())) store_.sizes = std::move(sizes_);
+  return request;
+}
+
 Request CheckpointSteps::start_save() {
   if (disk_) {
     if (Request request = disk_->advance(); failed(request.wait())) return request;
     disk_->write_if_due();  // The last checkpoint, since this one has yet to be confirmed.
     store_.disk.has_unwritten_checkpoint = true;
+    if (store_.may_lack_room_for_forms) return start_save_of_any_size();
   }
   Request request = step("request", [&](PendingCall& pending) {
     if (store_.sizes.empty() || store_.sizes[self_] != image().size()) {
@@ -286,6 +309,7 @@ Outcome CheckpointSteps::restore() {
       outcome = fetch(kept, kept_on);
   }
   if (!failed(outcome)) outcome = remake();
+  if (disk_ && !failed(outcome)) store_.may_lack_room_for_forms = true;
   if (disk_) disk_->end_restore(outcome);
   return outcome;
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/checksum.hpp"
+
 namespace gridcast::client {
 namespace {
 
@@ -15,6 +17,11 @@ std::string without_ones(std::string_view shape) {
   for (auto at = text.find("x1x"); at != std::string::npos; at = text.find("x1x"))
     text.erase(at, 2);
   return text;
+}
+
+// Three of these and an order fit into the room that every part has.
+std::string abridged(std::string_view trait) {
+  return fmt::format("#{:010x}", base::checksum(without_ones(trait)) >> 24U);
 }
 
 }  // namespace
@@ -42,6 +49,7 @@ std::optional<std::pair<std::string, std::string>> PartForm::difference(
     const std::string_view own = traits_[trait];
     const std::string_view others = other.traits_[trait];
     if (own == others || own.empty() || others.empty()) continue;
+    if (others == abridged(own)) continue;
     if (trait == kShape && one_is_pythons && without_ones(own) == without_ones(others)) continue;
     const auto phrase = fmt::runtime(kPhrases[trait]);
     return std::pair(fmt::format(phrase, own), fmt::format(phrase, others));
@@ -51,13 +59,20 @@ std::optional<std::pair<std::string, std::string>> PartForm::difference(
 
 std::string PartForm::spelled_in(std::size_t room) const {
   std::string text;
-  for (std::size_t trait = 0; trait < kTraits; ++trait) {
-    if (trait == kOrder && traits_[trait].empty()) continue;
-    std::string next = trait == kOrder ? std::string(kBeforeOrder) : std::string(1, '\0');
-    next += traits_[trait];
-    if (text.size() + next.size() > room) break;
-    text += next;
-  }
+  const auto fits = [&](bool abridges) {
+    text.clear();
+    for (std::size_t trait = 0; trait < kTraits; ++trait) {
+      const std::string_view whole = traits_[trait];
+      if (trait == kOrder && whole.empty()) continue;
+      std::string next = trait == kOrder ? std::string(kBeforeOrder) : std::string(1, '\0');
+      next +=
+          abridges && abridged(whole).size() < whole.size() ? abridged(whole) : std::string(whole);
+      if (text.size() + next.size() > room) return whole.empty() && traits_[kOffsets].empty();
+      text += next;
+    }
+    return true;
+  };
+  if (!fits(false)) fits(true);
   text.resize(room);
   return text;
 }

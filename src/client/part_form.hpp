@@ -18,7 +18,8 @@ class PartForm {
 
   // The first trait that both give and that differs, as a message puts it for each.
   std::optional<std::pair<std::string, std::string>> difference(const PartForm& other) const;
-  // What follows a name, in just that many bytes. The last traits are left out if they do not fit.
+  // What follows a name, in just that many bytes. If they do not fit, long traits become checksums,
+  // and then the last are left out.
   std::string spelled_in(std::size_t room) const;
 
  private:

@@ -2,7 +2,7 @@
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 RESHAPED = "10x10", "4x25", "4x25"
 TRANSPOSED = "bytes", "4x25", "25x4"
@@ -35,13 +35,9 @@ class APartThatChangesItsForm(JobTest):
         self.ends_as("refused", *TRANSPOSED, "request")
 
     # journal/bugs/request-to-save-goes-by-the-last-form.md
-    @known_issue(
-        "wrong result",
-        trigger="Only `start_save()` follows an earlier release's checkpoint, or a part's change to a long record.",
-        effect="A restore into another shape or other fields succeeds, and misreads the array.",
-        way_round="Make one blocking `save()` first.")
     def test_keeps_its_fields_where_the_last_checkpoint_left_no_room_for_them(self) -> None:
         self.ends_as("refused", "bytes", "record", "swapped", "request")
+        self.ends_as("restored", "bytes", "record", "record", "request")
 
 
 if __name__ == "__main__":

@@ -94,16 +94,24 @@ class AStoredOcean(JobTest):
 class AStoredPythonState(JobTest):
     @unsanitized
     def test_with_records_goes_on(self) -> None:
+        self.go_on()
+
+    @unsanitized
+    def test_gets_its_shapes_from_requests_alone(self) -> None:
+        self.assertIn("the state has `depth` (shape", self.go_on("request"))
+
+    def go_on(self, *words: str) -> str:
         self.built("python")
         shutil.copytree(STORED / "python", self.folder, dirs_exist_ok=True)
         job = self.launch(
             *("--grid", "1x2", "--checkpoints", "disk", "--checkpoint-folder", "disk"),
-            *("--", sys.executable, SOURCE / "tests/jobs/python/drifts_buoys.py", 20),
+            *("--", sys.executable, SOURCE / "tests/jobs/python/drifts_buoys.py", 20, *words),
         )
         output = self.assertEnds(job)
         self.assertEqual(output.count("starting from step 7\n"), 2, output)
         self.assertIn("[0] bits c21aa453f5192855", output)  # Those of that release, undisturbed.
         self.assertIn("[1] bits 6616f425de204b83", output)
+        return output
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
-"""drifts_buoys.py STEPS: a model whose state has records, a grid in Fortran's order and a number.
+"""drifts_buoys.py STEPS [request]: a model whose state has records, a grid in Fortran's order and a number.
 
 stored/b901ad5f/python is a checkpoint of it, so its state must keep its form.
+With `request` it saves by requests, and last tries to restore into a transposed grid.
 """
 
 import hashlib
@@ -33,7 +34,16 @@ with gridcast.join() as world:
         gauges["high"] += [[tide, 1], [2, 3]]
         gauges["low"] -= step + world.rank
         depth += numpy.arange(6).reshape(2, 3) * tide
-        world.save(state)
+        if "request" in sys.argv:
+            world.save(state, wait=False).wait()
+        else:
+            world.save(state)
     world.flush()
     fields = buoys["kind"], buoys["place"], buoys["log"], gauges["high"], gauges["low"], depth
     print("bits", hashlib.sha256(repr([field.tolist() for field in fields]).encode()).hexdigest()[:16])
+    if "request" in sys.argv:
+        world.restore(state)
+        try:
+            world.restore({**state, "depth": numpy.zeros((3, 2), order="F")})
+        except gridcast.Refused as refusal:
+            print(refusal)
