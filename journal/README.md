@@ -153,6 +153,7 @@ Every entry has a line here.
 - [The figures of one commit, `934770fa`](measurements/figures-of-934770fa.md)
 - [Following the manual once more](measurements/following-the-manual.md)
 - [Limits that have no expected failure](measurements/limits-without-a-test.md)
+- [Verdicts on the core under faults](measurements/verdicts-on-the-core-under-faults.md)
 
 ## Bugs
 
@@ -273,6 +274,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [An exit before a batch's first call gave `mismatch`](bugs/exit-before-a-batchs-first-call.md)
 - ["Reopen, or else split" loses the job at its first death](bugs/reopen-or-split-loses-the-job.md)
 - [A row's sum inside a failed batch hangs the job](bugs/row-sum-in-a-failed-batch-hangs.md) **open**
+- [A split stands though some have given it up](bugs/a-split-stands-though-some-have-given-it-up.md)
 - [`abandon()` waits on a communicator of a later era](bugs/abandon-waits-on-a-communicator-of-a-later-era.md)
 
 ### Checkpoints and named runs
@@ -327,6 +329,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [States pile up on a machine's only rank](bugs/states-pile-up-on-one-rank.md) **open**
 - [An unseen failure hides a death from a restore that goes back](bugs/unseen-failure-hides-a-death-from-a-restore.md)
 - [A huge file gave only `std::bad_alloc`](bugs/huge-file-is-not-named.md)
+- [Disks that are replaced under a live attempt never get the run's record](bugs/replaced-disks-lack-the-runs-record.md)
 - [A save after going back hides a death](bugs/save-after-going-back-hides-a-death.md) **open**
 - [A standby is refused only when it is needed](bugs/standby-is-refused-only-when-needed.md)
 
