@@ -347,6 +347,10 @@ class GRIDCAST_API Communicator {
   // failure leaves the state as it was. If it outlasts a death of which no call has told, the next
   // call gives `restore_needed`.
   Outcome restore(const RankState& state);
+  // For an interpreter, whose call stack does not show where its program is. In its first calls
+  // after a checkpoint the main thread asks `find`, which gives the same number in every process,
+  // or 0. See "The end of the loop" in docs/checkpoints.md.
+  void find_places_by(std::uint64_t (*find)());
   // After restore() has given `no_checkpoint`: ends `restore_needed` with a state that all ranks
   // have made afresh, and saves that.
   Outcome start_over(const RankState& state);

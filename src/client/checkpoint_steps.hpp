@@ -13,7 +13,8 @@ namespace gridcast::client {
 
 // The survey's result is the maximum of each 32 bits over all ranks. All that give a size agree.
 struct Holding {
-  std::uint64_t size : 62 = 0;  // Of this rank's image, or 0 if nobody has it.
+  std::uint64_t size : 61 = 0;  // Of this rank's image, or 0 if nobody has it.
+  std::uint64_t is_leaving : 1 = 0;
   std::uint64_t has_own : 1 = 0;
   std::uint64_t has_saved_by_request : 1 = 0;
   std::uint32_t copy_on = 0;    // 1 + the rank that has its copy.

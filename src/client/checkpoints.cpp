@@ -358,6 +358,7 @@ Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held
     for (const PeerCount& kept : store_.confirmed.own.list()) {
       Holding& own = entry(kept);
       own.has_own = 1;
+      own.is_leaving = session_.serves_newcomers() ? 1 : 0;
       own.has_saved_by_request = store_.has_saved_by_request ? 1 : 0;
     }
     held.push_back({.size = session_.with_names(std::mem_fn(&Names::claims)).size()});
@@ -513,7 +514,7 @@ Outcome CheckpointSteps::remake() {
   std::vector<bool> receives;
   bool stands_in = false;
   Request request = step("remake", [&](PendingCall& /*pending*/) {
-    image().require_fit(own);
+    if (!session_.serves_newcomers()) image().require_fit(own);
     receives.resize(ranks_);
     for (const Holding& holding : holdings_) sizes_.push_back(holding.size);
     if (const auto places = safe_places(); std::ranges::count(places, Holding::Place()) == 0) {
@@ -543,7 +544,10 @@ Outcome CheckpointSteps::remake() {
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
   if (!stands_in) store_.confirmed.escrow = {};
   store_.sizes = std::move(sizes_);
-  if (session_.finish_restore(*handle_.status, &image())) return outcome;
+  const auto is_leaving = [](const Holding& it) { return it.is_leaving != 0; };
+  if (session_.finish_restore(*handle_.status, &image(),
+                              std::ranges::any_of(holdings_, is_leaving)))
+    return outcome;
   return Access::outcome(evicted_outcome(Access::pending(request).report));
 }
 
@@ -559,7 +563,12 @@ Request Communicator::start_save(const RankState& state) {
   return client::CheckpointSteps(*handle_, state, Collective::save, Saves::by_request).start_save();
 }
 
+void Communicator::find_places_by(std::uint64_t (*find)()) {
+  handle_->session->find_places_by(find);
+}
+
 Outcome Communicator::flush() {
+  handle_->session->note_flush(handle_->status);
   return client::CheckpointSteps(*handle_, {}, Collective::save).flush();
 }
 

@@ -265,7 +265,8 @@ Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
     });
     loading.flaw = std::move(flaw);
     if (image) {
-      StateImage(wanted, ImageMemory::real()).require_fit(*image);
+      if (!world_.session->serves_newcomers())
+        StateImage(wanted, ImageMemory::real()).require_fit(*image);
       loading.own = std::move(*image);
       has_own = 1;
     }

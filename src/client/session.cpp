@@ -1,6 +1,7 @@
 #include "client/session.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <exception>
 #include <utility>
@@ -29,7 +30,12 @@ void Session::leave() noexcept {
     if ((!calls_.empty() && !is_stopping_) || has_left_) return;
     fail_open_batches();
     standing_.leaving = true;
-    endpoint_->note_leaving(endings_.is_over(standing_.incarnation));
+    const bool is_outsider = endings_.is_over(standing_.incarnation);
+    endpoint_->note_leaving(is_outsider);
+    if (last_calls_.has_only_succeeded() && numbering_.open_batches().empty() && !is_stopping_ &&
+        !is_outsider && !standing_.ended && world_) {
+      offer_to_leave(lock);
+    }
     if (!standing_.ended) endpoint_->post(NodeRequest::leave);
     reader_.wait_until(lock, std::nullopt, [] { return false; });
     // At exit, the statics that the node uses are destroyed next.
@@ -68,6 +74,7 @@ void Session::halt_if_a_call_is_open() {
   if (mutex_.inherited()) return;
   if (ProcessMutex::interrupted()) return halt();
   const Lock lock(mutex_);
+  if (serving_thread_.load() != std::thread::id()) return;  // Its buffers are the library's own.
   if (is_stopping_ && has_left_) {
     standing_.halted = true;  // The node has ended, so this is no death.
   } else if (!calls_.empty() || buffers_.has_output_to_write()) {
@@ -82,11 +89,13 @@ void Session::halt() {
 
 void Session::on_notice(engine::Notice&& notice) noexcept {
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
+    if (finished->error != Error::none && !standing_.leaving) last_calls_.note_failure();
     if (!standing_.halted) calls_.finish(std::move(*finished));
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     world_ = names_.admit(*admitted);
     admitted_ = std::move(*admitted);
     numbering_.forget_eras();
+    last_calls_.note_failure();  // That of the last incarnation, if there was one.
   } else if (auto* era = std::get_if<engine::NewEra>(&notice)) {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
     numbering_.note_era(latest_era_->number);
@@ -195,7 +204,8 @@ ScratchBuffer Session::share(std::size_t size, ScratchBuffer spare) {
 // A call that can only fail, and the restore after it, do not show that a rank does without what it
 // has dropped. The failure may have unwound that.
 bool Session::goes_on_by(const PendingCall& pending) const {
-  return pending.part_of != Collective::restore && !numbering_.needs_restore();
+  return pending.part_of != Collective::restore && !numbering_.needs_restore() &&
+         !standing_.leaving;
 }
 
 void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
@@ -203,10 +213,17 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   call.confirms_checkpoint = pending.notes_success_in != nullptr;
   pending.report = {pending.status->identity, call.part_of.value_or(call.collective), 0, call.root};
   if (ProcessMutex::interrupted()) return;
+  const bool is_programs = !serves_newcomers();
+  // A worker's stack does not show for whom it works.
+  const bool has_place = last_calls_.needs_place_of(pending, call) && is_programs &&
+                         image_memory().has_real_bytes() && ::gettid() == ::getpid();
+  const std::uint64_t place = has_place ? find_place_.load()() : 0;
+  if (has_place && last_calls_.meets_leavers())
+    ask_leavers_for(pending.status, LastCalls::key_of(call, place));
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
-  reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving; });
-  if (!pending.buffers.empty() && !endpoint_->may_lend_buffers()) {
+  reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving || !is_programs; });
+  if (is_programs && !pending.buffers.empty() && !endpoint_->may_lend_buffers()) {
     if (!standing_.ended) halt();
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
@@ -219,6 +236,8 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   numbering_.number(*pending.status, call, is_restoring);
   pending.report.sequence = call.sequence;
   pending.report.place = call.place;
+  if (!standing_.leaving && !call.part_of) last_calls_.note(pending, call, place);
+  if (!standing_.leaving && call.confirms_checkpoint) last_calls_.begin();
   if (!calls_.add(pending) || standing_.halted) return;
   call.due_change.add(std::exchange(pending.status->due_change, {}));
   if (call.refusal.empty())
@@ -441,14 +460,20 @@ bool Session::is_restoring() {
   return numbering_.is_restoring();
 }
 
-bool Session::finish_restore(CommStatus& world, const StateImage* state) {
+bool Session::finish_restore(CommStatus& world, const StateImage* state, bool meets_leavers) {
   const Lock lock(mutex_);
+  if (serves_newcomers()) {
+    numbering_.finish_restore(world, false);
+    return true;
+  }
   if (!standing_.ended && !endpoint_->may_lend_buffers()) halt();
   if (standing_.halted) return false;
   const std::span<const std::byte> saved = checkpoints_.confirmed.own.bytes();
   const bool is_as_saved = state != nullptr && numbering_.hides_a_death() && state->equals(saved);
   if (state != nullptr) state->unpack(saved);
   if (&world == world_.get()) numbering_.finish_restore(world, !is_as_saved);
+  last_calls_.begin();
+  last_calls_.set_meets_leavers(meets_leavers);
   return true;
 }
 

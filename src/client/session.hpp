@@ -7,6 +7,7 @@
 
 #include "client/checkpoint_store.hpp"
 #include "client/comm_handle.hpp"
+#include "client/last_calls.hpp"
 #include "client/names.hpp"
 #include "client/notice_reader.hpp"
 #include "client/numbering.hpp"
@@ -14,6 +15,7 @@
 #include "client/process_mutex.hpp"
 #include "client/state.hpp"
 #include "client/state_image.hpp"
+#include "os/call_stack.hpp"
 #include "os/library_thread.hpp"
 
 namespace gridcast::client {
@@ -99,8 +101,13 @@ class Session : public std::enable_shared_from_this<Session> {
   bool begin_restore(const CommIdentity& communicator);
   bool is_restoring();  // In a new era, a restore has begun but none has succeeded.
   // Writes the checkpoint into `state`, if there is one, and only then lets other calls through.
-  // Returns false if exit() may have destroyed it.
-  bool finish_restore(CommStatus& world, const StateImage* state);
+  // Returns false if exit() may have destroyed it. `meets_leavers` is whether any rank that took
+  // part has made its last call.
+  bool finish_restore(CommStatus& world, const StateImage* state, bool meets_leavers = false);
+  void note_flush(const std::shared_ptr<CommStatus>& status);
+  // Whether this thread makes the calls of a rank that has offered to leave. It has no state.
+  bool serves_newcomers() const { return serving_thread_.load() == std::this_thread::get_id(); }
+  void find_places_by(std::uint64_t (*find)()) { find_place_ = find; }
 
  private:
   using Lock = ProcessMutex::Lock;
@@ -110,6 +117,8 @@ class Session : public std::enable_shared_from_this<Session> {
   bool retire_if_open(Lock& lock, PendingCall& pending);
   void retire(Lock& lock, const CommIdentity& communicator);
   void fail_open_batches();
+  void offer_to_leave(Lock& lock);
+  void ask_leavers_for(const std::shared_ptr<CommStatus>& status, std::uint64_t key);
   void halt();
   void on_notice(engine::Notice&& notice) noexcept;
   void give_up_on_leader();
@@ -124,6 +133,9 @@ class Session : public std::enable_shared_from_this<Session> {
   Standing standing_;
   Endings endings_;
   Numbering numbering_;
+  LastCalls last_calls_;
+  std::atomic<std::uint64_t (*)()> find_place_ = os::portable_checksum_of_call_stack;
+  std::atomic<std::thread::id> serving_thread_;
   NoticeReader reader_{*endpoint_, standing_,
                        [this](engine::Notice&& notice) { on_notice(std::move(notice)); }};
   Names names_{*endpoint_, standing_};

@@ -74,6 +74,10 @@ void CommState::give_up(Slot slot) {
   hand_out_failures();
 }
 
+void CommState::take_up_again(Slot slot) {
+  if (Caller* caller = caller_in(slot)) caller->has_given_up = false;
+}
+
 void CommState::on_packet(fabric::Packet&& packet) {
   if (opcode_of(packet) == Opcode::inviting) return;
   const std::uint32_t ahead = packet.label.sequence - static_cast<std::uint32_t>(next_);

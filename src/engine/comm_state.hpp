@@ -68,6 +68,7 @@ class CommState {
   void note_met(Slot slot, Sequence next);  // See Met.
   // From now on the rank's calls are all `leave`, until one succeeds.
   void give_up(Slot slot);
+  void take_up_again(Slot slot);  // Only just before end_era(), which drops the open `leave`.
   // Likewise, for a rank that has come back and has no name by which to reopen this.
   void shut_out(Slot slot);
   // The register no longer lists it.

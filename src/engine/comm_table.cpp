@@ -213,10 +213,15 @@ void CommTable::give_up(Slot slot, const GiveUp& word) {
 }
 
 // It closes nothing, since the others may go on without this rank.
-void CommTable::give_up_all(Slot slot) {
+void CommTable::give_up_all(Slot slot, std::optional<Era> only_in) {
   leavers_.insert(slot);
+  may_return_.erase(slot);
+  if (only_in) may_return_.insert(slot);
   activate_all();
-  for (const auto& comm : comms_) comm->give_up(slot);
+  const bool is_stale = only_in && only_in != context_.era;
+  for (const auto& comm : comms_) {
+    if (!is_stale || comm->id() != CommunicatorId::world) comm->give_up(slot);
+  }
 }
 
 void CommTable::on_packet(fabric::Packet&& packet) {
@@ -279,8 +284,8 @@ void CommTable::drop_ended() {
 
 void CommTable::on_outcome(const CommState& comm, Collective collective, Error error) {
   just_finished_ = true;
-  if (collective != Collective::leave) return;
-  if (error == Error::none && comm.id() == CommunicatorId::world) ending_ = Ending::all_left;
+  if (collective == Collective::leave && error == Error::none && comm.id() == CommunicatorId::world)
+    ending_ = Ending::all_left;
   // The others may never call on the world again, and would repeat this failure for ever.
   const auto is_member = [&](Slot leaver) { return comm.opened().contains(leaver); };
   if (error != Error::mismatch || std::ranges::none_of(leavers_, is_member)) return;

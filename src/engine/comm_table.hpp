@@ -18,8 +18,7 @@
 //    its name keeps its numbers, whichever members have given it up.
 // 3. What an admitted rank is told follows from the verdict alone.
 // 4. In a job with spares or checkpoints, a rank that leaves is never replaced. If its `leave`
-// meets
-//    another call, its node stays and reports that to a recovery. That decision is the last:
+//    meets another call, its node stays and reports that to a recovery. That decision is the last:
 //    whoever installs it takes no rank, and never votes again. tests/model/leaving.pml checks this.
 //
 // A recovery is freeze(), report(), merge() towards the leader, judge() there, and install(). From
@@ -52,7 +51,8 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void give_up(Slot slot, const GiveUp& word);
   void note_blocked(Slot slot, CommunicatorId id) { blocked_[slot] = {id}; }
   // For good: also those that are opened later, as by an admission that was under way.
-  void give_up_all(Slot slot);
+  // With `only_in`, the world is given up until that era ends (see OfferToLeave).
+  void give_up_all(Slot slot, std::optional<Era> only_in);
   void on_packet(fabric::Packet&& packet);
   Needs advance();
 
@@ -139,6 +139,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   // Under this map: subgroups that others wait for, and that this node does not have open.
   std::set<CommunicatorId> invitations_;
   std::set<Slot> leavers_;
+  std::set<Slot> may_return_;  // Those of them that have only offered to leave.
   std::map<Slot, BlockedRank> blocked_;
   Time look_at_blocked_;
   bool suspects_deadlock_ = false;

@@ -187,6 +187,9 @@ void CommTable::settle(const RecoveryReport& verdicts) {
 }
 
 void CommTable::end_era(const Map& map) {
+  if (CommState* const world = find(CommunicatorId::world)) {
+    for (const Slot slot : may_return_) world->take_up_again(slot);
+  }
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     if (comm->is_pending_subgroup()) subgroups_.forget(comm->id());

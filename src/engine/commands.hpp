@@ -177,7 +177,15 @@ struct BulletinPost {
   auto fields() { return std::tie(text); }
 };
 
-using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met>;
+// As NodeRequest::leave, but the world is given up only for this era. Once the rank has heard of
+// the next, it may call on the world again, and must then offer again or leave.
+struct OfferToLeave {
+  Era era = 0;
+  auto fields() { return std::tie(era); }
+};
+
+using Command =
+    std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met, OfferToLeave>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -206,10 +214,12 @@ struct NewEra {
   std::vector<std::uint16_t> planned_machines;  // By node, as the placement has them.
   std::vector<NodeId> dead;                     // These two are of the era's first map.
   std::vector<Link> cuts;
+  bool has_every_rank = false;
   bool was_asked_for = false;  // By a call that `ends_era`.
 
   auto fields() {
-    return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, was_asked_for);
+    return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, has_every_rank,
+                    was_asked_for);
   }
 };
 

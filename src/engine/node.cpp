@@ -61,6 +61,7 @@ class Node::Parts {
   void take_events();
   void obey(Slot slot, Command&& command);
   void on_ask(Slot slot, NodeRequest ask);
+  void leave(Slot slot, std::optional<Era> only_in);
   void watch_stragglers();
   void retire_if_stalls_cost_more(Duration since_save);
   Wish wish() const;
@@ -246,6 +247,7 @@ void Node::Parts::obey(Slot slot, Command&& command) {
   if (const auto* blocked = std::get_if<Blocked>(&command)) {
     return comms_.note_blocked(slot, blocked->subgroup);
   }
+  if (const auto* offer = std::get_if<OfferToLeave>(&command)) return leave(slot, offer->era);
   on_ask(slot, std::get<NodeRequest>(command));
 }
 
@@ -266,10 +268,14 @@ void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
     if (agreement_.member_state() == MemberState::member) agreement_.retire();
     return;
   }
+  if (ask == NodeRequest::leave) return leave(slot, std::nullopt);
   asked_[slot] = ask;
-  if (ask != NodeRequest::leave) return;
-  context_.host.observe({EventKind::leaving, agreement_.epoch(), slot});
-  comms_.give_up_all(slot);
+}
+
+void Node::Parts::leave(Slot slot, std::optional<Era> only_in) {
+  if (std::exchange(asked_[slot], NodeRequest::leave) != NodeRequest::leave)
+    context_.host.observe({EventKind::leaving, agreement_.epoch(), slot});
+  comms_.give_up_all(slot, only_in);
 }
 
 void Node::Parts::see_to_life() {

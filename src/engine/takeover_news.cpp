@@ -37,6 +37,7 @@ void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map, bool
   }
   news.was_asked_for = was_asked_for;
   news.ports = static_cast<std::uint8_t>(ports_of(config.forwarding));
+  news.has_every_rank = awaited_homes(config, map).empty();
   for (Slot slot = 0; slot < config.ranks_per_node; ++slot) context.host.notify(slot, news);
 }
 

@@ -83,6 +83,7 @@ class RankEndpoint final : public client::Endpoint {
     return inbox_.count();
   }
   void note_leaving(bool is_outsider) override {
+    if (spare_notes_) spare_notes_->note_leaving();
     if (membership_note_.empty()) return;
     std::error_code ignored;
     if (is_outsider) std::filesystem::rename(membership_note_, outsiders_note_, ignored);

@@ -27,7 +27,8 @@ using namespace std::chrono_literals;
 bool is_answered(const engine::Command& command) {
   const auto* const request = std::get_if<engine::NodeRequest>(&command);
   return request != nullptr ? *request != engine::NodeRequest::retire
-                            : std::holds_alternative<engine::CollectiveArgs>(command);
+                            : std::holds_alternative<engine::CollectiveArgs>(command) ||
+                                  std::holds_alternative<engine::OfferToLeave>(command);
 }
 
 // A message cannot be sent or had twice. So if memory runs out with one in hand, the rank dies: the

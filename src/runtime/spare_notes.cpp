@@ -19,7 +19,7 @@ void SpareNotes::hear(const engine::Notice& notice) try {
     launcher_.leave(Mailbox::given_rank(process_),
                     std::to_string(admitted->communicators.front().rank));
   } else if (const auto* const finished = std::get_if<engine::Finished>(&notice)) {
-    if (finished->error == Error::evicted && !std::exchange(has_lost_rank_, true))
+    if (finished->error == Error::evicted && !is_leaving_ && !std::exchange(has_lost_rank_, true))
       launcher_.leave(Mailbox::lost_rank(process_));
   }
 } catch (const std::bad_alloc&) {

@@ -146,6 +146,8 @@ TEST(Checkpoints, ADeathAfterTheLastCallEndsTheJobAndNoFinishedRankIsReplaced) {
           return;
         }
         EXPECT_TRUE(world.save({{"value", value}}));
+        // After a failure, no rank stays for a newcomer.
+        EXPECT_EQ(world.run({.refusal = "a mistake"}).error(), Error::refused);
         if (world.rank() == 4) simulation.after(at, [&] { simulation.kill(node_id(4)); });
         process.sleep(1s);
         world.leave();
@@ -160,6 +162,45 @@ TEST(Checkpoints, ADeathAfterTheLastCallEndsTheJobAndNoFinishedRankIsReplaced) {
   }
   EXPECT_GT(mismatches, 10);
   EXPECT_LT(mismatches, 100);
+}
+
+TEST(Checkpoints, RanksThatLeaveServeANewcomerUnlessAllHaveLeft) {
+  int newcomers = 0;
+  for (Duration at = 1s - 500us; at < 1s + 2ms; at += 20us) {
+    for (const Duration second_death :
+         {Duration(300us), Duration(2ms), Duration(5ms), Duration(1h)}) {
+      sim::Setup setup = keeping_checkpoints();
+      setup.first_map.set_holders(Holders({node_id(5), node_id(6), node_id(7), node_id(8)}));
+      std::multiset<Rank> finished;
+      sim::Simulation simulation(setup, [&](sim::Process& process) {
+        try {
+          Communicator world = process.join();
+          int value = world.rejoined() ? -1 : world.rank();
+          if (world.rejoined()) {
+            EXPECT_TRUE(finished.empty());
+            EXPECT_TRUE(world.restore({{"value", value}}));
+            EXPECT_EQ(value, world.rank());
+            ++newcomers;
+          } else {
+            EXPECT_TRUE(world.save({{"value", value}}));
+            if (world.rank() == 4) {
+              simulation.after(at, [&] { simulation.kill(node_id(4)); });
+              simulation.after(at + second_death, [&] { simulation.kill(node_id(3)); });
+            }
+            process.sleep(1s);
+          }
+          world.leave();
+          finished.insert(world.rank());
+        } catch (const JoinError& error) {
+          EXPECT_THAT(error.what(), HasSubstr("the job has ended"));
+        }
+      });
+      EXPECT_EQ(simulation.run(), std::nullopt);
+      for (const Rank rank : {0, 1, 2}) EXPECT_EQ(finished.count(rank), 1);
+      ASSERT_FALSE(HasFailure()) << at.count() << ' ' << second_death.count();
+    }
+  }
+  EXPECT_GT(newcomers, 100);
 }
 
 // Node 4's copy of rank 0 goes to a stand-in. A save in between goes in pieces, of which a stand-in

@@ -11,12 +11,6 @@ from steered_run import SteeredRun
 
 
 class ADeath(SteeredRun):
-    @known_issue(
-        "lost job or node",
-        trigger="A rank dies after the job's last call, before it has ended.",
-        effect="The job fails, though a spare is free.",
-        way_round="Write the results first, and then make a last call on the world.",
-    )
     def test_after_the_last_call_is_made_good_by_a_spare(self) -> None:
         self.plan(1, "--spares", 1, columns=4)
         self.under_way("run")

@@ -3,6 +3,7 @@
 // recovery.pml shows that a collective has one outcome, and that each map has one successor. So here
 // a collective commits in one step, and so does a decision. Each program restores, computes until
 // its last call, and leaves. A rank may die at any time, and restarts never let the spares run out.
+// The library may make the restore and the last call again, for a rank that is inside leave().
 // A map gives out the rank of any node that has gone, since it cannot know why. It checks that:
 //
 // 1. No rank is given to another process once its leave() has returned.
@@ -73,6 +74,9 @@ active proctype nodes() {
             state[r] = between; next_call[r] = restore; left_early[r] = false
          :: !is_over && !HAS_GONE(r) && next_call[r] == last_call ->
             state[r] = between; next_call[r] = restore
+         // A rank that has only offered to leave goes back for the newcomer's sake.
+         :: !is_over && state[r] == leave -> state[r] = between; next_call[r] = restore
+         :: !is_over && state[r] == leave
          :: else
          fi
        }

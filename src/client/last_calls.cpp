@@ -1,0 +1,64 @@
+#include "client/last_calls.hpp"
+
+#include "base/checksum.hpp"
+
+namespace gridcast::client {
+namespace {
+
+// Each save is followed by so many copies, and so many looks at the call stack.
+constexpr std::size_t kMostCalls = 8;
+constexpr std::size_t kLongestInput = std::size_t{64} << 10;
+
+// A custom operation is the program's code, which may not outlast main().
+bool can_be_repeated(const PendingCall& pending, const engine::CollectiveArgs& call) {
+  return pending.status->identity->id == engine::CommunicatorId::world && call.refusal.empty() &&
+         call.op != Op::custom && call.collective != Collective::split &&
+         pending.node_input().size() <= kLongestInput;
+}
+
+}  // namespace
+
+// A newcomer may call otherwise after its restore than the others did after their save, with the
+// same arguments. Only the place tells, and those calls must not be summed together.
+std::uint64_t LastCalls::key_of(const engine::CollectiveArgs& call, std::uint64_t place) {
+  return base::checksum_of_numbers(call.signature,
+                                   call.collective == Collective::barrier ? 0 : place);
+}
+
+void LastCalls::begin() noexcept {
+  kept_.clear();
+  has_only_succeeded_ = has_room_ = true;
+}
+
+bool LastCalls::needs_place_of(const PendingCall& pending,
+                               const engine::CollectiveArgs& call) const {
+  return (has_room_ || meets_leavers_) && !pending.part_of && can_be_repeated(pending, call);
+}
+
+void LastCalls::note(PendingCall& pending, engine::CollectiveArgs& call,
+                     std::uint64_t place) noexcept try {
+  if (meets_leavers_) call.signature = key_of(call, place);
+  if (!has_room_) return;
+  has_room_ = false;
+  const auto input = call.input_copy ? pending.buffers.input() : pending.node_input();
+  if (place == 0 || call.place || input.size() != pending.node_input().size()) return;
+  engine::CollectiveArgs copy = call;
+  copy.input_copy = nullptr;
+  const std::uint64_t key = copy.signature = meets_leavers_ ? call.signature : key_of(call, place);
+  keep({key, std::move(copy), {input.begin(), input.end()}, pending.node_output().size()});
+} catch (const std::bad_alloc&) {
+  has_room_ = false;
+}
+
+void LastCalls::note_flush() noexcept try {
+  if (has_room_) keep({});
+} catch (const std::bad_alloc&) {
+  has_room_ = false;
+}
+
+void LastCalls::keep(Kept call) {
+  kept_.push_back(std::move(call));
+  has_room_ = kept_.size() < kMostCalls;
+}
+
+}  // namespace gridcast::client

@@ -1,0 +1,111 @@
+"""A rank dies after the job's last call, while the others are leaving."""
+
+import os
+import re
+import signal
+import sys
+
+from harness import JobTest, known_issue, main, unsanitized, wait_until
+
+SCRIPT = """
+import os, pathlib, sys, time, gridcast, numpy
+with gridcast.join() as world:
+    state = {"cell": numpy.array(world.rank)}
+    try:
+        world.restore(state)
+    except gridcast.NoCheckpoint:
+        world.start_over(state)
+    if "greets" in sys.argv:
+        print("counts", world.allreduce(1), "ranks", flush=True)
+    if state["cell"] < 100:
+        state["cell"] += 100
+        world.save(state)
+    total = world.allreduce(int(state["cell"]))
+    print("has made its last call in process", os.getpid(), flush=True)
+    while pathlib.Path(f"hold-{world.rank}").exists():
+        time.sleep(0.01)
+    print("has the result", total, flush=True)
+"""
+
+
+class ADeathAfterTheLastCall(JobTest):
+    def start(self, *flags: object, mode: str = "", ranks: int = 5, python: bool = False) -> None:
+        """Rank 1 has yet to write its result, and all others have."""
+        if python:
+            self.built("python")
+        program = [sys.executable, "-c", SCRIPT] if python else [self.program("sums_after_its_last_save")]
+        (self.folder / "hold-1").touch()
+        self.size = ranks
+        self.job = self.launch("--grid", "2x4", "--spares", 3, *(flags or ("--checkpoints", "memory")),
+                               "--", *program, mode)
+        wait_until(lambda: self.job.output().count("has the result") == ranks - 1, "the others' results")
+
+    def processes_of_rank_1(self) -> list[str]:
+        return re.findall(r"\[1\] has made its last call in process (\d+)\n", self.job.output())
+
+    def kill_rank_1(self, times: int = 1) -> None:
+        for life in range(times + 1):
+            wait_until(lambda: len(self.processes_of_rank_1()) > life or self.job.exit_code(0) is not None, "rank 1")  # noqa: B023
+            if life < times and self.job.exit_code(0) is None:
+                os.kill(int(self.processes_of_rank_1()[life]), signal.SIGKILL)
+        (self.folder / "hold-1").unlink()
+
+    def assert_each_rank_has_the_result_once(self) -> None:
+        results = re.findall(r"\[(\d+)\] has the result (\d+)", self.assertEnds(self.job))
+        self.assertCountEqual(results, [(str(rank), results[0][1]) for rank in range(self.size)])
+
+    def test_is_made_good_as_often_as_there_are_spares(self) -> None:
+        self.start()
+        self.kill_rank_1(3)
+        self.assert_each_rank_has_the_result_once()
+
+    def test_is_made_good_with_checkpoints_on_disk(self) -> None:
+        self.start("--checkpoints", "disk", "--checkpoint-folder", "disk")
+        self.kill_rank_1(2)
+        self.assert_each_rank_has_the_result_once()
+
+    def test_is_made_good_on_nodes_of_two_ranks(self) -> None:
+        self.start("--checkpoints", "memory", "--ranks-per-node", 2, ranks=10)
+        self.kill_rank_1()
+        results = set(re.findall(r"\[(\d+)\] has the result (\d+)", self.assertEnds(self.job)))
+        self.assertEqual((len(results), len({total for _, total in results})), (10, 1), results)
+
+    @unsanitized
+    def test_is_made_good_in_python(self) -> None:
+        self.start(python=True)
+        self.kill_rank_1(2)
+        self.assert_each_rank_has_the_result_once()
+
+    def check_that_no_other_call_meets_the_last(self, python: bool) -> None:
+        self.start(mode="greets", python=python)
+        self.kill_rank_1()
+        self.assertNotIn(self.job.exit_code(), (0, None), self.job.output())
+        self.assertEqual(set(re.findall(r"counts (\d+) ranks", self.job.output())), {"5"})
+
+    def test_mixes_no_call_that_follows_a_restore_with_the_last(self) -> None:
+        self.check_that_no_other_call_meets_the_last(python=False)
+
+    @unsanitized
+    def test_mixes_no_calls_in_python(self) -> None:
+        self.check_that_no_other_call_meets_the_last(python=True)
+
+    def test_with_no_spare_left_lets_the_others_end(self) -> None:
+        self.start()
+        self.kill_rank_1(4)
+        self.assertEnds(self.job, 128 + signal.SIGKILL)
+
+    # journal/bugs/death-after-the-last-call-fails-the-job.md
+    @known_issue(
+        "lost job or node",
+        trigger="A rank dies after the job's last call, and the program has taken timesteps since its last save.",
+        effect="The job fails, though a spare is free.",
+        way_round="Save after the last timestep.",
+    )
+    def test_is_made_good_long_after_the_last_save(self) -> None:
+        self.start(mode="unsaved")
+        self.kill_rank_1()
+        self.assert_each_rank_has_the_result_once()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,54 @@
+// The loop of docs/checkpoints.md, with a last sum after the last save. Each rank then waits while
+// the file `hold-RANK` exists, and prints its result. The argument changes that:
+//
+//   unsaved  The last save is many steps before the end.
+//   greets   Each restore is followed by a sum of the same form as the last.
+#include <unistd.h>
+
+#include <array>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+
+namespace {
+
+using gridcast::Error;
+
+gridcast::Outcome sum(gridcast::Communicator& world, std::int64_t own, std::int64_t& total) {
+  return world.allreduce(std::span(&own, 1), std::span(&total, 1), gridcast::Op::sum);
+}
+
+gridcast::Outcome compute(gridcast::Communicator& world, std::string_view mode,
+                          std::int64_t& total) {
+  std::int64_t step = 0;
+  std::int64_t cell = world.rank();
+  const gridcast::RankState state{{"step", step}, {"cell", cell}};
+  gridcast::Outcome outcome = world.restore(state);
+  if (outcome.error() == Error::no_checkpoint) outcome = world.start_over(state);
+  if (outcome && mode == "greets") {
+    outcome = sum(world, 1, total);
+    if (outcome) std::cout << "counts " << total << " ranks" << std::endl;
+  }
+  while (outcome && step < 20) {
+    outcome = sum(world, cell, total);
+    cell = (cell + total) % 1000;
+    if (outcome && ++step % 10 == 0 && mode != "unsaved") outcome = world.save(state);
+  }
+  if (outcome) outcome = world.flush();
+  return outcome ? sum(world, cell * cell, total) : outcome;
+}
+
+}  // namespace
+
+int main(int count, char** words) {
+  gridcast::Communicator world = gridcast::join();
+  std::int64_t total = 0;
+  for (;;) {
+    const gridcast::Outcome outcome = compute(world, count > 1 ? words[1] : "", total);
+    if (outcome) break;
+    if (outcome.error() != Error::restore_needed) return std::cerr << outcome << '\n', 1;
+  }
+  std::cout << "has made its last call in process " << ::getpid() << std::endl;
+  const std::string hold = "hold-" + std::to_string(world.rank());
+  while (::access(hold.c_str(), F_OK) == 0) ::usleep(10'000);
+  std::cout << "has the result " << total << std::endl;
+}
