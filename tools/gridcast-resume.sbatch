@@ -18,9 +18,11 @@ set -eu
 seconds_to_save=${SECONDS_TO_SAVE:-240}
 
 GRIDCAST_KEY_FILE=$PWD/.gridcast-key-$SLURM_JOB_ID
-export GRIDCAST_KEY_FILE GRIDCAST_STOP_SIGNAL=USR1
-trap 'rm -f "$GRIDCAST_KEY_FILE"' EXIT
-rm -f "$GRIDCAST_KEY_FILE"
+GRIDCAST_VERDICTS=$PWD/.gridcast-verdicts-$SLURM_JOB_ID
+export GRIDCAST_KEY_FILE GRIDCAST_VERDICTS GRIDCAST_STOP_SIGNAL=USR1
+trap 'rm -rf "$GRIDCAST_KEY_FILE" "$GRIDCAST_VERDICTS"' EXIT
+rm -rf "$GRIDCAST_KEY_FILE" "$GRIDCAST_VERDICTS"
+mkdir -m 700 "$GRIDCAST_VERDICTS"
 (umask 077 && set -C && head -c 32 /dev/urandom > "$GRIDCAST_KEY_FILE")
 
 # These flags keep the job going when a task or a whole machine dies. Bash would give it no input.
@@ -30,6 +32,8 @@ requeue_at=
 trap 'requeue_at=$((SECONDS + seconds_to_save)); kill -USR1 $tasks 2> /dev/null || true' USR1
 
 requeue() {
+  # Slurm would requeue even a job that is being cancelled.
+  case $(scontrol show job "$SLURM_JOB_ID") in *JobState=COMPLETING* | *JobState=CANCELLED*) exit 143 ;; esac
   echo "gridcast: requeueing job $SLURM_JOB_ID, because $1" >&2
   scontrol requeue "$SLURM_JOB_ID"
   exit 75
@@ -44,9 +48,17 @@ done
 code=0
 wait $tasks || code=$?
 
+# srun gives the highest of its tasks' codes, which may be that of a machine that was lost days ago.
+verdict=
+for known in 0 143 75 1 69; do
+  if [ -e "$GRIDCAST_VERDICTS/$known" ]; then verdict=$known code=$known && break; fi
+done
+# A signal has ended the launchers. srun gives 253 if that was for lack of memory.
+if [ -z "$verdict" ] && [ $code -gt 128 ]; then code=69; fi
+
 case $code in
   0 | 2 | 143) ;;  # It has finished, was refused, or was stopped for good.
-  69 | 137) requeue "it has lost machines" ;;
+  69) requeue "it has lost machines" ;;
   *) if [ -n "$requeue_at" ]; then requeue "its time is nearly up"; fi ;;
 esac
 exit $code

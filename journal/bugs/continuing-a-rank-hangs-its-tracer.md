@@ -11,6 +11,6 @@ was ended or stopped at a checkpoint. A user's sanitized program would hang alik
 
 **Fix.** The launcher asks `waitid()` whether the process is stopped, and only then sends SIGCONT. It asks again at each tick while the job ends, since a stop may be on its way.
 At first it looked only at the process that it had started. An independent check showed that a program which was stopped alone, below a wrapper, then missed its SIGTERM.
-So it also follows `/proc/PID/task/PID/children`. That misses a stopped program whose wrapper started it from a second thread. Reading all of `/proc` at each tick would find it, and was not built for its cost.
+So it also follows `/proc/PID/task/*/children`, [for every thread](stopped-program-below-a-thread-misses-its-signal.md).
 
 **Tests.** `jobs.OnlyAStoppedRankIsContinued.*`, whose ranks say when they get SIGCONT. Each failed before its fix.

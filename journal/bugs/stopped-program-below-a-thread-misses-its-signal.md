@@ -1,11 +1,11 @@
-# A paused program below a threaded wrapper misses its SIGTERM
+# A paused program below a threaded wrapper missed its SIGTERM
 
 **Found by** reading, when [the launcher stopped sending SIGCONT to all](continuing-a-rank-hangs-its-tracer.md).
 
 **How it showed.** A Python wrapper started its program from a second thread. The program was paused, and the job was stopped. It was killed after the grace period, without its handler having run.
 
-**Cause.** `has_stopped_descendant()` reads only the children of each process's first thread.
+**Cause.** `has_stopped_descendant()` read only the children of each process's first thread.
 
-**Fix.** None yet. It could read those of every thread in `/proc/PID/task`.
+**Fix.** It reads those of every thread in `/proc/PID/task`.
 
-**Test.** `jobs.BelowAThreadedWrapper.a_paused_program_is_woken_to_hear_its_sigterm`, a known issue.
+**Test.** `jobs.BelowAThreadedWrapper.a_paused_program_is_woken_to_hear_its_sigterm`.

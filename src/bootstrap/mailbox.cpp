@@ -48,6 +48,21 @@ std::optional<std::string> Mailbox::read(std::string_view name) const {
   return text;
 }
 
+void Mailbox::leave_number(std::string_view name, int number) const {
+  remove(name);
+  std::error_code ignored;
+  create_symlink(std::to_string(number), place_of(name), ignored);
+}
+
+std::optional<int> Mailbox::read_number(std::string_view name) const {
+  std::error_code error;
+  const std::filesystem::path text = read_symlink(place_of(name), error);
+  if (error) return std::nullopt;
+  return static_cast<int>(std::strtol(text.c_str(), nullptr, 10));
+}
+
+void Mailbox::remove(std::string_view name) const { ::unlink(place_of(name).c_str()); }
+
 bool Mailbox::is_of_another_version(std::string_view later, std::string_view version) const {
   if (folder_.empty()) return false;
   std::error_code error;

@@ -23,6 +23,7 @@ struct StopOrder {
     stop,           // For good, as by `gridcast stop`.
     at_checkpoint,  // From ranks that have confirmed it, have left the job, and are all exiting.
     for_now,        // Among launchers of a named run that have no ranks. It can be resumed.
+    out_of_spares,  // It only follows from deaths, so the first of those gives the code.
   };
   static constexpr int kUnavailable = 69;  // EX_UNAVAILABLE
   static constexpr int kSaved = 75;        // EX_TEMPFAIL
@@ -91,6 +92,10 @@ class Mailbox {
   // gone. The text ends at a zero byte. The file keeps its room, so this works on a full disk.
   void rewrite(std::string_view name, std::string_view text, std::size_t room = 16 << 10) const;
   std::optional<std::string> read(std::string_view name) const;
+  // Such a note is a symbolic link, which needs no room, and so can be left on a full disk.
+  void leave_number(std::string_view name, int number) const;
+  std::optional<int> read_number(std::string_view name) const;
+  void remove(std::string_view name) const;
   // Whether `later` is there, but not the note that this version would have left before it.
   bool is_of_another_version(std::string_view later, std::string_view version) const;
   // Reads it and removes it.
@@ -127,7 +132,7 @@ class Mailbox {
   static std::string outsider(Rank rank) { return "outsider-" + std::to_string(rank); }
   // The rank has finished leaving, and has not called join() since. It may be saving its results.
   static std::string left(Rank rank) { return "left-" + std::to_string(rank); }
-  // In a job with spares, all these notes go by the process's number. This one holds its rank,
+  // In a job with spares, all these notes go by the process's number. This number is its rank,
   static std::string given_rank(int process) { return "given-rank-" + std::to_string(process); }
   // and this says that a map has left it out. Its node is restarted as a spare once it has ended.
   static std::string lost_rank(int process) { return "lost-rank-" + std::to_string(process); }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
@@ -37,6 +38,11 @@ void add_resume_options(CLI::App& command, launch::JobSpec& job) {
                   "Give up once so many attempts in a row have failed early, or saved nothing.")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command
+      .add_option("--verdicts", job.named->verdicts,
+                  "A folder in which to leave an empty file, named by the run's exit code.")
+      ->envname("GRIDCAST_VERDICTS")
+      ->group("");
   add_time(command, "--give-up-after", job.named->give_up_after,
            "How long an attempt may lack a majority, before the next begins from disk.");
 }
@@ -105,6 +111,9 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
 int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
                      const launch::RankEnds& ends, bool has_finished, bool reports) {
   const auto say = [&](int code, const std::string& news) {
+    // For tools/gridcast-resume.sbatch. A launcher that is interrupted or killed never comes here.
+    if (code != kTryAgain && !named.verdicts.empty())
+      std::ofstream(named.verdicts / std::to_string(code)).close();
     if (reports) fmt::print(stderr, "gridcast: run {} {}\n", named.command.name, news);
     return code;
   };

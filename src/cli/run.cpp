@@ -241,12 +241,15 @@ class Run : public launch::LauncherObserver {
       return code;
     };
     const int code = ending.trouble().empty() ? 0 : fail(1, ending.trouble());
-    if (ending.order) return ending.order->code;
+    const bool is_out_of_spares =
+        ending.order && ending.order->kind == bootstrap::StopOrder::Kind::out_of_spares;
+    if (ending.order && !is_out_of_spares) return ending.order->code;
     // Spares have then made good whatever was lost.
     const RankTable ranks = options_.job.ranks();
-    if (ranks.holders().has_spares() && has_finished()) return 0;
-    if (const auto deaths = ends_.deaths();
-        !ending.stranded.empty() && !ending.had_finished && !deaths.empty()) {
+    if (ranks.holders().has_spares() && has_finished() && !is_out_of_spares) return 0;
+    const bool is_lost_by_deaths =
+        is_out_of_spares || (!ending.stranded.empty() && !ending.had_finished);
+    if (const auto deaths = ends_.deaths(); is_lost_by_deaths && !deaths.empty()) {
       return fail(deaths.front().code, "first, " + deaths.front().story);
     }
     if (const auto failures = ends_.failures(); !failures.empty()) {
@@ -360,6 +363,7 @@ Action define_create(CLI::App& command) {
   return [options, adopts] {
     name_the_run(options->job);
     check_and_complete(*options);
+    launch::find_program(options->job.program.front());  // Before a typo is in the record.
     create_run(options->job, adopts->count() > 0);
     return 0;
   };

@@ -282,7 +282,7 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
     std::string why = fmt::format("it backs off for {} s, after {} in vain", pause / 1s,
                                   observe::counted(survey.fruitless, "attempt"));
     if (!std::exchange(has_told_of_back_off_, true)) launcher_.tell("waiting, because " + why);
-    if (Time::clock::now() < named_.last_change + pause) return why;
+    if (Time::clock::now() < backs_off_until_) return why;
   }
 
   const std::vector<bool>& founders = survey.present;
@@ -306,6 +306,7 @@ Gathering::Verdict AttemptGathering::seek() {
   ++ticks_;
   identity_.tick();
   const Survey survey = take_survey();
+  backs_off_until_ = named_.last_change + back_off(survey.fruitless);
   tend_disk(survey.described.command == own_.command || launcher_.gossip.newest_offer());
   // A machine that is away may have what the restore has lacked, so it gets one attempt more.
   const bool is_exhausted = named_.has_failed && survey.fruitless >= named_.most_fruitless_attempts;
@@ -333,7 +334,9 @@ Gathering::Verdict AttemptGathering::seek() {
 }
 
 Gathering::Verdict AttemptGathering::wait_because(const std::string& why) const {
-  if (!why.empty() && launcher_.is_impatient() && elapsed() >= launcher_.job.cluster.patience) {
+  const Duration patience = launcher_.job.cluster.patience;
+  if (!why.empty() && launcher_.is_impatient() && elapsed() >= patience &&
+      Time::clock::now() >= backs_off_until_ + patience) {
     launcher_.mailbox.order_stop(StopOrder::for_now(
         StopOrder::kUnavailable, "no attempt could begin within --patience: " + why));
   }

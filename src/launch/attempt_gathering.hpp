@@ -85,6 +85,7 @@ class AttemptGathering {
   bool is_last_try_ = false;
   bool has_told_of_input_ = false;
   bool has_told_of_back_off_ = false;
+  Time backs_off_until_;  // That time is no lack of machines, so --patience counts from then.
   std::size_t ticks_ = 0;
   std::size_t next_read_ = 0;                               // A tick.
   std::optional<Duration> has_enough_since_;                // As the leader.

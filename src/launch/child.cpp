@@ -15,6 +15,7 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <thread>
 
 #include "config/quantities.hpp"
 #include "launch/disks.hpp"
@@ -25,6 +26,8 @@ namespace gridcast::launch {
 namespace {
 
 constexpr int kCannotExecute = 127;
+// After SIGKILL. One that is in a write to a hung disk may never end, and runs no code again.
+constexpr Duration kLongestDeath = std::chrono::seconds(15);
 
 std::vector<char*> pointers(const std::vector<std::string>& texts) {
   std::vector<char*> all;
@@ -101,12 +104,25 @@ bool open_terminal(int (&ends)[2]) {
   ::_exit(kCannotExecute);
 }
 
+// The kernel lists a child under the thread that started it.
+std::vector<int> children_of(int pid) {
+  std::vector<int> all;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
+       thread != end; thread.increment(error)) {
+    std::ifstream children(thread->path() / "children");
+    for (int child = 0; children >> child;) all.push_back(child);
+  }
+  return all;
+}
+
 // As a wrapper script may. One that a tracer holds has a small `t`.
 bool has_stopped_descendant(int pid) {
   for (std::vector parents{pid}; !parents.empty();) {
-    std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", parents.back()));
+    const std::vector<int> children = children_of(parents.back());
     parents.pop_back();
-    for (int child = 0; children >> child; parents.push_back(child)) {
+    for (const int child : children) {
+      parents.push_back(child);
       std::string stat;
       std::getline(std::ifstream(fmt::format("/proc/{}/stat", child)), stat);
       if (stat.substr(stat.rfind(')') + 1).starts_with(" T")) return true;
@@ -260,27 +276,39 @@ Child::~Child() {
 // In that order, since once it is reaped another group may get its number.
 void Child::kill_and_reap() {
   signal(SIGKILL);
-  ::waitpid(std::exchange(pid_, 0), nullptr, 0);
+  while (::waitpid(pid_, nullptr, WNOHANG) == 0) {
+    if (will_not_die()) {
+      std::fprintf(stderr, "gridcast: process %d has not ended after SIGKILL, and is left behind\n",
+                   pid_);
+      break;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  pid_ = 0;
 }
 
-void Child::signal(int number) const {
+bool Child::will_not_die() const { return Time::clock::now() - kLongestDeath > killed_at_; }
+
+void Child::signal(int number) {
   if (pid_ == 0) return;
+  if (number == SIGKILL) killed_at_ = std::min(killed_at_, Time::clock::now());
   // The program may have left its group.
   if (::kill(-pid_, number) != 0) ::kill(pid_, number);
 }
 
-void Child::wake() const {
+void Child::wake() {
   siginfo_t info{};
   ::waitid(P_PID, pid_, &info, WSTOPPED | WNOHANG | WNOWAIT);
   if (info.si_pid != 0 || has_stopped_descendant(pid_)) signal(SIGCONT);
 }
 
-std::optional<Exit> Child::collect() {
+std::optional<Exit> Child::collect(bool may_leave_it_behind) {
   siginfo_t info{};
   ::waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT);
-  if (info.si_pid == 0) return std::nullopt;
+  if (info.si_pid == 0 && !(may_leave_it_behind && will_not_die())) return std::nullopt;
   kill_and_reap();
   for (const auto& output : outputs_) output->drain();
+  if (info.si_pid == 0) return Exit{.signal = SIGKILL};
   if (info.si_code == CLD_EXITED) return Exit{.code = info.si_status};
   return Exit{.signal = info.si_status};
 }

@@ -44,15 +44,16 @@ class Child {
   ~Child();
 
   int pid() const { return pid_; }
-  void signal(int number) const;
+  void signal(int number);
+  bool will_not_die() const;  // It had SIGKILL long ago.
   // Sends SIGCONT only if the process or a descendant is stopped. That signal takes back the
   // SIGSTOP with which a tracer attaches, as LeakSanitizer does at exit, which then hangs.
-  void wake() const;
+  void wake();
   // When the launcher heard of the process's end, or kNever. It hears of ends in their order, which
   // SIGCHLD does not tell.
   Time ended_at() const { return *ended_at_; }
   // If the process has ended, ends the rest of its group and reads its last lines.
-  std::optional<Exit> collect();
+  std::optional<Exit> collect(bool may_leave_it_behind = false);
 
  private:
   class Output;
@@ -61,6 +62,7 @@ class Child {
   void kill_and_reap();
 
   int pid_ = 0;
+  Time killed_at_ = kNever;
   asio::posix::stream_descriptor pidfd_;
   std::shared_ptr<Time> ended_at_ = std::make_shared<Time>(kNever);
   std::array<std::shared_ptr<Output>, 2> outputs_;

@@ -213,7 +213,7 @@ class Launcher::Parts {
 
   void tick() {
     ++ticks_;
-    signals_.take_warnings();
+    signals_.tick();
     // First, so that the ends that follow an abort are known to be no failures of their own.
     if (phase_ != Phase::closing) take_orders();
     // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
@@ -328,7 +328,7 @@ class Launcher::Parts {
     }
     stranded_watch_.name_run(run);
     if (job_.cluster.seat) job_.cluster.seat->keeper->note_begun(run);
-    share_.start(run);
+    share_.start(run, retired_nodes_.of_this_host());
     // srun sends the input to every task, and stops for all if one does not read it.
     if (!layout_.schedulers_job.empty()) StandardInput::of_this_process().drain();
     faults_.open();
@@ -348,7 +348,9 @@ class Launcher::Parts {
   void supervise() {
     errands_.tick();
     if (context_.any(&LauncherStatus::stopped)) stop();
-    if (ticks_ % kTendTicks == 0) share_.tend(context_.any(&LauncherStatus::finishing));
+    if (ticks_ % kTendTicks == 0)
+      share_.tend(context_.any(&LauncherStatus::finishing),
+                  context_.any(&LauncherStatus::any_ended));
     if (ticks_ % kTendTicks == 0) pass_on_stop_at_checkpoint();
     if (attempt_) {
       if (!is_interrupted()) attempt_->supervise(observer_.has_finished());

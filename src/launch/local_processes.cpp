@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <charconv>
 #include <csignal>
 
 #include "bootstrap/job_config.hpp"
@@ -147,7 +146,11 @@ std::vector<NodeId> LocalProcesses::running() const {
   return numbers;
 }
 
-void LocalProcesses::start(RunId run) {
+void LocalProcesses::start(RunId run, const std::vector<NodeId>& retired) {
+  for (const NodeId number : retired) {
+    nodes_.at(number).wish = Wish::retire;
+    nodes_.at(number).starts = 1;
+  }
   errands_.name_run(run);
   for (auto& [number, node] : nodes_) {
     if (!ending_ && node.starts == 0) start(number, node, Disk::kept);
@@ -158,7 +161,7 @@ std::vector<NodeId> LocalProcesses::restart_the_ended() {
   std::vector<NodeId> numbers;
   deserter_.reset();
   for (auto& [number, node] : nodes_) {
-    if (ending_ || finishing_ || node.running()) continue;
+    if (ending_ || finishing_ || node.running() || node.wish == Wish::retire) continue;
     node.crashed = true;
     if (!node.restart) node.death.reset();
     start(number, node, Disk::kept);
@@ -272,9 +275,8 @@ std::vector<NodeId> LocalProcesses::retired() const {
 void LocalProcesses::learn_rank(Slot& slot) const {
   if (slot.process.rank != ProcessInfo::kNoRank) return;
   const bootstrap::Mailbox mailbox(scratch_.folder());
-  const std::string note =
-      mailbox.read(bootstrap::Mailbox::given_rank(slot.process.number)).value_or("");
-  std::from_chars(note.data(), note.data() + note.size(), slot.process.rank);
+  slot.process.rank = mailbox.read_number(bootstrap::Mailbox::given_rank(slot.process.number))
+                          .value_or(ProcessInfo::kNoRank);
 }
 
 void LocalProcesses::kill(Node& node) {
@@ -330,13 +332,13 @@ void LocalProcesses::end(int signal) {
   }
 }
 
-void LocalProcesses::tend(bool job_finishing) {
+void LocalProcesses::tend(bool job_finishing, bool job_has_ends) {
   if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
   link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
   for (auto& [number, node] : nodes_) {
-    if (node.failed_after_leaving && !node.restart && has_joined(node, {})) {
-      node.failed_after_leaving = false;
+    if (node.is_out_since_death && !node.restart && has_joined(node, {})) {
+      node.is_out_since_death = false;
     }
     if (!node.running() && !finishing_ && node.starts > 0 &&
         bootstrap::Mailbox(scratch_.folder()).take(bootstrap::Mailbox::restart(number))) {
@@ -353,8 +355,11 @@ void LocalProcesses::tend(bool job_finishing) {
   const bool spares_may_outlive_job = ranks_.holders().has_spares() && !finishing_ && deserter_ &&
                                       deserter_->exit.status() == 0 &&
                                       !deserter_->exit.lost_its_rank;
-  if ((may_yet_restart() || may_yet_fail() || follows_the_map_ || spares_may_outlive_job) &&
-      std::chrono::steady_clock::now() >= ask_witnesses_at_) {
+  const Time now = std::chrono::steady_clock::now();
+  const bool needs_settings = job_has_ends && !ending_ && now >= learn_settings_at_;
+  if ((may_yet_restart() || may_yet_fail() || follows_the_map_ || spares_may_outlive_job ||
+       needs_settings) &&
+      now >= ask_witnesses_at_) {
     ask_witnesses();
   }
   if (finishing_ && !seeking_latecomers_) end_latecomers();

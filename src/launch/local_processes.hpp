@@ -50,6 +50,7 @@ class LocalProcesses {
   std::vector<NodeId> retired() const;
   void ask_status(const std::vector<NodeId>& nodes,
                   const std::function<void(const engine::Status&)>& hear);
+  // Once any process has ended anywhere, these two are as the nodes have them.
   Duration isolation_timeout() const { return isolation_timeout_; }
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
   Duration grace_period() const { return grace_period_; }
@@ -63,7 +64,7 @@ class LocalProcesses {
 
   InputGiver& input() { return input_; }
 
-  void start(RunId run);
+  void start(RunId run, const std::vector<NodeId>& retired);  // Those under an earlier launcher.
   void use(const std::vector<config::NodeAddress>& addresses) { errands_.use(addresses); }
   // Returns those nodes. There are none once the job is coming to its end.
   std::vector<NodeId> restart_the_ended();
@@ -86,7 +87,7 @@ class LocalProcesses {
   bool job_goes_on_without(const std::vector<NodeId>& nodes) const;
   std::size_t nodes_out_of_the_map() const { return out_of_the_map_.size(); }  // Likewise.
   // A few times a second.
-  void tend(bool job_finishing);
+  void tend(bool job_finishing, bool job_has_ends);
 
  private:
   struct Slot {
@@ -106,10 +107,10 @@ class LocalProcesses {
     Time wakes_at{};  // From its longest pause, which a kill ends.
     int times_unadmitted = 0;
     bool lost_its_ranks = false;
-    Wish wish = Wish::stay;             // For which it has given them up.
-    bool crashed = false;               // Its last death was no fault of the launcher's.
-    bool failed_after_leaving = false;  // That is `death`, and no rank has got in since.
-    bool restarts_if_missed = false;    // After an exit with 0 of a rank that had not left.
+    Wish wish = Wish::stay;           // For which it has given them up.
+    bool crashed = false;             // Its last death was no fault of the launcher's.
+    bool is_out_since_death = false;  // It had got in before `death`, and has not since.
+    bool restarts_if_missed = false;  // After an exit with 0 of a rank that had not left.
     std::optional<std::pair<ProcessInfo, Exit>> fails_if_missed;  // Likewise, with `fail_fast`.
     std::optional<std::pair<ProcessInfo, Exit>> death;  // For which `restarts` was last used.
     std::optional<Disk> restart;                        // Due once its processes have ended.
@@ -135,6 +136,7 @@ class LocalProcesses {
   void report_not_made_good(Node& node);
   bool may_yet_fail() const;
   void ask_witnesses();
+  void learn_settings(const std::vector<bootstrap::AdminReply>& replies);
   void end_latecomers();
   void end_futile_loops();
   bool has_joined(const Node& node, const engine::Status& status) const;
@@ -158,6 +160,7 @@ class LocalProcesses {
   Duration start_timeout_{};
   Duration grace_period_{};
   Time ask_witnesses_at_{};
+  Time learn_settings_at_{};
   std::optional<Deserter> deserter_;
   std::set<NodeId> out_of_the_map_;
   bool has_only_bystanders_ = false;

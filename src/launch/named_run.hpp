@@ -16,6 +16,7 @@ struct NamedRun {
   // Without kLinks, as version 1 recorded it. An attempt writes such a record anew.
   storage::RunCommand command_in_first_form;
   std::filesystem::path folder;
+  std::filesystem::path verdicts;  // Where to note how the run has ended, if anywhere.
   Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.
   std::uint64_t most_fruitless_attempts = 10;
   bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.

@@ -26,7 +26,7 @@ std::optional<Exit> LocalProcesses::collect(const Node& node, Slot& slot) const 
   if (!slot.child) return std::nullopt;
   const Time now = std::chrono::steady_clock::now();
   if (!slot.held_until) {
-    std::optional<Exit> exit = slot.child->collect();
+    std::optional<Exit> exit = slot.child->collect(ending_);
     const bool may_be_asked_for = expects_kills_ && node.slots.size() < ranks_.per_node();
     if (!exit || !was_killed(*exit) || !may_be_asked_for) return exit;
     slot.held = *exit;
@@ -81,9 +81,11 @@ void LocalProcesses::collect() {
 }
 
 bool LocalProcesses::holds_an_end() const {
-  return expects_kills_ && std::ranges::any_of(nodes_, [](const auto& it) {
-           return std::ranges::any_of(it.second.slots,
-                                      [](const Slot& slot) { return slot.held_until.has_value(); });
+  const auto is_held = [](const Slot& slot) {
+    return slot.held_until || (slot.child && slot.child->will_not_die());
+  };
+  return (expects_kills_ || ending_) && std::ranges::any_of(nodes_, [&](const auto& it) {
+           return std::ranges::any_of(it.second.slots, is_held);
          });
 }
 
@@ -109,7 +111,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   // A rank may leave alone, or join again, so this does not show that the job is over.
   const bool had_left = mailbox.take(bootstrap::Mailbox::left(slot.process.number)).has_value();
   const bool never_got_back =
-      node.failed_after_leaving && node.death && !was_a_member && !had_left && !clean;
+      node.is_out_since_death && node.death && !was_a_member && !had_left && !clean;
   // A wrapper may exit with 0 though its rank was killed before it got in, or inside join().
   const bool was_joining =
       mailbox.take(bootstrap::Mailbox::joining(slot.process.number)).has_value();
@@ -119,7 +121,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   exit.had_not_left = had_not_left || outsider;
   if (ranks_.holders().has_spares()) {
     learn_rank(slot);
-    mailbox.take(bootstrap::Mailbox::given_rank(slot.process.number));
+    mailbox.remove(bootstrap::Mailbox::given_rank(slot.process.number));
     if (mailbox.take(bootstrap::Mailbox::lost_rank(slot.process.number)))
       node.lost_its_ranks = true;
     if (mailbox.take(bootstrap::Mailbox::moved(number))) node.wish = Wish::go_home;
@@ -138,7 +140,8 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
     const bool earlier_death_stands = never_got_back || (clean && stayed_out && node.death);
     if (!earlier_death_stands && (!node.restarts_if_missed || !was_killed(exit))) {
       node.death = {slot.process, exit};
-      node.failed_after_leaving = had_left;
+      // A node that comes back as a spare need never get in.
+      node.is_out_since_death = had_left || (was_a_member && !ranks_.holders().has_spares());
     }
     // The library kills the other ranks of a dead one's node.
     if (clean || (node.restarts_if_missed && was_killed(exit))) {

@@ -15,10 +15,17 @@ class RetiredNodes {
   // A line to publish, if this machine's list has changed.
   std::optional<std::string> take_news();
   void hear(std::size_t machine, std::string_view line);
+  // As it was last published. A launcher that comes back to its run must not start them.
+  const std::vector<NodeId>& of_this_host() const { return of_this_host_; }
 
  private:
+  const std::string& own_host() const {
+    return launcher_.layout.machines[launcher_.layout.self].host;
+  }
+
   const LauncherContext& launcher_;
   std::vector<NodeId> published_;
+  std::vector<NodeId> of_this_host_;
   std::map<std::size_t, std::vector<NodeId>> by_machine_;
 };
 

@@ -64,9 +64,21 @@ HeardVariables Roster::variables() const {
   return variables_;
 }
 
+std::set<HostNumber> Roster::refused_by() const {
+  const std::scoped_lock lock(mutex_);
+  return refused_by_;
+}
+
+void Roster::note_answer(HostNumber host, const LauncherChannel& call) {
+  const std::scoped_lock lock(mutex_);
+  if (call.proven()) refused_by_.erase(host);
+  if (!call.open() && call.greeted() && !call.proven()) refused_by_.insert(host);
+}
+
 void Roster::tick() {
   peers_.remove_if([this](const Peer& peer) {
     if (peer.channel->tick() > kSilentChannelTicks) peer.channel->close();
+    if (peer.called) note_answer(*peer.called, *peer.channel);
     if (!peer.channel->open() && peer.called) in_touch_.erase(*peer.called);
     return !peer.channel->open();
   });

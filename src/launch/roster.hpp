@@ -36,6 +36,8 @@ class Roster {
   void stand(const HostStanding& standing);
   std::vector<HeardHost> heard() const;
   HeardVariables variables() const;
+  // The hosts that hung up on this one's signature, when they last answered.
+  std::set<HostNumber> refused_by() const;
 
  private:
   struct Row {
@@ -64,6 +66,7 @@ class Roster {
   };
 
   void tick();
+  void note_answer(HostNumber host, const LauncherChannel& call);
   void accept();
   void call(HostNumber host);
   void open(asio::ip::tcp::socket socket, std::optional<HostNumber> called,
@@ -76,7 +79,8 @@ class Roster {
   const std::uint16_t port_;
   const config::Key key_;
 
-  mutable std::mutex mutex_;  // For the next three.
+  mutable std::mutex mutex_;  // For the next four.
+  std::set<HostNumber> refused_by_;
   std::vector<Host> hosts_;
   HeardVariables variables_;
   bool has_news_ = false;

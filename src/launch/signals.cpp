@@ -4,30 +4,37 @@
 
 #include <csignal>
 
-#include "launch/warnings.hpp"
-
 namespace gridcast::launch {
 
 void Signals::listen() {
   catch_warnings();
-  sigset_t all;
-  ::sigemptyset(&all);
-  for (const int signal : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) {
-    if (signal == SIGHUP && ignores_hangups()) continue;
-    set_.add(signal);
-    ::sigaddset(&all, signal);
-  }
-  ::pthread_sigmask(SIG_UNBLOCK, &all,
-                    nullptr);  // Whoever started this process may have blocked them.
+  interruptions_.emplace();
+  set_.add(SIGCHLD);
+  sigset_t children;
+  ::sigemptyset(&children);
+  ::sigaddset(&children, SIGCHLD);
+  ::pthread_sigmask(SIG_UNBLOCK, &children, nullptr);  // It may have been blocked from the start.
   await_next();
 }
 
+// In this order, or a named run could miss one, and go on to its next attempt.
+void Signals::stop_listening() {
+  set_.clear();
+  interruptions_.value().release();
+  for (const int signal : interruptions_.value().since_last_call()) interruption_ = signal;
+}
+
 void Signals::await_next() {
-  set_.async_wait([this](asio::error_code error, int signal) {
+  set_.async_wait([this](asio::error_code error, int /*signal*/) {
     if (error) return;
     await_next();
-    take(signal);
+    children_ended_ = true;
   });
+}
+
+void Signals::tick() {
+  take_warnings();
+  for (const int signal : interruptions_.value().since_last_call()) take(signal);
 }
 
 void Signals::take_warnings() {
@@ -46,9 +53,6 @@ void Signals::take_warnings() {
 }
 
 void Signals::take(int signal) {
-  children_ended_ = true;
-  if (signal == SIGCHLD) return;
-  take_warnings();  // Those came first.
   if (signal == SIGINT && interruption_ == 0 && launcher_.own.began &&
       launcher_.layout.machines.size() > 1 && !launcher_.layout.tasks) {
     launcher_.tell(

@@ -13,6 +13,7 @@
 #include <asio/signal_set.hpp>
 
 #include "launch/launcher_context.hpp"
+#include "launch/warnings.hpp"
 
 namespace gridcast::launch {
 
@@ -21,9 +22,9 @@ class Signals {
   explicit Signals(const LauncherContext& launcher) : launcher_(launcher), set_(launcher.io) {}
 
   void listen();
-  void stop_listening() { set_.clear(); }
-  void take_warnings();  // Once a tick.
-  // Does what the arrival of any other signal calls for.
+  void stop_listening();
+  void tick();
+  // Does what an interruption calls for.
   void take(int signal);
   // The latest that asked this launcher to end, or 0.
   int interruption() const { return interruption_; }
@@ -35,11 +36,13 @@ class Signals {
 
  private:
   void await_next();
+  void take_warnings();
   void begin_grace_period();
   void say_if_any_run(const std::string& news) const;
 
   const LauncherContext& launcher_;
   asio::signal_set set_;
+  std::optional<CaughtInterruptions> interruptions_;
   const int stop_signal_ = given_settings(launcher_.job).stop_signal;
   std::set<int> sent_;
   int interruption_ = 0;

@@ -162,6 +162,7 @@ std::optional<int> PlaceKeeper::wait_for_place() {
   is_in_vain_ = {};
   has_attempt_ = {};
   RunId announced = RunId::none;
+  int looks_without_founders = 0;
   for (int idle_looks = 0;; std::this_thread::sleep_for(kBetweenLooks)) {
     const Places before = look();
     if (const std::optional<int> code = end_of_named_run(before)) return code;
@@ -193,7 +194,9 @@ std::optional<int> PlaceKeeper::wait_for_place() {
                                   : std::max(job_.cluster.patience, isolation_timeout_);
     if (++idle_looks * kBetweenLooks > patience && !job_.named)
       throw std::runtime_error("this machine gives up, because " + why_waiting(places));
-    if (job_.named && job_.cluster.patience_given &&
+    // Hosts that have the places may only be backing off, and have a patience of their own.
+    looks_without_founders = founders_.last.empty() ? looks_without_founders + 1 : 0;
+    if (job_.named && job_.cluster.patience_given && looks_without_founders > kLooksToSettle &&
         idle_looks * kBetweenLooks > job_.cluster.patience) {
       say("no attempt could begin within --patience: " + why_waiting(places));
       return bootstrap::StopOrder::kUnavailable;
@@ -404,6 +407,16 @@ std::vector<std::string> PlaceKeeper::missing_hosts(const Places& places) const 
 }
 
 std::string PlaceKeeper::why_waiting(const Places& places) const {
+  std::vector<std::string> refusing;
+  for (const HostNumber host : roster_->refused_by()) {
+    if (!places.is_alive(host)) refusing.push_back(names_[host]);
+  }
+  if (!refusing.empty()) {
+    return fmt::format(
+        "the command on {} answers, but has another key, or other --hosts, --standby, --port or "
+        "--job-name",
+        first_few(refusing));
+  }
   if (own_.run != RunId::none)
     return fmt::format("no launcher of run {} answers", run_text(own_.run));
   if (const RunId earlier = places.largest_run(); earlier != RunId::none) {

@@ -88,10 +88,12 @@ void StrandedWatch::watch_spares() {
   out_of_spares_since_ = lost > spares ? std::min(out_of_spares_since_, now) : kNever;
   if (lost <= spares || now - out_of_spares_since_ < processes.isolation_timeout()) return;
   launcher_.mailbox.order_stop(
-      {1, fmt::format("it had lost {} nodes and has only {}, and {}", lost,
-                      observe::counted(spares, "spare"),
-                      processes.finishing() ? "no node is restarted once a rank has finished"
-                                            : "nothing here restarts a node (see --restarts)")});
+      {1,
+       fmt::format("it had lost {} nodes and has only {}, and {}", lost,
+                   observe::counted(spares, "spare"),
+                   processes.finishing() ? "no node is restarted once a rank has finished"
+                                         : "nothing here restarts a node (see --restarts)"),
+       0, bootstrap::StopOrder::Kind::out_of_spares});
 }
 
 // If all nodes still run, each will time out and be restarted, and they can then begin afresh. But

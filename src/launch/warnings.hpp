@@ -10,4 +10,19 @@ namespace gridcast::launch {
 void catch_warnings();
 std::vector<int> warnings_since_last_call();
 
+// SIGINT, SIGTERM and SIGHUP. None is lost: one that nobody has taken ends the process.
+class CaughtInterruptions {
+ public:
+  CaughtInterruptions();
+  CaughtInterruptions(const CaughtInterruptions&) = delete;
+  CaughtInterruptions& operator=(const CaughtInterruptions&) = delete;
+  ~CaughtInterruptions();
+
+  std::vector<int> since_last_call() const;
+  void release() const;  // Any that come later end the process at once.
+
+ private:
+  std::vector<int> kinds_;
+};
+
 }  // namespace gridcast::launch

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <random>
 
+#include "config/quantities.hpp"
 #include "launch/local_processes.hpp"
 
 namespace gridcast::launch {
@@ -10,6 +11,7 @@ namespace {
 // Every launcher may ask for as long as one rank writes the results, so each asks only a few nodes.
 constexpr std::size_t kWitnesses = 16;
 constexpr Duration kBetweenAskingWitnesses = std::chrono::milliseconds(200);
+constexpr Duration kBetweenAskingForSettings = std::chrono::seconds(3);
 
 // In some programs every rank ends with _exit(0), and far apart. Those are deaths too, but a
 // restart would run a finished job again. Only a call that has to do without the node shows that it
@@ -75,6 +77,17 @@ void LocalProcesses::ask_status(const std::vector<NodeId>& nodes,
   });
 }
 
+// A program may give join() settings of its own, and a script's next program others.
+void LocalProcesses::learn_settings(const std::vector<bootstrap::AdminReply>& replies) {
+  const auto member = std::ranges::find_if(replies, is_member);
+  learn_settings_at_ = std::chrono::steady_clock::now() + kBetweenAskingForSettings;
+  if (member == replies.end()) return;
+  for (const auto& [name, text] : member->job) {
+    if (name == "checkpoints") keeps_checkpoints_ = text != "none";
+    if (name == "isolation-timeout") isolation_timeout_ = config::parse_time(text);
+  }
+}
+
 void LocalProcesses::ask_witnesses() {
   std::vector<NodeId> witnesses;
   std::ranges::sample(all_nodes_, std::back_inserter(witnesses), kWitnesses,
@@ -85,6 +98,7 @@ void LocalProcesses::ask_witnesses() {
   ask_witnesses_at_ = kNever;
   errands_.ask(std::move(questions), [this](const std::vector<bootstrap::AdminReply>& replies) {
     ask_witnesses_at_ = std::chrono::steady_clock::now() + kBetweenAskingWitnesses;
+    learn_settings(replies);
     has_only_bystanders_ =
         std::ranges::none_of(replies, can_witness) && std::ranges::any_of(replies, is_member);
     out_of_the_map_ = follows_the_map_ ? dead_in_latest_map(replies) : std::set<NodeId>();

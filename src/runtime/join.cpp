@@ -269,10 +269,9 @@ void gridcast::abort(int code) {
   if (rank == nullptr || *rank == '\0') rank = std::getenv("GRIDCAST_PROCESS");
   if (folder != nullptr && rank != nullptr) {
     const bootstrap::Mailbox launcher(folder);
-    const std::string own =
-        launcher.read(bootstrap::Mailbox::given_rank(std::atoi(rank))).value_or(rank);
-    const std::string note =
-        launcher.read(bootstrap::Mailbox::told_of(std::atoi(rank))).value_or("");
+    const int process = std::atoi(rank);
+    const int own = launcher.read_number(bootstrap::Mailbox::given_rank(process)).value_or(process);
+    const std::string note = launcher.read(bootstrap::Mailbox::told_of(process)).value_or("");
     launcher.order_stop({code, fmt::format("rank {} called abort({})", own, code),
                          static_cast<std::uint32_t>(std::strtoul(note.c_str(), nullptr, 10))});
   }

@@ -16,8 +16,7 @@ void SpareNotes::hear(const engine::Notice& notice) try {
   if (const auto* const refused = std::get_if<engine::Refused>(&notice)) {
     was_not_needed_ = refused->was_not_needed;
   } else if (const auto* const admitted = std::get_if<engine::Admitted>(&notice)) {
-    launcher_.leave(Mailbox::given_rank(process_),
-                    std::to_string(admitted->communicators.front().rank));
+    launcher_.leave_number(Mailbox::given_rank(process_), admitted->communicators.front().rank);
   } else if (const auto* const finished = std::get_if<engine::Finished>(&notice)) {
     if (finished->error == Error::evicted && !is_leaving_ && !std::exchange(has_lost_rank_, true))
       launcher_.leave(Mailbox::lost_rank(process_));

@@ -1,12 +1,14 @@
 """Whether a job ends, with which code, and what it leaves behind."""
 
+import ctypes
 import os
+import re
 import resource
 import shutil
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, known_issue, main, wait_until
+from harness import GRIDCAST, main, wait_until
 from steered_run import SteeredRun
 
 
@@ -22,12 +24,6 @@ class ADeath(SteeredRun):
         self.allow("no-exit")
         self.assert_all_end(0)
 
-    @known_issue(
-        "lost job or node",
-        trigger="Only `join()` is given `checkpoints`, and a rank dies that nothing can replace.",
-        effect="The job waits for ever.",
-        way_round="Give the setting to `gridcast run`.",
-    )
     def test_that_nothing_can_mend_ends_a_job_whose_program_chose_checkpoints(self) -> None:
         script = 'echo $$ > pid-$GRIDCAST_RANK; exec "$0" checkpoints memory'
         job = self.launch("--grid", "2x2", "--isolation-timeout", "2s",
@@ -38,20 +34,11 @@ class ADeath(SteeredRun):
 
 
 class TheExitCode(SteeredRun):
-    is_wrong = known_issue(
-        "wrong report",
-        trigger="A back-off outlasts `--patience`, a failed rank has no spare, or a spare's temporary folder is full.",
-        effect="The exit code is 69 for 1, 1 for the rank's own, or 137 for 0.",
-        way_round="Go by the launcher's messages.",
-    )
-
-    @is_wrong
     def test_of_a_program_that_keeps_failing_is_1_whatever_the_patience(self) -> None:
         words = "--job-name", "sea", "--checkpoint-folder", "disk", "--grid", "1x2"
         self.must_end(self.spawn(GRIDCAST, "create", *words, "--", "false"))
         self.assertEnds(self.spawn(GRIDCAST, "resume", *words, "--attempts", 5, "--patience", "3s", "--", "false"), 1)
 
-    @is_wrong
     def test_is_that_of_a_rank_which_nothing_could_replace(self) -> None:
         self.plan(1, "--isolation-timeout", "3s", columns=4)
         self.under_way("run")
@@ -59,7 +46,6 @@ class TheExitCode(SteeredRun):
         self.machines[0].must_say("the job was ended, because it had lost")
         self.assert_all_end(128 + signal.SIGUSR2)
 
-    @is_wrong
     def test_is_0_if_a_spare_has_finished_that_could_write_no_note(self) -> None:
         script = 'trap "" XFSZ; echo $$ > pid-$GRIDCAST_PROCESS; exec "$0"'
         job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--transport", "tcp",
@@ -72,6 +58,31 @@ class TheExitCode(SteeredRun):
         (self.folder / "end").touch()
         wait_until(lambda: job.output().count("] passed") == 3, "the ranks' ends")
         self.assertEnds(job)
+
+    def test_is_that_of_a_rank_whose_restart_never_got_in(self) -> None:
+        script = '[ -e pid-$GRIDCAST_RANK ] && exit 5; echo $$ > pid-$GRIDCAST_RANK; exec "$0" checkpoints none'
+        job = self.launch("--grid", "2x2", "--restarts", 1, "--fail-fast",
+                          "--", "sh", "-c", script, self.program("joins_with_settings"))
+        wait_until(lambda: job.output().count("joined") == 4, "the job")
+        os.kill(int((self.folder / "pid-3").read_text()), signal.SIGUSR2)
+        self.assertEnds(job, 128 + signal.SIGUSR2)
+
+    def test_of_create_is_2_for_a_program_that_does_not_exist(self) -> None:
+        words = "create", "--job-name", "sea", "--checkpoint-folder", "disk", "--grid", "1x2", "--"
+        self.assertIn("./modle does not exist", self.assertEnds(self.spawn(GRIDCAST, *words, "./modle"), 2))
+        self.assertEnds(self.spawn(GRIDCAST, *words, "true"))
+
+
+class ARankThatCannotBeReaped(SteeredRun):
+    def test_does_not_hold_up_a_stop(self) -> None:
+        job = self.launch("--grid", "1x1", "--grace-period", "1s", "--", "sh", "-c", "echo is $$.; exec sleep 999")
+        job.must_say(".\n")
+        pid, seize = int(re.findall(r"is (\d+)\.", job.output())[0]), 0x4206
+        # Its parent hears of its end only once this tracer has waited for it.
+        if ctypes.CDLL(None).ptrace(seize, pid, None, None) != 0:
+            self.skipTest("processes cannot be traced here")
+        job.signal(signal.SIGTERM)
+        self.assertIn(f"process {pid} has not ended after SIGKILL", self.assertEnds(job, 143, 90))
 
 
 class APowerCut(SteeredRun):

@@ -5,7 +5,7 @@ import re
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, SOURCE, known_issue, main, wait_until
+from harness import GRIDCAST, SOURCE, main, wait_until
 from steered_run import SteeredRun
 
 # As the real one, it gives the highest of its tasks' codes.
@@ -26,13 +26,6 @@ exit $highest
 SCONTROL = """#!/bin/sh
 echo "scontrol was told to $*"
 """
-
-goes_by_the_highest_code = known_issue(
-    "stop or signal",
-    trigger="Under `gridcast-resume.sbatch`, one launcher gets SIGTERM, or is killed.",
-    effect="After the first, the job is never requeued. After the second, even a stop at a checkpoint requeues it.",
-    way_round="Submit it again, or cancel it.",
-)
 
 
 class ASlurmJob(SteeredRun):
@@ -60,13 +53,11 @@ class ASlurmJob(SteeredRun):
         wait_until(lambda: self.job.exit_code(0) is not None, "the job's end")
         return "scontrol was told to requeue 7" in self.output()
 
-    @goes_by_the_highest_code
     def test_is_requeued_after_a_machine_has_shut_down(self) -> None:
         self.submit(2, "--patience", "20s")
         self.signal_launcher_of(0, signal.SIGTERM)
         self.assertTrue(self.was_requeued(), self.output())
 
-    @goes_by_the_highest_code
     def test_that_has_lost_a_machine_is_not_requeued_after_a_stop_at_a_checkpoint(self) -> None:
         self.submit(4, "--spares", 1)
         self.signal_launcher_of(1, signal.SIGKILL)
@@ -74,6 +65,26 @@ class ASlurmJob(SteeredRun):
         self.spawn(GRIDCAST, "stop", "--at-checkpoint")
         self.job.must_say("it has saved to disk")
         self.assertFalse(self.was_requeued(), self.output())
+
+    def test_is_requeued_after_all_its_machines_have_shut_down(self) -> None:
+        self.submit(2)
+        for rank in 0, 1:
+            self.signal_launcher_of(rank, signal.SIGTERM)
+        self.assertTrue(self.was_requeued(), self.output())
+
+    def test_that_has_lost_a_machine_gives_0_once_it_has_finished(self) -> None:
+        self.submit(4, "--spares", 1)
+        self.signal_launcher_of(1, signal.SIGKILL)
+        wait_until(lambda: self.output().count("[1] restored") > 1, "the takeover")
+        self.steer("finish")
+        self.assertFalse(self.was_requeued(), self.output())
+        self.assertEnds(self.job)
+
+    def test_is_not_requeued_after_a_stop_for_good(self) -> None:
+        self.submit(2)
+        self.spawn(GRIDCAST, "stop")
+        self.assertFalse(self.was_requeued(), self.output())
+        self.assertEnds(self.job, 143)
 
 
 if __name__ == "__main__":

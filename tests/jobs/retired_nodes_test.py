@@ -3,15 +3,8 @@
 import os
 import signal
 
-from harness import known_issue, main, wait_until
+from harness import main, wait_until
 from steered_run import SteeredRun
-
-comes_back = known_issue(
-    "stop or signal",
-    trigger="A retired node's machine rejoins its attempt, or is given `--rejoin` for another node.",
-    effect="The retired node runs again, and takes its ranks back.",
-    way_round="Retire it again.",
-)
 
 
 class ARetiredNode(SteeredRun):
@@ -22,14 +15,12 @@ class ARetiredNode(SteeredRun):
         self.must_end(self.on(2, "retire", "--wait", 6))
         wait_until(lambda: any(self.folder.glob("tmp-0/*/retired-nodes")), "the news to spread")
 
-    @comes_back
     def test_stays_out_when_its_machine_rejoins_the_attempt(self) -> None:
         self.retire_node_6("resume")
         self.machines[2].end()
         self.start(2, "--event-log", "events").must_say("confirmed")
         self.assertNotRegex((self.folder / "events").read_text(), r'"node": ?6\b')
 
-    @comes_back
     def test_stays_out_when_a_crashed_one_is_rejoined(self) -> None:
         self.retire_node_6("run")
         run = self.must_end(self.on(0, "status", "--run")).strip()

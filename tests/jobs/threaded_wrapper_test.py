@@ -4,7 +4,7 @@ import signal
 import sys
 from pathlib import Path
 
-from harness import JobTest, known_issue, main, wait_until
+from harness import JobTest, main, wait_until
 
 WRAPPER = """
 import signal, subprocess, sys, threading
@@ -18,11 +18,6 @@ PROGRAM = "trap 'echo saved; exit' TERM; echo $$ > pid; echo is up; while :; do 
 
 class BelowAThreadedWrapper(JobTest):
     # journal/bugs/stopped-program-below-a-thread-misses-its-signal.md
-    @known_issue(
-        "stop or signal",
-        trigger="A program is paused as its job is stopped, below a wrapper that started it from a second thread.",
-        effect="It is killed without hearing its SIGTERM.",
-        way_round="Send it SIGCONT first.")
     def test_a_paused_program_is_woken_to_hear_its_sigterm(self) -> None:
         job = self.launch("--grid", "1x1", "--grace-period", "5s", "--",
                           sys.executable, "-c", WRAPPER, "sh", "-c", PROGRAM)

@@ -6,7 +6,7 @@ import re
 import signal
 import time
 
-from harness import BUILD, GRIDCAST, SOURCE, known_issue, main, unsanitized, wait_until
+from harness import BUILD, GRIDCAST, SOURCE, main, unsanitized, wait_until
 from steered_run import SteeredRun
 
 
@@ -59,12 +59,6 @@ class TheStoryOfANamedRun(SteeredRun):
 
 
 class AMistake(SteeredRun):
-    @known_issue(
-        "wrong report",
-        trigger="A machine of a job with standbys has another key.",
-        effect="It says only that the others have not come.",
-        way_round="Compare the keys.",
-    )
     def test_in_the_key_is_named_in_a_job_with_standbys(self) -> None:
         self.plan(2, standbys=1)
         self.under_way()
