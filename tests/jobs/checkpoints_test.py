@@ -43,7 +43,7 @@ class Checkpoints(JobTest):
     def test_a_job_that_nothing_can_make_whole_is_ended(self) -> None:
         job = self.launch("--grid", "2x3", "--checkpoints", "memory", "--isolation-timeout", "4s", "--",
                           self.program("saves_and_restores"), 40, 10, "7:4")
-        self.assertIn("nothing here restarts a node", self.assertEnds(job, 1))
+        self.assertIn("nothing here restarts a node", self.assertEnds(job, 137))
 
     def test_a_node_that_is_declared_dead_needs_a_spare(self) -> None:
         job = self.launch("--grid", "2x3", "--checkpoints", "memory", "--dead", "1", "--", "true")

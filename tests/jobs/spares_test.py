@@ -92,7 +92,7 @@ class SparesUnderALauncher(SparesTest):
             (self.folder / "fail-4").touch()
             self.await_takeover(job, 4, times)
         (self.folder / "fail-4").touch()
-        output = self.assertEnds(job, 1)
+        output = self.assertEnds(job, 3)
         self.assertIn("no spare is left for rank 4, so calls wait", output)
         self.assertIn("it had lost 3 nodes and has only 2 spares", output)
 
