@@ -31,6 +31,12 @@ struct AttemptNote {
 
   static std::optional<AttemptNote> read(const Mailbox& mailbox);  // Unless the run has no name.
   static bool take_founders_place(const Mailbox& mailbox, int process);
+  // Whether an earlier join() has taken it, with no restart since.
+  static bool has_founded(const Mailbox& mailbox, int process);
+
+  // For a process that finds that only the next attempt can go on. It waits to be ended, so the
+  // program hears nothing. It returns only if the launcher cannot be told.
+  static void leave_to_the_next(const Mailbox& mailbox, const std::string& why);
 };
 
 }  // namespace gridcast::bootstrap

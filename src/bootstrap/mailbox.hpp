@@ -24,6 +24,7 @@ struct StopOrder {
     at_checkpoint,  // From ranks that have confirmed it, have left the job, and are all exiting.
     for_now,        // Among launchers of a named run that have no ranks. It can be resumed.
     out_of_spares,  // It only follows from deaths, so the first of those gives the code.
+    mishap,         // It ends a named run's attempt as a failure does, but is not the program's.
   };
   static constexpr int kUnavailable = 69;  // EX_UNAVAILABLE
   static constexpr int kSaved = 75;        // EX_TEMPFAIL
@@ -41,6 +42,8 @@ struct StopOrder {
   static StopOrder for_now(int code, std::string why) {
     return {code, std::move(why), 0, Kind::for_now};
   }
+  static StopOrder mishap(std::string why) { return {1, std::move(why), 0, Kind::mishap}; }
+  bool ends_only_an_attempt() const { return kind == Kind::failure || kind == Kind::mishap; }
   // Launchers that were given different orders all end with the one that comes first by this.
   bool precedes(const StopOrder& other) const {
     return std::tie(told_of, code, why) < std::tie(other.told_of, other.code, other.why);
@@ -74,8 +77,9 @@ class Mailbox {
   static constexpr std::string_view kSavesToDisk = "saves-to-disk";
   static constexpr std::string_view kStopAtCheckpoint = "stop-at-checkpoint";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
-  // So a library looks for this note. Raise the number with any change to these formats.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-9";  // Before kState.
+  // So a library looks for this note. Raise the number with any change to these formats, or to
+  // what launchers tell each other: they hear only those that have the same.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-10";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 

@@ -24,7 +24,21 @@ constexpr const char* kRecordedSettings[] = {
     "forwarding", "bandwidth", "latency",        "algorithms", "placement", "machine-bandwidth"};
 
 constexpr int kTryAgain = -1;
+constexpr int kKilled = kBySignal + SIGKILL;
 constexpr Duration kEarly = std::chrono::minutes(10);
+
+// A record that cannot be read here may be whole on another disk.
+std::string misfit_of_checkpoint(const launch::JobSpec& job,
+                                 const storage::CheckpointFolder& folder) {
+  launch::RunDisk::View view;
+  launch::read_into(view, folder, nullptr, false);
+  const RankTable ranks = job.ranks();
+  std::vector<std::pair<int, int>> homes;
+  homes.reserve(ranks.size());
+  for (Rank rank = 0; rank < ranks.size(); ++rank)
+    homes.emplace_back(ranks.shape().row(ranks.home(rank)), ranks.shape().column(ranks.home(rank)));
+  return misfit(view.report.brief, {.ranks = homes.size(), .layout = storage::layout_of(homes)});
+}
 
 }  // namespace
 
@@ -93,6 +107,8 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
   }
   if (from_checkpoint && (!is_used || found.run == 0))
     throw std::invalid_argument("--from-checkpoint: " + named.folder.string() + " holds no run");
+  if (const std::string why = misfit_of_checkpoint(job, folder); !why.empty())
+    throw std::invalid_argument("--from-checkpoint: " + why);
 
   const std::uint64_t run = found.run != 0 ? found.run : storage::random_name();
   // The same on each of the run's disks, if they are up to date.
@@ -125,7 +141,7 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
     return say(order->code,
                "was stopped here, but not for good, since too few of its disks are in reach");
   }
-  if (order && order->kind != Kind::failure) {
+  if (order && !order->ends_only_an_attempt()) {
     // The machine that gave the order may have had no part in the attempt that did not save.
     const bool owes = order->kind == Kind::for_now && named.owes_a_save;
     const bootstrap::StopOrder end = owes ? named.end_without_a_save() : *order;
@@ -133,16 +149,19 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
   }
   if (!ending.never_came.empty()) return say(1, "was given up, because " + ending.never_came);
   if (has_finished || named.unrecorded_finish) return kTryAgain;  // To record that.
-  // SIGKILL comes from outside, and so does the loss of a majority.
   const std::vector<launch::RankFailure> deaths = ends.deaths();
-  named.has_failed = ending.gave_up.empty() || std::ranges::any_of(deaths, [](const auto& death) {
-                       return death.code != kBySignal + SIGKILL;
-                     });
-  // So does the loss of the machine that has rank 0's input.
-  if (named.has_lacked_input) named.has_failed = false;
-  named.has_given_up = !ending.gave_up.empty();
   const Time now = Time::clock::now();
   const bool is_early = now - std::exchange(named.last_change, now) < kEarly;
+  const bool is_mishap =
+      order && (order->kind == Kind::mishap || (order->code == kKilled && !deaths.empty()));
+  named.early_kills = is_mishap && is_early && !deaths.empty() ? named.early_kills + 1 : 0;
+  // SIGKILL comes from outside, unless it ends attempt after attempt, as for a lack of memory.
+  const bool is_excused = is_mishap && named.early_kills <= kRestartsInANamedRun;
+  // So does the loss of a majority, or of the machine that has rank 0's input.
+  named.has_failed = (ending.gave_up.empty() && !is_excused) ||
+                     std::ranges::any_of(deaths, [](const auto& it) { return it.code != kKilled; });
+  if (named.has_lacked_input) named.has_failed = false;
+  named.has_given_up = !ending.gave_up.empty();
   named.early_failures = is_early ? named.early_failures + (named.has_failed ? 1 : 0) : 0;
   std::string why = order ? order->why : ending.gave_up;
   if (why.empty()) why = "not every rank has left the job and exited with 0";

@@ -28,6 +28,8 @@ struct CheckpointSettings {
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
   // Hears each restore's outcome before the program does.
   std::function<void(Error)> on_restore = [](Error /*outcome*/) {};
+  // In a named run it ends the attempt, and does not return.
+  std::function<void(std::string_view)> leave_to_next_attempt = [](std::string_view /*why*/) {};
 
   bool uses_disks() const { return !folder.empty(); }
 };

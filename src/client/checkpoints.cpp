@@ -296,6 +296,10 @@ Outcome CheckpointSteps::find_checkpoint() {
     if (error_of(outcome) != Error::no_checkpoint) return outcome;
   }
   outcome = disk_->load(&state_).wait();
+  // Launchers have seated the ranks at the disks, but some have died or moved since. Only another
+  // attempt can seat them again, or wait for the machines.
+  if (error_of(outcome) == Error::refused && session_.latest_era()->number != 0)
+    store_.settings.leave_to_next_attempt(outcome.reason());
   return failed(outcome) ? outcome : survey();
 }
 

@@ -236,9 +236,10 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
   const auto for_machines = [&](const std::string& why) {
     if (away.empty()) return why;
     if (std::string odd = identity_.differences(); !odd.empty()) return odd + "; " + why;
-    return fmt::format("these machines have not come, or cannot use their disks{}: {}; {}",
-                       launcher_.gossip.refused_by().empty() ? "" : ", or have another key", away,
-                       why);
+    return fmt::format(
+        "these machines have not come, or cannot use their disks{}: {}; {}",
+        launcher_.gossip.refused_by().empty() ? "" : ", or have another key or version of Gridcast",
+        away, why);
   };
   if (survey.described.command == 0) {
     const std::string others = others_that_may_have_record(launcher_.job);

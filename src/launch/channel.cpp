@@ -5,6 +5,7 @@
 #include <asio/write.hpp>
 #include <cstring>
 
+#include "bootstrap/mailbox.hpp"
 #include "os/unavailable.hpp"
 
 namespace gridcast::launch {
@@ -38,8 +39,11 @@ asio::ip::tcp::acceptor listen_for_launchers(asio::io_context& io,
   throw config::PortTaken(why);
 }
 
+// Another version's messages might decode, and mean something else. So it counts as another key.
 LauncherChannel::LauncherChannel(asio::ip::tcp::socket socket, const config::Key& key)
-    : socket_(std::move(socket)), key_(key), length_key_(key.subkey("sizes")) {}
+    : socket_(std::move(socket)),
+      key_(key.subkey("version", std::as_bytes(std::span(bootstrap::Mailbox::kLauncherVersion)))),
+      length_key_(key_.subkey("sizes")) {}
 
 void LauncherChannel::accept(Receiver receiver, Source source) {
   receiver_ = std::move(receiver);

@@ -152,7 +152,8 @@ std::string Gathering::absence() const {
       [&](const LauncherStatus& it, auto at) { return it.beat == 0 && refusers.contains(at); });
   if (!refusing.empty()) {
     return fmt::format(
-        "the launcher on {} answers, but has another key, or other --hosts, --port or --job-name. "
+        "the launcher on {} answers, but has another key or version of Gridcast, or other --hosts, "
+        "--port or --job-name. "
         "A "
         "running job keeps the key that it began with, as {}/gridcast-*/key on each machine",
         first_few(refusing), ScratchFolder::parent().string());

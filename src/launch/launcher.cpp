@@ -154,7 +154,7 @@ class Launcher::Parts {
   bool is_interrupted() const { return signals_.interruption() != 0; }
   // The next is then not held up for a silent machine, whose results nobody needs.
   bool has_failed_attempt() const {
-    return attempt_ && own_.order && own_.order->kind == bootstrap::StopOrder::Kind::failure;
+    return attempt_ && own_.order && own_.order->ends_only_an_attempt();
   }
   bool has_given_up() const { return attempt_ && !attempt_->why_given_up().empty(); }
 

@@ -29,6 +29,7 @@ struct NamedRun {
   Duration claim_patience = std::chrono::seconds(15);  // It doubles whenever it has run out.
   // Attempts in a row in which the program failed soon. It may have saved the same state in each.
   std::uint64_t early_failures = 0;
+  int early_kills = 0;              // Attempts in a row that a SIGKILL has ended soon.
   std::uint64_t created_as = 0;     // `create` claims an attempt, and none up to that was in vain.
   bool has_tried_with_all = false;  // Its last attempt lacked no machine that could be had.
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.

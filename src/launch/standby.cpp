@@ -435,7 +435,7 @@ std::string PlaceKeeper::why_waiting(const Places& places) const {
   }
   return fmt::format(
       "these machines have not come: {}. Any {} will do, if they are most of the {}. Each needs "
-      "the same key, --hosts, --standby and --port",
+      "the same key, version of Gridcast, --hosts, --standby and --port",
       first_few(missing), holders_.size(), names_.size());
 }
 

@@ -85,7 +85,13 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
                 std::exit(order.code);
               },
           .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },
-          .on_restore = on_restore};
+          .on_restore = on_restore,
+          .leave_to_next_attempt =
+              [folder = named.run != 0 ? settings.mailbox : ""](std::string_view why) {
+                bootstrap::AttemptNote::leave_to_the_next(
+                    Mailbox(folder),
+                    "its ranks cannot restore where they now are: " + std::string(why));
+              }};
 }
 
 }  // namespace gridcast::runtime

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <thread>
 
+#include "bootstrap/attempt_note.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
@@ -284,9 +285,14 @@ void Driver::enter_run(const Event& event) {
                               run_text(settings_.rejoin)));
   }
   if (is_first_map && settings_.is_too_late_to_found) {
+    const bootstrap::Mailbox launcher(settings_.mailbox);
+    if (!bootstrap::AttemptNote::has_founded(launcher, settings_.process)) {
+      bootstrap::AttemptNote::leave_to_the_next(
+          launcher, "it has no member to admit nodes that were started again");
+    }
     const std::string why =
         "an attempt begins only once, with each rank's first process and its first join()";
-    bootstrap::Mailbox(settings_.mailbox).order_stop({1, why});
+    launcher.order_stop({1, why});
     return refuse(why);
   }
   if (const auto why = witness_.on_admitted(is_first_map)) return refuse(*why);

@@ -64,12 +64,6 @@ class OneBadMachine(TroubledRun, Site):
 
 
 class AnAttemptWithNoMembers(TroubledRun):
-    @known_issue(
-        "stranded run",
-        trigger="Machines return from a reboot just as their attempt loses its last members.",
-        effect="All join that attempt, `join()` throws, and that counts as the program's failure.",
-        way_round="Allow more `--attempts`, and leave `--give-up-after` at its default.",
-    )
     def test_is_followed_by_the_next_with_no_failure_of_the_program(self) -> None:
         self.plan(3, "--attempts", 1, "--", "prlimit", "--core=0")
         self.under_way()

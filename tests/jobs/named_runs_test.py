@@ -434,17 +434,10 @@ class ANamedRunThatIsCreatedAgain(NamedRunTest):
         self.ask("stop", "--at-checkpoint", "state-0")
         self.assert_all_end(NOT_FINISHED)
 
-    @known_issue("wrong report",
-                 trigger="`gridcast create --from-checkpoint` is given another grid than the checkpoint's.",
-                 effect="It succeeds, and only the restore under `resume` is refused.",
-                 way_round="Create it again with the checkpoint's grid.")
     def test_is_refused_another_grid(self) -> None:
         self.flags = ("--grid", "2x2")
         self.assertEnds(self.command("create", 0, "--from-checkpoint"), 2)
 
-    @known_issue("wrong report", trigger="`gridcast resume` follows `create --from-checkpoint`.",
-                 effect="It counts one attempt as in vain, and backs off for 1 s.",
-                 way_round="Allow one more in `--attempts`.")
     def test_has_made_no_attempt_in_vain(self) -> None:
         self.command("create", 0, "--from-checkpoint").must_say("is recorded")
         self.resume()

@@ -2,7 +2,7 @@
 
 import re
 
-from harness import GRIDCAST, JobTest, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, JobTest, Process, known_issue, main, unsanitized, wait_until
 from named_runs_test import NOT_FINISHED, NamedRunTest
 
 
@@ -40,19 +40,23 @@ class OperatingANamedRun(NamedRunTest):
         wait_until(lambda: self.confirmed() > known + 30 or launcher.poll() is not None, "news")
         self.assertIsNotNone(launcher.poll(), stop.output())
 
-    @known_issue(
-        "stranded run",
-        trigger="A named run's rank is killed before its attempt's first map.",
-        effect="That counts as the program's failure, and can get the run given up.",
-        way_round="Allow more `--attempts`.",
-    )
-    def test_a_kill_before_the_first_map_is_no_failure_of_the_program(self) -> None:
-        script = '[ $GRIDCAST_RANK = 1 ] && mkdir once 2> /dev/null && kill -9 $$; exec "$0"'
+    def kill_before_the_first_map(self, condition: str, *flags: object) -> Process:
+        script = f'[ $GRIDCAST_RANK = 1 ] && {condition} 2> /dev/null && kill -9 $$; exec "$0"'
         words = ("--job-name", "sea", "--checkpoint-folder", "disk", "--grid", "2x2")
         program = ("--", "sh", "-c", script, self.program("flushes_each_step"))
         self.spawn(GRIDCAST, "create", *words, *program).must_say("is recorded")
-        run = self.spawn(GRIDCAST, "resume", *words, "--attempts", 1, *program)
+        return self.spawn(GRIDCAST, "resume", *words, "--attempts", 1, *flags, *program)
+
+    def test_a_kill_before_the_first_map_is_no_failure_of_the_program(self) -> None:
+        run = self.kill_before_the_first_map("mkdir once")
         self.assertTrue(run.says("confirmed 1"), run.output())
+
+    def test_a_kill_before_the_first_map_is_no_failure_without_restarts(self) -> None:
+        run = self.kill_before_the_first_map("mkdir once", "--restarts", 0)
+        self.assertTrue(run.says("confirmed 1"), run.output())
+
+    def test_a_kill_before_every_first_map_gets_the_run_given_up(self) -> None:
+        self.assertIn("in a row have failed", self.assertEnds(self.kill_before_the_first_map("true"), 1))
 
     def test_a_spares_old_folder_is_named_at_once_or_does_no_harm(self) -> None:
         self.machines, self.shared, self.flags = 1, False, ("--checkpoints", "disk")

@@ -246,20 +246,27 @@ class ANamedRun(Pool):
     @unsanitized
     def test_a_founder_that_claims_later_than_the_rest_keeps_its_place(self) -> None:
         self.assertEnds(self.on_own_disk(0, "create"))
+        # Until there is a checkpoint, founders wait for each other's claims.
+        self.machines = [self.on_own_disk(number, "resume") for number in range(4)]
+        self.machines[0].must_say("is in process")
+        self.machines[3].must_say("stands by")
+        self.assertEnds(self.spawn(GRIDCAST, "stop", "--at-checkpoint", self.standbys_folder()))
+        for machine in self.machines:
+            self.assertEnds(machine, 75)
         self.pause_disk(1)  # This holds the attempt up until the last host is ready for it.
         self.machines = [self.on_own_disk(number, "resume") for number in range(4)]
         self.machines[0].must_say(f": {self.host(1)}; the job lacks")
         began = self.pause_disk(2)
         (self.folder / "1/tmp/sync-hangs").unlink()
         self.machines[0].must_say("of run sea begins")
-        self.assert_a_short_pause_costs_no_place(2, began)
+        self.assert_a_short_pause_costs_no_place(2, began, attempt=2)
 
     def pause_disk(self, number: int) -> float:
         (self.folder / f"{number}/tmp").mkdir(parents=True, exist_ok=True)
         (self.folder / f"{number}/tmp/sync-hangs").touch()
         return time.monotonic()
 
-    def assert_a_short_pause_costs_no_place(self, number: int, began: float) -> None:
+    def assert_a_short_pause_costs_no_place(self, number: int, began: float, attempt: int = 1) -> None:
         time.sleep(5)
         (self.folder / f"{number}/tmp/sync-hangs").unlink()
         within(12, lambda: "of run sea begins" in self.machines[number].output()
@@ -267,7 +274,7 @@ class ANamedRun(Pool):
         output = "".join(machine.output() for machine in self.machines)
         if time.monotonic() > began + 12:
             self.skipTest("this machine has made the pause longer than a disk is given")
-        self.assertIn("attempt 1 of run sea begins", self.machines[number].output(), output)
+        self.assertIn(f"attempt {attempt} of run sea begins", self.machines[number].output(), output)
         self.assertNotIn("shared out again", output)
 
 
