@@ -55,17 +55,6 @@ def same_bits(record: LedgerRecord) -> Breaches:
             yield f"{entry} differ from {other}"
 
 
-def _two_machines_are_away(record: LedgerRecord, time: int) -> bool:
-    """Or were within 5 s, of so many that the rest go on. They may have had a part and its copy."""
-    until: dict[int, float] = {}
-    for line in (each for each in record.story if each["time"] < time):
-        until |= dict.fromkeys(line.get("machines", ()), np.inf)
-        back = {"boot": [line.get("machine")], "mend": list(until)}.get(line["event"], [])
-        until |= {x: min(until[x], line["time"] + 5e9) for x in back if x in until}
-    job = record.scenario
-    return job.machines > 4 and 2 <= sum(end > time for end in until.values()) <= job.machines
-
-
 def _a_disk_is_bad(record: LedgerRecord, time: int) -> bool:
     """Or was, and the run has not yet flushed twice since."""
     bad, good = (_times_of(record, event=event) for event in ("bad_disk", "good_disk"))
@@ -82,8 +71,6 @@ def one_outcome(record: LedgerRecord) -> Breaches:
             other = first.setdefault((entry.attempt, event, number), entry)
             if other.numbers != entry.numbers:
                 yield f"{entry} gave {status}, and {other} {other.numbers[0]}"
-            if (event, status) == ("restored", REFUSED) and _two_machines_are_away(record, entry.time):
-                continue
             if status == REFUSED and event != "stepped" and _a_disk_is_bad(record, entry.time):
                 continue
             if status not in (0, RESTORE_NEEDED, NO_CHECKPOINT, MISMATCH * (entry.time > end)):

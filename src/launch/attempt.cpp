@@ -190,7 +190,15 @@ void NamedAttempt::look_at_disk() {
     named_.record_at_request = report.listing.newest_record;
   const bool is_news =
       launcher_.own.stops_at_checkpoint && !std::exchange(has_read_since_request_, true);
-  if (is_news || ticks_ % kLookTicks == 0) disk_.read();
+  if (is_news || ticks_ % kLookTicks == 0) return disk_.read();
+  // The folder was replaced, and ranks have claimed the new one. They write all but the run's
+  // record.
+  const std::uint64_t run = launcher_.gossip.offer().value().run;
+  if (report.listing.run == run && report.listing.newest_claim == attempt &&
+      report.listing.newest_run_record < stamp_of(attempt, RunState::open) &&
+      disk_.view().failure.empty()) {
+    disk_.record(run, attempt, RunState::open);
+  }
 }
 
 void NamedAttempt::supervise(bool has_finished) {

@@ -30,6 +30,9 @@ std::string AttemptWatch::tick() {
   if (std::string newer = newer_attempt(); !newer.empty()) return newer;
   // From the first tick, so that the disk's device is known by the time that ranks use it.
   if (should_give_way_for_its_disk()) return "this machine's disk hangs";
+  // A newcomer knows that it has no member, and must not keep a dead attempt's launchers hoping.
+  if (first_map_at_ == 0 && launcher_.gossip.came_back())
+    launcher_.own.named.health = Health::has_no_member;
   if (!launcher_.own.began || !launcher_.any(&LauncherStatus::joined)) return failure_to_begin();
   if (first_map_at_ == 0) first_map_at_ = ticks_;
   if (ticks_ % kAskTicks == 0) {

@@ -246,13 +246,12 @@ class ANamedRun(Pool):
     @unsanitized
     def test_a_founder_that_claims_later_than_the_rest_keeps_its_place(self) -> None:
         self.assertEnds(self.on_own_disk(0, "create"))
-        # Until there is a checkpoint, founders wait for each other's claims.
-        self.machines = [self.on_own_disk(number, "resume") for number in range(4)]
-        self.machines[0].must_say("is in process")
-        self.machines[3].must_say("stands by")
-        self.assertEnds(self.spawn(GRIDCAST, "stop", "--at-checkpoint", self.standbys_folder()))
-        for machine in self.machines:
-            self.assertEnds(machine, 75)
+        # Until there is a checkpoint, founders wait for each other's claims. So the first makes one alone.
+        alone = self.spawn(GRIDCAST, "resume", "--job-name", "sea", "--checkpoint-folder", "0/disk", "--grid", "3x3",
+                           "--spares", 1, "--state", "alone", "--", self.model)
+        alone.must_say("is in process")
+        self.assertEnds(self.spawn(GRIDCAST, "stop", "--at-checkpoint", "alone"))
+        self.assertEnds(alone, 75)
         self.pause_disk(1)  # This holds the attempt up until the last host is ready for it.
         self.machines = [self.on_own_disk(number, "resume") for number in range(4)]
         self.machines[0].must_say(f": {self.host(1)}; the job lacks")

@@ -1,5 +1,5 @@
-// A design for a run's disks, which the code does NOT follow yet:
-// journal/decisions/disks-belong-to-machines.md.
+// What a run's disks mean (storage/disk_verdict.hpp), and where its ranks begin (launch/seats.hpp).
+// journal/decisions/disks-belong-to-machines.md lists where the code differs.
 //
 // Each machine has one node and one folder. There are fewer ranks than machines, so some machines
 // are idle. The *seats* are the machines that have ranks. Each attempt and each save finds any of
@@ -15,7 +15,8 @@
 //
 // 1. No attempt begins afresh, or from an older checkpoint, once one is confirmed.
 // 2. No part of the confirmed checkpoint is removed, and no disk holds more than two checkpoints.
-// 3. An attempt that begins can restore: the disks at its seats have every rank's part.
+// 3. An attempt that begins can restore: the disks at its seats have every rank's part. Unless a
+//    backup is among them, every disk with a part has a seat, so a damaged file hides no whole one.
 // 4. With one machine away or one disk struck, attempts begin and saves go on.
 // 5. A checkpoint is refused only if no disk that might yet come would make it whole.
 #define ALL ((1 << MACHINES) - 1)
@@ -82,11 +83,13 @@ inline find_parts(machines) {
 }
 
 // A rank can read any part on its disk for another. So a machine needs a seat only if it has a
-// part that the seats so far lack. Homes come first.
+// part that the seats so far lack. Then come the others that have parts. Homes come first.
 inline choose_seats() {
   found = 0;
   EACH(here, n = RANKS_IN(folder[m].parts, own.checkpoint) & ~found;
              seats = seats | (n != 0) << m; found = found | n);
+  EACH(here, n = RANKS_IN(folder[m].parts, own.checkpoint);
+             seats = seats | (n != 0 && COUNT(seats) < RANKS) << m);
   EACH(here, seats = seats | (COUNT(seats) < RANKS) << m);
   n = 0
 }
@@ -118,6 +121,9 @@ inline check_verdict() {
   :: verdict == afresh && own.stamp != 0 -> assert(confirmed == 0)
   :: verdict == restore ->
     assert(own.checkpoint >= confirmed);
+    find_parts(here & ~seats);
+    EACH(here, found = (folder[m].copy_of != 0 -> 0 : found));
+    assert(found == 0);
     find_parts(seats);
     assert(found == EVERY_PART && COUNT(seats) == RANKS && (seats & ~here) == 0)
   :: verdict == wait -> assert(!MUST_GO_ON)
