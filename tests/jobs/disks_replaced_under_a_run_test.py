@@ -1,16 +1,12 @@
 """A machine may be given an empty folder while its named run goes on."""
 
-from harness import known_issue, main, within
+from harness import main, within
 from troubled_run import TroubledRun
 
 NO_RECORD = r"no disk has the run's record|there is no record of the run"
 
 
 class DisksThatAreReplacedInTurn(TroubledRun):
-    @known_issue("stranded run",
-                 trigger="Within one attempt, each disk of a named run is replaced in turn, with no reboot.",
-                 effect="None gets the run's record, so after a power cut every `resume` exits with 2.",
-                 way_round="Use `gridcast create --from-checkpoint` on each.")
     def test_keep_the_runs_record(self) -> None:
         self.plan(3)
         self.under_way()
