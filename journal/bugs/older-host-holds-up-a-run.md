@@ -1,11 +1,13 @@
 # A host that missed an upgrade held up the rest
 
-**It no longer shows, but its cause is still there.** It has no test.
-
 An independent check of upgrades found it. Of four hosts and a standby, one host still had `0be8b8c2`. The other four, at `b901ad5f`, waited without end.
 
-By reading, the roster could decode that host's beats, but not its `HostStanding`. So it was neither alive nor silent.
+**Cause.** The roster could decode that host's beats, but not its `HostStanding`. So it was neither alive nor silent. A later field hid the bug by accident,
+since launchers still compared no versions.
 
-The roster's whole message has since gained a field. Nothing that either of those builds sends is decoded now, so such a host counts as silent. The
-rest began without it, once with each build. The next release that changes only `HostStanding` will bring the bug back, since the roster still compares
-no versions. A test would need a second build of that kind, and none exists.
+**Fix.** Every connection between launchers or hosts is signed with a key made from `Mailbox::kLauncherVersion`. Another version is not heard, as another key is not, and
+the messages name both. The number must be raised whenever their messages change.
+
+**Rejected.** The checksum of the sources would need no raising. But then any upgrade of the command would keep a rebooted machine out of a run that it could have rejoined.
+
+**Test.** `jobs.ThePlaces.go_to_no_host_that_has_another_version` changes that name in a copy of the command.

@@ -12,8 +12,8 @@ By reading, once all disks but one have been replaced, the loss of that one is e
 
 ## Fix
 
-None yet.
+A launcher looks at its folder every 5 s. If its ranks have claimed one that lacks this attempt's `named-` record, it writes that.
 
 ## Test
 
-`tests/jobs/disks_replaced_under_a_run_test.py`, marked as a known issue.
+`tests/jobs/disks_replaced_under_a_run_test.py`.

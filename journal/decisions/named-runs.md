@@ -17,7 +17,7 @@ The rejected ones were not built.
 | A machine that is away at the start | Its nodes are *absent*: the first map lacks them, and any later one may admit them. | Declaring them `dead`. The machine could then never come back within that attempt. |
 | Who says that an attempt is over? | Each launcher, for itself, from what the nodes in reach say. | A short `isolation-timeout`, which makes programs handle `isolated`. The stranded watch, whose verdict spreads and so could end a majority as a cut heals. Counting launchers: a map may shrink step by step to under half, and rightly live on. |
 | How is an end stored? | As a state of the run's record, which each attempt writes again under its own stamp. | A file that any one disk may show. A stop behind a cut would then end the run days later, at its next attempt. |
-| The newest disk's machine has only spares | Machines with old disks join a map later, so that their ranks begin there. | Having spares read checkpoints, though they are members of nothing. |
+| The newest disk's machine has only spares | Ranks [are seated there](disks-belong-to-machines.md). At first, machines with old disks joined a map later instead, which failed on a mesh. | Having spares read checkpoints, though they are members of nothing. |
 
 **Stamps.** Since launchers now choose the attempt, a job whose nodes all restart and begin afresh would use its stamps twice, and an old record could outrank a newer.
 So only an attempt's first processes may enter by a first map. `founders.pml` has that rule.

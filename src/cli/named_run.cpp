@@ -27,19 +27,6 @@ constexpr int kTryAgain = -1;
 constexpr int kKilled = kBySignal + SIGKILL;
 constexpr Duration kEarly = std::chrono::minutes(10);
 
-// A record that cannot be read here may be whole on another disk.
-std::string misfit_of_checkpoint(const launch::JobSpec& job,
-                                 const storage::CheckpointFolder& folder) {
-  launch::RunDisk::View view;
-  launch::read_into(view, folder, nullptr, false);
-  const RankTable ranks = job.ranks();
-  std::vector<std::pair<int, int>> homes;
-  homes.reserve(ranks.size());
-  for (Rank rank = 0; rank < ranks.size(); ++rank)
-    homes.emplace_back(ranks.shape().row(ranks.home(rank)), ranks.shape().column(ranks.home(rank)));
-  return misfit(view.report.brief, {.ranks = homes.size(), .layout = storage::layout_of(homes)});
-}
-
 }  // namespace
 
 void add_resume_options(CLI::App& command, launch::JobSpec& job) {
@@ -107,7 +94,9 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
   }
   if (from_checkpoint && (!is_used || found.run == 0))
     throw std::invalid_argument("--from-checkpoint: " + named.folder.string() + " holds no run");
-  if (const std::string why = misfit_of_checkpoint(job, folder); !why.empty())
+  launch::RunDisk::View view;  // A record that cannot be read here may be whole on another disk.
+  launch::read_into(view, folder, nullptr, false);
+  if (const std::string why = launch::misfit(view.report.brief, job); !why.empty())
     throw std::invalid_argument("--from-checkpoint: " + why);
 
   const std::uint64_t run = found.run != 0 ? found.run : storage::random_name();

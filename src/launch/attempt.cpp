@@ -38,6 +38,13 @@ NamedAttempt::NamedAttempt(const LauncherContext& launcher)
     ending_.emplace(launcher_, disk_, finish->first, finish->second, RunState::finished, false);
 }
 
+AttemptState NamedAttempt::state() const {
+  if (ending_) return AttemptState::ending;
+  if (launcher_.own.stopped || !why_given_up_.empty()) return AttemptState::leaving;
+  if (launcher_.own.began) return AttemptState::running;
+  return launcher_.gossip.offer() ? AttemptState::claiming : AttemptState::seeking;
+}
+
 void NamedAttempt::pass_on_requests(bool has_only_heard_of_stop) const {
   const std::optional<StopOrder> order = launcher_.mailbox.stop_order();
   if (is_stop(order) && !ending_) named_.order = order;
@@ -146,8 +153,8 @@ void NamedAttempt::watch() {
   std::optional<AttemptOffer> offer = launcher_.gossip.offer();
   if (!offer) return;
   if (why_given_up_.empty() && !own.stopped) why_given_up_ = watch_.tick();
-  offer->admits = own.began && own.joined && !own.stopped && !ending_ && why_given_up_.empty() &&
-                  !watch_.is_doubtful() && !launcher_.any(&LauncherStatus::finishing);
+  offer->admits = state() == AttemptState::running && own.joined && !watch_.is_doubtful() &&
+                  !launcher_.any(&LauncherStatus::finishing);
   offer->state = named_.state;
   launcher_.gossip.make_offer(*offer);
 }
@@ -156,9 +163,9 @@ Gathering::Verdict NamedAttempt::gather() {
   ++ticks_;
   watch();
   Gathering::Verdict verdict;
-  if (ending_ || launcher_.own.stopped || !why_given_up_.empty()) {
+  if (state() == AttemptState::ending || state() == AttemptState::leaving) {
     if (!is_recording_end(false)) verdict.outcome = Outcome::given_up;
-  } else if (launcher_.gossip.offer()) {
+  } else if (state() == AttemptState::claiming) {
     verdict = gathering_.claim();
     if (verdict.outcome == Outcome::given_up) why_given_up_ = std::exchange(verdict.why, "");
   } else {

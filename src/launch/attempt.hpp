@@ -7,6 +7,9 @@
 
 namespace gridcast::launch {
 
+// README.md says what a launcher does in each.
+enum class AttemptState : std::uint8_t { seeking, claiming, running, leaving, ending };
+
 class NamedAttempt {
  public:
   explicit NamedAttempt(const LauncherContext& launcher);
@@ -26,6 +29,7 @@ class NamedAttempt {
   void pass_on_requests(bool has_only_heard_of_stop) const;
 
  private:
+  AttemptState state() const;
   bool knows_an_attempt() const {
     return launcher_.gossip.offer() || launcher_.gossip.newest_offer();
   }

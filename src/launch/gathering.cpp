@@ -54,6 +54,7 @@ void Gathering::seat_ranks_at_their_disks() const {
   const bool has_input =
       std::ranges::none_of(statuses, [](const auto& it) { return it.named.had_no_input; });
   const storage::DiskRecord& newest = statuses[*teller].named.disk.brief;
+  if (!misfit(newest, launcher_.job).empty()) return;
   note_seats(launcher_, judge_launch(launcher_, disks, newest, has_input).moves);
 }
 

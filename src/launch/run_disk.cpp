@@ -71,6 +71,15 @@ bool is_in_reach(const GossipLog& gossip, std::size_t machine) {
   return status.beat > 0 && !status.left && gossip.silent_ticks(machine) < kInReachTicks;
 }
 
+std::string misfit(const storage::DiskRecord& record, const JobSpec& job) {
+  const RankTable ranks = job.ranks();
+  std::vector<std::pair<int, int>> homes;
+  homes.reserve(ranks.size());
+  for (Rank rank = 0; rank < ranks.size(); ++rank)
+    homes.emplace_back(ranks.shape().row(ranks.home(rank)), ranks.shape().column(ranks.home(rank)));
+  return storage::misfit(record, {.ranks = homes.size(), .layout = storage::layout_of(homes)});
+}
+
 std::vector<storage::SeenDisk> disks_of(const LauncherContext& launcher,
                                         const std::vector<bool>& machines) {
   std::vector<storage::SeenDisk> disks;

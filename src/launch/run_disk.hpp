@@ -11,6 +11,9 @@ std::uint64_t checksum_of(const storage::RunCommand& command);
 // Whether that launcher was heard just now. That is over long before it counts as lost.
 bool is_in_reach(const GossipLog& gossip, std::size_t machine);
 
+// Why that record's checkpoint is not of the grid that the command gives. Empty if it is.
+std::string misfit(const storage::DiskRecord& record, const JobSpec& job);
+
 // The disks as the launchers have reported them. Those of all other `machines` are away.
 std::vector<storage::SeenDisk> disks_of(const LauncherContext& launcher,
                                         const std::vector<bool>& machines);

@@ -413,7 +413,8 @@ std::string PlaceKeeper::why_waiting(const Places& places) const {
   }
   if (!refusing.empty()) {
     return fmt::format(
-        "the command on {} answers, but has another key, or other --hosts, --standby, --port or "
+        "the command on {} answers, but has another key or version of Gridcast, or other --hosts, "
+        "--standby, --port or "
         "--job-name",
         first_few(refusing));
   }

@@ -105,6 +105,14 @@ class ThePlaces(Seats):
             file.unlink()
         self.assert_resumes(confirmed, unless=REFUSED + "|no disk here has.*")
 
+    def test_all_go_to_standbys_once_a_shared_folder_shows_that_the_hosts_are_dead(self) -> None:
+        self.plan(2, standbys=2, shared=True)
+        self.under_way()
+        self.stop_saving()
+        self.cut_power(0, 1)
+        self.allow("no-saves")
+        self.assert_goes_on(unless=REFUSED)
+
     def test_go_to_no_host_that_has_another_version(self) -> None:
         command = Path(GRIDCAST).read_bytes()
         other = self.folder / "gridcast"
