@@ -15,10 +15,13 @@ The last launcher's folder was kept until the next launcher was made, and a stan
 Each folder names its process. `stop` waits for that process, follows it to its next folder, and asks again there (`launch/launcher_process.hpp`).
 A host that waits for a place lets its last launcher's folder go.
 
+That left a moment between two folders, in which `stop` and `status` found nothing, and a test had been changed to wait it out. Now a folder goes only once the next is whole,
+and a command that fails as they change tries again. A machine that can make no launcher has a small folder too, if it has room for one.
+
 ## Test
 
 `tests/jobs/stop_command_test.py`: `AStopBetweenAttempts`.
 
 ## Cost
 
-None. From another pid namespace, or before Linux 5.3, `stop` can still watch only the folder. One that is started just between two folders still fails, and says so.
+None. From another pid namespace, or before Linux 5.3, `stop` can still watch only the folder.

@@ -96,13 +96,36 @@ std::string describe_job(const StatusOptions& options,
   return options.json ? status_json(diagnosis, advice) : status_text(diagnosis, advice);
 }
 
+// A named run has one folder after another. So `use` is repeated if it fails as those change.
+template <class Use>
+auto despite_new_folders(const fs::path& given, Use use) {
+  const auto folders = [&] {
+    return given.empty()
+               ? launch::running_launchers()
+               : std::vector{launch::read_directions(launch::directions_in(given)).mailbox};
+  };
+  constexpr int kMostTries = 5;
+  for (int tries = 1;; ++tries) {
+    const std::vector<fs::path> before = folders();
+    try {
+      return use();
+    } catch (const std::exception&) {
+      if (tries == kMostTries || folders() == before) throw;
+    }
+  }
+}
+
 // Metrics that say "down" are a success, or the last ones that said "up" would stay in their place.
-int show_status(StatusOptions& options) {
+int show_status(const StatusOptions& options) {
   std::vector<config::NodeAddress> addresses;
   try {
-    locate(options);
-    if (!options.only_run) addresses = config::read_addresses(options.addresses);
-    fmt::print("{}", options.only_run ? name_of_run(options) : describe_job(options, addresses));
+    const auto ask = [&] {
+      StatusOptions job = options;
+      locate(job);
+      if (!job.only_run) addresses = config::read_addresses(job.addresses);
+      return job.only_run ? name_of_run(job) : describe_job(job, addresses);
+    };
+    fmt::print("{}", options.addresses.empty() ? despite_new_folders(options.folder, ask) : ask());
   } catch (const std::exception& silence) {
     if (options.json) fmt::print("{}", observe::json_of_silent_job(silence.what()));
     if (!options.prometheus) throw;
@@ -118,49 +141,55 @@ std::vector<fs::path> folders_of(const fs::path& given) {
   return given.empty() ? launch::launchers_of_only_job(kElsewhere) : std::vector{given};
 }
 
-fs::path mailbox_of(const fs::path& folder) {
-  launch::refuse_if_planted(launch::directions_in(folder));
-  return launch::read_directions(launch::directions_in(folder)).mailbox;
-}
-
-int stop(const fs::path& given) {
-  using namespace std::chrono_literals;
-  const std::vector<fs::path> folders = folders_of(given);
-  const auto order =
-      bootstrap::StopOrder::stop("`gridcast stop` was run on " + asio::ip::host_name());
-  // Each is told, since one that only waits for its reader no longer hears the others.
-  std::vector<launch::LauncherProcess> told;
-  std::ifstream absent_note;
-  for (const fs::path& folder : folders) {
-    launch::LauncherProcess process(mailbox_of(folder));
-    if (told.empty()) absent_note = std::ifstream(process.folder() / Mailbox::kAbsent);
-    if (Mailbox(process.folder()).order_stop(order) || process.runs())
-      told.push_back(std::move(process));
-  }
-  if (told.empty()) {
+// Each is told, since one that only waits for its reader no longer hears the others.
+std::vector<launch::LauncherProcess> launchers_of(const fs::path& given) {
+  return despite_new_folders(given, [&] {
+    const std::vector<fs::path> folders = folders_of(given);
+    std::vector<launch::LauncherProcess> found;
+    for (const fs::path& folder : folders) {
+      launch::refuse_if_planted(launch::directions_in(folder));
+      const fs::path mailbox = launch::read_directions(launch::directions_in(folder)).mailbox;
+      if (mailbox.empty()) continue;
+      launch::LauncherProcess process(mailbox);
+      if (exists(launch::directions_in(mailbox))) found.push_back(std::move(process));
+    }
+    if (!found.empty()) return found;
     throw std::invalid_argument(fmt::format("{} leads to no launcher here. {}, without a folder",
                                             folders.front().string(), kElsewhere));
-  }
-  fs::path noted = told.front().folder();
-  const Duration patience =
-      30s + config::parse_time(Mailbox(noted).read(Mailbox::kGracePeriod).value_or("0s"));
-  Time latest = Time::clock::now() + patience;
-  for (launch::LauncherProcess& process : told) {
-    for (; process.runs(); std::this_thread::sleep_for(50ms)) {
-      if (&process == &told.front() && std::exchange(noted, process.folder()) != process.folder()) {
+  });
+}
+
+// Asks in each folder that they have, until they have ended. Each gets `patience`. Returns the
+// hosts that the first could not reach, as of the last folder that was asked in.
+std::string ask_until_ended(std::vector<launch::LauncherProcess>& launchers,
+                            std::optional<Duration> patience,
+                            const std::function<void(const Mailbox&)>& ask) {
+  fs::path noted = launchers.front().folder();
+  std::ifstream absent_note(noted / Mailbox::kAbsent);
+  for (const launch::LauncherProcess& process : launchers) ask(Mailbox(process.folder()));
+  Time asked = Time::clock::now();
+  for (launch::LauncherProcess& process : launchers) {
+    for (; process.runs(); std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
+      if (&process == &launchers.front() &&
+          std::exchange(noted, process.folder()) != process.folder()) {
         absent_note = std::ifstream(noted / Mailbox::kAbsent);
-        latest = Time::clock::now() + patience;
+        asked = Time::clock::now();
       }
-      if (Time::clock::now() > latest) {
+      if (patience && Time::clock::now() - asked > *patience) {
         throw std::runtime_error(
             fmt::format("the launcher of {} does not answer", process.folder().string()));
       }
-      Mailbox(process.folder()).order_stop(order);  // An abort's order may have held its place.
+      ask(Mailbox(process.folder()));  // An abort's order may have held its place.
     }
   }
   std::string absent;
-  if (!std::getline(absent_note, absent, '\0') || absent.empty()) {
-    fmt::print("The job has ended.\n");
+  std::getline(absent_note, absent, '\0');
+  return absent;
+}
+
+int tell_of_end(const std::string& absent, std::string_view otherwise) {
+  if (absent.empty()) {
+    fmt::print("{}\n", otherwise);
     return 0;
   }
   fmt::print(
@@ -169,30 +198,42 @@ int stop(const fs::path& given) {
   return 1;
 }
 
+int stop(const fs::path& given) {
+  const auto order =
+      bootstrap::StopOrder::stop("`gridcast stop` was run on " + asio::ip::host_name());
+  std::vector<launch::LauncherProcess> launchers = launchers_of(given);
+  const Mailbox first(launchers.front().folder());
+  const Duration patience = std::chrono::seconds(30) +
+                            config::parse_time(first.read(Mailbox::kGracePeriod).value_or("0s"));
+  const auto ask = [&](const Mailbox& mailbox) { mailbox.order_stop(order); };
+  return tell_of_end(ask_until_ended(launchers, patience, ask), "The job has ended.");
+}
+
 // A save may be a long way off, so it waits without a limit.
 int stop_at_checkpoint(const fs::path& given) {
-  std::vector<launch::LauncherProcess> told;
-  for (const fs::path& folder : folders_of(given)) {
-    launch::LauncherProcess process(mailbox_of(folder));
-    const Mailbox mailbox(process.folder());
-    if (mailbox.read(Mailbox::kSavesToDisk) && mailbox.leave(Mailbox::kStopAtCheckpoint))
-      told.push_back(std::move(process));
-  }
-  if (told.empty()) {
+  std::vector<launch::LauncherProcess> launchers = despite_new_folders(given, [&] {
+    std::vector<launch::LauncherProcess> found = launchers_of(given);
+    std::erase_if(found,
+                  [](const auto& it) { return !Mailbox(it.folder()).read(Mailbox::kSavesToDisk); });
+    if (!found.empty()) return found;
     throw std::invalid_argument(
         "no rank that keeps checkpoints on disk has joined under a launcher here, so nothing was "
         "stopped");
-  }
+  });
+  // A save ends all ranks, wherever they are. Only a machine that is of no run ends alone.
+  bool is_of_a_run = false;
+  const auto ask = [&](const Mailbox& mailbox) {
+    const launch::JobLocator directions =
+        launch::read_directions(launch::directions_in(mailbox.place_of("")));
+    if (!directions.mailbox.empty()) is_of_a_run = directions.run != config::RunId::none;
+    if (!mailbox.read(Mailbox::kStopAtCheckpoint)) mailbox.leave(Mailbox::kStopAtCheckpoint);
+  };
+  for (const launch::LauncherProcess& process : launchers) ask(Mailbox(process.folder()));
   fmt::print("The job ends in its next blocking save.\n");
   std::fflush(stdout);
-  for (launch::LauncherProcess& process : told) {
-    for (; process.runs(); std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
-      const Mailbox mailbox(process.folder());
-      if (!mailbox.read(Mailbox::kStopAtCheckpoint)) mailbox.leave(Mailbox::kStopAtCheckpoint);
-    }
-  }
-  fmt::print("The job has ended here. Its exit code is 75 if it has saved.\n");
-  return 0;
+  const std::string absent = ask_until_ended(launchers, std::nullopt, ask);
+  return tell_of_end(is_of_a_run ? "" : absent,
+                     "The job has ended here. Its exit code is 75 if it has saved.");
 }
 
 }  // namespace

@@ -67,6 +67,7 @@ class CommState {
   void issue(Slot slot, CollectiveArgs&& call);
   void note_met(Slot slot, Sequence next);  // See Met.
   // From now on the rank's calls are all `leave`, until one succeeds.
+  bool awaits_restore() const { return may_get_stale_calls_; }  // Or any success after one.
   void give_up(Slot slot);
   void take_up_again(Slot slot);  // Only just before end_era(), which drops the open `leave`.
   // Likewise, for a rank that has come back and has no name by which to reopen this.

@@ -264,7 +264,8 @@ CommTable::Needs CommTable::advance() {
   }
   decision_due = std::max(decision_due, cool_down_ends_);
   needs.wake_at = std::min(needs.wake_at, decision_due);
-  needs.decision = decision_due <= context_.now || has_early_leaver_ || asked_era_ > context_.era;
+  needs.decision = decision_due <= context_.now || has_early_leaver_ || asks_to_end_ ||
+                   asked_era_ > context_.era;
   if (std::ranges::any_of(active_, &CommState::has_ended)) drop_ended();
   // One that has just finished a call may have a `leave` to begin.
   std::erase_if(active_, [&](const CommState* comm) {

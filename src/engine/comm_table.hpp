@@ -56,6 +56,11 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void on_packet(fabric::Packet&& packet);
   Needs advance();
 
+  // For a node that keeps stalling. Those go one at a time, each after the restore that followed
+  // the last, or they could use up the spares or take both copies of a state. Returns whether a
+  // verdict has just named this one, and otherwise asks for that if it may.
+  bool ask_for_turn_to_end();
+
   Ending ending() const { return ending_; }
   bool job_is_over() const { return ending_ == Ending::all_left || ending_ == Ending::cut_short; }
   bool has_held_ranks() const { return has_held_ranks_; }
@@ -154,6 +159,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   bool has_held_ranks_ = false;
   std::optional<Era> asked_era_;  // See era.hpp.
   bool has_early_leaver_ = false;
+  bool asks_to_end_ = false;
+  std::optional<NodeId> staller_;  // That a verdict of this era has named,
+  Time staller_named_at_;          // and when.
   Ending ending_ = Ending::none;
   Error why_out_ = Error::evicted;  // What calls get, from evict() until the next admission.
   std::vector<std::pair<Epoch, Time>> recent_maps_;

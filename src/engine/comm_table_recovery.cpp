@@ -76,6 +76,7 @@ base::Bytes CommTable::report() {
     }
   }
   report_blocked(recovery);
+  if (asks_to_end_) recovery.staller = context_.config.node;
   if (has_early_leaver_) recovery.early_leavers = RankList({world_rank(*leavers_.begin())});
   for (const CommunicatorId id : invitations_) {
     if (subgroups_.is_spent(id))
@@ -122,6 +123,10 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
       context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
       (!newcomers.empty() || unheld_homes > verdicts.unheld_homes || was_asked_for);
   const Era era = verdicts.era + (ends_era ? 1 : 0);
+  asks_to_end_ = false;
+  if (verdicts.staller)
+    std::tie(staller_, staller_named_at_) = std::pair(verdicts.staller, context_.now);
+  if (ends_era) staller_.reset();
   context_.epoch = decision.epoch;
   context_.ranks = context_.config.ranks_on(map);
   context_.unheld_homes = unheld_homes;
@@ -150,6 +155,16 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
     if (!register_.lists(comm->id())) comm->on_closed();
   }
   activate_all();
+}
+
+bool CommTable::ask_for_turn_to_end() {
+  // The one that was named may have changed its mind.
+  constexpr Duration kTurn = std::chrono::seconds(10);
+  const Duration age = context_.now - staller_named_at_;
+  if (frozen_since_ || comms_.empty() || comms_.front()->awaits_restore()) return false;
+  if (staller_ && age < 2 * kTurn) return staller_ == context_.config.node && age < kTurn;
+  asks_to_end_ = true;
+  return false;
 }
 
 // Returns whether the job is over for this node, which then takes no ranks.
@@ -265,6 +280,7 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
 
 void CommTable::evict(Error why) {
   why_out_ = why;
+  asks_to_end_ = false;
   context_.era = 0;
   asked_era_.reset();
   for (const auto& comm : comms_) comm->evict(why);

@@ -156,6 +156,7 @@ void Node::Parts::retire_if_stalls_cost_more(Duration since_save) {
   if (lost < std::max(kCostOfARestore, since_save - lost)) return;
   const std::optional<NodeId> home = agreement_.map().holders().home_held_by(config_.node);
   if (!home || !can_do_without(agreement_.map(), config_.node)) return;
+  if (!comms_.ask_for_turn_to_end()) return;
   context_.host.observe({EventKind::moved, context_.epoch, index(*home), kBetweenSaves,
                          static_cast<std::uint32_t>(Wish::retire)});
   context_.host.end_node(

@@ -215,6 +215,7 @@ void RecoveryReport::add(RecoveryReport other) {
   std::tie(era, unheld_homes) =
       std::max(std::pair(era, unheld_homes), std::pair(other.era, other.unheld_homes));
   asked_era = std::max(asked_era, other.asked_era);
+  staller = std::max(staller, other.staller);
   early_leavers = united(early_leavers, other.early_leavers);
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);

@@ -125,6 +125,7 @@ struct RecoveryReport {
   std::optional<Era> asked_era;  // A call has asked for this one to begin.
   // World ranks whose leaving has met another call. Any makes this map the last (comm_table.hpp).
   RankList early_leavers;
+  std::optional<NodeId> staller;  // The highest node that asks to end itself. Only that one may.
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static RecoveryReport decode(const base::Bytes& bytes, int world_size);
@@ -135,7 +136,7 @@ struct RecoveryReport {
 
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, pending_subgroups,
-                    spent_subgroups, era, unheld_homes, asked_era, early_leavers);
+                    spent_subgroups, era, unheld_homes, asked_era, early_leavers, staller);
   }
 };
 

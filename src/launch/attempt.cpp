@@ -4,6 +4,7 @@
 
 #include "bootstrap/attempt_note.hpp"
 #include "launch/founders.hpp"
+#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -46,6 +47,8 @@ AttemptState NamedAttempt::state() const {
 }
 
 void NamedAttempt::pass_on_requests(bool has_only_heard_of_stop) const {
+  spoilers_.conclude();
+  AttemptNote{named_.command.name, "its attempt has ended"}.leave(launcher_.mailbox);
   const std::optional<StopOrder> order = launcher_.mailbox.stop_order();
   if (is_stop(order) && !ending_) named_.order = order;
   named_.stops_at_checkpoint =
@@ -56,6 +59,11 @@ void NamedAttempt::pass_on_requests(bool has_only_heard_of_stop) const {
 // passes the request on, once its own ranks have started.
 void NamedAttempt::answer_stop_signal() {
   ticks_without_attempt_ = knows_an_attempt() ? 0 : ticks_without_attempt_ + 1;
+  // `stop --at-checkpoint` is the same, unless an earlier attempt has had it, and so owes its save.
+  if (!knows_an_attempt() && !named_.stops_at_checkpoint &&
+      launcher_.mailbox.read(Mailbox::kStopAtCheckpoint)) {
+    named_.has_had_stop_signal = true;
+  }
   if (named_.has_had_stop_signal && !ending_ && ticks_without_attempt_ > kTicksWithoutAttempt)
     launcher_.mailbox.order_stop(named_.end_without_a_save());
 }
@@ -83,7 +91,7 @@ void NamedAttempt::note_start() const {
       is_noted = false;
   }
   if (!is_noted)
-    throw std::runtime_error("cannot write in " + launcher_.mailbox.place_of("").string());
+    throw os::Unavailable("cannot write in " + launcher_.mailbox.place_of("").string());
   note_seats(launcher_, offer.seats);
   for (const LauncherStatus& status : launcher_.statuses()) {
     if (status.named.disk.listing.newest_record > named_.record_at_request)
@@ -152,6 +160,7 @@ void NamedAttempt::watch() {
   }
   std::optional<AttemptOffer> offer = launcher_.gossip.offer();
   if (!offer) return;
+  spoilers_.tick();
   if (why_given_up_.empty() && !own.stopped) why_given_up_ = watch_.tick();
   offer->admits = state() == AttemptState::running && own.joined && !watch_.is_doubtful() &&
                   !launcher_.any(&LauncherStatus::finishing);

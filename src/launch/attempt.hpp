@@ -4,6 +4,7 @@
 #include "launch/attempt_gathering.hpp"
 #include "launch/attempt_watch.hpp"
 #include "launch/run_ending.hpp"
+#include "launch/spoilers.hpp"
 
 namespace gridcast::launch {
 
@@ -47,6 +48,7 @@ class NamedAttempt {
   RunDisk disk_{launcher_};
   AttemptGathering gathering_{launcher_, disk_};
   AttemptWatch watch_{launcher_};
+  SpoilerWatch spoilers_{launcher_};
   std::optional<RunEnding> ending_;
   std::string why_given_up_;
   std::string waits_because_;

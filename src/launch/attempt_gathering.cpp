@@ -4,6 +4,7 @@
 
 #include "launch/founders.hpp"
 #include "launch/meant_run.hpp"
+#include "launch/spoilers.hpp"
 #include "launch/standby.hpp"
 
 namespace gridcast::launch {
@@ -206,7 +207,7 @@ std::string AttemptGathering::sign_of_a_live_attempt(const storage::DiskRecord& 
 
 // Without its home, rank 0 goes to a spare. If only some of those lack its input, one attempt shows
 // whether it goes to one of them.
-std::string AttemptGathering::lack_of_input(const Survey& survey) {
+std::string AttemptGathering::lack_of_input(const Survey& survey) const {
   const JobSpec& job = launcher_.job;
   if (survey.present[home_of_rank_0(job, launcher_.layout)]) return "";
   bool any_has = false;
@@ -217,15 +218,25 @@ std::string AttemptGathering::lack_of_input(const Survey& survey) {
     (launcher_.statuses()[at].named.input == InputSupply::will_do ? any_has : any_lacks) = true;
   }
   if (!any_lacks || (any_has && !named_.has_lacked_input)) return "";
-  std::string lack =
-      "rank 0 cannot have its standard input until its machine is back. Give every machine the "
-      "same, and a spare can take its place";
-  if (!std::exchange(has_told_of_input_, true)) launcher_.tell("waiting, because " + lack);
-  return lack;
+  return "rank 0 cannot have its standard input until its machine is back. Give every machine the "
+         "same, and a spare can take its place";
+}
+
+void AttemptGathering::leave_out_spoilers(Survey& survey) const {
+  const std::optional<storage::DiskRecord>& record = disk_.view().record;
+  Survey rest = survey;
+  rest.present = without_spoilers(launcher_, survey.present);
+  const bool has_input = launcher_.own.input.state != InputFacts::State::empty;
+  if (rest.present != survey.present && record &&
+      lack_of_nodes(rest.present, launcher_.job, launcher_.layout).empty() &&
+      lack_of_input(rest).empty() && doubt_of_copies(rest).empty() &&
+      judge_launch(launcher_, disks_of(launcher_, rest.present), *record, has_input).may_begin()) {
+    survey = std::move(rest);
+  }
 }
 
 // Gives what it waits for.
-std::string AttemptGathering::try_to_found(const Survey& survey) {
+std::string AttemptGathering::try_to_found(Survey survey) {
   const std::optional<Duration> had_enough_since = std::exchange(has_enough_since_, std::nullopt);
   const std::optional<Duration> refused_since = std::exchange(refuses_since_, std::nullopt);
   const JobLayout& layout = launcher_.layout;
@@ -248,7 +259,11 @@ std::string AttemptGathering::try_to_found(const Survey& survey) {
   }
   if (const std::string lack = lack_of_nodes(survey.present, launcher_.job, layout); !lack.empty())
     return for_machines(lack);
-  if (const std::string lack = lack_of_input(survey); !lack.empty()) return for_machines(lack);
+  if (const std::string lack = lack_of_input(survey); !lack.empty()) {
+    if (!std::exchange(has_told_of_input_, true)) launcher_.tell("waiting, because " + lack);
+    return for_machines(lack);
+  }
+  leave_out_spoilers(survey);
 
   const std::vector<storage::SeenDisk> disks = disks_of(launcher_, survey.present);
   const std::optional<std::size_t> leader = teller_among(disks, survey.run);

@@ -68,8 +68,9 @@ class AttemptGathering {
   std::string another_command() const;
   std::string doubt_of_copies(const Survey& survey) const;
   std::string sign_of_a_live_attempt(const storage::DiskRecord& record) const;
-  std::string lack_of_input(const Survey& survey);
-  std::string try_to_found(const Survey& survey);
+  std::string lack_of_input(const Survey& survey) const;
+  void leave_out_spoilers(Survey& survey) const;
+  std::string try_to_found(Survey survey);
   bool change_voters(const std::vector<bool>& claimed);
   Verdict wait_because(const std::string& why) const;  // But no longer than --patience.
   Duration elapsed() const { return GossipLog::kTick * ticks_; }

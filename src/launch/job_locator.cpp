@@ -8,6 +8,7 @@
 #include <set>
 
 #include "bootstrap/attempt_note.hpp"
+#include "launch/launcher_process.hpp"
 #include "observe/own_files.hpp"
 
 namespace gridcast::launch {
@@ -104,7 +105,13 @@ std::vector<fs::path> running_launchers(const fs::path& parent) {
 }
 
 std::vector<fs::path> launchers_of_only_job(std::string_view if_none) {
-  std::vector<fs::path> found = running_launchers();
+  // A command has two folders for a moment, as it goes from one to the next.
+  std::vector<fs::path> found;
+  std::set<std::string> commands;
+  for (const fs::path& folder : running_launchers()) {
+    const std::string command = LauncherProcess::note_in(folder);
+    if (command.empty() || commands.insert(command).second) found.push_back(folder);
+  }
   if (found.empty()) {
     throw std::invalid_argument(fmt::format("no job of yours runs here. {}", if_none));
   }

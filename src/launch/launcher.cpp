@@ -98,14 +98,16 @@ class Launcher::Parts {
     note_run(layout_.rejoin);
     if (layout_.machines.size() > 1 || job_.named) accept_reruns(job_, mailbox_);
     if (job_.named || job_.cluster.seat) LauncherProcess::leave_note(mailbox_);
-    // By now the share has made the state folder, and checked who controls it.
-    leave_all_directions();
     if (mailbox_.leave(Mailbox::kLauncherVersion))
       mailbox_.leave(Mailbox::kState, share_.state().string());
     mailbox_.leave(Mailbox::kGracePeriod, config::time_text(share_.grace_period()));
     mailbox_.open_stop_pipe();
     note_absent({});
+    if (given_settings(job_).checkpoints_on_disk) mailbox_.leave(Mailbox::kSavesToDisk);
     if (job_.named) attempt_.emplace(context_);
+    // Last, since commands come by them. The share has made the state folder, and checked who
+    // controls it.
+    leave_all_directions();
   }
 
   const JobLayout& layout() const { return layout_; }
@@ -453,7 +455,9 @@ class Launcher::Parts {
 
 Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
   const JobSpec job = with_paths_from_settings(given);
-  if (job.spools_output) listen_for_stop_while_finishing(nullptr);  // An earlier job's folder goes.
+  // `gridcast stop` finds this job by its last folder, until there is the next.
+  const bool follows_same_job = job.named || job.cluster.seat;
+  if (job.spools_output && !follows_same_job) listen_for_stop_while_finishing(nullptr);
   if (job.named) refuse_if_resumed_here(job);
   const auto make_parts = [&] {
     constexpr int kMostPicks = 100;
@@ -469,11 +473,15 @@ Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
     parts_ = make_parts();
   } catch (const std::exception& error) {
     // What has served for one attempt is no bad input for the next.
-    if (job.named && job.named->last_attempt.number != 0) throw os::Unavailable(error.what());
+    const bool may_pass = dynamic_cast<const std::invalid_argument*>(&error) == nullptr ||
+                          dynamic_cast<const config::PortTaken*>(&error) != nullptr;
+    if (job.named && (may_pass || job.named->last_attempt.number != 0))
+      throw os::Unavailable(error.what());
     // Its ports are taken if an earlier launcher runs. But a full disk stops it before it knows.
     if (job.named || !hand_over_to_earlier_launcher(job)) throw;
     parts_ = make_parts();
   }
+  if (job.spools_output) listen_for_stop_while_finishing(nullptr);
 }
 
 Launcher::~Launcher() = default;

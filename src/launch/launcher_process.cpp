@@ -26,9 +26,13 @@ void LauncherProcess::leave_note(const bootstrap::Mailbox& mailbox) {
 }
 
 LauncherProcess::LauncherProcess(fs::path folder)
-    : folder_(std::move(folder)), note_(bootstrap::Mailbox(folder_).read(kProcess).value_or("")) {
+    : folder_(std::move(folder)), note_(note_in(folder_)) {
   const auto process = static_cast<int>(std::strtol(note_.c_str(), nullptr, 10));
   if (note_ == note_of(process)) handle_ = os::open_process_handle(process);
+}
+
+std::string LauncherProcess::note_in(const fs::path& folder) {
+  return bootstrap::Mailbox(folder).read(kProcess).value_or("");
 }
 
 bool LauncherProcess::runs() {

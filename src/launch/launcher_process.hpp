@@ -10,6 +10,7 @@ class LauncherProcess {
  public:
   // For such a command, in each of its folders.
   static void leave_note(const bootstrap::Mailbox& mailbox);
+  static std::string note_in(const std::filesystem::path& folder);  // Empty for other commands.
 
   explicit LauncherProcess(std::filesystem::path folder);
 

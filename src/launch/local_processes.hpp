@@ -53,6 +53,7 @@ class LocalProcesses {
   // Once any process has ended anywhere, these two are as the nodes have them.
   Duration isolation_timeout() const { return isolation_timeout_; }
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
+  Duration start_timeout() const { return start_timeout_; }
   Duration grace_period() const { return grace_period_; }
   // The first rank that ended for good. That matters only while the job has had no map.
   struct Deserter {

@@ -1,6 +1,8 @@
 // A run that `gridcast create` has recorded, and what its launchers tell each other of it.
 #pragma once
 
+#include <map>
+
 #include "bootstrap/mailbox.hpp"
 #include "grid/holders.hpp"
 #include "launch/identity.hpp"
@@ -35,6 +37,9 @@ struct NamedRun {
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
   // The run and the attempt in which all ranks have finished, until enough disks say so.
   std::optional<std::pair<std::uint64_t, storage::AttemptId>> unrecorded_finish;
+  // These two are for spoilers.hpp. The first is by machine, and the second of this one.
+  std::map<std::string, int> strikes;
+  std::optional<Time> spoilt_at;
   // What a launcher was asked too late to do itself.
   std::optional<bootstrap::StopOrder> order;
   bool stops_at_checkpoint = false;
@@ -104,12 +109,14 @@ struct AttemptStatus {
   bool is_end_recorded = false;  // On a majority of the disks. All repeat it.
   InputSupply input = InputSupply::will_do;
   bool had_no_input = false;  // Rank 0, as of when a job with no name reported its disk.
+  bool cannot_start = false;  // These two are in spoilers.hpp.
+  std::vector<std::string> spoilers;
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
-    return std::tie(command, early_failures, disk, lack_of_disks, has_claimed, is_won,
-                    records_written, health, disk_stalls, is_ending, has_ended, is_end_recorded,
-                    input, had_no_input);
+    return std::tie(command, cannot_start, spoilers, early_failures, disk, lack_of_disks,
+                    has_claimed, is_won, records_written, health, disk_stalls, is_ending, has_ended,
+                    is_end_recorded, input, had_no_input);
   }
 };
 

@@ -18,6 +18,7 @@
 #include <thread>
 
 #include "base/invariant.hpp"
+#include "launch/job_locator.hpp"
 #include "os/file_message.hpp"
 #include "os/unavailable.hpp"
 
@@ -119,6 +120,7 @@ ScratchFolder::ScratchFolder() {
 
 ScratchFolder::~ScratchFolder() {
   constexpr int kQuietMilliseconds = 20'000;
+  ::unlink(directions_in(folder_).c_str());  // First, so a folder that has them is whole.
   ::shutdown(to_watcher_.get(), SHUT_WR);
   pollfd watchers_end{.fd = to_watcher_.get(), .events = POLLIN};
   while (::poll(&watchers_end, 1, kQuietMilliseconds) < 0 && errno == EINTR) {

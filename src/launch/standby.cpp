@@ -34,6 +34,42 @@ constexpr int kRefused = 2;
 // Unlike fmt, this does not throw if standard error cannot be written.
 void say(const std::string& news) { std::fprintf(stderr, "gridcast: %s\n", news.c_str()); }
 
+int end_without_a_save(const NamedRun& named) {
+  const bootstrap::StopOrder end = named.end_without_a_save();
+  say(fmt::format("run {} has ended for now, because {}", named.command.name, end.why));
+  return end.code;
+}
+
+void keep_until_next_folder(const JobSpec& job, const std::shared_ptr<StandbyFolder>& folder) {
+  if (job.spools_output)
+    listen_for_stop_while_finishing([folder] { return folder && folder->stop_order(); });
+}
+
+// For a named run's machine that can make no launcher. Gives an exit code if it is told to stop.
+std::optional<int> wait_in_reach_of_stop(const JobSpec& job, const std::string& why,
+                                         Duration pause) {
+  NamedRun& named = *job.named;
+  std::shared_ptr<StandbyFolder> folder;
+  try {
+    folder = std::make_shared<StandbyFolder>(job, why);
+  } catch (const os::Unavailable&) {  // NOLINT(bugprone-empty-catch): only signals reach it then.
+  }
+  keep_until_next_folder(job, folder);
+  const int stop_signal = given_settings(job).stop_signal;
+  for (; pause > 0s; pause -= kBetweenLooks) {
+    std::this_thread::sleep_for(kBetweenLooks);
+    if (named.order || (folder && folder->stop_order())) {
+      say(fmt::format("run {} was stopped here, but not for good", named.command.name));
+      return bootstrap::StopOrder::kStopped;
+    }
+    if (std::ranges::count(warnings_since_last_call(), stop_signal) > 0 ||
+        (folder && folder->stops_at_checkpoint() && !named.stops_at_checkpoint)) {
+      return end_without_a_save(named);
+    }
+  }
+  return std::nullopt;
+}
+
 int looks_to_settle(const Places& places) {
   for (HostNumber host = 0; host < places.hosts().size(); ++host) {
     if (!places.is_alive(host)) return kLooksToSettle;
@@ -51,8 +87,10 @@ JobHost::JobHost(const JobSpec& job)
 void JobHost::join_pool() {
   try {
     standby_ = std::make_unique<PlaceKeeper>(job_);
-  } catch (const config::PortTaken&) {
-    if (job_.named || !hand_over_to_earlier_launcher(job_)) throw;
+  } catch (const config::PortTaken& taken) {
+    if (job_.named) refuse_if_resumed_here(job_);
+    if (job_.named) throw os::Unavailable(taken.what());
+    if (!hand_over_to_earlier_launcher(job_)) throw;
     standby_ = std::make_unique<PlaceKeeper>(job_);
   }
 }
@@ -75,8 +113,8 @@ int JobHost::in_a_place(const std::function<int(const JobSpec&)>& launch) {
         return bootstrap::StopOrder::kUnavailable;
       }
       if (waited % 1min == 0s) say(fmt::format("waiting, because {}", lack.what()));
+      if (const auto code = wait_in_reach_of_stop(job_, lack.what(), pause)) return *code;
     }
-    std::this_thread::sleep_for(pause);
   }
 }
 
@@ -145,8 +183,16 @@ void PlaceKeeper::lose_place(const std::string& why) {
   throw PlaceLost(why);
 }
 
+// It has just spoilt an attempt (spoilers.hpp), and the run may do without its disk.
+bool PlaceKeeper::should_come_last() const {
+  return job_.named && job_.named->spoilt_at > Time::clock::now() - 1min &&
+         (holders_.size() > 2 ||
+          Places(roster_->heard(), nodes_, lost_after_).shares_its_disk(self_));
+}
+
 Places PlaceKeeper::look() {
   if (!own_.has_begun) own_.disk = disk_.look(own_.run != RunId::none);
+  if (own_.run == RunId::none && should_come_last()) own_.disk.fitness = Fitness::unfit;
   own_.disk_stalls = disk_.stalls();
   own_.has_unrecorded_finish = job_.named && job_.named->unrecorded_finish;
   roster_->stand(own_);
@@ -173,12 +219,15 @@ std::optional<int> PlaceKeeper::wait_for_place() {
     }
     follow_run(before);
     const Places places = look();
+    const bool is_asked = own_.order || own_.stops_at_checkpoint;
+    looks_unheeded_ = is_asked && places.launchers_in(own_.run) == 0 ? looks_unheeded_ + 1 : 0;
     if (const std::optional<int> code = answer_stop_signal(places)) return code;
     tend_folder(places);
-    if (own_.order && places.launchers_in(own_.run) == 0) return own_.order->code;
-    if (own_.order) continue;
+    if (own_.order && places.launchers_in(own_.run) > 0) continue;
+    if (own_.order && !expects_launchers(places)) return own_.order->code;
     if (own_.run == RunId::none ? try_to_found(places) : try_to_replace(places)) {
-      folder_.reset();
+      if (own_.order) job_.named->order = std::exchange(own_.order, std::nullopt);
+      keep_until_next_folder(job_, std::move(folder_));
       roster_->stand(own_);
       return std::nullopt;
     }
@@ -206,6 +255,14 @@ std::optional<int> PlaceKeeper::wait_for_place() {
   }
 }
 
+// Between two attempts, a host that is asked to stop waits for launchers to take that up, or it
+// would stop alone. The longest back-off is over by then.
+bool PlaceKeeper::expects_launchers(const Places& places) const {
+  std::size_t alive = 0;
+  for (HostNumber host = 0; host < names_.size(); ++host) alive += places.is_alive(host) ? 1 : 0;
+  return job_.named && 2 * alive > holders_.size() && looks_unheeded_ * kBetweenLooks < 25s;
+}
+
 // The run's launchers take the request up. Returns an exit code if a named run has none.
 std::optional<int> PlaceKeeper::answer_stop_signal(const Places& places) {
   if (std::ranges::count(warnings_since_last_call(), stop_signal_) > 0) has_had_stop_signal_ = true;
@@ -215,11 +272,13 @@ std::optional<int> PlaceKeeper::answer_stop_signal(const Places& places) {
       has_had_stop_signal_ || named.has_had_stop_signal;
   const bool has_attempt = places.largest_run() != RunId::none;
   const bool is_sure = has_attempt_.is(has_attempt, kLooksToSettle);
+  if (has_attempt && own_.stops_at_checkpoint) named.stops_at_checkpoint = true;
+  if (!has_attempt && own_.stops_at_checkpoint && !named.stops_at_checkpoint)
+    named.has_had_stop_signal = true;  // As in NamedAttempt::answer_stop_signal().
   if (has_attempt) named.owes_a_save = named.has_had_stop_signal;
-  if (has_attempt || !is_sure || !named.has_had_stop_signal) return std::nullopt;
-  const bootstrap::StopOrder end = named.end_without_a_save();
-  say(fmt::format("run {} has ended for now, because {}", named.command.name, end.why));
-  return end.code;
+  if (has_attempt || !is_sure || !named.has_had_stop_signal || expects_launchers(places))
+    return std::nullopt;
+  return end_without_a_save(named);
 }
 
 std::optional<int> PlaceKeeper::end_of_named_run(const Places& places) {
@@ -335,16 +394,17 @@ void PlaceKeeper::tend_folder(const Places& places) {
   const bool is_watched = own_.order || own_.stops_at_checkpoint;
   if (!folder_ || (!is_watched && in_folder_ != std::pair(own_.run, holders_))) {
     in_folder_ = {own_.run, holders_};
-    if (job_.spools_output) listen_for_stop_while_finishing(nullptr);  // A launcher's folder goes.
     folder_ = std::make_unique<StandbyFolder>(job_in(0), own_.run);
+    if (job_.spools_output) listen_for_stop_while_finishing(nullptr);  // A launcher's folder goes.
   }
   std::vector<std::string> unreached = missing_hosts(places);
-  if (own_.order && in_folder_.first == RunId::none) {  // Only a run's launchers take it up.
+  if (is_watched && in_folder_.first == RunId::none) {  // Only a run's launchers take it up.
     unreached = names_;
     std::erase(unreached, names_[self_]);
   }
-  folder_->show(report(), first_few(places.launchers_in(own_.run) > 0 ? silent_with_ranks(false)
-                                                                      : unreached));
+  const bool is_heeded =
+      places.launchers_in(own_.run) > 0 || (is_watched && expects_launchers(places));
+  folder_->show(report(), first_few(is_heeded ? silent_with_ranks(false) : unreached));
   if (!job_.named) return;
   folder_->show({.name = job_.named->command.name,
                  .waits_because = own_.run == RunId::none ? why_waiting(places) : "",
@@ -358,8 +418,8 @@ std::string PlaceKeeper::describe_run() const {
 
 std::optional<bootstrap::StopOrder> PlaceKeeper::order_of_a_standby() const {
   for (const HeardHost& host : roster_->heard()) {
-    if (host.standing.order && own_.has_begun && host.standing.run == own_.run)
-      return host.standing.order;
+    const bool counts = own_.has_begun || (job_.named && host.silent_for < 2s);
+    if (host.standing.order && counts && host.standing.run == own_.run) return host.standing.order;
   }
   return std::nullopt;
 }

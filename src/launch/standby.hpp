@@ -76,6 +76,7 @@ class PlaceKeeper {
   PlaceKeeper(const JobSpec& job, const JobLayout& layout);
   void leave_place();
   [[noreturn]] void lose_place(const std::string& why);
+  bool should_come_last() const;
   Places look();
   std::optional<int> wait_for_place();
   std::optional<int> answer_stop_signal(const Places& places);

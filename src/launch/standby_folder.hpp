@@ -12,6 +12,8 @@ namespace gridcast::launch {
 class StandbyFolder {
  public:
   StandbyFolder(const JobSpec& job, RunId run);
+  // For a named run whose launcher cannot be made. Throws os::Unavailable.
+  StandbyFolder(const JobSpec& job, const std::string& waits_because);
 
   // `awaited` is empty while the run has a launcher in reach.
   void show(const observe::StandbyReport& report, const std::string& awaited);

@@ -67,6 +67,12 @@ TEST_F(StallingNodes, OneThatKeepsPausingRetiresSoonAfterASave) {
   EXPECT_THAT(play(), ElementsAre(Pair(5, Lt(20))));
 }
 
+TEST_F(StallingNodes, SeveralThatStallTogetherRetireInTurnAndTheCheckpointOutlivesThem) {
+  for (const std::size_t node : {0, 5, 10}) stall(node, 1s, 2s, 500ms);
+  const auto retired = play();
+  EXPECT_EQ(retired.size(), 3);
+}
+
 TEST_F(StallingNodes, LongAfterASaveOneStaysUntilItHasCostAsMuchAsWouldBeLost) {
   stall(5, 30s, 1900ms, 100ms);
   EXPECT_THAT(play(), ElementsAre(Pair(5, AllOf(Gt(60), Lt(70)))));

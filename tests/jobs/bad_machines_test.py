@@ -11,12 +11,6 @@ PROMISED_SECONDS = 30  # N4 and N8 of audit/PROMISES.md.
 
 
 class OneBadMachine(TroubledRun, Site):
-    @known_issue(
-        "stranded run",
-        trigger="The program cannot start on one machine as an attempt begins.",
-        effect="Every attempt fails, though spares or a standby could replace that machine.",
-        way_round="End `resume` on that machine.",
-    )
     def test_that_cannot_start_the_program_is_replaced(self) -> None:
         self.plan(4, "--spares", 1, "--attempts", 3, standbys=1)
         self.flags += ["--", "sh", "-c", '[ -e "$TMPDIR.broken" ] && exit 127; exec "$1"']
@@ -24,6 +18,29 @@ class OneBadMachine(TroubledRun, Site):
         confirmed = self.cut_power()
         self.steer("tmp-1.broken")
         self.assert_resumes(confirmed, unless="was given up, because 3 attempts in a row have failed")
+
+    def break_the_first_machine(self, how: str, *flags: object, standbys: int = 0) -> None:
+        self.plan(4, "--attempts", 3, *flags, standbys=standbys)
+        self.flags += ["--", "sh", "-c", f'[ -e "$TMPDIR.broken" ] && {how}; exec "$1"']
+        self.under_way()
+        confirmed = self.cut_power()
+        self.steer("tmp-0.broken")
+        self.assert_resumes(confirmed, unless="was given up.*")
+
+    def test_that_cannot_start_the_program_is_replaced_by_spares_alone(self) -> None:
+        self.break_the_first_machine("exit 127", "--spares", 1)
+
+    def test_that_cannot_start_the_program_is_replaced_by_a_standby_alone(self) -> None:
+        self.break_the_first_machine("exit 127", standbys=1)
+
+    def test_that_crashes_as_each_attempt_begins_is_replaced(self) -> None:
+        self.plan(4, "--spares", 1)
+        self.flags += ["--", "sh", "-c", '[ -e "$TMPDIR.broken" ] && exec kill -KILL $PPID; exec "$1"']
+        self.under_way()
+        confirmed = self.cut_power()
+        self.steer("tmp-0.broken")
+        self.entries[0] = ["sh", "-c", 'while :; do "$@"; done', "sh"]
+        self.assert_resumes(confirmed, unless="attempt 7 of run sea begins")
 
     @unsanitized
     @known_issue(

@@ -5,7 +5,7 @@ import os
 import signal
 import time
 
-from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, within
+from harness import GRIDCAST, CannotRun, JobTest, main, within
 
 
 class NodesThatStallTogether(JobTest):
@@ -37,11 +37,6 @@ class NodesThatStallTogether(JobTest):
         return job.output()
 
     # journal/bugs/stalling-nodes-retire-together.md
-    @known_issue(
-        "lost job or node",
-        trigger="In a named run with `retire-below`, more nodes keep stalling together than there are spares.",
-        effect="All retire at once, so ranks are left without a holder.",
-        way_round="Keep a spare for each node of a machine.")
     def test_retire_only_as_far_as_there_are_spares(self) -> None:
         for run in range(10):  # One may hear first that the other has gone, or be evicted on a busy host.
             said = self.stall_two_until_one_goes(f"sea-{run}")

@@ -51,6 +51,14 @@ class AStopBetweenAttempts(SteeredRun):
         self.assertIn("could not be reached", self.assertEnds(self.on(0, "stop"), 1))
         self.assert_all_end(STOPPED, 0)
 
+    def test_would_always_find_a_folder_of_the_runs(self) -> None:
+        self.plan(1, columns=2)
+        self.under_way()
+        self.steer("abort", 3)
+        while "attempt 2" not in self.output() and self.machines[0].exit_code(0) is None:
+            # One listing may miss both the folder that comes and the one that goes.
+            self.assertTrue(any(any(self.folder.glob("tmp-0/*/gridcast-job")) for _ in range(2)))
+
 
 class AStopWithAHostOutOfReach(SteeredRun):
     def freeze_a_host(self) -> None:
