@@ -10,7 +10,9 @@
 #include "cli/job_options.hpp"
 #include "config/settings.hpp"
 #include "launch/attempt.hpp"
+#include "launch/end_letter.hpp"
 #include "launch/rerun.hpp"
+#include "launch/spool.hpp"
 
 namespace gridcast::cli {
 namespace {
@@ -163,6 +165,29 @@ int run_attempts(const std::function<int()>& run_one) {
   for (;;) {
     if (const int code = run_one(); code != kTryAgain) return code;
   }
+}
+
+void tell_those_away_of_end(const launch::NamedRun& named) {
+  if (!named.letter) return;
+  std::vector<std::string> hosts;
+  for (const auto& [host, port] : named.letter->ports) hosts.push_back(host);
+  // systemd kills whatever a service's main process leaves behind. But `gridcast stop` waits for
+  // it.
+  const char* const service = std::getenv("SYSTEMD_EXEC_PID");
+  if (service == nullptr || std::to_string(::getpid()) != service ||
+      named.state != storage::RunState::finished) {
+    return launch::send_messenger_with(*named.letter);
+  }
+  fmt::print(stderr, "gridcast: staying for up to a day, to tell {}\n", launch::first_few(hosts));
+  launch::listen_for_stop_while_finishing(nullptr);
+  launch::deliver(*named.letter);
+}
+
+Action define_messenger(CLI::App& /*command*/) {
+  return [] {
+    launch::deliver_letter_in_standard_input();
+    return 0;
+  };
 }
 
 }  // namespace gridcast::cli

@@ -375,12 +375,15 @@ Action define_resume(CLI::App& command) {
   return [options] {
     name_the_run(options->job);
     check_and_complete(*options);
-    launch::JobHost host(options->job);
-    return run_attempts([&] {
-      const int code = run_job(host, *options);
+    auto host = std::make_unique<launch::JobHost>(options->job);
+    const int last_code = run_attempts([&] {
+      const int code = run_job(*host, *options);
       options->follows_an_attempt = true;
       return code;
     });
+    host.reset();
+    tell_those_away_of_end(*options->job.named);
+    return last_code;
   };
 }
 

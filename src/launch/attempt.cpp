@@ -152,6 +152,7 @@ void NamedAttempt::record_finish() {
 
 void NamedAttempt::watch() {
   const LauncherStatus& own = launcher_.own;
+  if (launcher_.gossip.heard_end()) named_.heard_end = launcher_.gossip.heard_end();
   if (is_stop(own.order)) end_run(RunState::stopped);
   if (named_.unrecorded_finish) {
     record_finish();

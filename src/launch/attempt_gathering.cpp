@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/end_letter.hpp"
 #include "launch/founders.hpp"
 #include "launch/meant_run.hpp"
 #include "launch/spoilers.hpp"
@@ -92,6 +93,10 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
     survey.present[at] = is_in_reach(launcher_.gossip, at) && status.beat > first_beats_[at] &&
                          disk.is_writable && status.named.command == own_.command &&
                          identity_.agrees_with(status);
+  }
+  if (const std::optional<DiskReport>& end = named_.heard_end;
+      end && ends_run_on(survey.described, end) && !launcher_.gossip.newest_offer()) {
+    survey.described = *end;
   }
   if (survey.described.command != 0 && survey.described.machines == 0)
     named_.created_as = survey.described.listing.newest_run_record.attempt.number;

@@ -155,6 +155,9 @@ class GossipLog {
   void enter_attempt(const AttemptOffer& offer, Time began);
   const std::optional<AttemptOffer>& offer() const { return offer_; }
   void make_offer(const AttemptOffer& offer);
+  // These two are for end_letter.hpp.
+  static base::Bytes news_of_end(const DiskReport& disk) { return base::encode(Message(disk)); }
+  const std::optional<DiskReport>& heard_end() const { return heard_end_; }
 
   // Entries that came when they were already held.
   std::size_t repeats() const { return repeats_; }
@@ -196,7 +199,7 @@ class GossipLog {
     auto fields() { return std::tie(is_answer); }
   };
   using News = std::variant<Entry, std::vector<LauncherStatus>, Beats, Holdings, Farewell>;
-  using Message = std::variant<Introduction, Invitation, Refusal, News, Offer>;
+  using Message = std::variant<Introduction, Invitation, Refusal, News, Offer, DiskReport>;
 
   struct Peer {
     std::shared_ptr<LauncherChannel> channel;
@@ -245,6 +248,7 @@ class GossipLog {
   void take(Peer& from, const Invitation& invitation);
   static void take(Peer& from, const Refusal& refusal);
   void take(Peer& from, Offer offer) const;
+  void take(Peer& /*from*/, DiskReport end) { heard_end_ = std::move(end); }
   void take(Peer& from, News news);
   void take(Peer& from, Farewell farewell);
   void take(Peer& from, Entry entry);
@@ -266,6 +270,7 @@ class GossipLog {
   RunId run_ = RunId::none;
   Time began_;
   std::optional<AttemptOffer> offer_;
+  std::optional<DiskReport> heard_end_;
   std::deque<Entry> log_;
   std::size_t delivered_ = 0;
   Holdings next_number_;

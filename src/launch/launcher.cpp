@@ -48,9 +48,14 @@ std::shared_ptr<ScratchFolder> scratch_if_it_fits(const JobLayout& layout) {
 }
 
 // Made from the job's name too, so that a launcher of another job with the same key is not heard.
-config::Key launchers_key(const JobSpec& job, const config::SettingTexts& files) {
+config::Digest launchers_secret(const JobSpec& job, const config::SettingTexts& files) {
   return config::Key::read(files.at("key-file"))
-      .subkey(job.named ? "attempts" : "launchers", std::as_bytes(std::span(files.at("job-name"))));
+      .derive(job.named ? "attempts" : "launchers", std::as_bytes(std::span(files.at("job-name"))));
+}
+
+config::Key launchers_key(const JobSpec& job, const config::SettingTexts& files) {
+  const config::Digest secret = launchers_secret(job, files);
+  return config::Key(std::as_bytes(std::span(secret)));
 }
 
 }  // namespace
@@ -135,6 +140,7 @@ class Launcher::Parts {
     signals_.stop_listening();
     ending_.signal = signals_.interruption();
     if (attempt_) attempt_->pass_on_requests(has_only_heard_of_stop_);
+    if (attempt_ && own_.began && !job_.cluster.seat && !layout_.tasks) write_end_letter();
     if (attempt_) ending_.gave_up = attempt_->why_given_up();
     if (is_stop(own_.order) || is_stop(mailbox_.stop_order()) || is_interrupted()) {
       give_up_on_stalled_readers();
@@ -168,6 +174,26 @@ class Launcher::Parts {
     if (line.starts_with(kWayBack)) lost_machines_.note_way_back(machine, line.substr(1));
     if (line.starts_with(kRetired)) retired_nodes_.hear(machine, line.substr(1));
     if (line.starts_with(kForObserver)) observer_.heard(machine, line.substr(1));
+  }
+
+  // A machine that shares this one's folder reads the end there.
+  void write_end_letter() const {
+    const DiskReport& disk = own_.named.disk;
+    if (job_.named->state == storage::RunState::open || disk.state() != job_.named->state) return;
+    const config::Digest secret = launchers_secret(job_, files_);
+    EndLetter letter{job_.named->folder,
+                     disk.listing.newest_run_record,
+                     {},
+                     {secret.begin(), secret.end()},
+                     GossipLog::news_of_end(disk)};
+    for (std::size_t at = 0; at < layout_.machines.size(); ++at) {
+      const AttemptStatus& other = context_.statuses()[at].named;
+      if (at == layout_.self) continue;
+      if (other.disk.listing.disk == disk.listing.disk) return;
+      if (!other.is_ending)
+        letter.ports[layout_.machines[at].host] = layout_.machines[at].address.port;
+    }
+    if (!letter.ports.empty()) job_.named->letter = std::move(letter);
   }
 
   // The command may yet wait for its reader for ever, and `gridcast stop` finds it by this folder.

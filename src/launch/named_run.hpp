@@ -10,6 +10,43 @@
 
 namespace gridcast::launch {
 
+// What a launcher has found on its disk.
+struct DiskReport {
+  bool is_read = false;
+  storage::Listing listing;
+  bool has_record = false;          // It can read the listing's newest,
+  std::uint64_t last_fruitful = 0;  // whose checkpoint is of the attempt with this number.
+  std::uint64_t command = 0;        // A checksum of the run's, or 0 if it cannot read that,
+  std::uint64_t machines = 0;       // and this, as in storage::RunRecord.
+  bool is_writable = false;
+  storage::DiskRecord brief;  // That record without its disks, which every launcher would repeat.
+  std::optional<storage::PartList> parts;  // Listed only until ranks start.
+
+  storage::SeenDisk seen(std::string owner) const {
+    return {std::move(owner), is_read ? storage::Reach::here : storage::Reach::unreadable, listing,
+            has_record, parts};
+  }
+  storage::RunState state() const {
+    return command == 0 ? storage::RunState::open
+                        : static_cast<storage::RunState>(listing.newest_run_record.call);
+  }
+  bool operator==(const DiskReport&) const = default;
+  auto fields() {
+    return std::tie(is_read, listing, has_record, last_fruitful, command, machines, is_writable,
+                    brief, parts);
+  }
+};
+
+// See end_letter.hpp.
+struct EndLetter {
+  std::string folder;                          // The sender's,
+  storage::Stamp end;                          // and the stamp of the run's record there.
+  std::map<std::string, std::uint16_t> ports;  // By host.
+  std::string secret;                          // Of the key on that port.
+  base::Bytes message;
+  auto fields() { return std::tie(folder, end, ports, secret, message); }
+};
+
 // `gridcast resume` makes a launcher for each attempt, and this outlives them all.
 struct NamedRun {
   static constexpr const char* kLinks = "links";  // Among a command's settings, though it is none.
@@ -37,6 +74,8 @@ struct NamedRun {
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
   // The run and the attempt in which all ranks have finished, until enough disks say so.
   std::optional<std::pair<std::uint64_t, storage::AttemptId>> unrecorded_finish;
+  std::optional<EndLetter> letter;      // To the machines that were away at the end.
+  std::optional<DiskReport> heard_end;  // From such a letter.
   // These two are for spoilers.hpp. The first is by machine, and the second of this one.
   std::map<std::string, int> strikes;
   std::optional<Time> spoilt_at;
@@ -57,33 +96,6 @@ struct NamedRun {
           "it had its stop signal, but lost its attempt before that had saved");
     }
     return StopOrder::for_now(StopOrder::kSaved, "it had its stop signal, and can be resumed");
-  }
-};
-
-// What a launcher has found on its disk.
-struct DiskReport {
-  bool is_read = false;
-  storage::Listing listing;
-  bool has_record = false;          // It can read the listing's newest,
-  std::uint64_t last_fruitful = 0;  // whose checkpoint is of the attempt with this number.
-  std::uint64_t command = 0;        // A checksum of the run's, or 0 if it cannot read that,
-  std::uint64_t machines = 0;       // and this, as in storage::RunRecord.
-  bool is_writable = false;
-  storage::DiskRecord brief;  // That record without its disks, which every launcher would repeat.
-  std::optional<storage::PartList> parts;  // Listed only until ranks start.
-
-  storage::SeenDisk seen(std::string owner) const {
-    return {std::move(owner), is_read ? storage::Reach::here : storage::Reach::unreadable, listing,
-            has_record, parts};
-  }
-  storage::RunState state() const {
-    return command == 0 ? storage::RunState::open
-                        : static_cast<storage::RunState>(listing.newest_run_record.call);
-  }
-  bool operator==(const DiskReport&) const = default;
-  auto fields() {
-    return std::tie(is_read, listing, has_record, last_fruitful, command, machines, is_writable,
-                    brief, parts);
   }
 };
 

@@ -69,6 +69,11 @@ std::set<HostNumber> Roster::refused_by() const {
   return refused_by_;
 }
 
+std::optional<DiskReport> Roster::heard_end() const {
+  const std::scoped_lock lock(mutex_);
+  return heard_end_;
+}
+
 void Roster::note_answer(HostNumber host, const LauncherChannel& call) {
   const std::scoped_lock lock(mutex_);
   if (call.proven()) refused_by_.erase(host);
@@ -154,8 +159,9 @@ std::optional<base::Bytes> Roster::message_for(Peer& peer) {
 
 void Roster::take(Peer& peer, std::span<const std::byte> message) {
   const auto news = base::decode<Message>(message);
-  if (!news || news->rows.size() != names_.size()) return;
   const std::scoped_lock lock(mutex_);
+  if (news && news->end) heard_end_ = news->end;
+  if (!news || news->rows.size() != names_.size()) return;
   if (news->variables) variables_.hear(*news->variables);
   for (HostNumber at = 0; at < hosts_.size(); ++at) {
     const Row& row = news->rows[at];

@@ -38,6 +38,11 @@ class Roster {
   HeardVariables variables() const;
   // The hosts that hung up on this one's signature, when they last answered.
   std::set<HostNumber> refused_by() const;
+  // These two are for end_letter.hpp.
+  static base::Bytes news_of_end(const DiskReport& disk) {
+    return base::encode(Message{.end = disk});
+  }
+  std::optional<DiskReport> heard_end() const;
 
  private:
   struct Row {
@@ -49,7 +54,8 @@ class Roster {
   struct Message {
     std::vector<Row> rows;
     std::optional<std::string> variables;
-    auto fields() { return std::tie(rows, variables); }
+    std::optional<DiskReport> end;  // Only from a messenger, which sends nothing else.
+    auto fields() { return std::tie(rows, variables, end); }
   };
   struct Host {
     std::uint64_t beat = 0;
@@ -79,7 +85,8 @@ class Roster {
   const std::uint16_t port_;
   const config::Key key_;
 
-  mutable std::mutex mutex_;  // For the next four.
+  mutable std::mutex mutex_;  // For the next five.
+  std::optional<DiskReport> heard_end_;
   std::set<HostNumber> refused_by_;
   std::vector<Host> hosts_;
   HeardVariables variables_;

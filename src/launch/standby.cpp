@@ -8,6 +8,7 @@
 #include "base/printable.hpp"
 #include "bootstrap/admin.hpp"
 #include "config/starters.hpp"
+#include "launch/end_letter.hpp"
 #include "launch/held_program.hpp"
 #include "launch/job_files.hpp"
 #include "launch/meant_run.hpp"
@@ -145,8 +146,10 @@ PlaceKeeper::PlaceKeeper(const JobSpec& job, const JobLayout& layout)
           .disk = disk_.look(false),
           .run = layout.rejoin};
   const std::string pool = fmt::format("{} {}", layout.job_name, fmt::join(names_, ","));
+  rosters_secret_ = key_.derive("roster", std::as_bytes(std::span(pool)));
+  rosters_port_ = layout.roster_address().port;
   roster_ = std::make_unique<Roster>(names_, self_, layout.roster_address(),
-                                     key_.subkey("roster", std::as_bytes(std::span(pool))), own_,
+                                     config::Key(std::as_bytes(std::span(rosters_secret_))), own_,
                                      variables);
 }
 
@@ -194,6 +197,7 @@ Places PlaceKeeper::look() {
   if (!own_.has_begun) own_.disk = disk_.look(own_.run != RunId::none);
   if (own_.run == RunId::none && should_come_last()) own_.disk.fitness = Fitness::unfit;
   own_.disk_stalls = disk_.stalls();
+  if (job_.named) job_.named->heard_end = roster_->heard_end();
   own_.has_unrecorded_finish = job_.named && job_.named->unrecorded_finish;
   roster_->stand(own_);
   Places places(roster_->heard(), nodes_, lost_after_);
@@ -286,7 +290,11 @@ std::optional<int> PlaceKeeper::end_of_named_run(const Places& places) {
   const NamedRun& named = *job_.named;
   // This disk may be older than one on which the run has been created again.
   const std::uint64_t on_disk = own_.disk.report.listing.run;
-  const std::optional<DiskReport> ending = places.ending(on_disk != 0 ? on_disk : followed_run_);
+  std::optional<DiskReport> ending = places.ending(on_disk != 0 ? on_disk : followed_run_);
+  DiskReport own = own_.disk.report;
+  if (on_disk == 0) own.listing.run = followed_run_;
+  if (!ending && places.largest_run() == RunId::none && ends_run_on(own, named.heard_end))
+    ending = named.heard_end;
   const bool is_sure = ending_.is(ending, kLooksToSettle) || places.exit_code_of(own_.run);
   if (!is_sure || !ending || ending->command != checksum_of(named.command)) return std::nullopt;
   disk_.record_ending(*ending);
@@ -580,7 +588,27 @@ int PlaceKeeper::tell_of_end(int code) {
     };
     if (!own_.exit_code || std::ranges::none_of(places.hosts(), is_untold)) break;
   }
+  if (job_.named && own_.has_begun) write_end_letter();
   return code;
+}
+
+// A host that shares this one's folder reads the end there.
+void PlaceKeeper::write_end_letter() {
+  const Places places = look();
+  const DiskReport& disk = own_.disk.report;
+  NamedRun& named = *job_.named;
+  if (named.state == storage::RunState::open || disk.state() != named.state ||
+      places.shares_its_disk(self_))
+    return;
+  EndLetter letter{named.folder,
+                   disk.listing.newest_run_record,
+                   {},
+                   {rosters_secret_.begin(), rosters_secret_.end()},
+                   Roster::news_of_end(disk)};
+  for (HostNumber host = 0; host < names_.size(); ++host) {
+    if (!places.hosts()[host].standing.exit_code) letter.ports[names_[host]] = rosters_port_;
+  }
+  if (!letter.ports.empty()) named.letter = std::move(letter);
 }
 
 // A standby runs no launcher, so it would not fail by itself.

@@ -79,6 +79,7 @@ class PlaceKeeper {
   bool should_come_last() const;
   Places look();
   std::optional<int> wait_for_place();
+  bool expects_launchers(const Places& places) const;
   std::optional<int> answer_stop_signal(const Places& places);
   std::optional<int> end_of_named_run(const Places& places);
   void tend_folder(const Places& places);
@@ -92,6 +93,7 @@ class PlaceKeeper {
   std::vector<std::string> holders_names() const;
   JobSpec job_in(std::size_t place);
   int tell_of_end(int code);
+  void write_end_letter();
   void tell_of_failure(const bootstrap::StopOrder& failure);
   std::string describe_run() const;
 
@@ -104,6 +106,7 @@ class PlaceKeeper {
   Duration lost_after_{};
   Duration isolation_timeout_{};
   int stop_signal_ = 0;
+  int looks_unheeded_ = 0;  // Since it was asked to stop, with no launcher in reach.
   bool has_had_stop_signal_ = false;
   HostStanding own_;
   std::vector<HostNumber> holders_;  // By place: the last that it had.
@@ -118,6 +121,8 @@ class PlaceKeeper {
   bool has_told_of_build_ = false;
   std::unique_ptr<StandbyFolder> folder_;                // While it waits,
   std::pair<RunId, std::vector<HostNumber>> in_folder_;  // with the addresses of these holders.
+  config::Digest rosters_secret_{};
+  std::uint16_t rosters_port_ = 0;
   std::unique_ptr<Roster> roster_;
 };
 

@@ -62,12 +62,6 @@ class OneBadMachine(TroubledRun, Site):
         wait_until((self.folder / "tmp/sync-has-hung").exists, "a sync to hang")
         self.assertTrue(within(PROMISED_SECONDS, lambda: self.last("confirmed") > known), "the run stands still")
 
-    @known_issue(
-        "stop or signal",
-        trigger="A machine is away while spares finish its named run.",
-        effect="Its next `resume` waits for ever.",
-        way_round="Give `--patience`, or run `resume` on another machine too.",
-    )
     def test_that_was_away_at_the_end_does_not_wait_for_ever(self) -> None:
         self.plan(4, "--spares", 1)
         self.under_way()
@@ -78,6 +72,29 @@ class OneBadMachine(TroubledRun, Site):
             self.must_end(machine)
         late = self.start(1)
         self.assertIsNotNone(late.exit_code(PROMISED_SECONDS), late.output())
+        self.assertIn("has finished", self.assertEnds(late))
+
+    def test_that_a_standby_had_replaced_at_the_end_hears_of_it(self) -> None:
+        self.plan(3, standbys=1)
+        self.under_way()
+        self.cut_power(1)
+        self.must_go_on()
+        self.steer("finish")
+        self.assert_all_end(0, 0, 2, 3)
+        self.assertIn("has finished", self.assertEnds(self.start(1), 0, 2 * PROMISED_SECONDS))
+
+    def test_that_was_away_at_the_end_is_awaited_by_a_service(self) -> None:
+        self.plan(4, "--spares", 1)
+        self.entries = {at: ["sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"] for at in range(4)}
+        self.under_way()
+        self.cut_power(1)
+        self.must_go_on()
+        self.steer("finish")
+        for machine in self.machines.values():
+            self.assertTrue(machine.says(f"to tell {self.host(1)}"), machine.output())
+        self.cut_power(2, 3)
+        self.start(1)
+        self.assert_all_end(0, 0, 1)
 
 
 class AnAttemptWithNoMembers(TroubledRun):
