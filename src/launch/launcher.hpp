@@ -33,6 +33,7 @@ struct Exit {
   int signal = 0;
   bool expected = false;  // The launcher ended it: by a fault, with its node, or with the job.
   bool restarting = false;
+  bool never_got_back = false;   // After a restart. Its node's earlier death counts instead.
   bool had_a_call_open = false;  // That is a death, whatever the code.
   bool had_not_left = false;     // It was in the job, or had been left out, or never got in.
   // It had code 0 and had not left, or was killed with such a rank. It restarts if the job goes on.

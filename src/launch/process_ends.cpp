@@ -151,7 +151,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
       restart_after_death(node);
     }
   } else if (never_got_back && !exit.expected) {
-    exit.expected = true;
+    exit.expected = exit.never_got_back = true;
     report_not_made_good(node);
   }
   exit.restarting = node.restart && !ending_;

@@ -43,9 +43,12 @@ class ADeathAfterTheLastCall(JobTest):
     def processes_of_rank_1(self) -> list[str]:
         return re.findall(r"\[1\] has made its last call in process (\d+)\n", self.job.output())
 
+    def await_life(self, life: int) -> None:
+        wait_until(lambda: len(self.processes_of_rank_1()) > life or self.job.exit_code(0) is not None, "rank 1")
+
     def kill_rank_1(self, times: int = 1) -> None:
         for life in range(times + 1):
-            wait_until(lambda: len(self.processes_of_rank_1()) > life or self.job.exit_code(0) is not None, "rank 1")  # noqa: B023
+            self.await_life(life)
             if life < times and self.job.exit_code(0) is None:
                 os.kill(int(self.processes_of_rank_1()[life]), signal.SIGKILL)
         (self.folder / "hold-1").unlink()

@@ -218,7 +218,7 @@ class Restarts(JobTest):
             launcher.must_say("exited with code 5")
         (self.folder / "late").touch()
         for launcher in launchers:
-            self.assertIn("2 ranks failed; first, rank 0 ", self.assertEnds(launcher, 5))
+            self.assertIn("2 ranks failed; first, rank 1 ", self.assertEnds(launcher, 3))
 
     def test_an_evicted_rank_that_exits_with_0_does_not_turn_restarts_off(self):
         job = self.launch("--grid", "3x3", "--restarts", 1, "--evict-silent=false", "--event-log", "events", "--",
