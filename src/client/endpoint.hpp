@@ -82,6 +82,8 @@ class Endpoint {
   virtual void halt() {}
   virtual void warn(std::string_view /*text*/) {}
 
+  // Whether the node must know when this rank waits for a request.
+  virtual bool times_waits() const { return false; }
   // Whether CollectiveArgs::input_copy may be set.
   virtual bool follows_input_copies() const { return false; }
   // False in a simulation, where a buffer may be no more than a range of addresses.

@@ -210,6 +210,7 @@ bool Session::goes_on_by(const PendingCall& pending) const {
 
 void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   call.part_of = pending.part_of;
+  call.is_request = pending.may_be_request() && endpoint_->times_waits();
   call.confirms_checkpoint = pending.notes_success_in != nullptr;
   pending.report = {pending.status->identity, call.part_of.value_or(call.collective), 0, call.root};
   if (ProcessMutex::interrupted()) return;
@@ -256,7 +257,10 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
       ~Count() { --calls; }
     };
     const Count count{++standing_.awaited_calls};
+    const bool is_timed = !pending.outcome && pending.may_be_request() && endpoint_->times_waits();
+    if (is_timed && !standing_.ended) request_waits_.begin(*endpoint_, timeout);
     reader_.wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
+    if (is_timed && !standing_.ended) request_waits_.end(*endpoint_, timeout);
   }
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
   const bool has_successor =

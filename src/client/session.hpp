@@ -13,6 +13,7 @@
 #include "client/numbering.hpp"
 #include "client/open_calls.hpp"
 #include "client/process_mutex.hpp"
+#include "client/request_waits.hpp"
 #include "client/state.hpp"
 #include "client/state_image.hpp"
 #include "os/call_stack.hpp"
@@ -126,6 +127,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   CheckpointStore checkpoints_;  // It outlives the node, which may use its memory.
   std::unique_ptr<Endpoint> endpoint_;
+  RequestWaits request_waits_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   const os::ThreadCounter threads_;
   ProcessMutex mutex_;

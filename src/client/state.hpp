@@ -144,6 +144,9 @@ struct PendingCall {
                            : std::as_writable_bytes(std::span(choices).subspan(1));
   }
 
+  bool may_be_request() const {
+    return style != CallStyle::blocking || notes_success_in != nullptr;
+  }
   bool has_output_to_write() const {
     return holds_buffers && style == CallStyle::copying_request && !buffers.output().empty();
   }

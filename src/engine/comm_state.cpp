@@ -305,6 +305,13 @@ bool CommState::is_at_rest() const {
          decision_due() == kNever;
 }
 
+void CommState::list_open_calls(std::vector<HangWatch::OpenCall>& calls) const {
+  for (const Caller& caller : callers_) {
+    if (caller.has_own_call())
+      calls.push_back({caller.slot, id(), caller.queue.back().call.is_request});
+  }
+}
+
 bool CommState::has_call_from(Slot slot) const {
   return std::ranges::any_of(
       callers_, [&](const Caller& caller) { return caller.slot == slot && caller.has_own_call(); });

@@ -333,6 +333,12 @@ void CommTable::replay_for_unborn() {
   for (fabric::Packet& packet : std::exchange(for_unborn_, {})) on_packet(std::move(packet));
 }
 
+std::vector<HangWatch::OpenCall> CommTable::open_calls() const {
+  std::vector<HangWatch::OpenCall> calls;
+  for (const CommState* comm : active_) comm->list_open_calls(calls);
+  return calls;
+}
+
 bool CommTable::has_call_from(Slot slot) const {
   return std::ranges::any_of(active_,
                              [&](const CommState* comm) { return comm->has_call_from(slot); });

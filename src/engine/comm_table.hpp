@@ -70,6 +70,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   const std::vector<std::pair<Epoch, Time>>& recent_maps() const { return recent_maps_; }
   const std::vector<Link>& cuts() const { return cuts_; }  // Of the last of those maps.
   const std::vector<NodeId>& dead() const { return dead_; }
+  std::vector<HangWatch::OpenCall> open_calls() const;
   bool has_call_from(Slot slot) const;
   std::vector<Status::Open> status() const;
   void list_working_set(base::WorkingSet& set) const;
@@ -84,6 +85,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void on_register_news(Direction from, const base::Bytes& bytes) override;
   void on_waiting(Direction from, const membership::Waiting& word) override {
     context_.stragglers.hear(from, word, context_.now);
+  }
+  void on_stuck(const membership::Stuck& word) override {
+    if (context_.hangs) context_.hangs->hear(word, context_.now);
   }
   void job_ended() override {
     if (ending_ != Ending::cut_short) ending_ = Ending::all_left;

@@ -116,6 +116,7 @@ struct CollectiveArgs {
   std::optional<BatchPlace> place;
   // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
   std::uint64_t loan = 0;
+  bool is_request = false;      // Only with `rank-timeout`. A RequestWait says when the rank waits.
   bool is_unawaited = false;    // The program will not be given its outcome.
   bool was_overlooked = false;  // Nor did it look when an earlier call of this batch failed.
   DueChange due_change;         // The node adds what it knows of.
@@ -129,7 +130,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
-                    ends_era);
+                    ends_era, is_request);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
@@ -184,8 +185,15 @@ struct OfferToLeave {
   auto fields() { return std::tie(era); }
 };
 
-using Command =
-    std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met, OfferToLeave>;
+// So many of the rank's threads now wait for requests. It may also just have tested one.
+struct RequestWait {
+  std::uint32_t threads = 0;
+  bool is_test = false;
+  auto fields() { return std::tie(threads, is_test); }
+};
+
+using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
+                             OfferToLeave, RequestWait>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

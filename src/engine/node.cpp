@@ -63,6 +63,7 @@ class Node::Parts {
   void on_ask(Slot slot, NodeRequest ask);
   void leave(Slot slot, std::optional<Era> only_in);
   void watch_stragglers();
+  void watch_for_hangs(HangWatch& watch);
   void retire_if_stalls_cost_more(Duration since_save);
   Wish wish() const;
   void hand_over(Wish why);
@@ -141,9 +142,25 @@ void Node::Parts::watch_stragglers() {
   const auto word = watch.sample(
       {agreement_.map(), context_.epoch, context_.successes, context_.failures, doing, since_save},
       context_.now);
+  if (context_.hangs) watch_for_hangs(*context_.hangs);
   if (agreement_.recovering()) return;
   if (word) agreement_.tell_neighbours(*word);
   if (config_.timeouts.retires_between_saves) retire_if_stalls_cost_more(since_save);
+}
+
+void Node::Parts::watch_for_hangs(HangWatch& watch) {
+  const Map& map = agreement_.map();
+  const auto word =
+      watch.sample({map, context_.successes, comms_.open_calls(), asked_}, context_.now);
+  if (word) agreement_.tell_neighbours(*word);
+  const std::optional<HangWatch::Hung> hung = word ? watch.hung_rank(map) : std::nullopt;
+  if (!hung) return;
+  context_.host.observe(
+      {EventKind::hung_rank, context_.epoch, static_cast<std::uint64_t>(hung->rank),
+       static_cast<std::uint64_t>(hung->silent_for / std::chrono::milliseconds(1))});
+  context_.host.end_node(fmt::format(
+      "rank {} has made no call for {:.3g} s while the others waited, which is over `rank-timeout`",
+      hung->rank, std::chrono::duration<double>(hung->silent_for).count()));
 }
 
 // To go now loses the work since the last save, and nobody knows how far off the next is. So it
@@ -237,6 +254,8 @@ void Node::Parts::take_events() {
 }
 
 void Node::Parts::obey(Slot slot, Command&& command) {
+  if (context_.hangs) context_.hangs->on_command(slot, command, context_.now);
+  if (std::holds_alternative<RequestWait>(command)) return;
   if (auto* call = std::get_if<CollectiveArgs>(&command))
     return comms_.issue(slot, std::move(*call));
   if (const auto* give_up = std::get_if<GiveUp>(&command)) return comms_.give_up(slot, *give_up);

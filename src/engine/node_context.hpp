@@ -5,6 +5,7 @@
 
 #include "engine/checkpoint_clock.hpp"
 #include "engine/execution_tables.hpp"
+#include "engine/hang_watch.hpp"
 #include "engine/lender.hpp"
 #include "engine/node.hpp"
 #include "engine/operation_seats.hpp"
@@ -47,6 +48,8 @@ struct NodeContext {
   Lender lender{config.node, router};
   SlowdownReporter slowdown_reporter{config, host};
   StragglerWatch stragglers{config, host};
+  std::unique_ptr<HangWatch> hangs =
+      config.timeouts.hang ? std::make_unique<HangWatch>(config) : nullptr;
   CheckpointClock checkpoint_clock{config.timeouts.checkpoint_window};
 
   void list_working_set(base::WorkingSet& set) const {

@@ -33,14 +33,12 @@ std::optional<Waiting> StragglerWatch::sample(const Sample& sample, Time now) {
   const Duration stalled = std::min(std::exchange(stalled_, {}), passed);
   if (!sample.map.holders().home_held_by(config_.node)) return std::nullopt;
   if (habits_.empty()) {
-    habits_.assign(config_.ranks_per_node, {.seen_calling = now, .seen_away = now});
+    habits_.resize(config_.ranks_per_node);
     return std::nullopt;
   }
   const bool has_failed = std::exchange(failures_, sample.failures) != sample.failures;
-  if (std::exchange(successes_, sample.successes) != sample.successes || has_failed)
-    outcome_at_ = now;
   // A program may take any time to set itself up before its first call.
-  const double weight = successes_ == 0 ? 0 : seconds(std::min<Duration>(passed, 1s));
+  const double weight = sample.successes == 0 ? 0 : seconds(std::min<Duration>(passed, 1s));
   // Members may have changed, and a newcomer is not to blame for the waits before it came.
   const double kept = has_failed ? 0 : 1 - weight / kMemory;
   observed_ = kept * observed_ + weight;
@@ -54,19 +52,16 @@ std::optional<Waiting> StragglerWatch::sample(const Sample& sample, Time now) {
     const double away = is_away ? weight : stalls;
     habit.away = kept * habit.away + away;
     habit.away_since_judged += away;
-    (is_away ? habit.seen_away : habit.seen_calling) = now;
     habit.is_leaving = doing == Doing::leaving;
-    // It cannot have hung for the time in which it was stopped with its node.
-    if (is_away && stalled > kBetweenWords) habit.seen_calling += stalled;
   }
   if (now - judged_at_ < kBetweenWords) return std::nullopt;
   judged_at_ = now;
   judge(sample, now);
   for (Habit& habit : habits_) habit.away_since_judged = 0;
-  return own_word(std::nullopt, now);
+  return own_word(std::nullopt);
 }
 
-std::optional<Waiting> StragglerWatch::own_word(std::optional<Slot> but, Time now) const {
+std::optional<Waiting> StragglerWatch::own_word(std::optional<Slot> but) const {
   Waiting word{.percent_away = 100};
   for (Slot slot = 0; slot < habits_.size(); ++slot) {
     const Habit& habit = habits_[slot];
@@ -75,12 +70,10 @@ std::optional<Waiting> StragglerWatch::own_word(std::optional<Slot> but, Time no
       word.percent_away = std::min(
           word.percent_away, static_cast<std::uint8_t>(std::lround(100 * habit.away / observed_)));
     }
-    word.stuck_for = std::max(word.stuck_for, now - std::max(habit.seen_away, outcome_at_));
   }
   const Timeouts& timeouts = config_.timeouts;
   const double least_lost = std::min(kSlowPercent / 100.0, 1 - timeouts.retire_below);
-  const bool may_blame = word.percent_away <= 100 * (1 - least_lost) ||
-                         (timeouts.hang && word.stuck_for >= *timeouts.hang);
+  const bool may_blame = word.percent_away <= 100 * (1 - least_lost);
   return may_blame ? std::optional(word) : std::nullopt;
 }
 
@@ -97,20 +90,9 @@ void StragglerWatch::judge(const Sample& sample, Time now) {
   slowest_.reset();
   for (Slot slot = 0; slot < habits_.size(); ++slot) {
     std::vector<Waiting> peers = neighbours;
-    if (habits_.size() > 1) peers.push_back(own_word(slot, now).value_or(kBusy));
+    if (habits_.size() > 1) peers.push_back(own_word(slot).value_or(kBusy));
     if (peers.empty() || habits_[slot].is_leaving) continue;
     const Rank rank = ranks.rank_of({config_.node, slot}).value();
-    const auto by_stuck = [](auto& one, auto& other) { return one.stuck_for > other.stuck_for; };
-    const Duration hung_for =
-        std::min(now - habits_[slot].seen_calling, middle(peers, by_stuck).stuck_for);
-    if (config_.timeouts.hang && hung_for >= *config_.timeouts.hang) {
-      host_.observe({EventKind::hung_rank, sample.epoch, static_cast<std::uint64_t>(rank),
-                     static_cast<std::uint64_t>(hung_for / 1ms)});
-      return host_.end_node(fmt::format(
-          "rank {} has made no call for {:.3g} s while the others waited, which is over "
-          "`rank-timeout`",
-          rank, seconds(hung_for)));
-    }
     if (observed_ < kLeastObserved) continue;
     const auto by_away = [](auto& one, auto& other) {
       return one.percent_away < other.percent_away;

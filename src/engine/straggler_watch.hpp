@@ -10,7 +10,7 @@
 //    for computing as long as the others do, nor for a neighbour that waits for somebody else.
 // 2. A peer that says nothing, or is leaving, does not wait.
 // 3. Nothing here decides an outcome. It leads to a line in the log, and by a setting to the node's
-//    retiring or its end.
+//    retiring. hang_watch.hpp is for a rank that makes no call at all.
 #pragma once
 
 #include <functional>
@@ -57,8 +57,6 @@ class StragglerWatch {
   struct Habit {
     double away = 0;  // Of `observed_`.
     double away_since_judged = 0;
-    Time seen_calling;
-    Time seen_away;
     bool is_leaving = false;
   };
   struct Heard {
@@ -66,7 +64,7 @@ class StragglerWatch {
     Time at;
   };
 
-  std::optional<membership::Waiting> own_word(std::optional<Slot> but, Time now) const;
+  std::optional<membership::Waiting> own_word(std::optional<Slot> but) const;
   void judge(const Sample& sample, Time now);
 
   const NodeConfig& config_;
@@ -78,9 +76,7 @@ class StragglerWatch {
   Duration stalled_since_save_{};
   Time sampled_at_;
   Time judged_at_;
-  std::uint64_t successes_ = 0;
   std::uint64_t failures_ = 0;
-  Time outcome_at_;
   std::array<std::optional<Heard>, kDirections.size()> heard_;
   std::optional<SlowRank> slowest_;
   bool is_still_slow_ = false;

@@ -228,6 +228,8 @@ void Agreement::on_message(Direction from, Message message) {
     if (stranded->last_map == epoch()) on_stranded(from, *stranded);
   } else if (const auto* waiting = std::get_if<Waiting>(&message)) {
     collectives_.on_waiting(from, *waiting);
+  } else if (const auto* stuck = std::get_if<Stuck>(&message)) {
+    collectives_.on_stuck(*stuck);
   } else if (const auto* news = std::get_if<RegisterNews>(&message)) {
     if (news->last_map == epoch() && member_state_ == MemberState::member)
       collectives_.on_register_news(from, news->bytes);

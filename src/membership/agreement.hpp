@@ -64,7 +64,7 @@ class Agreement {
   void send_register_news(Direction to, Bytes bytes) {
     neighbours_.send(to, RegisterNews{epoch(), std::move(bytes)});
   }
-  void tell_neighbours(const Waiting& word) { neighbours_.send_where_room(word); }
+  void tell_neighbours(const Message& word) { neighbours_.send_where_room(word); }
   // The node must then stay for as long as Neighbours::awaits_farewells().
   void say_farewell();
 

@@ -177,12 +177,19 @@ struct RegisterNews {
 // engine/straggler_watch.hpp.
 struct Waiting {
   std::uint8_t percent_away = 0;  // Of the recent time, for the rank that was away least.
-  Duration stuck_for{};           // In one call.
-  auto fields() { return std::tie(percent_away, stuck_for); }
+  auto fields() { return std::tie(percent_away); }
+};
+
+// Who has waited for `rank-timeout`, and where, each with the age of that news. See
+// engine/hang_watch.hpp.
+struct Stuck {
+  std::vector<std::pair<std::uint64_t, Duration>> nodes;
+  std::vector<std::pair<std::uint64_t, Duration>> communicators;
+  auto fields() { return std::tie(nodes, communicators); }
 };
 
 using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin,
-                             RegisterNews, Stranded, Waiting>;
+                             RegisterNews, Stranded, Waiting, Stuck>;
 
 // Whether every node and link that these name exists. `any` is any map of the job, for its shape
 // and spares.

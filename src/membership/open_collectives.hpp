@@ -23,6 +23,7 @@ class OpenCollectives {
   virtual void install(const Decision& decision, const Map& map) = 0;
   // What a neighbour gave to Agreement::send_register_news(), under the present map.
   virtual void on_register_news(Direction from, const Bytes& bytes) = 0;
+  virtual void on_stuck(const Stuck& /*word*/) {}
   virtual void on_waiting(Direction /*from*/, const Waiting& /*word*/) {}
   // This incarnation is over. `why` is an error that needs_rejoin().
   virtual void evict(Error why) = 0;

@@ -43,7 +43,8 @@ client::Warn warn_of_unchecked_failures(const config::Settings& settings) {
 class RankEndpoint final : public client::Endpoint {
  public:
   RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes)
-      : checkpoint_settings_(checkpoint_settings_of(job.settings)),
+      : has_rank_timeout_(job.settings.timeouts.hang.has_value()),
+        checkpoint_settings_(checkpoint_settings_of(job.settings)),
         spare_notes_(std::move(spare_notes)),
         log_(job.settings),
         launcher_(job.settings.mailbox),
@@ -115,6 +116,7 @@ class RankEndpoint final : public client::Endpoint {
   void warn(std::string_view text) override { log_.warning(text); }
   bool can_copy_buffers() const override { return true; }
   bool may_have_threads() const override { return true; }
+  bool times_waits() const override { return has_rank_timeout_; }
   bool follows_input_copies() const override { return true; }
   client::CheckpointSettings checkpoint_settings() const override { return checkpoint_settings_; }
   client::Warn unchecked_failure_log() override { return warn_; }
@@ -146,6 +148,7 @@ class RankEndpoint final : public client::Endpoint {
     return notice;
   }
 
+  const bool has_rank_timeout_;
   client::CheckpointSettings checkpoint_settings_;
   std::shared_ptr<SpareNotes> spare_notes_;  // Null in a job without spares.
   config::Log log_;
