@@ -119,6 +119,7 @@ Every entry has a line here.
 - [A manual that can be read](decisions/manual.md)
 - [One outside checker](decisions/one-outside-checker.md)
 - [A quicker build, and CI](decisions/quick-build.md)
+- [The launcher beside the manuals of srun, systemd, signals, wait and flock](decisions/the-launcher-beside-the-manuals.md)
 
 ## Measurements
 
@@ -225,10 +226,10 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Cached listings hide a newer job from an older one](bugs/cached-listings-hide-a-newer-job.md) **open**
 - [Clang left a result's padding as it was](bugs/clang-leaves-a-results-padding.md)
 - [A side stream that dies in silence hangs a long call](bugs/dead-side-stream-hangs-a-long-call.md)
-- [A death after the last call fails the job, with a spare free](bugs/death-after-the-last-call-fails-the-job.md) **open**
+- [A death after the last call failed the job, with a spare free](bugs/death-after-the-last-call-fails-the-job.md) **open**
 - [Frames that a relay drops hang a long call](bugs/dropped-frames-hang-a-long-call.md)
 - [With two requests open, one death evicted healthy nodes](bugs/dropping-a-doomed-request-evicts.md)
-- [A kill before the first map counts as the program's failure](bugs/early-kill-counts-as-a-failure.md) **open**
+- [A kill before the first map counts as the program's failure](bugs/early-kill-counts-as-a-failure.md)
 - [A network that healed evicted healthy nodes](bugs/healed-network-evicts-healthy-nodes.md)
 - [A death or a save raises SIGFPE under the trap `inexact`](bugs/inexact-trap-kills-survivors.md)
 - [A job deletes a user's files whose names are like stamps](bugs/job-deletes-files-with-names-like-stamps.md)
@@ -238,9 +239,9 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The padding of a result differs between ranks](bugs/padding-of-a-result-differs-between-ranks.md)
 - [Partners ignore a lost idle row](bugs/partners-ignore-a-lost-idle-row.md) **open**
 - [A pause in an all-to-all fills a relay's memory](bugs/pause-in-an-all-to-all-fills-a-relay.md) **open**
-- [`rank-timeout` misjudges who waits](bugs/rank-timeout-misjudges-who-waits.md) **open**
+- [`rank-timeout` misjudged who waits](bugs/rank-timeout-misjudges-who-waits.md)
 - [Restarted neighbours waited for nobody](bugs/restarted-neighbours-wait-for-nobody.md)
-- [Nodes that stall together retire together, with too few spares](bugs/stalling-nodes-retire-together.md) **open**
+- [Nodes that stall together retired together, with too few spares](bugs/stalling-nodes-retire-together.md)
 - [Going back hides a death where the call stack is the first restore's](bugs/two-places-pass-for-one.md) **open**
 - [With `exit-hook` off, an exit spoils another rank's sum](bugs/unhooked-exit-spoils-a-sum.md) **open**
 - [A run that finished on a full disk gave 0, and later ran again](bugs/unrecorded-end-passes-for-a-success.md)
@@ -291,25 +292,25 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [After a refused restore, a save replaced the confirmed checkpoint](bugs/a-save-replaces-a-checkpoint-that-was-never-restored.md)
 - [A backup of a spare's folder voted as its disk, and the run went back](bugs/a-spares-backup-votes-as-its-disk.md)
 - [One unreadable folder refused a restore that the copies could serve](bugs/an-unreadable-folder-refuses-a-restore.md) **open**
-- [Attempts begin that cannot restore](bugs/attempts-begin-that-cannot-restore.md) **open**
-- [With `checkpoints` given only to `join()`, a death hangs the job](bugs/checkpoints-given-to-join-hang-after-a-death.md) **open**
+- [Attempts begin that cannot restore](bugs/attempts-begin-that-cannot-restore.md)
+- [With `checkpoints` given only to `join()`, a death hung the job](bugs/checkpoints-given-to-join-hang-after-a-death.md)
 - [Folders that were copied, copied back or once unmounted lost their majority](bugs/copied-or-unmounted-folders-lose-their-majority.md)
 - [Copies shared one name where no birth times are told](bugs/copies-without-birth-times-share-a-name.md)
-- [Standbys that are cut off take the run from its hosts](bugs/cut-off-standbys-take-the-run.md) **open**
+- [Standbys that are cut off take the run from its hosts](bugs/cut-off-standbys-take-the-run.md)
 - [A deadline defeats a stop at a checkpoint](bugs/deadline-defeats-a-stop-at-a-checkpoint.md)
 - [A restore that goes back hides a death](bugs/going-back-hides-a-death.md)
 - [A hung folder stalls a named run if the kernel counts no writes there](bugs/hung-folder-stalls-a-named-run.md) **open**
-- [The disks of machines without ranks are not read](bugs/idle-machines-disks-are-not-read.md) **open**
+- [The disks of machines without ranks are not read](bugs/idle-machines-disks-are-not-read.md)
 - [The disks of machines without ranks do not vote](bugs/idle-machines-disks-do-not-vote.md) **open**
 - [Disks that are mounted late lose their checkpoint](bugs/late-mounts-lose-their-checkpoint.md)
 - [A late wait for a save loses the job](bugs/late-wait-for-a-save-loses-the-job.md)
 - [A standby kept `--lost-disks` for good](bugs/lost-disks-stays-on-a-standby.md)
-- [Machines join a dead attempt, and that counts as the program's failure](bugs/machines-join-a-dead-attempt.md) **open**
+- [Machines join a dead attempt, and that counts as the program's failure](bugs/machines-join-a-dead-attempt.md)
 - [Folders that are merged into one lack a majority](bugs/merged-folders-lack-a-majority.md) **open**
 - [A named run whose program chooses memory begins afresh](bugs/named-run-in-memory-begins-afresh.md)
 - [An earlier run's record made a new run "finish" with no step made](bugs/new-run-passes-for-finished.md)
 - [A host that missed an upgrade held up the rest](bugs/older-host-holds-up-a-run.md)
-- [One broken machine spoils every attempt](bugs/one-broken-machine-spoils-every-attempt.md) **open**
+- [One broken machine spoilt every attempt](bugs/one-broken-machine-spoils-every-attempt.md)
 - [One lost disk of two strands a run](bugs/one-lost-disk-of-two-strands-a-run.md) **open**
 - [One machine with an earlier run's folder made the others exit with 2](bugs/one-old-disk-outvotes-the-run.md)
 - [Passing trouble made `resume` exit with 2](bugs/passing-trouble-ends-a-named-run.md)
@@ -318,8 +319,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A restore hangs behind a restarted node](bugs/restore-hangs-behind-a-restarted-node.md)
 - [`restore()` spins past its deadline while spares are short](bugs/restore-spins-while-spares-are-short.md)
 - [A restore swapped a record's fields, and took 2x3 for 3x2](bugs/restore-swaps-fields-and-shapes.md)
-- [A run that is created on a small machine of spares never runs](bugs/run-created-on-a-machine-of-spares.md) **open**
-- [A run is lost with the disk on which it was created](bugs/run-is-lost-with-its-first-disk.md) **open**
+- [A run that is created on a small machine of spares never runs](bugs/run-created-on-a-machine-of-spares.md)
+- [A run is lost with the disk on which it was created](bugs/run-is-lost-with-its-first-disk.md)
 - [A save confirmed a state that another thread's exception had destroyed](bugs/save-confirms-a-destroyed-state.md)
 - [A save confirms parts that have gone](bugs/save-confirms-parts-that-have-gone.md)
 - [A save that moves ranks has two outcomes](bugs/save-that-moves-ranks-has-two-outcomes.md)
@@ -583,12 +584,12 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A fault's `duration`, and half of a settings file, were dropped](bugs/bench-drops-what-it-is-given.md)
 - [An edited settings file, or `--wiring`, changed a named run's bits](bugs/edited-settings-change-a-named-runs-bits.md)
 - [An empty input becomes another machine's](bugs/empty-input-becomes-another-machines.md)
-- [The exit code is that of another cause](bugs/exit-code-of-another-cause.md) **open**
+- [The exit code was that of another cause](bugs/exit-code-of-another-cause.md)
 - [A stop that all had heard of is forgotten](bugs/heard-stop-is-forgotten.md)
 - [An input that is opened by name counts as unread](bugs/input-opened-by-name-counts-as-unread.md)
 - [A lack of input used up a run's attempts](bugs/lack-of-input-uses-up-attempts.md)
 - [A long input hung a job under Slurm](bugs/long-input-hangs-a-job-under-slurm.md)
-- [A machine that was away at the end waits for ever](bugs/machine-away-at-the-end-waits-for-ever.md) **open**
+- [A machine that was away at the end waited for ever](bugs/machine-away-at-the-end-waits-for-ever.md)
 - [Monitoring showed a stalled run as healthy, and a stuck batch as new](bugs/monitoring-shows-a-stalled-run-as-healthy.md)
 - [The ocean went on from its old tile files before it had stored them anew](bugs/ocean-goes-on-from-tile-files-before-storing-them.md)
 - [An old request stopped a run that had been resumed](bugs/old-request-stops-the-resumed-run.md)
@@ -601,9 +602,9 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A replaced key file kept a running machine out](bugs/replaced-key-keeps-a-running-machine-out.md)
 - [A benchmark that went on from disk reported falsely](bugs/resumed-bench-misreports.md)
 - [`bench --resume` of a finished run emptied its result](bugs/resuming-a-finished-bench-erases-its-result.md)
-- [A retired node comes back after its machine rejoins](bugs/retired-node-comes-back.md) **open**
+- [A retired node came back after its machine rejoined](bugs/retired-node-comes-back.md)
 - [A slow pipe passes for another input](bugs/slow-pipe-passes-for-another-input.md)
-- [A Slurm job is not requeued when it should be, and is when it should not](bugs/slurm-job-is-requeued-by-the-highest-code.md) **open**
+- [A Slurm job was not requeued when it should be, and was when it should not](bugs/slurm-job-is-requeued-by-the-highest-code.md)
 - [A spare keeps its empty input](bugs/spare-keeps-its-empty-input.md) **open**
 - [A stop at a checkpoint loses what a local C++ stream has buffered](bugs/stop-destroys-no-local-stream.md) **open**
 - [`stop` did not name hosts that may still run](bugs/stop-hides-hosts-out-of-reach.md)
@@ -612,14 +613,17 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The stop signal ended a named run with 75, and nothing saved](bugs/stop-signal-ends-a-run-unsaved.md)
 - [The stop signal was lost, or killed a rank that was starting](bugs/stop-signal-is-lost-or-kills.md)
 - [`stop` took an attempt's end for the run's](bugs/stop-takes-an-attempts-end-for-the-runs.md)
-- [A paused program below a threaded wrapper misses its SIGTERM](bugs/stopped-program-below-a-thread-misses-its-signal.md) **open**
+- [A paused program below a threaded wrapper missed its SIGTERM](bugs/stopped-program-below-a-thread-misses-its-signal.md)
 - [`story` forgot why an attempt ended](bugs/story-forgets-why-an-attempt-ended.md)
 - [Two builds of a program ran as one job](bugs/two-builds-run-as-one-job.md)
-- [A wrong key is not named](bugs/wrong-key-and-huge-file-are-not-named.md) **open**
+- [A wrong key was not named](bugs/wrong-key-and-huge-file-are-not-named.md)
 - [A move opens the torus under its copies](bugs/a-move-opens-the-torus-under-its-copies.md)
 - [A row that dies in turn takes half a mesh](bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md)
+- [`create` took a program that does not exist](bugs/create-takes-a-missing-program.md)
+- [`create --from-checkpoint` took another grid, and counted as an attempt in vain](bugs/creating-a-run-again-miscounts.md)
 - [A named run forgets rank 0's input in a power cut](bugs/input-is-forgotten-in-a-power-cut.md)
 - [Partners avoid a row that no job outlives](bugs/partners-avoid-a-row-that-no-job-outlives.md)
+- [A process that could not be reaped held its launcher for ever](bugs/process-that-cannot-be-reaped-holds-the-launcher.md)
 - [Python on a spare takes a piped input for a file](bugs/spare-takes-a-pipe-for-a-file.md) **open**
 - [Three kinds of code were left out of a job's build](bugs/three-kinds-of-code-are-not-compared.md)
 
