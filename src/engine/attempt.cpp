@@ -61,7 +61,7 @@ void Attempt::open(std::span<const LocalCall> calls) {
 
 void Attempt::open_trades(std::span<const LocalCall> calls) {
   const CollectiveArgs& call = *calls.front().issue;
-  MessageLayout layout(*view_.rank_map, calls);
+  MessageLayout layout(*view_.rank_map, calls, waves_.context.host);
   if (!trades_) {
     trades_ = census_ ? layout.completed(census_->findings().value().trades)
                       : layout.without_census(*view_.rank_map, call);

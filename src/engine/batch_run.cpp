@@ -61,7 +61,7 @@ std::optional<Buffers> BatchRun::buffers_unless_fence(
   Memory& memory = waves_.context.host.memory();
   std::optional<Buffers> buffers;
   if (has_trades(call.collective)) {
-    const MessageLayout layout(rank_map, calls_);
+    const MessageLayout layout(rank_map, calls_, waves_.context.host);
     buffers.emplace(layout, trades ? trades : layout.without_census(rank_map, call), calls_,
                     memory);
   } else {

@@ -65,6 +65,7 @@ Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades
     mapping.reserve(parts.size());
     Range range;
     for (const MessageLayout::Part& part : parts) {
+      layout.work.step();
       range = {range.end(), part.elements * first_.issue->element};
       extend(mapping, {range, part.slot, part.address});
     }

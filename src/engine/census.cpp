@@ -38,7 +38,8 @@ bool Census::advance() {
 base::Bytes Census::summarize(const std::deque<Parcel>& from_children) const {
   const RankMap& rank_map = *waves_.view.rank_map;
   // A pattern with no name is used once, which does not pay for routing the whole grid's trades.
-  Tally tally(MessageLayout(rank_map, calls_), rank_map, !calls_.front().issue->name.empty());
+  Tally tally(MessageLayout(rank_map, calls_, waves_.context.host), rank_map,
+              !calls_.front().issue->name.empty());
   for (const Parcel& parcel : from_children) tally.add(unwrap<Tally>(parcel), rank_map);
   return waves_.at_call_root() ? base::encode(std::move(tally).findings()) : base::encode(tally);
 }

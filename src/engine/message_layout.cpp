@@ -11,10 +11,11 @@ namespace {
 using Part = MessageLayout::Part;
 
 void add_messages(std::vector<Part>& parts, const RankMap& rank_map, const LocalCall& local,
-                  bool sent) {
+                  bool sent, LongWork& work) {
   const CollectiveArgs& call = *local.issue;
   Address address = sent ? call.input : call.output;
   const auto add = [&](Rank peer, std::size_t count) {
+    work.step();
     const NodeId node = rank_map.node_of(peer);
     if (count > 0 && rank_map.map.live(node)) {
       parts.push_back({node, sent ? local.rank : peer, sent ? peer : local.rank, parts.size(),
@@ -44,16 +45,20 @@ void add_sides(std::vector<Part>& parts, const RankMap& rank_map, NodeId self,
 }
 
 std::vector<Part> parts_of(const RankMap& rank_map, NodeId self, std::span<const LocalCall> calls,
-                           bool sent) {
+                           bool sent, LongWork& work) {
   constexpr std::size_t kUsualMessages = 8;
+  std::size_t listed = 0;
+  for (const auto& [slot, rank, call] : calls)
+    listed += (sent ? call->sends : call->receives).size();
   std::vector<Part> parts;
-  parts.reserve(kUsualMessages * calls.size());
+  parts.reserve(listed > 0 ? listed : kUsualMessages * calls.size());
   if (calls.front().issue->collective == Collective::halo) {
     add_sides(parts, rank_map, self, calls, sent);
   } else {
-    for (const LocalCall& local : calls) add_messages(parts, rank_map, local, sent);
+    for (const LocalCall& local : calls) add_messages(parts, rank_map, local, sent, work);
   }
   std::ranges::sort(parts, {}, [&](const Part& part) {
+    work.step();
     return std::tuple(part.peer != self, part.peer, part.from, part.to, part.listed);
   });
   return parts;
@@ -61,7 +66,8 @@ std::vector<Part> parts_of(const RankMap& rank_map, NodeId self, std::span<const
 
 // Each round has a slice of every message. Within it each rank sends to the next, and then to the
 // one after that. The order follows from the messages alone, so sends and receives stay in step.
-void interleave(std::vector<Part>& parts, NodeId self, std::span<const LocalCall> calls) {
+void interleave(std::vector<Part>& parts, NodeId self, std::span<const LocalCall> calls,
+                LongWork& work) {
   constexpr std::size_t kBytesOfTurn = 1 << 20;  // Of all ranks. The local stage holds a few.
   constexpr std::size_t kMostSlices = 8192;
   const auto own = std::span(parts).first(std::ranges::count(parts, self, &Part::peer));
@@ -75,7 +81,9 @@ void interleave(std::vector<Part>& parts, NodeId self, std::span<const LocalCall
     return std::ranges::lower_bound(calls, rank, {}, &LocalCall::rank);
   };
   std::vector<Part> slices;
+  slices.reserve(parts.size() + elements / step);
   for (const Part& whole : own) {
+    work.step();
     const std::size_t distance = call_of(whole.to) - call_of(whole.from) + std::ssize(calls);
     for (std::size_t begin = 0; begin < whole.elements; begin += step) {
       Part& slice = slices.emplace_back(whole);
@@ -84,8 +92,14 @@ void interleave(std::vector<Part>& parts, NodeId self, std::span<const LocalCall
       slice.elements = std::min(step, whole.elements - begin);
     }
   }
-  std::ranges::stable_sort(slices, {}, &Part::listed);
-  slices.insert(slices.end(), parts.begin() + std::ssize(own), parts.end());
+  std::ranges::stable_sort(slices, {}, [&](const Part& slice) {
+    work.step();
+    return slice.listed;
+  });
+  for (const Part& other : std::span(parts).subspan(own.size())) {
+    work.step();
+    slices.push_back(other);
+  }
   parts = std::move(slices);
 }
 
@@ -101,20 +115,22 @@ plan::Trades even_trades(const RankMap& rank_map, std::size_t count) {
 
 }  // namespace
 
-MessageLayout::MessageLayout(const RankMap& rank_map, std::span<const LocalCall> calls)
-    : self(rank_map.node_of(calls.front().rank)),
-      sends(parts_of(rank_map, self, calls, true)),
-      receives(parts_of(rank_map, self, calls, false)) {}
+MessageLayout::MessageLayout(const RankMap& rank_map, std::span<const LocalCall> calls, Host& host)
+    : work(host),
+      self(rank_map.node_of(calls.front().rank)),
+      sends(parts_of(rank_map, self, calls, true, work)),
+      receives(parts_of(rank_map, self, calls, false, work)) {}
 
 void MessageLayout::interleave_own_trade(std::span<const LocalCall> calls) {
   if (calls.front().issue->collective == Collective::halo) return;
-  interleave(sends, self, calls);
-  interleave(receives, self, calls);
+  interleave(sends, self, calls, work);
+  interleave(receives, self, calls, work);
 }
 
 plan::Trades MessageLayout::own_trades() const {
   std::vector<plan::Trade> list;
   const auto add = [&](NodeId from, NodeId to, std::size_t elements) {
+    work.step();
     if (list.empty() || list.back().from != from || list.back().to != to)
       list.push_back({from, to});
     list.back().elements += elements;

@@ -2,8 +2,24 @@
 #pragma once
 
 #include "engine/buffers.hpp"
+#include "engine/node.hpp"
 
 namespace gridcast::engine {
+
+// A rank may list millions of messages, so every loop over them takes its steps here.
+class LongWork {
+ public:
+  explicit LongWork(Host& host) : host_(host) {}
+
+  void step() {
+    constexpr std::size_t kStepsInSilence = 4096;
+    if (++steps_ % kStepsInSilence == 0) host_.keep_in_touch();
+  }
+
+ private:
+  Host& host_;
+  std::size_t steps_ = 0;
+};
 
 // Messages with no elements, and those to or from absent ranks, are left out.
 struct MessageLayout {
@@ -18,7 +34,7 @@ struct MessageLayout {
   };
 
   // The calls are of one exchange, halo or all-to-all.
-  MessageLayout(const RankMap& rank_map, std::span<const LocalCall> calls);
+  MessageLayout(const RankMap& rank_map, std::span<const LocalCall> calls, Host& host);
 
   // This node's trades alone, as if there were no others.
   plan::Trades own_trades() const;
@@ -32,6 +48,7 @@ struct MessageLayout {
   // ranks copy at once. No other node sees their order. A Tally needs them whole.
   void interleave_own_trade(std::span<const LocalCall> calls);
 
+  mutable LongWork work;
   NodeId self{};
   // Within a trade they go by sender, by receiver, and then as their rank listed them. So its two
   // ends agree on the order.

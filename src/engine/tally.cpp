@@ -33,6 +33,7 @@ Tally::Tally(const MessageLayout& layout, const RankMap& rank_map, bool lists_tr
       const Pair pair(part->from, part->to);
       Claim claim{base::checksum_of_numbers(pair.first, pair.second)};
       for (; part != parts.end() && Pair(part->from, part->to) == pair; ++part) {
+        layout.work.step();
         claim = {base::checksum_of_numbers(claim.hash, part->elements),
                  claim.elements + part->elements};
       }
