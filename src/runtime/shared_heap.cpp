@@ -2,11 +2,15 @@
 
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/shm.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "base/working_set.hpp"
+#include "config/key.hpp"
 #include "os/forks.hpp"
 
 namespace gridcast::runtime {
@@ -23,12 +27,77 @@ os::Descriptor make_file() {
   return os::Descriptor(os::checked(os::close_on_fork(create), "memfd_create"));
 }
 
+// Each System V segment ends with its mark, since its id may mean another in another IPC namespace.
+struct DirectoryEntry {
+  int id = 0;
+  config::Digest mark{};
+};
+constexpr std::size_t kDirectoryBytes = 4096;
+
+std::byte* map_file(const os::Descriptor& file, HeapOffset start, std::size_t size) {
+  void* const mapped = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(),
+                              static_cast<off_t>(start));
+  if (mapped == MAP_FAILED) throw std::bad_alloc();
+  ::madvise(mapped, size, MADV_DONTFORK);
+  return static_cast<std::byte*>(mapped);
+}
+
+// A write to the file would raise SIGXFSZ, had the program lowered its limit since.
+auto map_directory(const os::Descriptor& file, HeapOffset start) {
+  const auto unmap = [](DirectoryEntry* entries) { ::munmap(entries, kDirectoryBytes); };
+  return std::unique_ptr<DirectoryEntry[], decltype(unmap)>(
+      reinterpret_cast<DirectoryEntry*>(map_file(file, start, kDirectoryBytes)));
+}
+
+// Null if it cannot. The result is freed by munmap(), as a file's segments are.
+std::byte* attach(int id, std::size_t size_with_mark) {
+  shmid_ds status{};
+  if (::shmctl(id, IPC_STAT, &status) != 0 || status.shm_segsz != size_with_mark) return nullptr;
+  void* const mapped = ::shmat(id, nullptr, 0);
+  if (mapped == MAP_FAILED) return nullptr;
+  ::madvise(mapped, size_with_mark, MADV_DONTFORK);
+  return static_cast<std::byte*>(mapped);
+}
+
 }  // namespace
 
 HeapView::~HeapView() {
   for (std::size_t segment = 0; segment < kSegments; ++segment) {
-    if (std::byte* const start = segments_[segment]) ::munmap(start, size_of(segment));
+    if (std::byte* const start = segments_[segment]) unmap(segment, start);
   }
+}
+
+std::size_t HeapView::segments_in_file() const {
+  struct stat status {};
+  return ::fstat(file_.get(), &status) == 0 ? segment_of(status.st_size) : kSegments;
+}
+
+void HeapView::provide(std::size_t segment) {
+  if (segments_.at(segment) != nullptr || segment < segments_in_file()) return;
+  const auto directory = map_directory(file_, start_of(segments_in_file()));
+  auto& [id, mark] = directory[segment];
+  mark = config::random_digest();
+  const std::size_t size = size_of(segment) + sizeof(mark);
+  id = ::shmget(IPC_PRIVATE, size, SHM_NORESERVE | S_IRUSR | S_IWUSR);
+  std::byte* const start = attach(id, size);
+  ::shmctl(id, IPC_RMID, nullptr);  // Linux still lets others attach it.
+  if (start == nullptr) throw std::bad_alloc();
+  std::memcpy(start + size_of(segment), mark.data(), sizeof(mark));
+  segments_[segment] = start;
+}
+
+std::byte* HeapView::map(std::size_t segment) const {
+  if (segment < segments_in_file()) return map_file(file_, start_of(segment), size_of(segment));
+  const auto [id, mark] = map_directory(file_, start_of(segments_in_file()))[segment];
+  std::byte* const start = attach(id, size_of(segment) + sizeof(mark));
+  if (start == nullptr) throw std::bad_alloc();
+  if (std::memcmp(start + size_of(segment), mark.data(), sizeof(mark)) == 0) return start;
+  unmap(segment, start);
+  throw std::bad_alloc();
+}
+
+void HeapView::unmap(std::size_t segment, std::byte* start) const {
+  ::munmap(start, size_of(segment) + (segment < segments_in_file() ? 0 : sizeof(config::Digest)));
 }
 
 std::size_t HeapView::segment_of(HeapOffset offset) {
@@ -39,14 +108,11 @@ std::byte* HeapView::at(HeapOffset offset) {
   const std::size_t segment = segment_of(offset);
   std::byte* start = segments_.at(segment).load(std::memory_order_acquire);
   if (start == nullptr) {
-    void* const mapped = ::mmap(nullptr, size_of(segment), PROT_READ | PROT_WRITE, MAP_SHARED,
-                                file_.get(), static_cast<off_t>(start_of(segment)));
-    if (mapped == MAP_FAILED) throw std::bad_alloc();
-    ::madvise(mapped, size_of(segment), MADV_DONTFORK);
-    if (segments_[segment].compare_exchange_strong(start, static_cast<std::byte*>(mapped))) {
-      start = static_cast<std::byte*>(mapped);
+    std::byte* const mapped = map(segment);
+    if (segments_[segment].compare_exchange_strong(start, mapped)) {
+      start = mapped;
     } else {
-      ::munmap(mapped, size_of(segment));
+      unmap(segment, mapped);
     }
   }
   return start + (offset - start_of(segment));
@@ -78,13 +144,13 @@ SharedHeap::SharedHeap() : HeapView(make_file()) {
         "a node's ranks share memory, which counts as a file: raise `ulimit -f` to 64 MiB or more, "
         "or use one rank a node");
   }
-  const std::size_t size =
-      std::min<std::size_t>(limit.rlim_cur, start_of(kSegments)) / padded(1) * padded(1);
+  static_assert(kSegments * sizeof(DirectoryEntry) <= kDirectoryBytes);
+  const std::size_t room =
+      std::min<std::size_t>(limit.rlim_cur - kDirectoryBytes, start_of(kSegments));
+  const std::size_t size = start_of(segment_of(room)) + kDirectoryBytes;
   os::checked(::ftruncate(file().get(), static_cast<off_t>(size)), "cannot size shared memory");
-  for (std::size_t segment = 0; start_of(segment) < size; ++segment) {
-    const HeapOffset end = std::min(size, start_of(segment + 1));
-    free_[end] = end - start_of(segment);
-  }
+  for (std::size_t segment = 0; segment < kSegments; ++segment)
+    free_[start_of(segment + 1)] = size_of(segment);
 }
 
 // The lowest that fits, which keeps the pages in use few.
@@ -93,7 +159,8 @@ HeapOffset SharedHeap::take(std::size_t size) {
   const auto found = std::ranges::find_if(free_, [&](auto& gap) { return gap.second >= size; });
   if (found == free_.end()) throw std::bad_alloc();
   const HeapOffset offset = found->first - found->second;
-  at(offset);  // It may throw.
+  provide(segment_of(offset));
+  at(offset);  // Both may throw.
   found->second -= size;
   if (found->second == 0) free_.erase(found);
   return offset;

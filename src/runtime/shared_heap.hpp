@@ -3,6 +3,9 @@
 // It is one sparse file, in segments that double in size. A process maps a segment when it first
 // needs it, so the address space that is used stays in proportion to what was ever handed out. A
 // forked child gets none of it.
+//
+// `ulimit -f` bounds the file. Each segment that does not fit is System V shared memory, which no
+// such limit counts. A directory at the file's end names those. They go with their last user too.
 #pragma once
 
 #include <array>
@@ -45,8 +48,14 @@ class HeapView {
     return size_of(segment) - size_of(0);
   }
   static std::size_t segment_of(HeapOffset offset);
+  // For the heap's owner, before anybody asks for the segment's bytes. Throws std::bad_alloc.
+  void provide(std::size_t segment);
 
  private:
+  std::size_t segments_in_file() const;
+  std::byte* map(std::size_t segment) const;
+  void unmap(std::size_t segment, std::byte* start) const;
+
   os::Descriptor file_;
   std::array<std::atomic<std::byte*>, kSegments> segments_{};
 };

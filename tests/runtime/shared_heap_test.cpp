@@ -1,6 +1,7 @@
 #include "runtime/shared_heap.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -53,6 +54,22 @@ TEST(SharedHeap, ALongBlocksPagesAreReleased) {
   EXPECT_GE(bytes_in_use(*heap), 20 << 20);
   block.reset();
   EXPECT_LT(bytes_in_use(*heap), 4 << 20);
+}
+
+TEST(SharedHeap, GrowsBeyondTheLimitOnFiles) {
+  rlimit before{};
+  ::getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit least{64 << 20, before.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_FSIZE, &least), 0);
+  const auto heap = std::make_shared<SharedHeap>();
+  ::setrlimit(RLIMIT_FSIZE, &before);
+  HeapView view = view_of(*heap);
+  std::vector<std::shared_ptr<SharedBlock>> blocks;
+  for (const int megabytes : {30, 31, 32, 200}) {
+    const auto& block = blocks.emplace_back(heap->allocate(megabytes << 20));
+    block->bytes.back() = std::byte(megabytes);
+    EXPECT_EQ(view.at(block->offset)[block->bytes.size() - 1], std::byte(megabytes));
+  }
 }
 
 // One thread holds both ends, so any wait would be for ever, as for a rank that is stopped.
