@@ -20,7 +20,10 @@ namespace {
 constexpr std::size_t kSlots = 64;
 // Only bodies in the arena's first part are lent, and only with half of the leases. So however long
 // the node keeps them, the sender finds room for any frame once the receiver has looked.
-constexpr std::size_t kLendableBytes = 8 << 20;
+//
+// No body begins beyond that part. A page that was once touched stays with both processes, and a
+// node has eight rings, of which each pause would fill others.
+constexpr std::size_t kLendableBytes = 768 << 10;
 constexpr std::uint32_t kLeases = 64;
 constexpr int kMostLoans = kLeases / 2;
 // Touched beforehand, since a first touch is slow enough to hold up a pipeline.
@@ -173,7 +176,7 @@ std::optional<ShmRingWriter::Lease> ShmRingWriter::lease(std::size_t size) {
   for (; next != leases_.end() && fresh.offset + fresh.size > next->offset; ++next) {
     fresh.offset = next->offset + next->size;
   }
-  if (~leased_ == 0 || fresh.offset + fresh.size > kArenaBytes) return std::nullopt;
+  if (~leased_ == 0 || fresh.offset > kLendableBytes || size > kMaxBodyBytes) return std::nullopt;
   leased_ |= bit(fresh.number);
   return *leases_.insert(next, fresh);
 }

@@ -71,7 +71,12 @@ std::size_t window_for(const CommTopology& topology, const Trades& trades, const
   const std::size_t packets = may_detour ? 4 * (kWindowPackets + hops) : kWindowPackets + 2 * hops;
   const double wanted = static_cast<double>(packets * packet_bytes) +
                         longest_round_trip * topology.speed.bytes_per_second;
-  return static_cast<std::size_t>(std::min(wanted, static_cast<double>(largest_window(trades))));
+  // Many trades keep a port busy together. A pause fills all their windows at once, both ways.
+  constexpr std::size_t kFewPeers = 8;
+  const std::size_t most = trades.most_peers > kFewPeers
+                               ? std::max(largest_window(trades) / 4, packet_bytes)
+                               : largest_window(trades);
+  return static_cast<std::size_t>(std::min(wanted, static_cast<double>(most)));
 }
 
 // Large packets for a fast link need large windows, which in an all-to-all of many nodes would pile
