@@ -132,10 +132,8 @@ def deadlines_are_kept(record: Record) -> Iterator[str]:
 def memory_is_bounded(record: Record) -> Iterator[str]:
     """A local rank's copies count for it, and not again for its leader, which maps them."""
     for line in {line["life"][:2]: line for line in record.lines["usage"]}.values():
-        leads = line["life"][0] % record.scenario.ranks_per_node == 0
-        held = line["peak"] - line["borrowed"] * leads
-        if held > 2 * line["own"] + LIBRARY_BYTES:
-            yield f"{line['life']} held {held >> 20} MiB, for {line['own'] >> 20} of buffers"
+        if line["peak"] > 2 * line["own"] + LIBRARY_BYTES:
+            yield f"{line['life']} held {line['peak'] >> 20} MiB, for {line['own'] >> 20} of buffers"
 
 
 def healthy_jobs_are_quiet(record: Record) -> Iterator[str]:

@@ -105,9 +105,9 @@ def _overlook_a_deadline(record: Record) -> None:
     late.issue["time"] = punctual.result["started"] + 3 * 10**9
 
 
-def _grow_beside_borrowed_pages(record: Record) -> None:
+def _grow_a_leader_by_one_byte_too_many(record: Record) -> None:
     line = [each for each in record.lines["usage"] if each["life"][0] == 0][-1]
-    line["peak"] = line["borrowed"] + 2 * line["own"] + health.LIBRARY_BYTES + 1
+    line["peak"] = 2 * line["own"] + health.LIBRARY_BYTES + 1
 
 
 def _log_while_healthy(record: Record) -> None:
@@ -149,6 +149,6 @@ FORGERIES = (
     (health.outcomes_keep_coming, _stand_still_under_recurring_faults),
     (health.deadlines_are_kept, _overlook_a_deadline),
     (health.memory_is_bounded, lambda r: r.lines["usage"][-1].update(peak=1 << 31)),
-    (health.memory_is_bounded, _grow_beside_borrowed_pages),
+    (health.memory_is_bounded, _grow_a_leader_by_one_byte_too_many),
     (health.healthy_jobs_are_quiet, _log_while_healthy),
 )

@@ -140,13 +140,12 @@ class Incarnation {
 
   // The process's memory, and the times at which its node did not run.
   void record_usage() {
-    const Footprint footprint = measure_footprint();
     std::vector<std::array<std::int64_t, 2>> pauses;
     for (const auto& [from, to] : world_->comm().statistics().pauses) {
       pauses.push_back({from.time_since_epoch() / 1ns, to.time_since_epoch() / 1ns});
     }
-    AuditLine(file_, "usage")("peak", footprint.peak)("borrowed", footprint.borrowed)(
-        "own", HeldBuffer::most_bytes_at_once())("pauses", pauses);
+    AuditLine(file_, "usage")("peak", peak_footprint())("own", HeldBuffer::most_bytes_at_once())(
+        "pauses", pauses);
   }
 
   static std::string subgroup_name(AuditCaller& pacer, Sequence sequence) {

@@ -5,14 +5,8 @@
 
 namespace audit {
 
-struct Footprint {
-  std::size_t peak = 0;  // Of its resident size.
-  // The most of that which was seen to lie in memory that another rank of its node has made. The
-  // kernel counts such a page for each process that has touched it.
-  std::size_t borrowed = 0;
-};
-
-// For one thread only.
-Footprint measure_footprint();
+// The peak of its resident size, less what it had at that same moment of the memory that other
+// ranks of its node have made. The kernel counts such a page for each process that has touched it.
+std::size_t peak_footprint();
 
 }  // namespace audit
