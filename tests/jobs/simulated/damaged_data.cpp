@@ -45,6 +45,7 @@ int main(int count, char** arguments) {
   std::optional<sim::Simulation> simulation;
   Time last_sum = sim::kStart + kFault;
   Duration longest_wait{};
+  std::set<Rank> lost;
 
   sim::Setup setup{.first_map = shape == "mesh" ? Map({3, 3, false}) : Map({1, 9, shape == "ring"}),
                    .speed = {.bytes_per_second = 2e6},
@@ -65,8 +66,12 @@ int main(int count, char** arguments) {
       if (!sum || world.rank() != 1 || process.now() < last_sum) continue;
       longest_wait = std::max(longest_wait, process.now() - std::exchange(last_sum, process.now()));
       if (sum.members().size() < 9) simulation->after(1s, [&] { simulation->stop(); });
+      // A node that is paused may not hear of its eviction before the end.
+      for (Rank rank = 0; rank < world.size(); ++rank) {
+        if (std::ranges::count(sum.members(), rank) == 0) lost.insert(rank);
+      }
     }
-    std::cout << "rank " << world.rank() << " lost its place\n";
+    lost.insert(world.rank());
   });
 
   for (Duration wait = kFault; wait < kEnd && extras.contains("pausing"); wait += 2500ms)
@@ -82,5 +87,6 @@ int main(int count, char** arguments) {
     std::cout << *complaint << '\n';
     return 2;
   }
+  for (const Rank rank : lost) std::cout << "rank " << rank << " lost its place\n";
   std::cout << std::max(longest_wait, simulation->now() - last_sum) / 1s << '\n';
 }
