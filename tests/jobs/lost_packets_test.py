@@ -4,7 +4,7 @@ import re
 import shutil
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from harness import CannotRun, JobTest, loopback_network, main, wait_until
 from relay import Relay
@@ -58,7 +58,7 @@ class InAPrivateNetwork(LongSums):
 class Outages(InAPrivateNetwork):
     """The kernel itself begins and ends each, so a busy host cannot change their lengths. No side has a majority."""
 
-    MILLISECONDS = 500, 1500, 2500, 2900, 4000, 10000
+    lengths: Sequence[int] = 500, 1500, 2500, 2900, 4000, 10000  # In milliseconds.
 
     def start(self, grid: str = "1x2", *, one_way: bool) -> None:
         self.prepare(grid, 2, *self.inside)
@@ -94,7 +94,7 @@ class Outages(InAPrivateNetwork):
         self.assertTrue(self.job.all_say(range(self.job.size), self.begin_round(), seconds=120), self.job.output())
 
     def check(self, after_bytes: int = 0, *, calls_meanwhile: bool = True) -> None:
-        for milliseconds in self.MILLISECONDS:
+        for milliseconds in self.lengths:
             self.strike(milliseconds, after_bytes)
             if calls_meanwhile:
                 self.assert_a_round_ends()
@@ -110,6 +110,11 @@ class Outages(InAPrivateNetwork):
         self.check()
 
     # journal/bugs/dead-side-stream-hangs-a-long-call.md
+    def test_of_just_under_the_timeout_only_delay_the_long_calls_that_they_interrupt(self) -> None:
+        self.lengths = range(2550, 2800, 25)
+        self.start(one_way=False)
+        self.check(after_bytes=1 << 20)
+
     def test_only_delay_the_long_calls_that_they_interrupt(self) -> None:
         self.start(one_way=False)
         self.check(after_bytes=1 << 20)
