@@ -64,7 +64,7 @@ traffic. Predicted ms for 1 MB a node:
 Such tori now need a saving of 42%, and grids under 4 wide take no lanes.
 
 A node relays its own bytes k/2 times over, and each trade has its own window. By calculation, the traffic for one that stands still can so
-pile up to 400 MB on 32x32, and 800 on 64x64. A long all-to-all therefore waits until all have called. A pause in the middle of one can still do it.
+pile up to 400 MB on 32x32, and 800 on 64x64. A long all-to-all therefore waits until all have called. A pause in the middle of one did it too, until [relays got a bound](../bugs/pause-in-an-all-to-all-fills-a-relay.md).
 
 ## `halo` is an exchange
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fabric/link_session.hpp"
+#include "fabric/transit_account.hpp"
 
 namespace gridcast::fabric {
 
@@ -14,6 +15,7 @@ class LinkEnds {
   // as `patience`.
   void transmit(Direction link, Packet&& packet, Duration patience = {}) {
     session(link).send(packet);
+    transit_.discharge(packet, link);
     put_on_wire(link, std::move(packet), patience);
   }
   // For one that has its number.
@@ -21,6 +23,13 @@ class LinkEnds {
     const Time needed_by = cuts_through(packet) ? packet.head : packet.tail + patience;
     bytes_given_[index(link)] += wire_size(packet);
     wire_.transmit(link, std::move(packet), needed_by);
+  }
+
+  TransitAccount& transit() { return transit_; }
+  // At most so much of what that has let go is still in this node's memory.
+  std::size_t transit_on_wire(Direction link) const {
+    const std::size_t bytes = session(link).unacknowledged_bytes_in_transit();
+    return bytes == 0 ? 0 : std::min(bytes, wire_.backlog_bytes_on(link));
   }
 
   Wire& wire() const { return wire_; }
@@ -31,6 +40,7 @@ class LinkEnds {
 
  private:
   Wire& wire_;
+  TransitAccount transit_;
   std::array<std::uint64_t, kDirections.size()> bytes_given_{};
   std::array<LinkSession, kDirections.size()> sessions_;
 };

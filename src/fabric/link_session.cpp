@@ -14,6 +14,7 @@ void LinkSession::send(Packet& packet) {
   Payload data = packet.kind >= Kind::data ? std::exchange(packet.payload, {}) : Payload();
   unacknowledged_.push_back({packet, data.size});
   data_bytes_ += data.size;
+  if (packet.is_in_transit) bytes_in_transit_ += data.size;
   if (data.size > 0 && copies_to_keep_ > 0) {
     --copies_to_keep_;
     // The bytes may be a caller's, or lent by a transport that needs the room back.
@@ -61,6 +62,7 @@ void LinkSession::acknowledge(std::uint32_t session, std::uint32_t count) {
     const Unacknowledged& kept = unacknowledged_.front();
     if (!kept.is_bare) on_crossed(kept.data_bytes);
     data_bytes_ -= kept.data_bytes;
+    if (kept.packet.is_in_transit) bytes_in_transit_ -= kept.data_bytes;
     unacknowledged_.pop_front();
     if (resent_ > 0) --resent_;
   }

@@ -76,6 +76,7 @@ class LinkSession {
   bool has_gap() const { return has_gap_; }
   const base::Fifo<Unacknowledged>& unacknowledged() const { return unacknowledged_; }
   std::size_t unacknowledged_data_bytes() const { return data_bytes_; }
+  std::size_t unacknowledged_bytes_in_transit() const { return bytes_in_transit_; }  // Of those.
 
  private:
   static constexpr std::size_t kMostResentAhead = 16;
@@ -88,6 +89,7 @@ class LinkSession {
   std::uint32_t acknowledged_ = 0;
   base::Fifo<Unacknowledged> unacknowledged_;  // Numbered from `acknowledged_`.
   std::size_t data_bytes_ = 0;
+  std::size_t bytes_in_transit_ = 0;
   std::size_t copies_to_keep_ = 0;
   std::size_t resent_ = 0;  // How many of them have been sent more than once.
   std::optional<LostData> lost_data_;

@@ -40,6 +40,7 @@ struct Packet {
   bool is_bulk = false;
   // With four ports: how far its stream has come, in 256ths. Relays let those behind go first.
   std::uint8_t progress = 0;
+  bool is_in_transit = false;  // Within one node: its TransitAccount counts the payload.
   // These three are written afresh for each link that the packet crosses (see LinkSession).
   std::uint32_t session = 0;
   std::uint32_t number = 0;
@@ -89,12 +90,14 @@ class Wire {
   virtual ~Wire() = default;
 
   // Carries the packet to the neighbour in order, or loses it. It never blocks and never refuses:
-  // credits bound what can pile up. The neighbour has no use for the packet before `needed_by`, so
-  // a driver need not wake it sooner.
+  // credits and the TransitAccount bound what can pile up. The neighbour has no use for the packet
+  // before `needed_by`, so a driver need not wake it sooner.
   virtual void transmit(Direction direction, Packet packet, Time needed_by) = 0;
   // Of all that has been transmitted, what a real transport may still hold.
   virtual std::size_t unacknowledged_bytes() const { return 0; }
   virtual std::size_t unacknowledged_bytes_on(Direction /*link*/) const { return 0; }
+  // What waits in this node's own memory, because the neighbour or the network is behind.
+  virtual std::size_t backlog_bytes_on(Direction /*link*/) const { return 0; }
   // The most bytes a second that a real link has lately been seen to deliver, or 0.
   virtual double measured_rate() const { return 0; }
   // How many threads share the work on a fast link's bulk packets, each with a stream of its own.

@@ -7,7 +7,8 @@
 //
 // 1. A link's control packets reach the wire in the order in which they were given, and so does the
 //    data of any one sending port.
-// 2. Only next_turn() refuses. Whatever is given is taken, since credits bound what can pile up.
+// 2. Only next_turn() refuses. Whatever is given is taken, since its callers bound what can pile
+// up.
 // 3. A port reads no clock, and knows nothing of epochs, labels or the rest of a route.
 #pragma once
 

@@ -34,6 +34,13 @@ Direction take_hop(Packet& packet) {
   return hop;
 }
 
+Direction next_hop(const Packet& packet) {
+  if (!packet.route.is_at_stop()) return packet.route.front();
+  Route rest = packet.route;
+  rest.leave_stop();
+  return rest.front();
+}
+
 }  // namespace
 
 Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forwarding forwarding,
@@ -64,7 +71,29 @@ void Router::receive(Direction from, Packet packet) {
   if (packet.kind == Kind::nack) return resend(from);
   if (!in_order) return;
   if (!may_carry_its_payload(packet)) return change(from, LinkChange::broken);
-  if (packet.kind <= Kind::relayed && leads_somewhere(packet)) route(from, std::move(packet));
+  if (packet.kind > Kind::relayed || !leads_somewhere(packet)) return;
+  admit(packet);
+  route(from, std::move(packet));
+}
+
+// See TransitAccount.
+void Router::admit(Packet& packet) {
+  packet.is_in_transit = false;
+  if (!has_data(packet) || packet.route.empty()) return;
+  TransitAccount& transit = links_.transit();
+  const Direction hop = next_hop(packet);
+  std::size_t held = transit.bytes() + packet.payload.size;
+  for (const Direction link : kDirections) held += links_.transit_on_wire(link);
+  if (held <= TransitAccount::kMostBytes ||
+      (!transit.has_waiting(packet.label, hop) && links_.transit_on_wire(hop) == 0)) {
+    transit.charge(packet, hop);
+  } else {
+    packet.payload = {};
+  }
+}
+
+void Router::discharge(Packet& packet) {
+  if (packet.is_in_transit) links_.transit().discharge(packet, next_hop(packet));
 }
 
 std::uint64_t Router::bytes_in() const {
@@ -126,7 +155,10 @@ void Router::resend(Direction link) {
 
 void Router::hold_for_later_epoch(Direction from, Packet&& packet) {
   const std::size_t size = sizeof(packet) + wire_size(packet);
-  if (early_bytes_ + size > kMostEarlyBytes) return change(from, LinkChange::broken);
+  if (early_bytes_ + size > kMostEarlyBytes) {
+    discharge(packet);
+    return change(from, LinkChange::broken);
+  }
   early_bytes_ += size;
   early_.emplace_back(from, std::move(packet));
 }
@@ -141,7 +173,7 @@ bool Router::may_pass(const Packet& packet) const {
 void Router::route(Direction from, Packet&& packet) {
   if (belongs_to_epoch(packet)) {
     if (packet.epoch > epoch_) return hold_for_later_epoch(from, std::move(packet));
-    if (packet.epoch < epoch_ || !open_) return;
+    if (packet.epoch < epoch_ || !open_) return discharge(packet);
   }
   const bool is_data = packet.kind >= Kind::data;
   if (is_data && !packet.route.empty() && !may_pass(packet)) {
@@ -173,7 +205,10 @@ std::optional<Arrival> Router::next_arrival() {
   }
   while (std::optional<Packet> packet = port_->next_data(now_)) {
     // A damaged packet goes on as its header, as a lost one does (see LinkSession).
-    if (packet->payload.block && !packet->payload.block->is_intact()) packet->payload = {};
+    if (packet->payload.block && !packet->payload.block->is_intact()) {
+      discharge(*packet);
+      packet->payload = {};
+    }
     if (packet->route.empty()) return Arrival{{}, std::move(*packet)};
     packet->route.leave_stop();
     const Direction hop = packet->route.front();
@@ -266,6 +301,7 @@ void Router::forget_epochs() {
   epoch_ = {};
   early_.clear();
   early_bytes_ = 0;
+  links_.transit() = {};
 }
 
 void Router::close() {
@@ -275,6 +311,10 @@ void Router::close() {
   for (const Direction link : kDirections) links_.session(link).drop_copies();
   relays_.clear();
   held_back_.clear();
+  links_.transit() = {};
+  for (auto& [from, packet] : early_) {
+    if (packet.is_in_transit) links_.transit().charge(packet, next_hop(packet));
+  }
 }
 
 // Without routers, a link only ever carries what its own node's port has sent.
@@ -283,6 +323,9 @@ void Router::pass_only(const std::optional<Label>& call, bool and_relays) {
   // A new map may have moved the numbers by any amount, so an older map's call dates nothing.
   const std::optional<Label>& present = call ? call : passes_only_;
   if (present && (call || passes_since_ == epoch_)) {
+    for (auto& [from, packet] : held_back_) {
+      if (is_before(packet.label, *present)) discharge(packet);
+    }
     std::erase_if(held_back_,
                   [&](const auto& held) { return is_before(held.second.label, *present); });
   }

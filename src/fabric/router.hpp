@@ -141,6 +141,8 @@ class Router {
     std::uint64_t heard_of_next = 0;  // Of the unfinished packet, when last asked.
   };
 
+  void admit(Packet& packet);
+  void discharge(Packet& packet);
   void route(Direction from, Packet&& packet);
   void hold_for_later_epoch(Direction from, Packet&& packet);
   void resend(Direction link);

@@ -58,6 +58,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
 
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
   std::size_t unacknowledged_bytes() const override { return links_.unacknowledged_bytes(); }
+  std::size_t backlog_bytes_on(Direction link) const override { return links_.backlog_bytes(link); }
   std::size_t unacknowledged_bytes_on(Direction link) const override {
     return links_.unacknowledged_bytes(link);
   }

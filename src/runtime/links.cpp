@@ -339,6 +339,11 @@ std::size_t Links::unacknowledged_bytes(Direction direction) const {
   return side.connection ? side.connection->unacknowledged_bytes() : 0;
 }
 
+std::size_t Links::backlog_bytes(Direction direction) const {
+  const Side& side = sides_[index(direction)];
+  return side.connection ? side.connection->backlog_bytes() : 0;
+}
+
 std::size_t Links::bytes_arriving(Direction direction) const {
   const Side& side = sides_[index(direction)];
   const bool is_heard = side.connection && !side.loses_incoming && side.stalled_until == Time();

@@ -51,6 +51,7 @@ class Links {
   void hang_up();
   std::size_t unacknowledged_bytes() const;
   std::size_t unacknowledged_bytes(Direction direction) const;
+  std::size_t backlog_bytes(Direction direction) const;
   double measured_rate() const { return measured_rate_; }
   std::size_t bytes_arriving(Direction direction) const;
   void list_working_set(base::WorkingSet& set) const;

@@ -113,6 +113,10 @@ bool Incarnation::shares_network(Direction /*link*/) const {
   return context_.network.shares_network(node_);
 }
 
+std::size_t Incarnation::backlog_bytes_on(Direction link) const {
+  return context_.network.backlog_bytes(node_, link);
+}
+
 void Incarnation::redial(Direction link, fabric::Redial request) {
   if (!killed_) context_.network.redial(node_, link, request);
 }

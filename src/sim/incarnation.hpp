@@ -55,6 +55,7 @@ class Incarnation final : public engine::Host,
   void transmit(Direction direction, fabric::Packet packet, Time needed_by) override;
   std::size_t unacknowledged_bytes() const override;
   std::size_t unacknowledged_bytes_on(Direction link) const override;
+  std::size_t backlog_bytes_on(Direction link) const override;
   double measured_rate() const override;
   std::size_t bytes_arriving(Direction link) const override;
   bool shares_network(Direction link) const override;

@@ -67,6 +67,7 @@ void Network::abort(Link link) {
     std::erase_if(stations_[index(way.first)].inbox, [&](const Arrival& arrival) {
       return arrival.news == News::packet && arrival.direction == direction_of(way);
     });
+    end(way.first, direction_of(way)).unread_bytes = 0;
   }
   reset(link);
 }
@@ -120,6 +121,15 @@ bool Network::shares_network(NodeId node) const {
 
 std::size_t Network::unacknowledged_bytes(NodeId from, Direction direction) {
   return real_links_ ? real_links_->unacknowledged_bytes(from, direction) : 0;
+}
+
+std::size_t Network::backlog_bytes(NodeId from, Direction direction) {
+  const End& own = end(from, direction);
+  if (!own.neighbour) return 0;
+  std::size_t bytes = unacknowledged_bytes(from, direction) + far_end(from, direction).unread_bytes;
+  if (own.stalled != own.known) return bytes;
+  for (const fabric::Packet& packet : own.held) bytes += packet.payload.size;
+  return bytes;
 }
 
 // Nothing comes of a packet that is going to be lost or held, or that others are still ahead of.
@@ -183,6 +193,7 @@ void Network::post(NodeId to, Direction from, News news, fabric::Packet&& packet
   own.last_arrival = std::max({own.last_arrival, clock_.now() + random_.up_to(delay_),
                                far_end(to, from).sent.stalled_until});
   needed_by = std::max(needed_by, own.last_arrival);
+  own.unread_bytes += packet.payload.size;
   stations_[index(to)].inbox.push_back(
       {news, from, own.connection, own.last_arrival, needed_by, std::move(packet)});
   clock_.set_alarm(to, needed_by);
@@ -217,6 +228,9 @@ void Network::list_working_set(NodeId node, base::WorkingSet& set) const {
 }
 
 void Network::hand_over(NodeId to, Arrival& arrival, engine::Node& node) {
+  // A fault may have emptied the inbox while this was in hand.
+  std::size_t& unread = end(to, arrival.direction).unread_bytes;
+  unread -= std::min(unread, arrival.packet.payload.size);
   if (presence(to) != Presence::listening) return;
   switch (arrival.news) {
     case News::packet:

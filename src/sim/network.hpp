@@ -42,6 +42,8 @@ class Network {
 
   void send(NodeId from, Direction direction, fabric::Packet&& packet, Time needed_by);
   std::size_t unacknowledged_bytes(NodeId from, Direction direction);
+  // All that the neighbour has yet to read, as if there were no ring or socket to hold any.
+  std::size_t backlog_bytes(NodeId from, Direction direction);
   std::size_t bytes_arriving(NodeId to, Direction from);
   // Whether some of the node's neighbours are on its machine, and some on others.
   bool shares_network(NodeId node) const;
@@ -62,7 +64,8 @@ class Network {
     Condition sent;
     bool expects_neighbour = false;  // A refusal before first contact is no news.
     Time last_arrival;
-    Connection stalled{};  // What this one is sent waits in `held`.
+    std::size_t unread_bytes = 0;  // Of the payloads in the inbox that came over this link.
+    Connection stalled{};          // What this one is sent waits in `held`.
     std::vector<fabric::Packet> held;
   };
   struct Arrival {

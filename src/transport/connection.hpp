@@ -76,6 +76,7 @@ class Connection {
   virtual Time settle(Time until) = 0;
   // Whether it is holding packets back, for want of room at the other end.
   virtual bool has_backlog() const = 0;
+  virtual std::size_t backlog_bytes() const = 0;  // On all its streams.
   // What it has been sent, and the neighbour's kernel has not yet acknowledged.
   virtual std::size_t unacknowledged_bytes() const { return 0; }
   // What has come of a packet that is not yet whole.

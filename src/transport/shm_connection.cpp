@@ -39,6 +39,7 @@ class MemoryConnection final : public Connection {
   }
 
   bool has_backlog() const override { return !backlog_.empty(); }
+  std::size_t backlog_bytes() const override { return backlog_bytes_; }
 
   void finish() override {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);

@@ -66,6 +66,9 @@ class TcpConnection final : public Connection {
   }
 
   bool has_backlog() const override { return !backlog_.empty(); }
+  std::size_t backlog_bytes() const override {
+    return backlog_bytes_ + side_streams_.waiting_bytes();
+  }
 
   std::size_t unacknowledged_bytes() const override {
     std::size_t bytes = gathered_.size() + backlog_bytes_ + bytes_in_kernel(line_.socket);

@@ -1,8 +1,13 @@
 """Correct calls that are unusually many, or have unusually many parts."""
+import os
 import re
+import signal
+import time
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, JobTest, Process, known_issue, main, unsanitized, wait_until, within
+from harness import GRIDCAST, CannotRun, JobTest, Process, main, unsanitized, wait_until, within
+
+LEADERS_MEGABYTES = 48  # See docs/settings.md.
 
 
 def peak_megabytes(pid: str) -> int:
@@ -19,21 +24,11 @@ class LargeCalls(JobTest):
         raise CannotRun(job.output())
 
     # journal/bugs/many-messages-evict-their-node.md
-    @known_issue(
-        "hang or refusal",
-        trigger="One rank's exchange has ten million messages.",
-        effect="Its node falls silent while it sorts them, and is evicted.",
-        way_round="Pack each peer's messages into one.")
     def test_millions_of_messages_evict_nobody(self) -> None:
         for millions in 5, 10, 20:  # A faster processor needs more.
             self.assertEqual(self.assertEnds(self.begin_exchange(millions * 10**6)).count("all was sound"), 3)
 
     # journal/bugs/open-calls-outgrow-the-file-limit.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Nodes have several ranks, `ulimit -f` allows 64 MiB, and a rank has some 1,500 calls open.",
-        effect="The rank aborts, and does not say why.",
-        way_round="Raise `ulimit -f`.")
     def test_thousands_of_open_calls_need_no_more_than_the_documented_file_limit(self) -> None:
         job = self.spawn("prlimit", f"--fsize={64 << 20}", "--core=0", GRIDCAST, "run", "--grid", "1x2",
                          "--ranks-per-node", 2, "--emulate", "off", "--fail-fast", "--",
@@ -45,11 +40,6 @@ class LargeCalls(JobTest):
 
     # journal/bugs/pause-in-an-all-to-all-fills-a-relay.md
     @unsanitized
-    @known_issue(
-        "memory",
-        trigger="A node pauses in a long all-to-all.",
-        effect="Its traffic piles up on another node: 130 MiB on a ring of 32, and more on larger grids.",
-        way_round="Leave that much memory free, or trade shorter blocks.")
     def test_a_pause_in_an_all_to_all_costs_no_memory(self) -> None:
         nodes, allowed = 32, 2 * 24 + 8  # MiB of packets each way, and spare ones. See docs/settings.md.
         job = self.launch("--grid", f"1x{nodes}", "--bandwidth", "200Mbit/s", "--forwarding", "port",
@@ -64,6 +54,25 @@ class LargeCalls(JobTest):
         job.must_say("pauses")
         within(40, lambda: most_growth() > allowed)
         self.assertLessEqual(most_growth(), allowed)
+
+    @unsanitized
+    def test_an_all_to_all_ends_within_the_bound_after_a_pause_of_2_s(self) -> None:
+        job = self.launch("--grid", "1x32", "--forwarding", "port", "--suspicion-timeout", "300s", "--",
+                          self.program("large_calls"), "blocks", 1 << 20)
+        (self.folder / "go").touch()
+        job.must_say("pauses")
+        paused = int(re.findall(r"\[31\] is process (\d+)", job.output())[0])
+        wait_until(lambda: "(stopped)" in Path(f"/proc/{paused}/status").read_text(), "the pause")
+        time.sleep(2)
+        os.kill(paused, signal.SIGCONT)
+        self.assertEqual(self.assertEnds(job).count("all was sound"), 32)
+        self.assertLessEqual(max(map(int, re.findall(r"held (\d+)", job.output()))), LEADERS_MEGABYTES)
+
+    @unsanitized
+    def test_a_pause_of_2_s_on_32x32_stays_within_the_bound_and_shares_no_link(self) -> None:
+        said = self.assertEnds(self.spawn(self.program("pause_in_an_all_to_all"), 32, 32, 200_000, "port", 2000, 128))
+        self.assertIn("128 exact, 0 conflicts", said)
+        self.assertLessEqual(int(re.findall(r"(\d+) MiB held", said)[0]), LEADERS_MEGABYTES // 2)
 
 
 if __name__ == "__main__":

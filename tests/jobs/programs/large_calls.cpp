@@ -1,5 +1,6 @@
 // usage: large_calls messages|requests|blocks COUNT. Correct calls, in unusual numbers. Each rank
 // says whether all were exact or refused.
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -66,6 +67,9 @@ bool trade_blocks(gridcast::Communicator& world, int bytes) {
     std::raise(SIGSTOP);
   }
   const gridcast::Outcome outcome = request.wait();
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  std::cout << "held " << (usage.ru_maxrss >> 10) - (2 * std::ssize(sent) >> 20) << " MiB more\n";
   return is_sound(outcome, received == sent);
 }
 
