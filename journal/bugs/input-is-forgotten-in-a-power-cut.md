@@ -18,8 +18,17 @@ A machine goes only by its own disk's mark, which a standby never writes, and th
 
 ## Fix
 
-None yet.
+A power cut now changes nothing of what launchers know. Each keeps that in its mark's name, and reports it with its disk, so any machine that enters an attempt has heard it before it starts a rank.
+The rules for a machine's own mark and for the first host are gone. A file's size is compared at each start, and a short pipe that had ended is told from one that goes on.
+
+`create --from-checkpoint` may be run on one disk only, so to remove the mark would not do: the others would teach it again. It writes one that outranks all earlier ones.
+Facts in the file's bytes were rejected, since a damaged file would then bind a run that has no input.
+
+## Cost
+
+A named run whose input is corrected needs `create --from-checkpoint`. A file that grows is refused to a restarted rank 0, even if it is only inherited.
+The mark follows rank 0's first read by a few of the launchers' ticks, and no checkpoint waits for it.
 
 ## Test
 
-`tests/jobs/input_across_attempts_test.py`, marked as known issues.
+`tests/jobs/input_across_attempts_test.py`.

@@ -27,8 +27,8 @@ gave 245 to 283 MB/s, against 1.6 to 1.9 GB/s, in three alternating runs on a bu
 there is any input. A job whose rank 0 has read its input now ends if that rank comes to a machine without it, even if the program would
 not have read it again.
 
-**Still open.** A new run may begin without its first host. If only that has input, no machine can know so. To wait for it would
-hold up every run that has none.
+**Without the first host.** A new run may begin without it. If only that has input, no machine can know so, and rank 0 found its input empty. To wait for the host would
+hold up every run that has none. So only a read waits, on a pipe where nothing comes. If the host then comes with no input, the pipe is closed. Otherwise the attempt ends.
 
 **Checked.** An independent check of the launcher broke the first fix in six ways (`tests/jobs/other_inputs_test.py`). Four are mended:
 

@@ -7,7 +7,9 @@ asked for its input's size before `join()`, or with gfortran's `inquire` after i
 
 **Fix.** `join()` replaces every descriptor of that empty file. It costs one listing of `/proc/self/fd`.
 
-**Still open.** A size that was asked early is 0. No fix was tried. With the real file from the start, a spare that becomes another rank has seen
-what that rank never had. A sparse file of the right size would give zeros to one that reads it by name.
+The placeholder has the size of the real file, but is sparse and open at its end. `join()` empties it on a spare that becomes another rank.
+One that has opened it anew and read zeros before that is refused, whatever its rank. With the real file from the start, every spare that reads early would have to be.
 
-**Tests.** `jobs.AFileAsInput.reaches_a_spare_that_*`. That of the size is marked as a known issue.
+**Cost.** A spare that becomes another rank has been told the input's size, where that rank's first holder was told 0. No answer suits both, since the size is asked before there is a rank.
+
+**Tests.** `jobs.AFileAsInput`.

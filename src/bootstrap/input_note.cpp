@@ -34,6 +34,18 @@ std::vector<int> descriptors_of(const std::string& placeholder) {
   return found;
 }
 
+// Other ranks have no input. Returns whether it had a size and was read, so that the launcher must
+// say what that gave.
+bool empty_the_placeholder() {
+  const std::string name = fmt::format("/memfd:{} (deleted)", InputNote::kPlaceholder);
+  std::error_code ignored;
+  struct stat status {};
+  if (std::filesystem::read_symlink("/proc/self/fd/0", ignored) != name ||
+      ::fstat(STDIN_FILENO, &status) != 0 || status.st_size == 0)
+    return false;
+  return status.st_atime != 0 || ::truncate("/proc/self/fd/0", 0) != 0;
+}
+
 }  // namespace
 
 bool InputNote::announce(const Mailbox& mailbox) { return mailbox.leave(kAnnouncement); }
@@ -42,9 +54,9 @@ void InputNote::leave_as_given(const Mailbox& mailbox, int process) {
   mailbox.leave(answer_to(process));
 }
 
-std::optional<int> InputNote::take_request(const Mailbox& mailbox) {
-  const auto process = base::from_printable<int>(mailbox.take(kRequest).value_or(""));
-  return process && !mailbox.read(answer_to(*process)) ? process : std::nullopt;
+std::optional<InputNote::Request> InputNote::take_request(const Mailbox& mailbox) {
+  const auto request = base::from_printable<Request>(mailbox.take(kRequest).value_or(""));
+  return request && !mailbox.read(answer_to(request->process)) ? request : std::nullopt;
 }
 
 void InputNote::leave(const Mailbox& mailbox, int process) const {
@@ -55,11 +67,13 @@ os::Descriptor unreadable_input() {
   return os::Descriptor(os::checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
 }
 
-std::string take_standard_input(const Mailbox& launcher, int process) try {
+std::string take_standard_input(const Mailbox& launcher, const InputNote::Request& request) try {
+  const int process = request.process;
+  if (!request.is_rank_0 && !empty_the_placeholder()) return "";
   if (!launcher.read(kAnnouncement)) return "";
   // Again and again, since a full disk may lose either note.
   while (!launcher.read(answer_to(process))) {
-    launcher.leave(kRequest, base::to_printable(process));
+    launcher.leave(kRequest, base::to_printable(request));
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   const auto note = base::from_printable<InputNote>(launcher.read(answer_to(process)).value_or(""));

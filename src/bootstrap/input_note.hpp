@@ -7,6 +7,15 @@
 namespace gridcast::bootstrap {
 
 struct InputNote {
+  static constexpr const char* kPlaceholder = "no-input";  // Its name.
+
+  struct Request {
+    int process = 0;
+    bool is_rank_0 = false;
+
+    auto fields() { return std::tie(process, is_rank_0); }
+  };
+
   std::string placeholder = {};  // A path to what the process was started with,
   std::string input = {};        // and one to what replaces that. Empty: unreadable_input().
   std::int64_t offset = 0;
@@ -17,14 +26,14 @@ struct InputNote {
   // For the launcher.
   static bool announce(const Mailbox& mailbox);
   static void leave_as_given(const Mailbox& mailbox, int process);  // It starts with the input.
-  static std::optional<int> take_request(const Mailbox& mailbox);
+  static std::optional<Request> take_request(const Mailbox& mailbox);
   void leave(const Mailbox& mailbox, int process) const;
 };
 
 // Every read of it fails, and so does opening it anew as /dev/stdin. Throws std::system_error.
 os::Descriptor unreadable_input();
 
-// For the process. Gives a line that says why it cannot go on as rank 0, or else nothing.
-std::string take_standard_input(const Mailbox& launcher, int process);
+// For the process. Gives a line that says why it cannot go on as its rank, or else nothing.
+std::string take_standard_input(const Mailbox& launcher, const InputNote::Request& request);
 
 }  // namespace gridcast::bootstrap

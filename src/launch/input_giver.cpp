@@ -1,8 +1,6 @@
 #include "launch/input_giver.hpp"
 
 #include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <array>
 
@@ -15,19 +13,6 @@ namespace {
 using bootstrap::InputNote;
 using State = InputFacts::State;
 
-// Even a read that finds nothing sets a file's time of access.
-os::Descriptor make_placeholder() {
-  os::Descriptor file(os::checked(::memfd_create("no-input", MFD_CLOEXEC), "memfd_create"));
-  const std::array<timespec, 2> never{};
-  os::checked(::futimens(file.get(), never.data()), "futimens");
-  return file;
-}
-
-bool was_read(const os::Descriptor& placeholder) {
-  struct stat status {};
-  return ::fstat(placeholder.get(), &status) == 0 && status.st_atime != 0;
-}
-
 }  // namespace
 
 InputGiver::InputGiver(const JobSpec& job, const JobLayout& layout,
@@ -38,50 +23,86 @@ InputGiver::InputGiver(const JobSpec& job, const JobLayout& layout,
   if (job.named && layout.machines.size() > 1) mark_.emplace(job.named->folder);
 }
 
-bool InputGiver::lacks_marked_input() const {
-  return mark_ && mark_->was_found() && !is_first_host_ && input_.learn().state == State::unknown &&
-         !input_.has_bytes();
+bool InputGiver::awaits_first_host() const {
+  return !is_first_host_ && input_.learn().state == State::unknown && !input_.has_bytes();
 }
 
-InputSupply InputGiver::supply() const {
-  if (!lacks_marked_input() && !input_.is_another()) return InputSupply::will_do;
+InputSupply InputGiver::supply(const InputFacts& known) const {
+  if (!has_waited_in_vain_ && !input_.is_another(known)) return InputSupply::will_do;
   return was_asked_ ? InputSupply::refused : InputSupply::lacking;
 }
 
 os::Descriptor InputGiver::open_afresh() {
   was_asked_ = true;
-  if (lacks_marked_input())
-    throw NoInput(
-        "this machine has none, but it has read some before. Give every machine the same");
+  if (awaits_first_host()) {
+    if (!std::exchange(rank_0_waits_, true)) {
+      std::fputs(
+          "gridcast: rank 0 starts on a machine that has no standard input. If it reads any, it "
+          "waits for the first host\n",
+          stderr);
+    }
+    if (input_.is_empty()) {
+      std::array<int, 2> ends{};
+      os::checked(::pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
+      silence_ = os::Descriptor(ends[1]);
+      return os::Descriptor(ends[0]);
+    }
+  }
   // Whatever this machine has inherited, as from ssh, was never meant for rank 0.
   if (!is_first_host_ && input_.learn().state == State::empty)
     return os::Descriptor(os::checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
   return input_.open_afresh();
 }
 
+// If this machine's own pipe is idle, nothing can end a read of it.
+void InputGiver::end_the_wait(State known) {
+  rank_0_waits_ = false;
+  if (known == State::empty && input_.is_empty()) {
+    silence_ = {};
+  } else if (!input_.has_bytes()) {
+    has_waited_in_vain_ = true;
+    mailbox_.order_stop({1, "rank 0 began without the standard input that the first host has"});
+  }
+}
+
 InputGiver::Start InputGiver::for_start(const ProcessInfo& process) try {
+  has_started_ = true;
+  if (is_first_host_) input_.offer();
   files_.erase(process.number);
   if (process.rank == 0) {
     if (has_spares_) InputNote::leave_as_given(mailbox_, process.number);
     os::Descriptor input = open_afresh();
     return {input ? std::move(input) : bootstrap::unreadable_input()};
   }
-  if (process.rank != ProcessInfo::kNoRank || input_.is_empty()) return {};
-  const Files& files = files_[process.number] = {make_placeholder()};
-  return {os::Descriptor(os::checked(::dup(files.placeholder.get()), "dup"))};
+  if (process.rank != ProcessInfo::kNoRank || (input_.is_empty() && !awaits_first_host()))
+    return {};
+  const Files& files = files_[process.number] = {placeholders_.make(input_.file_size())};
+  return {os::Descriptor(os::checked(::dup(files.placeholder.file.get()), "dup"))};
 } catch (const NoInput& refusal) {
   return {.refusal = refusal.what()};
 }
 
-InputNote InputGiver::answer(ProcessNumber process) try {
-  Files& files = files_[process];
-  if (was_read(files.placeholder) && input_.learn().state >= State::unread) {
+InputNote InputGiver::answer(const InputNote::Request& request) try {
+  Files& files = files_[request.process];
+  const auto path_of = transport::WindowTable::path_of;
+  const std::string placeholder =
+      files.placeholder.file ? path_of(files.placeholder.file) : "/dev/null";
+  const bool has_read_zeros = placeholders_.may_have_given_zeros(files.placeholder);
+  if (!request.is_rank_0) {
+    if (!has_read_zeros) return {placeholder, "/dev/null"};
+    return {.refusal =
+                "gridcast: a spare has read standard input before it had a rank, and found what no "
+                "rank has. Read it after join()\n"};
+  }
+  const State known = input_.learn().state;
+  const bool has_missed_some = known == State::unknown || known >= State::unread ||
+                               (known != State::empty && input_.has_bytes());
+  if (has_read_zeros || (files.placeholder.was_read() && has_missed_some)) {
     throw NoInput(
         "it has gone to a spare, which read that before it had a rank. Read it after join()");
   }
   files.input = open_afresh();
-  const auto path_of = transport::WindowTable::path_of;
-  return {.placeholder = files.placeholder ? path_of(files.placeholder) : "/dev/null",
+  return {.placeholder = placeholder,
           .input = files.input ? path_of(files.input) : "",
           .offset = input_.first_offset()};
 } catch (const NoInput& refusal) {
@@ -92,16 +113,17 @@ InputNote InputGiver::answer(ProcessNumber process) try {
 
 InputFacts InputGiver::tick(const InputFacts& heard) {
   const InputFacts known = input_.learn(heard);
-  if (mark_) mark_->tend(known.state);
+  if (mark_ && has_started_) mark_->tend(known);
+  if (rank_0_waits_ && known.state >= State::empty) end_the_wait(known.state);
   if (known.state == State::read && input_.has_failed())
     mailbox_.order_stop({1, "its standard input broke off"});
-  const bool may_have_any = known.state == State::may_come || known.state >= State::unread ||
-                            (mark_ && mark_->was_found());
+  const bool may_have_any =
+      known.state == State::may_come || known.state >= State::unread || awaits_first_host();
   if (has_spares_ && !has_announced_input_ && (may_have_any || !input_.is_empty()))
     has_announced_input_ = InputNote::announce(mailbox_);
   if (!has_announced_input_) return known;
-  if (const auto process = InputNote::take_request(mailbox_))
-    answer(*process).leave(mailbox_, *process);
+  if (const auto request = InputNote::take_request(mailbox_))
+    answer(*request).leave(mailbox_, request->process);
   return known;
 }
 

@@ -1,17 +1,22 @@
 // Gives standard input to whichever of a launcher's processes is rank 0.
 //
-// One that starts as rank 0 starts with it. A spare starts with an empty file in its place, and
-// asks for the input in join() if it is given rank 0 (bootstrap/input_note.hpp). If it has read
-// that file by then, it has taken it for the input, and must not go on.
+// One that starts as rank 0 starts with it. A spare starts with a placeholder, and asks for the
+// input in join() if it is given rank 0 (bootstrap/input_note.hpp). If what it has read by then is
+// not what its rank would have read, it must not go on.
+//
+// Only the first host can say that the input is empty. Until it has, a rank 0 on another machine
+// that has none gets a pipe on which nothing comes.
 #pragma once
 
 #include <map>
 
 #include "bootstrap/input_note.hpp"
 #include "launch/input_mark.hpp"
+#include "launch/input_placeholders.hpp"
 #include "launch/launcher.hpp"
 #include "launch/layout.hpp"
 #include "launch/named_run.hpp"
+#include "launch/standard_input.hpp"
 
 namespace gridcast::launch {
 
@@ -29,25 +34,31 @@ class InputGiver {
   InputFacts tick(const InputFacts& heard);
   // Whether the launcher should wait for it. Other hosts' pipes may be idle for good, as under ssh.
   bool is_late() const { return is_first_host_ && input_.is_late(); }
-  InputSupply supply() const;
+  InputSupply supply(const InputFacts& known) const;
 
  private:
   struct Files {
-    os::Descriptor placeholder;
+    InputPlaceholders::Placeholder placeholder;
     os::Descriptor input = {};
   };
 
-  bool lacks_marked_input() const;
+  bool awaits_first_host() const;
+  void end_the_wait(InputFacts::State known);
   os::Descriptor open_afresh();
-  bootstrap::InputNote answer(ProcessNumber process);
+  bootstrap::InputNote answer(const bootstrap::InputNote::Request& request);
 
   StandardInput& input_ = StandardInput::of_this_process();
   bootstrap::Mailbox mailbox_;
   bool has_spares_;
   bool is_first_host_;  // What it is given, even nothing, is what the user means rank 0 to have.
   std::optional<InputMark> mark_;
+  bool has_started_ = false;
   bool was_asked_ = false;
+  bool rank_0_waits_ = false;  // It has started here while awaits_first_host(),
+  os::Descriptor silence_;     // and this is the other end of what it was given.
+  bool has_waited_in_vain_ = false;
   bool has_announced_input_ = false;
+  InputPlaceholders placeholders_;
   std::map<ProcessNumber, Files> files_;
 };
 

@@ -1,29 +1,27 @@
-// An empty file in a named run's folder, which says that rank 0 reads standard input. After a power
-// cut, nothing else tells that to a machine that has none, if the one that had it stays away.
+// An empty file in a named run's folder, whose name holds what is known of rank 0's standard input.
+// So that outlives a power cut, and no damage to a file's bytes can change it.
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 
-#include "launch/standard_input.hpp"
-#include "storage/checkpoint_folder.hpp"
+#include "launch/input_facts.hpp"
 #include "storage/disk_thread.hpp"
 
 namespace gridcast::launch {
 
 class InputMark {
  public:
-  explicit InputMark(const std::filesystem::path& folder)
-      : file_(folder / storage::CheckpointFolder::kReadsInput) {}
+  // Both wait for the disk, and may throw std::system_error.
+  static InputFacts read(const std::filesystem::path& folder);
+  static void write(const std::filesystem::path& folder, const InputFacts& facts);
 
-  // Once a tick. It reads the mark while nothing is known, and else makes it agree with what is.
-  void tend(InputFacts::State known);
-  bool was_found() const { return *is_there_; }
+  explicit InputMark(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  void tend(const InputFacts& known);  // Once a tick. It never waits.
 
  private:
-  std::filesystem::path file_;
-  std::shared_ptr<std::atomic<bool>> is_there_ = std::make_shared<std::atomic<bool>>(false);
-  InputFacts::State tended_for_ = InputFacts::State::unknown;
+  std::filesystem::path folder_;
+  InputFacts tended_for_;
   Time next_try_{};
   storage::DiskThread thread_;
 };

@@ -277,10 +277,19 @@ class Launcher::Parts {
   }
 
   void tend_input() {
-    const auto how_far = [](const LauncherStatus& it) { return it.input.state; };
-    own_.input =
-        share_.input().tick(std::ranges::max_element(context_.statuses(), {}, how_far)->input);
-    if (attempt_) own_.named.input = share_.input().supply();
+    // A disk may be another run's, so none is taken at its word until there is an attempt.
+    const std::optional<AttemptOffer>& offer = gossip_log_.offer();
+    const std::uint64_t run = offer ? offer->run : own_.named.disk.listing.run;
+    InputFacts heard;
+    InputFacts stored;
+    for (const LauncherStatus& status : context_.statuses()) {
+      heard.add(status.input);
+      if (status.named.disk.listing.run == run) stored.add(status.named.disk.input);
+    }
+    if (offer) heard.add(stored);
+    own_.input = share_.input().tick(heard);
+    stored.add(own_.input);
+    if (attempt_) own_.named.input = share_.input().supply(stored);
   }
 
   void note_lack_of_input() {

@@ -6,6 +6,7 @@
 #include "bootstrap/mailbox.hpp"
 #include "grid/holders.hpp"
 #include "launch/identity.hpp"
+#include "launch/input_facts.hpp"
 #include "storage/disk_verdict.hpp"
 
 namespace gridcast::launch {
@@ -21,6 +22,7 @@ struct DiskReport {
   bool is_writable = false;
   storage::DiskRecord brief;  // That record without its disks, which every launcher would repeat.
   std::optional<storage::PartList> parts;  // Listed only until ranks start.
+  InputFacts input;                        // By its mark.
 
   storage::SeenDisk seen(std::string owner) const {
     return {std::move(owner), is_read ? storage::Reach::here : storage::Reach::unreadable, listing,
@@ -32,8 +34,8 @@ struct DiskReport {
   }
   bool operator==(const DiskReport&) const = default;
   auto fields() {
-    return std::tie(is_read, listing, has_record, last_fruitful, command, machines, is_writable,
-                    brief, parts);
+    return std::tie(is_read, listing, input, has_record, last_fruitful, command, machines,
+                    is_writable, brief, parts);
   }
 };
 

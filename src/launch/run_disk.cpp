@@ -5,6 +5,7 @@
 #include "base/checksum.hpp"
 #include "bootstrap/seats_note.hpp"
 #include "launch/hosts.hpp"
+#include "launch/input_mark.hpp"
 #include "launch/seats.hpp"
 #include "os/machine.hpp"
 
@@ -37,6 +38,7 @@ void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedR
   DiskReport& report = view.report;
   report.listing = folder.examine();
   if (lists_parts) report.parts = folder.list_parts();
+  if (named != nullptr) report.input = InputMark::read(folder.path());
   report.is_read = true;
   const auto try_to = [&](std::string_view kind, const storage::Stamp& stamp, auto read) {
     try {

@@ -17,7 +17,13 @@ using State = InputFacts::State;
 bool may_be_the_same(const InputFacts& own, const InputFacts& known) {
   if (known.state == State::may_come) return own.state != State::empty;
   if (known.state < State::unread) return true;
+  if (own.state < State::unread || known.head_size == 0) return own.state >= State::unread;
   return own.head == known.head && (own.file == known.file || own.file == 0 || known.file == 0);
+}
+
+// One more shows an input that goes on where the known one has ended.
+std::size_t bytes_to_compare(const InputFacts& known) {
+  return known.head_size + (known.is_all ? 1 : 0);
 }
 
 std::string read_file(off_t offset, std::size_t most) {
@@ -46,7 +52,10 @@ StandardInput::StandardInput() : is_terminal_(::isatty(STDIN_FILENO) != 0) {
   const off_t size = status.st_size - first_offset_;
   const std::string bytes =
       read_file(first_offset_, std::clamp<off_t>(size, KeptStream::kHeadBytes, kMostCompared));
-  if (S_ISREG(status.st_mode)) first_bytes_ = {bytes.size(), base::checksum(bytes)};
+  if (S_ISREG(status.st_mode)) {
+    file_size_ = status.st_size;
+    first_bytes_ = {bytes.size(), base::checksum(bytes)};
+  }
   file_head_ = bytes.substr(0, KeptStream::kHeadBytes);
   file_checksum_ = base::checksum(fmt::format("{} {}", size, base::checksum(bytes))) | 1;
 }
@@ -56,28 +65,41 @@ InputFacts StandardInput::own_facts(std::size_t head_size) {
   if (stream_) now = stream_->progress();
   // No offset would show that a file was mapped, or opened as /dev/stdin.
   if (!file_head_.empty()) now.was_read = true;
-  if (now.head.empty()) return {now.has_ended ? State::empty : State::may_come};
+  if (now.head.empty()) return {.state = now.has_ended ? State::empty : State::may_come};
   const std::string head = now.head.substr(0, head_size);
-  return {now.was_read ? State::read : State::unread, head.size(), base::checksum(head),
-          file_checksum_};
+  return {.state = now.was_read ? State::read : State::unread,
+          .head_size = head.size(),
+          .head = base::checksum(head),
+          .is_all = now.has_ended && head.size() < head_size,
+          .file = file_checksum_};
 }
 
 InputFacts StandardInput::learn(const InputFacts& heard) {
   const std::scoped_lock lock(mutex_);
-  for (const InputFacts& facts : {heard, was_given_ ? own_facts() : InputFacts()}) {
-    if (facts.state > known_.state) known_ = facts;
+  known_.add(heard);
+  if (was_given_ || is_offered_) {
+    InputFacts own = own_facts();
+    own.since = known_.since;
+    if (!was_given_) own.state = std::min(own.state, State::unread);
+    known_.add(own);
   }
   return known_;
 }
 
+void StandardInput::offer() {
+  const std::scoped_lock lock(mutex_);
+  is_offered_ = true;
+}
+
 os::Descriptor StandardInput::open_afresh() {
   const InputFacts known = learn();
-  const InputFacts own = own_facts(known.head_size);
+  const InputFacts own = own_facts(bytes_to_compare(known));
   const std::scoped_lock lock(mutex_);
   if (!may_be_the_same(own, known)) {
     if (known.state != State::read) return {};
     throw NoInput(
-        "this machine's is not the one that it has read before. Give every machine the same");
+        "this machine's is not the one that it has read before. Give every machine the same. A "
+        "named run takes another after `gridcast create --from-checkpoint`");
   }
   was_given_ = true;
   if (stream_) {
@@ -89,16 +111,17 @@ os::Descriptor StandardInput::open_afresh() {
   }
   if (is_terminal_)
     return os::Descriptor(os::checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
-  if (const auto [size, checksum] = first_bytes_;
-      size > 0 && base::checksum(read_file(first_offset_, size)) != checksum)
-    throw NoInput("that file has been overwritten. Give each job a file of its own");
+  const auto [size, checksum] = first_bytes_;
+  struct stat now {};
+  if (file_size_ && (::fstat(STDIN_FILENO, &now) != 0 || now.st_size != file_size_ ||
+                     base::checksum(read_file(first_offset_, size)) != checksum))
+    throw NoInput("that file has been changed. Give each job a file of its own");
   ::lseek(STDIN_FILENO, first_offset_, SEEK_SET);
   return os::Descriptor(os::checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "dup"));
 }
 
-bool StandardInput::is_another() {
-  const InputFacts known = learn();
-  return known.state == State::read && !may_be_the_same(own_facts(known.head_size), known);
+bool StandardInput::is_another(const InputFacts& known) {
+  return known.state == State::read && !may_be_the_same(own_facts(bytes_to_compare(known)), known);
 }
 
 bool StandardInput::is_late() {

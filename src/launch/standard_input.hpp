@@ -7,23 +7,11 @@
 
 #include <optional>
 #include <stdexcept>
-#include <tuple>
 
+#include "launch/input_facts.hpp"
 #include "launch/kept_stream.hpp"
 
 namespace gridcast::launch {
-
-struct InputFacts {
-  enum class State : std::uint8_t { unknown, may_come, empty, unread, read };
-
-  State state = State::unknown;  // It only rises.
-  std::uint64_t head_size = 0;
-  std::uint64_t head = 0;  // A checksum of so many of its first bytes.
-  std::uint64_t file = 0;  // One of its size and of many more, if it is a file.
-
-  bool operator==(const InputFacts&) const = default;
-  auto fields() { return std::tie(state, head_size, head, file); }
-};
 
 // The text says why, and what to do.
 struct NoInput : std::runtime_error {
@@ -38,23 +26,27 @@ class StandardInput {
 
   // Adds what another machine knows of rank 0's input, and gives all that this process knows.
   InputFacts learn(const InputFacts& heard = {});
+  // From now on learn() tells of this input, though rank 0 is elsewhere and has not read it.
+  void offer();
   bool is_empty() { return own_facts().state == InputFacts::State::empty; }
   bool has_bytes() { return own_facts().state >= InputFacts::State::unread; }
   // Whether too little of a pipe has come yet to tell if it is what rank 0 has had.
   bool is_late();
-  bool is_another();  // Than the one that rank 0 has read.
+  bool is_another(const InputFacts& known);  // Than the one that rank 0 has read.
   bool has_failed() { return stream_ && stream_->progress().has_failed; }
   // For a life of rank 0. If this is not its input, but it has never read any, the result is empty.
   // Throws NoInput or std::system_error.
   os::Descriptor open_afresh();
   off_t first_offset() const { return first_offset_; }  // Negative unless it is a file.
-  void drain();                                         // As KeptStream's.
+  off_t file_size() const { return file_size_.value_or(0); }
+  void drain();  // As KeptStream's.
 
  private:
   StandardInput();
   InputFacts own_facts(std::size_t head_size = KeptStream::kHeadBytes);
 
   off_t first_offset_ = -1;
+  std::optional<off_t> file_size_;
   std::string file_head_;
   std::uint64_t file_checksum_ = 0;
   std::pair<std::size_t, std::uint64_t> first_bytes_;  // How many of a file's, and their checksum.
@@ -63,6 +55,7 @@ class StandardInput {
 
   std::mutex mutex_;  // For the rest.
   InputFacts known_;
+  bool is_offered_ = false;
   bool was_given_ = false;
 };
 

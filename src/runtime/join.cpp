@@ -210,8 +210,8 @@ std::unique_ptr<client::Endpoint> open_endpoint(bootstrap::JobConfig job,
 }
 
 // To throw would only pass the rank on, until no spare is left.
-void take_input_or_abort(const bootstrap::Mailbox& launcher, ProcessNumber process) {
-  const std::string refusal = bootstrap::take_standard_input(launcher, process);
+void take_input_or_abort(const bootstrap::Mailbox& launcher, ProcessNumber process, Rank rank) {
+  const std::string refusal = bootstrap::take_standard_input(launcher, {process, rank == 0});
   if (refusal.empty()) return;
   std::fputs(refusal.c_str(), stderr);
   gridcast::abort(1);
@@ -247,7 +247,7 @@ Communicator open_world(const JoinOptions& options) {
     launcher.leave(bootstrap::Mailbox::member(settings.process));
     launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
-    if (spare_notes && world.rank() == 0) take_input_or_abort(launcher, settings.process);
+    if (spare_notes) take_input_or_abort(launcher, settings.process, world.rank());
     return world;
   } catch (const JoinError&) {
     launcher.take(bootstrap::Mailbox::in_join(settings.process));

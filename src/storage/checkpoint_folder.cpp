@@ -471,7 +471,7 @@ void CheckpointFolder::prove_writable() const {
 void CheckpointFolder::touch_lasting_files() const {
   for (const std::string& name : names_in(path_ / kDisk)) touch(path_ / kDisk / name);
   for (const std::string& name : names_in(path_)) {
-    if (name == kDisk || name == kReadsInput || hexadecimal_in(name, kRun) != 0 ||
+    if (name == kDisk || name.starts_with(kReadsInput) || hexadecimal_in(name, kRun) != 0 ||
         stamp_in(name, kClaim) || stamp_in(name, kRunRecord) || stamp_in(name, kRecord)) {
       touch(path_ / name);
     }

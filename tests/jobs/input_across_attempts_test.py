@@ -3,21 +3,8 @@
 import signal
 from subprocess import DEVNULL
 
-from harness import Process, known_issue, main, wait_until
+from harness import Process, main, wait_until
 from standard_input_test import REFUSAL, THOUSAND, InputTest
-
-unmarked_disk = known_issue(
-    "wrong result",
-    trigger="Only the first host has standard input. After a power cut, rank 0 starts on a standby.",
-    effect="Its input is empty, and the run goes on from its checkpoint.",
-    way_round="Give every machine the same input.",
-)
-forgotten_input = known_issue(
-    "wrong result",
-    trigger="After a power cut, rank 0's machine has another standard input, or the first host has none.",
-    effect="The named run goes on from its checkpoint with that.",
-    way_round="Keep what rank 0 has read in its state.",
-)
 
 
 class WholeInputTest(InputTest):
@@ -44,40 +31,49 @@ class WholeInputTest(InputTest):
 
 
 class InputAfterAPowerCut(WholeInputTest):
-    @unmarked_disk
     def test_is_missed_on_a_standby(self) -> None:
         self.flags = self.standby()
         self.cut_power(self.begin(self.file(), DEVNULL, DEVNULL, DEVNULL))
         self.assert_whole_or_refused(*(self.on(machine, "resume") for machine in (1, 2, 3)), total=1003)
 
-    @forgotten_input
     def test_is_missed_on_the_first_host(self) -> None:
         self.cut_power(self.begin(self.file(), self.file(), self.file()))
         others = [self.on(machine, "resume", stdin=self.file()) for machine in (1, 2)]
         self.assert_whole_or_refused(self.on(0, "resume"), *others, total=1003)
 
-    @forgotten_input
     def test_is_told_from_a_standbys_part_of_it(self) -> None:
         self.flags = self.standby()
         self.cut_power(self.begin(self.file(), self.file(), self.file(), self.file(THOUSAND[:-11])))
         others = [self.on(machine, "resume", stdin=self.file()) for machine in (1, 2)]
         self.assert_whole_or_refused(self.on(3, "resume", stdin=self.file(THOUSAND[:-11])), *others, total=1003)
 
-    @known_issue("wrong result",
-                 trigger="Rank 0 reads standard input before `join()`, and an attempt begins with it on a spare.",
-                 effect="If no launcher has seen the last attempt, it goes on with an empty input.",
-                 way_round="Read it after `join()`.")
     def test_is_missed_on_a_spare_that_has_read_before_it_joined(self) -> None:
         self.grid, self.words = ("--grid", "3x3", "--spares", "column"), ("./model", "early")
         self.cut_power(self.begin(self.file(), self.file(), self.file()))
         self.assert_whole_or_refused(*(self.on(machine, "resume", stdin=self.file()) for machine in (1, 2)), total=1006)
 
+    def test_is_told_from_a_pipe_that_goes_on(self) -> None:
+        self.cut_power(self.begin(self.pipe(b"10\n"), DEVNULL, DEVNULL))
+        others = [self.on(machine, "resume") for machine in (1, 2)]
+        self.assert_whole_or_refused(self.on(0, "resume", stdin=self.pipe(b"10\n500\n")), *others, total=13)
+
+    def test_is_missed_by_a_mark_in_its_first_form(self) -> None:
+        self.cut_power(self.begin(self.file(), DEVNULL, DEVNULL))
+        for mark in list(self.folder.glob("disk-*/reads-input*")):
+            mark.rename(mark.with_name("reads-input"))
+        first, *others = [self.on(machine, "resume") for machine in range(3)]
+        self.assert_whole_or_refused(first, *others, total=1003)
+        first.end()
+        self.assert_go_on(self.on(0, "resume", stdin=self.file()), sums={1003})
+
+    def test_may_be_another_once_the_run_is_created_again(self) -> None:
+        self.cut_power(self.begin(self.file(), DEVNULL, DEVNULL))
+        self.assertEnds(self.on(1, "create", "--from-checkpoint"))
+        others = [self.on(machine, "resume") for machine in (1, 2)]
+        self.assert_go_on(self.on(0, "resume", stdin=self.file(b"7\n")), *others, sums={1003, 10})
+
 
 class AnInputFileThatHasGrown(WholeInputTest):
-    @known_issue("wrong result",
-                 trigger="Lines are added to the file that is rank 0's standard input, and the rank is restarted.",
-                 effect="It reads them too, so one job has two inputs.",
-                 way_round="Give each job a file of its own.")
     def test_is_not_given_to_a_restarted_rank(self) -> None:
         first = self.begin(self.file(), DEVNULL, DEVNULL)[0]
         with open(self.folder / "input", "a") as file:

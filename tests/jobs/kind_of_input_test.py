@@ -4,7 +4,7 @@ import os
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -31,12 +31,6 @@ class AnArrayAsInput(JobTest):
         with open(self.folder / "input", "rb") as file:
             self.check(file)
 
-    # journal/bugs/spare-takes-a-pipe-for-a-file.md
-    @known_issue(
-        "lost job or node",
-        trigger="Rank 0's input is a pipe, and Python on a spare asks whether it is `seekable()`.",
-        effect="It is told so, and the seek fails. A program that dies of that uses up every spare.",
-        way_round="Give the input as a file, or never seek.")
     def test_is_loaded_from_a_pipe_by_a_spare(self) -> None:
         array = self.array()
         out, into = os.pipe()

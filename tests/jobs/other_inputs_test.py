@@ -4,7 +4,7 @@ import os
 import subprocess
 import sys
 
-from harness import PATIENCE, SOURCE, Process, known_issue, main, unsanitized, wait_until, within
+from harness import PATIENCE, SOURCE, Process, main, unsanitized, wait_until, within
 from shares_harness import SharesTest
 
 REFUSAL = "rank 0 cannot have its standard input"
@@ -82,12 +82,27 @@ class AFileAsInput(OtherInputs):
         self.check_spare("sys.stdin = open(os.dup(0))")
 
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="A spare learns its input's size before `join()` makes it rank 0, or by Fortran's `inquire`.",
-                 effect="It is told 0, and may take its input for empty.",
-                 way_round="Read to the end, or open the file by its own name.")
     def test_reaches_a_spare_that_has_asked_for_its_size(self) -> None:
         self.check_spare("size = os.fstat(0).st_size", "sys.stdin.read(size)")
+
+    def after_losing_rank_1(self, *words: object) -> Process:
+        job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--", *words, stdin=self.file())
+        self.must_go_on(job)
+        self.kill(1, job)
+        return job
+
+    def test_does_not_stop_another_ranks_spare_that_has_read_early(self) -> None:
+        self.assert_go_on(self.after_losing_rank_1("./model", "early"), sums={1003})
+
+    def test_stops_another_ranks_spare_that_has_read_early_by_name(self) -> None:
+        job = self.after_losing_rank_1("sh", "-c", "exec ./model early < /dev/stdin")
+        self.assertIn("Read it after join()", self.assertEnds(job, 1))
+
+    @unsanitized
+    def test_is_empty_by_name_on_another_ranks_spare(self) -> None:
+        job = self.after_losing_rank_1("sh", "-c", 'exec "$@" < /dev/stdin', "sh", sys.executable,
+                                       SOURCE / "tests/jobs/python/sums_its_shares.py")
+        self.assert_go_on(job, sums={1003})
 
 
 class TheOnlyHostWithInput(OtherInputs):
@@ -103,6 +118,17 @@ class TheOnlyHostWithInput(OtherInputs):
             launcher.must_say("leaves its attempt")
         self.assertTrue(others[0].says("until its machine is back"))
         self.assert_go_on(self.on(0, "resume", stdin=self.file()), others[0], sums={1004})
+
+    def test_gives_up_if_rank_0_fails_there_each_time(self) -> None:
+        # Whichever process has a line to read fails, once the job has a checkpoint.
+        self.words = ("bash", "-c", """[ -s /dev/stdin ] && read line || exec ./model
+                      ./model & until ls -d disk/checkpoint-* &> /dev/null; do sleep 0.1; done
+                      sleep 3; kill -9 $!; exit 3""")
+        self.on(0, "create").must_say("is recorded")
+        first = self.on(0, "resume", stdin=self.file())
+        self.on(1, "resume")
+        self.on(2, "resume")
+        self.assertIn("was given up", self.assertEnds(first, 1))
 
 
 class APipeThatIsAllRight(OtherInputs):

@@ -7,7 +7,7 @@ import sys
 import threading
 from typing import IO
 
-from harness import GRIDCAST, PATIENCE, SOURCE, Process, known_issue, main, unsanitized, within
+from harness import GRIDCAST, PATIENCE, SOURCE, Process, main, unsanitized, within
 from shares_harness import SharesTest
 
 REFUSAL = "rank 0 cannot have its standard input"
@@ -154,17 +154,13 @@ class RankZeroOnAnotherMachine(InputTest):
         self.assertEnds(self.on(0, "create"))
         launchers = [self.on(0, "resume", stdin=self.file()), self.on(1, "resume"), self.on(2, "resume")]
         self.must_go_on(launchers[0])
-        self.assertTrue(within(PATIENCE, (self.folder / "disk/reads-input").exists))
+        self.assertTrue(within(PATIENCE, lambda: any(self.folder.glob("disk/reads-input-*"))))
         for launcher in launchers:
             launcher.end()
         others = [self.on(1, "resume"), self.on(2, "resume")]
         self.assert_refused(others, "Give every machine the same", sums={1004})
         self.assert_go_on(self.on(0, "resume", stdin=self.file()), sums={1004})
 
-    @known_issue("program's error",
-                 trigger="Only the first host is given standard input, and a new run begins without that host.",
-                 effect="Rank 0 starts on another machine, and finds its input empty.",
-                 way_round="Give every machine the same input.")
     def test_waits_for_the_only_machine_that_has_input(self) -> None:
         self.shares_a_disk = True
         self.on(0, "create").must_say("is recorded")
@@ -172,6 +168,15 @@ class RankZeroOnAnotherMachine(InputTest):
         others[0].must_say("attempt 1 of run sea begins")
         self.must_go_on(self.on(0, "resume", stdin=self.file()))
         self.assertEqual(set(self.sums(others[0])), {1004})
+
+    def test_finds_it_empty_once_the_first_host_has_come_with_none(self) -> None:
+        self.shares_a_disk = True
+        self.on(0, "create").must_say("is recorded")
+        others = [self.on(1, "resume"), self.on(2, "resume")]
+        self.assertTrue(others[1].says("it waits for the first host"))
+        self.on(0, "resume")
+        self.assert_go_on(others[0], sums={4})
+        self.assertNotIn("leaves its attempt", others[0].output())
 
 
 class RankZeroWithoutSpares(InputTest):

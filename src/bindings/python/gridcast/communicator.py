@@ -6,7 +6,7 @@ import sys
 import weakref
 from typing import Any, Callable, Iterable
 
-from . import _native, arrays, modules, states, stopping
+from . import _native, arrays, modules, standard_input, states, stopping
 from .batches import Batch
 from .calls import Call, int32, split_name
 from .failures import Failure, successful
@@ -27,6 +27,7 @@ def join(**settings):
         with modules.as_imported() as imported:
             # A signal's handler can raise after any call, but not inside one that runs no Python.
             _untaken_world.update(zip([key], map(_native.join, [{"modules": imported, **given}])))
+    standard_input.look_again()
     world = Communicator(_untaken_world[key])
     del _untaken_world[key]
     return world
