@@ -2,7 +2,7 @@
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 PROGRAM = """
 import ctypes, sys
@@ -27,12 +27,6 @@ class AnOpenedLayer(JobTest):
                                 self.built("tests/libensemble_layer_openmpi.so"), self.folder / "libmodel.so")
         return re.findall(r"counted (\d+)", output)
 
-    # journal/bugs/drop-in-skips-an-opened-layer.md
-    @known_issue(
-        "wrong result",
-        trigger="Under the drop-in, a program loads its profiling layer by `dlopen()`.",
-        effect="The layer is skipped without a word, so a sum may be over other ranks.",
-        way_round="Link the layer to the library that calls MPI.")
     def test_still_sees_each_call(self) -> None:
         drop_in = self.built("libgridcast_openmpi.so")
         self.output_of("mpicxx.openmpi", "-DOMPI_SKIP_MPICXX", "-shared", "-fPIC", SOURCE / "tests/mpi/head_count.cpp",

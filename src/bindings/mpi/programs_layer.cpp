@@ -38,11 +38,17 @@ int add_needs(dl_phdr_info* file, std::size_t /*size*/, void* names) {
 
 const link_map* own_file() { return file_of(reinterpret_cast<const void*>(&add_needs)); }
 
-// In the order in which the loader would search them without the drop-in.
-std::vector<std::string> libraries_that_others_need() {
+const link_map* host_file() { return file_of(::dlsym(RTLD_NEXT, "PMPI_Get_library_version")); }
+
+// In the order in which the loader would search them without the drop-in. A file that the program
+// has opened itself comes before its needs, and the host only where another file needs it.
+std::vector<std::string> programs_libraries() {
   static const ElfW(Addr) own = own_file()->l_addr;
+  static const ElfW(Addr) host = host_file()->l_addr;
   const auto add = [](dl_phdr_info* file, std::size_t size, void* names) {
-    return file->dlpi_addr == own ? 0 : add_needs(file, size, names);
+    if (file->dlpi_addr == own || file->dlpi_addr == host) return 0;
+    static_cast<std::vector<std::string>*>(names)->emplace_back(file->dlpi_name);
+    return add_needs(file, size, names);
   };
   std::vector<std::string> names;
   ::dl_iterate_phdr(add, &names);
@@ -58,7 +64,7 @@ bool comes_after(const link_map* earlier, const link_map* later) {
 // the ones that it has overtaken. They stay open.
 std::vector<void*> libraries_overtaken_by(const link_map* host) {
   std::vector<void*> overtaken;
-  for (const std::string& name : libraries_that_others_need()) {
+  for (const std::string& name : programs_libraries()) {
     void* const library = ::dlopen(name.c_str(), RTLD_LAZY | RTLD_NOLOAD);  // It is a link_map.
     if (library == host) break;
     if (comes_after(host, static_cast<link_map*>(library))) overtaken.push_back(library);
@@ -72,7 +78,7 @@ void* programs_layer(const char* profiling_name) {
   const char* const name = profiling_name + 1;
   // Never destroyed, since an exit handler may make a call for the first time.
   static const auto& overtaken =
-      *new auto(libraries_overtaken_by(file_of(::dlsym(RTLD_NEXT, "PMPI_Get_library_version"))));
+      *new auto(libraries_overtaken_by(host_file()));
   void* const next = ::dlsym(RTLD_NEXT, name);
   if (file_of(next) != file_of(::dlsym(RTLD_NEXT, profiling_name))) return next;
   for (void* const library : overtaken) {
