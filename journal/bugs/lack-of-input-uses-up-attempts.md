@@ -11,3 +11,6 @@ lack it. An attempt that ends by such a refusal has not failed.
 **Test.** `jobs.TheOnlyHostWithInput.is_awaited_and_costs_no_attempt`.
 
 **Cost.** One more field in a launcher's status. If only some machines of spares have the input, the run waits after one refusal.
+
+**Checked.** That excused too much. A rank 0 that failed each time went to a spare without input, so `--attempts 1` took 170 s to give up, and need never have. The refusal now excuses no other death
+(`jobs.TheOnlyHostWithInput.gives_up_if_rank_0_fails_there_each_time`).

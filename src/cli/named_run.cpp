@@ -151,9 +151,8 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
   // SIGKILL comes from outside, unless it ends attempt after attempt, as for a lack of memory.
   const bool is_excused = is_mishap && named.early_kills <= kRestartsInANamedRun;
   // So does the loss of a majority, or of the machine that has rank 0's input.
-  named.has_failed = (ending.gave_up.empty() && !is_excused) ||
+  named.has_failed = (ending.gave_up.empty() && !is_excused && !named.has_lacked_input) ||
                      std::ranges::any_of(deaths, [](const auto& it) { return it.code != kKilled; });
-  if (named.has_lacked_input) named.has_failed = false;
   named.has_given_up = !ending.gave_up.empty();
   named.early_failures = is_early ? named.early_failures + (named.has_failed ? 1 : 0) : 0;
   std::string why = order ? order->why : ending.gave_up;
