@@ -6,17 +6,19 @@ An independent check of [the fix for Python's output](stop-loses-pythons-output.
 
 **Cause.** `SystemExit` ends only the thread that saves. The main thread is sent one by `Py_AddPendingCall`, which wakes no wait for a lock. Other threads are sent none, and Python waits for them before it ends.
 
-**Fix.** `gridcast/stopping.py` wakes the main thread for its `SystemExit`. A watcher sends the others one once all only wait for each other, and flushes open files until then.
+**Fix.** `gridcast/stopping.py` has a watcher, which sends the other threads `SystemExit` once all only wait for each other, and flushes open files until then.
 
 | option | verdict |
 | --- | --- |
 | Send all threads `SystemExit` at once | A writer would lose the lines that are still queued. |
 | Flush and exit after a fixed time | It cuts a slow writer short, and closes no compressed file. |
 
-**Still open.** Python can wake no `SimpleQueue` or bare lock, and a thread that polls looks busy. Such a rank is killed after the grace period, with its plain files flushed.
+A thread that polls, or waits in a `SimpleQueue`, looks busy. It gets its `SystemExit` shortly before it would be killed, and each empty `SimpleQueue` then gets an item that raises that too.
+
+**Limit.** Python can wake no thread in a bare lock, a long sleep or a system call. Such a rank is killed after the grace period, with its plain files flushed.
 
 **Cost.** About a second, where threads wait for each other. It reads the local variables of `threading.Condition.wait()`. If a later Python renames those, only the flush remains.
 
 **Tests.** `jobs.AWriterThatWaitsForLines`.
 
-An independent check of this fix found that a main thread which writes a worker's lines is ended before it has written them. That is open, and `writes_its_backlog_on_the_main_thread` shows it.
+An independent check of this fix found that a main thread which writes a worker's lines is ended before it has written them. It got `SystemExit` at once. Now it is a thread like the others (`writes_its_backlog_on_the_main_thread`).

@@ -25,6 +25,7 @@ struct CheckpointSettings {
   // tells the launcher, lets the program tidy up, and exits.
   std::function<bool()> is_asked_to_stop = [] { return false; };
   std::function<void(const std::function<void()>&)> stop = [](const auto& /*tidy_up*/) {};
+  Duration time_to_tidy_up{};  // For so long, no other thread is told of a failure.
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
   // Hears each restore's outcome before the program does.
   std::function<void(Error)> on_restore = [](Error /*outcome*/) {};

@@ -186,7 +186,8 @@ Outcome CheckpointSteps::copy_in_pieces(std::size_t count) {
 
 // The checkpoint is confirmed, so the save has succeeded even if the flush fails. The next call
 // then tells of a death, and the next save or flush of a bad disk. A later save tries again.
-Outcome CheckpointSteps::stop(Outcome saved) {
+Outcome CheckpointSteps::stop(Outcome saved) try {
+  session_.hold_other_threads(true);
   // The program's deadline is for a save that waits for no disk. This has `disk-timeout`.
   const std::optional<Duration> deadline = std::exchange(handle_.deadline, std::nullopt);
   Outcome flushed = flush();
@@ -195,11 +196,16 @@ Outcome CheckpointSteps::stop(Outcome saved) {
   if (!failed(flushed)) {
     store_.disk.finish_removal();
     arithmetic_.reset();
+    session_.hold_other_threads(true);  // Anew, since the grace period begins only now.
     session_.stop_at_checkpoint();
   } else if (error_of(flushed) == Error::refused) {
     store_.disk.untold_refusal = std::move(flushed);
   }
+  session_.hold_other_threads(false);
   return saved;
+} catch (...) {
+  session_.hold_other_threads(false);  // The program unwinds, and may wait for its threads.
+  throw;
 }
 
 Outcome CheckpointSteps::flush() {

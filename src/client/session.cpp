@@ -271,6 +271,11 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
                          pending.outcome->error == Error::none;
   if (has_saved && !pending.is_told) names_.on_saved();
   pending.is_told = pending.outcome != nullptr;
+  const auto is_held = [&] {
+    return holds_until_ != Time() && holding_thread_ != std::this_thread::get_id() &&
+           pending.outcome && pending.outcome->error != Error::none;
+  };
+  while (is_held() && held_threads_.wait_until(lock, holds_until_)) continue;
   return pending.outcome;
 }
 
@@ -436,6 +441,14 @@ void Session::hand_over(Wish why) {
 void Session::before_stop(std::function<void()> tidy_up) {
   const Lock lock(mutex_);
   std::swap(tidy_up_, tidy_up);
+}
+
+void Session::hold_other_threads(bool holds) {
+  const Duration longest = checkpoints_.settings.time_to_tidy_up;
+  const Lock lock(mutex_);
+  holding_thread_ = std::this_thread::get_id();
+  holds_until_ = holds ? Time::clock::now() + longest : Time();
+  held_threads_.notify_all();
 }
 
 // The program is inside save(), so its requests' buffers still exist. To wait for those first could

@@ -84,6 +84,8 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
                 if (tidy_up) tidy_up();
                 std::exit(order.code);
               },
+          .time_to_tidy_up = std::max(settings.grace_period * 3 / 4,
+                                      settings.grace_period - std::chrono::seconds(3)),
           .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },
           .on_restore = on_restore,
           .leave_to_next_attempt =

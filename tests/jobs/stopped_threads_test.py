@@ -1,7 +1,7 @@
 """A stop at a checkpoint, in a Python program whose threads wait for each other."""
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -36,22 +36,20 @@ class AWriterThatWaitsForLines(JobTest):
     def test_writes_its_backlog_on_another_thread(self) -> None:
         self.closes_its_file("model", "late")
 
-    @known_issue(
-        "lost data",
-        trigger="A Python worker saves and is stopped, while the main thread has lines left to write.",
-        effect="The main thread gets `SystemExit` at once, and those lines are lost.",
-        way_round="Save on the main thread.")
     def test_writes_its_backlog_on_the_main_thread(self) -> None:
         self.closes_its_file("writer", "late")
 
-    # journal/bugs/stop-leaves-a-python-thread-waiting.md
-    @known_issue(
-        "lost data",
-        trigger="A Python program stops at a checkpoint while a thread polls, or waits in a `SimpleQueue`.",
-        effect="That thread is killed after the grace period. Its files are flushed, but its `finally` does not run.",
-        way_round="End such threads in a `finally` round `save()`.")
     def test_runs_its_finally_if_it_waits_in_a_simple_queue(self) -> None:
         self.closes_its_file("model", "lags and sleeps", "--grace-period", "5s")
+
+    def test_runs_its_finally_if_it_polls(self) -> None:
+        self.closes_its_file("model", "lags and polls", "--grace-period", "8s")
+
+    def test_takes_no_false_line_from_a_simple_queue(self) -> None:
+        self.closes_its_file("model", "lags and iterates", "--grace-period", "8s")
+
+    def test_runs_its_finally_if_it_makes_a_call(self) -> None:
+        self.closes_its_file("model", "lags and calls")
 
 
 if __name__ == "__main__":

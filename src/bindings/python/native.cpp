@@ -5,8 +5,10 @@
 #include <pybind11/chrono.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+#include <sysexits.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <future>
 #include <thread>
 
@@ -352,6 +354,7 @@ struct SpareExit : py::builtin_exception {
 
 // For a stop at a checkpoint. stopping.py goes on from there.
 struct StopExit : std::exception {};
+std::atomic<bool> has_stopped = false;
 
 // An interrupted join() goes on, and holds the rank's sockets. So the next one takes it up.
 Communicator join_or_resume(const std::map<std::string, std::string>& settings) {
@@ -375,7 +378,10 @@ Communicator join_or_resume(const std::map<std::string, std::string>& settings) 
     joining.reset(new Joining{::getpid(), settings, {}});
     joining->world = begin_joining([settings] {
       Communicator world = join({.settings = settings, .if_not_needed = [] { throw SpareExit(); }});
-      world.before_stop([] { throw StopExit(); });
+      world.before_stop([] {
+        has_stopped = true;
+        throw StopExit();
+      });
       return world;
     });
     await(joining->world);
@@ -470,6 +476,8 @@ PYBIND11_MODULE(_native, module) {
           "test", [](Held& it) { return it.request->test(); }, WithoutGil());
   py::register_exception<JoinError>(module, "JoinError");
   py::register_exception<StopExit>(module, "StopExit", PyExc_SystemExit);
+  module.def("has_stopped", [] { return has_stopped.load(); });
+  module.def("exit_as_stopped", [] { Py_AtExit([] { std::exit(EX_TEMPFAIL); }); });
   module.def("abort", &gridcast::abort);
   module.def("join", join_or_resume);
 }

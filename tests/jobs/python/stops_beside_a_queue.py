@@ -41,6 +41,15 @@ def lagging_writer() -> None:
             text += line
             if sys.argv[2] == "lags and sleeps":
                 queue.SimpleQueue().get()
+            while sys.argv[2] == "lags and polls":
+                time.sleep(0.1)
+            if sys.argv[2] == "lags and iterates":
+                for more in iter(queue.SimpleQueue().get, ""):
+                    text += "another line"
+                    text += more
+            if sys.argv[2] == "lags and calls":
+                is_stopped.wait()
+                world.barrier()
     finally:
         with diary:
             print(text, file=diary)

@@ -1,4 +1,5 @@
 """Failed outcomes, as exceptions."""
+from . import stopping
 
 
 class Failure(Exception):
@@ -67,4 +68,5 @@ def successful(outcome):
     """Returns the outcome if it is a success, and raises it if not."""
     if outcome:
         return outcome
+    stopping.exit_if_due()
     raise _BY_ERROR[outcome.error](outcome)

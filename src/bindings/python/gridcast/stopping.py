@@ -1,10 +1,8 @@
 """Ends a program, with all of its threads, once its job has stopped at a checkpoint.
 
-SystemExit ends only its own thread, and Python then waits for the others. So:
-
-1. The thread that saves gets it, and the main one.
-2. The others go on with their work. Once all only wait for each other, they get it too.
-3. A thread in any other wait cannot be woken, and is killed after the grace period. So open files are flushed.
+SystemExit ends only its own thread, and Python then waits for the others. The thread that saves gets it at once.
+Every other, the main one too, goes on for as long as it can. It gets SystemExit once it calls the library or joins the
+saver, once all only wait for each other, or when its time is up. Some waits cannot be broken, so files are flushed.
 """
 import atexit
 import contextlib
@@ -12,13 +10,21 @@ import ctypes
 import gc
 import io
 import os
+import queue
 import sys
 import threading
+import time
+from itertools import chain, compress, starmap
+from pathlib import Path
 from types import FrameType
-from typing import Any, Optional
+from typing import Any, NoReturn, Optional
+
+from . import _native
 
 _SECONDS_BETWEEN_LOOKS = 0.5
+_SECONDS_FOR_THE_MAIN_THREAD = 22  # With no launcher. The others then have no limit.
 _FILES = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
+_told: set[int] = set()  # The threads that have had their SystemExit.
 
 
 class Stopped(SystemExit):
@@ -26,6 +32,21 @@ class Stopped(SystemExit):
 
     def __init__(self, code: int = os.EX_TEMPFAIL) -> None:
         super().__init__(code)
+
+
+class _Wake:
+    """Only an item ends a wait in a SimpleQueue. This one ends whoever looks at it, as iter(get, sentinel) does."""
+
+    def _exit(self, *_: object) -> NoReturn:
+        raise SystemExit(os.EX_TEMPFAIL)
+
+    __eq__ = __repr__ = __getattribute__ = _exit
+
+
+def exit_if_due() -> None:
+    if _native.has_stopped() and threading.get_ident() not in _told:
+        _told.add(threading.get_ident())
+        raise SystemExit(os.EX_TEMPFAIL)
 
 
 def _is_in(frame: FrameType, *functions: str) -> bool:
@@ -42,6 +63,7 @@ def _endless_wait(frame: Optional[FrameType]) -> Any:
 
 
 def _interrupt(thread: int) -> None:
+    _told.add(thread)
     # threading would print a traceback for a subclass, and only the main thread's code counts.
     kind = Stopped if thread == threading.main_thread().ident else SystemExit
     # In this order, or the thread could have gone on to a wait in its `finally`.
@@ -63,33 +85,85 @@ def _awaits_a_thread(frame: FrameType) -> bool:
     return _is_in(frame, "join", "_wait_for_tstate_lock", "_shutdown") and frame.f_locals.get("timeout") in (None, -1)
 
 
-def _flush_open_files() -> None:
-    # isinstance() would run the code of proxies.
-    for file in [it for it in gc.get_objects() if issubclass(type(it), _FILES)]:
-        with contextlib.suppress(OSError, ValueError):  # It is closed, or its owner will hear of it.
-            file.flush()
+def _is_ending(thread: int) -> bool:
+    """The main thread then waits for the others, and an exception would cut them all short."""
+    return thread == threading.main_thread().ident and vars(threading)["_SHUTTING_DOWN"]
+
+
+def _instances(*classes: type) -> list[Any]:
+    """The list of all objects has other threads' half-built tuples, which cannot grow while it lasts.
+
+    So it is made, sifted and emptied within one call that runs no Python, and in which no other thread can run.
+    """
+    kinds = list(classes)
+    for kind in kinds:
+        kinds += kind.__subclasses__()
+    everything: list[Any] = []
+    return list(chain(filter(None, map(everything.extend, starmap(gc.get_objects, [()]))),
+                      compress(everything, map(kinds.__contains__, map(type, everything))),
+                      iter(everything.clear, None)))
+
+
+def _seconds_to_tidy_up() -> Optional[float]:
+    """As the library's `time_to_tidy_up`. None if there is no launcher to kill the rank."""
+    try:
+        grace = int(Path(os.environ["GRIDCAST_MAILBOX"], "grace-period").read_text().removesuffix("ns")) / 1e9
+    except (KeyError, OSError, ValueError):
+        return None
+    return max(grace * 3 / 4, grace - 3)
+
+
+def _interrupt_the_rest(threads: set[int]) -> None:
+    for thread in threads - _told:
+        if not _is_ending(thread):
+            _interrupt(thread)
 
 
 def _watch(ended: threading.Event) -> None:
+    seconds = _seconds_to_tidy_up()
+    left = _SECONDS_FOR_THE_MAIN_THREAD if seconds is None else seconds
+    until = time.monotonic() + left
     earlier: dict[int, Any] = {}
-    while not ended.wait(_SECONDS_BETWEEN_LOOKS):
+    while not ended.wait(left if 0 < left < _SECONDS_BETWEEN_LOOKS else _SECONDS_BETWEEN_LOOKS):
         locks = _deadlock()
         if locks == earlier:
             for thread in locks:
                 _interrupt(thread)
         earlier = locks
-        if not locks:
-            _flush_open_files()
+        threads = set(sys._current_frames()) - {threading.get_ident()}
+        left = until - time.monotonic()
+        if left <= 0 and seconds is None:
+            _interrupt_the_rest(threads & {threading.main_thread().ident})
+        elif left <= 0:
+            _interrupt_the_rest(threads)
+            for waited_on in filter(queue.SimpleQueue.empty, _instances(queue.SimpleQueue)):
+                waited_on.put(_Wake())
+        for file in [] if locks else _instances(*_FILES):
+            with contextlib.suppress(OSError, ValueError):  # It is closed, or its owner will hear of it.
+                file.flush()
+
+
+def _end_those_that_join(saver: threading.Thread) -> None:
+    """They would take its work for done."""
+    def join(timeout: Optional[float] = None) -> None:
+        type(saver).join(saver, timeout)
+        if not _is_ending(threading.get_ident()):
+            exit_if_due()
+
+    vars(saver)["join"] = join
+    _interrupt_the_rest({thread for thread, frame in sys._current_frames().items()
+                         if _is_in(frame, "join", "_wait_for_tstate_lock") and frame.f_locals["self"] is saver})
 
 
 def end_other_threads() -> None:
     """The caller then raises SystemExit."""
+    _told.add(threading.get_ident())
     ended = threading.Event()
     watcher = threading.Thread(target=_watch, args=[ended], daemon=True)
     with contextlib.suppress(RuntimeError):  # No thread is to be had.
         watcher.start()
         atexit.register(watcher.join)  # It must hold no file's lock when the interpreter ends.
         atexit.register(ended.set)
-    main = threading.main_thread()
-    if main.ident is not None and main.ident != threading.get_ident() and main.is_alive():
-        _interrupt(main.ident)
+    if threading.current_thread() is not threading.main_thread():
+        _native.exit_as_stopped()  # The main thread may come to its end by itself.
+        _end_those_that_join(threading.current_thread())
