@@ -77,8 +77,7 @@ std::vector<void*> libraries_overtaken_by(const link_map* host) {
 void* programs_layer(const char* profiling_name) {
   const char* const name = profiling_name + 1;
   // Never destroyed, since an exit handler may make a call for the first time.
-  static const auto& overtaken =
-      *new auto(libraries_overtaken_by(host_file()));
+  static const auto& overtaken = *new auto(libraries_overtaken_by(host_file()));
   void* const next = ::dlsym(RTLD_NEXT, name);
   if (file_of(next) != file_of(::dlsym(RTLD_NEXT, profiling_name))) return next;
   for (void* const library : overtaken) {
