@@ -280,9 +280,10 @@ GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gr
                                                    const char* reason, gridcast_request** request);
 /* For the Fortran module, whose two buffers may be the compiler's copies of one variable. So a
  * failure leaves the output as it was, unless it is a broadcast's. With a `refusal` it refuses, and
- * with a `request` it only starts. */
+ * with a `request` it only starts. Among the `flags`, 1 declines the copies, and 2 says that an
+ * exact sum's input is either empty or of unknown length. */
 GRIDCAST_NODISCARD gridcast_status gridcast_issue_packed(gridcast_comm* comm,
-                                                         const gridcast_call* call, int zero_copy,
+                                                         const gridcast_call* call, int flags,
                                                          const char* refusal,
                                                          gridcast_request** request);
 /* With any outcome, these give the buffers back, free the request and set it to NULL. Freeing the

@@ -113,6 +113,7 @@ class [[nodiscard]] GRIDCAST_API Batch {
   bool is_failed_by(const Outcome& failure) const;  // That call is one of this batch's.
   bool can_pass_on(const Outcome& failure) const;   // To all, and with none left waiting.
   Outcome abandon_for(const Outcome& failure);
+  void drop_for(const Outcome& failure);  // Likewise, but as the destructor does.
 
   friend class Communicator;
   explicit Batch(std::shared_ptr<client::CommHandle> handle);
@@ -401,7 +402,8 @@ class GRIDCAST_API Communicator {
 
  private:
   friend struct client::Access;
-  friend struct client::DropInAccess;  // It explains the next four.
+  friend struct client::DropInAccess;  // It explains the next five.
+  Split duplicate_aside(std::string_view name);
   Request start_out_of_turn(const Call& call);
   Split subgroup(std::string_view name, std::span<const Rank> ranks, Outcome (*wait)(Request&));
   void post_bulletin(std::string_view text);

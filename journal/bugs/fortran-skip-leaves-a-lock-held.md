@@ -6,6 +6,8 @@
 
 **Cause.** The skip is a jump, and the library can see only parallel regions.
 
-**Fix.** None yet. It could skip only where the program allows that.
+**Fix.** The module's archive stands between the program and libgomp's calls for critical regions and `omp_set_lock`. A skip releases those that were taken inside the batch, and no others.
 
-**Test.** `jobs.AFailedFortranBatch.leaves_no_lock_held`, a known issue. A refusal stands in for the death.
+Not to skip there would let the model compute with a sum that it never got. Nested locks, `omp_test_lock`, flang's critical regions and other libraries' locks are not seen.
+
+**Test.** `jobs.AFailedFortranBatch.leaves_no_lock_held`. A refusal stands in for the death.

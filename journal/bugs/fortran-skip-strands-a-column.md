@@ -13,4 +13,6 @@ To stop for every such failure would be simpler, but would end models that have 
 
 **Cost.** Without checkpoints, a model that has rows and columns stops when a death fails a row's call without `outcome`, even if no column's call follows.
 
+**Since then**, [a skipped call no longer hangs](row-sum-in-a-failed-batch-hangs.md). So a batch of all ranks takes over any failure, and that cost is gone.
+
 **Test.** `jobs.ARowsCallAndThenAColumns`.

@@ -6,6 +6,6 @@
 
 **Cause.** The drop-in's standby thread was in its own `duplicate()`, which counts as an open call when `exit()` begins.
 
-**Fix.** None yet. The library's own calls borrow nothing of the program's, and could be exempt.
+**Fix.** That call borrows nothing of the program's, so `exit()` now lets it go on.
 
-**Test.** `jobs.FinalizingAtExit.a_rank_may_end_while_the_nodes_start`, a known issue. A long emulated latency widens the window from a few milliseconds.
+**Test.** `jobs.FinalizingAtExit.a_rank_may_end_while_the_nodes_start`. A long emulated latency widens the window from a few milliseconds.

@@ -6,13 +6,15 @@
 
 **Cause.** A restore counts as going on, so it gives up a communicator that the failure had unwound. And `reopen()` answers alike for a rank that was left out and for a split that never was.
 
-**Fix.** All ranks must decide alike, so a restore now compares what they have of each split (`client/names.hpp`). One that some have let go of, and none holds, is closed on all. Any other stands, and a survivor gets back
+**Fix.** All ranks must decide alike, so a restore now compares what they have of each split (`client/names.hpp`). One that some have given up since the save loses its name on all. So does one that some have dropped, and none holds. Any other stands, and a survivor gets back
 what the failure unwound. A rank that a standing split left out has its lone split answered by the library. A save closes what was given up, so that a newcomer does not find it later.
 
 Only giving back what was dropped would not do: a death can find one row done with its part and the other not. To have `reopen()` say "left out" would break `if part:`.
 
 **Cost.** One more allgather in the restore of a job that has split, of 8 bytes a rank for each communicator. A program that calls `reopen()` and then splits in any case, leaving a rank out, now gets `mismatch`.
 
-**Not mended.** If some ranks hold their parts through the restore, while others had given theirs up before the death, only the latter split. That looks just like a program in which some ranks have no use for their part.
+At first a split stood whenever any rank held a part. An independent check lost a job in which one row had given its part up, and the other still held its own.
+
+**Not mended.** If some ranks keep their parts, while others gave theirs up before the last save, only the latter split. That looks just like a program in which some ranks have no use for their part.
 
 **Test.** `engine.ReopenOrSplit.*`, and `jobs.AModelOutlivesADeath.with_its_rows_in_a_local_variable` and `with_a_split_that_leaves_a_rank_out`.

@@ -6,6 +6,18 @@
 
 **Cause.** Ranks get different distances in a batch that fails, and the row's call is no part of it. Only a restore brings other communicators back in step.
 
-**Fix.** None yet. Such a call could fail with the batch, or be refused.
+**Fix.** A recovery fails a call that waits for a rank which has skipped it. The ranks have then used up different numbers, so the next such call is preceded by barriers until one succeeds (`client/inner_calls.hpp`).
+That also keeps a newcomer's call from matching one of the batch that its coming failed. Python's `with` passes a row's change of members on to the batch, as Fortran did.
 
-**Test.** `jobs.AModelOutlivesADeath.with_a_rows_sum_inside_a_batch`, a known issue.
+| weighed | verdict |
+| --- | --- |
+| Refuse such calls | It ends programs that work. |
+| Fail all of them with the batch | A program that repeats a row's call until it succeeds would spin. |
+| Have numbers jump, as in an era | Ranks share no count to jump to: a newcomer does not know how many batches have failed. |
+
+**Cost.** One barrier on each such communicator after a failed batch. A skipped call costs a recovery and 0.3 s. In a job that has split, an abandoned batch whose other ranks are slow costs recoveries too, at doubling gaps of up to 10 s.
+The barrier blocks, so ranks that start requests on several communicators in different orders, inside a batch that is redone, would wait for each other.
+
+**Not mended.** Calls that another thread makes, and calls on a communicator with ranks outside the batch.
+
+**Test.** `engine.InnerCalls.*`, `jobs.TheManualsLoops*` and `jobs.AModelOutlivesADeath.with_a_rows_sum_inside_a_batch`.

@@ -30,8 +30,10 @@ So all ranks get `restore_needed`, the newcomer too, and no rank need know why a
 
 **Cost.** One more recovery and restore, if a death meets a restore that goes back.
 
-**Still open.** For the last row's sake, a restore that changed no byte lets a save or a flush follow, and the death is then never told. A program that changes its state between the two, for a reason that the newcomer lacks,
-makes the very same calls with the same bytes as one that has told its newcomer the reason. No rule can pass one and fail the other.
+For the last row's sake, a restore that changed no byte lets flushes and saves pass. At first that was so for [any save](save-after-going-back-hides-a-death.md). Now the ranks compare which parts they have changed,
+and the death stays due for the first other call.
+
+**Still open.** All ranks may change the same parts, the survivors for a reason that the newcomer lacks. Such a program makes the very same calls as one that has told its newcomer the reason, so no rule can pass one and fail the other.
 
 ## Test
 

@@ -17,7 +17,7 @@ Each open bug has a test that is expected to fail. These limits of the manual an
 | A rank whose standard error is blocked ends late, and so is restarted late. | It waits for its last lines, as [the manual says](../../docs/observing.md). In the two jobs that showed it, the audit itself was blocking the log. |
 | A start by hand gives up if a founder is replaced, or a rank dies before it has joined. | By promises 7 and 9 that is an error at start-up: a replacement might be another job's. `a_founder_gives_up_if_its_neighbour_is_replaced` demands it. |
 | A node is evicted whose only link damages 95% of its long packets, is slow to reconnect, and has a pausing sender. | Such a link cannot be told from one that loses them all, which counts as cut after 10 to 20 s. `damaged_data line 500 pausing lossy` left the node out after 12 s. With 400 ms to reconnect it stayed, and no sum ended in 65 s. |
-| A rank hangs that reopens a nested communicator only through its closed parent. | [The whole path](../../docs/api.md#names) finds it, so the error is the random client's. Seed 9002002320 hangs at `b901ad5f`, and passed at `b9f199b0` with that client unchanged. Why was not traced, and is no sign of a fix. |
+| A rank hangs that reopens a nested communicator only through its closed parent. | [The whole path](../../docs/api.md#names) finds it, so the error is the random client's. Seed 9002002320 hangs at `b901ad5f`, and passed at `b9f199b0` with that client unchanged. Why was not traced, and is no sign of a fix. The client now tries the whole path. |
 
 ## Covered by another known issue
 

@@ -46,6 +46,8 @@ Outcome end_batch(const std::shared_ptr<client::CommHandle>& handle, std::string
 }  // namespace
 
 Batch Communicator::begin_batch() {
+  // The others wait in those barriers, so a rank with no memory for them dies.
+  [&]() noexcept { client::get_back_in_step(*handle_); }();
   handle_->session->begin_batch(*handle_->status);
   return Batch(handle_);
 }
@@ -69,19 +71,23 @@ bool Batch::is_failed_by(const Outcome& failure) const {
 }
 
 // Only the ranks that have the failure skip the rest. Others would wait for them for ever, in any
-// call that is no part of this batch, unless the failure ends such calls too.
+// call that is neither this batch's nor an inner one, unless the failure ends such calls too.
 bool Batch::can_pass_on(const Outcome& failure) const {
   const Error error = client::error_of(failure);
   if (error == Error::restore_needed || needs_rejoin(error)) return true;
   if (error == Error::membership_changed && change_in(handle_->identity(), failure).empty())
     return false;
-  return !handle_->session->with_names([&](const client::Names& names) {
-    return names.any_reaches_beyond(*Access::report(failure).identity, handle_->identity());
-  });
+  const auto has_all_ranks = [](const CommIdentity& it) { return it.size == it.homes.size(); };
+  return has_all_ranks(handle_->identity()) || has_all_ranks(*Access::report(failure).identity);
 }
 
 Outcome Batch::abandon_for(const Outcome& failure) {
   return end_batch(std::exchange(handle_, nullptr), client::kBatchWasAbandoned, &failure);
+}
+
+void Batch::drop_for(const Outcome& failure) {
+  handle_->session->drop_batch(handle_->status, change_in(handle_->identity(), failure));
+  handle_.reset();
 }
 
 }  // namespace gridcast

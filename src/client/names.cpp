@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "engine/split_record.hpp"
@@ -19,7 +18,7 @@ bool holds_whole_nodes(const std::vector<Rank>& roster, const RankTable& table) 
   return std::ranges::all_of(ranks_on, [&](auto node) { return node.second == table.per_node(); });
 }
 
-enum Claim : std::uint8_t { kCanReopen = 1, kHasLetGo = 2, kHolds = 3 };
+enum Claim : std::uint8_t { kCanReopen, kHasDropped, kHasLetGo, kHolds };
 
 // All rows may have a split of one path, so the upper half of a key is the path's and the lower the
 // parent's.
@@ -134,16 +133,6 @@ void Names::explain_miss(const CommIdentity& from, std::string_view name) const 
   }
 }
 
-bool Names::any_reaches_beyond(const CommIdentity& group, const CommIdentity& but) const {
-  if (group.size == group.homes.size()) return false;
-  if (but.id != engine::CommunicatorId::world) return true;
-  const std::set<Rank> inside(group.roster.begin(), group.roster.end());
-  return std::ranges::any_of(by_path_, [&](const auto& named) {
-    return std::ranges::any_of(named.second.status->identity->roster,
-                               [&](Rank rank) { return !inside.contains(rank); });
-  });
-}
-
 void Names::drop(const std::shared_ptr<CommStatus>& status) {
   if (--status->handles > 0 || status->has_left || !standing_.is_current(*status->identity)) return;
   if (status->is_unused_since_restore && !status->has_lost_name) {
@@ -157,11 +146,12 @@ void Names::drop(const std::shared_ptr<CommStatus>& status) {
 
 std::vector<std::uint64_t> Names::claims() const {
   std::vector<std::uint64_t> claims;
+  claims.reserve(let_go_.size() + by_path_.size());
   for (const std::uint64_t key : let_go_) claims.push_back(key | kHasLetGo);
   for (const auto& [path, named] : by_path_) {
     const Claim claim = named.is_unopened           ? kCanReopen
                         : named.status->handles > 0 ? kHolds
-                                                    : kHasLetGo;
+                                                    : kHasDropped;
     if (const auto key = key_of(*named.status->identity)) claims.push_back(*key | claim);
   }
   return claims;
@@ -170,8 +160,8 @@ std::vector<std::uint64_t> Names::claims() const {
 void Names::settle(std::span<std::uint64_t> all_claims) {
   std::ranges::sort(all_claims);
   const auto lapses = [&](std::uint64_t key) {
-    return std::ranges::binary_search(all_claims, key | kHasLetGo) &&
-           !std::ranges::binary_search(all_claims, key | kHolds);
+    const auto any = [&](Claim it) { return std::ranges::binary_search(all_claims, key | it); };
+    return any(kHasLetGo) || (any(kHasDropped) && !any(kHolds));
   };
   left_out_.clear();
   for (const std::uint64_t claim : all_claims) {
@@ -184,8 +174,10 @@ void Names::settle(std::span<std::uint64_t> all_claims) {
     const std::optional<std::uint64_t> key = key_of(*status->identity);
     if (key) left_out_.erase(*key);
     if (std::erase(dropped_, status) > 0) named.is_unopened = true;
-    status->is_unused_since_restore = true;
-    if (key && lapses(*key) && named.is_unopened) close(*status);
+    const bool stands = !key || !lapses(*key);
+    status->is_unused_since_restore = stands;
+    if (!stands && named.is_unopened) close(*status);
+    if (!stands) by_path_.erase(status->identity->name);
   }
 }
 
@@ -235,10 +227,15 @@ std::shared_ptr<CommStatus> Names::admit(const engine::Admitted& welcome) {
       .incarnation = standing_.incarnation,
       .grid = {welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node},
       .homes = welcome.ranks()};
+  const auto admit_to = [&](const engine::Opened& opened) {
+    std::shared_ptr<CommStatus> status = open(opened, world);
+    if (welcome.job_was_running) status->last_upset = opened.next - 1;
+    return status;
+  };
   for (const engine::Opened& opened : std::span(welcome.communicators).subspan(1)) {
-    by_path_[opened.path] = {.status = open(opened, world), .is_unopened = true};
+    by_path_[opened.path] = {.status = admit_to(opened), .is_unopened = true};
   }
-  return open(welcome.communicators.front(), world);
+  return admit_to(welcome.communicators.front());
 }
 
 void Names::forget() {

@@ -18,8 +18,8 @@
 // alike. But a death leaves survivors at different places, and has unwound some of their handles.
 // So each restore compares all ranks' *claims* on the splits that they know:
 //
-// 1. A split *lapses* if no rank holds a part of it, and some rank has let go of its part since the
-//    last save. All close theirs, and so all split again.
+// 1. A split *lapses* if a rank has given up or closed its part since the last save, or if one has
+//    dropped its part and none holds one. It loses its name on all ranks, so all split again.
 // 2. Any other *stands*. Every part of it counts as unopened until it is used, like a newcomer's.
 // 3. A rank that a standing split left out finds nothing, and so splits alone. That is answered
 //    here, and takes no number.
@@ -48,8 +48,6 @@ class Names {
   std::shared_ptr<CommHandle> reopen(const CommHandle& from, std::string_view name);
   void drop(const std::shared_ptr<CommStatus>& status);  // A handle from those two has gone.
   void close(CommStatus& status) { give_up(status, /*closes=*/true); }
-  // Whether the rank has a communicator, other than `but`, with a rank that `group` lacks.
-  bool any_reaches_beyond(const CommIdentity& group, const CommIdentity& but) const;
 
   // For checkpoints. A claim is a split's key, with what this rank has of it in the lowest bits.
   std::vector<std::uint64_t> claims() const;

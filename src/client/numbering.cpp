@@ -1,9 +1,12 @@
 #include "client/numbering.hpp"
 
+#include <algorithm>
+
 namespace gridcast::client {
 
 void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore) {
   untold_.mark(call);
+  call.outer_batch = status.batch ? status.batch->outer : outer_batch(status);
   if (status.batch) {
     call.era = status.batch->era;
     call.sequence = status.batch->sequence;
@@ -27,11 +30,38 @@ void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is
 void Numbering::begin_batch(CommStatus& status) {
   open_batches_.push_back(&status);
   bring_up_to_date(status);
-  status.batch = {status.era, status.next++};
+  status.batch = {status.era, status.next++, std::this_thread::get_id(), outer_batch(status),
+                  status.last_upset};
+}
+
+const CommStatus* Numbering::outermost_around(const CommStatus& inner) const {
+  const auto found = std::ranges::find_if(open_batches_, [&](const CommStatus* outer) {
+    const CommIdentity& whole = *outer->identity;
+    return outer != &inner && outer->batch->thread == std::this_thread::get_id() &&
+           whole.incarnation == inner.identity->incarnation &&
+           (whole.size == whole.homes.size() ||
+            std::ranges::count(inner.identity->ancestors, whole.id) > 0);
+  });
+  return found == open_batches_.end() ? nullptr : *found;
+}
+
+std::optional<engine::OuterBatch> Numbering::outer_batch(const CommStatus& status) const {
+  const CommStatus* const outer = outermost_around(status);
+  if (outer == nullptr) return std::nullopt;
+  return engine::OuterBatch{outer->identity->id, outer->batch.value().sequence};
+}
+
+std::optional<engine::OuterBatch> Numbering::upset_of(const CommStatus& status) const {
+  const CommStatus* const outer = status.batch ? nullptr : outermost_around(status);
+  const auto number = outer != nullptr ? outer->batch.value().last_upset : std::nullopt;
+  if (!number) return std::nullopt;
+  const engine::OuterBatch upset{outer->identity->id, *number};
+  return upset == status.in_step_since ? std::nullopt : std::optional(upset);
 }
 
 void Numbering::bring_up_to_date(CommStatus& status) const {
   if (status.era >= restored_) return;
+  status.last_upset.reset();
   status.era = restored_;
   status.next = engine::first_number_of(restored_);
 }
@@ -64,6 +94,7 @@ void Numbering::finish_restore(CommStatus& world, bool has_changed_state) {
   if (restored_ == restoring_) return;
   world.era = restored_ = restoring_;
   world.next = next_step_;
+  world.last_upset.reset();
 }
 
 }  // namespace gridcast::client

@@ -12,6 +12,10 @@ class Numbering {
   void begin_batch(CommStatus& status);
   // The communicators that have one. Each is kept alive by its Batch.
   const std::vector<CommStatus*>& open_batches() const { return open_batches_; }
+  // See inner_calls.hpp. Both are for a call that this thread makes next. The second gives the
+  // upset that the communicator has yet to get over.
+  std::optional<engine::OuterBatch> outer_batch(const CommStatus& status) const;
+  std::optional<engine::OuterBatch> upset_of(const CommStatus& status) const;
   // Of the next call that can succeed. Once the program knows that a restore is needed, that is a
   // step of the restore, or comes after it.
   Sequence next_number(CommStatus status, bool is_world) const;
@@ -27,10 +31,11 @@ class Numbering {
   // From here until the restore has succeeded, only its own steps bear the new era. Returns false
   // if the restore is to fail instead, like any other call.
   bool begin_restore(const engine::NewEra& era, bool holds_checkpoint);
-  bool hides_a_death() const { return untold_.is_hidden(); }
+  UntoldDeath& untold_death() { return untold_; }
   void finish_restore(CommStatus& world, bool has_changed_state);
 
  private:
+  const CommStatus* outermost_around(const CommStatus& inner) const;
   // Moves a communicator on to the era of the last restore, if it has not been used since.
   void bring_up_to_date(CommStatus& status) const;
 

@@ -101,6 +101,10 @@ void OpenCalls::fail_all(Error ending) noexcept {
 
 void OpenCalls::forget(const PendingCall& pending) { calls_.erase(key_of(pending)); }
 
+bool OpenCalls::all_outlive_exit() const {
+  return std::ranges::all_of(calls_, [](const auto& open) { return open.second->outlives_exit; });
+}
+
 bool OpenCalls::any_has_custom_operation() const {
   return std::ranges::any_of(calls_, [](const auto& open) { return bool(open.second->combine); });
 }
@@ -138,6 +142,9 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   OutcomeData& report = pending.report;
   CommStatus& status = *pending.status;
   if (finished.error != Error::none && report.place) note_failed_batch(status, report, finished);
+  if (finished.error != Error::none && (report.place || !finished.came.empty()))
+    status.last_upset = std::max(status.last_upset.value_or(0), report.sequence);
+  pending.earliest_outer_batch = finished.outer_batch;
   report.error = finished.error;
   report.left = finished.left.expand();
   report.came = finished.came.expand();
@@ -157,6 +164,13 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
     if (status.change_is_due_at <= report.sequence) status.change_is_due_at.reset();
     if (pending.notes_success_in) *pending.notes_success_in = true;
     pending.created = std::move(finished.created);
+  }
+  if (report.error == Error::none && pending.buffers.has_summed_only_doubtful_inputs()) {
+    report.error = Error::refused;
+    report.culprits = *status.members;
+    report.reason =
+        "an assumed-size array has no length: pass a section, such as a(1:n). A part or expression "
+        "that is empty on all ranks can look like one: pass a(1:0)";
   }
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.
   const bool may_write = report.error == Error::none || !standing_.halted;

@@ -32,6 +32,7 @@ class OpenCalls {
 
   bool empty() const { return calls_.empty(); }
   bool has_unawaited() const { return !unawaited_.empty(); }
+  bool all_outlive_exit() const;
   bool any_has_custom_operation() const;
   // Those of earlier calls that the program still holds, and has not looked at.
   void log_unchecked_failures();

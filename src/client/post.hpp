@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/checked_call.hpp"
+#include "client/inner_calls.hpp"
 #include "client/session.hpp"
 
 namespace gridcast::client {
@@ -31,6 +32,8 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   } catch (...) {
     refuse(std::invalid_argument("copying the operation threw an exception"));
   }
+  if (issue.subgroup.empty() && !get_back_in_step(handle))
+    refuse(std::invalid_argument("another rank is in another batch, or in none"));
   issue.deadline = handle.deadline;
   handle.session->issue(*pending, std::move(issue));
   return Access::request(std::move(pending));

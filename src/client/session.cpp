@@ -77,7 +77,7 @@ void Session::halt_if_a_call_is_open() {
   if (serving_thread_.load() != std::thread::id()) return;  // Its buffers are the library's own.
   if (is_stopping_ && has_left_) {
     standing_.halted = true;  // The node has ended, so this is no death.
-  } else if (!calls_.empty() || buffers_.has_output_to_write()) {
+  } else if (!calls_.all_outlive_exit() || buffers_.has_output_to_write()) {
     halt();
   }
 }
@@ -204,8 +204,8 @@ ScratchBuffer Session::share(std::size_t size, ScratchBuffer spare) {
 // A call that can only fail, and the restore after it, do not show that a rank does without what it
 // has dropped. The failure may have unwound that.
 bool Session::goes_on_by(const PendingCall& pending) const {
-  return pending.part_of != Collective::restore && !numbering_.needs_restore() &&
-         !standing_.leaving;
+  const bool only_restores = pending.part_of == Collective::restore && !pending.notes_success_in;
+  return !only_restores && !numbering_.needs_restore() && !standing_.leaving;
 }
 
 void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
@@ -239,6 +239,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   pending.report.place = call.place;
   if (!standing_.leaving && !call.part_of) last_calls_.note(pending, call, place);
   if (!standing_.leaving && call.confirms_checkpoint) last_calls_.begin();
+  pending.era = call.era;
   if (!calls_.add(pending) || standing_.halted) return;
   call.due_change.add(std::exchange(pending.status->due_change, {}));
   if (call.refusal.empty())
@@ -286,11 +287,29 @@ void Session::begin_batch(CommStatus& status) {
   if (status.batch)
     throw std::invalid_argument(status.identity->name + " has a batch open already");
   numbering_.begin_batch(status);
+  if (status.last_upset) has_redone_a_batch_ = true;
+}
+
+std::optional<engine::OuterBatch> Session::outer_batch_if_out_of_step(const CommStatus& status) {
+  if (!has_redone_a_batch_ || out_of_reach()) return std::nullopt;
+  const Lock lock(mutex_);
+  const bool is_out_of_step = !status.has_left && numbering_.upset_of(status);
+  return is_out_of_step ? numbering_.outer_batch(status) : std::nullopt;
+}
+
+void Session::note_barriers(CommStatus& status, bool have_succeeded,
+                            const engine::DueChange& untold) {
+  if (out_of_reach()) return;
+  const Lock lock(mutex_);
+  if (have_succeeded) status.in_step_since = numbering_.upset_of(status);
+  status.due_change.add(untold);
+  if (!untold.empty()) status.change_is_due_at = status.next;
 }
 
 // Like discard(), it must not wait. But the node holds nothing of the program's for a batch's end,
 // so the incarnation can go on.
-void Session::drop_batch(const std::shared_ptr<CommStatus>& status) noexcept {
+void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
+                         engine::DueChange cause) noexcept {
   if (out_of_reach() || endpoint_->abandoned()) return;
   const Lock lock(mutex_);
   if (!status->batch) return;
@@ -299,6 +318,8 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status) noexcept {
       .collective = Collective::batch,
       .refusal = std::string(kBatchWasAbandoned),
       .is_unawaited = !status->batch->failure || !*status->batch->failure_is_seen};
+  end.due_change = std::move(cause);
+  status->last_upset = status->batch->sequence;
   end.was_overlooked = end.is_unawaited && status->batch->failure;
   numbering_.number(*status, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
@@ -371,9 +392,8 @@ void Session::discard(PendingCall& pending) noexcept {
 
 // Its era or its batch is over. So its outcome is decided, and needs no other rank.
 bool Session::is_decided(const PendingCall& pending) const {
-  const Sequence number = pending.report.sequence;
-  return (latest_era_ && number < engine::first_number_of(latest_era_->number)) ||
-         number == pending.status->last_failed_batch;
+  return (latest_era_ && pending.era < latest_era_->number) ||
+         pending.report.sequence == pending.status->last_failed_batch;
 }
 
 // Returns whether the call was open. One without an outcome is of the present incarnation, since
@@ -472,6 +492,16 @@ bool Session::begin_restore(const CommIdentity& communicator) {
   return numbering_.begin_restore(*latest_era_, !checkpoints_.sizes.empty());
 }
 
+bool Session::has_only_restored() {
+  const Lock lock(mutex_);
+  return numbering_.untold_death().has_only_restored();
+}
+
+void Session::note_different_changes() {
+  const Lock lock(mutex_);
+  numbering_.untold_death().on_different_changes();
+}
+
 bool Session::is_restoring() {
   const Lock lock(mutex_);
   return numbering_.is_restoring();
@@ -486,7 +516,8 @@ bool Session::finish_restore(CommStatus& world, const StateImage* state, bool me
   if (!standing_.ended && !endpoint_->may_lend_buffers()) halt();
   if (standing_.halted) return false;
   const std::span<const std::byte> saved = checkpoints_.confirmed.own.bytes();
-  const bool is_as_saved = state != nullptr && numbering_.hides_a_death() && state->equals(saved);
+  const bool is_as_saved =
+      state != nullptr && numbering_.untold_death().is_hidden() && state->changes_since(saved) == 0;
   if (state != nullptr) state->unpack(saved);
   if (&world == world_.get()) numbering_.finish_restore(world, !is_as_saved);
   last_calls_.begin();

@@ -75,7 +75,11 @@ class Session : public std::enable_shared_from_this<Session> {
   // With no timeout, it always returns a report.
   std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
   void begin_batch(CommStatus& status);
-  void drop_batch(const std::shared_ptr<CommStatus>& status) noexcept;  // Abandons it.
+  // For inner_calls.cpp.
+  std::optional<engine::OuterBatch> outer_batch_if_out_of_step(const CommStatus& status);
+  void note_barriers(CommStatus& status, bool have_succeeded, const engine::DueChange& untold);
+  void drop_batch(const std::shared_ptr<CommStatus>& status,
+                  engine::DueChange cause = {}) noexcept;  // Abandons it.
   // Throws std::invalid_argument if this rank has one open, on any communicator.
   void require_no_batch(std::string_view what);
   // For a thread that waits for this first call of a subgroup, and will do nothing else. Tells the
@@ -103,6 +107,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world.
   bool begin_restore(const CommIdentity& communicator);
+  // See UntoldDeath.
+  bool has_only_restored();
+  void note_different_changes();
   bool is_restoring();  // In a new era, a restore has begun but none has succeeded.
   // Writes the checkpoint into `state`, if there is one, and only then lets other calls through.
   // Returns false if exit() may have destroyed it. `meets_leavers` is whether any rank that took
@@ -149,6 +156,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Heir heir_;
   bool never_leaves_ = false;
+  std::atomic<bool> has_redone_a_batch_ = false;  // Until then, calls spare themselves a lock.
   std::function<void()> tidy_up_;
   bool is_stopping_ = false;
   std::thread::id holding_thread_;

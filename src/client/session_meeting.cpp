@@ -40,7 +40,7 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
   if (!calls_.empty() || calls_.has_unawaited() || status.batch || status.change_is_due_at ||
       buffers_.holds_any_output() || standing_.leaving || standing_.halted ||
       !standing_.is_current(communicator) || endings_.is_over(communicator.incarnation) ||
-      !endpoint_->may_lend_buffers()) {
+      numbering_.upset_of(status) || !endpoint_->may_lend_buffers()) {
     return nullptr;
   }
   names_.on_call(status);

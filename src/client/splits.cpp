@@ -32,8 +32,9 @@ Outcome success_without_a_call(const client::CommStatus& parent) noexcept {
 }
 
 Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
-               engine::SplitChoice choice = {}) {
+               engine::SplitChoice choice = {}, bool outlives_exit = false) {
   const auto prepare = [&](PendingCall& pending) {
+    pending.outlives_exit = outlives_exit;
     if (handle.session->snapshot(*handle.status).batch)
       throw std::invalid_argument("a communicator cannot be split inside its batch");
     check_name(name);
@@ -87,6 +88,9 @@ Split Communicator::split_columns(std::string_view name) {
 }
 Split Communicator::duplicate(std::string_view name) {
   return split_by(*handle_, SplitBy::nothing, name);
+}
+Split Communicator::duplicate_aside(std::string_view name) {
+  return split_by(*handle_, SplitBy::nothing, name, {}, /*outlives_exit=*/true);
 }
 
 Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks) {

@@ -1,6 +1,8 @@
 // What lies behind the public API's Outcome, Request and Communicator.
 #pragma once
 
+#include <thread>
+
 #include "client/call_buffers.hpp"
 #include "client/process_mutex.hpp"
 
@@ -36,6 +38,9 @@ inline constexpr std::string_view kBatchWasAbandoned = "the rank abandoned the b
 struct OpenBatch {
   engine::Era era = 0;
   Sequence sequence = 0;
+  std::thread::id thread;
+  std::optional<engine::OuterBatch> outer;
+  std::optional<Sequence> last_upset;  // See CommStatus. As it was when this began.
   engine::BatchPlace calls = 0;
   std::shared_ptr<const engine::Finished> failure;     // Once any of its calls has failed.
   std::shared_ptr<std::atomic<bool>> failure_is_seen;  // Likewise. By the program.
@@ -51,6 +56,10 @@ struct CommStatus {
   int handles = 0;      // See names.hpp.
   std::optional<OpenBatch> batch;
   std::optional<Sequence> last_failed_batch;
+  // See inner_calls.hpp. The last number here that was a failed batch, or that a rank's return
+  // failed. And the last such number of another communicator since which this one has got in step.
+  std::optional<Sequence> last_upset;
+  std::optional<engine::OuterBatch> in_step_since;
   engine::DueChange due_change;  // Of dropped requests. The next call takes it to the node.
   // The node may hold a change that is due, until a call from this number on has succeeded.
   std::optional<Sequence> change_is_due_at;
@@ -123,6 +132,7 @@ struct PendingCall {
   CallStyle style = CallStyle::blocking;
   // From start() until the program is given an outcome, which may be long after there is one.
   bool holds_buffers = false;
+  bool outlives_exit = false;                // It is the library's own, and has no buffers.
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
   CombineFunction combine;
   // Of a step of a save or a restore. The flag belongs to the session.
@@ -134,6 +144,8 @@ struct PendingCall {
   std::shared_ptr<const OutcomeData> outcome;
   bool is_told = false;  // The program has been given that.
   std::optional<engine::Opened> created;
+  std::optional<engine::OuterBatch> earliest_outer_batch;  // See engine::Failure.
+  engine::Era era = 0;
 
   // All of this rank's memory that the node may read or write for the call.
   std::span<const std::byte> node_input() const {

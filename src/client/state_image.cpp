@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <set>
 #include <stdexcept>
-#include <utility>
 
+#include "base/checksum.hpp"
 #include "client/part_form.hpp"
 
 namespace gridcast::client {
@@ -136,13 +136,16 @@ void StateImage::unpack(std::span<const std::byte> image) const {
   }
 }
 
-bool StateImage::equals(std::span<const std::byte> image) const {
+std::uint32_t StateImage::changes_since(std::span<const std::byte> image) const {
   std::size_t next = image.size() - bytes_of_parts();
-  const auto is_as_saved = [&](const RankState::Part& part) {
-    const std::size_t size = part.bytes.size();
-    return std::ranges::equal(part.bytes, image.subspan(std::exchange(next, next + size), size));
-  };
-  return memory_.has_real_bytes() && std::ranges::all_of(state_.parts, is_as_saved);
+  std::string changed;
+  for (const RankState::Part& part : state_.parts) {
+    const auto saved = image.subspan(next, part.bytes.size());
+    if (!memory_.has_real_bytes() || !std::ranges::equal(part.bytes, saved))
+      changed.append(bare_name(part.name)).push_back('\0');
+    next += part.bytes.size();
+  }
+  return changed.empty() ? 0 : static_cast<std::uint32_t>(base::checksum(changed)) | 1U;
 }
 
 }  // namespace gridcast::client

@@ -24,7 +24,8 @@ class StateImage {
   void require_fit(std::span<const std::byte> image) const;
   // These two take one that fits.
   void unpack(std::span<const std::byte> image) const;
-  bool equals(std::span<const std::byte> image) const;
+  // A checksum of which parts differ, or 0 if none does.
+  std::uint32_t changes_since(std::span<const std::byte> image) const;
 
  private:
   void begin_with(base::Bytes contents);

@@ -9,6 +9,10 @@
 //         a restore takes up an era         it succeeds          the next call
 //   none ---------------------------> hidden -----------> due ------------------> none
 //         of which no call has told                              ends the era
+//
+// A restore that has nothing to undo is how a program answers a death of which it has heard from
+// outside. Flushes and restores then pass. So does a save, unless it shows that the ranks have
+// changed different parts of their states since. The death stays due for any other call.
 #pragma once
 
 #include "engine/commands.hpp"
@@ -27,24 +31,29 @@ class UntoldDeath {
   // A restore has begun in a later era than the last one's.
   void on_new_era() {
     if (stage_ != Stage::hidden) stage_ = Stage::none;
+    has_only_restored_ = true;
   }
   bool is_hidden() const { return stage_ == Stage::hidden; }
   void on_restored(bool has_changed_state) {
-    if (is_hidden()) stage_ = has_changed_state ? Stage::due : Stage::due_unless_it_saves;
+    if (is_hidden()) stage_ = has_changed_state ? Stage::due : Stage::due_but_for_checkpoints;
+  }
+  // Whether the rank has neither saved nor made an ordinary call since a death.
+  bool has_only_restored() const { return has_only_restored_; }
+  void on_different_changes() {
+    if (stage_ == Stage::due_but_for_checkpoints) stage_ = Stage::due;
   }
 
   void mark(engine::CollectiveArgs& call) {
-    if (stage_ == Stage::due_unless_it_saves && call.part_of == Collective::save)
-      stage_ = Stage::none;
-    call.ends_era = stage_ >= Stage::due;
+    if (!call.part_of || call.confirms_checkpoint) has_only_restored_ = false;
+    call.ends_era =
+        stage_ == Stage::due || (stage_ == Stage::due_but_for_checkpoints && !call.part_of);
   }
 
  private:
-  // The last is for a restore that had nothing to undo. That is how a program answers a death of
-  // which it has heard from outside, and it may then save or flush at once.
-  enum class Stage : std::uint8_t { none, hidden, due, due_unless_it_saves };
+  enum class Stage : std::uint8_t { none, hidden, due, due_but_for_checkpoints };
 
   Stage stage_ = Stage::none;
+  bool has_only_restored_ = false;
 };
 
 }  // namespace gridcast::client

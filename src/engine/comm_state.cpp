@@ -21,8 +21,11 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
   for (const Rank rank : rank_map.ranks_on(view_.self)) {
     const Slot slot = rank_map.table.slot(rank_map.world_ranks[rank]);
     callers_.push_back({.slot = slot, .rank = rank, .issued = next_});
+    if (!start.is_newcomer) continue;
     // It is in step with the others only once it has had an outcome.
-    if (start.is_newcomer) last_changes_[rank_map.world_ranks[rank]] = next_;
+    last_changes_[rank_map.world_ranks[rank]] = next_;
+    // The number that its coming has failed may be a batch, all of which it has skipped.
+    last_troubled_ = callers_.back().last_ended_batch = next_ - 1;
   }
 }
 
@@ -41,6 +44,10 @@ void CommState::issue(Slot slot, CollectiveArgs&& call) {
   Caller* caller = caller_in(slot);
   GRIDCAST_ASSERT(caller && !caller->has_given_up && call.sequence == caller->issued);
   if (call.is_last_of_its_number()) ++caller->issued;
+  if (call.collective == Collective::batch) {
+    caller->last_ended_batch = call.sequence;
+    if (!call.refusal.empty()) last_troubled_ = std::max(last_troubled_, caller->last_ended_batch);
+  }
   const Time issued = std::min(call.issued_at, context_.now);
   const Time deadline = call.deadline ? issued + *call.deadline : kNever;
   caller->queue.emplace_back(std::move(call), deadline, issued);
@@ -227,6 +234,7 @@ void CommState::fail(Failure failure) {
   }
   if (failure.error == Error::membership_changed) patterns_.on_change_of_members();
   failures_.add(next_, failure);
+  last_troubled_ = std::max(last_troubled_.value_or(0), next_);
   ++next_;
   hand_out_failures();
   ended_ = ends;
@@ -249,7 +257,8 @@ void CommState::hand_out_failures() {
                       .left = failure.left,
                       .came = failure.came,
                       .culprits = failure.culprits,
-                      .reason = failure.reason});
+                      .reason = failure.reason,
+                      .outer_batch = failure.outer_batch});
     }
     all_issued = std::min(all_issued, caller.issued);
   }
@@ -268,6 +277,10 @@ void CommState::finish(Caller& caller, Finished&& outcome) {
     if (call.is_unawaited) {
       caller.due_change.add(told);
       caller.overlooks_calls_in_batches = call.was_overlooked;
+    }
+    if (const std::optional<OuterBatch>& batch = call.outer_batch) {
+      if (CommState* const outer = keeper_.find(batch->communicator))
+        outer->last_troubled_ = std::max(outer->last_troubled_.value_or(0), batch->sequence);
     }
   }
   caller.queue.pop_front();
@@ -332,9 +345,28 @@ Time CommState::decision_due() const {
     return context_.now;
   Time first = kNever;
   for (const Caller& caller : callers_) {
-    if (!caller.queue.empty()) first = std::min(first, caller.queue.front().deadline);
+    if (caller.queue.empty()) continue;
+    const Queued& waiting = caller.queue.front();
+    first = std::min({first, waiting.deadline, when_to_look_for_skippers(waiting)});
   }
   return first;
+}
+
+// Only a recovery can tell a rank that has skipped a call from one that is slow. Both the inner
+// call and the batch's end ask for one, since either's node may be alone in knowing of the trouble.
+Time CommState::when_to_look_for_skippers(const Queued& waiting) const {
+  constexpr Duration kFirstLook = std::chrono::milliseconds(300);
+  constexpr Duration kLongestGap = std::chrono::seconds(10);
+  const CollectiveArgs& call = waiting.call;
+  bool may_be_stuck = context_.grid_is_shared && call.collective == Collective::batch &&
+                      last_troubled_ >= call.sequence;
+  if (const std::optional<OuterBatch>& batch = call.outer_batch) {
+    const CommState* const outer = keeper_.find(batch->communicator);
+    may_be_stuck = may_be_stuck || (outer != nullptr && outer->last_troubled_ >= batch->sequence);
+  }
+  if (!may_be_stuck) return kNever;
+  const Time looked = std::max(waiting.issued, last_report_);
+  return looked + std::clamp(looked - waiting.issued, kFirstLook, kLongestGap);
 }
 
 Status::Open CommState::status() const {

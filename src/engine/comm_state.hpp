@@ -43,6 +43,7 @@ class CommState {
     virtual std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) = 0;
     virtual void on_outcome(const CommState& comm, Collective collective, Error error) = 0;
     virtual Register& job_register() = 0;
+    virtual CommState* find(CommunicatorId id) = 0;
     // A pending subgroup has ended so.
     virtual void keep_failure(CommunicatorId id, const Failure& failure) = 0;
   };
@@ -106,10 +107,11 @@ class CommState {
 
   // A recovery: report, then settle under the old map, then move to the new one.
   CommProgress report(Time surveyed);
+  void report_skippers(RecoveryReport& recovery) const;
   std::optional<SplitRecord> offspring() const;  // Of a split that is prepared.
   void settle(const CommProgress* verdict);
-  void move_to(const Map& map, const std::vector<NodeId>& newcomers, const CommProgress* verdict,
-               const Failure* spent);
+  void move_to(const Map& map, const std::vector<NodeId>& newcomers, const RecoveryReport& verdicts,
+               const CommProgress* verdict, const Failure* spent);
   // In place of move_to(), for a decision that has begun an era (see era.hpp).
   void end_era(const Map& map);
   // What a call of an earlier era gets.
@@ -137,6 +139,7 @@ class CommState {
     std::deque<Queued> queue;
     Sequence issued = 0;
     Time last_answered;
+    std::optional<Sequence> last_ended_batch;
     bool has_given_up = false;
     bool owes_reason = false;                 // It was shut out, and the log has yet to say so.
     DueChange due_change;                     // Until a call is first in the queue, and takes it.
@@ -153,6 +156,7 @@ class CommState {
   LocalCall first_call() const;
   std::vector<LocalCall> first_calls() const;
   bool may_begin();
+  Time when_to_look_for_skippers(const Queued& waiting) const;
   bool try_to_start();
   bool advance_batch();
   void hand_out_result();  // Of a call of the batch that is not its last.
@@ -197,6 +201,9 @@ class CommState {
   MissedFailures failures_;
   // No call has succeeded in this era, so a rank may yet ask for the failures of earlier ones.
   bool may_get_stale_calls_ = false;
+  // The last number that failed or was abandoned, or inside which another call failed.
+  std::optional<Sequence> last_troubled_;
+  Time last_report_;
   KnownPatterns patterns_;
   // By world rank: the last number that failed because it left or came.
   std::map<Rank, Sequence> last_changes_;

@@ -36,6 +36,7 @@ Failure deadlock(const RankMap& rank_map, const CommProgress& verdict) {
 }  // namespace
 
 CommProgress CommState::report(Time surveyed) {
+  last_report_ = context_.now;
   const Attempt* const last = inquest_ ? nullptr : last_attempt();
   CommProgress progress{
       .next = next_,
@@ -61,6 +62,7 @@ CommProgress CommState::report(Time surveyed) {
       continue;
     }
     const Queued& first = caller.queue.front();
+    progress.note_outer_batch(first.call.outer_batch);
     const bool is_in_batch = first.call.place || place > 0;
     if (is_in_batch && !progress.batch) progress.batch.emplace();
     callers[is_in_batch ? kAnyCallOfBatch : progress.note_call(caller.rank, first.call)].push_back(
@@ -89,6 +91,16 @@ CommProgress CommState::report(Time surveyed) {
   return progress;
 }
 
+void CommState::report_skippers(RecoveryReport& recovery) const {
+  std::map<Sequence, std::set<Rank>> by_batch;
+  for (const Caller& caller : callers_) {
+    if (const std::optional<Sequence> batch = std::min(caller.last_ended_batch, last_troubled_))
+      by_batch[*batch].insert(view_.rank_map->world_ranks[caller.rank]);
+  }
+  for (const auto& [batch, ranks] : by_batch)
+    recovery.skippers[{id(), batch}] = RankList({ranks.begin(), ranks.end()});
+}
+
 std::optional<SplitRecord> CommState::offspring() const {
   if (!attempt_ || !attempt_->commit().prepared() ||
       first_call().issue->collective != Collective::split) {
@@ -109,7 +121,8 @@ void CommState::settle(const CommProgress* verdict) {
 }
 
 void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
-                        const CommProgress* verdict, const Failure* spent) {
+                        const RecoveryReport& verdicts, const CommProgress* verdict,
+                        const Failure* spent) {
   if (ended_) return;
   if (verdict && verdict->next == next_ && verdict->some_begun) {
     if (!resumption_) resumption_ = {view_.rank_map};
@@ -131,6 +144,8 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
     failure = fate_of_subgroup(failure, map, verdict, spent);
   }
   if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
+  if (!failure && verdict)
+    failure = failure_if_skipped(*verdict, verdicts, view_.rank_map->world_ranks);
   if (failure && failure->error == Error::deadline_missed)
     failure->reason = why_calls_wait(context_, map);
   if (!failure && verdict && verdict->is_deadlocked && is_pending_subgroup()) {

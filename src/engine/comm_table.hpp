@@ -110,7 +110,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   bool needs_every_rank() const;
   int world_size() const;
   void share_grid();
-  CommState* find(CommunicatorId id);
+  CommState* find(CommunicatorId id) final;
   void activate(CommState& comm);
   std::optional<Failure> failure_at_once(Slot slot, const CollectiveArgs& call);
   std::optional<Failure> open_subgroup(Slot slot, const CollectiveArgs& call);

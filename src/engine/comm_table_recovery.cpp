@@ -66,6 +66,7 @@ base::Bytes CommTable::report() {
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     recovery.communicators[comm->id()] = comm->report(survey_.came);
+    if (context_.grid_is_shared) comm->report_skippers(recovery);
     if (const std::optional<SplitRecord> split_record = comm->split_record())
       recovery.split_records.emplace(split_record->child(0), *split_record);
     if (std::optional<SplitRecord> split_record = comm->offspring()) {
@@ -217,7 +218,7 @@ void CommTable::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     const auto spent = verdicts.spent_subgroups.find(comm->id());
-    comm->move_to(map, newcomers, verdict_on(verdicts, comm->id()),
+    comm->move_to(map, newcomers, verdicts, verdict_on(verdicts, comm->id()),
                   spent == verdicts.spent_subgroups.end() ? nullptr : &spent->second);
   }
 }

@@ -71,6 +71,15 @@ struct DueChange {
   auto fields() { return std::tie(left, came); }
 };
 
+// A batch, inside which a rank has made a call on another communicator. See client/inner_calls.hpp.
+struct OuterBatch {
+  CommunicatorId communicator{};
+  Sequence sequence = 0;
+
+  auto operator<=>(const OuterBatch&) const = default;
+  auto fields() { return std::tie(communicator, sequence); }
+};
+
 struct PeerMessage {
   Rank peer = 0;
   std::size_t count = 0;
@@ -121,6 +130,7 @@ struct CollectiveArgs {
   bool was_overlooked = false;  // Nor did it look when an earlier call of this batch failed.
   DueChange due_change;         // The node adds what it knows of.
   bool ends_era = false;        // See era.hpp.
+  std::optional<OuterBatch> outer_batch;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -130,7 +140,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
-                    ends_era, is_request);
+                    ends_era, is_request, outer_batch);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
@@ -269,11 +279,12 @@ struct Finished {
   std::string algorithm;
   std::optional<Opened> created;
   std::string reason;
-  Epoch epoch{};  // The node's latest map. Only a real driver fills it in.
+  Epoch epoch{};                          // The node's latest map. Only a real driver fills it in.
+  std::optional<OuterBatch> outer_batch;  // See Failure.
 
   auto fields() {
     return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created, reason,
-                    epoch);
+                    epoch, outer_batch);
   }
 };
 

@@ -176,6 +176,7 @@ void CommProgress::add(CommProgress other) {
   all.refusals.add(other.refusals);
   all.untold = united(all.untold, other.untold);
   all.some_came_back = all.some_came_back || other.some_came_back;
+  all.note_outer_batch(other.outer_batch);
   all.was_named = all.was_named || other.was_named;
   all.blocked = united(all.blocked, other.blocked);
   all.blocked_elsewhere = united(all.blocked_elsewhere, other.blocked_elsewhere);
@@ -185,7 +186,12 @@ void CommProgress::add(CommProgress other) {
   }
 }
 
+void CommProgress::note_outer_batch(const std::optional<OuterBatch>& other) {
+  if (other) outer_batch = std::min(outer_batch.value_or(*other), *other);
+}
+
 std::uint64_t CommProgress::note_call(Rank rank, const CollectiveArgs& call) {
+  note_outer_batch(call.outer_batch);
   const std::uint64_t key = fingerprint(call);
   forms[key] = CallSummary::of(call);
   if (!call.refusal.empty()) refusals.add({RankList({rank}), call.refusal, call.due_change});
@@ -202,6 +208,8 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
   RecoveryReport recovery = base::decode<RecoveryReport>(bytes).value_or(RecoveryReport{});
   const auto sound = [&](const auto& entry) { return is_sound(entry.second, world_size); };
   if (recovery.early_leavers.within(world_size) &&
+      std::ranges::all_of(recovery.skippers,
+                          [&](const auto& entry) { return entry.second.within(world_size); }) &&
       std::ranges::all_of(recovery.communicators, sound) &&
       std::ranges::all_of(recovery.split_records, sound) &&
       std::ranges::all_of(recovery.families, sound) &&
@@ -217,6 +225,8 @@ void RecoveryReport::add(RecoveryReport other) {
   asked_era = std::max(asked_era, other.asked_era);
   staller = std::max(staller, other.staller);
   early_leavers = united(early_leavers, other.early_leavers);
+  for (const auto& [batch, ranks] : other.skippers)
+    skippers[batch] = united(skippers[batch], ranks);
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);
   intersect(families, other.families);
@@ -252,7 +262,7 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
       excuse_ranks_ahead(progress, *progress.batch);
       compare_first_calls(progress, *progress.batch);
     }
-    if (progress.shows_failure()) continue;
+    if (progress.shows_failure() || progress.outer_batch) continue;
     progress.callers.clear();
     progress.forms.clear();
   }
@@ -267,8 +277,10 @@ Failure name_is_spent(std::size_t size) {
           .reason = "this subgroup was opened before; give a new one another name"};
 }
 
+namespace {
+
 // A node that lags may have made its call already, so nobody is blamed until it has caught up.
-std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members) {
+std::optional<Failure> fault_of_callers(const CommProgress& verdict, const RankList& members) {
   if (verdict.all_prepared || verdict.some_lag || verdict.callers.empty()) return std::nullopt;
   RankList late = members;
   for (const auto& [call, ranks] : verdict.callers) late = without(late, ranks);
@@ -292,6 +304,36 @@ std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& m
   const auto [age, latest] = verdict.latest_caller;
   if (late.empty() && !verdict.batch && age < *verdict.missed_deadline) late = RankList({latest});
   return Failure{.error = Error::deadline_missed, .culprits = late};
+}
+
+}  // namespace
+
+std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members) {
+  std::optional<Failure> failure = fault_of_callers(verdict, members);
+  if (failure) failure->outer_batch = verdict.outer_batch;
+  return failure;
+}
+
+std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const RecoveryReport& all,
+                                          const std::vector<Rank>& world_ranks) {
+  if (!verdict.outer_batch || verdict.all_prepared || verdict.some_lag) return std::nullopt;
+  RankList gone_on;
+  for (const auto& [batch, ranks] : all.skippers) {
+    if (batch.communicator == verdict.outer_batch->communicator && batch >= *verdict.outer_batch)
+      gone_on = united(gone_on, ranks);
+  }
+  const std::vector<Rank> skippers = gone_on.expand();
+  std::vector<Rank> among_members;
+  for (Rank rank = 0; rank < std::ssize(world_ranks); ++rank) {
+    if (std::ranges::binary_search(skippers, world_ranks[rank])) among_members.push_back(rank);
+  }
+  RankList culprits(among_members);
+  for (const auto& [call, ranks] : verdict.callers) culprits = without(culprits, ranks);
+  if (culprits.empty()) return std::nullopt;
+  return Failure{.error = Error::refused,
+                 .culprits = culprits,
+                 .reason = "the rank skipped this call, in a batch in which something had failed",
+                 .outer_batch = verdict.outer_batch};
 }
 
 }  // namespace gridcast::engine

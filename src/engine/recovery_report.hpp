@@ -72,8 +72,10 @@ struct CommProgress {
   RankList blocked_elsewhere;
   bool is_deadlocked = false;  // Only a verdict sets this.
   std::optional<BatchProgress> batch;
+  std::optional<OuterBatch> outer_batch;  // The earliest of any caller's.
 
   void add(CommProgress other);
+  void note_outer_batch(const std::optional<OuterBatch>& other);
   // Keeps its form, and its reason if it is refused. Returns its fingerprint.
   std::uint64_t note_call(Rank rank, const CollectiveArgs& call);
   // Step 5 in subgroup_ledger.hpp.
@@ -93,7 +95,7 @@ struct CommProgress {
                     commits_an_error, is_last, missed_deadline, overdue,
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
-                    is_deadlocked, batch, waits_for_a_stopped_rank);
+                    is_deadlocked, batch, waits_for_a_stopped_rank, outer_batch);
   }
 };
 
@@ -103,9 +105,10 @@ struct Failure {
   RankList came;
   RankList culprits;
   std::string reason;
+  std::optional<OuterBatch> outer_batch;  // The earliest in which any rank had made the call.
 
   bool operator==(const Failure&) const = default;
-  auto fields() { return std::tie(error, left, came, culprits, reason); }
+  auto fields() { return std::tie(error, left, came, culprits, reason, outer_batch); }
 };
 
 struct RecoveryReport {
@@ -126,6 +129,8 @@ struct RecoveryReport {
   // World ranks whose leaving has met another call. Any makes this map the last (comm_table.hpp).
   RankList early_leavers;
   std::optional<NodeId> staller;  // The highest node that asks to end itself. Only that one may.
+  // World ranks that have ended a batch in which they may have skipped calls.
+  std::map<OuterBatch, RankList> skippers;
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static RecoveryReport decode(const base::Bytes& bytes, int world_size);
@@ -136,7 +141,8 @@ struct RecoveryReport {
 
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, pending_subgroups,
-                    spent_subgroups, era, unheld_homes, asked_era, early_leavers, staller);
+                    spent_subgroups, era, unheld_homes, asked_era, early_leavers, staller,
+                    skippers);
   }
 };
 
@@ -145,5 +151,9 @@ Failure name_is_spent(std::size_t size);
 
 // A refusal, a mismatch or a missed deadline, if the verdict shows one.
 std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members);
+
+// For a call that waits for ranks that have skipped it. `world_ranks` are its communicator's.
+std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const RecoveryReport& all,
+                                          const std::vector<Rank>& world_ranks);
 
 }  // namespace gridcast::engine

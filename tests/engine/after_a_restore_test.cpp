@@ -102,7 +102,8 @@ TEST(GoingBack, ARestoreThatHadNothingToUndoLetsASaveFollow) {
     EXPECT_TRUE(world.restore(state));
     ++step;
     EXPECT_TRUE(world.save(state));
-    EXPECT_TRUE(world.barrier());
+    EXPECT_TRUE(world.flush());
+    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
   });
 }
 

@@ -119,6 +119,12 @@ class Life {
 
   void take(const ClientStep& step) {
     std::optional<Channel>& on = channels_.at(step.communicator);
+    if (step.task == Task::split || step.task == Task::subgroup) {
+      const std::string above = step.communicator == 0 ? "" : paths_[step.communicator] + '/';
+      paths_[step.creates] = above + step.name;
+      // A rank that came back sooner may have found the child through a parent that is now closed.
+      if (!on) adopt(step, world().communicator.reopen(paths_[step.creates]));
+    }
     if (!on) return;
     // A subgroup that starts afresh has no call 0 that opened it, and the script counts on one.
     const Sequence next = on->communicator.next_sequence();
@@ -235,10 +241,13 @@ class Life {
   }
 
   void reopen(const ClientStep& step, Channel& parent) {
-    if (const std::optional<Communicator> child = parent.communicator.reopen(step.name)) {
-      channels_.at(step.creates) = recorder_.opened(*child);
-      channels_.at(step.creates)->reopened_at = child->next_sequence();
-    }
+    adopt(step, parent.communicator.reopen(step.name));
+  }
+
+  void adopt(const ClientStep& step, const std::optional<Communicator>& reopened) {
+    if (!reopened) return;
+    channels_.at(step.creates) = recorder_.opened(*reopened);
+    channels_.at(step.creates)->reopened_at = reopened->next_sequence();
   }
 
   void vote() {
@@ -264,6 +273,7 @@ class Life {
   ClientEnvironment& surroundings_;
   Recorder recorder_;
   std::array<std::optional<Channel>, ClientScript::kCommunicators> channels_;
+  std::map<std::size_t, std::string> paths_;  // Of the channels, below the world.
   bool stopping_ = false;
 };
 

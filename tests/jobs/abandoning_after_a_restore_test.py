@@ -2,7 +2,7 @@
 
 import re
 
-from harness import JobTest, known_issue, main
+from harness import JobTest, main
 
 
 class AbandoningAfterARestore(JobTest):
@@ -16,12 +16,6 @@ class AbandoningAfterARestore(JobTest):
         self.is_quick_on("world")
 
     # journal/bugs/abandon-waits-on-a-communicator-of-a-later-era.md
-    @known_issue(
-        "delay",
-        trigger="A request is abandoned or destroyed on a communicator made since the last takeover or restart.",
-        effect="In a job with checkpoints that takes 3 s, and the call may yet succeed meanwhile.",
-        way_round="Make communicators once, and reopen them.",
-    )
     def test_is_quick_on_a_new_communicator(self) -> None:
         self.is_quick_on("duplicate")
 

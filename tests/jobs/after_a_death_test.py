@@ -26,14 +26,30 @@ class AModelOutlivesADeath(JobTest):
     def test_with_a_split_that_leaves_a_rank_out(self) -> None:
         self.check_that_it_finishes("with_a_rank_left_out")
 
-    # journal/bugs/row-sum-in-a-failed-batch-hangs.md
     @known_issue(
         "lost job or node",
-        trigger="In a job without checkpoints, a death fails a batch that has a call on another communicator inside.",
-        effect="Some ranks skip that call while others wait in it, and the job hangs.",
-        way_round="Make that call outside the batch, or keep checkpoints.")
+        trigger="After a restore, all ranks split if `reopen()` gives nothing. Some keep their parts, and others "
+                "discarded theirs before the last save.",
+        effect="Only the latter split, so a death loses the job.",
+        way_round="Give those ranks a negative colour, or keep their parts.")
+    def test_with_a_part_that_its_rank_discards(self) -> None:
+        self.check_that_it_finishes("with_a_part_discarded")
+
+    # journal/bugs/row-sum-in-a-failed-batch-hangs.md
     def test_with_a_rows_sum_inside_a_batch(self) -> None:
         job = self.launch("--grid", "2x3", "--", sys.executable, PROGRAMS / "row_sum_in_a_batch.py")
+        job.must_say("[0] redoes its batch")
+        self.assertIsNotNone(job.exit_code(15), job.output())
+        self.assertIn("1 rank failed; first, rank 5", job.output())
+
+    @known_issue(
+        "lost job or node",
+        trigger="In a job without checkpoints, a death fails a batch that has another thread call on another "
+                "communicator.",
+        effect="Some ranks skip that call while others wait in it, and the job hangs.",
+        way_round="Make that call on the batch's thread, or keep checkpoints.")
+    def test_with_a_workers_sum_inside_a_batch(self) -> None:
+        job = self.launch("--grid", "2x3", "--", sys.executable, PROGRAMS / "row_sum_in_a_batch.py", "worker")
         job.must_say("[0] redoes its batch")
         self.assertIsNotNone(job.exit_code(15), job.output())
 

@@ -1,26 +1,22 @@
 """What Fortran models commonly have round their calls: locks, local allocations, and ranks with no cells."""
-from fortran_harness import PROGRAMS, FortranTest, compiler_is, shows_only_with
+from fortran_harness import PROGRAMS, FortranTest, compiler_is
 from harness import Process, known_issue, main, unsanitized
 
+
 # journal/bugs/fortran-rank-without-cells-is-refused.md
-empty_expression = known_issue(
-    "hang or refusal",
-    trigger="With gfortran, a rank gives an exact sum or an exchange an empty expression, such as `heat**2`.",
-    effect="The call is refused on all ranks.",
-    way_round="Assign the expression to an array first.")
-
-
 @unsanitized
 class ARankWithoutCells(FortranTest):
-    @shows_only_with("gfortran")
-    @empty_expression
     def test_takes_part_in_an_exact_sum(self) -> None:
         self.check("rank_without_cells", "sum")
 
-    @shows_only_with("gfortran")
-    @empty_expression
     def test_takes_part_in_an_exchange(self) -> None:
         self.check("rank_without_cells", "exchange")
+
+    def test_takes_part_in_an_alltoallv(self) -> None:
+        self.check("rank_without_cells", "alltoallv")
+
+    def test_is_not_confused_with_ranks_that_sum_an_assumed_size_array(self) -> None:
+        self.check("rank_without_cells", "assumed")
 
 
 @unsanitized
@@ -31,15 +27,11 @@ class AFailedFortranBatch(FortranTest):
         return job
 
     # journal/bugs/fortran-skip-leaves-a-lock-held.md
-    @known_issue(
-        "lost job or node",
-        trigger="A call in a Fortran batch fails inside `!$omp critical`, with no parallel region round it.",
-        effect="The lock stays held, and the next batch hangs.",
-        way_round="Give that call an `outcome`.")
     def test_leaves_no_lock_held(self) -> None:
         if not compiler_is("gfortran"):
             self.skipTest("only gfortran is sure to come with OpenMP")
-        self.assertTrue(self.start("lock", "-fopenmp").says("after batch 2", seconds=10), "the next batch hangs")
+        for lock in "lock", "nameless", "set_lock":
+            self.assertTrue(self.start(lock, "-fopenmp").says("after batch 2", seconds=10), "the next batch hangs")
 
     # journal/bugs/fortran-skip-leaks-allocations.md
     @known_issue(

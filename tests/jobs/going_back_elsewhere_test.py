@@ -20,7 +20,7 @@ class GoingBackElsewhere(JobTest):
         self.check("founders-save", victim=-1)
         self.check("worker", victim=-1)
         self.check("flag", victim=-1)
-        self.check("saves", victim=-1)
+        self.check("mixes", victim=-1)
 
     def test_tells_of_a_death_if_all_began_with_a_restore(self) -> None:
         self.check("plain", victim=1)
@@ -34,15 +34,18 @@ class GoingBackElsewhere(JobTest):
     def test_tells_of_a_death_if_a_variable_says_why_the_program_restores(self) -> None:
         self.check("flag", victim=1)
 
+    def test_tells_of_a_death_if_the_restore_changes_nothing_and_a_save_follows(self) -> None:
+        self.check("saves", victim=1)
+
     # journal/bugs/two-places-pass-for-one.md
     @known_issue(
         "wrong result",
-        trigger="As a rank dies, a program restores unasked, though its state is just as it was saved. It then acts "
-                "on a reason outside its state, and its next call is a save or a flush.",
-        effect="No call tells of the death, so the newcomer misses what the others did.",
-        way_round="Make any other call first.")
-    def test_tells_of_a_death_if_the_restore_changes_nothing_and_a_save_follows(self) -> None:
-        self.check("saves", victim=1)
+        trigger="As a rank dies, a program restores unasked, though its state is just as it was saved. All ranks then "
+                "change the same parts, the survivors for a reason outside the state, and save before any other call.",
+        effect="The checkpoint lacks that change on the newcomer.",
+        way_round="Make any other call before that save.")
+    def test_tells_of_a_death_if_all_ranks_then_change_the_same_part(self) -> None:
+        self.check("mixes", victim=1)
 
 
 if __name__ == "__main__":

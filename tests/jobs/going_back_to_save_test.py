@@ -2,7 +2,7 @@
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -19,11 +19,6 @@ class GoingBackToSave(JobTest):
         self.check("changes")
 
     # journal/bugs/save-after-going-back-hides-a-death.md
-    @known_issue(
-        "wrong result",
-        trigger="As a rank dies, a program goes back with nothing to undo, changes its state and saves it at once.",
-        effect="No call tells of the death, so the newcomer's state lacks that change.",
-        way_round="Make a barrier between that restore and the save.")
     def test_keeps_ranks_alike_if_the_restore_undoes_nothing(self) -> None:
         self.check("copy")
 

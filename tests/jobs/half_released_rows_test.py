@@ -1,6 +1,6 @@
 """After a restore, "reopen, or else split" decides alike on all ranks, wherever the death found them."""
 
-from harness import JobTest, known_issue, main
+from harness import JobTest, main
 
 
 class RowsThatOnlySomeHaveLetGo(JobTest):
@@ -14,12 +14,6 @@ class RowsThatOnlySomeHaveLetGo(JobTest):
         self.outlive_a_death("drops")
 
     # journal/bugs/a-split-stands-though-some-have-given-it-up.md
-    @known_issue(
-        "lost job or node",
-        trigger="A rank dies when some have given their parts of a split up, and others keep theirs.",
-        effect="`reopen()` gives nothing only on the first, so they split alone, and all get `mismatch`.",
-        way_round="Destroy such a communicator before the restore.",
-    )
     def test_are_alike_for_all_if_the_rest_keep_theirs(self) -> None:
         self.outlive_a_death("keeps")
 

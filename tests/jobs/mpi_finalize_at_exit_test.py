@@ -1,5 +1,5 @@
 """Correct MPI programs that leave MPI_Finalize to an exit handler, under the drop-in."""
-from harness import CannotRun, JobTest, Process, known_issue, main, unsanitized
+from harness import CannotRun, JobTest, Process, main, unsanitized
 
 # Ranks 0 to 3 may make a long sum. Any other has no work, and returns once the file `enough` exists.
 PROGRAM = """
@@ -41,12 +41,6 @@ class FinalizingAtExit(JobTest):
                           "./program", *arguments)
 
     # journal/bugs/mpi-rank-that-ends-as-nodes-start.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Under the drop-in, a rank that leaves `MPI_Finalize` to an exit handler ends as others make the "
-                "job's first long call.",
-        effect="The job is aborted.",
-        way_round="Call `MPI_Finalize` before `main()` returns.")
     def test_a_rank_may_end_while_the_nodes_start(self) -> None:
         for latency in "200ms", "500ms", "1s":  # It stretches the drop-in's own first call.
             (self.folder / "enough").unlink(missing_ok=True)

@@ -2,6 +2,7 @@
 
 #include "boundary.hpp"
 #include "fortran_access.hpp"
+#include "gridcast/doubtful_input.hpp"
 #include "operation.hpp"
 
 namespace gridcast::c {
@@ -233,14 +234,15 @@ gridcast_status gridcast_refuse(gridcast_comm* comm, const gridcast_call* call, 
   });
 }
 
-gridcast_status gridcast_issue_packed(gridcast_comm* comm, const gridcast_call* call, int zero_copy,
+gridcast_status gridcast_issue_packed(gridcast_comm* comm, const gridcast_call* call, int flags,
                                       const char* refusal, gridcast_request** request) {
   if (request != nullptr) *request = nullptr;
   return attempted([&] {
     Call packed = filled(translated(unwrap(comm), call), [&](Call& result) {
       if (refusal != nullptr) result.refusal = *refusal != '\0' ? refusal : "no reason was given";
     });
-    packed.zero_copy = zero_copy != 0;
+    packed.zero_copy = (flags & 1) != 0;
+    if ((flags & 2) != 0) packed.input = client::doubtful_input();
     const bool has_two_buffers = packed.collective != Collective::broadcast;
     return request ? start(unwrap(comm), std::move(packed), request, has_two_buffers)
                    : remember(client::FortranAccess::run(unwrap(comm), packed, has_two_buffers));

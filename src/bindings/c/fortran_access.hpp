@@ -1,4 +1,4 @@
-// What only the Fortran module needs of the C++ API.
+// What the Fortran module needs of the C++ API.
 #pragma once
 
 #include "gridcast/gridcast.hpp"
@@ -13,13 +13,14 @@ struct gridcast::client::FortranAccess {
     return communicator.run_with(call, may_be_packed);
   }
 
-  // See bodies.cpp.
+  // See bodies.cpp. Python's `with` ends a batch likewise.
   static bool is_failed_by(const Batch& batch, const Outcome& failure) {
     return batch.is_failed_by(failure);
   }
   static bool can_pass_on(const Batch& batch, const Outcome& failure) {
     return batch.can_pass_on(failure);
   }
+  static void drop_for(Batch& batch, const Outcome& failure) { batch.drop_for(failure); }
   static Outcome abandon_for(Batch batch, const Outcome& failure) {
     return batch.abandon_for(failure);
   }

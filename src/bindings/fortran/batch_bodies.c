@@ -6,6 +6,8 @@
 #include <setjmp.h>
 #include <stddef.h>
 
+#include "held_locks.h"
+
 __attribute__((weak)) int omp_get_level(void);
 
 /* Mirrored from gridcast.h, since the module can be built without it. */
@@ -15,12 +17,46 @@ int gridcast_end_body(void);
 
 static int parallel_level(void) { return omp_get_level == NULL ? 0 : omp_get_level(); }
 
+enum { kMostLocks = 64 };
+static _Thread_local struct HeldLock {
+  void* lock;
+  LockFunction unlock;
+  size_t number;
+} held[kMostLocks];
+static _Thread_local size_t held_count;
+static _Thread_local size_t locks_ever_taken;
+
+void gridcast_fortran_note_locked(void* lock, LockFunction unlock) {
+  if (held_count < kMostLocks)
+    held[held_count++] = (struct HeldLock){lock, unlock, locks_ever_taken++};
+}
+
+void gridcast_fortran_note_unlocked(const void* lock) {
+  size_t kept = 0;
+  for (size_t i = 0; i < held_count; ++i) {
+    if (held[i].lock != lock) held[kept++] = held[i];
+  }
+  held_count = kept;
+}
+
+static void release_locks_from(size_t first) {
+  while (held_count > 0 && held[held_count - 1].number >= first) {
+    const struct HeldLock last = held[--held_count];
+    last.unlock(last.lock);
+  }
+}
+
 /* Returns the batch's status. */
 int gridcast_fortran_run_body(void* comm, void (*run)(void*), void* context) {
   jmp_buf start;
   const int status = gridcast_begin_body(comm, &start, parallel_level());
   if (status != 0) return status;
-  if (setjmp(start) == 0) run(context);
+  const size_t first_lock = locks_ever_taken;
+  if (setjmp(start) == 0) {
+    run(context);
+  } else {
+    release_locks_from(first_lock);
+  }
   return gridcast_end_body();
 }
 

@@ -144,12 +144,12 @@ module gridcast_c
       type(c_ptr), value :: comm
       integer(c_int) :: ranks(*)
     end function
-    integer(c_int) function c_issue(comm, spelled, zero_copy, refusal, request) &
+    integer(c_int) function c_issue(comm, spelled, flags, refusal, request) &
       bind(c, name="gridcast_issue_packed")
       import
       type(c_ptr), value :: comm
       type(c_call), target :: spelled
-      integer(c_int), value :: zero_copy
+      integer(c_int), value :: flags
       character(kind=c_char), optional :: refusal(*)
       type(c_ptr), optional :: request
     end function

@@ -9,6 +9,8 @@ module gridcast_calls
   private
   public :: issue
 
+  integer(c_int), parameter :: uncopied = 1, input_may_be_empty = 2  ! See gridcast_issue_packed().
+
 contains
 
   ! A buffer that this rank lacks may be left out. With `request`, the collective only starts.
@@ -27,8 +29,9 @@ contains
     character(:), allocatable :: flaw
     type(c_call) :: what
     type(c_buffer) :: from, to
-    integer(c_int) :: uncopied, status
+    integer(c_int) :: flags, status
     what = collective
+    flags = 0
     if (present(input)) from = input
     if (present(output)) to = output
     if (.not. present(input)) from = emptied(to)
@@ -40,15 +43,24 @@ contains
       if (present(pattern) .and. .not. allocated(flaw)) what%pattern = c_loc(spelled)
       if (.not. allocated(flaw)) then
         call drop_unused(what, c_rank(comm), from, to, counts)
+        if (what%collective == gridcast_exchange .and. present(pattern)) then
+          call drop_if_unused(from, sends_nothing(pattern))
+          call drop_if_unused(to, receives_nothing(pattern))
+        else if (what%collective == gridcast_alltoallv .and. present(counts) .and. present(receive_counts)) then
+          call drop_if_unused(from, all(counts == 0))
+          call drop_if_unused(to, all(receive_counts == 0))
+        else if (is_exact_sum(what) .and. may_be_empty(from)) then
+          from = emptied(from)
+          flags = input_may_be_empty
+        end if
         call attach(what, from, to, flaw)
       end if
     end if
-    uncopied = 0
-    if (present(zero_copy)) uncopied = merge(1, 0, zero_copy)
+    if (present(zero_copy)) flags = flags + merge(uncopied, 0, zero_copy)
     if (allocated(flaw)) then
-      status = c_issue(comm, what, uncopied, flaw//c_null_char, request)
+      status = c_issue(comm, what, flags, flaw//c_null_char, request)
     else
-      status = c_issue(comm, what, uncopied, request=request)
+      status = c_issue(comm, what, flags, request=request)
     end if
     ! A jump out of a batch would leak these.
     if (allocated(flaw)) deallocate (flaw)
@@ -84,8 +96,8 @@ contains
       call drop_from(input, output, counts)
     case (gridcast_scatter, gridcast_reduce_scatter)
       call drop_from(output, input, counts)
-    case (gridcast_reduce, gridcast_allreduce, gridcast_halo)
-      call drop_from(input, output)
+    case (gridcast_reduce, gridcast_allreduce, gridcast_halo, gridcast_alltoall)
+      if (.not. is_exact_sum(what)) call drop_from(input, output)
     end select
   contains
     subroutine drop_from(mine, whole, shares)
@@ -100,10 +112,21 @@ contains
         none_is_mine = whole%flaw == flawless .and. whole%bytes == 0
         none_at_all = mine%flaw == flawless .and. mine%bytes == 0
       end if
-      if (none_is_mine .and. may_be_empty(mine)) mine = emptied(mine)
-      if (none_at_all .and. may_be_empty(whole)) whole = emptied(whole)
+      call drop_if_unused(mine, none_is_mine)
+      call drop_if_unused(whole, none_at_all)
     end subroutine
   end subroutine
+
+  subroutine drop_if_unused(buffer, is_unused)
+    type(c_buffer), intent(inout) :: buffer
+    logical, intent(in) :: is_unused
+    if (is_unused .and. may_be_empty(buffer)) buffer = emptied(buffer)
+  end subroutine
+
+  logical function is_exact_sum(what)
+    type(c_call), intent(in) :: what
+    is_exact_sum = what%collective == gridcast_allreduce .and. what%op == gridcast_exact
+  end function
 
   logical function may_be_empty(buffer)
     type(c_buffer), intent(in) :: buffer

@@ -3,7 +3,7 @@ module gridcast_patterns
   use gridcast_c
   implicit none
   private
-  public :: spell
+  public :: spell, sends_nothing, receives_nothing
 
   type, public :: gridcast_pattern
     private
@@ -48,4 +48,15 @@ contains
       flaw = "a pattern comes from gridcast_pattern(), with a count for each peer, and none negative"
     end if
   end subroutine
+
+  ! These two take a pattern in which spell() has found no flaw.
+  logical function sends_nothing(pattern)
+    type(gridcast_pattern), intent(in) :: pattern
+    sends_nothing = all(pattern%sends%count == 0)
+  end function
+
+  logical function receives_nothing(pattern)
+    type(gridcast_pattern), intent(in) :: pattern
+    receives_nothing = all(pattern%receives%count == 0)
+  end function
 end module

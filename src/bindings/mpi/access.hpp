@@ -6,6 +6,11 @@
 namespace gridcast::client {
 
 struct DropInAccess {
+  // For a thread of the library's. It borrows nothing of the program's, so exit() lets it go on.
+  static Split duplicate_aside(Communicator& parent, std::string_view name) {
+    return parent.duplicate_aside(name);
+  }
+
   // A `zero_copy` request whose operation neither waits for the rank's others nor holds them up.
   static Request start_out_of_turn(Communicator& communicator, const Call& call) {
     return communicator.start_out_of_turn(call);

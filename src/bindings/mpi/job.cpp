@@ -5,6 +5,7 @@
 #include <csignal>
 #include <utility>
 
+#include "access.hpp"
 #include "host.hpp"
 #include "launcher_exchange.hpp"
 #include "step_watch.hpp"
@@ -39,7 +40,7 @@ Job* the_job = nullptr;
 std::optional<RunningJob> join_when_woken(Standby& standby) {
   std::optional<Communicator> world = standby.join_when_woken();
   if (!world) return std::nullopt;
-  const Split copy = world->duplicate("mpi");
+  const Split copy = client::DropInAccess::duplicate_aside(*world, "mpi");
   if (!copy.outcome) throw JoinError(copy.outcome.message());
   return RunningJob{*world, copy.communicator.value()};
 }

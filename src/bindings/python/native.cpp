@@ -12,6 +12,7 @@
 #include <future>
 #include <thread>
 
+#include "../c/fortran_access.hpp"
 #include "gridcast/gridcast.hpp"
 #include "gridcast/within_node.hpp"
 
@@ -257,6 +258,20 @@ auto as_pair(Split (Communicator::*method)(Arguments...)) {
 // The two ends of a `with`. Were they written in Python, a signal's handler could raise at any line
 // of them, and leave the batch open, or ended with an outcome that the program never gets.
 struct BatchScope {
+  using Access = client::FortranAccess;
+
+  // Only some ranks may have the failure of a call on another communicator. So a change of members
+  // becomes the batch's, and any other failure gives way to the batch's own.
+  std::optional<Outcome> failure_to_pass_on(const py::object& error) const {
+    if (!open || !py::isinstance(error, failure)) return std::nullopt;
+    const py::object its_outcome = py::getattr(error, "outcome", py::none());
+    if (!py::isinstance<Outcome>(its_outcome)) return std::nullopt;
+    const auto cause = its_outcome.cast<Outcome>();
+    const bool is_anothers =
+        !Access::is_failed_by(*open, cause) && Access::can_pass_on(*open, cause);
+    return is_anothers ? std::optional(cause) : std::nullopt;
+  }
+
   void begin() {
     auto& native = communicator.cast<Communicator&>();
     outcome = py::none();
@@ -265,12 +280,21 @@ struct BatchScope {
   }
 
   void end(const py::object& /*kind*/, const py::object& error, const py::object& /*traceback*/) {
-    if (!error.is_none()) return open.reset();
+    const std::optional<Outcome> cause = failure_to_pass_on(error);
+    const bool is_change = cause && cause->error() == Error::membership_changed;
+    if (is_change) {
+      const GilReleased release;
+      Access::drop_for(*open, *cause);
+    }
+    if (is_change || (!error.is_none() && !cause)) return open.reset();
     if (!open) throw std::invalid_argument("this batch is not open");
     auto& native = communicator.cast<Communicator&>();
     const std::unique_ptr<Batch> batch(open.release());
     try {
-      const Outcome ended = run_or_abandon(native, [&] { return batch->end(); });
+      const Outcome ended = run_or_abandon(native, [&] {
+        return cause ? Access::abandon_for(std::move(*batch), *cause) : batch->end();
+      });
+      if (cause && ended.error() == Error::refused) return;  // The cause says more.
       outcome = ended ? py::cast(ended) : successful(ended);
     } catch (const std::exception& raised) {
       const auto* const pythons = dynamic_cast<const py::error_already_set*>(&raised);

@@ -1,6 +1,7 @@
-! usage: left_behind lock|allocation. Batches fail, and must leave nothing behind.
+! usage: left_behind lock|nameless|set_lock|allocation. Batches fail, and must leave nothing behind.
 module left_behind_model
   use gridcast
+  !$ use omp_lib
   implicit none
   type :: scratch
     real(8) :: values(1000) = 0
@@ -9,6 +10,7 @@ module left_behind_model
   end type
   type(gridcast_comm) :: world
   integer :: live = 0
+  !$ integer(omp_lock_kind) :: inner, outer
 contains
   subroutine count_as_freed(space)
     type(scratch), intent(inout) :: space
@@ -28,6 +30,18 @@ contains
     !$omp end critical (sums)
   end subroutine
 
+  subroutine with_two_regions()
+    !$omp critical
+    call with_a_lock()
+    !$omp end critical
+  end subroutine
+
+  subroutine with_its_own_lock()
+    !$ call omp_set_lock(inner)
+    call refused_sum()
+    !$ call omp_unset_lock(inner)
+  end subroutine
+
   subroutine with_an_allocation()
     type(scratch), allocatable :: space
     allocate (space)
@@ -45,10 +59,16 @@ program left_behind
 
   call gridcast_join(world)
   call get_command_argument(1, name)
+  !$ call omp_init_lock(inner)
+  !$ call omp_init_lock(outer)
+  !$ call omp_set_lock(outer)
   do batch = 1, 2
+    if (name == "nameless") call world%batch(with_two_regions, outcome)
+    if (name == "set_lock") call world%batch(with_its_own_lock, outcome)
     if (name == "lock") call world%batch(with_a_lock, outcome)
     if (name == "allocation") call world%batch(with_an_allocation, outcome)
     if (outcome%status /= gridcast_refused) error stop "the batch was not refused"
+    !$ if (omp_test_lock(outer)) error stop "a lock from outside the batch was released"
     print "(a, i0, a, i0)", "allocations after batch ", batch, ": ", live
     flush (6)
   end do

@@ -2,7 +2,8 @@
 
 `founders-save`: only a rank that has rejoined begins with a restore. `worker`: one thread makes all restores.
 `flag`: there is only one place, and a local variable says why the program has come there.
-`saves`: likewise, but the program has reset its own state, so that the restore changes nothing, and then it saves."""
+`saves`: likewise, but the program has reset its own state, so that the restore changes nothing, and then it saves.
+`mixes`: likewise, but every rank also changes the very part that the survivors halve."""
 import os
 import signal
 import sys
@@ -14,7 +15,7 @@ import numpy
 
 victim, how = int(sys.argv[1]), sys.argv[2]
 world = gridcast.join()
-step, timestep, height, total = numpy.zeros(1), numpy.ones(1), numpy.zeros(1), numpy.zeros(1)
+step, timestep, height, total = numpy.zeros(1), numpy.ones(2), numpy.zeros(1), numpy.zeros(1)
 state = {"step": step, "timestep": timestep, "height": height}
 worker = ThreadPoolExecutor(1)
 
@@ -37,7 +38,7 @@ def is_stable() -> bool:
                 time.sleep(0.01)
             if world.rank == victim and not world.rejoined:
                 os.kill(os.getpid(), signal.SIGKILL)
-            if how == "saves":
+            if how in ("saves", "mixes"):
                 step[0] = height[0] = 0
             return False
     return True
@@ -55,9 +56,10 @@ def run() -> None:
             world.start_over(state)
         if was_unstable:
             timestep[0] /= 2
-        if how == "saves":
+        if how in ("saves", "mixes"):
+            timestep[1] += how == "mixes"
             world.save(state)
-        while (was_unstable := not is_stable()) and how not in ("flag", "saves"):
+        while (was_unstable := not is_stable()) and how not in ("flag", "saves", "mixes"):
             restore()
             timestep[0] /= 2
         if not was_unstable:

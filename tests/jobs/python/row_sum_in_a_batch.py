@@ -1,8 +1,10 @@
 """On 2x3, a batch of the world passes a value round a ring, and then sums along the row. Rank 5 dies once its
-successor alone lacks that value, so that the rest of row 0 is in the sum."""
+successor alone lacks that value, so that the rest of row 0 is in the sum. With an argument, a worker makes that."""
 import os
 import signal
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import gridcast
@@ -16,7 +18,10 @@ def timestep() -> None:
         os.kill(os.getpid(), signal.SIGKILL)
     world.exchange(ring, numpy.ones(1), numpy.zeros(1))
     Path(f"passed-{step}-{world.rank}").touch()
-    row.allreduce(1)
+    if sys.argv[1:]:
+        ThreadPoolExecutor(1).submit(row.allreduce, 1).result()
+    else:
+        row.allreduce(1)
 
 
 with gridcast.join() as world:

@@ -35,6 +35,14 @@ def with_a_rank_left_out() -> None:
         end_step()
 
 
+def with_a_part_discarded() -> None:
+    kept.append(world.reopen("sea") or world.split("sea", min(world.rank, 1)))
+    if world.rank == 0:
+        kept.clear()
+    while has_another_step():
+        end_step()
+
+
 with gridcast.join() as world:
     while True:
         try:

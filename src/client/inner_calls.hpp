@@ -1,0 +1,19 @@
+// An *inner call* is one that a thread makes inside its batch, the *outer* one, but on another
+// communicator, all of whose ranks are in that batch. It has an outcome of its own. But ranks get
+// different distances in a batch that fails, so some may skip an inner call that others make.
+//
+// 1. A recovery fails an inner call that waits for a rank which has ended the outer batch
+//    (engine::failure_if_skipped()). So every rank comes to the batch's end.
+// 2. The ranks have then used up different numbers. So the first inner call after a failed batch is
+//    preceded by barriers, until one succeeds. They bear the outer batch's number, and so match no
+//    call of another. A rank that comes back has skipped a batch too.
+#pragma once
+
+#include "client/comm_handle.hpp"
+
+namespace gridcast::client {
+
+// Step 2, if it is due. Returns false if some member has made another call in place of the barrier.
+bool get_back_in_step(CommHandle& handle);
+
+}  // namespace gridcast::client

@@ -1,0 +1,104 @@
+// Calls on rows and columns, inside batches of the world that fail. There are no checkpoints.
+#include <gmock/gmock.h>
+
+#include "simulated_job.hpp"
+
+namespace gridcast {
+namespace {
+
+using namespace std::chrono_literals;
+
+enum class Style : std::uint8_t { blocking, requests, inner_batch, never_skips };
+constexpr std::array kStyles{Style::blocking, Style::requests, Style::inner_batch,
+                             Style::never_skips};
+
+// Whether it succeeded. If so, all ranks must have given the same value.
+bool compare(Communicator& group, Style style, std::int64_t value) {
+  std::array first = {value, -value};
+  std::array second = {value + 1, -value - 1};
+  bool has_succeeded = false;
+  if (style == Style::requests) {
+    const auto start = [&](auto& data) {
+      return group.start(Communicator::typed(Collective::allreduce, data, data, 0, {}, Op::max));
+    };
+    std::array requests{start(first), start(second)};
+    has_succeeded =
+        std::ranges::count_if(requests, [](Request& it) { return bool(it.wait()); }) == 2;
+  } else if (style == Style::inner_batch) {
+    has_succeeded = bool(group.batch([&] {
+      if (group.allreduce(first, first, Op::max)) group.allreduce(second, second, Op::max).error();
+    }));
+  } else {
+    has_succeeded = bool(group.allreduce(first, first, Op::max));
+  }
+  EXPECT_TRUE(first[0] == value && first[1] == -value && second[0] == -second[1]);
+  return has_succeeded;
+}
+
+// Returns how many ranks finish. Each second has a step's world, row or column call, with the odd
+// ranks late. A rank abandons the batch at its first failure, or where `quits` says so.
+int run(Style style, const std::function<void(sim::Simulation&)>& strike,
+        const std::function<bool(Rank, Sequence, int call)>& quits) {
+  int finished = 0;
+  sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    const bool is_new = world.rejoined();
+    std::array groups{
+        world, (is_new ? world.reopen("rows") : world.split_rows().communicator).value(),
+        (is_new ? world.reopen("columns") : world.split_columns().communicator).value()};
+    for (int tries = 0; world.successes() < 5; ++tries) {
+      ASSERT_LT(tries, 20);
+      const Sequence number = world.next_sequence();
+      Batch batch = world.begin_batch();
+      bool is_whole = true;
+      for (int call = 0; call < 3 && (is_whole || style == Style::never_skips); ++call) {
+        process.sleep(world.rank() % 2 * 1s);
+        const auto value = static_cast<std::int64_t>(100 * number) + 10L * call;
+        is_whole &= !quits(world.rank(), number, call) &&
+                    compare(groups.at(call), call == 0 ? Style::blocking : style, value);
+      }
+      (is_whole ? batch.end() : batch.abandon()).error();
+    }
+    ++finished;
+  });
+  strike(simulation);
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  return finished;
+}
+
+bool never(Rank /*rank*/, Sequence /*batch*/, int /*call*/) { return false; }
+
+TEST(InnerCalls, OutliveADeathAtEachCall) {
+  for (const Style style : kStyles) {
+    for (const std::size_t node : {0, 1, 4}) {
+      for (auto time = 500ms; time < 5s; time += 1s) {
+        SCOPED_TRACE(testing::Message() << int(style) << ", node " << node << ", " << time.count());
+        const auto kill = [&](sim::Simulation& it) {
+          it.after(time, [&] { it.kill(node_id(node)); });
+        };
+        const auto restart = [&](sim::Simulation& it) {
+          it.after(time, [&] { it.restart(node_id(node)); });
+        };
+        EXPECT_EQ(run(style, kill, never), 5);
+        EXPECT_EQ(run(style, restart, never), 6);
+      }
+    }
+  }
+}
+
+TEST(InnerCalls, WaitForNoRankThatHasAbandonedTheBatch) {
+  for (const Style style : kStyles) {
+    for (int place = 1; place < 3; ++place) {
+      SCOPED_TRACE(testing::Message() << int(style) << ", call " << place);
+      const auto quits = [&](Rank rank, Sequence batch, int call) {
+        return rank == 1 && batch < 4 && call == place;
+      };
+      EXPECT_EQ(run(
+                    style, [](sim::Simulation& /*simulation*/) {}, quits),
+                6);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace gridcast
