@@ -76,6 +76,8 @@ class Mailbox {
   // Ranks leave the first, and then look for the second in each blocking save.
   static constexpr std::string_view kSavesToDisk = "saves-to-disk";
   static constexpr std::string_view kStopAtCheckpoint = "stop-at-checkpoint";
+  // Its text changes whenever a rank has written a piece of a checkpoint.
+  static constexpr std::string_view kDiskProgress = "disk-progress";
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats, or to
   // what launchers tell each other: they hear only those that have the same.

@@ -21,6 +21,7 @@ struct CheckpointSettings {
   std::uint64_t named_run = 0;
   storage::AttemptId attempt;
   IdleDisks idle;
+  storage::OnProgress on_disk_progress;  // It is called on the disk's thread.
   // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`. That
   // tells the launcher, lets the program tidy up, and exits.
   std::function<bool()> is_asked_to_stop = [] { return false; };

@@ -77,6 +77,7 @@ struct Evidence {
   std::vector<std::string> idle_names;
   std::optional<storage::DiskRecord> record;
   storage::DiskTerms terms;
+  bool is_open = false;  // The job knows its run, and passes over idle disks of another.
 
   storage::DiskVerdict verdict(const DiskReplies& idle) const {
     const storage::Stamp newest = record ? record->stamp : storage::Stamp();
@@ -87,7 +88,7 @@ struct Evidence {
       const storage::Listing& listing = idle[at].listing;
       if (idle[at].state == Reply::away && listing.run == 0) continue;
       const bool is_foreign = record && listing.run != 0 && listing.run != record->run;
-      const bool counts = is_foreign || has_a_vote(idle[at], newest);
+      const bool counts = is_foreign ? !is_open : has_a_vote(idle[at], newest);
       disks.push_back({.owner = idle_names[at],
                        .reach = counts ? storage::Reach::here : storage::Reach::away,
                        .listing = listing,
@@ -192,7 +193,7 @@ Request DiskSteps::survey(Loading& loading) {
 Request DiskSteps::survey_idle(Loading& loading) {
   const Evidence evidence{loading.ranks_disks(),
                           names_of(state_.idle_machines, settings_.idle.machines), loading.record,
-                          terms()};
+                          terms(), is_open()};
   return ask_idle(loading.idle, {}, [evidence](const DiskReplies& idle) {
     return evidence.verdict(idle).kind != storage::DiskVerdict::Kind::wait;
   });
@@ -216,7 +217,7 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
   }
   const Evidence evidence{loading.ranks_disks(),
                           names_of(state_.idle_machines, settings_.idle.machines), loading.record,
-                          terms()};
+                          terms(), is_open()};
   return evidence.verdict(loading.idle).why;
 }
 

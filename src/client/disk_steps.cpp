@@ -179,7 +179,8 @@ void DiskSteps::write_parts() noexcept {
   state_.writing = polled_;
   begin(DiskPhase::writing,
         [folder = CheckpointFolder(settings_.folder), record = *state_.record, stamp = polled_,
-         own = store_.confirmed.own, copies = store_.confirmed.copies, disk = state_.disk] {
+         own = store_.confirmed.own, copies = store_.confirmed.copies, disk = state_.disk,
+         on_progress = settings_.on_disk_progress] {
           const storage::Listing found = folder.claim(record.run, stamp.attempt);
           *disk = found.names();
           if (found.newest_record == storage::Stamp() || found.newest_record == record.stamp)
@@ -189,7 +190,7 @@ void DiskSteps::write_parts() noexcept {
             std::span<const std::byte> rest = images->bytes();
             for (const auto& [rank, size] : images->list()) {
               const storage::PartId part{record.run, stamp, static_cast<std::uint64_t>(rank)};
-              folder.write_part(part, images == &copies, rest.first(size));
+              folder.write_part(part, images == &copies, rest.first(size), on_progress);
               rest = rest.subspan(size);
             }
           }

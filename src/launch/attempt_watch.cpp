@@ -46,6 +46,10 @@ std::string AttemptWatch::tick() {
 // A rank may hang in a write of the program's own, and then no save would ever time out.
 bool AttemptWatch::should_give_way_for_its_disk() {
   const JobLayout& layout = launcher_.layout;
+  if (const auto note = launcher_.mailbox.read(bootstrap::Mailbox::kDiskProgress);
+      std::exchange(ranks_progress_, note) != note) {
+    ++*launcher_.job.named->disk_progress;
+  }
   if (launcher_.job.cluster.seat || layout.machines.size() == 1) return false;
   const bool hangs = disk_.hangs();
   launcher_.own.named.disk_stalls = disk_.stalls();

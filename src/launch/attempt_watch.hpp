@@ -48,6 +48,7 @@ class AttemptWatch {
 
   const LauncherContext& launcher_;
   AdminClient errands_;
+  std::optional<std::string> ranks_progress_;
   HostDisk disk_{launcher_.job};
   bool is_asking_ = false;
   std::size_t ticks_ = 0;

@@ -18,6 +18,9 @@ constexpr Duration kHungAfterAtFounding = std::chrono::seconds(12);
 // It goes by counts, so a launcher that was frozen has not waited meanwhile.
 constexpr Duration kBetweenCounts = std::chrono::milliseconds(500);
 constexpr Duration kLeastIdleTime = std::chrono::seconds(5);
+// Without the device's count, a rank's last sync shows no progress, nor do other programs' writes.
+// And such a folder may be shared by all machines. So looks are rarer, and it may idle longer.
+constexpr int kSlackWithoutCounts = 2;
 constexpr int kIdleTimesInATimeout = 120;
 
 dev_t device_that_counts_a_write_in(const CheckpointFolder& folder) {
@@ -65,7 +68,8 @@ const DiskCondition& HostDisk::look(bool is_wanted) {
       found->device = device_that_counts_a_write_in(folder);
       // That takes long to work out, but others that share the folder may have used the room.
       const auto is_short = [&] { return space(folder.path()).available < found->room_needed; };
-      if (!found->room_needed || is_short()) found->room_needed = folder.room_for_next_checkpoint();
+      if (!found->room_needed || is_short())
+        found->room_needed = folder.room_for_next_checkpoint([&] { ++*named->disk_progress; });
       if (is_short()) return;
     }
     found->condition.fitness = Fitness::fit;
@@ -77,7 +81,9 @@ void HostDisk::count_writes(Time now) {
   if (now <= counted_at_ + kBetweenCounts) return;
   const bool has_waited = next_ && asked_at_ <= counted_at_;
   const auto before = std::exchange(writes_, os::writes_completed(known_.device.value_or(0)));
-  idle_counts_ = has_waited && writes_ && writes_ == before ? idle_counts_ + 1 : 0;
+  const std::uint64_t progress = named_ ? named_->disk_progress->load() : 0;
+  const bool is_idle = std::exchange(progress_, progress) == progress && writes_ == before;
+  idle_counts_ = has_waited && is_idle ? idle_counts_ + 1 : 0;
   counted_at_ = now;
 }
 
@@ -87,8 +93,9 @@ bool HostDisk::stalls() const {
 
 bool HostDisk::hangs() {
   const Time now = Time::clock::now();
-  if (next_ || known_.device != 0 || now > asked_at_ + timeout_ / 4) look(true);
-  const Duration most_idle = std::max(kLeastIdleTime, timeout_ / kIdleTimesInATimeout);
+  const int slack = known_.device.value_or(0) == 0 ? kSlackWithoutCounts : 1;
+  if (next_ || now > asked_at_ + std::min(slack * kBetweenLooks, timeout_ / 4)) look(true);
+  const Duration most_idle = slack * std::max(kLeastIdleTime, timeout_ / kIdleTimesInATimeout);
   return next_ && (idle_counts_ * kBetweenCounts >= most_idle || now > asked_at_ + timeout_);
 }
 

@@ -15,7 +15,7 @@ class HostDisk {
   // without a run is written to.
   const DiskCondition& look(bool is_wanted);
   // In its place while ranks use the disk. A short write may wait long behind their checkpoints. So
-  // it has all of `disk-timeout`, unless the kernel says that the device completes no write at all.
+  // it has all of `disk-timeout`, unless neither they nor the device complete any write at all.
   bool hangs();
   // An early sign of that, as of the last look. If all disks pause at once, each host has heard
   // this of the others by the time that its own hangs.
@@ -42,6 +42,7 @@ class HostDisk {
   Finding known_;
   Time asked_at_;
   std::optional<std::uint64_t> writes_;  // That the device had completed,
+  std::uint64_t progress_ = 0;           // and NamedRun::disk_progress,
   Time counted_at_;                      // by then.
   int idle_counts_ = 0;                  // In a row, while a write of ours waited.
 };

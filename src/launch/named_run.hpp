@@ -1,7 +1,9 @@
 // A run that `gridcast create` has recorded, and what its launchers tell each other of it.
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <memory>
 
 #include "bootstrap/mailbox.hpp"
 #include "grid/holders.hpp"
@@ -57,6 +59,9 @@ struct NamedRun {
   // Without kLinks, as version 1 recorded it. An attempt writes such a record anew.
   storage::RunCommand command_in_first_form;
   std::filesystem::path folder;
+  // It rises whenever this machine is seen to get something done there. See HostDisk::hangs().
+  std::shared_ptr<std::atomic<std::uint64_t>> disk_progress =
+      std::make_shared<std::atomic<std::uint64_t>>();
   std::filesystem::path verdicts;  // Where to note how the run has ended, if anywhere.
   Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.
   std::uint64_t most_fruitless_attempts = 10;

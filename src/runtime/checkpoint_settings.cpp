@@ -73,6 +73,11 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
           .named_run = named.run,
           .attempt = {named.number, named.nonce},
           .idle = idle_disks_of(settings),
+          .on_disk_progress =
+              [folder = settings.mailbox] {
+                const auto now = Time::clock::now().time_since_epoch().count();
+                Mailbox(folder).rewrite(Mailbox::kDiskProgress, std::to_string(now), 0);
+              },
           .is_asked_to_stop =
               [folder = settings.mailbox] {
                 return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);

@@ -11,6 +11,7 @@
 
 #include "base/checksum.hpp"
 #include "os/descriptor.hpp"
+#include "storage/attempt_table.hpp"
 #include "storage/stored_file.hpp"
 
 namespace gridcast::storage {
@@ -19,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kDisk = "disk";
+constexpr std::string_view kTable = "disk/attempts";
 constexpr std::string_view kCopyOf = "copy-of-";
 constexpr std::string_view kFounding = ".founding";
 constexpr std::string_view kRun = "run-";
@@ -79,7 +81,18 @@ std::vector<std::string> names_in(const fs::path& folder) {
     names.push_back(entry->path().filename());
   if (error && error != std::errc::no_such_file_or_directory)
     throw std::system_error(error, "cannot read " + folder.string());
+  // NFS may give a name twice while the folder changes.
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
   return names;
+}
+
+// On NFS, one that another machine has just removed is stale.
+std::vector<std::string> names_in_checkpoint(const fs::path& folder) try {
+  return names_in(folder);
+} catch (const std::system_error& error) {
+  if (error.code().value() != ESTALE) throw;
+  return {};
 }
 
 std::set<DiskName> voters_among(const std::vector<std::string>& names, std::string_view kind,
@@ -93,9 +106,15 @@ std::set<DiskName> voters_among(const std::vector<std::string>& names, std::stri
 }
 
 // Only its name counts, so no damage to its contents can.
-void make_empty_file(const fs::path& file) {
-  const os::Descriptor made(os::checked(::open(file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666),
-                                        ("cannot write " + file.string()).c_str()));
+os::Descriptor make_empty_file(const fs::path& file) {
+  return os::Descriptor(os::checked(::open(file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666),
+                                    ("cannot write " + file.string()).c_str()));
+}
+
+// A folder's sync need not cover a new file in it. Claims are also in the table, and the run's name
+// in its records, but nothing repeats a disk's names.
+void make_name(const fs::path& file) {
+  os::checked(::fsync(make_empty_file(file).get()), ("cannot write " + file.string()).c_str());
 }
 
 // Thousands of ranks may share the file, and one is enough.
@@ -115,7 +134,7 @@ void make_folder(const fs::path& folder) {
 void propose_name(const fs::path& folder, DiskName name) {
   const fs::path draft = folder.parent_path() / temporary_name({});
   make_folder(draft);
-  make_empty_file(draft / fmt::format("{:016x}", name));
+  make_name(draft / fmt::format("{:016x}", name));
   sync_folder(draft);
   std::error_code error;
   fs::rename(draft, folder, error);
@@ -207,6 +226,10 @@ Listing CheckpointFolder::list() const {
     found.newest_run_record =
         std::max(found.newest_run_record, stamp_in(name, kRunRecord).value_or(Stamp()));
   }
+  const AttemptTable::Newest told = AttemptTable(path_ / kTable).read();
+  found.newest_claim = std::max(found.newest_claim, told.claim);
+  if (told.record > found.newest_record && fs::exists(file_of(told.record)))
+    found.newest_record = told.record;
   return found;
 }
 
@@ -278,7 +301,7 @@ void CheckpointFolder::rename_disk(const std::set<DiskName>& originals, DiskName
   const fs::path disk = path_ / kDisk;
   std::set kept = {fmt::format("{:016x}", own)};
   for (const DiskName original : originals) kept.insert(copy_mark(original));
-  for (const std::string& name : kept) make_empty_file(disk / name);
+  for (const std::string& name : kept) make_name(disk / name);
   sync_folder(disk);
   for (const std::string_view kind : {kCopyOf, std::string_view()}) {
     for (const std::string& name : names_in(disk)) {
@@ -313,7 +336,7 @@ bool CheckpointFolder::has_part(const PartId& part, bool is_copy) const {
 
 std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) const {
   std::set<std::uint64_t> ranks;
-  for (std::string_view name : names_in(folder_of(checkpoint))) {
+  for (std::string_view name : names_in_checkpoint(folder_of(checkpoint))) {
     if (std::uint64_t rank = 0; take(name, kPart, rank, 10)) ranks.insert(rank);
   }
   return ranks;
@@ -371,8 +394,10 @@ Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) con
       rename_disk(copy.originals, name_for_copy(before.newest_record, copy.origin, attempt));
   }
   if (before.run == 0) make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
-  if (before.newest_claim != attempt) make_empty_file(path_ / name_of(kClaim, {attempt}));
+  if (const fs::path claim = path_ / name_of(kClaim, {attempt}); !fs::exists(claim))
+    make_empty_file(claim);
   sync_folder(path_);
+  AttemptTable(path_ / kTable).note_claim(attempt);
   Listing found = require_newest(run, attempt);
   found.is_copy = examined.is_copy;
   if (found.disk == 0)
@@ -387,11 +412,12 @@ void CheckpointFolder::note_founding(const AttemptId& attempt) const {
 }
 
 void CheckpointFolder::write_part(const PartId& part, bool is_copy,
-                                  std::span<const std::byte> image) const {
+                                  std::span<const std::byte> image,
+                                  const OnProgress& on_progress) const {
   fs::path file = file_of(part);
   if (is_copy) file += kCopy;
   make_folder(file.parent_path());
-  write_stored_file(file, base::encode(part), image);
+  write_stored_file(file, base::encode(part), image, on_progress);
   sync_folder(file.parent_path());
   sync_folder(path_);
 }
@@ -418,6 +444,7 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
       if (::access(file.c_str(), F_OK) != 0) throw;
     }
   }
+  if (kind == kRecord) AttemptTable(path_ / kTable).note_record(stamp);
   sync_folder(path_);
   require_right();
 }
@@ -439,15 +466,16 @@ void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) 
   }
 }
 
-std::uintmax_t CheckpointFolder::room_for_next_checkpoint() const {
+std::uintmax_t CheckpointFolder::room_for_next_checkpoint(const OnProgress& on_progress) const {
   std::uintmax_t largest = 0;
   std::uintmax_t all = 0;
   for (const std::string& name : names_in(path_)) {
     if (!stamp_in(name, kCheckpoint)) continue;
     std::uintmax_t size = 0;
-    for (const std::string& part : names_in(path_ / name)) {
+    for (const std::string& part : names_in_checkpoint(path_ / name)) {
       struct stat status {};
       if (::stat((path_ / name / part).c_str(), &status) == 0) size += status.st_blocks * 512;
+      if (on_progress) on_progress();
     }
     largest = std::max(largest, size);
     all += size;

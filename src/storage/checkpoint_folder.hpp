@@ -9,6 +9,7 @@
 #include "base/codec.hpp"
 #include "storage/part_list.hpp"
 #include "storage/run_record.hpp"
+#include "storage/stored_file.hpp"
 
 namespace gridcast::storage {
 
@@ -67,7 +68,8 @@ class CheckpointFolder {
   PartList list_parts() const;  // A checkpoint whose folder cannot be read has none.
   // When it was last touched, by the file system's clock, or 0. That changes while its job lives.
   std::int64_t time_of_claim(const AttemptId& attempt) const;
-  std::uintmax_t room_for_next_checkpoint() const;  // In bytes, if it is like the largest here.
+  // In bytes, if it is like the largest here.
+  std::uintmax_t room_for_next_checkpoint(const OnProgress& on_progress = {}) const;
 
   // These return once what they made is synced.
   //
@@ -76,7 +78,8 @@ class CheckpointFolder {
   Listing claim(std::uint64_t run, const AttemptId& attempt) const;
   // Before the claim of a job that has found no record on any disk.
   void note_founding(const AttemptId& attempt) const;
-  void write_part(const PartId& part, bool is_copy, std::span<const std::byte> image) const;
+  void write_part(const PartId& part, bool is_copy, std::span<const std::byte> image,
+                  const OnProgress& on_progress = {}) const;
   // Throws unless no newer attempt has a claim even afterwards, and this is still that disk.
   void write_record(const DiskRecord& record, DiskName disk) const;
   void write_record_if_missing(const DiskRecord& record, DiskName disk) const;

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'G', 'R', 'I', 'D', 'C', 'A', 'S', 'T'};
 constexpr std::uint64_t kVersion = 1;
+constexpr std::size_t kPiece = std::size_t{8} << 20;
 
 static_assert(std::endian::native == std::endian::little);
 struct Envelope {
@@ -37,8 +38,7 @@ void sync(const os::Descriptor& open, const std::filesystem::path& path) {
 
 // Each whole piece starts on its way to the disk while the next is copied. That is only a hint.
 void write_at(const os::Descriptor& out, std::size_t offset, std::span<const std::byte> bytes,
-              const std::filesystem::path& path) {
-  constexpr std::size_t kPiece = std::size_t{8} << 20;
+              const std::filesystem::path& path, const OnProgress& on_progress = {}) {
   while (!bytes.empty()) {
     const std::size_t most = std::min(bytes.size(), kPiece - offset % kPiece);
     const ssize_t size = ::pwrite(out.get(), bytes.data(), most, static_cast<off_t>(offset));
@@ -48,6 +48,21 @@ void write_at(const os::Descriptor& out, std::size_t offset, std::span<const std
     if (offset % kPiece == 0)
       ::sync_file_range(out.get(), static_cast<off_t>(offset - kPiece), kPiece,
                         SYNC_FILE_RANGE_WRITE);
+    if (on_progress) on_progress();
+  }
+}
+
+// This leaves little for the sync, which shows no progress. Each error is reported only once, so
+// the sync would not repeat one.
+void await_pieces(const os::Descriptor& out, std::size_t size, const std::filesystem::path& path,
+                  const OnProgress& on_progress) {
+  for (std::size_t offset = 0; offset + kPiece <= size; offset += kPiece) {
+    if (::sync_file_range(out.get(), static_cast<off_t>(offset), kPiece,
+                          SYNC_FILE_RANGE_WAIT_BEFORE) != 0) {
+      const bool is_unknown = errno == ENOSYS || errno == EOPNOTSUPP || errno == EINVAL;
+      require_written(is_unknown ? 0 : errno, path);
+    }
+    on_progress();
   }
 }
 
@@ -100,16 +115,19 @@ os::Descriptor create(const std::filesystem::path& file) {
 }
 
 void fill(const os::Descriptor& out, const std::filesystem::path& file,
-          std::span<const std::byte> header, std::span<const std::byte> body) {
+          std::span<const std::byte> header, std::span<const std::byte> body,
+          const OnProgress& on_progress = {}) {
   // The envelope comes last, so that the disk is at work while the checksum is made.
   write_at(out, sizeof(Envelope), header, file);
-  write_at(out, sizeof(Envelope) + header.size(), body, file);
+  write_at(out, sizeof(Envelope) + header.size(), body, file, on_progress);
   const Envelope envelope{.header_size = header.size(),
                           .header_checksum = base::checksum(header),
                           .body_size = body.size(),
                           .body_checksum = base::checksum(body)};
   write_at(out, 0, std::as_bytes(std::span(&envelope, 1)), file);
+  if (on_progress) await_pieces(out, body.size(), file, on_progress);
   sync(out, file);
+  if (on_progress) on_progress();
 }
 
 }  // namespace
@@ -124,8 +142,8 @@ bool StoredFile::is_copy() const {
 }
 
 void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
-                       std::span<const std::byte> body) {
-  fill(create(file), file, header, body);
+                       std::span<const std::byte> body, const OnProgress& on_progress) {
+  fill(create(file), file, header, body, on_progress);
 }
 
 void write_sealed_file(const std::filesystem::path& file, std::span<const std::byte> header) {
@@ -135,10 +153,11 @@ void write_sealed_file(const std::filesystem::path& file, std::span<const std::b
   fill(out, file, header, base::encode(origin.value()));
 }
 
+// Some network file systems have no sync for a folder, since their servers make each change to it.
 void sync_folder(const std::filesystem::path& folder) {
   const os::Descriptor open(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   require_written(open ? 0 : errno, folder);
-  sync(open, folder);
+  require_written(::fsync(open.get()) == 0 || errno == EINVAL ? 0 : errno, folder);
 }
 
 StoredFile read_stored_file(const std::filesystem::path& file) {

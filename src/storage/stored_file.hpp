@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/codec.hpp"
 
@@ -26,10 +27,13 @@ struct StoredFile {
   bool is_copy() const;
 };
 
+// Hears of each piece of a long task, which tells a busy disk from one that hangs.
+using OnProgress = std::function<void()>;
+
 // Returns once the contents are synced. The name is not, until its folder is. Throws
 // std::system_error.
 void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
-                       std::span<const std::byte> body);
+                       std::span<const std::byte> body, const OnProgress& on_progress = {});
 // Likewise. Its body is a *seal*, which holds its own origin.
 void write_sealed_file(const std::filesystem::path& file, std::span<const std::byte> header);
 void sync_folder(const std::filesystem::path& folder);

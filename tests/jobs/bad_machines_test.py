@@ -2,7 +2,7 @@
 
 import signal
 
-from harness import known_issue, main, unsanitized, wait_until, within
+from harness import main, unsanitized, wait_until, within
 from machine_room import send
 from sites_test import Site
 from troubled_run import TroubledRun
@@ -43,12 +43,6 @@ class OneBadMachine(TroubledRun, Site):
         self.assert_resumes(confirmed, unless="attempt 7 of run sea begins")
 
     @unsanitized
-    @known_issue(
-        "delay",
-        trigger="One machine's checkpoint folder hangs, on NFS, Btrfs, ZFS or Lustre.",
-        effect="The run stands still for `disk-timeout`, though spares are free.",
-        way_round="Set a shorter `disk-timeout`.",
-    )
     def test_whose_folder_hangs_is_replaced_though_the_kernel_counts_no_writes_there(self) -> None:
         self.plan(4, "--spares", 1, "--may-differ", "LD_PRELOAD")
         mounts = self.enclosure("-m", "mkdir tmp disk-1 && mount -t tmpfs none disk-1")
@@ -61,6 +55,22 @@ class OneBadMachine(TroubledRun, Site):
         self.allow("no-saves")
         wait_until((self.folder / "tmp/sync-has-hung").exists, "a sync to hang")
         self.assertTrue(within(PROMISED_SECONDS, lambda: self.last("confirmed") > known), "the run stands still")
+
+    @unsanitized
+    def test_whose_folder_is_only_busy_stays_though_the_kernel_counts_no_writes_there(self) -> None:
+        self.plan(4, "--spares", 1, "--may-differ", "LD_PRELOAD")
+        self.steer("bytes", 1 << 20)
+        mounts = self.enclosure("-m", "mkdir tmp disk-1 && mount -t tmpfs none disk-1")
+        preload = f"LD_PRELOAD={self.program('libslow_writes.so')}"
+        self.entries[1] = ["nsenter", "-t", mounts.pid, "-m", "-w", "env", preload]
+        self.under_way()
+        self.stop_saving()
+        self.steer("tmp/disk-will-be-busy")
+        self.allow("no-saves")
+        wait_until((self.folder / "tmp/disk-is-busy").exists, "a long write")
+        self.assertFalse(within(20, lambda: "takes over" in self.output()), "it was taken to hang")
+        self.allow("tmp/disk-is-busy")
+        self.assert_goes_on(unless="takes over")
 
     def test_that_was_away_at_the_end_does_not_wait_for_ever(self) -> None:
         self.plan(4, "--spares", 1)
@@ -154,12 +164,6 @@ class AFolderWithCachedListings(TroubledRun):
         self.overlap_two_jobs()
 
     @unsanitized
-    @known_issue(
-        "lost data",
-        trigger="Two jobs overlap on a folder whose listings are cached, as NFS may do.",
-        effect="The older one goes on confirming, and removes the newer one's checkpoint.",
-        way_round="Mount it with `lookupcache=positive,acdirmin=0,acdirmax=0`.",
-    )
     def test_is_safe_from_an_older_job(self) -> None:
         self.overlap_two_jobs("env", f"LD_PRELOAD={self.program('libstale_listings.so')}")
 

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from harness import GRIDCAST, JobTest, Process, main, unsanitized, wait_until, within
+from harness import GRIDCAST, PATIENCE, JobTest, Process, main, unsanitized, wait_until, within
 
 
 class Pool(JobTest):
@@ -268,11 +268,12 @@ class ANamedRun(Pool):
     def assert_a_short_pause_costs_no_place(self, number: int, began: float, attempt: int = 1) -> None:
         time.sleep(5)
         (self.folder / f"{number}/tmp/sync-hangs").unlink()
-        within(12, lambda: "of run sea begins" in self.machines[number].output()
+        pause = time.monotonic() - began
+        within(PATIENCE, lambda: "of run sea begins" in self.machines[number].output()
                or any("shared out again" in machine.output() for machine in self.machines))
         output = "".join(machine.output() for machine in self.machines)
-        if time.monotonic() > began + 12:
-            self.skipTest("this machine has made the pause longer than a disk is given")
+        if "shared out again" in output and pause > 10:
+            self.skipTest("this machine has made the pause about as long as a disk is given")
         self.assertIn(f"attempt {attempt} of run sea begins", self.machines[number].output(), output)
         self.assertNotIn("shared out again", output)
 

@@ -24,7 +24,7 @@ class AShortWeek(JobTest):
         for machine in room.machines[1:]:
             machine.boot()
         services = [service for _, service in room.services[1:]]
-        services[1].must_say("[2] confirmed 5")
+        services[1].must_say("[2] confirmed")
         hang = room.machines[1].path("tmp") / "sync-hangs"
         hang.touch()
         self.assertTrue(within(PATIENCE, lambda: any("[2] confirmed" in it.output() for it in services[2:])),

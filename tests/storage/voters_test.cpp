@@ -1,0 +1,96 @@
+// Which disks become voters, and which may stand for them.
+#include <gmock/gmock.h>
+
+#include "disk_job.hpp"
+#include "storage/checkpoint_folder.hpp"
+
+namespace gridcast {
+namespace {
+
+namespace fs = std::filesystem;
+using storage::choose_voters;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+void merge(const fs::path& from, const fs::path& into) {
+  fs::copy(from, into, fs::copy_options::recursive | fs::copy_options::skip_existing);
+}
+
+TEST(Voters, AreAllTheDisksHereUnlessOneHasAllParts) {
+  EXPECT_THAT(choose_voters({.holders = {3, 1, 3}, .others = {2}}, {1}), ElementsAre(1, 2, 3));
+  EXPECT_THAT(choose_voters({.holders = {3, 3}, .others = {1, 2}}, {3}), ElementsAre(3));
+}
+
+TEST(Voters, KeepOneThatIsAwayOnlyIfTwoWouldBeLeft) {
+  EXPECT_THAT(choose_voters({.holders = {1, 2}, .is_any_away = true}, {1, 2, 3}),
+              ElementsAre(1, 2, 3));
+  EXPECT_THAT(choose_voters({.holders = {1, 2, 3}, .is_any_away = true}, {1, 2, 3, 4}),
+              ElementsAre(1, 2, 3));
+}
+
+TEST(Voters, ThatAreTwoLeaveTheSecondVoteWithTheSenior) {
+  EXPECT_THAT(choose_voters({.holders = {1, 2}}, {2}), ElementsAre(1, 2, 2));
+  EXPECT_THAT(choose_voters({.holders = {1, 2}}, {1, 2, 2}), ElementsAre(1, 2, 2));
+  EXPECT_THAT(choose_voters({.holders = {2, 1}}, {1, 2}), ElementsAre(1, 2, 2));
+}
+
+TEST(TwoDisks, GoOnWithoutTheJuniorWhichThenCannotTakeTheRunBack) {
+  DiskJob job;
+  job.shape = {2, 2};
+  job.save(1);
+  job.disk_of_row = {0, 2};
+  job.save(2);
+  job.disk_of_row = {3, 1};
+  EXPECT_THAT(job.restored(), HasSubstr("only 1 of the run's 2 disks"));
+  job.disk_of_row = {0, 1};
+  EXPECT_EQ(job.restored(), "mark 2");
+}
+
+TEST(TwoDisks, DoNotGoOnFromABackupOfTheSenior) {
+  DiskJob job;
+  job.shape = {2, 2};
+  job.save(1);
+  merge(job.disk(0), job.disk(2));
+  job.save(2);
+  job.disk_of_row = {2, 3};
+  EXPECT_THAT(job.restored(), HasSubstr("1 of them as a copy"));
+}
+
+TEST(MergedFolders, CountForEachOfTheirDisksButOnlyIfNoneIsMissing) {
+  for (const int into : {0, 3}) {  // One of the run's, or a new one.
+    DiskJob job;
+    job.save(1);
+    for (const int machine : {0, 1}) {
+      if (machine != into) merge(job.disk(machine), job.disk(into));
+    }
+    job.disk_of_row = {into, 4, 5};
+    EXPECT_THAT(job.restored(), HasSubstr("--lost-disks"));
+    job.disk_of_row = {into, 4, 2};
+    job.save(2);
+    fs::remove_all(job.disk(2));
+    EXPECT_EQ(job.restored(), "mark 2");
+  }
+}
+
+TEST(AFileSystem, ThatCannotSyncAFolderKeepsCheckpoints) {
+  DiskJob job;
+  job.on_sync([](const fs::path& path, int /*descriptor*/) {
+    std::error_code ignored;
+    return fs::is_directory(path, ignored) ? EINVAL : 0;
+  });
+  job.save(1);
+  EXPECT_EQ(job.restored(), "mark 1");
+}
+
+TEST(AClaim, CountsThoughNoListingShowsIt) {
+  const DiskJob job;
+  const storage::CheckpointFolder folder(job.disk(0));
+  const storage::DiskName disk = folder.claim(7, {1, 5}).disk;
+  folder.claim(7, {1, 6});
+  fs::remove(job.find(0, "attempt-", "6-0"));
+  EXPECT_THROW(folder.write_record({.run = 7, .stamp = {{1, 5}, 9}}, disk), std::runtime_error);
+  EXPECT_THROW(folder.claim(7, {1, 5}), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace gridcast
