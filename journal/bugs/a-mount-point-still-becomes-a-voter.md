@@ -9,13 +9,11 @@
 **Fix, of the first case.** Before the first checkpoint, if there is just one disk that partners share, only that becomes a voter. No save could succeed on the others beside it.
 `disks.pml` has that choice.
 
-**Not fixed: two machines.** The job sees one disk with the run and one empty folder, just as after a move from a shared folder to the machines' own disks, where saves must succeed.
+**Fix, for two machines.** The job sees one disk with the run and one empty folder, just as after a move from a shared folder to the machines' own disks. So it cannot refuse that save.
+But [the senior of two disks breaks the tie](one-lost-disk-of-two-strands-a-run.md), and that is the shared folder.
 
-| considered | why not |
-| --- | --- |
-| Refusing that save | It would refuse that move too, and a run that is created on one of two machines. |
-| Letting the older of two disks break the tie | It should be safe, since every majority would have that disk. But it needs a new field in the record, and changes who may confirm. |
+**What is left.** If rank 0's machine lacks the mount in the very first job of `gridcast run` on two machines, its mount point is the senior. Nothing tells that from a disk of its own that is then lost.
 
-**Tests.** `ASharedFolderThatOneMachineLacked` in `tests/jobs/moved_runs_test.py`, whose case of two machines is expected to fail, and `ASharedFolder.*InTheFirstJob` in `tests/storage`.
+**Tests.** `ASharedFolderThatOneMachineLacked` in `tests/jobs/moved_runs_test.py`, and `ASharedFolder.*InTheFirstJob` in `tests/storage`.
 
 **Cost.** A run that has no checkpoint, and whose saves are refused, needs `--lost-disks` if it then loses that one disk.

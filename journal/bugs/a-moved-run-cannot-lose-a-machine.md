@@ -8,15 +8,16 @@ The run then waited for `--lost-disks`, though a machine of spares was free. `b9
 **Cause.** Folders counted as copies until the ranks wrote a record, though the launchers had claimed all of them together.
 
 **Fix.** The launchers write the two records that change the disks' names, before they start ranks. The rules of voting are as they were, and `disks.pml` does not tell launchers from ranks.
-They do so only if each disk is there once, with the newest record, so that the set neither grows nor gains a stale disk.
+They do so only if each disk is there once, with a record. That may be an old one, as an idle machine's usually is.
 
 | not taken | why |
 | --- | --- |
 | Letting a claimed copy vote as its original | The original may come back and vote too. And a stale backup is claimed as well. |
 | One record, with the new names alone | If it reaches one disk only, the old set and the new have majorities that need not meet. |
 
-**What is left.** A machine that is lost before those records are written is as one that is away at the start. That lasts until the first restore under `gridcast run`, whose launchers claim nothing,
-and for folders whose records differ.
+**What is left, and why no rule can end it.** A machine that is lost before those records are written is as one that is away at the start. Under `gridcast run`, whose launchers claim nothing, that lasts until the first restore.
+The job then sees copies of most disks, and nothing of the last. It would see the same files if those copies were last week's backups, their originals were unmounted, and the last machine had today's checkpoint.
+It must not go on there, so it cannot here. Only the person who copied them knows, and `--lost-disks` is how they say so. `jobs.AMachineThatIsLostBeforeTheFirstRestore.is_replaced_if_it_never_came_after_the_move` is expected to fail.
 
 **Test.** `AMachineThatIsLostBeforeTheFirstRestore` in `tests/jobs/moved_runs_test.py`.
 

@@ -7,13 +7,13 @@ Its backup was put back. Beside one stale disk, and with the newest away, the ru
 
 **Cause.** [A copy is told by the seal](a-copy-votes-as-its-disk.md) of its newest `confirmed-` file. That folder had a name but no such file, so it passed for the disk.
 
-**Fix.** Once there is a checkpoint, a disk joins a set only with its parts. So a member that has neither parts nor a record has forgotten them, and counts as a copy (`Votes::blank`).
+**Fix.** Once there is a checkpoint, a disk joins a set only with a record or its parts. So a member that has neither parts nor a record has forgotten them, and counts as a copy (`Votes::blank`).
 
 **A failed attempt.** At first such a folder always counted as a copy. `PowerCuts.AtEveryStepOfASaveLoseNothingConfirmedEvenWithOneDisk` then failed: a run's first record
 names disks that have nothing yet, and the power may fail before it has reached them.
 
-**What is left.** Two backups still pass for their disks, since each looks like a power cut that must be survived. One was made between a disk's first parts and its first record.
-The other is blank, and lies beside a stale disk whose record has no checkpoint. The design above ends both, by giving a disk a record before it joins.
+**What is left.** Two backups still pass for their disks, since each looks like a power cut that must be survived. One was made between a disk's first parts and its first record, which only earlier releases wrote in that order.
+The other is blank, and lies beside a stale disk whose record has no checkpoint.
 
 **Test.** `jobs.AFormerSparesDisk.does_not_vote_if_it_is_a_backup_with_no_record`. `seats.pml` has the stricter rule, and catches the planted bug `a-folder-with-no-record-votes`.
 No model has this rule exactly as it is built.

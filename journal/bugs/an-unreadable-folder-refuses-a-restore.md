@@ -6,9 +6,9 @@
 
 **Cause.** The search for other ranks' parts forgave a file that it could not read, but not a folder.
 
-**Fix.** Such a folder counts as empty. The run's own folder is another matter: if a rank cannot list that, `gridcast run` still refuses the restore.
-That is open, and `AFolderThatCannotBeListed` in `tests/jobs/run_folders_test.py` shows it. No fix was tried: such a disk takes no claim either, so its ranks would have to move first.
+**Fix.** Such a folder counts as empty. If a rank cannot list the run's own folder, that disk is absent: it takes no claim and no record, and the others must be a majority.
+The restore then succeeds. Each flush is still refused while a rank sits there, as for any disk that fails, and saves go to memory.
 
-**Test.** `AFolderOfParts.ThatCannotBeReadIsMadeUpByTheCopies` in `tests/storage`.
+**Test.** `AFolderOfParts.ThatCannotBeReadIsMadeUpByTheCopies` in `tests/storage`, and `jobs.AFolderThatCannotBeListed`.
 
 **Cost.** None.

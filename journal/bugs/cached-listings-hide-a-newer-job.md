@@ -1,12 +1,22 @@
-# Cached listings hide a newer job from an older one
+# Cached listings hid a newer job from an older one
 
-**Open.** `jobs.AFolderWithCachedListings.is_safe_from_an_older_job` shows it.
+**Found by** reading, as a limit of NFS with its default caching.
 
-It was a known limit of NFS with its default caching, found by reading. A job learns of a newer claim only by listing its folder
-(`CheckpointFolder::require_newest()`).
+**How it showed.** A second job restored and ended while the first ran. The first went on confirming, and removed the checkpoint that the second's record named. That record was the newest, so every later restore was refused.
 
-In the test, a second job restores and ends while the first runs. The first goes on confirming, and removes the checkpoint that the second's record
-names. That record is the newest, so every later restore is refused.
+**Cause.** Jobs learned of each other's claims and records only by listing the folder.
 
-The cache is a preloaded `readdir()` that leaves the second job's names out. No real NFS mount was tried, so how long its listings stay stale for a
-client that is itself writing to the folder is not known.
+**Fix.** Both are also noted in one file, `disk/attempts`, which each listing opens. NFS promises that a file which is opened shows what others wrote before closing it.
+
+| considered | why not |
+| --- | --- |
+| Looking a newer claim up by its name | Its nonce is unknown, and NFS caches the absence of a name too. |
+| Removing the older job's claim | The newer job's listing may be stale as well. |
+| One line that is replaced under a lock | A frozen job could hold the lock, and that is the job to be fenced off. |
+
+Each attempt has its own row. Only two that took one number race for it, under a lock for which neither waits over a second.
+
+**Tests.** `jobs.AFolderWithCachedListings.is_safe_from_an_older_job`, whose cache is a preloaded `readdir()`, and `AClaim.CountsThoughNoListingShowsIt`. No real NFS mount was tried.
+
+**Cost.** One more file to read in each listing, and one more sync in each attempt. Earlier releases ignore the file, so a job of theirs is still fenced off only by listings.
+Copies that are made of hard links share it, so two runs that go on from such copies end each other's attempts.

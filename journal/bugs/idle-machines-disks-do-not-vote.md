@@ -1,12 +1,18 @@
-# The disks of machines without ranks do not vote
+# The disks of machines without ranks did not vote
 
-**Open.** The three tests `jobs.DisksWithoutRanks.vote_when_*` show it.
+**Found by** independent checks of the promises, of named runs and of the disks, each with a case of its own.
 
-Independent checks of the promises, of named runs and of the disks each found a case. In all, saves are refused with "only 1 of the run's disks".
+**How it showed.** Saves were refused with "only 1 of the run's disks":
 
-- Of three machines, one has only spares. Another is lost.
-- Two machines of three reboot in turn. The first is back in the job, but has no rank yet.
-- Two machines of five were replaced by machines of spares. They return together, and their ranks go home.
+- Of three machines, one had only spares. Another was lost.
+- Two machines of three rebooted in turn. The first was back in the job, but had no rank yet.
+- Two machines of five were replaced by machines of spares. They returned together, and their ranks went home.
 
-By reading, `DiskSteps::begin_record_of_parts()` takes both the voters and the next set from the disks that ranks have just written to. So a machine of
-spares is in no set, a set shrinks for a mere absence, and ranks that move can leave its majority behind.
+**Cause.** Both the votes and the next voters were the disks that ranks had just written to. So a machine of spares was in no set, a set shrank for a mere absence, and ranks that moved could leave its majority behind.
+
+**Fix.** [An idle machine's launcher votes for its disk](../decisions/how-idle-disks-vote.md), and `storage::choose_voters()` takes every disk that is here.
+
+**Tests.** `jobs.DisksWithoutRanks`, `jobs.AnIdleDisk`, and `Voters` in `tests/storage`.
+
+**A test that was wrong.** While this was built, the short week failed once with "it went back past a checkpoint on disk", from step 300 to 275. It took any three new records for three checkpoints.
+But a change of voters writes two records of one checkpoint, and a move that interrupts it another. By its log, ranks had gone home at step 325, and the power failed at 400, before a later checkpoint could be written. It now reads which checkpoint each record names.

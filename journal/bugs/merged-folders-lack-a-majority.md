@@ -1,9 +1,13 @@
-# Folders that are merged into one lack a majority
+# Folders that were merged into one lacked a majority
 
-**Open.** `jobs.FoldersThatHaveMoved.count_when_they_are_merged_into_a_shared_one` shows it.
+**Found by** an independent check of the disks.
 
-An independent check of the disks found it. Three machines' folders were copied into one shared folder, and the run waited for its disks.
-[The fix for copies](a-copy-votes-as-its-disk.md) ended the other cases of this kind.
+**How it showed.** Three machines' folders were copied into one shared folder, and the run waited for its disks.
 
-By reading, the folder has all three names in `disk/`, but a `storage::Listing` answers for two at most: `disk` and `copy_of`. Copies count only if no
-disk of the set is missing.
+**Cause.** The folder had all three names in `disk/`, but answered for one. [Copies count](a-copy-votes-as-its-disk.md) only if no disk of the set is missing.
+
+**Fix.** A folder with several names of one set is a copy of each, even if it was one of those disks. Ranks trade listings of a fixed size, so it tells the sum of the further names. Names are random, so the sums show whether any is missing.
+
+**What is left.** That errs towards waiting if a disk is there both merged and by itself, while another is only merged. So it does for folders that were copied in the middle of a change of voters.
+
+**Tests.** `jobs.FoldersThatHaveMoved.count_when_they_are_merged_into_a_shared_one`, and `MergedFolders` in `tests/storage`.

@@ -1,9 +1,23 @@
 # One lost disk of two strands a run
 
-**Open.** `jobs.OneLostDisk.is_outlived_by_a_run_on_two_machines` shows it.
+**Half of it is open, and no rule can end that half.** `jobs.OneLostDisk.is_outlived_by_a_run_on_two_machines_if_it_began_there` shows it.
 
-It was [a choice](../decisions/checkpoints-on-disk.md). An independent check of the promises pointed out that promise 13 says "any one machine's disk".
-The other disk has every part, but one of two is no majority, so the run waits for `--lost-disks`.
+**Found by** an independent check of the promises, since promise 13 says "any one machine's disk". The other disk had every part, but the run waited for `--lost-disks`.
 
-An empty folder may be a disk that is only unmounted. If either disk could go on alone, each might do so in turn, and the second would go back past
-what the first had confirmed. No fix has been tried.
+**Cause.** One of two is no majority.
+
+**Fix, for one of the two.** The *senior* disk is listed twice, so it has two votes of three. It is the one that had more votes before, or else rank 0's. Every majority has it, so any two meet.
+A copy of it still counts only if the other disk is there. `disks.pml` has the rule, and catches `half-of-the-disks-suffice`, in which both break the tie.
+
+**Why not for both.** An empty folder looks the same whether its disk is lost or only unmounted. Suppose that either disk could go on beside an empty folder.
+Let B be unmounted, and A go on and confirm. Then let B be mounted, which hides what was written to its mount point, and A be unmounted. B's machine now sees just what it would if A had been lost at the start.
+So it goes on, from before what A confirmed. A third vote settles that, and a third machine gives one even if it has only spares.
+
+| considered | why not |
+| --- | --- |
+| The senior as the only voter | Its backup would be all of the run's disks, and could take the run back. |
+| A third vote in each machine's home or temporary folder | It is lost with a whole machine, so the same two histories remain. |
+
+**Tests.** `jobs.OneLostDisk.is_outlived_by_a_run_on_two_machines`, and `TwoDisks` in `tests/storage`. `without_a_majority_of_its_disks_unless_it_is_told_to` now removes the senior.
+
+**Cost.** A [snapshot](a-copy-votes-as-its-disk.md) of the senior passes for it, and now takes a run on two machines back if the other disk is away. Records of two disks that earlier releases wrote get their senior with the next checkpoint.

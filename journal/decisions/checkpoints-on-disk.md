@@ -15,7 +15,7 @@ Both count on a parallel file system for the worst faults, where we may have onl
 | Who writes a shared folder's record? | Every rank that finds it missing. | One steward for each disk's name leaves a cloned disk with stale records, from which a job could go back silently. |
 | Two jobs on one run | Each syncs its own file and then looks for the other's. | Locks do not span local disks, and outlive their owners on some shared ones. |
 | The set of disks changes | A record with both sets, and then one with the new. | Checking a disk's own older records lets a disk that returns after a long time veto for ever. Keeping the old set for good fails on the next single loss. |
-| Two disks, and one is lost | The job stops until it is given `lost-disks`. | Either half could go on alone, each with a new disk, and one would go back past the other's checkpoint. |
+| Two disks, and one is lost | [The senior goes on](../bugs/one-lost-disk-of-two-strands-a-run.md). The other stops until it is given `lost-disks`. | Either half could go on alone, each with a new disk, and one would go back past the other's checkpoint. |
 | A new job's first act | It records the checkpoint that it has loaded again, as its own. | Otherwise it may not remove its predecessors' half-written ones, and a job that keeps crashing fills the disk. |
 | An incomplete checkpoint | `refused` | `no_checkpoint` sends the documented loop to `start_over()`. That was the ocean's old bug. |
 

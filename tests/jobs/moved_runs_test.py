@@ -4,7 +4,7 @@ import re
 import shutil
 from pathlib import Path
 
-from harness import GRIDCAST, Process, main, wait_until
+from harness import GRIDCAST, Process, known_issue, main, wait_until
 from steered_run import SAVED, SteeredRun
 
 
@@ -128,6 +128,22 @@ class AMachineThatIsLostBeforeTheFirstRestore(DisksTest):
             machine.must_say("waits to join")
         self.machines.pop(1).end()
         self.allow("no-join")
+        self.assert_needs_no_person()
+
+    @known_issue(
+        "stranded run",
+        trigger="A run is moved by copying, and loses a machine before it has begun on all of them.",
+        effect="It waits for that machine, since the other copies might be old backups.",
+        way_round="Start it once with `--lost-disks`.",
+    )
+    def test_is_replaced_if_it_never_came_after_the_move(self) -> None:
+        self.plan(4, "--spares", 2, columns=2)
+        self.under_way()
+        self.stop_at_a_checkpoint()
+        self.move()
+        self.machines.clear()
+        for at in 0, 2, 3:
+            self.start(at)
         self.assert_needs_no_person()
 
 
