@@ -1,8 +1,8 @@
 // Which disks a record names, and how it gets their votes. disk_steps.hpp has the invariants.
 //
 // An errand is heard by every launcher, so idle machines get one only if it is news or is needed:
-// the voters or the idle machines have changed, or the ranks' own disks are no majority. A disk
-// with an old record votes as well as any.
+// the voters or the idle machines have changed, the run has its first checkpoint, or the ranks' own
+// disks are no majority. A disk with an old record votes as well as any.
 #include <algorithm>
 
 #include "client/disk_steps.hpp"
@@ -157,15 +157,19 @@ std::function<void()> DiskSteps::gathering_of_votes() {
   const storage::DiskErrand& last = state_.errand;
   if (self_ != 0 || (state_.idle_machines.empty() && last.machines.empty())) return [] {};
   const auto lack = std::bind_front(lack_of_votes, record, state_.ranks_votes);
+  // An old record that has no checkpoint could make the run begin afresh.
+  const bool is_first = record.checkpoint && last.record && !last.record->checkpoint;
   const bool is_news = std::exchange(state_.owes_idle_a_record, false) ||
                        last.machines != state_.idle_machines || !last.record ||
-                       last.record->disk_sets != record.disk_sets;
+                       last.record->disk_sets != record.disk_sets || is_first;
   if (!is_news && lack(DiskReplies()).empty()) return [] {};
-  const auto ask = errand_task({.run = record.run,
-                                .attempt = record.stamp.attempt,
-                                .record = record,
-                                .confirmed = state_.last_confirmed},
-                               [lack](const DiskReplies& idle) { return lack(idle).empty(); }, {});
+  const auto ask = errand_task(
+      {.run = record.run,
+       .attempt = record.stamp.attempt,
+       .record = record,
+       .confirmed = state_.last_confirmed},
+      [lack](const DiskReplies& idle) { return lack(idle).empty(); },
+      is_first ? live_machines() : std::set<std::uint64_t>());
   return [ask, lack] {
     if (const std::string why = lack(ask()); !why.empty()) throw std::runtime_error(why);
   };

@@ -11,6 +11,9 @@ namespace {
 
 using Kind = DiskVerdict::Kind;
 
+constexpr const char* kPartsWithoutARecord =
+    "the folder holds checkpoints, but no `confirmed-` file says which is whole";
+
 bool counts(DiskState state) { return state >= DiskState::empty; }
 
 // A job with no name is of the run that has the newest record, or else of any that has a claim.
@@ -52,6 +55,12 @@ class Judge {
     for (const std::size_t at : counted_) disks_[at].listing.add_to(votes);
     if (std::string why = lack_of_majority(*record, votes); !why.empty() && !terms_.lost_disks)
       return {Kind::wait, why};
+    // A disk gets a record before any parts, so it has lost one.
+    const auto has_only_parts = [this](std::size_t at) {
+      return states_[at] == DiskState::empty && disks_[at].listing.checkpoints > 0;
+    };
+    if (!record->checkpoint && std::ranges::any_of(counted_, has_only_parts))
+      return {Kind::refuse, kPartsWithoutARecord};
     return with_seats(*record);
   }
 
@@ -83,8 +92,7 @@ class Judge {
                                    std::ranges::count_if(disks_, &SeenDisk::has_ranks);
     for (const SeenDisk& disk : disks_) {
       if (disk.listing.checkpoints > 0) {
-        return {Kind::refuse,
-                "the folder holds checkpoints, but no `confirmed-` file says which is whole"};
+        return {Kind::refuse, kPartsWithoutARecord};
       }
       if (disk.listing.newest_claim.number > 0 && !(is_founding(disk) && are_most_founding)) {
         return {Kind::wait,

@@ -48,7 +48,10 @@ std::string lack_of_majority(const DiskRecord& record, const Votes& votes) {
   };
   for (const DiskSet& recorded : record.disk_sets) {
     const std::size_t present = std::ranges::count_if(recorded, is_original);
-    if (2 * present > recorded.size() || are_all_here(votes.folders, recorded)) continue;
+    if (2 * present > recorded.size()) continue;
+    // The senior of two may have gone on alone, so the junior cannot vouch for a copy of it.
+    const bool has_a_senior = std::ranges::adjacent_find(recorded) != recorded.end();
+    if (!(has_a_senior && present > 0) && are_all_here(votes.folders, recorded)) continue;
     std::set<DiskName> here;
     for (const FolderNames& folder : votes.folders) here.insert(folder.place_in(recorded));
     here.erase(0);

@@ -82,7 +82,7 @@ struct Candidates {
 DiskSet choose_voters(const Candidates& here, const DiskSet& last);
 
 // Empty if the job has, of each of the record's sets, a majority of the originals. Copies
-// count too if no disk of that set is missing.
+// count too if no disk of that set is missing, but the senior's only if the junior is a copy too.
 std::string lack_of_majority(const DiskRecord& record, const Votes& votes);
 
 }  // namespace gridcast::storage

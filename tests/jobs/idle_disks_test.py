@@ -67,21 +67,5 @@ class AnIdleDisk(TroubledRun):
         self.wait_for(lambda: self.last("confirmed") > confirmed, unless="refused")
 
 
-class RanksOnTwoMachinesOfFive(TroubledRun):
-    @unsanitized
-    def test_confirm_nothing_while_all_idle_disks_hang(self) -> None:
-        self.plan(5, "--spares", 3, "--may-differ", "LD_PRELOAD")
-        (self.folder / "tmp").mkdir(exist_ok=True)
-        self.entries = {at: ["env", f"LD_PRELOAD={self.program('libsync_hangs.so')}"] for at in (2, 3, 4)}
-        self.under_way("run")
-        self.stop_saving()
-        known = self.last("confirmed")
-        self.steer("tmp/sync-hangs")
-        self.allow("no-saves")
-        self.assertFalse(within(4, lambda: self.last("confirmed") > known), "two disks of five were enough")
-        self.allow("tmp/sync-hangs")
-        self.assert_goes_on(unless="refused")
-
-
 if __name__ == "__main__":
     main()

@@ -33,8 +33,11 @@
 // Of two disks, the first has two votes.
 #define HAS_SENIOR(some, n) ((n) == 1 && HAS(some, 2) || (n) == 3 && HAS(some, 0))
 #define CARRIES(some, n) (2 * COUNT(some) > COUNT(SET(n)) || HAS_SENIOR(some, n))
+// A senior may have gone on alone, so its junior cannot vouch for a copy of it.
+#define MAY_VOUCH(some, n) (COUNT(SET(n)) != 2 || ((some) & SET(n) & ~copies) == 0)
 #define SUFFICES(some, list, n) \
-  (!HAS(list, n) || ALL_ARE_HERE(some, n) || CARRIES((some) & ~copies & SET(n), n))
+  (!HAS(list, n) || ALL_ARE_HERE(some, n) && MAY_VOUCH(some, n) || \
+   CARRIES((some) & ~copies & SET(n), n))
 #define IS_QUORUM(some, list) \
   (SUFFICES(some, list, 0) && SUFFICES(some, list, 1) && SUFFICES(some, list, 2) && \
    SUFFICES(some, list, 3) && SUFFICES(some, list, 4) && SUFFICES(some, list, 5))
@@ -132,6 +135,7 @@ proctype backup() {
     COPY(old, record[disk]); old_claim = claim[disk]; old_parts = parts[disk]; old_named = named[disk]
   }
   atomic {
+    SET(old.last) != 1 << disk;  // A backup of an only voter cannot be told from a move.
     powerless = started; copies = 1 << disk;
     COPY(record[disk], old); claim[disk] = old_claim; parts[disk] = old_parts; named[disk] = old_named;
     lost = copies
@@ -198,7 +202,7 @@ end:
 init {
   byte n;
   atomic {
-    if :: !BACKUPS -> begins_empty = true :: SAVERS > 0 fi;
+    if :: BACKUPS != 1 -> begins_empty = true :: SAVERS > 0 fi;
     written_to[0] = SET(0);
     for (n : 1 .. 3) { record[n].stamp = 1; record[n].sets = 1; parts[n] = 1 }
     for (n : 1 .. ATTEMPTS) { run attempt(n) }

@@ -56,6 +56,17 @@ TEST(TwoDisks, DoNotGoOnFromABackupOfTheSenior) {
   EXPECT_THAT(job.restored(), HasSubstr("1 of them as a copy"));
 }
 
+TEST(TwoDisks, DoNotGoOnFromABackupOfTheSeniorBesideAJuniorThatItHadReplaced) {
+  DiskJob job;
+  job.shape = {2, 2};
+  job.save(1);
+  merge(job.disk(0), job.disk(2));
+  job.disk_of_row = {0, 3};
+  job.save(2);
+  job.disk_of_row = {2, 1};
+  EXPECT_THAT(job.restored(), HasSubstr("1 of them as a copy"));
+}
+
 TEST(MergedFolders, CountForEachOfTheirDisksButOnlyIfNoneIsMissing) {
   for (const int into : {0, 3}) {  // One of the run's, or a new one.
     DiskJob job;
