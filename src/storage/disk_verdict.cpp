@@ -106,13 +106,12 @@ class Judge {
 
   // An empty folder may be a voter's disk that is not mounted yet.
   bool may_more_come(const DiskRecord& record) const {
-    if (terms_.lost_disks) return false;
     std::set<DiskName> originals;
     for (std::size_t at = 0; at < disks_.size(); ++at) {
       if (disks_[at].reach != Reach::here) return true;
       if (states_[at] >= DiskState::stale) originals.insert(disks_[at].listing.disk);
     }
-    return !std::ranges::all_of(record.disk_sets, [&](const DiskSet& voters) {
+    return !terms_.lost_disks && !std::ranges::all_of(record.disk_sets, [&](const DiskSet& voters) {
       return std::ranges::includes(originals, std::set(voters.begin(), voters.end()));
     });
   }

@@ -38,7 +38,7 @@ struct DiskTerms {
   std::uint64_t named_run = 0;  // Or 0. A named run passes over foreign disks, and needs a record.
   std::uint64_t ranks = 0;      // These two are the job's, as in a DiskRecord.
   std::uint64_t layout = 0;
-  bool lost_disks = false;  // The disks that are not here will never come.
+  bool lost_disks = false;  // It needs no majority, and an empty folder will stay so.
 };
 
 struct DiskVerdict {

@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, known_issue, main, within
+from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, main, within
 
 LACKS_MACHINES = 69
 NOT_FINISHED = 75

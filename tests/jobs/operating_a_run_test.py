@@ -2,7 +2,7 @@
 
 import re
 
-from harness import GRIDCAST, JobTest, Process, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, JobTest, Process, main, unsanitized, wait_until
 from named_runs_test import NOT_FINISHED, NamedRunTest
 
 

@@ -5,7 +5,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, main, wait_until
+from harness import GRIDCAST, CannotRun, known_issue, main, wait_until
 from machine_room import send
 from troubled_run import TroubledRun
 
@@ -43,6 +43,23 @@ class APartsOnlyWholeFileIsOnAMachineOfSpares(Seats):
 
     def test_in_a_run_with_no_name(self) -> None:
         self.go_on_to_the_end("run")
+
+    @known_issue(
+        "stranded run",
+        trigger="Rank 0 has standard input, and the checkpoint's only whole file of some part is where it had moved to.",
+        effect="If no other rank can be spared for that machine, the restore is refused.",
+        way_round="Remove the damaged file.",
+    )
+    def test_to_which_only_rank_0_can_go_with_its_input(self) -> None:
+        self.plan(4, "--spares", 1, "--attempts", 1)
+        self.steer("input", "depth = 4000")
+        self.entries = {at: ["sh", "-c", 'exec "$0" "$@" < input'] for at in range(4)}
+        self.under_way()
+        self.retire(0)
+        confirmed = self.cut_power_between_saves()
+        for file in set(self.files_of(0)) - set(self.files_of(0, at=3)):
+            file.write_text("damaged")
+        self.assert_resumes(confirmed, unless=REFUSED)
 
 
 class AHomeThatBeginsIdle(Seats):

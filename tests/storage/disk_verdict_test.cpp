@@ -187,7 +187,10 @@ TEST(DiskVerdict, BeginsAJobWithNoNameAfreshOnlyIfAllDisksAreEmpty) {
 TEST(DiskVerdict, WaitsForNoDiskThatIsSaidToBeLost) {
   EXPECT_EQ(Arrangement({Fate::away, Fate::away, Fate::whole, Fate::whole}).judge(kRun, true).kind,
             Kind::restore);
-  const DiskVerdict verdict = Arrangement({Fate::away, Fate::away, Fate::whole}).judge(kRun, true);
+  // A machine that is only late may still have its disk.
+  EXPECT_EQ(Arrangement({Fate::empty, Fate::away, Fate::whole}).judge(kRun, true).kind, Kind::wait);
+  const DiskVerdict verdict =
+      Arrangement({Fate::empty, Fate::empty, Fate::whole}).judge(kRun, true);
   EXPECT_EQ(verdict.kind, Kind::refuse);
   EXPECT_THAT(verdict.why, HasSubstr("rank 2's part"));
 }
