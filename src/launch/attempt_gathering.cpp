@@ -231,11 +231,10 @@ void AttemptGathering::leave_out_spoilers(Survey& survey) const {
   const std::optional<storage::DiskRecord>& record = disk_.view().record;
   Survey rest = survey;
   rest.present = without_spoilers(launcher_, survey.present);
-  const bool has_input = launcher_.own.input.state != InputFacts::State::empty;
   if (rest.present != survey.present && record &&
       lack_of_nodes(rest.present, launcher_.job, launcher_.layout).empty() &&
       lack_of_input(rest).empty() && doubt_of_copies(rest).empty() &&
-      judge_launch(launcher_, disks_of(launcher_, rest.present), *record, has_input).may_begin()) {
+      judge_launch(launcher_, disks_of(launcher_, rest.present), *record).may_begin()) {
     survey = std::move(rest);
   }
 }
@@ -281,8 +280,7 @@ std::string AttemptGathering::try_to_found(Survey survey) {
     return for_machines(
         lack.empty() ? layout.machines[*leader].name + " has yet to begin an attempt" : lack);
   }
-  const bool has_input = launcher_.own.input.state != InputFacts::State::empty;
-  const LaunchVerdict verdict = judge_launch(launcher_, disks, *view.record, has_input);
+  const LaunchVerdict verdict = judge_launch(launcher_, disks, *view.record);
   own_.lack_of_disks = verdict.may_begin() ? doubt_of_copies(survey) : verdict.why;
   if (own_.lack_of_disks.empty()) own_.lack_of_disks = sign_of_a_live_attempt(*view.record);
   if (verdict.kind == storage::DiskVerdict::Kind::refuse) {
@@ -326,6 +324,8 @@ std::string AttemptGathering::try_to_found(Survey survey) {
 Gathering::Verdict AttemptGathering::seek() {
   ++ticks_;
   identity_.tick();
+  own_.had_no_input = launcher_.own.input.state == InputFacts::State::empty ||
+                      launcher_.processes.input().has_none_to_give();
   const Survey survey = take_survey();
   backs_off_until_ = named_.last_change + back_off(survey.fruitless);
   tend_disk(survey.described.command == own_.command || launcher_.gossip.newest_offer());

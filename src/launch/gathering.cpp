@@ -40,7 +40,7 @@ void Gathering::look_at_disk() {
   if (!disk_) disk_.emplace(launcher_.job);
   const DiskCondition& found = disk_->look(false);
   own.named.disk = found.report;
-  own.named.had_no_input = own.input.state == InputFacts::State::empty;
+  own.named.had_no_input = launcher_.processes.input().has_none_to_give();
   own.has_tried_disk = found.fitness != Fitness::unknown;
 }
 
@@ -51,11 +51,9 @@ void Gathering::seat_ranks_at_their_disks() const {
   const auto disks = disks_of(launcher_, std::vector(statuses.size(), true));
   const std::optional<std::size_t> teller = teller_among(disks, 0);
   if (!teller) return;
-  const bool has_input =
-      std::ranges::none_of(statuses, [](const auto& it) { return it.named.had_no_input; });
   const storage::DiskRecord& newest = statuses[*teller].named.disk.brief;
   if (!misfit(newest, launcher_.job).empty()) return;
-  note_seats(launcher_, judge_launch(launcher_, disks, newest, has_input).moves);
+  note_seats(launcher_, judge_launch(launcher_, disks, newest).moves);
 }
 
 Gathering::Verdict Gathering::tick() {

@@ -34,6 +34,8 @@ class InputGiver {
   InputFacts tick(const InputFacts& heard);
   // Whether the launcher should wait for it. Other hosts' pipes may be idle for good, as under ssh.
   bool is_late() const { return is_first_host_ && input_.is_late(); }
+  // Whether rank 0 will have none, and so may begin anywhere. It can tell before any rank starts.
+  bool has_none_to_give() const { return is_first_host_ && input_.is_empty(); }
   InputSupply supply(const InputFacts& known) const;
 
  private:

@@ -127,7 +127,7 @@ struct AttemptStatus {
   bool has_ended = false;        // and now from after it has tried to record that.
   bool is_end_recorded = false;  // On a majority of the disks. All repeat it.
   InputSupply input = InputSupply::will_do;
-  bool had_no_input = false;  // Rank 0, as of when a job with no name reported its disk.
+  bool had_no_input = false;  // For rank 0. In a job with no name, as of `has_tried_disk`.
   bool cannot_start = false;  // These two are in spoilers.hpp.
   std::vector<std::string> spoilers;
 

@@ -99,7 +99,9 @@ std::vector<storage::SeenDisk> disks_of(const LauncherContext& launcher,
 
 LaunchVerdict judge_launch(const LauncherContext& launcher,
                            std::span<const storage::SeenDisk> disks,
-                           const storage::DiskRecord& newest, bool rank_0_has_input) {
+                           const storage::DiskRecord& newest) {
+  const bool rank_0_has_input = std::ranges::none_of(
+      launcher.statuses(), [](const auto& it) { return it.named.had_no_input; });
   const JobSpec& job = launcher.job;
   const storage::DiskVerdict verdict = judge_disks(
       disks, newest, terms_of(newest, job.named != nullptr, job.named && job.named->lost_disks));

@@ -25,7 +25,7 @@ struct LaunchVerdict : storage::DiskVerdict {
 };
 LaunchVerdict judge_launch(const LauncherContext& launcher,
                            std::span<const storage::SeenDisk> disks,
-                           const storage::DiskRecord& newest, bool rank_0_has_input);
+                           const storage::DiskRecord& newest);
 void note_seats(const LauncherContext& launcher, const Holders::Moves& moves);
 
 class RunDisk {
