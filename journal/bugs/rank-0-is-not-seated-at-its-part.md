@@ -12,8 +12,8 @@ started, even an input of `/dev/null` is not known to be empty. By reading, a na
 
 ## Fix
 
-None yet.
+The first host says whether its input is empty, before any rank starts. [If it is not](rank-0s-input-leaves-a-copy-unread.md), rank 0 still stays.
 
 ## Test
 
-`is_read_from_a_spare_if_a_copy_is_damaged`, with a name and without, in `tests/jobs/outdated_voters_test.py`, marked as a known issue.
+`jobs.AWholeCheckpoint.is_read_from_a_spare_*`.

@@ -5,7 +5,5 @@
 It was found by reading, as [the seats](../decisions/disks-belong-to-machines.md) were built. Rank 0 has standard input, and is its machine's only rank that could go to the
 machine of spares where it last saved. Every part is listed elsewhere too, so it stays at home. If one of those files is damaged, the restore is refused, though that machine has it whole.
 
-At first that held with no input too, as an independent check of the disks found. Launchers went by what rank 0 had been given, which is unknown until it starts. The first host now tells them.
-
 To move rank 0 all the same would strand the far more common run whose input is only on the first host. A fix needs the launchers to hear which file is damaged.
 Once a person removes it, the seat is needed, and rank 0 goes there.

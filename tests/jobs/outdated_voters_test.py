@@ -20,12 +20,6 @@ idle_disks_hear_nothing = known_issue(
     effect="The job begins afresh, or from an old copy on a machine of spares, though those disks have its claim.",
     way_round="Use a named run.",
 )
-rank_0_gets_no_seat = known_issue(
-    "stranded run",
-    trigger="Rank 0 has saved on a machine of spares, and its copy elsewhere is damaged.",
-    effect="The restore is refused, since no rank reads that machine's disk.",
-    way_round="Remove the damaged file.",
-)
 
 
 class NoRunGoesBack(TroubledRun):
@@ -125,11 +119,9 @@ class AWholeCheckpoint(TroubledRun):
             part.write_bytes(b"")
         self.assert_resumes(confirmed, unless="refused.*No other disk has it whole", verb=verb)
 
-    @rank_0_gets_no_seat
     def test_is_read_from_a_spare_if_a_copy_is_damaged(self) -> None:
         self.damage_one_file("resume")
 
-    @rank_0_gets_no_seat
     def test_is_read_from_a_spare_if_a_copy_is_damaged_in_a_run_with_no_name(self) -> None:
         self.damage_one_file("run")
 

@@ -44,21 +44,6 @@ class APartsOnlyWholeFileIsOnAMachineOfSpares(Seats):
     def test_in_a_run_with_no_name(self) -> None:
         self.go_on_to_the_end("run")
 
-    def go_on_where_rank_0_was(self, verb: str) -> None:
-        self.plan(4, "--spares", 1)
-        self.under_way(verb)
-        self.retire(0)
-        confirmed = self.cut_power_between_saves()
-        for file in set(self.files_of(0)) - set(self.files_of(0, at=3)):
-            file.write_text("damaged")
-        self.assert_resumes(confirmed, unless=REFUSED, verb=verb)
-
-    def test_to_which_only_rank_0_can_go_in_a_named_run(self) -> None:
-        self.go_on_where_rank_0_was("resume")
-
-    def test_to_which_only_rank_0_can_go_in_a_run_with_no_name(self) -> None:
-        self.go_on_where_rank_0_was("run")
-
     @known_issue(
         "stranded run",
         trigger="Rank 0 has standard input, and the checkpoint's only whole file of some part is where it had moved to.",
@@ -68,7 +53,13 @@ class APartsOnlyWholeFileIsOnAMachineOfSpares(Seats):
     def test_to_which_only_rank_0_can_go_with_its_input(self) -> None:
         self.steer("input", "depth = 4000")
         self.entries = {at: ["sh", "-c", 'exec "$0" "$@" < input'] for at in range(4)}
-        self.go_on_where_rank_0_was("resume")
+        self.plan(4, "--spares", 1)
+        self.under_way()
+        self.retire(0)
+        confirmed = self.cut_power_between_saves()
+        for file in set(self.files_of(0)) - set(self.files_of(0, at=3)):
+            file.write_text("damaged")
+        self.assert_resumes(confirmed, unless=REFUSED)
 
 
 class AHomeThatBeginsIdle(Seats):
