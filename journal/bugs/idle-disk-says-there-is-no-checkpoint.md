@@ -12,8 +12,8 @@ If that is the newest that is found, `judge_disks()` says to begin afresh, whate
 
 ## Fix
 
-None yet.
+The run's first checkpoint is news for idle disks, and parts on a disk with no record forbid a fresh start.
 
 ## Test
 
-`if_only_a_spares_disk_has_a_record` and `to_its_beginning_if_all_parts_are_lost` in `tests/jobs/outdated_voters_test.py`, marked as a known issue.
+`if_only_a_spares_disk_has_a_record` and `to_its_beginning_if_all_parts_are_lost` in `tests/jobs/outdated_voters_test.py`.

@@ -12,8 +12,8 @@ The senior disk is a majority alone, so it changes the voters without the junior
 
 ## Fix
 
-None yet.
+A junior that is an original no longer vouches for a copy of its senior. The cost: to move only the senior's folder by copying now needs `--lost-disks`.
 
 ## Test
 
-`by_one_backup_of_two_hosts` in `tests/jobs/outdated_voters_test.py`, marked as a known issue.
+`by_one_backup_of_two_hosts` in `tests/jobs/outdated_voters_test.py`.

@@ -1,5 +1,6 @@
 """Disks that have missed records neither take a run back nor keep it from going on."""
 
+import os
 import re
 import shutil
 
@@ -8,12 +9,6 @@ from troubled_run import TroubledRun
 
 VERDICT = r"\] restored \d+ |--lost-disks|waiting, because [^;\n]*(`confirmed-`|checkpoint)"
 
-first_record_stays = known_issue(
-    "lost data",
-    trigger="A machine has had only spares, and the others lack their `confirmed-` files, as in a live run's backup.",
-    effect="The named run begins afresh, and removes the parts. So it does with `--lost-disks` and only that disk.",
-    way_round="Stop a run before copying it, and put spares on every machine.",
-)
 idle_disks_hear_nothing = known_issue(
     "lost data",
     trigger="Under `gridcast run`, one machine has all ranks, and its disk is not mounted.",
@@ -48,12 +43,6 @@ class NoRunGoesBack(TroubledRun):
     def test_by_one_backup_of_three_hosts(self) -> None:
         self.put_a_backup_beside_a_replaced_host(3)
 
-    @known_issue(
-        "lost data",
-        trigger="A standby has replaced one of two hosts. That host returns, and the other's disk is now a backup.",
-        effect="If the standby is late, the run goes back to the backup.",
-        way_round="Give a replaced disk an empty folder, and start all machines.",
-    )
     def test_by_one_backup_of_two_hosts(self) -> None:
         self.put_a_backup_beside_a_replaced_host(2)
 
@@ -67,7 +56,6 @@ class NoRunGoesBack(TroubledRun):
         wait_until(lambda: self.last("confirmed") > self.last("unsaved") + 20, "checkpoints")
         return self.cut_power()
 
-    @first_record_stays
     def test_if_only_a_spares_disk_has_a_record(self) -> None:
         confirmed = self.run_beside_a_machine_of_spares()
         for record in list(self.folder.glob("disk-[01]/confirmed-*")):
@@ -75,7 +63,6 @@ class NoRunGoesBack(TroubledRun):
         self.start_all()
         self.assert_no_older_than(confirmed)
 
-    @first_record_stays
     def test_to_its_beginning_if_all_parts_are_lost(self) -> None:
         self.run_beside_a_machine_of_spares()
         for at in 0, 1:
@@ -107,6 +94,41 @@ class NoRunGoesBack(TroubledRun):
         for at in 0, 1:
             shutil.copytree(shared, self.disk(at))
         self.run_without_the_ranks_disk()
+
+    @known_issue(
+        "lost data",
+        trigger="One machine has all ranks of a named run and loses its disk, and the run is given `--lost-disks`.",
+        effect="It begins afresh, from the first record on a machine of spares.",
+        way_round="Put ranks on several machines.",
+    )
+    def test_to_its_beginning_if_the_only_disk_with_parts_is_lost(self) -> None:
+        self.plan(2, "--spares", 2, "--placement", "0:4,1:2", columns=3)
+        self.under_way()
+        wait_until(lambda: any(self.disk(1).glob("confirmed-*")), "a record on the spares' disk")
+        self.machines[0].must_say("confirmed 20")
+        self.cut_power()
+        shutil.rmtree(self.disk(0))
+        for at in 0, 1:
+            self.start(at, "--lost-disks")
+        self.assert_no_older_than(1)
+
+
+class ACopyOfHardLinks(TroubledRun):
+    @known_issue(
+        "lost job or node",
+        trigger="A job runs on a copy of another's folder that was made of hard links, as by `cp -al`.",
+        effect="The older job's saves are refused, as if they shared the folder.",
+        way_round="Remove `disk/attempts` from the copy first.",
+    )
+    def test_does_not_end_the_job_on_its_original(self) -> None:
+        self.plan(1, columns=3)
+        self.under_way("run")
+        self.cut_power()
+        shutil.copytree(self.disk(0), self.disk(1), copy_function=os.link)
+        self.start(0, verb="run").must_say("confirmed")
+        self.start(1, verb="run").must_say("confirmed")
+        self.cut_power(1)
+        self.assert_goes_on(unless="a newer job has claimed")
 
 
 class AWholeCheckpoint(TroubledRun):
