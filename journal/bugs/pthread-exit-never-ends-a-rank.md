@@ -13,8 +13,9 @@ does.
 
 ## Fix
 
-None yet. The last thread of the library's could exit once the program has none.
+The main thread's `pthread_exit()` starts a thread of the library's, which calls `exit(0)` once the program has none left.
+It costs other programs nothing. It needs the library to have been loaded by the main thread.
 
 ## Test
 
-`jobs.ProgramThreads.a_rank_ends_with_the_last_of_them`, a known issue.
+`jobs.ProgramThreads.a_rank_ends_with_the_last_of_them` and `a_rank_outlives_its_main_one_and_then_leaves`.

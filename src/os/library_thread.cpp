@@ -69,6 +69,28 @@ std::optional<Task> read_task(const std::filesystem::path& path) {
   return Task{stat.substr(start, end - start), (flags & kExiting) != 0};
 }
 
+// After the main thread's pthread_exit(), a process exits with its last thread. The library's
+// would keep it alive.
+void exit_with_the_programs_last_thread(void* /*value*/) try {
+  start_library_thread("gridcast-last", [] {
+    const std::filesystem::path main = std::filesystem::path(kTasks) / std::to_string(::getpid());
+    // The main thread stays in the count.
+    while (!read_task(main).value_or(Task()).is_ending || count_program_threads() > 1)
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    std::exit(0);
+  }).detach();
+} catch (const std::system_error& error) {
+  std::fprintf(stderr, "gridcast: this process will not end by itself: %s\n", error.what());
+}
+
+// exit() calls no key's destructor, so this one is called only by pthread_exit().
+[[gnu::constructor]] void watch_the_main_thread() {
+  static pthread_key_t key;
+  if (::gettid() == ::getpid() &&
+      ::pthread_key_create(&key, exit_with_the_programs_last_thread) == 0)
+    ::pthread_setspecific(key, &key);
+}
+
 std::size_t size_of_thread_locals() {
   std::size_t total = 0;
   const auto add = [](dl_phdr_info* file, std::size_t /*size*/, void* sum) {

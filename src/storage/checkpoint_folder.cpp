@@ -455,7 +455,7 @@ void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) con
 }
 
 void CheckpointFolder::write_record_if_missing(const DiskRecord& record, DiskName disk) const {
-  if (!fs::exists(file_of(record.stamp) += kCopy)) write_record(record, disk);
+  if (!fs::exists(file_of(record.stamp).concat(kCopy))) write_record(record, disk);
 }
 
 void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) const {

@@ -1,7 +1,7 @@
 """The library's threads must not pass for the program's, nor the program's for the library's."""
 import shutil
 
-from harness import CannotRun, JobTest, Process, known_issue, main, wait_until
+from harness import CannotRun, JobTest, Process, main, wait_until
 
 
 def output_of(job: Process) -> str:
@@ -30,16 +30,14 @@ class ProgramThreads(JobTest):
         if job.output().count("succeeded") != 4:
             raise CannotRun(job.output())
 
-    # journal/bugs/pthread-exit-never-ends-a-rank.md
-    @known_issue(
-        "hang or refusal",
-        trigger="`main()` ends with `pthread_exit()`, and no thread calls `exit()`.",
-        effect="The rank never ends, and ignores SIGTERM, under the drop-in too.",
-        way_round="Join the threads, and return from `main()`.")
     def test_a_rank_ends_with_the_last_of_them(self) -> None:
         job = self.launch("--grid", "1x2", "--", self.program("program_threads"), "pthread_exit")
         wait_until(lambda: job.output().count("has left") == 2, "the ranks to leave")
         self.assertEnds(job, seconds=15)
+
+    def test_a_rank_outlives_its_main_one_and_then_leaves(self) -> None:
+        job = self.launch("--grid", "1x2", "--", self.program("program_threads"), "outlives")
+        self.assertEqual(self.assertEnds(job).count("has met the others"), 2)
 
 
 if __name__ == "__main__":

@@ -60,6 +60,16 @@ Outcome save_and_sum_beside_a_team(Communicator& world) {
   return world.flush();
 }
 
+[[noreturn]] void outlive_the_main_thread(const Communicator& world) {
+  static Communicator kept = world;
+  std::thread([main = ::pthread_self()] {
+    ::pthread_join(main, nullptr);
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    if (kept.barrier()) std::cout << "has met the others\n";
+  }).detach();
+  ::pthread_exit(nullptr);
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
@@ -67,6 +77,7 @@ int main(int /*count*/, char** arguments) {
   Communicator world = gridcast::join();
   if (name == "exception") sum_beside_an_exception(world);
   if (name == "team") std::cout << save_and_sum_beside_a_team(world) << '\n';
+  if (name == "outlives") outlive_the_main_thread(world);
   world.leave();
   std::cout << "has left" << std::endl;
   if (name == "pthread_exit") ::pthread_exit(nullptr);
