@@ -14,7 +14,7 @@ using Kind = DiskVerdict::Kind;
 constexpr const char* kPartsWithoutARecord =
     "the folder holds checkpoints, but no `confirmed-` file says which is whole";
 
-bool counts(DiskState state) { return state >= DiskState::empty; }
+bool counts(FolderState state) { return state >= FolderState::empty; }
 
 // A job with no name is of the run that has the newest record, or else of any that has a claim.
 std::uint64_t run_among(std::span<const SeenDisk> disks) {
@@ -57,7 +57,7 @@ class Judge {
       return {Kind::wait, why};
     // A disk gets a record before any parts, so it has lost one.
     const auto has_only_parts = [this](std::size_t at) {
-      return states_[at] == DiskState::empty && disks_[at].listing.checkpoints > 0;
+      return states_[at] == FolderState::empty && disks_[at].listing.checkpoints > 0;
     };
     if (!record->checkpoint && std::ranges::any_of(counted_, has_only_parts))
       return {Kind::refuse, kPartsWithoutARecord};
@@ -67,7 +67,7 @@ class Judge {
  private:
   std::string strangers() const {
     for (std::size_t at = 0; at < disks_.size() && terms_.named_run == 0; ++at) {
-      if (states_[at] == DiskState::foreign)
+      if (states_[at] == FolderState::foreign)
         return fmt::format("the folder of {} holds another run than the others", disks_[at].owner);
       if (counts(states_[at]) && disks_[at].listing.newest_run_record != Stamp())
         return "the folder holds a named run, which only `gridcast resume` may go on with";
@@ -109,7 +109,7 @@ class Judge {
     std::set<DiskName> originals;
     for (std::size_t at = 0; at < disks_.size(); ++at) {
       if (disks_[at].reach != Reach::here) return true;
-      if (states_[at] >= DiskState::stale) originals.insert(disks_[at].listing.disk);
+      if (states_[at] >= FolderState::stale) originals.insert(disks_[at].listing.disk);
     }
     return !terms_.lost_disks && !std::ranges::all_of(record.disk_sets, [&](const DiskSet& voters) {
       return std::ranges::includes(originals, std::set(voters.begin(), voters.end()));
@@ -164,7 +164,7 @@ class Judge {
   }
 
   std::span<const SeenDisk> disks_;
-  std::vector<DiskState> states_;
+  std::vector<FolderState> states_;
   DiskTerms terms_;
   std::vector<std::size_t> counted_;
   Stamp newest_;
@@ -185,24 +185,24 @@ std::string misfit(const DiskRecord& record, const DiskTerms& terms) {
       record.ranks);
 }
 
-std::vector<DiskState> states_of(std::span<const SeenDisk> disks, std::uint64_t named_run) {
+std::vector<FolderState> states_of(std::span<const SeenDisk> disks, std::uint64_t named_run) {
   const std::uint64_t run = named_run != 0 ? named_run : run_among(disks);
   const auto by_itself = [run](const SeenDisk& disk) {
-    if (disk.reach == Reach::away) return DiskState::away;
-    if (disk.reach == Reach::unreadable) return DiskState::unreadable;
-    if (disk.listing.run != 0 && disk.listing.run != run) return DiskState::foreign;
-    if (disk.listing.newest_record == Stamp()) return DiskState::empty;
-    return disk.listing.is_copy ? DiskState::copy : DiskState::current;
+    if (disk.reach == Reach::away) return FolderState::away;
+    if (disk.reach == Reach::unreadable) return FolderState::unreadable;
+    if (disk.listing.run != 0 && disk.listing.run != run) return FolderState::foreign;
+    if (disk.listing.newest_record == Stamp()) return FolderState::empty;
+    return disk.listing.is_copy ? FolderState::copy : FolderState::current;
   };
-  std::vector<DiskState> states;
+  std::vector<FolderState> states;
   Stamp newest;
   for (const SeenDisk& disk : disks) {
     states.push_back(by_itself(disk));
     if (counts(states.back())) newest = std::max(newest, disk.listing.newest_record);
   }
   for (std::size_t at = 0; at < disks.size(); ++at) {
-    if (states[at] == DiskState::current && disks[at].listing.newest_record < newest)
-      states[at] = DiskState::stale;
+    if (states[at] == FolderState::current && disks[at].listing.newest_record < newest)
+      states[at] = FolderState::stale;
   }
   return states;
 }

@@ -24,7 +24,7 @@ struct SeenDisk {
 };
 
 // The first that fits is a disk's state. Only the last four are read or counted.
-enum class DiskState : std::uint8_t {
+enum class FolderState : std::uint8_t {
   away,
   unreadable,
   foreign,  // It holds another run.
@@ -61,7 +61,7 @@ std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes);
 // Why a job cannot restore that record's checkpoint, whatever disks it has. Empty if it can.
 std::string misfit(const DiskRecord& record, const DiskTerms& terms);
 
-std::vector<DiskState> states_of(std::span<const SeenDisk> disks, std::uint64_t named_run);
+std::vector<FolderState> states_of(std::span<const SeenDisk> disks, std::uint64_t named_run);
 // The first disk that can read the run's newest record. It is long, so only one is asked for it.
 std::optional<std::size_t> teller_among(std::span<const SeenDisk> disks, std::uint64_t named_run);
 // `newest` is the teller's record, if there is a teller.
