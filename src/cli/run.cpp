@@ -133,7 +133,7 @@ class Run : public launch::LauncherObserver {
       say(fmt::format("{} exited without leaving, and will be restarted if the job goes on",
                       process.name()));
     }
-    if (exit.never_got_back) say(story_of(process, exit.describe() + " before it got back in"));
+    if (exit.never_got_back) say(story_of(process, exit.describe() + " before it had rejoined"));
     if (exit.status() != 0) return exit.expected ? void() : failed(process, exit, exit.describe());
     if (options_.job.fail_fast && exit.had_a_call_open && !exit.expected) {
       return failed(process, exit, "exited with a call open");
