@@ -47,8 +47,8 @@ void keep_until_next_folder(const JobSpec& job, const std::shared_ptr<StandbyFol
 }
 
 // For a named run's machine that can make no launcher. Gives an exit code if it is told to stop.
-std::optional<int> wait_in_reach_of_stop(const JobSpec& job, const std::string& why,
-                                         Duration pause) {
+std::optional<int> wait_in_reach_of_stop(const JobSpec& job, const std::string& why, Duration pause,
+                                         bool reminds) {
   NamedRun& named = *job.named;
   std::shared_ptr<StandbyFolder> folder;
   try {
@@ -56,6 +56,7 @@ std::optional<int> wait_in_reach_of_stop(const JobSpec& job, const std::string& 
   } catch (const os::Unavailable&) {  // NOLINT(bugprone-empty-catch): only signals reach it then.
   }
   keep_until_next_folder(job, folder);
+  if (reminds) say("waiting, because " + why);
   const int stop_signal = given_settings(job).stop_signal;
   for (; pause > 0s; pause -= kBetweenLooks) {
     std::this_thread::sleep_for(kBetweenLooks);
@@ -113,8 +114,8 @@ int JobHost::in_a_place(const std::function<int(const JobSpec&)>& launch) {
         say(fmt::format("no attempt could begin within --patience: {}", lack.what()));
         return bootstrap::StopOrder::kUnavailable;
       }
-      if (waited % 1min == 0s) say(fmt::format("waiting, because {}", lack.what()));
-      if (const auto code = wait_in_reach_of_stop(job_, lack.what(), pause)) return *code;
+      const bool reminds = waited % 1min == 0s;
+      if (const auto code = wait_in_reach_of_stop(job_, lack.what(), pause, reminds)) return *code;
     }
   }
 }
@@ -202,6 +203,10 @@ Places PlaceKeeper::look() {
   roster_->stand(own_);
   Places places(roster_->heard(), nodes_, lost_after_);
   own_.latest_tenure = places.latest_tenure();
+  for (HostNumber host = 0; host < names_.size(); ++host) {
+    const HostStanding& other = places.hosts()[host].standing;
+    if (places.is_alive(host) && !other.exit_code) lives_seen_at_work_[host] = other.life;
+  }
   return places;
 }
 
@@ -217,6 +222,7 @@ std::optional<int> PlaceKeeper::wait_for_place() {
     const Places before = look();
     if (const std::optional<int> code = end_of_named_run(before)) return code;
     if (const std::optional<int> code = before.exit_code_of(own_.run)) return code;
+    if (has_missed_a_stop_at_checkpoint(before)) return bootstrap::StopOrder::kSaved;
     if (const std::optional<bootstrap::StopOrder> failure = before.failure_to_found()) {
       say("this machine ends with those that have the places: " + failure->why);
       return failure->code;
@@ -257,6 +263,18 @@ std::optional<int> PlaceKeeper::wait_for_place() {
     if (idle_looks % kReminderLooks == kFirstReminderLook)
       say("waiting, because " + why_waiting(places));
   }
+}
+
+// An attempt that only saves may be over before this host has come to stand by for it. But the end
+// of a command that it never saw at work is no reason to end this one.
+bool PlaceKeeper::has_missed_a_stop_at_checkpoint(const Places& places) const {
+  return job_.named && places.largest_run() == RunId::none &&
+         std::ranges::any_of(lives_seen_at_work_, [&](const auto& seen) {
+           const HeardHost& host = places.hosts()[seen.first];
+           return host.standing.life == seen.second && host.silent_for < 30s &&
+                  host.standing.has_begun &&
+                  host.standing.exit_code == bootstrap::StopOrder::kSaved;
+         });
 }
 
 // Between two attempts, a host that is asked to stop waits for launchers to take that up, or it
@@ -584,7 +602,10 @@ int PlaceKeeper::tell_of_end(int code) {
     const Places places = look();
     std::this_thread::sleep_for(kBetweenLooks);
     const auto is_untold = [&](const HeardHost& it) {
-      return it.standing.run == own_.run && !it.standing.exit_code && it.silent_for < lost_after_;
+      const bool is_concerned =
+          it.standing.run == own_.run ||
+          (job_.named && it.standing.life != 0 && code == bootstrap::StopOrder::kSaved);
+      return is_concerned && !it.standing.exit_code && it.silent_for < lost_after_;
     };
     if (!own_.exit_code || std::ranges::none_of(places.hosts(), is_untold)) break;
   }

@@ -79,6 +79,7 @@ class PlaceKeeper {
   bool should_come_last() const;
   Places look();
   std::optional<int> wait_for_place();
+  bool has_missed_a_stop_at_checkpoint(const Places& places) const;
   bool expects_launchers(const Places& places) const;
   std::optional<int> answer_stop_signal(const Places& places);
   std::optional<int> end_of_named_run(const Places& places);
@@ -109,6 +110,7 @@ class PlaceKeeper {
   int looks_unheeded_ = 0;  // Since it was asked to stop, with no launcher in reach.
   bool has_had_stop_signal_ = false;
   HostStanding own_;
+  std::map<HostNumber, std::uint64_t> lives_seen_at_work_;
   std::vector<HostNumber> holders_;  // By place: the last that it had.
   std::map<std::pair<RunId, std::size_t>, std::uint64_t> tenures_;  // The latest of each place.
   Settled<std::vector<HostNumber>> founders_;
