@@ -1,6 +1,6 @@
 # A row that dies in turn takes half a mesh
 
-Open. An independent check of the core found it by reading.
+An independent check of the core found it by reading.
 
 **How it showed.** On a 4x3 mesh with checkpoints in memory, node 6 died, and then the rest of its row. The six nodes of rows 0 and 1 went on, and left row 3 out. Once all were back, the restore gave `no_checkpoint`.
 If the row goes at once, nobody has a majority, all wait, and the restore succeeds. It showed with a launcher for each row too. A signal to that row's launcher did not show it in four tries, since its nodes then end within one recovery.
@@ -8,6 +8,15 @@ If the row goes at once, nobody has a majority, all wait, and the restore succee
 **Cause.** `Patches::may_go_on_alone()` in `grid/cut_offs.cpp` asks whether a piece is a majority of the map at the save. But all but one of the lost row's nodes may have left the map first. So exactly half of the grid
 can go on after all, and partners were not chosen for that. No restore can remake the copies in between, since a rank has no holder.
 
-**A fix to try.** Count only one node of the lost row among the voters.
+**Fix.** `CutOffs` now says of each node, row, column and machine whether the job goes on without it, may go on, or ends, and which pieces can win if its nodes go in turn. Partners avoid the losses in that order.
+An exhaustive check, which plays each fault out map by map, showed three more holes in the old rule. It ignored that half of a map is a quorum if it has the lowest node. It ignored single nodes that hold a damaged grid together.
+And on a line it avoided a machine for which the job would wait, at the price of a node that the job outlives.
 
-**Test.** `jobs.AMeshOfFourRows.outlives_a_row_whose_nodes_go_in_turn`, beside its control.
+**Failed attempts.** To count only one node of the lost row among the voters mends this case, but not machines of several rows, whose near rows vote against the far side before they die.
+With three pieces, the order in which they are cut off matters too. The rule is still a greedy guess at the worst order. It agreed with the check on all its jobs of up to 16 nodes, and 20 for moves. CI runs 12 and 14.
+
+**Test.** `jobs.AMeshOfFourRows.outlives_a_row_whose_nodes_go_in_turn`, beside its control, and `grid.SingleFaults.*`.
+
+**Cost.** If the piece that can win has under half of the ranks, some of them must keep two copies, and need seven states. A 5x6 mesh with a column of spares is such a case. Jobs with disks do not pay that for deaths in turn.
+
+**What no partner can mend.** On a 6x3 mesh with two rows a machine, let row 2 die and then row 3: rows 4 and 5 go on. In the other order rows 0 and 1 do. One copy of row 2's states cannot be in both.

@@ -78,7 +78,7 @@ FailureDomains CheckpointStore::domains(const engine::NewEra& era) const {
       agreed.empty() ? GridDamage{era.dead, era.cuts} : base::decode<GridDamage>(agreed).value();
   domains.dead = std::move(damage.dead);
   domains.cuts = std::move(damage.cuts);
-  domains.avoids_large_ones = settings.uses_disks();
+  domains.has_disks = settings.uses_disks();
   return domains;
 }
 

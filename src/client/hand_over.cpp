@@ -5,7 +5,8 @@
 // Once the checkpoint is confirmed, and only if a node has wished to go, the save goes on:
 //
 //   movers   broadcast  rank 0 chooses the nodes that go, by its map (grid/movers.hpp)
-//   entrust  exchange   each image that a mover holds is copied to a stand-in, by its other holder
+//   entrust  exchange   each image that a mover holds is copied to a stand-in, by its other holder.
+//                       So is each that is unsafe on the map without the movers.
 //   move     barrier    the movers' nodes leave instead, so this fails with `restore_needed`.
 //                       It succeeds if all of them have declined, or must stay.
 //

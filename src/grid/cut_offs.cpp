@@ -14,13 +14,66 @@ void add_if_greatest(std::vector<Set>& sets, Set more) {
   sets.push_back(std::move(more));
 }
 
+// The quorum of membership/agreement.hpp.
+bool outvotes(std::size_t some, std::size_t others, bool has_lowest_node) {
+  return some > others || (some == others && has_lowest_node);
+}
+
+Set joined_to(const Map& map, const Set& piece, const Set& live) {
+  Set joined(live.size());
+  joined.set(piece.find_first());
+  std::vector<NodeId> found = {node_id(piece.find_first())};
+  for (std::size_t next = 0; next < found.size(); ++next) {
+    for (const NodeId neighbour : map.around(found[next])) {
+      if (live[index(neighbour)] && !joined.test_set(index(neighbour))) found.push_back(neighbour);
+    }
+  }
+  return joined;
+}
+
+// All by node. A piece does best if its rivals are cut off one at a time, the largest first, and
+// the machine's nodes that touch each go one by one. Those that have yet to go then vote with the
+// piece.
+bool can_outvote_in_turn(const Map& map, const Set& piece, const Set& machine,
+                         std::vector<Set> rivals) {
+  Set voters = piece | machine;
+  if (std::ranges::all_of(rivals, [&](const Set& it) { return it.count() >= voters.count(); }))
+    return false;
+  for (const Set& rival : rivals) voters |= rival;
+  const auto leave_out = [&](const Set& rival) {
+    Set live = voters;
+    for (std::size_t at = machine.find_first(); at != Set::npos; at = machine.find_next(at)) {
+      const auto is_rival = [&](NodeId it) { return rival[index(it)] && voters[index(it)]; };
+      if (std::ranges::any_of(map.around(node_id(at)), is_rival)) live.reset(at);
+    }
+    const Set side = joined_to(map, piece, live);
+    // Of the machine's other nodes, only the last to go is a voter.
+    Set last = (voters & machine) - side;
+    for (std::size_t others = last.count(); others > 1; --others) last.reset(last.find_first());
+    const Set last_map = (voters - machine) | side | last;
+    const bool wins =
+        outvotes(side.count(), (last_map - side).count(), side[last_map.find_first()]);
+    if (wins) voters = side;
+    return wins;
+  };
+  std::ranges::stable_sort(rivals, std::greater(), &Set::count);
+  while (!rivals.empty()) {
+    const auto beaten = std::ranges::find_if(rivals, leave_out);
+    if (beaten == rivals.end()) return false;
+    rivals.erase(beaten);
+  }
+  return true;
+}
+
 // The map, with each connected *patch* of a machine's nodes drawn as one point. Every rank makes a
 // search for each machine, which would take too long node by node.
 class Patches {
  public:
   Patches(const Map& map, const Placement& placement);
 
-  std::vector<Set> losses() const;  // Each by node.
+  // It notes what that cuts off.
+  Aftermath lose(std::size_t machine);
+  void add_losses_to(CutOffs::Losses& by_node) const;
 
  private:
   static constexpr std::size_t kNone = SIZE_MAX;
@@ -31,20 +84,30 @@ class Patches {
     std::vector<std::size_t> neighbours;
   };
 
-  Set piece_from(std::size_t start, const Set& lost, const Set& sought) const;
-  bool may_go_on_alone(const Set& piece) const;
-  std::vector<Set> lost_with(const Set& machine) const;
+  struct Count {
+    std::size_t nodes = 0;
+    std::size_t holders = 0;
+  };
 
-  std::size_t grid_size_;
+  Set piece_from(std::size_t start, const Set& lost, const Set& sought) const;
+  std::vector<Set> pieces_without(const Set& machine) const;
+  std::vector<Set> winners_in_turn(const Set& machine, const std::vector<Set>& pieces) const;
+  Count count(const Set& patches) const;
+  bool is_quorum(Count some, bool has_lowest_node) const;
+  bool is_quorum_once_spares_die(Count some) const;
+  Set nodes_of(const Set& patches) const;
+
+  const Map& map_;
   std::size_t live_;
   std::size_t holders_ = 0;
-  std::vector<Patch> patches_;
+  std::vector<Patch> patches_;  // In the order of their lowest nodes.
   std::vector<std::vector<std::size_t>> of_machine_;
+  CutOffs::Losses losses_;  // Each by patch.
 };
 
 Patches::Patches(const Map& map, const Placement& placement)
-    : grid_size_(map.shape().size()), live_(map.live_count()), of_machine_(placement.machines()) {
-  std::vector<std::size_t> patch_of(grid_size_, kNone);
+    : map_(map), live_(map.live_count()), of_machine_(placement.machines()) {
+  std::vector<std::size_t> patch_of(map_.shape().size(), kNone);
   for (const NodeId first : map.live_nodes()) {
     if (patch_of[index(first)] != kNone) continue;
     const std::size_t number = patch_of[index(first)] = patches_.size();
@@ -82,64 +145,154 @@ Set Patches::piece_from(std::size_t start, const Set& lost, const Set& sought) c
   return piece;
 }
 
-// Idle spares die without any rank hearing of it. So a piece with half of the holders counts too,
-// if that could make it a majority.
-bool Patches::may_go_on_alone(const Set& piece) const {
-  std::size_t nodes = 0;
-  std::size_t holders = 0;
-  for (std::size_t at = piece.find_first(); at != Set::npos; at = piece.find_next(at)) {
-    nodes += patches_[at].nodes.size();
-    holders += patches_[at].holders;
-  }
-  return 2 * nodes > live_ || (2 * holders >= holders_ && nodes > holders_ - holders);
-}
-
-// All the rest, for each piece that may go on alone. If none can, all wait and nobody is left out.
-std::vector<Set> Patches::lost_with(const Set& machine) const {
+// Empty if the rest hold together.
+std::vector<Set> Patches::pieces_without(const Set& machine) const {
   Set border(patches_.size());
   for (std::size_t at = machine.find_first(); at != Set::npos; at = machine.find_next(at)) {
     for (const std::size_t neighbour : patches_[at].neighbours) border.set(neighbour);
   }
   border -= machine;
-  std::vector<Set> losses;
+  std::vector<Set> pieces;
   for (Set unreached = border; unreached.any();) {
-    const Set piece = piece_from(unreached.find_first(), machine, border);
+    Set piece = piece_from(unreached.find_first(), machine, border);
     if (border.is_subset_of(piece)) break;
-    if (may_go_on_alone(piece)) losses.push_back(~piece);
     unreached -= piece;
+    pieces.push_back(std::move(piece));
   }
-  return losses;
+  return pieces;
 }
 
-std::vector<Set> Patches::losses() const {
-  std::vector<Set> by_patch;
-  for (const std::vector<std::size_t>& own : of_machine_) {
-    Set machine(patches_.size());
-    for (const std::size_t at : own) machine.set(at);
-    for (Set& loss : lost_with(machine)) add_if_greatest(by_patch, std::move(loss));
+Patches::Count Patches::count(const Set& patches) const {
+  Count sum;
+  for (std::size_t at = patches.find_first(); at != Set::npos; at = patches.find_next(at)) {
+    sum.nodes += patches_[at].nodes.size();
+    sum.holders += patches_[at].holders;
   }
-  std::vector<Set> by_node;
-  for (const Set& loss : by_patch) {
-    Set& nodes = by_node.emplace_back(grid_size_);
-    for (std::size_t at = loss.find_first(); at != Set::npos; at = loss.find_next(at)) {
-      for (const NodeId node : patches_[at].nodes) nodes.set(index(node));
+  return sum;
+}
+
+bool Patches::is_quorum(Count some, bool has_lowest_node) const {
+  return outvotes(some.nodes, live_ - some.nodes, has_lowest_node);
+}
+
+// Idle spares die without any rank hearing of it. That is a second fault, so it counts only for
+// nodes that have half of the holders, and can thus keep the others' copies at one each.
+bool Patches::is_quorum_once_spares_die(Count some) const {
+  return 2 * some.holders >= holders_ && some.nodes > holders_ - some.holders;
+}
+
+// The pieces that some order of the machine's deaths leaves in charge. If there are several, no
+// partner is safe for the machine's own ranks, and only one with over half of the rest counts.
+std::vector<Set> Patches::winners_in_turn(const Set& machine,
+                                          const std::vector<Set>& pieces) const {
+  std::vector<Set> winners;
+  for (const Set& piece : pieces) {
+    std::vector<Set> rivals;
+    for (const Set& other : pieces) {
+      if (other != piece) rivals.push_back(nodes_of(other));
+    }
+    if (can_outvote_in_turn(map_, nodes_of(piece), nodes_of(machine), std::move(rivals)))
+      winners.push_back(piece);
+  }
+  if (winners.size() < 2 || count(machine).holders == 0) return winners;
+  std::erase_if(winners,
+                [&](const Set& it) { return 2 * count(it).nodes <= count(~machine).nodes; });
+  return winners;
+}
+
+Aftermath Patches::lose(std::size_t machine) {
+  using enum Aftermath;
+  Set lost(patches_.size());
+  for (const std::size_t at : of_machine_[machine]) lost.set(at);
+  const Count gone = count(lost);
+  const Count rest{live_ - gone.nodes, holders_ - gone.holders};
+  const bool has_quorum = is_quorum(rest, !lost[0]);
+  if (!has_quorum && !is_quorum_once_spares_die(rest)) return ends;
+  const std::vector<Set> pieces = pieces_without(lost);
+  if (has_quorum && pieces.empty()) return goes_on;
+  Aftermath best = has_quorum ? may_go_on : goes_on_if_spares_die;
+  const std::vector<Set> winners = has_quorum ? winners_in_turn(lost, pieces) : std::vector<Set>();
+  for (const Set& piece : pieces) {
+    const Count own = count(piece);
+    const bool wins_in_turn = std::ranges::count(winners, piece) > 0;
+    Aftermath its = is_quorum_once_spares_die(own) ? goes_on_if_spares_die : ends;
+    if (wins_in_turn) its = may_go_on;
+    if (is_quorum(own, piece[0])) its = goes_on;
+    for (const Aftermath least : {goes_on_if_spares_die, may_go_on, goes_on}) {
+      if (its >= least) add_if_greatest(losses_[least], ~piece);
+    }
+    best = std::max(best, its);
+  }
+  return best;
+}
+
+Set Patches::nodes_of(const Set& patches) const {
+  Set nodes(map_.shape().size());
+  for (std::size_t at = patches.find_first(); at != Set::npos; at = patches.find_next(at)) {
+    for (const NodeId node : patches_[at].nodes) nodes.set(index(node));
+  }
+  return nodes;
+}
+
+void Patches::add_losses_to(CutOffs::Losses& by_node) const {
+  for (const auto& [aftermath, losses] : losses_) {
+    for (const Set& loss : losses) add_if_greatest(by_node[aftermath], nodes_of(loss));
+  }
+}
+
+// Whether its neighbours reach each other by the nodes diagonally beside it. Nearly all do, which
+// spares a search for each node.
+bool has_a_short_way_round(const Map& map, NodeId node) {
+  const auto has_link = [&](Direction side) { return map.across(node, side).has_value(); };
+  auto unjoined = std::ranges::count_if(kDirections, has_link);
+  for (const Direction vertical : {Direction::north, Direction::south}) {
+    const std::optional<NodeId> one = map.across(node, vertical);
+    for (const Direction horizontal : {Direction::west, Direction::east}) {
+      const std::optional<NodeId> other = map.across(node, horizontal);
+      if (one && other && map.across(*one, horizontal) && map.across(*other, vertical)) --unjoined;
     }
   }
-  return by_node;
+  return unjoined <= 1;
+}
+
+Patches after_losing_each_node(const Map& map) {
+  std::vector<NodeId> narrows = map.live_nodes();
+  std::erase_if(narrows, [&](NodeId node) { return has_a_short_way_round(map, node); });
+  std::vector<std::uint16_t> machines(map.shape().size());
+  for (std::uint16_t number = 0; const NodeId node : narrows) machines[index(node)] = ++number;
+  const Placement each_alone(std::move(machines));
+  Patches patches(map, each_alone);
+  for (const NodeId node : narrows) patches.lose(each_alone.machine(node));
+  return patches;
 }
 
 }  // namespace
 
-CutOffs::CutOffs(const Map& map, std::initializer_list<Placement> placements) {
+CutOffs::CutOffs(const Map& map, std::initializer_list<Placement> placements)
+    : placements_(placements) {
   for (const Placement& placement : placements) {
+    auto& aftermaths = aftermaths_.emplace_back(placement.machines(), Aftermath::ends);
     if (placement.machines() == 1) continue;
-    for (Set& loss : Patches(map, placement).losses()) add_if_greatest(losses_, std::move(loss));
+    Patches patches(map, placement);
+    for (std::size_t machine = 0; machine < aftermaths.size(); ++machine)
+      aftermaths[machine] = patches.lose(machine);
+    patches.add_losses_to(losses_);
   }
+  // On a whole grid, a node cuts others off only if it is a row or a column.
+  if (!map.is_whole()) after_losing_each_node(map).add_losses_to(losses_);
 }
 
-int CutOffs::that_take(NodeId one, NodeId other) const {
+std::optional<Aftermath> CutOffs::without_both(std::size_t placement, NodeId one,
+                                               NodeId other) const {
+  if (placements_[placement].separates(one, other)) return std::nullopt;
+  return aftermaths_[placement][placements_[placement].machine(one)];
+}
+
+int CutOffs::that_take(NodeId one, NodeId other, Aftermath at_least) const {
+  const auto found = losses_.find(at_least);
+  if (found == losses_.end()) return 0;
   return static_cast<int>(std::ranges::count_if(
-      losses_, [&](const Set& loss) { return loss[index(one)] && loss[index(other)]; }));
+      found->second, [&](const Set& loss) { return loss[index(one)] && loss[index(other)]; }));
 }
 
 }  // namespace gridcast

@@ -1,4 +1,4 @@
-// What the loss of one row, column or machine takes with it.
+// What the loss of one node, row, column or machine takes with it.
 //
 // The nodes that it cuts off from the majority are left out too, and forget their checkpoints:
 //
@@ -9,27 +9,46 @@
 //     . . . .
 //
 // On a whole torus no row or column does that, but earlier deaths and cuts can make a mesh of it.
+//
+// A machine's nodes need not go at once. Each that has left the map is a voter less, so a piece may
+// go on that is no majority of the present map. The same holds if idle spares die first.
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
 #include <initializer_list>
+#include <map>
 
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
 
 namespace gridcast {
 
+// What becomes of a job that loses a machine.
+enum class Aftermath : std::uint8_t {
+  ends,  // The other nodes are no majority.
+  goes_on_if_spares_die,
+  may_go_on,  // Only if voters leave in turn, or once the machine is back and joins the pieces.
+  goes_on,
+};
+
 class CutOffs {
  public:
-  // Any one "machine" of any of these placements may be lost.
+  // Any one node may be lost, or any one "machine" of any of these placements.
   CutOffs(const Map& map, std::initializer_list<Placement> placements);
 
-  // How many losses take both nodes. One that cuts nobody off, or only a part of what another does,
-  // is not counted. So a whole mesh has four at most, one for each edge.
-  int that_take(NodeId one, NodeId other) const;
+  // Of the machine that both nodes have in that one of the placements, if they have the same.
+  std::optional<Aftermath> without_both(std::size_t placement, NodeId one, NodeId other) const;
+  // How many losses take both nodes, and have this aftermath or a better. One that cuts nobody off,
+  // or only a part of what another does, is not counted. So a whole mesh has four at most, one for
+  // each edge.
+  int that_take(NodeId one, NodeId other, Aftermath at_least) const;
+
+  using Losses = std::map<Aftermath, std::vector<boost::dynamic_bitset<>>>;
 
  private:
-  std::vector<boost::dynamic_bitset<>> losses_;  // Each by node.
+  std::vector<Placement> placements_;
+  std::vector<std::vector<Aftermath>> aftermaths_;  // By placement and machine.
+  Losses losses_;                                   // Each by node.
 };
 
 }  // namespace gridcast

@@ -95,18 +95,27 @@ std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const FailureDom
   const auto moves = [&](Rank rank) {
     return std::ranges::binary_search(movers, ranks.holder(rank));
   };
-  const Overlap overlap(ranks, domains);
+  FailureDomains without_movers = domains;
+  without_movers.dead.insert(without_movers.dead.end(), movers.begin(), movers.end());
+  const Overlap before(ranks, domains);
+  const Overlap after(ranks, without_movers);
   const auto step = static_cast<Rank>(ranks.per_node());
   std::vector<ThirdCopy> copies;
-  std::map<Rank, int> taken;  // By a node's first rank.
+  std::vector<int> taken(ranks.size());  // By a node's first rank.
   for (Rank first = 0; first < ranks.size(); first += step) {
-    if (!moves(first) && !moves(partners[first])) continue;
+    const bool keeps_both = !moves(first) && !moves(partners[first]);
+    const auto risk_with = [&](Rank keeper) {
+      return after.without_wishes(ranks.holder(first), ranks.holder(keeper));
+    };
+    if (keeps_both && risk_with(partners[first]) == 0) continue;
     const Rank from = moves(first) ? partners[first] : first;
+    // Some movers may have to stay, so both maps count.
     const Rank best = best_stand_in(ranks, from, [&](Rank to, NodeId sender, NodeId node) {
-      const auto load = taken.find(to);
-      return std::tuple(moves(to), overlap(sender, node), load == taken.end() ? 0 : load->second);
+      return std::tuple(moves(to), after.without_wishes(sender, node),
+                        before.without_wishes(sender, node), taken[to], after(sender, node));
     });
     if (best == from) continue;  // No other node stays.
+    if (keeps_both && risk_with(best) >= risk_with(partners[first])) continue;
     ++taken[best];
     add_for_each_slot(copies, ranks, {first, from, best});
   }

@@ -48,12 +48,13 @@ std::vector<NodeId> choose_movers(Map map, const RankTable& ranks,
 
 struct ThirdCopy {
   Rank of = 0;
-  Rank from = 0;  // Of the image's two holders, the one that stays.
+  Rank from = 0;  // Of the image's two holders, one that stays.
   Rank to = 0;
 };
 
-// One for each image that a mover holds. Its stand-in is the nearest node that stays and shares no
-// row, column or machine with the sender, or else shares least. Ascending by ThirdCopy::of.
+// One for each image that a mover holds, or that one loss could take once the movers have gone, as
+// when they open a torus. Its stand-in is the nearest node that stays and that no loss takes with
+// the sender, or else shares least. Ascending by ThirdCopy::of.
 std::vector<ThirdCopy> choose_stand_ins(const RankTable& ranks, const FailureDomains& domains,
                                         std::span<const Rank> partners,
                                         std::span<const NodeId> movers);

@@ -53,7 +53,9 @@ class Matching {
  private:
   int shared(Home one, Home other) const { return overlap_(nodes_[one], nodes_[other]); }
   int hops(Home one, Home other) const;
-  bool suits(Home home, Home partner) const { return shared(home, partner) == least_shared_[home]; }
+  bool suits(Home home, Home partner) const {
+    return shared(home, partner) >> waived_ == least_shared_[home] >> waived_;
+  }
   struct Stride {
     int places;
     int (Axis::*from)(int, int) const = &Axis::after;
@@ -62,13 +64,15 @@ class Matching {
   std::vector<Home> best_shift() const;
   std::vector<Home> shifted_by_turns() const;
   std::vector<Home> nearest_first(Home home) const;
-  bool augment(Home home);
+  void augment(Home home, std::vector<Home>& wanted_by);
+  void match_those_left_over();
 
   const Shape& shape_;
   const Holders& holders_;
   Overlap overlap_;
   std::vector<NodeId> nodes_;  // Each home's holder.
   std::vector<int> least_shared_;
+  int waived_ = 0;  // So many of Overlap's wishes.
   Axis rows_, columns_;
   std::vector<Home> partner_of_, kept_by_;
 };
@@ -156,8 +160,8 @@ std::vector<Home> Matching::nearest_first(Home home) const {
   return partners;
 }
 
-bool Matching::augment(Home home) {
-  std::vector<Home> wanted_by(nodes_.size(), kNobody);
+// A search that fails leaves its marks in `wanted_by`, since the next would fail there too.
+void Matching::augment(Home home, std::vector<Home>& wanted_by) {
   std::vector<Home> seekers = {home};
   for (std::size_t next = 0; next < seekers.size(); ++next) {
     for (Home partner : nearest_first(seekers[next])) {
@@ -171,10 +175,17 @@ bool Matching::augment(Home home) {
         const Home seeker = kept_by_[partner] = wanted_by[partner];
         std::swap(partner, partner_of_[seeker]);
       }
-      return true;
+      std::ranges::fill(wanted_by, kNobody);
+      return;
     }
   }
-  return false;
+}
+
+void Matching::match_those_left_over() {
+  std::vector<Home> wanted_by(nodes_.size(), kNobody);
+  for (Home home = 0; home < nodes_.size(); ++home) {
+    if (partner_of_[home] == kNobody) augment(home, wanted_by);
+  }
 }
 
 std::vector<Home> Matching::complete(std::size_t ports) {
@@ -184,18 +195,17 @@ std::vector<Home> Matching::complete(std::size_t ports) {
     if (left_over(crossed) <= left_over(partner_of_) + nodes_.size() / 8) partner_of_ = crossed;
   }
   kept_by_.assign(nodes_.size(), kNobody);
-  std::vector<Home> unmatched;
   for (Home home = 0; home < nodes_.size(); ++home) {
     if (partner_of_[home] != kNobody) kept_by_[partner_of_[home]] = home;
   }
-  for (Home home = 0; home < nodes_.size(); ++home) {
-    if (partner_of_[home] == kNobody && !augment(home)) unmatched.push_back(home);
+  for (int waived = 0; waived <= Overlap::kWishes; ++waived) {
+    waived_ = waived;
+    match_those_left_over();
   }
-  std::vector<int> extra_copies(nodes_.size());
-  for (const Home home : unmatched) {
-    partner_of_[home] =
-        std::ranges::min(nearest_first(home), {}, [&](Home other) { return extra_copies[other]; });
-    ++extra_copies[partner_of_[home]];
+  // Each further round gives a node one more copy at most.
+  while (left_over(partner_of_) > 0) {
+    kept_by_.assign(nodes_.size(), kNobody);
+    match_those_left_over();
   }
   return partner_of_;
 }
@@ -215,9 +225,10 @@ Overlap::Overlap(const RankTable& ranks, const FailureDomains& domains)
 
 Overlap::Overlap(const FailureDomains& domains, const Map& map)
     : shape_(map.shape()),
-      machines_(groups(shape_, domains.machines, domains.avoids_large_ones)),
-      racks_(groups(shape_, domains.racks, domains.avoids_large_ones)),
-      planned_(groups(shape_, domains.planned, domains.avoids_large_ones)),
+      has_disks_(domains.has_disks),
+      machines_(groups(shape_, domains.machines, domains.has_disks)),
+      racks_(groups(shape_, domains.racks, domains.has_disks)),
+      planned_(groups(shape_, domains.planned, domains.has_disks)),
       cut_offs_(map, {domains.machines, Placement::row_on_each_machine(shape_),
                       Placement::blocks(shape_, shape_.rows, 1)}),
       cut_offs_by_racks_(map, {domains.racks}) {}
@@ -238,15 +249,32 @@ std::vector<std::size_t> Overlap::groups(const Shape& shape, const Placement& pl
 }
 
 int Overlap::operator()(NodeId one, NodeId other) const {
+  const auto share = [&](const std::vector<std::size_t>& groups) {
+    return groups[index(one)] == groups[index(other)];
+  };
+  const std::optional<Aftermath> machine = cut_offs_.without_both(0, one, other);
+  const std::optional<Aftermath> row = cut_offs_.without_both(1, one, other);
+  const std::optional<Aftermath> column = cut_offs_.without_both(2, one, other);
+  const std::optional<Aftermath> rack = cut_offs_by_racks_.without_both(0, one, other);
+  using enum Aftermath;
+  const int sure = cut_offs_.that_take(one, other, goes_on);
+  // A job that can fall back on its disks spends no memory on these.
+  const int possible = has_disks_ ? sure : cut_offs_.that_take(one, other, may_go_on);
+  const int later = cut_offs_.that_take(one, other, goes_on_if_spares_die);
   // The worst comes first, and outweighs all the rest.
-  const int cut_offs = cut_offs_.that_take(one, other);
   int overlap = 0;
   for (const bool is_shared :
-       {one == other, machines_[index(one)] == machines_[index(other)],
-        shape_.row(one) == shape_.row(other), shape_.column(one) == shape_.column(other),
-        cut_offs > 1, cut_offs > 0, racks_[index(one)] == racks_[index(other)],
-        cut_offs_by_racks_.that_take(one, other) > 0,
-        planned_[index(one)] == planned_[index(other)]}) {
+       {one == other, has_disks_ && share(machines_),
+        // The job goes on without both.
+        machine == goes_on, row == goes_on, column == goes_on, sure > 1, sure > 0,
+        // It may.
+        machine >= may_go_on, row >= may_go_on, column >= may_go_on, possible > 1, possible > 0,
+        // Likewise for racks.
+        rack >= may_go_on || share(racks_), cut_offs_by_racks_.that_take(one, other, goes_on) > 0,
+        cut_offs_by_racks_.that_take(one, other, may_go_on) > 0,
+        // The wishes.
+        later > 1, later > 0, cut_offs_by_racks_.that_take(one, other, goes_on_if_spares_die) > 0,
+        share(machines_), row.has_value(), column.has_value(), share(planned_)}) {
     overlap = 2 * overlap + (is_shared ? 1 : 0);
   }
   return overlap;

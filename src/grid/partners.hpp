@@ -21,7 +21,9 @@
 //    each.
 // 2. A choice is dropped if the nodes that now hold the two ranks share too much.
 // 3. Those left over get the nearest partner, by the shortest chain of others that give way: an
-//    augmenting path, as in any bipartite matching. If there is none, one node keeps two copies.
+//    augmenting path, as in any bipartite matching. If there is none, they try again without
+//    the wishes that guard against no loss that the job outlives. Only then does a node keep two
+//    copies, as it must if one loss takes most of the ranks.
 #pragma once
 
 #include "grid/cut_offs.hpp"
@@ -40,14 +42,18 @@ struct FailureDomains {
   std::vector<Link> cuts;
   // No job outlives a machine that has most of its nodes, so to avoid that one would only pile
   // copies on the few others. But checkpoints on disk outlive the job.
-  bool avoids_large_ones = false;
+  bool has_disks = false;
 };
 
 // How bad it would be for two nodes to hold the only copies of an image, where 0 is not at all.
 class Overlap {
  public:
+  // So many of its lowest bits are only wishes, which are worth no further copy in memory.
+  static constexpr int kWishes = 7;
+
   Overlap(const RankTable& ranks, const FailureDomains& domains);
   int operator()(NodeId one, NodeId other) const;
+  int without_wishes(NodeId one, NodeId other) const { return (*this)(one, other) >> kWishes; }
 
  private:
   Overlap(const FailureDomains& domains, const Map& map);
@@ -56,6 +62,7 @@ class Overlap {
                                          bool avoids_large_ones);
 
   Shape shape_;
+  bool has_disks_;
   std::vector<std::size_t> machines_, racks_, planned_;
   CutOffs cut_offs_, cut_offs_by_racks_;
 };

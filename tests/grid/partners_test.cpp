@@ -23,6 +23,12 @@ RankTable after_takeovers(const Shape& shape, int takeovers, std::mt19937& rando
   return {shape, 2, Holders(spares, moves)};
 }
 
+int most_copies(const std::vector<Rank>& partners) {
+  std::vector<int> copies(partners.size());
+  for (const Rank partner : partners) ++copies[partner];
+  return std::ranges::max(copies);
+}
+
 TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHaveMoved) {
   std::mt19937 random(1);
   for (const Shape shape : {Shape{4, 5}, {5, 6, false}, {8, 9}, {7, 7, false}, {64, 65}}) {
@@ -33,7 +39,13 @@ TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHav
            {std::pair(0, 1), {1, 1}, {3, 1}, {300, 1}, {0, 4}, {3, 4}}) {
         const RankTable ranks = after_takeovers(shape, takeovers, random);
         const std::vector<Rank> partners = choose_partners(ranks, placement, ports);
-        EXPECT_EQ(std::ssize(std::set(partners.begin(), partners.end())), ranks.size());
+        // Part of a mesh may have to keep more. single_faults_test.cpp checks that it must.
+        EXPECT_LE(most_copies(partners), shape.wrap ? 1 : 2) << shape.describe();
+        FailureDomains on_disk(placement);
+        on_disk.has_disks = true;
+        if (takeovers < 3) {
+          EXPECT_EQ(most_copies(choose_partners(ranks, on_disk, ports)), 1) << shape.describe();
+        }
         for (Rank rank = 0; rank < ranks.size(); ++rank) {
           const NodeId here = ranks.holder(rank);
           const NodeId there = ranks.holder(partners[rank]);
@@ -88,7 +100,7 @@ TEST(Partners, HeedAPlannedPlacementOnlyWhereThatCostsNothing) {
 TEST(Partners, ForDisksLeaveEvenAMachineWithMostOfTheNodes) {
   const RankTable ranks(Shape{5, 3}, 1);
   FailureDomains domains(Placement::blocks(ranks.shape(), 4, 3));
-  domains.avoids_large_ones = true;
+  domains.has_disks = true;
   const std::vector<Rank> partners = choose_partners(ranks, domains);
   for (Rank rank = 0; rank < ranks.size(); ++rank) EXPECT_NE(rank < 12, partners[rank] < 12);
 }
@@ -99,7 +111,7 @@ TEST(Partners, OnAGridWithOneRowAreStillOtherNodes) {
 }
 
 TEST(Partners, KeepTwoCopiesRatherThanOneFromTheirOwnRow) {
-  const RankTable ranks(Shape{2, 3}, 1, Holders({node_id(5)}));
+  const RankTable ranks(Shape{3, 3}, 1, Holders({node_id(5), node_id(6), node_id(7), node_id(8)}));
   const std::vector<Rank> partners = choose_partners(ranks, {});
   for (Rank rank = 0; rank < 5; ++rank) EXPECT_NE(rank / 3, partners[rank] / 3);
 }

@@ -6,7 +6,7 @@ import re
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, CannotRun, JobTest, main, unsanitized, wait_until
 
 
 class SavingJob(JobTest):
@@ -41,13 +41,6 @@ class AMeshOfFourRows(SavingJob):
         self.send(signal.SIGKILL, 6, 7, 8)
         self.assert_succeeds(restore=1)
 
-    # journal/bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md
-    @known_issue(
-        "lost data",
-        trigger="A middle row or column of an even mesh is lost, but one of its nodes went before the rest.",
-        effect="The checkpoint in memory is lost with the nodes behind it, and the job starts over.",
-        way_round="Give the mesh odd sides, or keep checkpoints on disk.",
-    )
     def test_outlives_a_row_whose_nodes_go_in_turn(self) -> None:
         self.begin("--grid", "4x3", "--wrap=false")
         self.send(signal.SIGSTOP, 6)
@@ -83,13 +76,6 @@ class ATorusThatRetiresARow(SavingJob):
         self.lose_row()
         self.assert_succeeds(restore=2)
 
-    # journal/bugs/a-move-opens-the-torus-under-its-copies.md
-    @known_issue(
-        "lost data",
-        trigger="A save moves a whole row off a torus, and a row near it is lost before the restore has ended.",
-        effect="The checkpoint in memory is lost, and the job starts over.",
-        way_round="Keep checkpoints on disk.",
-    )
     def test_outlives_another_row_during_the_move(self) -> None:
         self.begin("--grid", "7x3", "--spares", "column")
         (self.folder / "no-restores").touch()
@@ -109,13 +95,6 @@ class TwoRowsWithSparesInOne(SavingJob):
     def test_outlive_a_column_with_two_spares(self) -> None:
         self.outlive_a_column(2)
 
-    # journal/bugs/partners-avoid-a-row-that-no-job-outlives.md
-    @known_issue(
-        "lost data",
-        trigger="A grid has two rows, only one node of the second has ranks, and that node's column is lost.",
-        effect="The checkpoint in memory is lost, and the job starts over.",
-        way_round="Give both rows as many spares.",
-    )
     def test_outlive_a_column_with_three_spares(self) -> None:
         self.outlive_a_column(3)
 
@@ -131,12 +110,6 @@ class TwoRowsWithSparesInOne(SavingJob):
         self.need_five_states("column")
 
     @unsanitized
-    @known_issue(
-        "memory",
-        trigger="With checkpoints in memory, one row has over half of the ranks, as on two rows with spares in one.",
-        effect="Some other ranks need seven times their state or more, and not five.",
-        way_round="Give both rows as many spares.",
-    )
     def test_need_five_states_a_rank_with_three_spares(self) -> None:
         self.need_five_states("3")
 

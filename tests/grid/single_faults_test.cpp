@@ -1,0 +1,248 @@
+// The promises of docs/checkpoints.md on where copies are, for all small jobs. Faults are played
+// out map by map, with none of the code that chooses partners.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <set>
+
+#include "grid/movers.hpp"
+
+namespace gridcast {
+namespace {
+
+using Nodes = std::uint32_t;      // A bit for each.
+using Endings = std::set<Nodes>;  // For each fault that the job outlives, who keeps their memory.
+
+Nodes bit(NodeId node) { return Nodes{1} << index(node); }
+Nodes lowest(Nodes nodes) { return nodes & -nodes; }
+Nodes set_of(const std::vector<NodeId>& nodes) {
+  Nodes set = 0;
+  for (const NodeId node : nodes) set |= bit(node);
+  return set;
+}
+
+bool is_quorum(Nodes some, Nodes voters) {
+  const int lead = 2 * std::popcount(some) - std::popcount(voters);
+  return lead > 0 || (lead == 0 && (some & lowest(voters)) != 0);
+}
+
+// Those that make the next map, or none.
+Nodes next_map(const Map& map, Nodes voters, Nodes lost) {
+  for (Nodes rest = voters & ~lost; rest != 0;) {
+    Nodes piece = 0;
+    for (Nodes found = lowest(rest); found != piece;) {
+      const NodeId node = node_id(std::countr_zero(found & ~piece));
+      piece |= bit(node);
+      for (const NodeId neighbour : map.around(node)) found |= bit(neighbour) & rest;
+    }
+    if (is_quorum(piece, voters)) return piece;
+    rest &= ~piece;
+  }
+  return 0;
+}
+
+struct Job {
+  Map map;
+  Placement machines;
+
+  FailureDomains domains() const {
+    FailureDomains domains(machines);
+    domains.dead = map.dead_nodes();
+    domains.cuts = map.cuts();
+    return domains;
+  }
+  std::set<Nodes> faults() const {
+    std::map<std::pair<char, std::size_t>, Nodes> named;
+    for (const NodeId node : map.live_nodes()) {
+      named[{'n', index(node)}] |= bit(node);
+      named[{'r', map.shape().row(node)}] |= bit(node);
+      named[{'c', map.shape().column(node)}] |= bit(node);
+      named[{'m', machines.machine(node)}] |= bit(node);
+    }
+    std::set<Nodes> faults;
+    for (const auto& [name, nodes] : named) faults.insert(nodes);
+    return faults;
+  }
+  Endings at_once() const {
+    Endings endings;
+    for (const Nodes lost : faults()) endings.insert(next_map(map, set_of(map.live_nodes()), lost));
+    endings.erase(0);
+    return endings;
+  }
+  // Also where the lost nodes go one by one, or the job waits until they are back.
+  Endings in_any_order() const {
+    Endings endings = at_once();
+    const Nodes live = set_of(map.live_nodes());
+    for (const Nodes all : faults()) {
+      std::set<std::pair<Nodes, Nodes>> seen;
+      const std::function<void(Nodes, Nodes)> play = [&](Nodes voters, Nodes lost) {
+        if (!seen.emplace(voters, lost).second) return;
+        const Nodes next = next_map(map, voters, lost);
+        if (lost == all && next != 0) endings.insert(next);
+        for (Nodes rest = all & ~lost; rest != 0; rest &= rest - 1)
+          play(next != 0 ? next : voters, lost | lowest(rest));
+      };
+      if (!is_quorum(live & ~all, live)) continue;
+      endings.insert(live & ~all);
+      play(live, 0);
+    }
+    return endings;
+  }
+  std::vector<Nodes> holders() const {  // By rank.
+    const RankTable ranks(map, 1);
+    std::vector<Nodes> holders(ranks.size());
+    for (Rank rank = 0; rank < ranks.size(); ++rank) holders[rank] = bit(ranks.holder(rank));
+    return holders;
+  }
+};
+
+std::ostream& operator<<(std::ostream& out, const Job& job) {
+  return out << job.map.shape().describe() << " on " << job.machines.machines() << " machines with "
+             << job.map.cuts().size() << " cuts, spares " << std::hex
+             << set_of(job.map.holders().spares()) << " and dead " << set_of(job.map.dead_nodes())
+             << std::dec;
+}
+
+bool outlives(Nodes keepers, const Endings& endings) {
+  return std::ranges::all_of(endings, [&](Nodes left) { return (left & keepers) != 0; });
+}
+
+bool has_a_safe_partner(Nodes own, const std::vector<Nodes>& holders, const Endings& endings) {
+  return std::ranges::any_of(holders, [&](Nodes other) { return outlives(own | other, endings); });
+}
+
+bool all_can_be_safe(const std::vector<Nodes>& senders, const std::vector<Nodes>& holders,
+                     const Endings& endings) {
+  return std::ranges::all_of(senders,
+                             [&](Nodes own) { return has_a_safe_partner(own, holders, endings); });
+}
+
+bool one_copy_each_is_safe(const std::vector<Nodes>& holders, const Endings& endings) {
+  std::map<Nodes, Nodes> kept_by;
+  Nodes asked = 0;
+  const std::function<bool(Nodes)> place = [&](Nodes own) {
+    return std::ranges::any_of(holders, [&](Nodes other) {
+      if (other == own || (asked & other) != 0 || !outlives(own | other, endings)) return false;
+      asked |= other;
+      if (kept_by.contains(other) && !place(kept_by[other])) return false;
+      kept_by[other] = own;
+      return true;
+    });
+  };
+  return std::ranges::all_of(holders, [&](Nodes own) { return asked = 0, place(own); });
+}
+
+// No spares, a column of them, or the last nodes; whole, with a cut, or after a takeover.
+std::vector<Map> maps_of(const Shape& shape) {
+  std::vector<std::vector<NodeId>> choices(1);
+  for (int row = 0; row < shape.rows && shape.columns > 1; ++row)
+    choices[0].push_back(shape.node(row, shape.columns - 1));
+  for (std::vector<NodeId> last; 2 * last.size() <= shape.size() && last.size() < 7;
+       last.push_back(node_id(shape.size() - 1 - last.size()))) {
+    choices.push_back(last);
+  }
+  std::vector<Map> maps;
+  for (const std::vector<NodeId>& spares : choices) {
+    Map whole(shape);
+    whole.set_holders(Holders(spares));
+    maps.push_back(whole);
+    for (const NodeId node : whole.live_nodes()) {
+      if (whole.across(node, Direction::east)) maps.emplace_back(whole).cut(node, Direction::east);
+      if (spares.empty()) continue;
+      maps.emplace_back(whole).set_live(node, false);
+      if (!whole.holders().is_spare(node))
+        maps.back().set_holders(Holders(spares, {{node, spares[index(node) % spares.size()]}}));
+    }
+  }
+  std::erase_if(maps, std::not_fn(&Map::connected));
+  return maps;
+}
+
+void for_each_job(std::size_t most_nodes, const std::function<void(const Job&)>& check) {
+  for (int size = 0; size < 2 * 9 * 9; ++size) {
+    const Shape shape{static_cast<std::uint16_t>(1 + size % 9),
+                      static_cast<std::uint16_t>(1 + size / 9 % 9), size >= 9 * 9};
+    if (shape.size() < 3 || shape.size() > most_nodes) continue;
+    for (const Map& map : maps_of(shape)) {
+      for (std::size_t machines = 1; machines <= std::min<std::size_t>(4, shape.size());
+           ++machines) {
+        if (!testing::Test::HasFailure()) check({map, Placement::spread(shape, machines)});
+      }
+    }
+  }
+}
+
+TEST(SingleFaults, TakeNoStateWithItsCopyIfAnyPartnerIsSafe) {
+  for_each_job(12, [](const Job& job) {
+    const std::vector<Nodes> holders = job.holders();
+    const std::vector<Rank> partners = choose_partners({job.map, 1}, job.domains());
+    const Endings endings = job.at_once();
+    for (std::size_t rank = 0; rank < holders.size(); ++rank) {
+      ASSERT_EQ(outlives(holders[rank] | holders[partners[rank]], endings),
+                has_a_safe_partner(holders[rank], holders, endings))
+          << job << ": rank " << rank;
+    }
+  });
+}
+
+// If either side of a machine may outvote the other, no partner is safe for that machine's ranks.
+TEST(SingleFaults, TakeNoStateInWhateverOrderTheirNodesGoIfAnyPartnersAreSafe) {
+  for_each_job(12, [](const Job& job) {
+    const std::vector<Nodes> holders = job.holders();
+    const Endings endings = job.in_any_order();
+    if (!all_can_be_safe(holders, holders, endings)) return;
+    for (Rank rank = 0; const Rank partner : choose_partners({job.map, 1}, job.domains()))
+      ASSERT_TRUE(outlives(holders[rank++] | holders[partner], endings)) << job;
+  });
+}
+
+TEST(SingleFaults, CostANodeASecondCopyOnlyIfNoOtherChoiceIsSafe) {
+  for_each_job(12, [](const Job& job) {
+    const std::vector<Rank> partners = choose_partners({job.map, 1}, job.domains());
+    if (std::set(partners.begin(), partners.end()).size() == partners.size()) return;
+    EXPECT_FALSE(one_copy_each_is_safe(job.holders(), job.in_any_order())) << job;
+  });
+}
+
+// Its idle nodes go at once, and the others in a save.
+void expect_to_be_safe_while_retiring(Job job, Nodes retiring) {
+  for (const NodeId node : job.map.idle_nodes())
+    job.map.set_live(node, (retiring & bit(node)) == 0);
+  if (!job.map.connected()) return;
+  const RankTable ranks(job.map, 1);
+  std::vector<Nodes> holders = job.holders();
+  std::vector<Petition> petitions(holders.size());
+  for (std::size_t rank = 0; rank < holders.size(); ++rank)
+    petitions[rank].wish = (holders[rank] & retiring) != 0 ? Wish::retire : Wish::stay;
+  const std::vector<Rank> partners = choose_partners(ranks, job.domains());
+  const std::vector<NodeId> movers = choose_movers(job.map, ranks, petitions, partners);
+  if (movers.empty()) return;
+  std::vector<Nodes> stand_ins(holders.size());
+  for (const ThirdCopy& copy : choose_stand_ins(ranks, job.domains(), partners, movers))
+    stand_ins[copy.of] = holders[copy.to];
+  for (const NodeId node : movers) job.map.set_live(node, false);
+  for (Nodes& holder : holders) holder &= ~set_of(movers);
+  std::vector<Nodes> senders = holders;
+  for (std::size_t rank = 0; rank < holders.size(); ++rank) {
+    if (holders[rank] == 0) senders[rank] = holders[partners[rank]];
+  }
+  for (const Endings& endings : {job.at_once(), job.in_any_order()}) {
+    if (!all_can_be_safe(senders, holders, endings)) continue;
+    for (std::size_t rank = 0; rank < holders.size(); ++rank) {
+      ASSERT_TRUE(outlives(holders[rank] | holders[partners[rank]] | stand_ins[rank], endings))
+          << job << ": rank " << rank;
+    }
+  }
+}
+
+TEST(SingleFaults, TakeNoStateWhileANodeRowColumnOrMachineRetires) {
+  for_each_job(14, [](const Job& job) {
+    if (!job.map.is_whole()) return;
+    for (const Nodes retiring : job.faults()) expect_to_be_safe_while_retiring(job, retiring);
+  });
+}
+
+}  // namespace
+}  // namespace gridcast
