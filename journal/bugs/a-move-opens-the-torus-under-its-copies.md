@@ -10,6 +10,8 @@ Without the movers it is a mesh, where they are not. That also hits images with 
 
 **Fix.** `choose_stand_ins()` goes by the map without the movers, and also gives a third copy to each image whose partner is unsafe there. The steps are as they were.
 
+**A failed attempt.** That alone passed the exhaustive check and failed the real job. The row's idle spare had gone at once, which changed no partner, so the ranks had not been told of it. Rank 0 now tells its map with the movers.
+
 **Test.** `jobs.ATorusThatRetiresARow.outlives_another_row_during_the_move`, beside its control, and `grid.SingleFaults.TakeNoStateWhileANodeRowColumnOrMachineRetires`.
 
 **Cost.** A move that opens a torus sends nearly every image once more, about half way across the grid.

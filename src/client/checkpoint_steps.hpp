@@ -114,10 +114,18 @@ class CheckpointSteps {
   Outcome remake();
   Outcome no_checkpoint(const OutcomeData& survey) const noexcept;
 
+  // Each node, as rank 0 has it. Damage that changes no partner may still matter without the
+  // movers.
+  struct NodeInMove {
+    bool moves = false;
+    bool is_dead = false;
+    std::uint8_t cuts = 0;  // A bit for each Direction.
+  };
+
   Petition own_petition();
   Outcome hand_over(const std::vector<Petition>& petitions, Outcome saved);
-  Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<NodeId>& movers);
-  Outcome entrust(const std::vector<NodeId>& movers);
+  Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<NodeInMove>& nodes);
+  Outcome entrust(const std::vector<NodeInMove>& nodes);
   RankTable present_ranks() const;
   Map present_map();
 

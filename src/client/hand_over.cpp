@@ -4,7 +4,7 @@
 // and restored as after a death. So a process keeps one rank for life.
 // Once the checkpoint is confirmed, and only if a node has wished to go, the save goes on:
 //
-//   movers   broadcast  rank 0 chooses the nodes that go, by its map (grid/movers.hpp)
+//   movers   broadcast  rank 0 chooses the nodes that go (grid/movers.hpp), and tells its map
 //   entrust  exchange   each image that a mover holds is copied to a stand-in, by its other holder.
 //                       So is each that is unsafe on the map without the movers.
 //   move     barrier    the movers' nodes leave instead, so this fails with `restore_needed`.
@@ -52,20 +52,19 @@ Petition CheckpointSteps::own_petition() {
 Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outcome saved) {
   if (std::ranges::all_of(petitions, [](Petition it) { return it.wish == Wish::stay; }))
     return saved;
-  std::vector<NodeId> movers;
+  std::vector<NodeInMove> nodes;
   const auto put_off = [&](const Outcome& last) {
     if (needs_rejoin(error_of(last))) return last;
     dismiss(last);
     return saved;
   };
-  Outcome outcome = choose_movers(petitions, movers);
-  if (!failed(outcome) && !movers.empty()) outcome = entrust(movers);
-  if (failed(outcome) || movers.empty()) return put_off(outcome);
+  Outcome outcome = choose_movers(petitions, nodes);
+  if (failed(outcome) || std::ranges::none_of(nodes, &NodeInMove::moves)) return put_off(outcome);
+  outcome = entrust(nodes);
+  if (failed(outcome)) return put_off(outcome);
 
   const RankTable ranks = present_ranks();
-  const auto moves = [&](Rank rank) {
-    return std::ranges::binary_search(movers, ranks.holder(rank));
-  };
+  const auto moves = [&](Rank rank) { return nodes[index(ranks.holder(rank))].moves; };
   // Each of its ranks asks, or another node's going could fail that rank's call first.
   if (moves(self_)) session_.hand_over(petitions[ranks.rank_from(ranks.home(self_))].wish);
   Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
@@ -80,32 +79,45 @@ Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outco
 }
 
 Outcome CheckpointSteps::choose_movers(const std::vector<Petition>& petitions,
-                                       std::vector<NodeId>& movers) {
-  std::vector<std::byte> goes;  // By node.
-  Outcome outcome =
-      step("movers", [&](PendingCall& /*pending*/) {
-        const RankTable ranks = present_ranks();
-        goes.resize(ranks.shape().size());
-        movers.reserve(goes.size());
-        if (self_ == 0) {
-          for (const NodeId node :
-               gridcast::choose_movers(present_map(), ranks, petitions, partners()))
-            goes[index(node)] = std::byte{1};
+                                       std::vector<NodeInMove>& nodes) {
+  const auto spell = [&](PendingCall& /*pending*/) {
+    const RankTable ranks = present_ranks();
+    nodes.resize(ranks.shape().size());
+    if (self_ == 0) {
+      const Map map = present_map();
+      for (const NodeId node : gridcast::choose_movers(map, ranks, petitions, partners()))
+        nodes[index(node)].moves = true;
+      for (const NodeId node : map.dead_nodes()) nodes[index(node)].is_dead = true;
+      for (const NodeId node : map.live_nodes()) {
+        for (const Direction link : kDirections) {
+          if (map.is_cut(node, link)) nodes[index(node)].cuts |= 1U << index(link);
         }
-        return Call{.collective = Collective::broadcast, .input = goes, .output = goes};
-      }).wait();
-  for (std::size_t node = 0; node < goes.size(); ++node) {
-    if (goes[node] != std::byte{}) movers.push_back(node_id(node));
-  }
-  return outcome;
+      }
+    }
+    const std::span<std::byte> bytes = std::as_writable_bytes(std::span(nodes));
+    return Call{.collective = Collective::broadcast, .input = bytes, .output = bytes};
+  };
+  return step("movers", spell).wait();
 }
 
 // The draft is not in use, so this needs no memory beyond a save's.
-Outcome CheckpointSteps::entrust(const std::vector<NodeId>& movers) {
+Outcome CheckpointSteps::entrust(const std::vector<NodeInMove>& nodes) {
   CheckpointShare& draft = store_.draft;
   const auto spell = [&](PendingCall& /*pending*/) {
-    std::vector<ThirdCopy> copies =
-        choose_stand_ins(present_ranks(), store_.domains(*era_), partners(), movers);
+    const RankTable ranks = present_ranks();
+    Map map(ranks.shape());
+    std::vector<NodeId> movers;
+    for (std::size_t at = 0; at < nodes.size(); ++at) {
+      if (nodes[at].moves) movers.push_back(node_id(at));
+      if (nodes[at].is_dead) map.set_live(node_id(at), false);
+      for (const Direction link : kDirections) {
+        if ((nodes[at].cuts & 1U << index(link)) != 0) map.cut(node_id(at), link);
+      }
+    }
+    FailureDomains domains = store_.domains(*era_);
+    domains.dead = map.dead_nodes();
+    domains.cuts = map.cuts();
+    std::vector<ThirdCopy> copies = choose_stand_ins(ranks, domains, partners(), movers);
     pattern_.name = pattern_name(pattern_name("entrust", copies).c_str(), store_.sizes);
     std::vector<PeerCount> coming;
     std::vector<PeerCount> going;
