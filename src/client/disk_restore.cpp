@@ -1,14 +1,13 @@
 // Opening a run, and loading its checkpoint. disk_steps.hpp has the invariants.
 #include <algorithm>
 
-#include "client/disk_steps.hpp"
+#include "client/checkpoint_steps.hpp"
 #include "os/machine.hpp"
 
 namespace gridcast::client {
 
 using storage::CheckpointFolder;
 using Reply = storage::DiskReply::State;
-using ImagesByRank = std::map<Rank, base::Bytes>;
 
 // What one rank finds in its folder.
 struct DiskSteps::Survey {
@@ -27,14 +26,18 @@ struct DiskSteps::Loading {
   storage::Stamp newest;
   std::optional<storage::DiskRecord> record;
   std::vector<std::uint64_t> has_own;
-  std::vector<std::uint64_t> finders;  // By rank: 1 + another that has found its image.
+  struct Find {
+    std::uint64_t finder = 0;  // 1 + a rank that has found the image whole.
+    std::uint64_t size = 0;
+  };
+  std::vector<Find> finds;  // By rank.
   std::vector<Rank> partners;
   bool is_overtaken = false;  // An older attempt has written a record since the survey.
 
   base::Bytes own;
-  ImagesByRank found;
-  std::string flaw;        // Of the file that this rank wanted.
-  std::string why_unread;  // Of its whole folder.
+  std::map<Rank, base::Bytes> found;  // One image at most. Any others are read again.
+  std::string flaw;                   // Of the file that this rank wanted.
+  std::string why_unread;             // Of its whole folder.
 
   storage::PartId part(Rank rank) const {
     return {record->run, *record->checkpoint, static_cast<std::uint64_t>(rank)};
@@ -55,14 +58,6 @@ auto attempted(Read read) -> std::pair<std::optional<decltype(read())>, std::str
   } catch (const std::runtime_error& error) {
     return {std::nullopt, error.what()};
   }
-}
-
-void fill(Images& images, const ImagesByRank& from) {
-  std::vector<PeerCount> list;
-  for (const auto& [rank, image] : from) list.push_back({rank, image.size()});
-  images.make_room_for(std::move(list), ImageMemory::real());
-  std::byte* next = images.bytes().data();
-  for (const auto& [rank, image] : from) next = std::ranges::copy(image, next).out;
 }
 
 // Ranks read only the disks that they sit on. So an idle one whose record is newer has no vote: if
@@ -223,7 +218,7 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
 
 // Ranks may have moved since the save. Those that share a disk share out the search of it.
 Request DiskSteps::search_for_parts(Loading& loading) {
-  std::vector<std::uint64_t> mine;
+  std::vector<Loading::Find> mine;
   return step("search", [&] {
     const Survey& own = loading.surveys[self_];
     const auto is_fellow = [&](const Survey& other) {
@@ -232,9 +227,11 @@ Request DiskSteps::search_for_parts(Loading& loading) {
     };
     const auto fellows = std::ranges::count_if(loading.surveys, is_fellow);
     const auto turn = std::ranges::count_if(std::span(loading.surveys).first(self_), is_fellow);
-    loading.found = on_disk(
-        [=, has_own = loading.has_own, wanted = loading.part(0)](const CheckpointFolder& folder) {
-          ImagesByRank found;
+    std::tie(mine, loading.found) =
+        on_disk([fellows, turn, self = self_, has_own = loading.has_own,
+                 wanted = loading.part(0)](const CheckpointFolder& folder) {
+          std::pair found(std::vector<Loading::Find>(has_own.size()), decltype(Loading::found){});
+          auto& [finds, kept] = found;
           int seen = 0;
           // Other disks may have all that is in a folder that cannot be read.
           const auto ranks = attempted([&] { return folder.ranks_in(wanted.checkpoint); }).first;
@@ -244,19 +241,51 @@ Request DiskSteps::search_for_parts(Loading& loading) {
             auto image = attempted([&] {
                            return folder.read_part({wanted.run, wanted.checkpoint, rank});
                          }).first;
-            if (image) found[static_cast<Rank>(rank)] = std::move(*image);
+            if (!image) continue;
+            finds[rank] = {static_cast<std::uint64_t>(self) + 1, image->size()};
+            if (kept.empty()) kept[static_cast<Rank>(rank)] = std::move(*image);
           }
           return found;
         });
-    mine.resize(ranks_);
-    loading.finders.resize(ranks_);
-    for (const auto& [rank, image] : loading.found) mine[rank] = self_ + 1;
+    loading.finds.resize(ranks_);
     return maximum(std::as_bytes(std::span(mine)),
-                   std::as_writable_bytes(std::span(loading.finders)));
+                   std::as_writable_bytes(std::span(loading.finds)));
   });
 }
 
-// What one rank has found for another counts as a copy, which the restore then fetches.
+// One rank may have found any number of images for others, so it sends one in each round.
+Request DiskSteps::deliver_parts(Loading& loading) {
+  std::vector<Loading::Find>& due = loading.finds;
+  for (;;) {
+    Pattern pattern;
+    base::Bytes going;
+    Request request = step("deliver", [&] {
+      pattern.name = pattern_name("deliver", due);
+      std::set<Rank> senders;
+      for (Rank rank = 0; rank < ranks_; ++rank) {
+        const Rank finder = static_cast<Rank>(due[rank].finder) - 1;
+        if (finder < 0 || !senders.insert(finder).second) continue;
+        if (finder == self_) pattern.sends = {{rank, due[rank].size}};
+        if (rank == self_) pattern.receives = {{finder, due[rank].size}};
+        due[rank] = {};
+      }
+      for (const auto& [rank, size] : pattern.sends) {
+        going = std::move(std::exchange(loading.found, {})[rank]);
+        if (!going.empty()) continue;
+        going = on_disk([part = loading.part(rank)](const CheckpointFolder& folder) {
+          auto [image, flaw] = attempted([&] { return folder.read_part(part); });
+          if (!image) throw std::runtime_error(folder.file_of(part).string() + " " + flaw);
+          return std::move(*image);
+        });
+      }
+      std::span<std::byte> coming;
+      for (const auto& [finder, size] : pattern.receives) coming = loading.own = base::Bytes(size);
+      return Communicator::typed(pattern, std::span<const std::byte>(going), coming);
+    });
+    if (has_failed(request) || std::ranges::none_of(due, &Loading::Find::finder)) return request;
+  }
+}
+
 Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
   std::uint64_t has_own = 0;
   Request request = step("read", [&] {
@@ -276,21 +305,19 @@ Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
   });
   if (!has_failed(request) && std::ranges::count(loading.has_own, 0) > 0)
     request = search_for_parts(loading);
+  if (!has_failed(request) && std::ranges::any_of(loading.finds, &Loading::Find::finder))
+    request = deliver_parts(loading);
   if (has_failed(request)) return request;
   request = step("load", [&] {
-    ImagesByRank own;
-    if (has_own != 0) {
-      own[self_] = std::move(loading.own);
-    } else if (loading.finders[self_] == 0) {
+    if (loading.own.empty()) {
       throw std::runtime_error(fmt::format(
           "{} {}. No other disk has it whole. Nothing was changed",
           CheckpointFolder(settings_.folder).file_of(loading.part(self_)).string(), loading.flaw));
     }
-    std::erase_if(loading.found, [&](const auto& image) {
-      return std::cmp_not_equal(loading.finders[image.first], self_ + 1);
-    });
-    fill(store_.draft.own, std::exchange(own, {}));
-    fill(store_.draft.copies, std::exchange(loading.found, {}));
+    loading.found.clear();
+    const base::Bytes own = std::exchange(loading.own, {});
+    store_.draft.own.make_room_for({{self_, own.size()}}, ImageMemory::real());
+    std::ranges::copy(own, store_.draft.own.bytes().begin());
     return Call();
   });
   if (has_failed(request)) return request;

@@ -148,6 +148,7 @@ class DiskSteps {
   Request judge(Loading& loading, Request surveyed);
   Request read_parts(Loading& loading, const RankState& wanted);
   Request search_for_parts(Loading& loading);
+  Request deliver_parts(Loading& loading);
   Request claim(Loading& loading);
   void open(const Loading& loading, storage::DiskRecord record,
             const std::vector<storage::Listing>& claimed, const storage::DiskSet& voters) noexcept;

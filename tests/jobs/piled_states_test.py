@@ -11,8 +11,8 @@ ALL_ELSE = 36 << 20  # The program, the library and its packets.
 
 states_pile_up = known_issue(
     "memory",
-    trigger="With checkpoints on disk, one machine has few ranks and many spares.",
-    effect="Its ranks need ten times their state or more, and not five.",
+    trigger="One loss can take over half of the ranks, as when one of two machines with disks has all spares.",
+    effect="The other ranks keep all those copies, and need two more states for each further one.",
     way_round="Give each machine as many spares as the others.",
 )
 
@@ -32,7 +32,6 @@ class AMachineWithOneRank(TroubledRun):
         self.assert_five_states_suffice(5)
 
     @unsanitized
-    @states_pile_up
     def test_does_not_read_all_that_its_spares_wrote_at_once(self) -> None:
         self.plan(3, "--spares", 4, columns=5)
         self.steer("bytes", STATE)
