@@ -13,4 +13,8 @@ To begin an era instead would have failed a call for an idle spare's death.
 
 **Cost.** Rank 0 asks its node one question in each blocking save, whose agenda has one more word. Each change of partners takes a short broadcast.
 
-**What is left.** `start_save()` is one collective, and cannot change partners. A job that saves only so goes by the map of its last takeover.
+**Requests.** `start_save()` is one collective, and at first could not change partners. But all nodes commit a call under one map. Each now tells its ranks that map's damage when a save succeeds, and the next save goes by it.
+`a_torus_without_its_idle_row_outlives_a_row_though_no_save_blocks` fails without that. The first request after the change still has the old partners.
+
+Two other ways were thought through and dropped. A hidden second collective would put ranks' numbers out of step after a mismatch.
+To choose as if all idle spares were dead would send every copy half way across a torus with a column of spares.

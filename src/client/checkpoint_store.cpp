@@ -45,13 +45,23 @@ void CheckpointStore::catch_up(int incarnation) {
   if (is_draft_confirmed_.exchange(false)) {
     std::swap(confirmed, draft);
     draft.escrow = {};
+    if (era_of_request) follow_map_of_request(*era_of_request);
   }
+  era_of_request.reset();
   if (incarnation <= incarnation_) return;
   incarnation_ = incarnation;
   confirmed = {};
   sizes.clear();
   disk.forget();
   partners_.clear();
+}
+
+// The others do the same, so a rank that lacks the memory dies.
+void CheckpointStore::follow_map_of_request(const engine::NewEra& era) noexcept {
+  const base::Bytes agreed = agreed_damage(era);
+  if (agreed.empty() && saved_under_.dead == era.dead && saved_under_.cuts == era.cuts) return;
+  if (base::Bytes damage = base::encode(saved_under_); damage != agreed)
+    choose_partners_by(std::move(damage), era);
 }
 
 bool CheckpointStore::has_open_request() const {

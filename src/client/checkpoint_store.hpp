@@ -38,13 +38,7 @@ struct CheckpointShare {
   Images escrow;  // What it keeps as a stand-in: after a restore, or while ranks move.
 };
 
-struct GridDamage {
-  std::vector<NodeId> dead;
-  std::vector<Link> cuts;
-
-  auto fields() { return std::tie(dead, cuts); }
-  bool operator==(const GridDamage&) const = default;
-};
+using engine::GridDamage;
 
 class CheckpointStore {
  public:
@@ -56,6 +50,7 @@ class CheckpointStore {
   // The draft becomes the checkpoint if this call succeeds.
   void confirm_by(PendingCall& call) { call.notes_success_in = &is_draft_confirmed_; }
   void note_request(std::weak_ptr<PendingCall> request) { request_ = std::move(request); }
+  void note_map_of_save(GridDamage damage) { saved_under_ = std::move(damage); }
   bool has_open_request() const;
   // With none open: the share that is the draft once this has caught up.
   CheckpointShare& unused() { return is_draft_confirmed_ ? confirmed : draft; }
@@ -79,13 +74,17 @@ class CheckpointStore {
   CheckpointShare draft;
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
   bool has_saved_by_request = false;
+  std::shared_ptr<const engine::NewEra> era_of_request;  // Until this has caught up with it.
   bool may_lack_room_for_forms =
       false;  // With disks, from a restore to the next save. Alike on all.
   std::size_t claims_to_compare =
       0;  // A restore that finds no checkpoint leaves that to start_over().
 
  private:
+  void follow_map_of_request(const engine::NewEra& era) noexcept;
+
   int incarnation_ = 0;
+  GridDamage saved_under_;  // Any thread may write it, just before the draft is confirmed.
   std::atomic<bool> is_draft_confirmed_ = false;
   std::weak_ptr<PendingCall> request_;
   std::vector<Rank> partners_;

@@ -262,6 +262,7 @@ Request CheckpointSteps::start_save() {
           "checkpoint, and when the size changes");
     }
     store_.has_saved_by_request = true;
+    store_.era_of_request = era_;
     return copy(pending, store_.sizes, {0, 1}, false);
   });
   if (is_world()) store_.note_request(Access::shared_pending(request));

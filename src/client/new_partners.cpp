@@ -5,6 +5,9 @@
 // partners does it say so in the agenda, and the save has one more step:
 //
 //   damage  broadcast  its dead nodes and cuts, by which all choose from then on
+//
+// A request has no room for a step. After one has succeeded, all choose by the map under which it
+// did (engine::GridDamage).
 #include "client/checkpoint_steps.hpp"
 
 namespace gridcast::client {

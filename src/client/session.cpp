@@ -100,6 +100,8 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
     numbering_.note_era(latest_era_->number);
     names_.expect_restores();
+  } else if (auto* damage = std::get_if<GridDamage>(&notice)) {
+    checkpoints_.note_map_of_save(std::move(*damage));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
   } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {

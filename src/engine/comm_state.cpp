@@ -201,7 +201,11 @@ void CommState::succeed() {
   if (outcome.error == Error::none) {
     ++successes_;
     ++context_.successes;
-    if (first_call().issue->confirms_checkpoint) note_checkpoint(context_, map());
+    if (first_call().issue->confirms_checkpoint) {
+      note_checkpoint(context_, map());
+      const GridDamage damage{map().dead_nodes(), map().cuts()};
+      for (const Caller& caller : callers_) context_.host.notify(caller.slot, damage);
+    }
   } else {
     ++context_.failures;
     context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(outcome.error));

@@ -348,7 +348,17 @@ struct LeaderIsSilent {
   auto fields() { return std::tie(); }
 };
 
-using Notice =
-    std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left, LeaderIsSilent, NewEra>;
+// As a notice, it comes just before the success of a call that confirms a checkpoint, and is of the
+// map under which all were prepared for that (commit.hpp). So every rank gets the same.
+struct GridDamage {
+  std::vector<NodeId> dead;
+  std::vector<Link> cuts;
+
+  auto fields() { return std::tie(dead, cuts); }
+  bool operator==(const GridDamage&) const = default;
+};
+
+using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left,
+                            LeaderIsSilent, NewEra, GridDamage>;
 
 }  // namespace gridcast::engine

@@ -293,7 +293,8 @@ class LocalRank final : public NodeClient {
     } else {
       auto& notice = std::get<engine::Notice>(message);
       if (!std::holds_alternative<engine::Closing>(notice) &&
-          !std::holds_alternative<engine::NewEra>(notice)) {
+          !std::holds_alternative<engine::NewEra>(notice) &&
+          !std::holds_alternative<engine::GridDamage>(notice)) {
         --answers_owed_;
         answers_forgone_ = std::max(0, answers_forgone_ - 1);
       }

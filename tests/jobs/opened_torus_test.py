@@ -4,7 +4,7 @@ import os
 import re
 import signal
 
-from harness import JobTest, known_issue, main, wait_until
+from harness import JobTest, main, wait_until
 
 
 class AnOpenedTorus(JobTest):
@@ -37,12 +37,6 @@ class AnOpenedTorus(JobTest):
     def test_so_does_a_torus_without_its_idle_row(self) -> None:
         self.loses_a_row()
 
-    # journal/bugs/partners-ignore-a-lost-idle-row.md
-    @known_issue(
-        "lost data",
-        trigger="A torus that saves only by `start_save()` loses its idle row, and then one that cuts another off.",
-        effect="The checkpoint in memory is lost, and the job starts over.",
-        way_round="Make a blocking `save()` now and then, or keep checkpoints on disk.")
     def test_a_torus_without_its_idle_row_outlives_a_row_though_no_save_blocks(self) -> None:
         (self.folder / "only-requests").touch()
         self.loses_a_row()
