@@ -1,16 +1,20 @@
 # States pile up on a machine's only rank
 
-**Open for saves, and fixed for restores.** `jobs.AMachineWithOneRank` has a test for each.
+`jobs.AMachineWithOneRank` has a test for each case.
 
 An independent check of large sizes found it. Under a limit on memory that the manual allows, saves or restores were refused, and the run was given up.
 The tests read the peak of the one rank on a machine with four spares. Each figure includes the program itself, and the state is 12 MiB.
 
 | case | times its state | without the trigger | cause, by reading |
 | --- | --- | --- | --- |
-| Saves on two machines, with no fault | 14.3 | 6.4 | With disks, copies avoid even the larger machine (`FailureDomains::avoids_large_ones`). Nothing bounds how many one node keeps. |
+| Saves on two machines, with no fault | 14.3 | 6.4 | With disks, copies avoided even the larger machine. Nothing bounded how many one node kept. |
 | A restore, after those spares had held ranks | 12.1 | 4.2 | `DiskSteps::search_for_parts()` read all missing parts on a disk at once. The highest finder kept them, and then copied them again. |
 
 **Fix for restores.** A finder keeps one image at most, and `deliver_parts()` sends each to its owner, one a round. That costs a second reading of all but the first.
 
-**What is left.** Where one loss can take over half of the ranks, the rest must have more than one copy each. In memory, only copies on idle spares could end that, and those run no rank that could keep one.
-On disk, the further copies could be written one at a time, without being kept. That has not been tried.
+**Fix for saves.** If no job outlives the machine that has most ranks, partners no longer avoid it. Its images go to the other ranks only to be written, one at a time (`client/disk_copies.cpp`).
+Each such round takes a save, so a checkpoint is confirmed that many saves later. A flush makes them all.
+
+**What is left.** Where the job outlives a loss of over half of its ranks, the rest must have more than one copy each. Only copies on idle spares could end that, and those run no rank that could keep one.
+`jobs.MostRanksOnOneSide` shows it. A job with disks and `--racks` also still keeps the larger machine's copies in memory.
+With states of 60 MB, a rank that writes such copies was still seen to take a sixth state for a while, and a limit that left no room for that refused the save. The cause is not known.

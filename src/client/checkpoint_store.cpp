@@ -53,6 +53,7 @@ void CheckpointStore::catch_up(int incarnation) {
   confirmed = {};
   sizes.clear();
   disk.forget();
+  unsent = {};
   partners_.clear();
 }
 

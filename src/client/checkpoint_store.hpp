@@ -70,6 +70,12 @@ class CheckpointStore {
 
   const CheckpointSettings settings;
   DiskState disk;
+  // Of the checkpoint that is being written. See disk_copies.cpp.
+  struct Unsent {
+    std::vector<DiskCopy> copies;
+    std::vector<std::size_t> sizes;  // By rank.
+    Images own;
+  } unsent;
   CheckpointShare confirmed;
   CheckpointShare draft;
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.

@@ -131,7 +131,9 @@ Outcome CheckpointSteps::save() {
   store_.disk.has_unwritten_checkpoint = true;
   if (agenda.stops) return stop(std::move(outcome));
   outcome = hand_over(agenda.petitions, std::move(outcome));
-  if (disk_ && !failed(outcome)) disk_->write_if_due();
+  if (!disk_ || failed(outcome)) return outcome;
+  disk_->send_copies_if_due();
+  disk_->write_if_due();
   return outcome;
 }
 
@@ -251,6 +253,7 @@ Request CheckpointSteps::start_save() {
   if (changes_ != 0) session_.note_different_changes();  // It has no step in which to compare them.
   if (disk_) {
     if (Request request = disk_->advance(); failed(request.wait())) return request;
+    disk_->send_copies_if_due();
     disk_->write_if_due();  // The last checkpoint, since this one has yet to be confirmed.
     store_.disk.has_unwritten_checkpoint = true;
     if (store_.may_lack_room_for_forms) return start_save_of_any_size();

@@ -385,8 +385,7 @@ Request DiskSteps::claim(Loading& loading) {
       });
     }
     all.resize(ranks_);
-    if (!next.checkpoint)
-      loading.partners = store_.partners(*world_.session->latest_era(), world_.identity().homes);
+    if (!next.checkpoint) loading.partners = writers_of_copies();
     return Communicator::typed(Collective::allgather, std::span(&mine, 1), all);
   });
   if (has_failed(request)) return request;

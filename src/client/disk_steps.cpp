@@ -137,6 +137,7 @@ void DiskSteps::begin(DiskPhase phase, std::function<void()> task) noexcept {
 
 // No record of a checkpoint exists while any live rank is still in its writing phase.
 void DiskSteps::give_up_phase() {
+  store_.unsent = {};
   if (state_.phase == DiskPhase::idle) return;
   state_.has_unwritten_checkpoint = true;
   if (std::exchange(state_.phase, DiskPhase::idle) == DiskPhase::writing)
@@ -168,33 +169,30 @@ void DiskSteps::write_if_due() {
 void DiskSteps::write_parts() noexcept {
   state_.parts.clear();
   state_.late_look.reset();
+  note_unsent_copies();
   for (const Images* images : {&store_.confirmed.own, &store_.confirmed.copies}) {
     for (const auto& [rank, size] : images->list()) {
       const storage::PartId part{state_.record->run, polled_, static_cast<std::uint64_t>(rank)};
-      state_.parts.emplace_back(part, images == &store_.confirmed.copies);
+      const bool is_copy = images == &store_.confirmed.copies;
+      if (!is_copy || !is_unsent(rank)) state_.parts.emplace_back(part, is_copy);
     }
   }
   state_.has_unwritten_checkpoint = false;
   state_.last_write = os::clock_now();
   state_.writing = polled_;
-  begin(DiskPhase::writing,
-        [folder = CheckpointFolder(settings_.folder), record = *state_.record, stamp = polled_,
-         own = store_.confirmed.own, copies = store_.confirmed.copies, disk = state_.disk,
-         on_progress = settings_.on_disk_progress] {
-          const storage::Listing found = folder.claim(record.run, stamp.attempt);
-          *disk = found.names();
-          if (found.newest_record == storage::Stamp() || found.newest_record == record.stamp)
-            folder.write_record_if_missing(record, found.disk);
-          folder.make_room_for(stamp, record);
-          for (const Images* images : {&own, &copies}) {
-            std::span<const std::byte> rest = images->bytes();
-            for (const auto& [rank, size] : images->list()) {
-              const storage::PartId part{record.run, stamp, static_cast<std::uint64_t>(rank)};
-              folder.write_part(part, images == &copies, rest.first(size), on_progress);
-              rest = rest.subspan(size);
-            }
-          }
-        });
+  begin(DiskPhase::writing, [folder = CheckpointFolder(settings_.folder), record = *state_.record,
+                             stamp = polled_, own = store_.confirmed.own,
+                             copies = store_.confirmed.copies, parts = state_.parts,
+                             disk = state_.disk, on_progress = settings_.on_disk_progress] {
+    const storage::Listing found = folder.claim(record.run, stamp.attempt);
+    *disk = found.names();
+    if (found.newest_record == storage::Stamp() || found.newest_record == record.stamp)
+      folder.write_record_if_missing(record, found.disk);
+    folder.make_room_for(stamp, record);
+    for (const auto& [part, is_copy] : parts)
+      folder.write_part(part, is_copy, (is_copy ? copies : own).of(static_cast<Rank>(part.rank)),
+                        on_progress);
+  });
 }
 
 void DiskSteps::log_confirmation() const noexcept try {
@@ -214,6 +212,8 @@ void DiskSteps::log_confirmation() const noexcept try {
 Request DiskSteps::move_on(Patience patience) {
   Request request = poll(patience);
   if (has_failed(request) || all_.is_busy != 0 || state_.phase == DiskPhase::idle) return request;
+  if (!store_.unsent.copies.empty())
+    return patience == Patience::waits ? send_copies() : std::move(request);
   if (state_.phase != DiskPhase::recording) return record_written();
   std::vector<storage::DiskSet>& sets = state_.record->disk_sets;
   if (sets.size() > 1) {

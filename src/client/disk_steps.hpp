@@ -67,6 +67,8 @@ class DiskSteps {
   // After advance() has succeeded, and without a collective. It does nothing unless all disks are
   // ready for more.
   void write_if_due();
+  // Likewise, but with a collective if it is due. Its failure is left for a later call to tell.
+  void send_copies_if_due();
   Request flush();
 
   // First in each restore.
@@ -115,6 +117,12 @@ class DiskSteps {
   Request require_right_to_replace(Request polled);
   Request refuse_to_replace();
   void write_parts() noexcept;
+  std::vector<DiskCopy> disk_copies() const;
+  std::vector<Rank> writers_of_copies();
+  void note_unsent_copies();
+  bool is_unsent(Rank rank) const;
+  Request send_copies();
+  void write_copy(const Images& image) noexcept;
   void begin(DiskPhase phase, std::function<void()> task) noexcept;
   void log_confirmation() const noexcept;
   void give_up_phase();

@@ -219,7 +219,7 @@ Request DiskSteps::record_written() {
   std::vector<Rank> partners;
   Request request = step("disks", [&] {
     disks.resize(ranks_);
-    partners = store_.partners(*world_.session->latest_era(), world_.identity().homes);
+    partners = writers_of_copies();
     return Communicator::typed(Collective::allgather, std::span(&mine, 1), disks);
   });
   if (has_failed(request)) return request;

@@ -221,7 +221,12 @@ Map map_of(const RankTable& ranks, const FailureDomains& domains) {
 }  // namespace
 
 Overlap::Overlap(const RankTable& ranks, const FailureDomains& domains)
-    : Overlap(domains, map_of(ranks, domains)) {}
+    : Overlap(domains, map_of(ranks, domains)) {
+  for (const DiskCopy& copy : choose_disk_copies(ranks, domains)) {
+    const std::size_t node = index(ranks.holder(copy.of));
+    machines_[node] = domains.machines.machines() + node;
+  }
+}
 
 Overlap::Overlap(const FailureDomains& domains, const Map& map)
     : shape_(map.shape()),
@@ -289,6 +294,30 @@ std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& 
       partners.push_back(ranks.rank_from(ranks.holders().home_numbered(partner), slot));
   }
   return partners;
+}
+
+std::vector<DiskCopy> choose_disk_copies(const RankTable& ranks, const FailureDomains& domains) {
+  const Placement& machines = domains.machines;
+  // Racks may name machines that share a disk.
+  if (!domains.has_disks || machines.machines() == 1 || domains.racks.machines() > 1) return {};
+  std::vector<std::size_t> sizes(machines.machines());
+  for (std::size_t node = 0; node < ranks.shape().size(); ++node)
+    ++sizes[machines.machine(node_id(node))];
+  const auto largest = static_cast<std::size_t>(std::ranges::max_element(sizes) - sizes.begin());
+  if (2 * sizes[largest] + (largest == 0 ? 1 : 0) <= ranks.shape().size()) return {};
+  std::vector<DiskCopy> copies;
+  std::vector<Rank> writers;
+  for (Rank rank = 0; rank < ranks.size(); ++rank) {
+    if (machines.machine(ranks.holder(rank)) == largest) {
+      copies.push_back({rank});
+    } else {
+      writers.push_back(rank);
+    }
+  }
+  if (writers.empty() || copies.size() <= writers.size()) return {};
+  for (std::size_t at = 0; at < copies.size(); ++at)
+    copies[at].writer = writers[at % writers.size()];
+  return copies;
 }
 
 }  // namespace gridcast

@@ -40,8 +40,7 @@ struct FailureDomains {
   Placement planned;  // The machines that plans are made for, which need not be true.
   std::vector<NodeId> dead;
   std::vector<Link> cuts;
-  // No job outlives a machine that has most of its nodes, so to avoid that one would only pile
-  // copies on the few others. But checkpoints on disk outlive the job.
+  // Checkpoints on disk outlive the job, so they also avoid a machine that no job outlives.
   bool has_disks = false;
 };
 
@@ -70,5 +69,14 @@ class Overlap {
 // By rank. A rank's partner is in the same slot. With only one node, it is the rank itself.
 std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,
                                   std::size_t ports = 1);
+
+struct DiskCopy {
+  Rank of = 0;
+  Rank writer = 0;
+};
+
+// If no job outlives a machine that has most of the ranks, partners do not avoid it, which would
+// pile copies in the few others' memory. Those only write them to their disks. Ascending by `of`.
+std::vector<DiskCopy> choose_disk_copies(const RankTable& ranks, const FailureDomains& domains);
 
 }  // namespace gridcast

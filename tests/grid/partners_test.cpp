@@ -101,8 +101,10 @@ TEST(Partners, ForDisksLeaveEvenAMachineWithMostOfTheNodes) {
   const RankTable ranks(Shape{5, 3}, 1);
   FailureDomains domains(Placement::blocks(ranks.shape(), 4, 3));
   domains.has_disks = true;
-  const std::vector<Rank> partners = choose_partners(ranks, domains);
-  for (Rank rank = 0; rank < ranks.size(); ++rank) EXPECT_NE(rank < 12, partners[rank] < 12);
+  std::vector<Rank> writers = choose_partners(ranks, domains);
+  EXPECT_EQ(most_copies(writers), 1);
+  for (const auto [of, writer] : choose_disk_copies(ranks, domains)) writers[of] = writer;
+  for (Rank rank = 0; rank < ranks.size(); ++rank) EXPECT_NE(rank < 12, writers[rank] < 12);
 }
 
 TEST(Partners, OnAGridWithOneRowAreStillOtherNodes) {

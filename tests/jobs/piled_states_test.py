@@ -3,18 +3,11 @@
 import re
 from pathlib import Path
 
-from harness import known_issue, main, unsanitized
+from harness import main, unsanitized
 from troubled_run import TroubledRun
 
 STATE = 12 << 20
 ALL_ELSE = 36 << 20  # The program, the library and its packets.
-
-states_pile_up = known_issue(
-    "memory",
-    trigger="One loss can take over half of the ranks, as when one of two machines with disks has all spares.",
-    effect="The other ranks keep all those copies, and need two more states for each further one.",
-    way_round="Give each machine as many spares as the others.",
-)
 
 
 class AMachineWithOneRank(TroubledRun):
@@ -24,12 +17,23 @@ class AMachineWithOneRank(TroubledRun):
         self.assertLessEqual(peak, 5 * STATE + ALL_ELSE, f"that is {peak / STATE:.1f} times its state")
 
     @unsanitized
-    @states_pile_up
     def test_does_not_keep_all_the_copies_of_a_full_one_in_that_rank(self) -> None:
         self.plan(2, "--spares", 4, columns=5)
         self.steer("bytes", STATE)
         self.under_way()
         self.assert_five_states_suffice(5)
+
+    def test_has_all_the_copies_of_a_full_one_on_its_disk(self) -> None:
+        self.plan(2, "--spares", 4, columns=5)
+        self.under_way()
+        self.stop_saving()
+        self.assertEqual([self.keepers(rank) for rank in range(6)], [{0, 1}] * 6)
+        confirmed = self.cut_power()
+        for part in self.disk(0).glob("checkpoint-*/rank-*"):
+            part.unlink()
+        self.start_all()
+        self.must_go_on()
+        self.assertEqual(self.last("restored"), confirmed)
 
     @unsanitized
     def test_does_not_read_all_that_its_spares_wrote_at_once(self) -> None:

@@ -6,7 +6,7 @@ import re
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, JobTest, main, unsanitized, wait_until
+from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
 
 
 class SavingJob(JobTest):
@@ -29,6 +29,13 @@ class SavingJob(JobTest):
 
         wait_until(lambda: len(restores()) > restore, "the restore")
         self.assertEqual(restores()[restore], "none")
+
+    def need_five_states(self, spares: str, *flags: str, grid: str = "2x4") -> None:
+        state, all_else = 12 << 20, 48 << 20
+        self.begin("--grid", grid, "--spares", spares, *flags, state=state)
+        statuses = "".join(Path(f"/proc/{pid}/status").read_text() for pid in self.pids.values())
+        peak = max(map(int, re.findall(r"VmHWM:\s+(\d+) kB", statuses))) << 10
+        self.assertLessEqual(peak, 5 * state + all_else, f"that is {peak / state:.1f} times its state")
 
 
 class AMeshOfFourRows(SavingJob):
@@ -98,13 +105,6 @@ class TwoRowsWithSparesInOne(SavingJob):
     def test_outlive_a_column_with_three_spares(self) -> None:
         self.outlive_a_column(3)
 
-    def need_five_states(self, spares: str) -> None:
-        state, all_else = 12 << 20, 48 << 20
-        self.begin("--grid", "2x4", "--spares", spares, state=state)
-        statuses = "".join(Path(f"/proc/{pid}/status").read_text() for pid in self.pids.values())
-        peak = max(map(int, re.findall(r"VmHWM:\s+(\d+) kB", statuses))) << 10
-        self.assertLessEqual(peak, 5 * state + all_else, f"that is {peak / state:.1f} times its state")
-
     @unsanitized
     def test_need_five_states_a_rank_with_a_spare_in_each(self) -> None:
         self.need_five_states("column")
@@ -112,6 +112,19 @@ class TwoRowsWithSparesInOne(SavingJob):
     @unsanitized
     def test_need_five_states_a_rank_with_three_spares(self) -> None:
         self.need_five_states("3")
+
+
+class MostRanksOnOneSide(SavingJob):
+    # journal/bugs/states-pile-up-on-one-rank.md
+    @unsanitized
+    @known_issue(
+        "memory",
+        trigger="The job outlives a loss that takes over half of its ranks, as with many spares in one place.",
+        effect="The other ranks keep all those copies, and need two more states for each further one.",
+        way_round="Spread the spares evenly, on a mesh to both sides of its middle.",
+    )
+    def test_need_five_states_a_rank(self) -> None:
+        self.need_five_states("4", "--wrap=false", grid="1x9")
 
 
 if __name__ == "__main__":
