@@ -1,4 +1,4 @@
-# A standby is refused only when it is needed
+# A standby was refused only when it was needed
 
 ## How it showed
 
@@ -11,8 +11,8 @@ that place and exited with 2: "the run was created with another command". The ru
 
 ## Fix
 
-None yet.
+Hosts also compare a checksum of the recorded command, and of the settings that nodes compare. So such a standby is refused as it starts.
 
 ## Test
 
-`tests/jobs/unfit_standbys_test.py`, marked as a known issue.
+`tests/jobs/unfit_standbys_test.py`.

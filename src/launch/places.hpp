@@ -50,6 +50,7 @@ struct DiskCondition {
 struct HostStanding {
   std::uint64_t life = 0;  // Random. 0: it has not been heard of.
   Identity identity = {};
+  std::uint64_t words = 0;  // A checksum of all else that its launcher and nodes would compare.
   DiskCondition disk = {};
   RunId run = RunId::none;  // In which it has a place, or for which it stands by.
   std::optional<std::size_t> place = {};
@@ -70,7 +71,7 @@ struct HostStanding {
 
   bool operator==(const HostStanding&) const = default;
   auto fields() {
-    return std::tie(life, identity, disk, run, place, tenure, latest_tenure, has_begun,
+    return std::tie(life, identity, words, disk, run, place, tenure, latest_tenure, has_begun,
                     is_finishing, standbys, order, stops_at_checkpoint, exit_code, attempt, failure,
                     disk_stalls, has_unrecorded_finish);
   }

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/checksum.hpp"
 #include "base/printable.hpp"
 #include "bootstrap/admin.hpp"
+#include "bootstrap/job_config.hpp"
 #include "config/starters.hpp"
 #include "launch/end_letter.hpp"
 #include "launch/held_program.hpp"
@@ -70,6 +72,14 @@ std::optional<int> wait_in_reach_of_stop(const JobSpec& job, const std::string& 
     }
   }
   return std::nullopt;
+}
+
+std::uint64_t checksum_of_words(const JobSpec& job, config::Settings settings,
+                                const config::Key& key) {
+  if (job.named) settings.lost_disks = false;  // It holds for one attempt.
+  auto words = std::pair(bootstrap::JobConfig{.settings = std::move(settings), .key = key}.terms(),
+                         job.named ? job.named->command_in_first_form : storage::RunCommand());
+  return base::checksum(base::encode(words));
 }
 
 int looks_to_settle(const Places& places) {
@@ -144,6 +154,7 @@ PlaceKeeper::PlaceKeeper(const JobSpec& job, const JobLayout& layout)
   stop_signal_ = settings.stop_signal;
   own_ = {.life = storage::random_name(),
           .identity = identity_of(job, layout, variables),
+          .words = checksum_of_words(job, settings, key_),
           .disk = disk_.look(false),
           .run = layout.rejoin};
   const std::string pool = fmt::format("{} {}", layout.job_name, fmt::join(names_, ","));
@@ -339,7 +350,15 @@ void PlaceKeeper::follow_run(const Places& places) {
   for (HostNumber host = 0; host < names_.size(); ++host) {
     const HostStanding& other = places.hosts()[host].standing;
     const IdentityDifference kind = difference(own_.identity, other.identity);
-    if (other.run != own_.run || !other.has_begun || kind == IdentityDifference::none) continue;
+    if (other.run != own_.run || !other.has_begun) continue;
+    if ((kind == IdentityDifference::none || kind == IdentityDifference::build) &&
+        other.words != own_.words) {
+      throw std::invalid_argument(fmt::format(
+          "this machine cannot stand by for {}, since {} was given other settings{}. Run the same "
+          "command on every machine",
+          describe_run(), names_[host], job_.named ? ", or its program in another folder" : ""));
+    }
+    if (kind == IdentityDifference::none) continue;
     const auto why = [&] {
       return roster_->variables().explain(own_.identity, other.identity, names_[host]);
     };

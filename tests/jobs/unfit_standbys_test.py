@@ -1,14 +1,7 @@
 """A machine that says that it stands by can take a place when that is needed."""
 
-from harness import PATIENCE, known_issue, main, within
+from harness import PATIENCE, main, within
 from shares_harness import SharesTest
-
-refused_too_late = known_issue(
-    "stranded run",
-    trigger="A named run's standby has its program in another folder, or writes a recorded setting in another way.",
-    effect="It stands by and counts as ready, but exits with 2 when it is needed, so the run waits.",
-    way_round="Give standbys the very same words.",
-)
 
 
 class AStandbyWithOtherWords(SharesTest):
@@ -25,14 +18,15 @@ class AStandbyWithOtherWords(SharesTest):
         within(PATIENCE, lambda: self.sums(standby) or standby.exit_code(0) is not None)
         self.assertTrue(self.sums(standby), standby.output())
 
-    @refused_too_late
     def test_is_refused_at_once_or_serves_with_its_program_in_another_folder(self) -> None:
         self.build("elsewhere/model", gain=1)
         self.check("elsewhere/model")
 
-    @refused_too_late
     def test_is_refused_at_once_or_serves_with_a_default_spelled_out(self) -> None:
         self.check("./model", "--latency", "20us")
+
+    def test_is_refused_at_once_or_serves_with_a_setting_that_nodes_compare(self) -> None:
+        self.check("./model", "--suspicion-timeout", "4s")
 
 
 if __name__ == "__main__":
