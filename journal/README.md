@@ -119,6 +119,7 @@ Every entry has a line here.
 - [A manual that can be read](decisions/manual.md)
 - [One outside checker](decisions/one-outside-checker.md)
 - [A quicker build, and CI](decisions/quick-build.md)
+- [How idle disks vote](decisions/how-idle-disks-vote.md)
 - [The launcher beside the manuals of srun, systemd, signals, wait and flock](decisions/the-launcher-beside-the-manuals.md)
 
 ## Measurements
@@ -222,8 +223,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A machine that kept rebooting got its links called lossy](bugs/reboots-make-a-link-lossy.md)
 - [Stale news of an earlier process evicted a paused node](bugs/stale-news-evicts-a-paused-node.md)
 - [A node that was starved of CPU was evicted](bugs/starved-node-is-evicted.md)
-- [A mount point still becomes a voter](bugs/a-mount-point-still-becomes-a-voter.md) **open**
-- [Cached listings hide a newer job from an older one](bugs/cached-listings-hide-a-newer-job.md) **open**
+- [A mount point still becomes a voter](bugs/a-mount-point-still-becomes-a-voter.md)
+- [Cached listings hid a newer job from an older one](bugs/cached-listings-hide-a-newer-job.md)
 - [Clang left a result's padding as it was](bugs/clang-leaves-a-results-padding.md)
 - [A side stream that dies in silence hangs a long call](bugs/dead-side-stream-hangs-a-long-call.md)
 - [A death after the last call failed the job, with a spare free](bugs/death-after-the-last-call-fails-the-job.md) **open**
@@ -234,11 +235,11 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A death or a save raises SIGFPE under the trap `inexact`](bugs/inexact-trap-kills-survivors.md)
 - [A job deletes a user's files whose names are like stamps](bugs/job-deletes-files-with-names-like-stamps.md)
 - [Many failures at once silence a node](bugs/many-failures-silence-a-node.md)
-- [An exchange of millions of messages evicts its node](bugs/many-messages-evict-their-node.md) **open**
+- [An exchange of millions of messages evicts its node](bugs/many-messages-evict-their-node.md)
 - [A failure that a batch's body overlooks counts as told](bugs/overlooked-failure-counts-as-told.md)
 - [The padding of a result differs between ranks](bugs/padding-of-a-result-differs-between-ranks.md)
-- [Partners ignore a lost idle row](bugs/partners-ignore-a-lost-idle-row.md) **open**
-- [A pause in an all-to-all fills a relay's memory](bugs/pause-in-an-all-to-all-fills-a-relay.md) **open**
+- [Partners ignore a lost idle row](bugs/partners-ignore-a-lost-idle-row.md)
+- [A pause in an all-to-all fills a relay's memory](bugs/pause-in-an-all-to-all-fills-a-relay.md)
 - [`rank-timeout` misjudged who waits](bugs/rank-timeout-misjudges-who-waits.md)
 - [Restarted neighbours waited for nobody](bugs/restarted-neighbours-wait-for-nobody.md)
 - [Nodes that stall together retired together, with too few spares](bugs/stalling-nodes-retire-together.md)
@@ -246,7 +247,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With `exit-hook` off, an exit spoils another rank's sum](bugs/unhooked-exit-spoils-a-sum.md) **open**
 - [A run that finished on a full disk gave 0, and later ran again](bugs/unrecorded-end-passes-for-a-success.md)
 - [A wrong MTU evicts a node after 3 s](bugs/wrong-mtu-evicts-too-soon.md)
-- [A stop at a checkpoint tells another thread that it is evicted](bugs/stop-evicts-another-threads-call.md) **open**
+- [A stop at a checkpoint tells another thread that it is evicted](bugs/stop-evicts-another-threads-call.md)
 
 ### Communicators
 
@@ -274,7 +275,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A batch keeps an old pattern's name](bugs/batch-keeps-an-old-patterns-name.md)
 - [An exit before a batch's first call gave `mismatch`](bugs/exit-before-a-batchs-first-call.md)
 - ["Reopen, or else split" loses the job at its first death](bugs/reopen-or-split-loses-the-job.md)
-- [A row's sum inside a failed batch hangs the job](bugs/row-sum-in-a-failed-batch-hangs.md) **open**
+- [A row's sum inside a failed batch hangs the job](bugs/row-sum-in-a-failed-batch-hangs.md)
 - [A split stands though some have given it up](bugs/a-split-stands-though-some-have-given-it-up.md)
 - [`abandon()` waits on a communicator of a later era](bugs/abandon-waits-on-a-communicator-of-a-later-era.md)
 
@@ -291,7 +292,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A purge of old files ended a run that saved all the time](bugs/a-purge-of-old-files-ends-a-run.md)
 - [After a refused restore, a save replaced the confirmed checkpoint](bugs/a-save-replaces-a-checkpoint-that-was-never-restored.md)
 - [A backup of a spare's folder voted as its disk, and the run went back](bugs/a-spares-backup-votes-as-its-disk.md)
-- [One unreadable folder refused a restore that the copies could serve](bugs/an-unreadable-folder-refuses-a-restore.md) **open**
+- [One unreadable folder refused a restore that the copies could serve](bugs/an-unreadable-folder-refuses-a-restore.md)
 - [Attempts begin that cannot restore](bugs/attempts-begin-that-cannot-restore.md)
 - [With `checkpoints` given only to `join()`, a death hung the job](bugs/checkpoints-given-to-join-hang-after-a-death.md)
 - [Folders that were copied, copied back or once unmounted lost their majority](bugs/copied-or-unmounted-folders-lose-their-majority.md)
@@ -299,14 +300,14 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Standbys that are cut off take the run from its hosts](bugs/cut-off-standbys-take-the-run.md)
 - [A deadline defeats a stop at a checkpoint](bugs/deadline-defeats-a-stop-at-a-checkpoint.md)
 - [A restore that goes back hides a death](bugs/going-back-hides-a-death.md)
-- [A hung folder stalls a named run if the kernel counts no writes there](bugs/hung-folder-stalls-a-named-run.md) **open**
+- [A hung folder stalled a named run if the kernel counted no writes there](bugs/hung-folder-stalls-a-named-run.md)
 - [The disks of machines without ranks are not read](bugs/idle-machines-disks-are-not-read.md)
-- [The disks of machines without ranks do not vote](bugs/idle-machines-disks-do-not-vote.md) **open**
+- [The disks of machines without ranks did not vote](bugs/idle-machines-disks-do-not-vote.md)
 - [Disks that are mounted late lose their checkpoint](bugs/late-mounts-lose-their-checkpoint.md)
 - [A late wait for a save loses the job](bugs/late-wait-for-a-save-loses-the-job.md)
 - [A standby kept `--lost-disks` for good](bugs/lost-disks-stays-on-a-standby.md)
 - [Machines join a dead attempt, and that counts as the program's failure](bugs/machines-join-a-dead-attempt.md)
-- [Folders that are merged into one lack a majority](bugs/merged-folders-lack-a-majority.md) **open**
+- [Folders that were merged into one lacked a majority](bugs/merged-folders-lack-a-majority.md)
 - [A named run whose program chooses memory begins afresh](bugs/named-run-in-memory-begins-afresh.md)
 - [An earlier run's record made a new run "finish" with no step made](bugs/new-run-passes-for-finished.md)
 - [A host that missed an upgrade held up the rest](bugs/older-host-holds-up-a-run.md)
@@ -327,12 +328,18 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Two `resume`s on one machine kept taking the run from each other](bugs/second-resume-through-a-link.md)
 - [An old folder on a machine of spares ends the job at its first takeover](bugs/spares-old-folder-ends-the-job.md)
 - [`start_save()` was refused for a state that Python had saved](bugs/start-save-refused-after-another-language.md)
-- [States pile up on a machine's only rank](bugs/states-pile-up-on-one-rank.md) **open**
+- [States pile up on a machine's only rank](bugs/states-pile-up-on-one-rank.md)
 - [An unseen failure hides a death from a restore that goes back](bugs/unseen-failure-hides-a-death-from-a-restore.md)
+- [Voters that hold no parts strand a run](bugs/absent-idle-voters-strand-a-run.md)
+- [Idle disks get no record if one machine has all ranks](bugs/claimed-idle-disks-get-no-record.md)
+- [A copy of hard links shares its original's table of attempts](bugs/hard-linked-copy-shares-the-attempts.md)
 - [A huge file gave only `std::bad_alloc`](bugs/huge-file-is-not-named.md)
+- [An idle disk says for ever that the run has no checkpoint](bugs/idle-disk-says-there-is-no-checkpoint.md)
 - [Disks that are replaced under a live attempt never get the run's record](bugs/replaced-disks-lack-the-runs-record.md)
-- [A save after going back hides a death](bugs/save-after-going-back-hides-a-death.md) **open**
-- [A standby is refused only when it is needed](bugs/standby-is-refused-only-when-needed.md)
+- [A save after going back hides a death](bugs/save-after-going-back-hides-a-death.md)
+- [A backup of the senior of two disks takes a run back](bugs/senior-disks-backup-takes-a-run-back.md)
+- [A standby was refused only when it was needed](bugs/standby-is-refused-only-when-needed.md)
+- [A stop between two attempts parted the hosts of a run with standbys](bugs/stop-between-attempts-parts-hosts-from-standbys.md)
 
 ### A rank's process
 
@@ -389,10 +396,10 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A forked child loses one of the program's eventfds](bugs/forked-child-loses-an-eventfd.md)
 - [Two operations of one name passed for one](bugs/namesake-operations-pass-for-one.md)
 - [One operation in two libraries gives a mismatch](bugs/one-operation-in-two-libraries-mismatches.md)
-- [Open calls abort their rank under the documented `ulimit -f`](bugs/open-calls-outgrow-the-file-limit.md) **open**
+- [Open calls abort their rank under the documented `ulimit -f`](bugs/open-calls-outgrow-the-file-limit.md)
 - [Custom operations whose tables differ pass for one](bugs/operations-with-other-tables-pass-for-one.md) **open**
 - [A program's name hides its threads](bugs/programs-name-hides-its-threads.md)
-- [A rank that ends by pthread_exit() stays for ever](bugs/pthread-exit-never-ends-a-rank.md) **open**
+- [A rank that ends by pthread_exit() stays for ever](bugs/pthread-exit-never-ends-a-rank.md)
 
 ### C, Fortran and Python
 
@@ -430,10 +437,10 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Under NumPy 2, calls succeeded and moved nothing](bugs/python-numpy-2-moves-nothing.md)
 - [Python refused two valid calls](bugs/python-refuses-valid-calls.md)
 - [A Fortran batch computed on with a sum that had failed](bugs/fortran-batch-computes-with-a-failed-sum.md)
-- [A Fortran rank with no cells has its call refused](bugs/fortran-rank-without-cells-is-refused.md) **open**
+- [A Fortran rank with no cells has its call refused](bugs/fortran-rank-without-cells-is-refused.md)
 - [A refused restore skips nothing of a Fortran batch](bugs/fortran-refused-restore-skips-nothing.md)
-- [Skipping the rest of a Fortran batch leaks its allocations](bugs/fortran-skip-leaks-allocations.md) **open**
-- [Skipping the rest of a Fortran batch leaves a lock held](bugs/fortran-skip-leaves-a-lock-held.md) **open**
+- [Skipping the rest of a Fortran batch leaks its allocations](bugs/fortran-skip-leaks-allocations.md)
+- [Skipping the rest of a Fortran batch leaves a lock held](bugs/fortran-skip-leaves-a-lock-held.md)
 - [Fortran's skip stopped survivors, left a batch open, or gave two outcomes](bugs/fortran-skip-stops-or-strands-survivors.md)
 - [A Fortran skip for a row's failure strands the columns](bugs/fortran-skip-strands-a-column.md)
 - [A wait on another thread ends a Fortran batch's skipping](bugs/fortran-wait-on-another-thread-ends-skipping.md)
@@ -444,7 +451,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A wrong argument to Python's restore evicts the node](bugs/python-wrong-checkpoint-argument-evicts.md)
 - [A stop at a checkpoint leaves a Python thread waiting](bugs/stop-leaves-a-python-thread-waiting.md)
 - [A stop at a checkpoint lost all that Python had buffered](bugs/stop-loses-pythons-output.md)
-- [A stop at a checkpoint raises SystemError in Python's `finally`](bugs/stop-breaks-pythons-tuples.md) **open**
+- [A stop at a checkpoint raises SystemError in Python's `finally`](bugs/stop-breaks-pythons-tuples.md)
 
 ### The MPI drop-in
 
@@ -479,10 +486,10 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The drop-in skips a library's profiling layer](bugs/drop-in-skips-a-librarys-profiling-layer.md)
 - [The drop-in skipped a program's profiling layer](bugs/drop-in-skips-a-profiling-layer.md)
 - [A forwarding layer turns the drop-in off](bugs/mpi-forwarding-layer-turns-the-drop-in-off.md) **open**
-- [The drop-in aborts a job whose rank ends as the nodes start](bugs/mpi-rank-that-ends-as-nodes-start.md) **open**
+- [The drop-in aborts a job whose rank ends as the nodes start](bugs/mpi-rank-that-ends-as-nodes-start.md)
 - [The drop-in's summary fails an MPICH job that finalizes at exit](bugs/mpi-summary-uses-a-destroyed-store.md)
 - [A program without the drop-in got the drop-in's numbers](bugs/program-without-the-drop-in-gets-its-numbers.md)
-- [The drop-in skips a profiling layer that is opened at run time](bugs/drop-in-skips-an-opened-layer.md) **open**
+- [The drop-in skips a profiling layer that is opened at run time](bugs/drop-in-skips-an-opened-layer.md)
 
 ### The launcher, the benchmark and the ocean
 
@@ -605,7 +612,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A retired node came back after its machine rejoined](bugs/retired-node-comes-back.md)
 - [A slow pipe passes for another input](bugs/slow-pipe-passes-for-another-input.md)
 - [A Slurm job was not requeued when it should be, and was when it should not](bugs/slurm-job-is-requeued-by-the-highest-code.md)
-- [A spare keeps its empty input](bugs/spare-keeps-its-empty-input.md) **open**
+- [A spare keeps its empty input](bugs/spare-keeps-its-empty-input.md)
 - [A stop at a checkpoint loses what a local C++ stream has buffered](bugs/stop-destroys-no-local-stream.md) **open**
 - [`stop` did not name hosts that may still run](bugs/stop-hides-hosts-out-of-reach.md)
 - [A stop on a machine that was kept out claimed success](bugs/stop-on-a-machine-that-is-kept-out.md)
@@ -621,10 +628,14 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A row that dies in turn takes half a mesh](bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md)
 - [`create` took a program that does not exist](bugs/create-takes-a-missing-program.md)
 - [`create --from-checkpoint` took another grid, and counted as an attempt in vain](bugs/creating-a-run-again-miscounts.md)
+- [File systems differ from what the checkpoints assumed](bugs/file-systems-differ-from-what-was-assumed.md)
 - [A named run forgets rank 0's input in a power cut](bugs/input-is-forgotten-in-a-power-cut.md)
+- [A leader keeps every page that its rings have ever used](bugs/leader-keeps-its-rings-pages.md)
 - [Partners avoid a row that no job outlives](bugs/partners-avoid-a-row-that-no-job-outlives.md)
 - [A process that could not be reaped held its launcher for ever](bugs/process-that-cannot-be-reaped-holds-the-launcher.md)
-- [Python on a spare takes a piped input for a file](bugs/spare-takes-a-pipe-for-a-file.md) **open**
+- [Rank 0 is not seated at its part, so one damaged file refuses the restore](bugs/rank-0-is-not-seated-at-its-part.md)
+- [A copy goes unread, so that rank 0 keeps its input](bugs/rank-0s-input-leaves-a-copy-unread.md) **open**
+- [Python on a spare takes a piped input for a file](bugs/spare-takes-a-pipe-for-a-file.md)
 - [Three kinds of code were left out of a job's build](bugs/three-kinds-of-code-are-not-compared.md)
 
 ### Strangers and keys
