@@ -135,7 +135,6 @@ proctype backup() {
     COPY(old, record[disk]); old_claim = claim[disk]; old_parts = parts[disk]; old_named = named[disk]
   }
   atomic {
-    SET(old.last) != 1 << disk;  // A backup of an only voter cannot be told from a move.
     powerless = started; copies = 1 << disk;
     COPY(record[disk], old); claim[disk] = old_claim; parts[disk] = old_parts; named[disk] = old_named;
     lost = copies
@@ -159,7 +158,8 @@ proctype attempt(byte self) provided (!HAS(powerless, _pid)) {
     own.stamp = STAMP(0);
     if
     :: !HAS_PARTS -> own.last = reach
-    :: !HAS_PARTS && reach == 1 -> own.last = 5  // Partners share disk 3.
+    // Partners share disk 3. A backup of an only voter cannot be told from a move.
+    :: !HAS_PARTS && reach == 1 && !BACKUPS -> own.last = 5
     :: else
     fi;
     newest_named = 0
