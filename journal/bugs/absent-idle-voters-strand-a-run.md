@@ -15,8 +15,9 @@ Idle disks may also make the number of voters even, and only a set of two has a 
 
 ## Fix
 
-None yet.
+A machine with no live node counts as here once it has replied to an errand that was sent after that. An idle disk is left out if it would make the voters even.
+The second case stays, as [a move that lacks a machine](a-moved-run-cannot-lose-a-machine.md). A dead machine looks like one that reboots, and to drop it would strand a run whose machines reboot in turn.
 
 ## Test
 
-`outlives_a_disk_after_a_retired_machines_was_replaced` and `is_restored_without_the_two_machines_of_spares` in `tests/jobs/outdated_voters_test.py`, marked as a known issue.
+`outlives_a_disk_after_a_retired_machines_was_replaced` and `is_restored_without_the_two_machines_of_spares` in `tests/jobs/outdated_voters_test.py`.

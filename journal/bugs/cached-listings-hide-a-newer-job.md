@@ -19,4 +19,3 @@ Each attempt has its own row. Only two that took one number race for it, under a
 **Tests.** `jobs.AFolderWithCachedListings.is_safe_from_an_older_job`, whose cache is a preloaded `readdir()`, and `AClaim.CountsThoughNoListingShowsIt`. No real NFS mount was tried.
 
 **Cost.** One more file to read in each listing, and one more sync in each attempt. Earlier releases ignore the file, so a job of theirs is still fenced off only by listings.
-Copies that are made of hard links share it, so two runs that go on from such copies end each other's attempts.

@@ -13,8 +13,8 @@ half of the ranks, or their copy of a record whose only voter they answer for.
 
 ## Fix
 
-None yet.
+Idle machines are forgotten only if ranks on several machines share that disk.
 
 ## Test
 
-`to_its_beginning_if_the_only_disk_with_parts_is_lost`, `to_its_beginning_beside_two_disks_that_it_has_claimed` and `to_a_copy_of_its_shared_folder_that_it_has_claimed` in `tests/jobs/outdated_voters_test.py`, marked as a known issue.
+`to_its_beginning_if_the_only_disk_with_parts_is_lost`, `to_its_beginning_beside_two_disks_that_it_has_claimed` and `to_a_copy_of_its_shared_folder_that_it_has_claimed` in `tests/jobs/outdated_voters_test.py`.

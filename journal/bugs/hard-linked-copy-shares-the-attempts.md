@@ -11,8 +11,8 @@ The original's next save was refused: "a newer job has claimed". Under `b901ad5f
 
 ## Fix
 
-None yet.
+A claim first removes a table that has another link, and so begins one of its own.
 
 ## Test
 
-`ACopyOfHardLinks` in `tests/jobs/outdated_voters_test.py`, marked as a known issue.
+`ACopyOfHardLinks` in `tests/jobs/outdated_voters_test.py`.

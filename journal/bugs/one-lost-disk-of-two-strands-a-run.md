@@ -9,7 +9,7 @@
 **Fix, for one of the two.** The *senior* disk is listed twice, so it has two votes of three. It is the one that had more votes before, or else rank 0's. Every majority has it, so any two meet.
 A copy of it counts only beside a copy of the other. `disks.pml` has the rule, and catches `half-of-the-disks-suffice`, in which both break the tie.
 
-**A mistake in it.** At first a copy of the senior counted beside the junior itself, since no disk was missing. An independent attack took a run back so: the senior had replaced that junior, which knew nothing of it.
+**A mistake in it.** At first [the junior vouched for a backup of the senior](senior-disks-backup-takes-a-run-back.md).
 The model had missed it, since a run with backups began on three disks and changed them once. `tools/check-model backups 2` now lets it begin on two, and catches `junior-vouches-for-its-seniors-backup`.
 
 **Why not for both.** An empty folder looks the same whether its disk is lost or only unmounted. Suppose that either disk could go on beside an empty folder.

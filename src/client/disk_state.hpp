@@ -58,9 +58,11 @@ struct DiskState {
   storage::Votes ranks_votes;
   std::vector<std::uint64_t> idle_machines;
   bool has_waited_for_voters = false;
-  // Only rank 0 has these three.
-  bool owes_idle_a_record = false;  // They may still have the parts that it replaces.
-  storage::DiskErrand errand;       // Its last.
+  // Only rank 0 has the rest.
+  bool owes_idle_a_record = false;         // They may still have the parts that it replaces.
+  storage::DiskErrand errand;              // Its last.
+  std::set<std::uint64_t> live_at_errand;  // Machines. See DiskSteps::live_machines().
+  std::set<std::uint64_t> retired;         // Those that reply, though they have no live node.
   std::optional<storage::DiskRecord> last_confirmed;
 };
 

@@ -64,7 +64,8 @@ std::vector<std::uint64_t> DiskSteps::idle_beside(const std::vector<RanksDisk>& 
   return idle;
 }
 
-// The map shows a death seconds before the launchers do.
+// The map shows a death seconds before the launchers do. A machine with no node in it is live only
+// once it has replied to an errand that was sent after that.
 std::set<std::uint64_t> DiskSteps::live_machines() const {
   const std::vector<std::size_t>& machine_of_node = settings_.idle.machines.machine_of_node;
   std::vector<bool> is_dead(machine_of_node.size());
@@ -73,7 +74,7 @@ std::set<std::uint64_t> DiskSteps::live_machines() const {
       if (index(node) < is_dead.size()) is_dead[index(node)] = true;
     }
   }
-  std::set<std::uint64_t> live;
+  std::set<std::uint64_t> live = state_.retired;
   for (std::size_t node = 0; node < is_dead.size(); ++node) {
     if (!is_dead[node]) live.insert(machine_of_node[node]);
   }
@@ -86,6 +87,7 @@ std::function<DiskReplies()> DiskSteps::errand_task(storage::DiskErrand errand,
   errand.name = storage::random_name();
   errand.machines = state_.idle_machines;
   state_.errand = errand;
+  state_.live_at_errand = live_machines();
   // It ends in time to say what is lacking, before this rank's own disk is blamed.
   return [idle = settings_.idle, errand = std::move(errand), suffice = std::move(suffice),
           expected = std::move(expected), longest = settings_.disk_timeout * 3 / 4] {
@@ -121,10 +123,19 @@ std::function<DiskReplies()> DiskSteps::canvass(IdleDisks::Test suffice) {
                      std::move(suffice), live_machines());
 }
 
-// It waits a moment for machines that have yet to be asked. One with no live node counts as away,
+// It waits a moment for machines that have yet to be asked. One that is not live counts as away,
 // unless its vote is needed.
 DiskReplies DiskSteps::known_replies() {
   const std::vector<std::uint64_t>& idle = state_.idle_machines;
+  DiskReplies all = state_.errand.machines == idle
+                        ? settings_.idle.replies_to(state_.errand)
+                        : DiskReplies(idle.size(), {.state = State::awaited});
+  for (std::size_t at = 0; at < idle.size(); ++at) {
+    if (all[at].state == State::done && !state_.live_at_errand.contains(idle[at]))
+      state_.retired.insert(idle[at]);
+    if (all[at].state == State::away) state_.retired.erase(idle[at]);
+  }
+  std::erase_if(state_.retired, [&](auto at) { return !std::ranges::binary_search(idle, at); });
   const auto only_live = [&, machines = live_machines()](DiskReplies replies) {
     for (std::size_t at = 0; at < idle.size(); ++at) {
       if (!machines.contains(idle[at])) replies[at] = {};
@@ -135,9 +146,6 @@ DiskReplies DiskSteps::known_replies() {
     return (reply.state == State::awaited || reply.state == State::done) &&
            !may_vote(reply, state_.record->stamp.attempt);
   };
-  DiskReplies all = state_.errand.machines == idle
-                        ? settings_.idle.replies_to(state_.errand)
-                        : DiskReplies(idle.size(), {.state = State::awaited});
   if (std::ranges::any_of(only_live(all), is_unasked)) all = canvass(any_will_do)();
   DiskReplies live = only_live(all);
   return lack_of_voters(*state_.record, state_.ranks_votes, live).empty() ? live : all;
@@ -206,8 +214,9 @@ void DiskSteps::begin_removal() noexcept {
 void DiskSteps::note_disks(const std::vector<RanksDisk>& disks) noexcept {
   state_.ranks_votes = votes_of(disks);
   state_.idle_machines = idle_beside(disks);
-  // One disk with all parts is the only voter, so a shared folder needs no errands.
-  if (state_.ranks_votes.originals.size() == 1 &&
+  // A folder that machines share is the only voter, and idle ones have it too.
+  const auto is_elsewhere = [&](const RanksDisk& it) { return it.machine != disks[0].machine; };
+  if (state_.ranks_votes.originals.size() == 1 && std::ranges::any_of(disks, is_elsewhere) &&
       lack_of_majority(*state_.record, state_.ranks_votes).empty()) {
     state_.idle_machines.clear();
   }

@@ -57,6 +57,9 @@ AttemptTable::Newest AttemptTable::read() const {
 }
 
 void AttemptTable::note_claim(const AttemptId& attempt) const {
+  // A copy of the folder that is made of hard links must not get this claim.
+  if (struct stat status{}; ::stat(file_.c_str(), &status) == 0 && status.st_nlink > 1)
+    ::unlink(file_.c_str());
   const os::Descriptor table(::open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
   const AttemptId before = newest_in(table, file_).claim;
   if (before >= attempt) return;

@@ -28,15 +28,21 @@ DiskName FolderNames::place_in(const DiskSet& set) const {
 
 DiskSet choose_voters(const Candidates& here, const DiskSet& last) {
   std::set<DiskName> disks(here.holders.begin(), here.holders.end());
-  if (disks.size() != 1) disks.insert(here.others.begin(), here.others.end());
+  const std::size_t holders = disks.size();
+  DiskSet idle;
+  for (const DiskName other : here.others) {
+    if (holders != 1 && disks.insert(other).second) idle.push_back(other);
+  }
+  const auto votes_so_far = [&](DiskName disk) { return std::ranges::count(last, disk); };
+  if (holders > 1 && !idle.empty() && disks.size() % 2 == 0)
+    disks.erase(std::ranges::min(idle, {}, votes_so_far));
   DiskSet voters(disks.begin(), disks.end());
   if (voters.size() != 2) return voters;
   disks.insert(last.begin(), last.end());
   if (here.is_any_away && disks.size() == 3) return {disks.begin(), disks.end()};
   // A disk that has just come may be a bare mount point.
   const auto seniority = [&](DiskName disk) {
-    return std::pair(std::ranges::count(last, disk),
-                     !here.holders.empty() && disk == here.holders.front());
+    return std::pair(votes_so_far(disk), !here.holders.empty() && disk == here.holders.front());
   };
   const DiskName senior = std::ranges::max(voters, {}, seniority);
   return {voters.front(), senior, voters.back()};
@@ -51,7 +57,11 @@ std::string lack_of_majority(const DiskRecord& record, const Votes& votes) {
     if (2 * present > recorded.size()) continue;
     // The senior of two may have gone on alone, so the junior cannot vouch for a copy of it.
     const bool has_a_senior = std::ranges::adjacent_find(recorded) != recorded.end();
-    if (!(has_a_senior && present > 0) && are_all_here(votes.folders, recorded)) continue;
+    if (are_all_here(votes.folders, recorded)) {
+      if (!has_a_senior || present == 0) continue;
+      return "the senior of the run's two disks is here only as a copy or a backup, which may be "
+             "old. If it is not, start the job with --lost-disks";
+    }
     std::set<DiskName> here;
     for (const FolderNames& folder : votes.folders) here.insert(folder.place_in(recorded));
     here.erase(0);

@@ -76,9 +76,10 @@ struct Candidates {
   bool is_any_away = false;  // Some machine's disk is not among them.
 };
 
-// All the candidates, with two exceptions. A disk that has all parts votes alone. And two equal
-// voters could lose neither: so a third of the `last` stays while a machine is away, or else one
-// of the two gets a second vote.
+// All the candidates, with three exceptions. A disk that has all parts votes alone. One with no
+// parts is left out if it would make them even, since it would only raise the majority. And two
+// equal voters could lose neither: so a third of the `last` stays while a machine is away, or else
+// one of the two gets a second vote.
 DiskSet choose_voters(const Candidates& here, const DiskSet& last);
 
 // Empty if the job has, of each of the record's sets, a majority of the originals. Copies

@@ -4,17 +4,10 @@ import os
 import re
 import shutil
 
-from harness import CannotRun, known_issue, main, wait_until, within
+from harness import CannotRun, main, wait_until, within
 from troubled_run import TroubledRun
 
 VERDICT = r"\] restored \d+ |--lost-disks|waiting, because [^;\n]*(`confirmed-`|checkpoint)"
-
-idle_disks_hear_nothing = known_issue(
-    "lost data",
-    trigger="Under `gridcast run`, one machine has all ranks, and its disk is not mounted.",
-    effect="The job begins afresh, or from an old copy on a machine of spares, though those disks have its claim.",
-    way_round="Use a named run.",
-)
 
 
 class NoRunGoesBack(TroubledRun):
@@ -79,13 +72,11 @@ class NoRunGoesBack(TroubledRun):
         self.start_all("run")
         self.assert_no_older_than(confirmed)
 
-    @idle_disks_hear_nothing
     def test_to_its_beginning_beside_two_disks_that_it_has_claimed(self) -> None:
         self.plan(3)
         self.flags = ["--grid", "5x1", "--spares", 2, "--placement", "0:3,1,2"]
         self.run_without_the_ranks_disk()
 
-    @idle_disks_hear_nothing
     def test_to_a_copy_of_its_shared_folder_that_it_has_claimed(self) -> None:
         self.plan(2, "--spares", 2, "--placement", "0:4,1:2", columns=3, shared=True)
         self.under_way("run")
@@ -95,12 +86,6 @@ class NoRunGoesBack(TroubledRun):
             shutil.copytree(shared, self.disk(at))
         self.run_without_the_ranks_disk()
 
-    @known_issue(
-        "lost data",
-        trigger="One machine has all ranks of a named run and loses its disk, and the run is given `--lost-disks`.",
-        effect="It begins afresh, from the first record on a machine of spares.",
-        way_round="Put ranks on several machines.",
-    )
     def test_to_its_beginning_if_the_only_disk_with_parts_is_lost(self) -> None:
         self.plan(2, "--spares", 2, "--placement", "0:4,1:2", columns=3)
         self.under_way()
@@ -114,12 +99,6 @@ class NoRunGoesBack(TroubledRun):
 
 
 class ACopyOfHardLinks(TroubledRun):
-    @known_issue(
-        "lost job or node",
-        trigger="A job runs on a copy of another's folder that was made of hard links, as by `cp -al`.",
-        effect="The older job's saves are refused, as if they shared the folder.",
-        way_round="Remove `disk/attempts` from the copy first.",
-    )
     def test_does_not_end_the_job_on_its_original(self) -> None:
         self.plan(1, columns=3)
         self.under_way("run")
@@ -147,12 +126,6 @@ class AWholeCheckpoint(TroubledRun):
     def test_is_read_from_a_spare_if_a_copy_is_damaged_in_a_run_with_no_name(self) -> None:
         self.damage_one_file("run")
 
-    @known_issue(
-        "stranded run",
-        trigger="One of three machines is dead or retired, and loses its disk. Later, another does, or the run moves.",
-        effect="The run waits for the first, which is still a voter.",
-        way_round="Start it once with `--lost-disks`.",
-    )
     def test_outlives_a_disk_after_a_retired_machines_was_replaced(self) -> None:
         self.plan(3, "--spares", 1)
         self.under_way()
@@ -168,12 +141,6 @@ class AWholeCheckpoint(TroubledRun):
         shutil.rmtree(self.disk(2))
         self.assert_resumes(confirmed, unless=r"waiting, because only \d of the run's \d disks")
 
-    @known_issue(
-        "stranded run",
-        trigger="Half of a run's machines are away or have lost their disks, counting those that have only spares.",
-        effect="It waits for them, though the rest have every part.",
-        way_round="Use an odd number of machines, or start it once with `--lost-disks`.",
-    )
     def test_is_restored_without_the_two_machines_of_spares(self) -> None:
         self.plan(4, "--spares", 2, "--placement", "0:3,1:3,2,3", columns=2)
         self.under_way()

@@ -21,6 +21,11 @@ TEST(Voters, AreAllTheDisksHereUnlessOneHasAllParts) {
   EXPECT_THAT(choose_voters({.holders = {3, 3}, .others = {1, 2}}, {3}), ElementsAre(3));
 }
 
+TEST(Voters, LeaveOutAnIdleDiskThatWouldMakeThemEven) {
+  EXPECT_THAT(choose_voters({.holders = {1, 2}, .others = {3, 4}}, {1, 2, 4}),
+              ElementsAre(1, 2, 4));
+}
+
 TEST(Voters, KeepOneThatIsAwayOnlyIfTwoWouldBeLeft) {
   EXPECT_THAT(choose_voters({.holders = {1, 2}, .is_any_away = true}, {1, 2, 3}),
               ElementsAre(1, 2, 3));
@@ -64,7 +69,7 @@ TEST(TwoDisks, DoNotGoOnFromABackupOfTheSeniorBesideAJuniorThatItHadReplaced) {
   job.disk_of_row = {0, 3};
   job.save(2);
   job.disk_of_row = {2, 1};
-  EXPECT_THAT(job.restored(), HasSubstr("1 of them as a copy"));
+  EXPECT_THAT(job.restored(), HasSubstr("is here only as a copy"));
 }
 
 TEST(MergedFolders, CountForEachOfTheirDisksButOnlyIfNoneIsMissing) {
