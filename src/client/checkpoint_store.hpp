@@ -69,7 +69,7 @@ class CheckpointStore {
   }
 
   const CheckpointSettings settings;
-  DiskState disk;
+  DiskWork disk;
   // Of the checkpoint that is being written. See disk_copies.cpp.
   struct Unsent {
     std::vector<DiskCopy> copies;

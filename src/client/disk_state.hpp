@@ -11,10 +11,10 @@ namespace gridcast::client {
 
 enum class DiskPhase : std::uint8_t { idle, claiming, writing, recording };
 
-struct DiskState {
-  DiskState() = default;
-  DiskState(const DiskState&) = delete;
-  ~DiskState() { finish_removal(); }
+struct DiskWork {
+  DiskWork() = default;
+  DiskWork(const DiskWork&) = delete;
+  ~DiskWork() { finish_removal(); }
 
   // Before the process ends. Whatever is left after this time goes with the next job's checkpoint.
   void finish_removal() const {

@@ -164,7 +164,7 @@ class DiskSteps {
 
   CommHandle& world_;
   CheckpointStore& store_;
-  DiskState& state_;
+  DiskWork& state_;
   const CheckpointSettings& settings_;
   const Collective whole_;
   const Rank self_;
