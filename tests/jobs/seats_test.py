@@ -46,7 +46,7 @@ class APartsOnlyWholeFileIsOnAMachineOfSpares(Seats):
 
     @known_issue(
         "stranded run",
-        trigger="Rank 0 has standard input, and the checkpoint's only whole file of some part is where it had moved to.",
+        trigger="Rank 0 has standard input, and a part's only whole file is on the machine that it had moved to.",
         effect="If no other rank can be spared for that machine, the restore is refused.",
         way_round="Remove the damaged file.",
     )
