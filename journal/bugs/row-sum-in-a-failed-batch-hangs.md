@@ -16,7 +16,8 @@ That also keeps a newcomer's call from matching one of the batch that its coming
 | Have numbers jump, as in an era | Ranks share no count to jump to: a newcomer does not know how many batches have failed. |
 
 **Cost.** One barrier on each such communicator after a failed batch. A skipped call costs a recovery and 0.3 s. In a job that has split, an abandoned batch whose other ranks are slow costs recoveries too, at doubling gaps of up to 10 s.
-The barrier blocks, so ranks that start requests on several communicators in different orders, inside a batch that is redone, would wait for each other.
+At first `start()` waited for the barrier without limit. An independent check hung a ring whose ranks started requests on two communicators in different orders. It now waits for 1 s, and the request then stands behind the barrier.
+If a slow rank makes a call of the failed batch after that, the request gives `mismatch`.
 
 **Not mended.** Calls that another thread makes, and calls on a communicator with ranks outside the batch.
 

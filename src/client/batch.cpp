@@ -46,8 +46,7 @@ Outcome end_batch(const std::shared_ptr<client::CommHandle>& handle, std::string
 }  // namespace
 
 Batch Communicator::begin_batch() {
-  // The others wait in those barriers, so a rank with no memory for them dies.
-  [&]() noexcept { client::get_back_in_step(*handle_); }();
+  client::get_back_in_step(*handle_);
   handle_->session->begin_batch(*handle_->status);
   return Batch(handle_);
 }

@@ -4,24 +4,30 @@
 
 namespace gridcast::client {
 
-bool get_back_in_step(CommHandle& handle) {
+std::shared_ptr<PendingCall> get_back_in_step(const CommHandle& handle,
+                                              bool is_for_request) noexcept {
+  constexpr Duration kPatience = std::chrono::seconds(1);
   Session& session = *handle.session;
-  const std::optional<engine::OuterBatch> outer =
-      session.outer_batch_if_out_of_step(*handle.status);
-  if (!outer) return true;
+  const std::optional<engine::OuterBatch> outer = session.begin_barriers(*handle.status);
+  if (!outer) return nullptr;
   engine::DueChange untold;
   for (;;) {
-    const auto pending = std::make_shared<PendingCall>();
-    pending->session = handle.session;
-    pending->status = handle.status;
-    session.issue(*pending, {.signature = ~outer->sequence, .deadline = handle.deadline});
-    const Outcome barrier = Access::request(pending).wait();
-    dismiss(barrier);
-    if (error_of(barrier) == Error::membership_changed) {
-      untold.add({engine::RankList(barrier.left()), engine::RankList(barrier.came())});
-    } else if (pending->earliest_outer_batch.value_or(*outer) == *outer) {
-      session.note_barriers(*handle.status, !failed(barrier), untold);
-      return error_of(barrier) != Error::mismatch;
+    auto barrier = std::make_shared<PendingCall>();
+    barrier->session = handle.session;
+    barrier->status = handle.status;
+    session.issue(*barrier, {.signature = 1, .deadline = handle.deadline});
+    auto outcome =
+        session.await(*barrier, is_for_request ? std::optional(kPatience) : std::nullopt);
+    if (!outcome) {
+      session.counters();  // However slow the node is, this hears of a number that had failed.
+      outcome = session.await(*barrier, Duration());
+    }
+    if (outcome && outcome->unchecked) outcome->unchecked->dismiss();
+    if (outcome && outcome->error == Error::membership_changed) {
+      untold.add({engine::RankList(outcome->left), engine::RankList(outcome->came)});
+    } else if (!outcome || barrier->earliest_outer_batch.value_or(*outer) == *outer) {
+      session.keep_due(*handle.status, untold);
+      return barrier;
     }
   }
 }

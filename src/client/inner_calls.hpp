@@ -5,15 +5,18 @@
 // 1. A recovery fails an inner call that waits for a rank which has ended the outer batch
 //    (engine::failure_if_skipped()). So every rank comes to the batch's end.
 // 2. The ranks have then used up different numbers. So the first inner call after a failed batch is
-//    preceded by barriers, until one succeeds. They bear the outer batch's number, and so match no
-//    call of another. A rank that comes back has skipped a batch too.
+//    preceded by barriers, until one succeeds. They and that batch's inner calls bear its number,
+//    and so match no call of another. A rank that comes back has skipped a batch too.
 #pragma once
 
 #include "client/comm_handle.hpp"
 
 namespace gridcast::client {
 
-// Step 2, if it is due. Returns false if some member has made another call in place of the barrier.
-bool get_back_in_step(CommHandle& handle);
+// Step 2, if it is due. Ranks may start their requests in different orders, so a request waits only
+// for a while. It then stands behind the barrier that this returns, which it must keep alive.
+// The others wait in these barriers, so a rank with no memory for them dies.
+std::shared_ptr<PendingCall> get_back_in_step(const CommHandle& handle,
+                                              bool is_for_request = false) noexcept;
 
 }  // namespace gridcast::client

@@ -161,6 +161,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
 
   if (report.error == Error::none && !report.is_provisional()) {
     ++status.successes;
+    if (report.sequence >= status.first_barrier) status.in_step_since = status.realigned_for;
     if (status.change_is_due_at <= report.sequence) status.change_is_due_at.reset();
     if (pending.notes_success_in) *pending.notes_success_in = true;
     pending.created = std::move(finished.created);

@@ -32,8 +32,8 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   } catch (...) {
     refuse(std::invalid_argument("copying the operation threw an exception"));
   }
-  if (issue.subgroup.empty() && !get_back_in_step(handle))
-    refuse(std::invalid_argument("another rank is in another batch, or in none"));
+  if (issue.subgroup.empty())
+    pending->barrier = get_back_in_step(handle, style != CallStyle::blocking);
   issue.deadline = handle.deadline;
   handle.session->issue(*pending, std::move(issue));
   return Access::request(std::move(pending));

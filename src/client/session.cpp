@@ -292,18 +292,20 @@ void Session::begin_batch(CommStatus& status) {
   if (status.last_upset) has_redone_a_batch_ = true;
 }
 
-std::optional<engine::OuterBatch> Session::outer_batch_if_out_of_step(const CommStatus& status) {
+std::optional<engine::OuterBatch> Session::begin_barriers(CommStatus& status) {
   if (!has_redone_a_batch_ || out_of_reach()) return std::nullopt;
   const Lock lock(mutex_);
-  const bool is_out_of_step = !status.has_left && numbering_.upset_of(status);
-  return is_out_of_step ? numbering_.outer_batch(status) : std::nullopt;
+  const std::optional<engine::OuterBatch> upset = numbering_.upset_of(status);
+  if (!upset || status.has_left || status.realigned_in == numbering_.outer_batch(status))
+    return std::nullopt;
+  status.realigned_for = upset;
+  status.first_barrier = status.next;
+  return status.realigned_in = numbering_.outer_batch(status);
 }
 
-void Session::note_barriers(CommStatus& status, bool have_succeeded,
-                            const engine::DueChange& untold) {
+void Session::keep_due(CommStatus& status, const engine::DueChange& untold) {
   if (out_of_reach()) return;
   const Lock lock(mutex_);
-  if (have_succeeded) status.in_step_since = numbering_.upset_of(status);
   status.due_change.add(untold);
   if (!untold.empty()) status.change_is_due_at = status.next;
 }
@@ -390,6 +392,7 @@ void Session::discard(PendingCall& pending) noexcept {
     if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffers.
   }
   if (!pending.outcome) calls_.forget(pending);
+  if (pending.barrier && !pending.barrier->outcome) calls_.forget(*pending.barrier);
 }
 
 // Its era or its batch is over. So its outcome is decided, and needs no other rank.

@@ -76,8 +76,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
   void begin_batch(CommStatus& status);
   // For inner_calls.cpp.
-  std::optional<engine::OuterBatch> outer_batch_if_out_of_step(const CommStatus& status);
-  void note_barriers(CommStatus& status, bool have_succeeded, const engine::DueChange& untold);
+  std::optional<engine::OuterBatch> begin_barriers(CommStatus& status);  // If they are due.
+  void keep_due(CommStatus& status, const engine::DueChange& untold);
   void drop_batch(const std::shared_ptr<CommStatus>& status,
                   engine::DueChange cause = {}) noexcept;  // Abandons it.
   // Throws std::invalid_argument if this rank has one open, on any communicator.

@@ -60,6 +60,10 @@ struct CommStatus {
   // failed. And the last such number of another communicator since which this one has got in step.
   std::optional<Sequence> last_upset;
   std::optional<engine::OuterBatch> in_step_since;
+  // Of the last try at that: the batch in which it was made, its upset, and where it began.
+  std::optional<engine::OuterBatch> realigned_in;
+  std::optional<engine::OuterBatch> realigned_for;
+  Sequence first_barrier = 0;
   engine::DueChange due_change;  // Of dropped requests. The next call takes it to the node.
   // The node may hold a change that is due, until a call from this number on has succeeded.
   std::optional<Sequence> change_is_due_at;
@@ -145,6 +149,7 @@ struct PendingCall {
   bool is_told = false;  // The program has been given that.
   std::optional<engine::Opened> created;
   std::optional<engine::OuterBatch> earliest_outer_batch;  // See engine::Failure.
+  std::shared_ptr<PendingCall> barrier;                    // See get_back_in_step().
   engine::Era era = 0;
 
   // All of this rank's memory that the node may read or write for the call.

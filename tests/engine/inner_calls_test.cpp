@@ -100,5 +100,20 @@ TEST(InnerCalls, WaitForNoRankThatHasAbandonedTheBatch) {
   }
 }
 
+TEST(InnerCalls, MayBeStartedInDifferentOrdersAfterAFailedBatch) {
+  simulate({.first_map = Map({1, 2})}, [](Communicator& world) {
+    std::array groups{world.duplicate("one").communicator.value(),
+                      world.duplicate("other").communicator.value()};
+    EXPECT_FALSE(world.begin_batch().abandon());
+    for (int step = 0; step < 2; ++step) {
+      EXPECT_TRUE(world.batch([&] {
+        Request first = groups.at(world.rank()).start({});
+        Request second = groups.at(1 - world.rank()).start({});
+        EXPECT_TRUE(first.wait() && second.wait());
+      }));
+    }
+  });
+}
+
 }  // namespace
 }  // namespace gridcast
