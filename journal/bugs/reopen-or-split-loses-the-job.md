@@ -14,6 +14,7 @@ Only giving back what was dropped would not do: a death can find one row done wi
 **Cost.** One more allgather in the restore of a job that has split, of 8 bytes a rank for each communicator. A program that calls `reopen()` and then splits in any case, leaving a rank out, now gets `mismatch`.
 
 At first a split stood whenever any rank held a part. An independent check lost a job in which one row had given its part up, and the other still held its own.
+Another lost one to a death after the last call: the ranks that had ended had dropped their parts, so the newcomer split alone. They now count as holding them.
 
 **Not mended.** If some ranks keep their parts, while others gave theirs up before the last save, only the latter split. That looks just like a program in which some ranks have no use for their part.
 

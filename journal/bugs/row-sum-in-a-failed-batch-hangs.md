@@ -20,5 +20,6 @@ At first `start()` waited for the barrier without limit. An independent check hu
 If a slow rank makes a call of the failed batch after that, the request gives `mismatch`.
 
 **Not mended.** Calls that another thread makes, and calls on a communicator with ranks outside the batch.
+And a rank that has skipped a call may make its next outside any batch. That gets no barrier, and can match the skipped one. Not tried: a node could change the signature of inner calls once their batch has failed, which would give `mismatch`.
 
 **Test.** `engine.InnerCalls.*`, `jobs.TheManualsLoops*` and `jobs.AModelOutlivesADeath.with_a_rows_sum_inside_a_batch`.

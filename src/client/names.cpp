@@ -149,9 +149,9 @@ std::vector<std::uint64_t> Names::claims() const {
   claims.reserve(let_go_.size() + by_path_.size());
   for (const std::uint64_t key : let_go_) claims.push_back(key | kHasLetGo);
   for (const auto& [path, named] : by_path_) {
-    const Claim claim = named.is_unopened           ? kCanReopen
-                        : named.status->handles > 0 ? kHolds
-                                                    : kHasDropped;
+    // A rank that has ended will split no more, so its newcomers must not either.
+    const bool holds = named.status->handles > 0 || standing_.leaving;
+    const Claim claim = named.is_unopened ? kCanReopen : holds ? kHolds : kHasDropped;
     if (const auto key = key_of(*named.status->identity)) claims.push_back(*key | claim);
   }
   return claims;

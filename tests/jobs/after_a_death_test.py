@@ -26,6 +26,9 @@ class AModelOutlivesADeath(JobTest):
     def test_with_a_split_that_leaves_a_rank_out(self) -> None:
         self.check_that_it_finishes("with_a_rank_left_out")
 
+    def test_with_rows_that_the_others_have_dropped_as_they_ended(self) -> None:
+        self.check_that_it_finishes("with_a_death_after_the_last_call")
+
     @known_issue(
         "lost job or node",
         trigger="After a restore, all ranks split if `reopen()` gives nothing. Some keep their parts, and others "

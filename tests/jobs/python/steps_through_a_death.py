@@ -1,4 +1,4 @@
-"""usage: steps_through_a_death.py MODEL. The loop of docs/checkpoints.md. The last rank dies in step 3."""
+"""usage: steps_through_a_death.py MODEL. The loop of docs/checkpoints.md. The last rank dies once."""
 import os
 import signal
 import sys
@@ -41,6 +41,16 @@ def with_a_part_discarded() -> None:
         kept.clear()
     while has_another_step():
         end_step()
+
+
+def with_a_death_after_the_last_call() -> None:
+    row = world.reopen("rows") or world.split_rows("rows")
+    while state["step"] < 2:
+        row.barrier()
+        end_step()
+    if world.rank == world.size - 1 and not world.rejoined:
+        print("dies", flush=True)
+        os.kill(os.getpid(), signal.SIGKILL)
 
 
 with gridcast.join() as world:
