@@ -90,6 +90,11 @@ Flow Plan::local(std::size_t window_packets) {
   return flow;
 }
 
+std::size_t Plan::wide_window() const {
+  constexpr std::size_t kMostPackets = 32;
+  return std::min(kMostPackets, kWideWindowBytes / (2 * packet_bytes()));
+}
+
 std::size_t Plan::window_for(std::size_t bytes) const {
   return divide_up(bytes, packet_bytes()) + 2;
 }

@@ -100,6 +100,8 @@ class Plan {
   Flow local(std::size_t window_packets = kWindowPackets);
   // A window in which a writer can leave this many bytes, whatever its reader is waiting for.
   std::size_t window_for(std::size_t bytes) const;
+  // Of each of a node's two inlets, where wider is faster.
+  std::size_t wide_window() const;
   // How long a port takes to send so many of this stripe's pieces, for a lane's `pace`.
   Duration time_for(std::size_t packets, const Stripe& stripe) const;
   LaneWriter lane(NodeId node, std::size_t rounds = 1, Duration pace = {});

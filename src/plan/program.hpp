@@ -17,6 +17,9 @@ namespace gridcast::plan {
 inline constexpr std::size_t kMaxPacketBytes = 256 << 10;
 // The most that the windows of a node's inlets may add up to.
 inline constexpr std::size_t kMaxWindowBytes = 16 << 20;
+// What they come to where they are wide only for speed. A pause fills them, and as much again at
+// their writers, which must fit in a leader's memory (docs/settings.md).
+inline constexpr std::size_t kWideWindowBytes = kMaxWindowBytes / 2;
 
 // One of several ways among which a flow's packets are dealt, because a link is too slow for all.
 struct SplitPath {

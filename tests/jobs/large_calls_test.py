@@ -5,7 +5,7 @@ import signal
 import time
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, JobTest, Process, main, unsanitized, wait_until, within
+from harness import GRIDCAST, CannotRun, JobTest, Process, known_issue, main, unsanitized, wait_until, within
 
 LEADERS_MEGABYTES = 48  # See docs/settings.md.
 
@@ -73,6 +73,49 @@ class LargeCalls(JobTest):
         said = self.assertEnds(self.spawn(self.program("pause_in_an_all_to_all"), 32, 32, 200_000, "port", 2000, 128))
         self.assertIn("128 exact, 0 conflicts", said)
         self.assertLessEqual(int(re.findall(r"(\d+) MiB held", said)[0]), LEADERS_MEGABYTES // 2)
+
+
+# journal/bugs/leader-keeps-its-rings-pages.md
+class ALeadersMemory(JobTest):
+    FOR_WINDOWS = LEADERS_MEGABYTES - 14 - 8 - 4  # The rest is code, the local stage and spare packets.
+
+    def windows(self, *call: object) -> int:
+        program = self.spawn(self.program("windows_of_a_plan"), *call)
+        if program.exit_code() != 0:
+            raise CannotRun(program.output())
+        return int(program.output())
+
+    @unsanitized
+    def test_stays_within_the_bound_while_each_node_pauses_in_turn(self) -> None:
+        job = self.launch("--grid", "3x4", "--ranks-per-node", 2, "--bandwidth", "10Gbit/s", "--suspicion-timeout",
+                          "300s", "--", self.program("large_calls"), "sums", 32_000_000)
+        for rank in range(0, 24, 2):
+            job.must_say(f"[{rank}] is process")
+            leader = int(re.findall(rf"\[{rank}\] is process (\d+)", job.output())[0])
+            os.kill(leader, signal.SIGSTOP)
+            time.sleep(0.5)
+            os.kill(leader, signal.SIGCONT)
+            time.sleep(0.2)
+        for pid in set(re.findall(r"is process (\d+)\n", job.output())):
+            rings = re.findall(r"memfd:gridcast-link.*?Rss: +(\d+)", Path(f"/proc/{pid}/smaps").read_text(), re.S)
+            self.assertLessEqual(sum(map(int, rings)) >> 10, 8)
+        (self.folder / "stop").touch()
+        self.assertEqual(self.assertEnds(job).count("all was sound"), 24)
+        self.assertLessEqual(max(map(int, re.findall(r"held (\d+)", job.output()))), LEADERS_MEGABYTES)
+
+    def test_has_room_for_the_windows_of_a_long_sum_on_four_ports(self) -> None:
+        self.assertLessEqual(self.windows("sum", 4), self.FOR_WINDOWS)
+
+    def test_has_room_for_the_windows_of_a_long_broadcast(self) -> None:
+        self.assertLessEqual(self.windows("broadcast", 1), self.FOR_WINDOWS)
+
+    @known_issue(
+        "memory",
+        trigger="With emulation off, a node pauses in a sum of 100 MB or more that goes by rows and columns.",
+        effect="A leader can exceed its 48 MiB: 59 as measured, with two ranks and link threads.",
+        way_round="Leave 100 MiB free, or sum the vector in parts.")
+    def test_has_room_for_the_windows_of_a_long_sum_by_rows_and_columns(self) -> None:
+        self.assertLessEqual(self.windows("sum", 1, "row-column"), self.FOR_WINDOWS)
 
 
 if __name__ == "__main__":

@@ -9,10 +9,6 @@
 namespace gridcast::plan {
 namespace {
 
-// A trunk crosses many routers, and so does its credit, and each of them may wake late. So may any
-// flow that routing has pushed aside. This is all the room that a node with two inlets has.
-constexpr std::size_t kWideWindow = kMaxWindowBytes / (2 * kMaxPacketBytes);
-
 // At a fork, every other packet waits for its twin. The trunks together cross the grid.
 std::optional<Cost> cost(const PlanContext& context, const Problem& problem) {
   const Shape& shape = context.shape();
@@ -41,14 +37,17 @@ std::array<TreeFlows, 2> declare_flows(Plan& plan) {
     if (more.parent) fork.parent = more.parent;
     for (const Flow child : more.children) fork.children.push_back(child);
   };
+  // A trunk crosses many routers, and so does its credit, and each of them may wake late. So may
+  // any flow that routing has pushed aside.
+  const std::size_t wide = plan.wide_window();
   // Partial sums are kept until they are credited, so a wide window on every node would cost
   // memory.
-  add(declare(layout.chains, reduces ? Plan::kWindowPackets : kWideWindow, 1), forks[0]);
-  add(declare(layout.stem, kWideWindow, 1), forks[0]);
+  add(declare(layout.chains, reduces ? Plan::kWindowPackets : wide, 1), forks[0]);
+  add(declare(layout.stem, wide, 1), forks[0]);
   forks[1] = forks[0];
   for (const auto* edges : {&layout.spines, &layout.trunks}) {
     for (std::size_t tree = 0; tree < forks.size(); ++tree) {
-      add(declare((*edges)[tree], kWideWindow, forks.size()), forks[tree]);
+      add(declare((*edges)[tree], wide, forks.size()), forks[tree]);
     }
   }
   return forks;

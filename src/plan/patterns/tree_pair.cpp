@@ -15,9 +15,8 @@ constexpr std::size_t lead_in_rounds(std::size_t hops) { return hops * 7 / 4; }
 // tens of milliseconds, and wide windows let the rest of the grid work meanwhile, so that stalls in
 // different places overlap. A node has two inlets.
 std::size_t broadcast_window(const Plan& plan) {
-  return plan.context().topology().forwarding != Forwarding::router
-             ? kMaxWindowBytes / (2 * kMaxPacketBytes)
-             : Plan::kWindowPackets;
+  return plan.context().topology().forwarding != Forwarding::router ? plan.wide_window()
+                                                                    : Plan::kWindowPackets;
 }
 
 // A call that is under way keeps its flows when a link fails, and each flow takes one way round.

@@ -1,5 +1,5 @@
-// usage: large_calls messages|requests|blocks COUNT. Correct calls, in unusual numbers. Each rank
-// says whether all were exact or refused.
+// usage: large_calls messages|requests|blocks|sums COUNT. Correct calls, in unusual numbers. Each
+// rank says whether all were exact or refused.
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -14,6 +14,12 @@ namespace {
 bool is_sound(const gridcast::Outcome& outcome, bool is_exact) {
   if (!outcome) std::cout << outcome << std::endl;
   return outcome ? is_exact : outcome.error() == gridcast::Error::refused;
+}
+
+void say_peak_beyond(std::size_t bytes) {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  std::cout << "held " << (usage.ru_maxrss >> 10) - (bytes >> 20) << " MiB more\n";
 }
 
 // Rank 0 trades single bytes with ranks 1 and 2 by turns.
@@ -67,10 +73,22 @@ bool trade_blocks(gridcast::Communicator& world, int bytes) {
     std::raise(SIGSTOP);
   }
   const gridcast::Outcome outcome = request.wait();
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  std::cout << "held " << (usage.ru_maxrss >> 10) - (2 * std::ssize(sent) >> 20) << " MiB more\n";
+  say_peak_beyond(2 * sent.size());
   return is_sound(outcome, received == sent);
+}
+
+// Goes on until the file `stop` exists.
+bool repeat_sums(gridcast::Communicator& world, int bytes) {
+  std::vector<int> mine(bytes / sizeof(int), 1);
+  std::vector<int> total(mine.size());
+  while (total.front() == 0) {
+    mine.front() = ::access("stop", F_OK) == 0 ? 1 : 0;
+    if (!world.allreduce(mine, total, gridcast::Op::sum) || total.back() != world.size())
+      return false;
+    std::cout << "is process " << ::getpid() << std::endl;
+  }
+  say_peak_beyond(2 * mine.size() * sizeof(int));
+  return true;
 }
 
 }  // namespace
@@ -78,7 +96,10 @@ bool trade_blocks(gridcast::Communicator& world, int bytes) {
 int main(int /*count*/, char** arguments) {
   gridcast::Communicator world = gridcast::join();
   const std::map<std::string, bool (*)(gridcast::Communicator&, int)> scenes{
-      {"messages", trade_messages}, {"requests", open_requests}, {"blocks", trade_blocks}};
+      {"messages", trade_messages},
+      {"requests", open_requests},
+      {"blocks", trade_blocks},
+      {"sums", repeat_sums}};
   if (!scenes.at(arguments[1])(world, std::stoi(arguments[2]))) return 1;
   std::cout << "all was sound\n";
 }

@@ -14,10 +14,9 @@ void fit_windows(Plan& plan, const Forest* up, const Forest* down, std::size_t l
   if (up != nullptr) add_windows(*up, Toward::parents, packets);
   if (down != nullptr) add_windows(*down, Toward::children, packets);
   // A node holds three times its windows: 1.5 as a reader, and as much as a writer. So a third of
-  // what is allowed has to do, where that leaves long packets.
-  constexpr std::size_t kLongPacket = 62 << 10;  // Nearly all of TCP's longest segment.
+  // what is allowed has to do.
   const std::size_t most = kMaxWindowBytes / std::max<std::size_t>(std::ranges::max(packets), 1);
-  plan.limit_packet_bytes(std::min(most, std::max(most / 3, kLongPacket)));
+  plan.limit_packet_bytes(most / 3);
 }
 
 Member local_member(const Plan& plan) { return plan.context().place(plan.self()); }
