@@ -13,6 +13,7 @@ After a second the node dials its neighbour, and resets the connection if that i
 The dial keeps a slow port's connections alive: it waits in the same queue as the bytes, so it cannot be answered before they are acknowledged.
 
 **What was tried.** At first the stalled end made the new connection itself. Then both ends call at once, and a firewall may pass only the usual caller. So it only resets the old one.
+That got a node evicted once behind an only link that lost a fifth of its packets, probably since each lost SYN then cost a second. The dials now go on while a link is up and has no connection, and the first that is answered is used.
 
 **Cost.** Such a stall delays a call by about 1.2 s, and counts as one loss against the link. A node makes one more system call for each stream, up to 13 times a second.
 

@@ -14,6 +14,7 @@
 and the stall counts as twelve losses. With a namespace for each node and an MTU of 9,000, a fault that lasted left the node out after 11.5 to 13.6 s, one way or both, with side streams or none.
 
 **What failed.** At first the sign of life was sent on a link that had fallen, too. Each hello shared a segment with a trial, and was lost with it. So the other end heard life and never the fall, and waited for ever.
-A trial now gets a segment of its own.
+A trial now gets a segment of its own. And with a way round, the older test for silence replaced the connection every 40 ms, too soon for any stall to count. It now does so once for each packet.
+The map that was to go round the link then waited 12 s, since its survey shared a segment with dozens of resent headers. For 5 s after a stall, frames now share none.
 
 **Test.** The three tests of `jobs.BehindAFirewall` that lose long packets.

@@ -39,3 +39,5 @@ With both changes as kept, five such jobs of the audit needed 28 to 34. On 2x2 t
 So the last 5 MiB would cost a third more time, and were left. With one port, the sums on 2x2 need 25 and 32. The heap costs no time: on an idle machine, sums of 16 MB took 4.2 and 4.0 ms without and with it on 1x2, 7.9 and 7.8 on 2x2, and 19.2 and 19.3 on 3x3.
 
 The verifier still lets any plan have 16 MiB of windows. So the bound that is proved stays above the audit's allowance, for a plan that fills them in a request whose buffers are both copied.
+
+The floor went later, when [the rings were bounded](../bugs/leader-keeps-its-rings-pages.md).

@@ -16,7 +16,7 @@ Each open bug has a test that is expected to fail. These limits of the manual an
 | All wait for a rank that never calls. | It looks like one that computes. Deadlines and `rank-timeout` end the wait, and no default suits every model. |
 | A rank whose standard error is blocked ends late, and so is restarted late. | It waits for its last lines, as [the manual says](../../docs/observing.md). In the two jobs that showed it, the audit itself was blocking the log. |
 | A start by hand gives up if a founder is replaced, or a rank dies before it has joined. | By promises 7 and 9 that is an error at start-up: a replacement might be another job's. `a_founder_gives_up_if_its_neighbour_is_replaced` demands it. |
-| A node is evicted whose only link damages 95% of its long packets, is slow to reconnect, and has a pausing sender. | Such a link cannot be told from one that loses them all, which counts as cut after 10 to 20 s. `damaged_data line 500 pausing lossy` left the node out after 12 s. With 400 ms to reconnect it stayed, and no sum ended in 65 s. |
+| A node is evicted whose only link damages 95% of its long packets, is slow to reconnect, and has a pausing sender. | Such a link cannot be told from one that loses them all, which counts as cut after 10 to 20 s. `damaged_data line 500 pausing lossy` left the node out after 12 s. With 400 ms to reconnect it stayed, and no sum ended in 65 s. The scene once reported an eviction only if the paused node heard of it in time, so its tests could not fail. The survivors now report it. |
 | A rank hangs that reopens a nested communicator only through its closed parent. | [The whole path](../../docs/api.md#names) finds it, so the error is the random client's. Seed 9002002320 hangs at `b901ad5f`, and passed at `b9f199b0` with that client unchanged. Why was not traced, and is no sign of a fix. The client now tries the whole path. |
 
 ## Covered by another known issue
@@ -30,7 +30,7 @@ Each open bug has a test that is expected to fail. These limits of the manual an
 
 | limit | why |
 | --- | --- |
-| A node leader held 55 MiB beyond its buffers, and once 51, where the audit allows 48. | Each was seen once, and neither was tried again. Both are within the manual's 24 MiB each way and 8 of spares. [The proved bound](../decisions/packet-memory.md) is still above the audit's, which stays as it is. |
+| A node leader held 55 MiB beyond its buffers, and once 51, where the audit allows 48. | It was [the links' rings](../bugs/leader-keeps-its-rings-pages.md), and has tests now. |
 | A survivor grows by 3 to 8% in 300 deaths. | [No leak showed](memory-through-deaths.md). The growth is 100 to 200 kB of glibc's heap, takes minutes, and differs from run to run. The [leak in Fortran](../bugs/fortran-skip-leaks-allocations.md) is a bug. |
 | Threads that make MPI communicators hang under the drop-in. | [A few jobs did, and hundreds did not](../bugs/unsettled.md). Open MPI alone hangs in the same function. |
 | A starved host loses healthy nodes or links. | [It was never traced](../bugs/unsettled.md), and took a load that would fail the tests beside it. |

@@ -91,7 +91,7 @@ Coroutine<> Connector::Desk::try_calling(Side& side) {
   try {
     Socket socket = co_await connect_to(side.address, kConnectTimeout);
     if (calls(side.direction)) {
-      co_await call(side, std::move(socket));
+      if (side.line == ConnectionId::none) co_await call(side, std::move(socket));
     } else if (side.may_be_asleep) {
       co_await wake_neighbour(std::move(socket), job_.key);
     }
@@ -122,8 +122,10 @@ Coroutine<> Connector::Desk::call_again(Side& side, ConnectionId stalled, bool r
   try {
     Socket socket = co_await connect_to(side.address, kConnectTimeout);
     poller_.post([this, direction = side.direction] { listener_.neighbour_reachable(direction); });
-    if (replaces && side.line == stalled &&
-        std::exchange(side.being_replaced, stalled) != stalled) {
+    const bool is_first_through = calls(side.direction) && side.line == ConnectionId::none &&
+                                  os::clock_now() - side.greeted_at >= kSlowHandshake;
+    if (is_first_through || (replaces && side.line == stalled &&
+                             std::exchange(side.being_replaced, stalled) != stalled)) {
       co_await call(side, std::move(socket));
     } else {
       socket.set_option(Socket::linger(true, 0));  // Leaves no port in TIME_WAIT.
@@ -163,6 +165,7 @@ NeighbourGreeting Connector::Desk::greeting_for(const Side& side) const {
 }
 
 Coroutine<> Connector::Desk::call(Side& side, Socket tcp) {
+  side.greeted_at = os::clock_now();
   Socket socket = co_await nearest_way(side.direction, std::move(tcp));
   std::optional<SocketTimeout> deadline(std::in_place, socket, kHandshakeTimeout);
   const Greeting greeting = greeting_for(side);

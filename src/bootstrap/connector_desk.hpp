@@ -31,6 +31,7 @@ class Connector::Desk {
  private:
   static constexpr Duration kConnectTimeout = std::chrono::seconds(1);
   static constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+  static constexpr Duration kSlowHandshake = std::chrono::milliseconds(600);  // Another may begin.
   static constexpr Duration kFirstRetry = std::chrono::milliseconds(2);
   static constexpr Duration kLastRetry = std::chrono::milliseconds(200);
 
@@ -47,6 +48,7 @@ class Connector::Desk {
     Time refused_since = kNever;
     bool was_woken_by_lifeline = false;
     Time warn_at = kNever;
+    Time greeted_at;
     Duration retry_after = kFirstRetry;
     ConnectionId being_replaced = ConnectionId::none;
     std::weak_ptr<Socket> lifeline;  // The neighbour's.

@@ -13,6 +13,9 @@
 namespace gridcast::runtime {
 namespace {
 
+// A dial that gets no answer holds a descriptor for a second.
+constexpr Duration kBetweenDials = std::chrono::milliseconds(150);
+
 bool is_farewell(const fabric::Label& hello) {
   return std::bit_cast<membership::Hello>(hello).stance == membership::Hello::Stance::farewell;
 }
@@ -66,8 +69,10 @@ void Links::open(engine::Node& node, Direction direction, bootstrap::ConnectionI
 void Links::announce_new_connection(engine::Node& node, Direction direction) {
   Side& side = sides_[index(direction)];
   // The other end's clock may have run out first.
-  if (std::exchange(side.stall, {}).outward >= timers_.stalled_stream() / 2 && side.is_up) {
-    const Time now = os::clock_now();
+  const bool had_stalled = std::exchange(side.stall, {}).outward >= timers_.stalled_stream() / 2;
+  const Time now = os::clock_now();
+  if (had_stalled) side.connection->keep_frames_apart(now + membership::Timers::kMemory);
+  if (had_stalled && side.is_up) {
     send(direction, {.kind = fabric::Kind::padding, .head = now, .tail = now}, kNever);
     side.connection->settle({});
     node.stalled(direction);
@@ -92,7 +97,11 @@ void Links::redial(Direction direction, fabric::Redial request) {
   Side& side = sides_[index(direction)];
   if (side.loses_outgoing || side.loses_incoming) return;
   if (side.connection && !may_hold(side, request.stuck_packet)) return;
-  connector_.redial(direction, side.number, request.replaces);
+  // A packet that stalls the next connection too is left to watch_stalls(), which counts the loss.
+  if (request.replaces &&
+      std::exchange(side.replaced_for, request.stuck_packet) != request.stuck_packet)
+    side.replaced = side.number;
+  connector_.redial(direction, side.number, request.replaces && side.replaced == side.number);
 }
 
 bool Links::is_stalled(Side& side, Time now) {
@@ -102,13 +111,14 @@ bool Links::is_stalled(Side& side, Time now) {
 }
 
 void Links::watch_stalls(Time now) {
-  // A dial that gets no answer holds a descriptor for a second.
-  constexpr Duration kBetweenDials = std::chrono::milliseconds(150);
   if (now < next_stall_sample_) return;
   next_stall_sample_ = now + kBetweenDials / 2;
   for (const Direction direction : kDirections) {
     Side& side = sides_[index(direction)];
-    if (!is_stalled(side, now) || now < side.next_dial) continue;
+    // The connector's own call waits a second for each SYN that is lost.
+    const bool lacks_connection = side.is_up && !side.connection && !side.is_in_memory &&
+                                  !side.loses_outgoing && !side.loses_incoming;
+    if (!(is_stalled(side, now) || lacks_connection) || now < side.next_dial) continue;
     side.next_dial = now + kBetweenDials;
     if (side.stall.inward >= 2 * timers_.outage()) side.is_given_up = true;
     connector_.redial(direction, side.number, /*replaces=*/false);
@@ -269,6 +279,7 @@ void Links::end_stall(engine::Node& node, Direction direction) {
 void Links::close(engine::Node& node, Direction direction) {
   Side& side = sides_[index(direction)];
   if (side.is_given_up) side.connection->abandon();
+  side.next_dial = os::clock_now() + kBetweenDials;
   side.connection.reset();
   connector_.line_broke(direction, side.number);
   node.disconnected(direction);

@@ -81,6 +81,8 @@ class Links {
     bool has_said_farewell = false;             // The neighbour, in its latest hello.
     std::optional<std::uint32_t> stuck_packet;  // As of the last redial.
     std::uint64_t stuck_before_byte = 0;        // Of the connection's stream.
+    bootstrap::ConnectionId replaced = bootstrap::ConnectionId::none;
+    std::optional<std::uint32_t> replaced_for;  // That was done for this stuck packet.
     std::size_t longest_payload = 0;            // That the connection has been given.
     Time fill_from = kNever;                    // See fill_cut_frame().
     transport::Stall stall;                     // As last sampled. It outlasts the connection.

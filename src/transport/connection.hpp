@@ -87,6 +87,8 @@ class Connection {
   virtual Stall sample_stall(Time /*now*/) { return {}; }
   // Tells the neighbour that no more will come, if all has been sent. It then closes its end.
   virtual void finish() = 0;
+  // Until then each frame has segments of its own, so short ones pass a path that loses long ones.
+  virtual void keep_frames_apart(Time /*until*/) {}
   // Before it is destroyed, so that the news of that does not wait behind bytes which are stuck.
   virtual void abandon() {}
   // Gives up the backlog, and leaves this packet without a payload in its place, if that can be

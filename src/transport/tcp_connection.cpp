@@ -102,6 +102,7 @@ class TcpConnection final : public Connection {
   }
 
   Stall sample_stall(Time now) override {
+    if (apart_until_ && now >= *apart_until_) apart_until_.reset();
     Stall stall = side_streams_.sample_stall(now);
     const Duration own = stall_clock_.sample(now, tcp_delivery(line_.socket).value_or(Delivery()));
     stall.outward = std::max(stall.outward, own);
@@ -111,6 +112,8 @@ class TcpConnection final : public Connection {
   void finish() override {
     if (backlog_.empty()) ::shutdown(line_.socket.get(), SHUT_WR);
   }
+
+  void keep_frames_apart(Time until) override { apart_until_ = until; }
 
   void abandon() override {
     const linger at_once{.l_onoff = 1, .l_linger = 0};
@@ -164,7 +167,9 @@ class TcpConnection final : public Connection {
   void send_frame(const Packet& packet, std::uint32_t place, bool corrupt) {
     const fabric::Payload rest = writer_.append(packet, line_.origin(), gathered_, place);
     if (corrupt) gathered_.back() ^= std::byte{1};
-    if (packet.payload.size < FrameWriter::kLongPayload && gathered_.size() < kMostGathered) return;
+    if (packet.payload.size < FrameWriter::kLongPayload && gathered_.size() < kMostGathered &&
+        !apart_until_)
+      return;
     std::array parts = {fabric::Payload::view(gathered_), rest};
     write_or_keep(parts);
   }
@@ -232,10 +237,10 @@ class TcpConnection final : public Connection {
     }
     if (window_) fit_to_window(message, wanted);
     if (message.msg_iovlen == 0) return 0;
-    constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+    const int flags = MSG_DONTWAIT | MSG_NOSIGNAL | (apart_until_ ? MSG_EOR : 0);
     const ssize_t count = message.msg_iovlen == 1 ? ::send(line_.socket.get(), vectors[0].iov_base,
-                                                           vectors[0].iov_len, kFlags)
-                                                  : ::sendmsg(line_.socket.get(), &message, kFlags);
+                                                           vectors[0].iov_len, flags)
+                                                  : ::sendmsg(line_.socket.get(), &message, flags);
     if (count < 0) {
       broken_ = broken_ || errno != EAGAIN;
       return 0;
@@ -286,6 +291,7 @@ class TcpConnection final : public Connection {
   bool reads_unasked_ = false;
   bool broken_ = false;
   bool has_ended_ = false;  // The neighbour has closed this stream.
+  std::optional<Time> apart_until_;
   WritersStallClock stall_clock_;
   SideStreams side_streams_;
 };
