@@ -56,8 +56,9 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
       if (up() && silence_.note_stall()) rate_.on_loss(Loss::stall, now);
       return;
     case fabric::LinkChange::stalled:
-      if (up()) full_size_.on_stalled();
-      return;
+      if (!up()) return;
+      last_excused_ = now;  // Acknowledgements may have been stuck too.
+      return full_size_.on_stalled();
     case fabric::LinkChange::broken:
       return new_session(now);
     case fabric::LinkChange::gone:
