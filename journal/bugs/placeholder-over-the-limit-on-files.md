@@ -1,0 +1,9 @@
+# A placeholder is over the limit on files
+
+An independent check of the launcher found it by reading. It is open.
+
+**How it showed.** A job with a spare had 300 MiB of standard input, under a limit of 200 MiB on written files. It ended with `ftruncate: File too large`. `b901ad5f` ran.
+
+**Cause.** A spare's placeholder is given the input's size, which counts as writing.
+
+**Test.** `jobs.WhatASpareIsGiven.may_be_larger_than_the_limit_on_written_files`.

@@ -1,0 +1,41 @@
+"""A Python worker that is stopped at a checkpoint does not pass for one that has done its work."""
+import signal
+import sys
+
+from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+
+# journal/bugs/stopped-worker-passes-for-finished.md
+passes_for_finished = known_issue(
+    "wrong result",
+    trigger="A Python worker is stopped at a checkpoint, and the main thread learns of its end without `join()`.",
+    effect="The main thread goes on, and may write an unfinished state as the final result.",
+    way_round="Join the worker, or take its future's `result()`.")
+
+
+@unsanitized
+class TheMainThreadGivesNoResult(JobTest):
+    def check(self, how: str) -> None:
+        self.built("python")
+        job = self.launch("--grid", "1x2", "--checkpoints", "disk", "--checkpoint-folder", "sea",
+                          "--stop-signal", "USR1", "--",
+                          sys.executable, SOURCE / "tests/jobs/python/waits_for_its_model.py", how)
+        job.must_say("has saved")
+        job.signal(signal.SIGUSR1)
+        if job.exit_code() != 75:
+            raise CannotRun(job.output())
+        self.assertNotIn("the final result", job.output())
+
+    def test_if_it_joins_the_worker(self) -> None:
+        self.check("join")
+
+    @passes_for_finished
+    def test_if_it_polls_the_worker(self) -> None:
+        self.check("poll")
+
+    @passes_for_finished
+    def test_if_it_waits_for_the_workers_future(self) -> None:
+        self.check("future")
+
+
+if __name__ == "__main__":
+    main()
