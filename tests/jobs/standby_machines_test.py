@@ -260,6 +260,16 @@ class ANamedRun(Pool):
         self.machines[0].must_say("of run sea begins")
         self.assert_a_short_pause_costs_no_place(2, began, attempt=2)
 
+    def test_a_founder_that_claims_late_in_the_first_attempt_keeps_its_place(self) -> None:
+        self.assertEnds(self.on_own_disk(0, "create"))
+        self.pause_disk(1)
+        self.machines = [self.on_own_disk(number, "resume") for number in range(4)]
+        self.machines[0].must_say(f": {self.host(1)}; the job lacks")
+        began = self.pause_disk(2)
+        (self.folder / "1/tmp/sync-hangs").unlink()
+        wait_until(lambda: len(list(self.folder.glob("[01]/disk/attempt-1-*"))) == 2, "the others' claims")
+        self.assert_a_short_pause_costs_no_place(2, began)
+
     def pause_disk(self, number: int) -> float:
         (self.folder / f"{number}/tmp").mkdir(parents=True, exist_ok=True)
         (self.folder / f"{number}/tmp/sync-hangs").touch()

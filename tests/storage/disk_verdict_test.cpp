@@ -184,7 +184,7 @@ TEST(DiskVerdict, BeginsAJobWithNoNameAfreshOnlyIfAllDisksAreEmpty) {
   });
 }
 
-TEST(DiskVerdict, WaitsForNoDiskThatIsSaidToBeLost) {
+TEST(DiskVerdict, WaitsOnlyForALateMachinesPartsIfDisksAreSaidToBeLost) {
   EXPECT_EQ(Arrangement({Fate::away, Fate::away, Fate::whole, Fate::whole}).judge(kRun, true).kind,
             Kind::restore);
   // A machine that is only late may still have its disk.
