@@ -24,7 +24,7 @@ whichever of its first eight calls since the checkpoint the newcomer asks for.
 | Repeat the kept calls in order, unasked | We built that first. A newcomer skips the `flush()` that follows the save inside a loop, and got `mismatch`. |
 | Match calls by their arguments alone | A sum that follows only a restore would meet the others' last sum, and succeed. So the call stack is part of the signature. |
 
-The newcomer's own input is not compared with the dead rank's. An interpreter over the C API has one call stack for all its calls, unless it uses `find_places_by()` as Python does.
+At first nothing checked a repeated call's result, which [gave wrong ones](repeated-last-call-gives-another-result.md). An interpreter over the C API has one call stack for all its calls, unless it uses `find_places_by()` as Python does.
 A death once all ranks have left still fails the job: nothing says whether that rank had written its results.
 
 ## Tests

@@ -1,5 +1,7 @@
 #include "client/last_calls.hpp"
 
+#include <algorithm>
+
 #include "base/checksum.hpp"
 
 namespace gridcast::client {
@@ -16,6 +18,25 @@ bool can_be_repeated(const PendingCall& pending, const engine::CollectiveArgs& c
          pending.node_input().size() <= kLongestInput;
 }
 
+// A newcomer gets the others' data only as a result that they get too, and so can check.
+bool can_be_checked(PendingCall& pending, const engine::CollectiveArgs& call) {
+  const bool spreads =
+      call.collective == Collective::broadcast || call.collective == Collective::scatter;
+  return pending.node_output().empty() ||
+         (spreads && call.root == pending.status->identity->rank) ||
+         call.collective == Collective::allreduce || call.collective == Collective::allgather;
+}
+
+std::optional<LastCalls::Kept> copy_of(PendingCall& pending, engine::CollectiveArgs call,
+                                       std::uint64_t key) {
+  const auto input = call.input_copy ? pending.buffers.input() : pending.node_input();
+  if (input.size() != pending.node_input().size()) return std::nullopt;
+  call.input_copy = nullptr;
+  call.signature = key;
+  return LastCalls::Kept{
+      key, std::move(call), {input.begin(), input.end()}, pending.node_output().size()};
+}
+
 }  // namespace
 
 // A newcomer may call otherwise after its restore than the others did after their save, with the
@@ -25,9 +46,21 @@ std::uint64_t LastCalls::key_of(const engine::CollectiveArgs& call, std::uint64_
                                    call.collective == Collective::barrier ? 0 : place);
 }
 
+LastCalls::Kept LastCalls::wish_for(PendingCall& pending, const engine::CollectiveArgs& call,
+                                    std::uint64_t place) noexcept try {
+  if (!can_be_checked(pending, call)) return {kKeyOfNoCall};
+  return copy_of(pending, call, key_of(call, place)).value_or(Kept{kKeyOfNoCall});
+} catch (const std::bad_alloc&) {
+  return {kKeyOfNoCall};
+}
+
+bool LastCalls::is_unique(std::uint64_t key) const {
+  return has_kept_all_ && std::ranges::count(kept_, key, &Kept::key) == 1;
+}
+
 void LastCalls::begin() noexcept {
   kept_.clear();
-  has_only_succeeded_ = has_room_ = true;
+  has_only_succeeded_ = has_kept_all_ = has_room_ = true;
 }
 
 bool LastCalls::needs_place_of(const PendingCall& pending,
@@ -38,14 +71,15 @@ bool LastCalls::needs_place_of(const PendingCall& pending,
 void LastCalls::note(PendingCall& pending, engine::CollectiveArgs& call,
                      std::uint64_t place) noexcept try {
   if (meets_leavers_) call.signature = key_of(call, place);
+  has_kept_all_ = false;
   if (!has_room_) return;
   has_room_ = false;
-  const auto input = call.input_copy ? pending.buffers.input() : pending.node_input();
-  if (place == 0 || call.place || input.size() != pending.node_input().size()) return;
-  engine::CollectiveArgs copy = call;
-  copy.input_copy = nullptr;
-  const std::uint64_t key = copy.signature = meets_leavers_ ? call.signature : key_of(call, place);
-  keep({key, std::move(copy), {input.begin(), input.end()}, pending.node_output().size()});
+  if (place == 0 || call.place) return;
+  auto copy = copy_of(pending, call, meets_leavers_ ? call.signature : key_of(call, place));
+  if (!copy) return;
+  copy->output_checksum = pending.output_checksum = std::make_shared<std::uint64_t>();
+  keep(std::move(*copy));
+  has_kept_all_ = true;
 } catch (const std::bad_alloc&) {
   has_room_ = false;
 }

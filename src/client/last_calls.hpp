@@ -16,6 +16,7 @@ class LastCalls {
   // By which a newcomer asks for a call. The first asks for no more.
   static constexpr std::uint64_t kNoKey = 0;
   static constexpr std::uint64_t kKeyOfFlush = 1;
+  static constexpr std::uint64_t kKeyOfNoCall = UINT64_MAX;
   static std::uint64_t key_of(const engine::CollectiveArgs& call, std::uint64_t place);
 
   struct Kept {
@@ -23,7 +24,13 @@ class LastCalls {
     std::optional<engine::CollectiveArgs> call;  // None for a flush().
     base::Bytes input = {};
     std::size_t output_size = 0;
+    std::shared_ptr<std::uint64_t> output_checksum = {};  // Written as the call succeeds.
+
+    bool has_data() const { return call && call->collective != Collective::barrier; }
   };
+  // What a newcomer asks for. The key is that of no call if its result would be in doubt.
+  static Kept wish_for(PendingCall& pending, const engine::CollectiveArgs& call,
+                       std::uint64_t place) noexcept;
 
   // The program's state is now the checkpoint, or will be unless a failure follows.
   void begin() noexcept;
@@ -40,12 +47,15 @@ class LastCalls {
 
   bool has_only_succeeded() const { return has_only_succeeded_; }  // False with no checkpoint.
   const std::vector<Kept>& kept() const { return kept_; }
+  // Whether no other call since the checkpoint can have had this key, as turns of a loop do.
+  bool is_unique(std::uint64_t key) const;
 
  private:
   void keep(Kept call);
 
   std::vector<Kept> kept_;
   bool has_only_succeeded_ = false;
+  bool has_kept_all_ = false;
   std::atomic<bool> has_room_ = false;
   std::atomic<bool> meets_leavers_ = false;
 };

@@ -222,7 +222,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
                          image_memory().has_real_bytes() && ::gettid() == ::getpid();
   const std::uint64_t place = has_place ? find_place_.load()() : 0;
   if (has_place && last_calls_.meets_leavers())
-    ask_leavers_for(pending.status, LastCalls::key_of(call, place));
+    ask_leavers_for(pending.status, wish_for(pending, call, place));
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
   reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving || !is_programs; });

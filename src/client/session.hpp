@@ -129,7 +129,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void retire(Lock& lock, const CommIdentity& communicator);
   void fail_open_batches();
   void offer_to_leave(Lock& lock);
-  void ask_leavers_for(const std::shared_ptr<CommStatus>& status, std::uint64_t key);
+  void ask_leavers_for(const std::shared_ptr<CommStatus>& status, const LastCalls::Kept& call);
+  LastCalls::Kept wish_for(PendingCall& pending, const engine::CollectiveArgs& call,
+                           std::uint64_t place);
   void halt();
   void on_notice(engine::Notice&& notice) noexcept;
   void give_up_on_leader();

@@ -6,20 +6,25 @@
 //    newcomers' restore.
 // 3. Newcomers then announce each call, and the rank makes it again (last_calls.hpp). Once they
 //    announce none, all offer to leave.
-// 4. If it has not kept that call, or after any failure but a further death, the rank leaves for
-//    good. The newcomers' call then gets `mismatch`.
+// 4. A call with data is first rehearsed on copies, by the newcomers too. The rank goes on to the
+//    real one only if no other call had that key, and it gets the output that it got at first.
+// 5. Otherwise, or if it has not kept the call, or after any failure but a further death, the rank
+//    leaves for good. The newcomers' call then gets `mismatch`.
 //
 // Invariant: none of this touches the program's memory or runs its code, so it may happen during
 // exit(). tests/model/leaving.pml checks that no rank's leave() returns before the job's end.
+#include "base/checksum.hpp"
 #include "client/checkpoint_steps.hpp"
 
 namespace gridcast::client {
 namespace {
 
-Outcome repeat(CommHandle& world, const LastCalls::Kept& kept) {
+// A rehearsal is no call of the program's, and so counts as a step of the restore.
+Outcome repeat(CommHandle& world, const LastCalls::Kept& kept, base::Bytes& output,
+               bool is_rehearsal) {
   if (!kept.call) return CheckpointSteps(world, {}, Collective::save).flush();
-  base::Bytes output;
   const auto prepare = [&](PendingCall& pending) {
+    if (is_rehearsal) pending.part_of = Collective::restore;
     output.resize(kept.output_size);
     pending.buffers = CallBuffers(kept.input, output);
     engine::CollectiveArgs call = kept.call.value();
@@ -45,14 +50,23 @@ Outcome agree_on_next_call(CommHandle& world, std::uint64_t own, std::uint64_t& 
 }
 
 // Returns whether the rank may offer to leave again.
-bool serve_newcomers(CommHandle& world, const std::vector<LastCalls::Kept>& calls) {
+bool serve_newcomers(CommHandle& world, const LastCalls& last) {
+  const std::vector<LastCalls::Kept>& calls = last.kept();
   Outcome outcome = CheckpointSteps(world, {}, Collective::restore).restore();
-  for (auto next = calls.begin(); !failed(outcome); outcome = repeat(world, *next++)) {
+  for (auto next = calls.begin(); !failed(outcome); ++next) {
     std::uint64_t asked = LastCalls::kNoKey;
     outcome = agree_on_next_call(world, LastCalls::kNoKey, asked);
     if (failed(outcome) || asked == LastCalls::kNoKey) break;
     next = std::ranges::find(next, calls.end(), asked, &LastCalls::Kept::key);
     if (next == calls.end()) return false;
+    base::Bytes output;
+    if (next->has_data()) {
+      if (!last.is_unique(asked)) return false;
+      outcome = repeat(world, *next, output, /*is_rehearsal=*/true);
+      if (failed(outcome)) break;
+      if (base::checksum(output) != *next->output_checksum) return false;
+    }
+    outcome = repeat(world, *next, output, /*is_rehearsal=*/false);
   }
   dismiss(outcome);
   return !failed(outcome) || error_of(outcome) == Error::restore_needed;
@@ -65,17 +79,27 @@ CommHandle handle_of(Session& session, std::shared_ptr<CommStatus> world) {
 
 }  // namespace
 
+LastCalls::Kept Session::wish_for(PendingCall& pending, const engine::CollectiveArgs& call,
+                                  std::uint64_t place) {
+  const Lock lock(mutex_);
+  if (!pending.buffers.empty() && !endpoint_->may_lend_buffers()) return {LastCalls::kKeyOfNoCall};
+  return LastCalls::wish_for(pending, call, place);
+}
+
 // If this fails, so does the call that follows.
-void Session::ask_leavers_for(const std::shared_ptr<CommStatus>& status, std::uint64_t key) {
+void Session::ask_leavers_for(const std::shared_ptr<CommStatus>& status,
+                              const LastCalls::Kept& call) {
   if (const Lock lock(mutex_); status != world_ || status->batch) return;
   CommHandle world = handle_of(*this, status);
   std::uint64_t asked = 0;
-  std::ignore = agree_on_next_call(world, key, asked);
+  if (failed(agree_on_next_call(world, call.key, asked)) || !call.has_data()) return;
+  base::Bytes output;
+  dismiss(repeat(world, call, output, /*is_rehearsal=*/true));
 }
 
 void Session::note_flush(const std::shared_ptr<CommStatus>& status) {
   if (out_of_reach()) return;
-  if (last_calls_.meets_leavers()) ask_leavers_for(status, LastCalls::kKeyOfFlush);
+  if (last_calls_.meets_leavers()) ask_leavers_for(status, {LastCalls::kKeyOfFlush});
   const Lock lock(mutex_);
   if (!standing_.leaving) last_calls_.note_flush();
 }
@@ -90,7 +114,7 @@ void Session::offer_to_leave(Lock& lock) {
     serving_thread_ = std::thread::id();
   };
   if (last_calls_.meets_leavers())
-    in_the_programs_place([&] { ask_leavers_for(world.status, LastCalls::kNoKey); });
+    in_the_programs_place([&] { ask_leavers_for(world.status, {LastCalls::kNoKey}); });
   engine::Era era = numbering_.restored();
   for (bool may_offer = true; may_offer && !standing_.ended;) {
     endpoint_->post(engine::OfferToLeave{era});
@@ -98,7 +122,7 @@ void Session::offer_to_leave(Lock& lock) {
     era = latest_era_->number;
     if (!latest_era_->has_every_rank) continue;
     numbering_.begin_restore(*latest_era_, /*holds_checkpoint=*/false);
-    in_the_programs_place([&] { may_offer = serve_newcomers(world, last_calls_.kept()); });
+    in_the_programs_place([&] { may_offer = serve_newcomers(world, last_calls_); });
   }
 }
 

@@ -5,11 +5,11 @@ import sys
 from harness import SOURCE, CannotRun, JobTest, Process, known_issue, main, unsanitized
 
 # journal/bugs/repeated-last-call-gives-another-result.md
-another_result = known_issue(
+looks_the_same = known_issue(
     "wrong result",
-    trigger="A rank dies after the last call. Its newcomer skips a turn of a closing loop, or has another input.",
-    effect="Its call succeeds with the others' old inputs, or with a value that they never get.",
-    way_round="Let only the saved state decide the calls after the last save, and their inputs.")
+    trigger="A rank dies after the last `allreduce`. After a restore, that very line reduces another quantity.",
+    effect="If the newcomer's input leaves the result unchanged, it gets that of the old quantity.",
+    way_round="Let only the saved state decide what is reduced after the last save.")
 
 
 @unsanitized
@@ -34,13 +34,31 @@ class RepeatedLastCalls(JobTest):
         self.check_sums(victim=-1)
         self.check_stamps(victim=-1)
 
-    @another_result
+    # journal/bugs/repeated-last-call-gives-another-result.md
     def test_do_not_mix_two_turns_of_a_loop(self) -> None:
         self.check_sums(victim=0)
 
-    @another_result
     def test_do_not_broadcast_to_nobody(self) -> None:
         self.check_stamps(victim=0)
+
+    def check_totals(self, ending: str, **totals: str) -> None:
+        output = self.finished(0, ending).output()
+        self.assertEqual(set(re.findall(r"the (heat|salt) is (\d+)", output)), set(totals.items()), output)
+
+    def test_do_not_mix_two_turns_to_which_the_newcomer_gives_the_same(self) -> None:
+        self.check_totals("sums_beside_land", heat="3000", salt="3")
+
+    @looks_the_same
+    def test_give_no_maximum_of_another_quantity(self) -> None:
+        self.check_totals("finds_a_maximum", heat="1000")
+
+    @looks_the_same
+    def test_do_not_mix_two_sums_that_look_the_same(self) -> None:
+        self.check_totals("sums_one_beside_land", heat="3000")
+
+    def test_serve_a_newcomer_that_gives_what_the_dead_rank_gave(self) -> None:
+        output = self.assertEnds(self.finished(0, "reports"))
+        self.assertEqual(output.count("[0] has 1000 and [1. 1. 1. 1.]"), 2, output)
 
     def test_serve_a_program_that_leaves_with_its_rows_in_hand(self) -> None:
         self.assertEnds(self.finished(0, "has_rows", "leave"))

@@ -20,6 +20,31 @@ def sums_what_is_due(due: list[str]) -> None:
         print(f"the {name} is {total:g}", flush=True)
 
 
+def sums_beside_land(due: list[str], most: int = 2) -> None:
+    for name in [*due, "salt"][:most]:
+        total = world.allreduce(float(state[name][0]) if world.rank > 0 else 0.0)
+        print(f"the {name} is {total:g}", flush=True)
+
+
+def sums_one_beside_land(due: list[str]) -> None:
+    sums_beside_land(due, most=1)
+
+
+def finds_a_maximum(due: list[str]) -> None:
+    name = due[0] if due else "salt"
+    print(f"the {name} is {world.allreduce(float(state[name][0]), op='max'):g}", flush=True)
+
+
+def reports(_due: list[str]) -> None:
+    world.broadcast(heat, 0)
+    world.reduce(heat, numpy.zeros(1), op="max", root=1)
+    world.barrier()
+    salts = numpy.zeros(world.size)
+    world.allgather(salt, salts)
+    world.barrier()
+    print(f"has {heat[0]:g} and {salts}", flush=True)
+
+
 def names_its_files(_due: list[str]) -> None:
     stamp = numpy.array([time.time_ns()])
     world.broadcast(stamp, 0)
