@@ -6,6 +6,6 @@
 
 **Cause.** `HangWatch::hung_rank()` does not ask whether the rank is a member of a communicator that is stuck.
 
-**Not fixed.** It could pass over the communicators of which the rank is no member.
+**Fix.** It passes over the communicators of which the rank is no member. A subgroup that is only being opened counts as the world, since the late rank's node does not know of it.
 
 **Test.** `jobs.AnIdleOutsider.is_not_ended_while_the_others_wait_for_their_own`.

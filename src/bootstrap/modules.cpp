@@ -16,8 +16,9 @@ namespace gridcast::bootstrap {
 std::string own_modules_digest(std::string_view files) {
   constexpr std::size_t kMostWords = 200;
   std::map<std::string, std::uint64_t> digests = os::opened_library_digests();
-  if (const char* scripts = std::getenv(kScriptsVariable))
-    digests[kScriptsVariable] = base::checksum(std::string_view(scripts));
+  const char* scripts = std::getenv(kScriptsVariable);
+  for (const std::string_view word : config::words(scripts == nullptr ? "" : scripts, " "))
+    digests[fmt::format("script {}", word.substr(0, word.find('=')))] = base::checksum(word);
   for (const std::string_view line : config::words(files, "\n")) {
     const std::size_t equals = line.find('=');
     digests.emplace(line.substr(0, equals), os::file_digest(std::string(line.substr(equals + 1))));

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <optional>
 
+#include "config/quantities.hpp"
 #include "os/command_line.hpp"
 #include "os/program_digest.hpp"
 
@@ -51,6 +52,16 @@ bool is_shell(const std::filesystem::path& program) {
   return std::ranges::count(kShells, program.filename().string()) > 0;
 }
 
+// The system's own are left out, as its libraries are.
+std::optional<std::string> script_on_path(const std::string& name) {
+  const char* path = std::getenv("PATH");
+  for (const std::string_view folder : config::words(path == nullptr ? "" : path, ":")) {
+    const std::string file = fmt::format("{}/{}", folder, name);
+    if (folder != "/bin" && folder != "/usr/bin" && is_executable_script(file)) return file;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool is_executable_script(const std::string& path) {
@@ -64,17 +75,32 @@ bool is_executable_script(const std::string& path) {
 std::uint64_t own_script_digest() { return script_digest; }
 
 std::string digest_of_scripts(const std::string& program, std::span<const std::string> command) {
+  constexpr std::size_t kMostWordsSought = 256;  // This runs for every node that is started.
   std::string digest;
-  bool follows_a_shell = false;
-  for (const std::string& word : command) {
-    const std::string& file = &word == command.data() ? program : word;
-    if (word.starts_with('-')) continue;
-    // After -c, the word may be an executable's name, and that is part of the build too.
+  const auto add = [&](std::size_t place, const std::string& file) {
+    digest += fmt::format("{}={:x} ", place, os::file_digest(file));
+  };
+  if (is_executable_script(program)) add(0, program);
+  // The words of a shell's command count too.
+  const std::string arguments = fmt::format("{}", fmt::join(command.subspan(1), " "));
+  std::vector<std::string> words(command.begin() + 1, command.end());
+  for (const std::string_view word : config::words(arguments, " \t\n;&|()'\""))
+    words.emplace_back(word);
+  bool shell_lacks_file = is_shell(program);
+  for (std::size_t at = 0; at < words.size(); ++at) {
+    const std::string& word = words[at];
     std::error_code ignored;
-    if (follows_a_shell ? std::filesystem::is_regular_file(file, ignored)
-                        : is_executable_script(file))
-      digest += fmt::format("{:016x}", os::file_digest(file));
-    follows_a_shell = is_shell(word);
+    if (std::filesystem::is_regular_file(word, ignored)) {
+      const bool is_a_shells = std::exchange(shell_lacks_file, false) && at + 1 < command.size();
+      if (is_a_shells || word.ends_with(".sh") || word.ends_with(".py") ||
+          is_executable_script(word))
+        add(at + 1, word);
+    } else if (at < kMostWordsSought) {
+      if (const std::optional<std::string> found = script_on_path(word)) add(at + 1, *found);
+    }
+    const bool gives_a_command =
+        word.starts_with('-') && word.ends_with('c') && !word.starts_with("--");
+    shell_lacks_file = is_shell(word) || (shell_lacks_file && !gives_a_command);
   }
   return digest;
 }

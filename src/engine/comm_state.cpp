@@ -323,9 +323,11 @@ bool CommState::is_at_rest() const {
 }
 
 void CommState::list_open_calls(std::vector<HangWatch::OpenCall>& calls) const {
+  // The node of a rank that has yet to open a subgroup does not know of it.
+  const CommunicatorId known = is_pending_subgroup() ? CommunicatorId::world : id();
   for (const Caller& caller : callers_) {
     if (caller.has_own_call())
-      calls.push_back({caller.slot, id(), caller.queue.back().call.is_request});
+      calls.push_back({caller.slot, known, caller.queue.back().call.is_request});
   }
 }
 

@@ -92,7 +92,8 @@ class CommState {
   bool is_at_rest() const;
   bool idle() const;  // Not even a `leave` is queued.
   bool has_batch() const { return batch_ != nullptr; }
-  bool has_call_from(Slot slot) const;                                  // A `leave` is none.
+  bool has_call_from(Slot slot) const;  // A `leave` is none.
+  bool has_caller_in(Slot slot) { return caller_in(slot) != nullptr; }
   void list_open_calls(std::vector<HangWatch::OpenCall>& calls) const;  // One for each such rank.
   // When a deadline passes, or the present if calls disagree and no inquest can settle that.
   Time decision_due() const;

@@ -333,6 +333,11 @@ void CommTable::replay_for_unborn() {
   for (fabric::Packet& packet : std::exchange(for_unborn_, {})) on_packet(std::move(packet));
 }
 
+bool CommTable::has_member(Slot slot, CommunicatorId id) {
+  CommState* comm = find(id);
+  return comm != nullptr && comm->has_caller_in(slot);
+}
+
 std::vector<HangWatch::OpenCall> CommTable::open_calls() const {
   std::vector<HangWatch::OpenCall> calls;
   for (const CommState* comm : active_) comm->list_open_calls(calls);

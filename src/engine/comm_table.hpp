@@ -70,6 +70,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   const std::vector<std::pair<Epoch, Time>>& recent_maps() const { return recent_maps_; }
   const std::vector<Link>& cuts() const { return cuts_; }  // Of the last of those maps.
   const std::vector<NodeId>& dead() const { return dead_; }
+  bool has_member(Slot slot, CommunicatorId id);
   std::vector<HangWatch::OpenCall> open_calls() const;
   bool has_call_from(Slot slot) const;
   std::vector<Status::Open> status() const;

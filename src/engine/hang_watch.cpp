@@ -104,10 +104,13 @@ bool HangWatch::most_are_stuck(const Map& map, const Local& but) const {
   return half_of(neighbours, 2) || half_of(map.live_nodes(), 1);
 }
 
-std::optional<HangWatch::Hung> HangWatch::hung_rank(const Map& map) const {
+std::optional<HangWatch::Hung> HangWatch::hung_rank(const Map& map,
+                                                    const IsMember& is_member) const {
   for (Slot slot = 0; slot < ranks_.size(); ++slot) {
     const Local& rank = ranks_[slot];
-    const auto lacks_it = [&](const auto& stuck) { return !rank.requests.contains(stuck.first); };
+    const auto lacks_it = [&](const auto& stuck) {
+      return is_member(slot, CommunicatorId{stuck.first}) && !rank.requests.contains(stuck.first);
+    };
     if (rank.silent_for >= timeout_ && std::ranges::any_of(stuck_communicators_, lacks_it) &&
         most_are_stuck(map, rank)) {
       return Hung{config_.ranks_on(map).rank_of({config_.node, slot}).value(), rank.silent_for};

@@ -6,13 +6,14 @@
 // 1. it has neither made a call nor waited for that long, and
 // 2. half of its peers (see straggler_watch.hpp) and at least two are stuck, or half of the other
 //    nodes that hold ranks. So it is not blamed for computing as long as most do.
-// 3. They wait on a communicator on which it has had no request open in that time.
+// 3. They wait on a communicator of its own, on which it has had no request open in that time.
 //
 //   Stuck  to the neighbours, each second and at any news, while some node is known to be stuck
 //
 // Only a rank's own node judges it. Idle spares pass the word on.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "engine/node.hpp"
@@ -33,6 +34,7 @@ class HangWatch {
     std::vector<OpenCall> calls;
     std::span<const std::optional<NodeRequest>> asked;  // By slot.
   };
+  using IsMember = std::function<bool(Slot, CommunicatorId)>;
   struct Hung {
     Rank rank = 0;
     Duration silent_for{};
@@ -45,7 +47,7 @@ class HangWatch {
   void hear(const membership::Stuck& word, Time now);
   // Returns what to tell the neighbours.
   std::optional<membership::Stuck> sample(const Sample& sample, Time now);
-  std::optional<Hung> hung_rank(const Map& map) const;
+  std::optional<Hung> hung_rank(const Map& map, const IsMember& is_member) const;
 
  private:
   using LastSeen = std::map<std::uint64_t, Time>;

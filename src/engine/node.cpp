@@ -153,7 +153,8 @@ void Node::Parts::watch_for_hangs(HangWatch& watch) {
   const auto word =
       watch.sample({map, context_.successes, comms_.open_calls(), asked_}, context_.now);
   if (word) agreement_.tell_neighbours(*word);
-  const std::optional<HangWatch::Hung> hung = word ? watch.hung_rank(map) : std::nullopt;
+  const auto is_member = std::bind_front(&CommTable::has_member, &comms_);
+  const std::optional<HangWatch::Hung> hung = word ? watch.hung_rank(map, is_member) : std::nullopt;
   if (!hung) return;
   context_.host.observe(
       {EventKind::hung_rank, context_.epoch, static_cast<std::uint64_t>(hung->rank),

@@ -1,7 +1,7 @@
 """`rank-timeout`, and a rank that is no member of the communicator on which the others wait."""
 import sys
 
-from harness import SOURCE, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -18,11 +18,6 @@ class AnIdleOutsider(JobTest):
         self.check("goes-on")
 
     # journal/bugs/rank-timeout-ends-an-outsider.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Ranks wait on a communicator for `rank-timeout`, and a rank outside it makes no call for as long.",
-        effect="That rank is killed, though nobody waits for it.",
-        way_round="Set `rank-timeout` above the longest time between any rank's calls.")
     def test_is_not_ended_while_the_others_wait_for_their_own(self) -> None:
         self.check("waits")
 

@@ -3,19 +3,11 @@
 import os
 import sys
 
-from harness import PATIENCE, known_issue, main, unsanitized, within
+from harness import PATIENCE, main, unsanitized, within
 from shares_harness import SharesTest
 
 SHELL = "#!/bin/sh\necho %d | ./model\n"
 PYTHON = "import os\nos.execvp('sh', ['sh', '-c', 'echo %d | ./model'])\n"
-
-# journal/bugs/starting-scripts-that-are-not-found.md
-is_not_found = known_issue(
-    "wrong result",
-    trigger="A starting script is edited under a job. It follows a shell's `-o`, is in the text of `sh -c`, is found "
-            "on the `PATH` by a wrapper, or is Python's and not executable.",
-    effect="A restarted rank runs the new script, and is let in.",
-    way_round="Make it executable, and name it by its path in a word of its own.")
 
 
 class AnEditedStartingScript(SharesTest):
@@ -32,20 +24,16 @@ class AnEditedStartingScript(SharesTest):
     def test_is_refused_after_a_shells_flags(self) -> None:
         self.check("run.sh", SHELL, "bash", "-eu", "run.sh")
 
-    @is_not_found
     def test_is_refused_after_a_shells_named_option(self) -> None:
         self.check("run.sh", SHELL, "bash", "-euo", "pipefail", "run.sh")
 
-    @is_not_found
     def test_is_refused_if_a_wrapper_finds_it_on_the_path(self) -> None:
         self.check("bin/run.sh", SHELL, "nice", "run.sh", mode=0o700)
 
-    @is_not_found
     def test_is_refused_inside_a_shells_command(self) -> None:
         self.check("run.sh", SHELL, "sh", "-c", "./run.sh 2>&1", mode=0o700)
 
     @unsanitized
-    @is_not_found
     def test_is_refused_if_python_runs_it(self) -> None:
         self.check("run.py", PYTHON, sys.executable, "run.py")
 
