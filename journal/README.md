@@ -129,7 +129,7 @@ Every entry has a line here.
 - [Careless programs](measurements/careless-programs.md)
 - [Checking the promises](measurements/checking.md)
 - [Checks that could not fail](measurements/checks-that-could-not-fail.md)
-- [What the fixes since `24e4f93` cost](measurements/cost-of-the-fixes.md)
+- [What the fixes since `b901ad5f` cost](measurements/cost-of-the-fixes.md)
 - [Figures from the benchmark](measurements/figures-measured.md)
 - [The main job at full size](measurements/full-size.md)
 - [Growth, and running for days](measurements/growth.md)
@@ -278,6 +278,9 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A row's sum inside a failed batch hangs the job](bugs/row-sum-in-a-failed-batch-hangs.md)
 - [A split stands though some have given it up](bugs/a-split-stands-though-some-have-given-it-up.md)
 - [`abandon()` waits on a communicator of a later era](bugs/abandon-waits-on-a-communicator-of-a-later-era.md)
+- [Ranks that leave let their splits lapse](bugs/leavers-let-their-splits-lapse.md)
+- [Requests in a redone batch wait for each other](bugs/requests-in-a-redone-batch-wait-for-each-other.md)
+- [A skipped call matches one outside the batch](bugs/skipped-call-matches-one-outside-the-batch.md)
 
 ### Checkpoints and named runs
 
@@ -451,6 +454,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A wrong argument to Python's restore evicts the node](bugs/python-wrong-checkpoint-argument-evicts.md)
 - [A stop at a checkpoint leaves a Python thread waiting](bugs/stop-leaves-a-python-thread-waiting.md)
 - [A stop at a checkpoint lost all that Python had buffered](bugs/stop-loses-pythons-output.md)
+- [A spare forgets how Python reads lines](bugs/spare-forgets-how-python-reads-lines.md)
 - [A stop at a checkpoint raises SystemError in Python's `finally`](bugs/stop-breaks-pythons-tuples.md)
 
 ### The MPI drop-in
@@ -626,16 +630,26 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A wrong key was not named](bugs/wrong-key-and-huge-file-are-not-named.md)
 - [A move opens the torus under its copies](bugs/a-move-opens-the-torus-under-its-copies.md)
 - [A row that dies in turn takes half a mesh](bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md)
+- [An empty input does not bind](bugs/an-empty-input-does-not-bind.md)
 - [`create` took a program that does not exist](bugs/create-takes-a-missing-program.md)
 - [`create --from-checkpoint` took another grid, and counted as an attempt in vain](bugs/creating-a-run-again-miscounts.md)
+- [An exact sum drops an assumed-size array](bugs/exact-sum-drops-an-assumed-size-array.md)
 - [File systems differ from what the checkpoints assumed](bugs/file-systems-differ-from-what-was-assumed.md)
+- [A first host that stands by offers no input](bugs/first-host-that-stands-by-offers-no-input.md)
 - [A named run forgets rank 0's input in a power cut](bugs/input-is-forgotten-in-a-power-cut.md)
-- [A leader keeps every page that its rings have ever used](bugs/leader-keeps-its-rings-pages.md)
+- [A late first host ends a job that reads nothing](bugs/late-first-host-ends-a-job-that-reads-nothing.md)
+- [A leader keeps every page that its rings have ever used](bugs/leader-keeps-its-rings-pages.md) **open**
+- [A run on one machine forgets its input](bugs/one-machine-forgets-its-input.md)
 - [Partners avoid a row that no job outlives](bugs/partners-avoid-a-row-that-no-job-outlives.md)
+- [A placeholder is over the limit on files](bugs/placeholder-over-the-limit-on-files.md)
 - [A process that could not be reaped held its launcher for ever](bugs/process-that-cannot-be-reaped-holds-the-launcher.md)
 - [Rank 0 is not seated at its part, so one damaged file refuses the restore](bugs/rank-0-is-not-seated-at-its-part.md)
 - [A copy goes unread, so that rank 0 keeps its input](bugs/rank-0s-input-leaves-a-copy-unread.md) **open**
+- [`rank-timeout` ends a rank that nobody can be waiting for](bugs/rank-timeout-ends-an-outsider.md)
+- [A repeated last call gives another result](bugs/repeated-last-call-gives-another-result.md) **open**
 - [Python on a spare takes a piped input for a file](bugs/spare-takes-a-pipe-for-a-file.md)
+- [Starting scripts that are not found](bugs/starting-scripts-that-are-not-found.md)
+- [A stopped worker passes for finished](bugs/stopped-worker-passes-for-finished.md)
 - [Three kinds of code were left out of a job's build](bugs/three-kinds-of-code-are-not-compared.md)
 
 ### Strangers and keys
