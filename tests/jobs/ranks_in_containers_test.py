@@ -1,0 +1,34 @@
+"""A node's ranks must share network and process namespaces, and no others (docs/cluster.md)."""
+
+from harness import GRIDCAST, CannotRun, JobTest, known_issue, main
+
+FILE_LIMIT = f"--fsize={64 << 20}"
+
+
+class RanksInTheirOwnIpcNamespaces(JobTest):
+    def make_a_long_request(self, *limits: str) -> None:
+        if self.spawn("unshare", "--ipc", "true").exit_code() != 0:
+            self.skipTest("it needs IPC namespaces")
+        job = self.spawn("prlimit", "--core=0", *limits, GRIDCAST, "run", "--grid", "1x2", "--ranks-per-node", 2,
+                         "--emulate", "off", "--fail-fast", "--", "unshare", "--ipc", self.program("long_request"))
+        job.must_say("begins")
+        self.assertFalse(job.says("terminate called"), job.output())
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+
+    def test_make_a_long_request(self) -> None:
+        self.make_a_long_request()
+
+    # journal/bugs/a-leader-cannot-attach-its-ranks-memory.md
+    @known_issue(
+        "hang or refusal",
+        trigger="A node's ranks have IPC namespaces of their own, and their requests outgrow `ulimit -f`.",
+        effect="The node's leader aborts, and does not say why.",
+        way_round="Raise `ulimit -f`, or share that namespace.",
+    )
+    def test_make_a_long_request_under_the_documented_file_limit(self) -> None:
+        self.make_a_long_request(FILE_LIMIT)
+
+
+if __name__ == "__main__":
+    main()
