@@ -34,7 +34,7 @@ class AMeshWithDisks(JobTest):
         confirmed = self.steps("saved")[-1]
         if in_turn:
             self.send(signal.SIGSTOP, 1)
-            self.job.must_say("has 11 nodes")
+            wait_until(lambda: re.search(r"node 3 at \S+ map \d+ has 11 nodes", self.job.output()), "the next map")
         self.send(signal.SIGSTOP, 1, 5, 9)
         self.job.must_say("has 6 nodes" if in_turn else "majority")
         self.send(signal.SIGKILL, 1, 5, 9)
