@@ -17,7 +17,7 @@
 A launcher repeats its last errand every 5 s. That shows a disk that has since filled, hung or been emptied, and keeps its files from a purge.
 
 **The model.** In `disks.pml` a disk may be idle in a save, and gets the record only if the others are no majority. It catches `idle-disks-vote-is-not-awaited`, `new-disk-votes-before-it-has-caught-up` and `disk-votes-as-it-is-claimed`.
-Its sixth check was that every voter has parts, and is now that it has a record. Merged folders and the table of attempts are in no model.
+Every voter must have a record, and parts unless it is idle. Merged folders and the table of attempts are in no model.
 
 **Cost.** With idle machines, a job's first restore has two more round trips between launchers, and each checkpoint one more short broadcast. Where the ranks' disks are no majority, each record waits for such a round trip.
 A standby with no place has no vote.

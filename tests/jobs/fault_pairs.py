@@ -5,6 +5,7 @@ restore may go back past a step that any rank has had confirmed. tools/fault-pai
 """
 import contextlib
 import itertools
+import os
 import random
 import re
 import time
@@ -141,6 +142,9 @@ class FaultPair:
         self.sit_out(machine)
         self.full = None
         (machine.path("disk") / "filler").unlink()
+        folder = os.open(machine.path("disk"), os.O_RDONLY)
+        os.fsync(folder)  # Or a power cut would bring the filler back.
+        os.close(folder)
 
     def cut(self, machine: Machine) -> None:
         machine.plug_into("apart")

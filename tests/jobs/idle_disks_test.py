@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import main, unsanitized, wait_until, within
+from harness import PATIENCE, main, unsanitized, wait_until, within
 from troubled_run import TroubledRun
 
 TOO_FEW_DISKS = r"refused.*only \d of the run's \d disks"
@@ -65,6 +65,32 @@ class AnIdleDisk(TroubledRun):
         self.assertFalse(within(6, lambda: self.last("restored")), "one disk of three was enough")
         self.allow("tmp/sync-hangs")
         self.wait_for(lambda: self.last("confirmed") > confirmed, unless="refused")
+
+
+class RanksOnTwoMachinesOfFive(TroubledRun):
+    @unsanitized
+    def test_confirm_nothing_while_all_idle_disks_hang(self) -> None:
+        self.plan(5)
+        self.flags = ["--grid", "3x3", "--spares", 3, "--placement", "0:3,1:3,2,3,4", "--may-differ", "LD_PRELOAD"]
+        (self.folder / "tmp").mkdir(exist_ok=True)
+        self.entries = {at: ["env", f"LD_PRELOAD={self.program('libsync_hangs.so')}"] for at in (2, 3, 4)}
+        self.under_way("run")
+        # Only a disk whose vote is needed gets every record.
+        seen: dict[int, set[str]] = {at: set() for at in self.entries}
+
+        def all_vote() -> bool:
+            for at, records in seen.items():
+                records.update(file.stem for file in self.disk(at).glob("confirmed-*"))
+            return all(len(records) > 8 for records in seen.values())
+
+        self.assertTrue(within(PATIENCE, all_vote), "the idle disks are not asked")
+        self.stop_saving()
+        known = self.last("unsaved")
+        self.steer("tmp/sync-hangs")
+        self.allow("no-saves")
+        self.assertFalse(within(4, lambda: self.last("confirmed") > known), "two disks of five were enough")
+        self.allow("tmp/sync-hangs")
+        self.assert_goes_on(unless="refused")
 
 
 if __name__ == "__main__":

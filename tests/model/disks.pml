@@ -16,8 +16,8 @@
 //    which the newest attempt began, until that attempt confirms another.
 // 4. An attempt never begins after an older one's ending, if that counts as recorded.
 // 5. Only an attempt that has restored a checkpoint replaces it.
-// 6. A disk joins the voters only once it has a record, and a flush leaves no disk in use without
-//    its parts.
+// 6. A disk joins the voters only once it has a record, and its parts unless it is idle. A flush
+//    leaves no disk in use without them.
 #define DISKS 4
 #define HAS(set, disk) (((set) >> (disk)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
@@ -64,10 +64,13 @@ byte started, powerless;  // A bit for each attempt.
 Record record[DISKS];
 // Only the checks read these.
 byte written_to[ATTEMPTS + 1], confirmed, newest_begun, began_from, ended_by, lost;
+byte beside_idle;  // A bit for each checkpoint that was written while disk 2 was idle.
+#define WAS_IDLE (HAS(beside_idle, own.checkpoint) << 2)
 
 #define IS_ON(checkpoint, disk) \
   (!HAS(written_to[checkpoint] & ~lost, disk) || HAS(parts[disk], checkpoint))
 #define IS_WHOLE(c) (IS_ON(c, 0) && IS_ON(c, 1) && IS_ON(c, 2) && IS_ON(c, 3))
+#define MAY_VOTE(disk) (!HAS(SET(own.last), disk) || record[disk].stamp > 0)
 #define LACKS_PARTS ((HERE & ~written_to[own.checkpoint]) != 0)
 
 inline raise(number, to) { number = (number < to -> to : number) }
@@ -91,7 +94,7 @@ inline write_record() {
 inline confirm() {
   atomic {
     own.stamp++; was_superseded = newest_begun > self;
-    assert(!HAS_PARTS || !HAS(SET(own.last), 0) || record[0].stamp > 0);
+    assert(!HAS_PARTS || (MAY_VOTE(0) && MAY_VOTE(1) && MAY_VOTE(2) && MAY_VOTE(3)));
     idle = has_idle << 2;
     if :: !IS_QUORUM(HERE, own.sets) -> idle = 0 :: else fi
   };
@@ -100,6 +103,7 @@ inline confirm() {
     assert(!was_superseded);
     assert(newest_begun == self || began_from >= own.checkpoint);
     raise(confirmed, own.checkpoint);
+    assert(!HAS_PARTS || (SET(own.last) & ~written_to[own.checkpoint] & ~WAS_IDLE) == 0);
     assert(own.checkpoint != self || !was_refused);
     assert(IS_WHOLE(confirmed))
   }
@@ -183,6 +187,7 @@ record_it:
       // A flush with nothing new to write.
       if :: HERE == written_to[own.checkpoint] -> assert(!LACKS_PARTS); goto end :: skip fi;
       if :: COUNT(HERE) == 3 -> has_idle = true; idle = 1 << 2 :: skip fi;
+      beside_idle = beside_idle | has_idle << self;
       written_to[self] = HERE
     }
     EACH_DISK(write_part());

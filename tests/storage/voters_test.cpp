@@ -26,6 +26,11 @@ TEST(Voters, LeaveOutAnIdleDiskThatWouldMakeThemEven) {
               ElementsAre(1, 2, 4));
 }
 
+TEST(Voters, AreNoMajorityIfTheyAreHalf) {
+  const storage::Votes half{.originals = {1, 2}, .folders = {{1}, {2}}};
+  EXPECT_THAT(lack_of_majority({.disk_sets = {{1, 2, 3, 4}}}, half), HasSubstr("only 2 of"));
+}
+
 TEST(Voters, KeepOneThatIsAwayOnlyIfTwoWouldBeLeft) {
   EXPECT_THAT(choose_voters({.holders = {1, 2}, .is_any_away = true}, {1, 2, 3}),
               ElementsAre(1, 2, 3));
