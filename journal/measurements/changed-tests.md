@@ -74,3 +74,83 @@ It judged by reading, and ran only what is said here.
 | Halos leave `benchmarks/choices`; large benchmarks look for pauses less often; quiet machines skip the simulator's noise | sound | A halo has no choice. A pause that is missed excuses nothing. That noise was zero. |
 
 A fourth check read two more. The audit's two stages (`06a0eb2e`) are as strict: `TERM_*` may always differ, so they had been one command, and no assertion changed. The test of separate planners compares every hop as before, and now the stops too.
+
+## Which loosened tests were put back
+
+At `b901ad5f`, a review found these 18 changes neither as strict, sound nor restored. An independent check, by a model that wrote none of them, read each at `38056d3d`.
+**Five are restored, two partly, and eleven are not.** It did not rerun the workloads and seeds that first failed.
+
+| commit | what was loosened | restored? |
+| --- | --- | --- |
+| `7822cb47` | The ledger accepts a refused restore while two machines are away. | Yes. Another excuse still accepts any refused save or restore while a disk is bad. |
+| `9d508eb1`, `d78815af` | A job that begins afresh is judged as two. | Yes, and `never_begins_afresh` was added. |
+| `97ac8003` | A disk hangs only after five flushes. | Yes: after the first. |
+| `3480a6d8` | `status` is asked only once the next launcher is up. | Yes |
+| `bc1e40d4` | The audit's short named run stays out of CI. | Yes, since `88224a23`. No timeout can fire in it, and the audit's other named runs are still not in CI. |
+| `3e951370` | Tests of disks that pause at the start skip after 12 s. | **Partly.** A hang fails again. A lost place is skipped if the host stretched the pause past 10 s. |
+| `88224a23` | `memory_is_bounded` subtracts the most that a leader ever borrowed. | **Partly.** It subtracts what is borrowed at the peak, but now for every rank. |
+| `b901ad5f` | If its faults brought no takeover, a trial kills a holder for good. | **No** |
+| `6654a7aa` | No founder is killed before the run has a name, and the strikes of `steps-homecomings` may lapse. | **No.** That job can still pass with no strike. |
+| `f6eb53f5`, `1ba60dd5` | A protected buffer is expected to crash its rank. | **No.** It is [held to be the program's error](limits-without-a-test.md). |
+| `53627680`, `d78815af` | By hand, a rank that dies before it has joined takes its node along. | **No.** It is [held to be an error at start-up](limits-without-a-test.md). |
+| `ca0584de`, `05535e94` | The audit has no corruption by the kernel, and fewer victims. | **No** |
+| `562fee2b`, `af35e6e6` | With spares, departures are held against the total of faults, and only one rank must stay. | **No** |
+| `3428e65f`, `f5ff4988` | The drop-in's tests link by memory, and cover less of TCP. | **No** |
+| `55e215cc`, `abf24de9` | An allreduce's traffic beside idle spares need not be equal. | **No** further: within 1,000 bytes, or only under a bound. |
+| `bb11abf1` | Simulated tests get twice the time under sanitizers. | **No** |
+| `d24e6818` | A broadcast's packets need 128 KiB, not 200 kB. | **No** |
+| `5f391efc` | The benchmark has an untimed barrier after a restore. | **No** |
+
+## From `b901ad5f` to `16d74477`
+
+**The journal had no independent verdicts on these 106 commits.** The same check read what they removed from tests, checkers and models, or replaced there. It did not read the new tests.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| [The test of busy cores](../bugs/test-of-busy-cores-forgets-stolen-time.md) | sound | With nothing stolen, the limit is the same. The kernel's count confirms stolen time only for the whole job, not for that timestep. |
+| `PartForms.ARequestThatGivesNoTypes...` | **looser** | It expected a restore into another type to be refused, and now expects success. Such a save no longer borrows the last checkpoint's types. |
+| Two tests of stops lose `--give-up-after 1s`; one of patience has 20 s, not 10 | **looser** in timing | The assertions are the same. The commit gives no reason. |
+| `goes_back.cpp`; a rank's late input; a killed launcher's folder; edited Python modules; `Copies.ThatHaveBecomeDisks...` | as strict | They gained cases, wait for an event, or stage their case every time. |
+| Four tests of `Checkpoints` call a barrier before they restore | **narrower** | They no longer restore unasked after a death, whose rule changed. `GoingBack` tests that. |
+| `DiskJob` seals the records of an image anew | sound | An image stands for the same disks after a power cut, not for copies. |
+| `disks.pml`, `founders.pml`, planted bugs, `never_begins_afresh` | stricter | Behaviours and assertions were added. The new search with backups checks no end states. |
+| Partners on one row; names of checkpoints' folders; an address to listen on; harnesses | as strict | Each exact expectation is still exact. |
+
+## After `16d74477`
+
+Five independent checks, by models that wrote none of the changes, read the differences up to `38056d3d`. They judged by reading, unless a row says otherwise.
+
+These are **still looser**:
+
+| change | reason |
+| --- | --- |
+| `Partners.AreInAnotherRow...KeepOneCopyEach...` | As strict on a torus. On a mesh any rank may now keep two copies. `SingleFaults` proves that need only up to 12 nodes, and these meshes have 30 and 49. Its new check with disks leaves out three takeovers or more. |
+| `Partners.KeepTwoCopiesRatherThanOneFromTheirOwnRow` | The grid went from 2x3 to 3x3. On 2x3 a copy may now lie in its own row, whose loss no job outlives. |
+| `Partners.ForDisksLeaveEvenAMachineWithMostOfTheNodes` | Copies in memory may now stay on that machine. Those on disk must leave it as before, and memory is now bounded. |
+| `memory_is_bounded`, for ranks that do not lead | They now subtract their leader's memory, so pages that only they touch count for nobody. It is stricter for a leader. The allowance is the same, and the forgery is still one byte over. |
+| `GoingBack`, with one place to restore | Any `restore_needed` failed it, and now only one from `restore()` does. The rule changed, and has an upgrade step. Sums and exit codes are checked as before. |
+| `disks.pml` with backups | No disk becomes the only voter, since its backup cannot be told from a move. That affects only `backups 2`, which is not in CI. CI's `backups 1` missed a run that went back. |
+| A disk's short pause costs no place | A place that is lost after a pause of 10 to 12 s is now skipped, where it could fail. But a hang now fails, where it was skipped. |
+| `is_refused_there_after_a_power_cut_too` | It waits for any `reads-input-*`, whatever that says. Its later checks are the same. |
+
+The rest:
+
+| change | verdict | reason |
+| --- | --- | --- |
+| A founder that claims later makes a checkpoint first | **looser, restored** | The first attempt has a test again (`6dae6d5a`). Founders there now wait for every claim, so it cannot demand that the others begin. The old test, run once on the new code, ended in its skip after 40 s. |
+| Property 6 of `disks.pml` | **looser, restored** | It had asked only for a record, and only of disk 0. Every voter now needs one, and its parts unless it was idle (`38056d3d`). |
+| The planted bugs `half-of-the-disks-suffice` and `idle-disks-vote-is-not-awaited` | **looser, restored** | The first had grown coarser, and the second had lost its C++ half (`38056d3d`). |
+| `RanksOnTwoMachinesOfFive` | **removed, restored** | Run as it was, it is refused for having too many spares. It is back on a valid grid (`38056d3d`). |
+| `DisksWithoutRanks.are_read_when_both_files...` | as strict | Nodes retire in another order, since partners changed. It still fails unless its case is staged. |
+| The random client reopens a child by its whole path | as strict | The workload changed, to mend the client. It skips no call, and no seed, limit or checker changed. Seed 9002002320, which showed that, is still in no suite. |
+| `ADeathAfterTheLastCall...` adds a failed call | as strict | It is narrower alone, but `RanksThatLeaveServeANewcomer...` has the old workload, under the new rule. |
+| `GoingBack.ARestoreThatHadNothingToUndo...`; `DiskVerdict` with `--lost-disks`; `without_a_majority_of_its_disks...` | as strict, for new rules | A death stays due past a save. A late machine's parts are waited for, and empty disks are still refused. Of two disks, the senior is now the one that is removed. |
+| Exit codes in `checkpoints`, `spares` and `launcher_endings` | as strict | Each is one exact code, by the rule of the first death. |
+| `MachinesOfSpares` expects progress | stricter | It still forbids a fresh start, but no longer shows the refusal that it expected. |
+| Two tests of rank 0's seat went | as strict | `AWholeCheckpoint.is_read_from_a_spare...` has both cases. |
+| `leaving.pml`, `seats.pml` | stricter | They have more behaviours or assertions. The first has no data, so it says nothing of what a repeated call gives, and its new step has no planted bug. The second has no standard input, so it claims more than the code does. |
+| `fault_pairs.py` syncs the removal of a disk's filler | sound | A power cut would bring back a fault that had ended. |
+| The ledger's `one_outcome`; the week; `status` between attempts; `damaged_data.cpp`; a machine that is away at the end; `bench_inputs`; two machines that lose a disk | stricter | An excuse or a wait went, or demands were added. |
+| Fortran's locks and empty arrays; `after_a_death`, `forms_in_requests`, `stored_runs`, `python_builds` | stricter | They have more cases. That of an assumed size has one on all ranks, so it missed [a wrong sum](../bugs/exact-sum-drops-an-assumed-size-array.md). |
+| `large_calls`, `lost_packets` | as strict | Lengths and limits are the same. One test still allows 56 MiB, where the manual says 48. |
+| Other job tests, their programs and helpers; `tools/known-issues` | as strict | Marks or a suspicion went, names changed, or cases were added. The old cases run as before. |
