@@ -155,6 +155,7 @@ Every entry has a line here.
 - [The figures of one commit, `934770fa`](measurements/figures-of-934770fa.md)
 - [Following the manual once more](measurements/following-the-manual.md)
 - [Limits that have no expected failure](measurements/limits-without-a-test.md)
+- [The audit's excuses](measurements/the-audits-excuses.md)
 - [Verdicts on the core under faults](measurements/verdicts-on-the-core-under-faults.md)
 
 ## Bugs
@@ -247,6 +248,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With `exit-hook` off, an exit spoils another rank's sum](bugs/unhooked-exit-spoils-a-sum.md) **open**
 - [A run that finished on a full disk gave 0, and later ran again](bugs/unrecorded-end-passes-for-a-success.md)
 - [A wrong MTU evicts a node after 3 s](bugs/wrong-mtu-evicts-too-soon.md)
+- [A busy relay drops data, with no fault](bugs/a-busy-relay-drops-data.md)
 - [A stop at a checkpoint tells another thread that it is evicted](bugs/stop-evicts-another-threads-call.md)
 
 ### Communicators
@@ -335,6 +337,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [An unseen failure hides a death from a restore that goes back](bugs/unseen-failure-hides-a-death-from-a-restore.md)
 - [Voters that hold no parts strand a run](bugs/absent-idle-voters-strand-a-run.md)
 - [Idle disks get no record if one machine has all ranks](bugs/claimed-idle-disks-get-no-record.md)
+- [Disks weaken the copies in memory](bugs/disks-weaken-the-copies-in-memory.md)
 - [A copy of hard links shares its original's table of attempts](bugs/hard-linked-copy-shares-the-attempts.md)
 - [A huge file gave only `std::bad_alloc`](bugs/huge-file-is-not-named.md)
 - [An idle disk says for ever that the run has no checkpoint](bugs/idle-disk-says-there-is-no-checkpoint.md)
@@ -628,6 +631,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [`story` forgot why an attempt ended](bugs/story-forgets-why-an-attempt-ended.md)
 - [Two builds of a program ran as one job](bugs/two-builds-run-as-one-job.md)
 - [A wrong key was not named](bugs/wrong-key-and-huge-file-are-not-named.md)
+- [A leader cannot attach its rank's memory](bugs/a-leader-cannot-attach-its-ranks-memory.md)
 - [A move opens the torus under its copies](bugs/a-move-opens-the-torus-under-its-copies.md)
 - [A row that dies in turn takes half a mesh](bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md)
 - [An empty input does not bind](bugs/an-empty-input-does-not-bind.md)
