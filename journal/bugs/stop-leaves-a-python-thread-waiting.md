@@ -21,4 +21,7 @@ A thread that polls, or waits in a `SimpleQueue`, looks busy. It gets its `Syste
 
 **Tests.** `jobs.AWriterThatWaitsForLines`.
 
-An independent check of this fix found that a main thread which writes a worker's lines is ended before it has written them. It got `SystemExit` at once. Now it is a thread like the others (`writes_its_backlog_on_the_main_thread`).
+An independent check of this fix found that a main thread which writes a worker's lines is ended before it has written them. It got `SystemExit` at once. It was made a thread like the others, but then [gave unfinished results](stopped-worker-passes-for-finished.md).
+Now it goes on only before the worker unwinds (`writes_its_backlog_on_a_busy_main_thread`).
+
+One case is open: a main thread that waits for the worker's `finally` before it writes (`writes_its_backlog_on_the_main_thread`). Nothing tells that from one that waits there to write the final result, and a wrong result is worse.

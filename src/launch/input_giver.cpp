@@ -20,7 +20,7 @@ InputGiver::InputGiver(const JobSpec& job, const JobLayout& layout,
     : mailbox_(mailbox),
       has_spares_(job.map.holders().has_spares()),
       is_first_host_((layout.pool.empty() ? layout.self : layout.self_in_pool) == 0) {
-  if (job.named && layout.machines.size() > 1) mark_.emplace(job.named->folder);
+  if (job.named) mark_.emplace(job.named->folder);
 }
 
 bool InputGiver::awaits_first_host() const {
@@ -48,13 +48,17 @@ os::Descriptor InputGiver::open_afresh() {
       return os::Descriptor(ends[0]);
     }
   }
+  if (input_.learn().state != State::empty) return input_.open_afresh();
+  if (is_first_host_ && !input_.is_empty()) {
+    std::fputs(
+        "gridcast: rank 0 gets no standard input, since it began with none. A named run takes one "
+        "after `gridcast create --from-checkpoint`\n",
+        stderr);
+  }
   // Whatever this machine has inherited, as from ssh, was never meant for rank 0.
-  if (!is_first_host_ && input_.learn().state == State::empty)
-    return os::Descriptor(os::checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
-  return input_.open_afresh();
+  return os::Descriptor(os::checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "/dev/null"));
 }
 
-// If this machine's own pipe is idle, nothing can end a read of it.
 void InputGiver::end_the_wait(State known) {
   rank_0_waits_ = false;
   if (known == State::empty && input_.is_empty()) {
@@ -72,10 +76,12 @@ InputGiver::Start InputGiver::for_start(const ProcessInfo& process) try {
   if (process.rank == 0) {
     if (has_spares_) InputNote::leave_as_given(mailbox_, process.number);
     os::Descriptor input = open_afresh();
+    if (mark_) mark_->tend(input_.learn());  // A checkpoint may come before the next tick.
     return {input ? std::move(input) : bootstrap::unreadable_input()};
   }
-  if (process.rank != ProcessInfo::kNoRank || (input_.is_empty() && !awaits_first_host()))
-    return {};
+  const bool has_none =
+      input_.learn().state == State::empty || (input_.is_empty() && !awaits_first_host());
+  if (process.rank != ProcessInfo::kNoRank || has_none) return {};
   const Files& files = files_[process.number] = {placeholders_.make(input_.file_size())};
   return {os::Descriptor(os::checked(::dup(files.placeholder.file.get()), "dup"))};
 } catch (const NoInput& refusal) {
@@ -101,6 +107,8 @@ InputNote InputGiver::answer(const InputNote::Request& request) try {
     throw NoInput(
         "it has gone to a spare, which read that before it had a rank. Read it after join()");
   }
+  if (files.placeholder.lacks_its_size)
+    throw NoInput("it has gone to a spare, which could not be told its size. Raise `ulimit -f`");
   files.input = open_afresh();
   return {.placeholder = placeholder,
           .input = files.input ? path_of(files.input) : "",

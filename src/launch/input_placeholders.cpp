@@ -20,11 +20,11 @@ bool InputPlaceholders::Placeholder::was_read() const {
 InputPlaceholders::Placeholder InputPlaceholders::make(off_t size) {
   os::Descriptor file(
       os::checked(::memfd_create(bootstrap::InputNote::kPlaceholder, MFD_CLOEXEC), "memfd_create"));
-  os::checked(::ftruncate(file.get(), size), "ftruncate");
+  const bool is_too_large = ::ftruncate(file.get(), size) != 0;
   ::lseek(file.get(), 0, SEEK_END);
   const std::array<timespec, 2> never{};
   os::checked(::futimens(file.get(), never.data()), "futimens");
-  if (size == 0) return {std::move(file)};
+  if (size == 0 || is_too_large) return {.file = std::move(file), .lacks_its_size = is_too_large};
   if (!reads_) reads_ = os::Descriptor(::inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
   const int watch = ::inotify_add_watch(reads_.get(), transport::WindowTable::path_of(file).c_str(),
                                         IN_ACCESS | IN_ONESHOT);

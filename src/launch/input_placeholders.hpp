@@ -15,6 +15,7 @@ class InputPlaceholders {
     os::Descriptor file;
     int watch = -1;
     off_t size = 0;
+    bool lacks_its_size = false;  // The input's is over the limit on written files.
 
     bool was_read() const;
   };

@@ -62,6 +62,11 @@ void KeptStream::drain() {
   wake();
 }
 
+void KeptStream::end_if_idle() {
+  const std::scoped_lock lock(mutex_);
+  if (progress_.head.empty() && !std::exchange(progress_.has_ended, true)) wake();
+}
+
 void KeptStream::wake() const { ::eventfd_write(alarm_.get(), 1); }
 
 // It never waits.

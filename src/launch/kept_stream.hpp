@@ -37,6 +37,8 @@ class KeptStream {
   os::Descriptor open_afresh();
   // From now on it reads on by itself whenever it has no reader.
   void drain();
+  // If no byte has come yet, the stream counts as empty from now on.
+  void end_if_idle();
 
  private:
   struct Pipe {

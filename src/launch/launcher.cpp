@@ -287,6 +287,11 @@ class Launcher::Parts {
       if (status.named.disk.listing.run == run) stored.add(status.named.disk.input);
     }
     if (offer) heard.add(stored);
+    if (job_.cluster.seat && heard.state < InputFacts::State::empty) {
+      InputFacts offered = job_.cluster.seat->keeper->input_of_a_standby();
+      offered.since = heard.since;
+      if (offered.state >= InputFacts::State::empty) heard.add(offered);
+    }
     own_.input = share_.input().tick(heard);
     stored.add(own_.input);
     if (attempt_) own_.named.input = share_.input().supply(stored);
@@ -348,6 +353,7 @@ class Launcher::Parts {
   }
 
   void start() {
+    tend_input();  // The attempt may have been offered in this very tick.
     const RunId run = gossip_log_.run();
     rejoins_ = gossip_log_.came_back() && context_.any(&LauncherStatus::joined);
     if (rejoins_ && !attempt_) tell("this machine rejoins the running job");

@@ -68,12 +68,13 @@ struct HostStanding {
   std::optional<bootstrap::StopOrder> failure = {};  // With which it has given up founding a run.
   bool disk_stalls = false;                          // See HostDisk::stalls().
   bool has_unrecorded_finish = false;  // As in NamedRun. Only launchers can count the disks.
+  InputFacts input = {};               // What the first host has for rank 0.
 
   bool operator==(const HostStanding&) const = default;
   auto fields() {
     return std::tie(life, identity, words, disk, run, place, tenure, latest_tenure, has_begun,
                     is_finishing, standbys, order, stops_at_checkpoint, exit_code, attempt, failure,
-                    disk_stalls, has_unrecorded_finish);
+                    disk_stalls, has_unrecorded_finish, input);
   }
 };
 

@@ -77,13 +77,20 @@ InputFacts StandardInput::own_facts(std::size_t head_size) {
 InputFacts StandardInput::learn(const InputFacts& heard) {
   const std::scoped_lock lock(mutex_);
   known_.add(heard);
-  if (was_given_ || is_offered_) {
-    InputFacts own = own_facts();
+  const bool has_none = known_.state == State::empty;
+  if (has_none && was_given_ && stream_) stream_->end_if_idle();
+  if (was_given_ || (is_offered_ && !has_none)) {
+    InputFacts own = was_given_ ? own_facts() : as_offered();
     own.since = known_.since;
-    if (!was_given_) own.state = std::min(own.state, State::unread);
     known_.add(own);
   }
   return known_;
+}
+
+InputFacts StandardInput::as_offered() {
+  InputFacts own = own_facts();
+  own.state = std::min(own.state, State::unread);
+  return own;
 }
 
 void StandardInput::offer() {
@@ -96,7 +103,9 @@ os::Descriptor StandardInput::open_afresh() {
   const InputFacts own = own_facts(bytes_to_compare(known));
   const std::scoped_lock lock(mutex_);
   if (!may_be_the_same(own, known)) {
-    if (known.state != State::read) return {};
+    if (known.state != State::read && known.file == 0) return {};
+    if (known.state != State::read)
+      throw NoInput("this machine's is not the first host's. Give every machine the same");
     throw NoInput(
         "this machine's is not the one that it has read before. Give every machine the same. A "
         "named run takes another after `gridcast create --from-checkpoint`");

@@ -27,7 +27,9 @@ class StandardInput {
   // Adds what another machine knows of rank 0's input, and gives all that this process knows.
   InputFacts learn(const InputFacts& heard = {});
   // From now on learn() tells of this input, though rank 0 is elsewhere and has not read it.
+  // But an input that is known to be empty stays so.
   void offer();
+  InputFacts as_offered();
   bool is_empty() { return own_facts().state == InputFacts::State::empty; }
   bool has_bytes() { return own_facts().state >= InputFacts::State::unread; }
   // Whether too little of a pipe has come yet to tell if it is what rank 0 has had.

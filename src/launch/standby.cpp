@@ -17,6 +17,7 @@
 #include "launch/rerun.hpp"
 #include "launch/run_disk.hpp"
 #include "launch/spool.hpp"
+#include "launch/standard_input.hpp"
 #include "launch/warnings.hpp"
 #include "os/unavailable.hpp"
 
@@ -211,6 +212,7 @@ Places PlaceKeeper::look() {
   own_.disk_stalls = disk_.stalls();
   if (job_.named) job_.named->heard_end = roster_->heard_end();
   own_.has_unrecorded_finish = job_.named && job_.named->unrecorded_finish;
+  if (self_ == 0) own_.input = StandardInput::of_this_process().as_offered();
   roster_->stand(own_);
   Places places(roster_->heard(), nodes_, lost_after_);
   own_.latest_tenure = places.latest_tenure();
@@ -473,6 +475,13 @@ bool PlaceKeeper::a_standby_stops_at_checkpoint() const {
   return std::ranges::any_of(roster_->heard(), [this](const HeardHost& host) {
     return host.standing.stops_at_checkpoint && host.standing.run == own_.run;
   });
+}
+
+InputFacts PlaceKeeper::input_of_a_standby() const {
+  const HeardHost first = roster_->heard().front();
+  const bool stands_by =
+      !first.standing.place && first.standing.run == own_.run && first.silent_for < lost_after_;
+  return own_.has_begun && stands_by ? first.standing.input : InputFacts();
 }
 
 std::vector<std::string> PlaceKeeper::may_have_record() const {

@@ -55,6 +55,7 @@ class PlaceKeeper {
   observe::StandbyReport report() const;
   std::optional<bootstrap::StopOrder> order_of_a_standby() const;
   bool a_standby_stops_at_checkpoint() const;
+  InputFacts input_of_a_standby() const;  // The first host's, if that stands by.
   // Hosts that had ranks when they were last heard. `only_replaced` leaves out those with a place.
   std::vector<std::string> silent_with_ranks(bool only_replaced) const;
   // Of a named run, among the hosts that have no place.

@@ -5,13 +5,13 @@ import subprocess
 import sys
 from typing import Any
 
-from harness import GRIDCAST, PATIENCE, SOURCE, Process, known_issue, main, unsanitized, within
-from standard_input_test import InputTest
+from harness import GRIDCAST, PATIENCE, SOURCE, Process, main, unsanitized, within
+from standard_input_test import REFUSAL, InputTest
 
 
 class AfterAPowerCut(InputTest):
-    def alone(self, verb: str, **options: Any) -> Process:
-        return self.spawn(GRIDCAST, verb, "--job-name", "sea", "--checkpoint-folder", "disk", *self.grid,
+    def alone(self, verb: str, *flags: str, **options: Any) -> Process:
+        return self.spawn(GRIDCAST, verb, "--job-name", "sea", "--checkpoint-folder", "disk", *self.grid, *flags,
                           "--", *self.words, **options)
 
     def assert_keeps_its_sum(self, first: Process, total: int) -> None:
@@ -30,19 +30,9 @@ class AfterAPowerCut(InputTest):
         self.resume_alone_with(self.file())
         self.assert_go_on(self.all_spawned[-1], sums={1003})
 
-    # journal/bugs/one-machine-forgets-its-input.md
-    @known_issue("wrong result",
-                 trigger="A named run on one machine is resumed with another standard input, or none.",
-                 effect="It goes on from its checkpoint with that.",
-                 way_round="Give every `resume` the same input.")
     def test_a_run_on_one_machine_does_not_go_on_without_its_input(self) -> None:
         self.resume_alone_with(subprocess.DEVNULL)
 
-    # journal/bugs/an-empty-input-does-not-bind.md
-    @known_issue("wrong result",
-                 trigger="A named run began with no standard input, and is resumed with one.",
-                 effect="It goes on from its checkpoint with that.",
-                 way_round="Give every `resume` the same input.")
     def test_a_run_that_had_no_input_takes_none(self) -> None:
         for launcher in self.under_way("resume"):
             launcher.end()
@@ -50,13 +40,21 @@ class AfterAPowerCut(InputTest):
         self.on(2, "resume")
         self.assert_keeps_its_sum(self.on(0, "resume", stdin=self.file()), 3)
 
+    def test_a_run_that_had_no_input_says_how_to_give_it_one(self) -> None:
+        self.alone("create").must_say("is recorded")
+        run = self.alone("resume")
+        self.must_go_on(run)
+        self.assertTrue(within(PATIENCE, lambda: any(self.folder.glob("disk/reads-input-*"))))
+        run.end()
+        run = self.alone("resume", stdin=self.file())
+        self.assert_go_on(run, sums={3})
+        self.assertIn("create --from-checkpoint", run.output())
+        run.end()
+        self.assertEnds(self.alone("create", "--from-checkpoint"))
+        self.assert_go_on(self.alone("resume", stdin=self.file()), sums={3, 1003})
+
 
 class AFirstHostThatComesLate(InputTest):
-    # journal/bugs/first-host-that-stands-by-offers-no-input.md
-    @known_issue("lost job or node",
-                 trigger="A new run begins with a standby in its first host's place, and rank 0 reads standard input.",
-                 effect="If the standby has none, the read waits even after the first host has come.",
-                 way_round="Give every machine an input, if only by `echo`.")
     def test_ends_the_wait_for_input_though_it_only_stands_by(self) -> None:
         self.shares_a_disk, self.flags = True, self.standby()
         self.on(0, "create").must_say("is recorded")
@@ -64,6 +62,26 @@ class AFirstHostThatComesLate(InputTest):
         others[0].must_say("rank 1 is process")
         self.on(0, "resume").must_say("stands by")
         self.assertTrue(others[0].says("the sum is 3", 45), others[2].output())
+
+    def come_to_a_waiting_standby(self, others_have: int, first_has: object, total: int) -> None:
+        self.shares_a_disk, self.flags = True, self.standby()
+        self.on(0, "create").must_say("is recorded")
+        others = [self.on(machine, "resume", stdin=others_have) for machine in (1, 2, 3)]
+        others[0].must_say("rank 1 is process")
+        self.on(0, "resume", stdin=first_has)
+        self.assert_go_on(others[0], sums={total})
+
+    def idle_pipe(self) -> int:
+        ends = os.pipe()
+        for end in ends:
+            self.addCleanup(os.close, end)
+        return ends[0]
+
+    def test_brings_its_file_to_a_run_that_waits_on_a_standby(self) -> None:
+        self.come_to_a_waiting_standby(subprocess.DEVNULL, self.file(), 1003)
+
+    def test_ends_a_read_of_an_idle_pipe(self) -> None:
+        self.come_to_a_waiting_standby(self.idle_pipe(), subprocess.DEVNULL, 3)
 
     def take_a_place_beside_machines_with(self, given: int) -> None:
         self.flags, self.words = (*self.standby(), "--patience", "40s"), ("./model", "never")
@@ -79,38 +97,22 @@ class AFirstHostThatComesLate(InputTest):
     def test_takes_a_place_beside_machines_with_no_input(self) -> None:
         self.take_a_place_beside_machines_with(subprocess.DEVNULL)
 
-    # journal/bugs/late-first-host-ends-a-job-that-reads-nothing.md
-    @known_issue("lost job or node",
-                 trigger="A job began without its first host, on machines whose standard input is idle, as under ssh.",
-                 effect="The job or attempt ends once that host starts ranks, though the program reads no input.",
-                 way_round="Give every launcher `< /dev/null`.")
     def test_takes_a_place_beside_machines_with_idle_pipes(self) -> None:
-        ends = os.pipe()
-        for end in ends:
-            self.addCleanup(os.close, end)
-        self.take_a_place_beside_machines_with(ends[0])
+        self.take_a_place_beside_machines_with(self.idle_pipe())
 
 
 class WhatASpareIsGiven(InputTest):
     job = "run", "--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--"
 
-    # journal/bugs/placeholder-over-the-limit-on-files.md
-    @known_issue("hang or refusal",
-                 trigger="A job has spares, and its standard input is a file that is larger than `ulimit -f`.",
-                 effect="It ends at once, saying `File too large`.",
-                 way_round="Raise the limit.")
     def test_may_be_larger_than_the_limit_on_written_files(self) -> None:
         with open(self.folder / "large", "wb+") as sparse:
             sparse.truncate(300 << 20)
             job = self.spawn("prlimit", f"--fsize={200 << 20}", GRIDCAST, *self.job, "./model", "never", stdin=sparse)
         self.assert_go_on(job, sums={3})
+        self.kill(0, job)  # Its spare may have been told another size.
+        self.assertRegex(self.assertEnds(job, 1), f"{REFUSAL}.*ulimit -f")
 
-    # journal/bugs/spare-forgets-how-python-reads-lines.md
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="Python calls `sys.stdin.reconfigure(newline=...)` before `join()`, and the input is a pipe.",
-                 effect="A spare that becomes rank 0 forgets that, and reads other lines.",
-                 way_round="Call it after `join()`.")
     def test_has_the_lines_that_python_was_told_of(self) -> None:
         self.built("python")
         script = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()

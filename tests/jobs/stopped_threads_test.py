@@ -1,7 +1,7 @@
 """A stop at a checkpoint, in a Python program whose threads wait for each other."""
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
 
 
 @unsanitized
@@ -36,6 +36,14 @@ class AWriterThatWaitsForLines(JobTest):
     def test_writes_its_backlog_on_another_thread(self) -> None:
         self.closes_its_file("model", "late")
 
+    def test_writes_its_backlog_on_a_busy_main_thread(self) -> None:
+        self.closes_its_file("writer", "busy")
+
+    # journal/bugs/stop-leaves-a-python-thread-waiting.md
+    @known_issue("lost data",
+                 trigger="A Python worker is stopped at a checkpoint, and the main thread waits for its end to write.",
+                 effect="The main thread gets `SystemExit` in that wait, and does not write.",
+                 way_round="Write in a `finally`, or on another thread.")
     def test_writes_its_backlog_on_the_main_thread(self) -> None:
         self.closes_its_file("writer", "late")
 

@@ -2,14 +2,7 @@
 import signal
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
-
-# journal/bugs/stopped-worker-passes-for-finished.md
-passes_for_finished = known_issue(
-    "wrong result",
-    trigger="A Python worker is stopped at a checkpoint, and the main thread learns of its end without `join()`.",
-    effect="The main thread goes on, and may write an unfinished state as the final result.",
-    way_round="Join the worker, or take its future's `result()`.")
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -28,13 +21,14 @@ class TheMainThreadGivesNoResult(JobTest):
     def test_if_it_joins_the_worker(self) -> None:
         self.check("join")
 
-    @passes_for_finished
     def test_if_it_polls_the_worker(self) -> None:
         self.check("poll")
 
-    @passes_for_finished
     def test_if_it_waits_for_the_workers_future(self) -> None:
         self.check("future")
+
+    def test_if_it_waits_for_the_workers_finally(self) -> None:
+        self.check("event")
 
 
 if __name__ == "__main__":

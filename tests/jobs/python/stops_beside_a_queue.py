@@ -2,7 +2,7 @@
 
 The first word says which of them is the main thread. With `tells`, the model ends the writer in a `finally`.
 A writer that `lags` is still busy at the stop, and writes only in its `finally`. One that `sleeps` never wakes.
-One that is `late` has not begun at the stop, and is told to end.
+One that is `late` has not begun at the stop, and is told to end. One that is `busy` is late, but waits for nobody.
 """
 import queue
 import signal
@@ -23,6 +23,10 @@ def writer() -> None:
     with open(f"diary-{world.rank}", "w") as diary:
         if sys.argv[2] == "late":
             is_stopped.wait()
+            time.sleep(3)
+        if sys.argv[2] == "busy":
+            while not gridcast._native.has_stopped():
+                time.sleep(0.1)
             time.sleep(3)
         for line in iter(lines.get, ""):
             print(line, file=diary)
@@ -62,7 +66,7 @@ def model() -> None:
     except gridcast.NoCheckpoint:
         world.start_over(state)
     lines.put("step 1")
-    if sys.argv[2] != "late":
+    if sys.argv[2] not in ("late", "busy"):
         lines.join()
     signal.raise_signal(signal.SIGUSR1)
     try:

@@ -23,9 +23,20 @@ def model() -> None:
         time.sleep(0.1)
 
 
+def model_that_tells(has_ended: threading.Event) -> None:
+    try:
+        model()
+    finally:
+        has_ended.set()
+
+
 with gridcast.join() as world, concurrent.futures.ThreadPoolExecutor() as pool:
     if sys.argv[1] == "future":
         concurrent.futures.wait([pool.submit(model)])
+    elif sys.argv[1] == "event":
+        event = threading.Event()
+        pool.submit(model_that_tells, event)
+        event.wait()
     else:
         worker = threading.Thread(target=model)
         worker.start()

@@ -12,4 +12,5 @@ def look_again() -> None:
         if text is not None and isinstance(text.buffer, io.BufferedReader) and text.seekable() and not raw.seekable():
             raw.name = text.name
             io.BufferedReader.__init__(text.buffer, raw)
-            io.TextIOWrapper.__init__(text, text.buffer, text.encoding, text.errors, newline="\n")
+            # The text layer keeps its settings. Only its tell() would fail in another way than a pipe's.
+            vars(text)["tell"] = lambda: text.buffer.seek(0, io.SEEK_CUR)

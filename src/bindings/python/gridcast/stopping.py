@@ -1,8 +1,11 @@
 """Ends a program, with all of its threads, once its job has stopped at a checkpoint.
 
-SystemExit ends only its own thread, and Python then waits for the others. The thread that saves gets it at once.
-Every other, the main one too, goes on for as long as it can. It gets SystemExit once it calls the library or joins the
-saver, once all only wait for each other, or when its time is up. Some waits cannot be broken, so files are flushed.
+SystemExit ends only its own thread, and Python then waits for the others. The thread that saves gets it from save().
+Every other goes on for as long as it can. It gets SystemExit once it calls the library or joins the saver, once all
+only wait for each other, or when its time is up. Some waits cannot be broken, so files are flushed.
+
+A worker stays in save() until the main thread has had its SystemExit. So that cannot see the worker end, in whatever
+way, and take its work for done.
 """
 import atexit
 import contextlib
@@ -23,6 +26,7 @@ from . import _native
 
 _SECONDS_BETWEEN_LOOKS = 0.5
 _SECONDS_FOR_THE_MAIN_THREAD = 22  # With no launcher. The others then have no limit.
+_MAIN_THREADS_SHARE = 1 / 3  # Of the time, if a worker saves. That needs the rest to tidy up.
 _FILES = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
 _told: set[int] = set()  # The threads that have had their SystemExit.
 
@@ -74,10 +78,10 @@ def _interrupt(thread: int) -> None:
             lock.release()
 
 
-def _deadlock() -> dict[int, Any]:
+def _deadlock(watcher: Optional[int] = None) -> dict[int, Any]:
     """If all other threads wait for each other: the lock of each that is not just waiting for another's end."""
     locks = {thread: _endless_wait(frame) for thread, frame in sys._current_frames().items()
-             if thread != threading.get_ident() and not _awaits_a_thread(frame)}
+             if thread not in (threading.get_ident(), watcher) and not _awaits_a_thread(frame)}
     return {} if None in locks.values() else locks
 
 
@@ -155,6 +159,19 @@ def _end_those_that_join(saver: threading.Thread) -> None:
                          if _is_in(frame, "join", "_wait_for_tstate_lock") and frame.f_locals["self"] is saver})
 
 
+def _end_the_main_thread(watcher: Optional[int], seconds: float) -> None:
+    main = threading.main_thread().ident or 0
+    until = time.monotonic() + seconds
+    earlier: dict[int, Any] = {}
+    while main not in _told and not _is_ending(main):
+        frame, locks, left = sys._current_frames().get(main), _deadlock(watcher), until - time.monotonic()
+        if left <= 0 or frame is None or _awaits_a_thread(frame) or (locks and locks == earlier):
+            _interrupt_the_rest({main})
+        else:
+            time.sleep(min(left, _SECONDS_BETWEEN_LOOKS))
+        earlier = locks
+
+
 def end_other_threads() -> None:
     """The caller then raises SystemExit."""
     _told.add(threading.get_ident())
@@ -166,4 +183,7 @@ def end_other_threads() -> None:
         atexit.register(ended.set)
     if threading.current_thread() is not threading.main_thread():
         _native.exit_as_stopped()  # The main thread may come to its end by itself.
+        seconds = _seconds_to_tidy_up() or _SECONDS_FOR_THE_MAIN_THREAD
+        atexit.register(threading.Thread.join, threading.current_thread(), seconds)  # It may be a daemon.
         _end_those_that_join(threading.current_thread())
+        _end_the_main_thread(watcher.ident, seconds * _MAIN_THREADS_SHARE)
