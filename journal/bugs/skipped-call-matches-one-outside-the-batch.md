@@ -6,6 +6,12 @@
 
 **Cause.** Only a call inside a batch is preceded by the barriers of `client/inner_calls.hpp`. One outside takes the number that its rank has skipped.
 
-**Not fixed.** After a failed batch, a call outside would have to get back in step too.
+**Fix.** An inner call's signature has a mark, so it matches no call outside. A call outside that fails on a number which its rank has skipped is issued again with the next.
+Barriers would not do. A rank that returns cannot know that they are due, and they would change `successes()` where no batch has used the communicator.
 
-**Test.** `jobs.BesideAFailedBatch.a_sum_outside_does_not_match_one_that_was_skipped`.
+**Cost.** A call that some members make inside a batch, and others outside, now gives `mismatch`. After a failed batch or its own return, a rank copies each call's arguments. That was not timed.
+
+**Still open.** A call cannot move once a later one has the next number: `two_requests_outside_do_not_match_each_other`.
+Nor does a batch, a split, or a call that gets `membership_changed`. Only the rank that skipped has that failure, and it is back in step only if it makes the call again.
+
+**Test.** `jobs.BesideAFailedBatch.a_sum_outside_does_not_match_one_that_was_skipped` and `InnerCalls.ThatARankHasSkippedMatchNoneOutsideTheBatch`.

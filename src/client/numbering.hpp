@@ -8,6 +8,8 @@ namespace gridcast::client {
 
 class Numbering {
  public:
+  static constexpr std::uint64_t kMarkOfInnerCall = std::uint64_t{1} << 63U;  // In its signature.
+
   void number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore);
   void begin_batch(CommStatus& status);
   // The communicators that have one. Each is kept alive by its Batch.

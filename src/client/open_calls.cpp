@@ -62,8 +62,51 @@ bool OpenCalls::add(PendingCall& pending) {
   return false;
 }
 
+void OpenCalls::send(PendingCall& pending, engine::CollectiveArgs&& call) {
+  const bool is_plain = !call.outer_batch && !call.place && !call.part_of &&
+                        call.subgroup.empty() && call.collective != Collective::split &&
+                        call.collective != Collective::leave;
+  if (is_plain && !upsets_.empty())
+    pending.arguments = std::make_unique<engine::CollectiveArgs>(call);
+  call.due_change.add(std::exchange(pending.status->due_change, {}));
+  if (call.refusal.empty())
+    endpoint_.lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies()});
+  endpoint_.post(std::move(call));
+}
+
+void OpenCalls::on_admission(const engine::Admitted& welcome) {
+  upsets_.clear();
+  for (const engine::Opened& opened : welcome.communicators) {
+    if (welcome.job_was_running && opened.next > 0) note_upset(opened.id, opened.next - 1);
+  }
+}
+
+void OpenCalls::note_upset(engine::CommunicatorId communicator, Sequence number) {
+  Sequence& last = upsets_[communicator];
+  last = std::max(last, number);
+}
+
+// Step 3 of inner_calls.hpp. Calls keep their order, so only a communicator's latest can move.
+bool OpenCalls::issue_again(PendingCall& pending, const engine::Finished& failure) {
+  if (!pending.arguments || !failure.outer_batch || failure.error == Error::membership_changed)
+    return false;
+  const auto upset = upsets_.find(failure.outer_batch->communicator);
+  if (upset == upsets_.end() || upset->second < failure.outer_batch->sequence) return false;
+  CommStatus& status = *pending.status;
+  if (status.next != failure.sequence + 1 || status.has_left || standing_.leaving ||
+      endings_.is_over(status.identity->incarnation) || !endpoint_.may_lend_buffers()) {
+    return false;
+  }
+  engine::CollectiveArgs call = std::move(*pending.arguments);
+  pending.report.sequence = call.sequence = status.next++;
+  calls_.emplace(key_of(pending), &pending);
+  send(pending, std::move(call));
+  return true;
+}
+
 void OpenCalls::add_unawaited(std::shared_ptr<CommStatus> status,
                               const engine::CollectiveArgs& end) {
+  note_upset(end.communicator, end.sequence);
   PendingCall& pending = unawaited_[{end.communicator, end.sequence}];
   pending.report = {status->identity, end.collective, end.sequence};
   pending.status = std::move(status);
@@ -73,7 +116,9 @@ void OpenCalls::finish(engine::Finished&& finished) noexcept {
   const engine::CommunicatorId id = finished.communicator;
   const auto oldest = calls_.lower_bound({id, finished.sequence, 0});
   if (oldest != calls_.end() && oldest->first < Key(id, finished.sequence + 1, 0)) {
-    conclude(*calls_.extract(oldest).mapped(), std::move(finished));
+    PendingCall& pending = *calls_.extract(oldest).mapped();
+    if (issue_again(pending, finished)) return;
+    conclude(pending, std::move(finished));
     conclude_calls_in_line(id);
   } else if (auto end = unawaited_.extract({id, finished.sequence})) {
     conclude(end.mapped(), std::move(finished));
@@ -142,7 +187,10 @@ void OpenCalls::conclude_calls_in_line(engine::CommunicatorId communicator) noex
 void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexcept {
   OutcomeData& report = pending.report;
   CommStatus& status = *pending.status;
-  if (finished.error != Error::none && report.place) note_failed_batch(status, report, finished);
+  if (finished.error != Error::none && report.place) {
+    note_failed_batch(status, report, finished);
+    note_upset(status.identity->id, report.sequence);
+  }
   if (finished.error != Error::none && (report.place || !finished.came.empty()))
     status.last_upset = std::max(status.last_upset.value_or(0), report.sequence);
   pending.earliest_outer_batch = finished.outer_batch;

@@ -23,6 +23,8 @@ class OpenCalls {
 
   // For a call that has its number. Returns false if it fails without the node.
   bool add(PendingCall& pending);
+  void send(PendingCall& pending, engine::CollectiveArgs&& call);  // One that add() has taken.
+  void on_admission(const engine::Admitted& welcome);
   // The end of a batch that was abandoned. Its outcome may still tell of a change of members.
   void add_unawaited(std::shared_ptr<CommStatus> status, const engine::CollectiveArgs& end);
   void finish(engine::Finished&& finished) noexcept;
@@ -47,6 +49,8 @@ class OpenCalls {
   // An outcome cannot be had twice, so if memory runs out here the rank dies.
   void conclude(PendingCall& pending, engine::Finished finished) noexcept;
   void watch(OutcomeData& failure);
+  void note_upset(engine::CommunicatorId communicator, Sequence number);
+  bool issue_again(PendingCall& pending, const engine::Finished& failure);
 
   Endpoint& endpoint_;
   const Standing& standing_;
@@ -55,6 +59,8 @@ class OpenCalls {
   const EraNews& news_;
   std::map<Key, PendingCall*> calls_;
   std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall> unawaited_;
+  // The last number of each communicator that may be a batch in which this rank skipped calls.
+  std::map<engine::CommunicatorId, Sequence> upsets_;
   std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;
 };
 

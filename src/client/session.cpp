@@ -93,6 +93,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     if (!standing_.halted) calls_.finish(std::move(*finished));
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     world_ = names_.admit(*admitted);
+    calls_.on_admission(*admitted);
     admitted_ = std::move(*admitted);
     numbering_.forget_eras();
     last_calls_.note_failure();  // That of the last incarnation, if there was one.
@@ -243,10 +244,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   if (!standing_.leaving && call.confirms_checkpoint) last_calls_.begin();
   pending.era = call.era;
   if (!calls_.add(pending) || standing_.halted) return;
-  call.due_change.add(std::exchange(pending.status->due_change, {}));
-  if (call.refusal.empty())
-    endpoint_->lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies()});
-  endpoint_->post(std::move(call));
+  calls_.send(pending, std::move(call));
 }
 
 std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,

@@ -151,6 +151,7 @@ struct PendingCall {
   std::optional<engine::Opened> created;
   std::optional<engine::OuterBatch> earliest_outer_batch;  // See engine::Failure.
   std::shared_ptr<PendingCall> barrier;                    // See get_back_in_step().
+  std::unique_ptr<engine::CollectiveArgs> arguments;       // If it may have to be issued again.
   engine::Era era = 0;
 
   // All of this rank's memory that the node may read or write for the call.

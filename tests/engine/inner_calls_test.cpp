@@ -100,6 +100,34 @@ TEST(InnerCalls, WaitForNoRankThatHasAbandonedTheBatch) {
   }
 }
 
+// Rank 0 skips the calls, and comes to those outside before or after the others have been refused.
+void skip_calls_and_go_on_outside(sim::Process& process, Style style, Duration pause) {
+  Communicator world = process.join();
+  Communicator row = world.split_rows().communicator.value();
+  for (std::int64_t step = 0; step < 30; step += 10) {
+    {
+      const Batch dropped = world.begin_batch();
+      for (int call = 0; call < 2 && world.rank() != 0; ++call)
+        EXPECT_EQ(compare(row, style, step), world.rank() >= 3);
+    }
+    process.sleep(pause);
+    EXPECT_TRUE(compare(row, Style::blocking, step + 2));
+    EXPECT_TRUE(compare(row, Style::requests, step + 4));
+  }
+}
+
+TEST(InnerCalls, ThatARankHasSkippedMatchNoneOutsideTheBatch) {
+  for (const Style style : kStyles) {
+    for (const Duration pause : {0s, 20s}) {
+      SCOPED_TRACE(testing::Message() << int(style) << ", " << pause.count());
+      sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+        skip_calls_and_go_on_outside(process, style, pause);
+      });
+      EXPECT_EQ(simulation.run(), std::nullopt);
+    }
+  }
+}
+
 TEST(InnerCalls, MayBeStartedInDifferentOrdersAfterAFailedBatch) {
   simulate({.first_map = Map({1, 2})}, [](Communicator& world) {
     std::array groups{world.duplicate("one").communicator.value(),

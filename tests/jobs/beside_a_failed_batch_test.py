@@ -24,13 +24,18 @@ class BesideAFailedBatch(JobTest):
         self.assertEnds(self.play("starts_requests", victim=-1))
 
     # journal/bugs/skipped-call-matches-one-outside-the-batch.md
-    @known_issue(
-        "wrong result",
-        trigger="Without checkpoints, some ranks skip a row's call in a failed batch. The row next calls outside one.",
-        effect="That call is summed with the one that was skipped, and the row stays one call apart.",
-        way_round="Redo the batch before any other call on the row, or keep checkpoints.")
     def test_a_sum_outside_does_not_match_one_that_was_skipped(self) -> None:
         self.check_cells(victim=5)
+
+    @known_issue(
+        "wrong result",
+        trigger="A rank skips a row's call in a failed batch. It next starts several requests on the row, outside one.",
+        effect="The first gives `mismatch`, and the row stays one call apart.",
+        way_round="Redo the batch before any other call on the row, or wait for the first request.")
+    def test_two_requests_outside_do_not_match_each_other(self) -> None:
+        job = self.play("starts_two_outside", victim=5)
+        job.must_say("[1] the row has")
+        self.assertIn("[1] the row has 3 cells", job.output())
 
     # journal/bugs/requests-in-a-redone-batch-wait-for-each-other.md
     def test_requests_round_a_ring_can_be_redone(self) -> None:

@@ -1,4 +1,5 @@
 """usage: after_a_failed_batch.py STORY VICTIM. On 2x3, the victim dies in a batch that uses other communicators."""
+import contextlib
 import os
 import signal
 import sys
@@ -16,8 +17,8 @@ def die_after(*marks: str) -> None:
         os.kill(os.getpid(), signal.SIGKILL)
 
 
-def sums_outside() -> None:
-    """Only rank 0 needs rank 5's value, so it alone skips the sum of heat. Row 0 then counts its cells."""
+def skips_a_sum() -> None:
+    """Only rank 0 needs rank 5's value, so it alone skips the sum of heat."""
     ring = gridcast.Pattern("ring", [((world.rank + 1) % 6, 1)], [((world.rank - 1) % 6, 1)])
     with world.batch():  # A pattern's first use waits for all ranks.
         world.exchange(ring, numpy.ones(1), numpy.zeros(1))
@@ -29,6 +30,21 @@ def sums_outside() -> None:
             row.allreduce(1000.0)
     except gridcast.MembershipChanged:
         print("the batch has failed", flush=True)
+
+
+def starts_two_outside() -> None:
+    skips_a_sum()
+    if world.rank < 3:
+        totals = numpy.zeros((2, 1))
+        requests = [row.allreduce(numpy.full(1, 10.0**at), totals[at], wait=False) for at in range(2)]
+        for request in requests:
+            with contextlib.suppress(gridcast.Mismatch):
+                request.wait()
+            print(f"the row has {totals[0, 0]:g} cells", flush=True)
+
+
+def sums_outside() -> None:
+    skips_a_sum()
     if world.rank < 3:
         print(f"the row has {row.allreduce(1.0):g} cells", flush=True)
 
