@@ -6,6 +6,8 @@
 
 **Cause.** Such an array looks like an empty expression, and is taken for one if any rank has an input of known length (`gridcast/doubtful_input.hpp`).
 
-**Not fixed.** To refuse it again would also refuse a rank without cells that passes an expression.
+**Not fixed.** To refuse it again would also refuse a rank without cells that passes an expression, which is a correct program.
+`-fdump-tree-original` of gfortran 12.2 shows that `a(0:*)` and an empty `h**2` get the same descriptor: bounds 0 and -1, stride 1, offset 0, span 8 and the same type.
+Only the address differs, and either may be on the heap. So an assumed-rank argument cannot tell them apart.
 
 **Test.** `jobs.AnArrayWithoutALength.is_not_left_out_of_an_exact_sum`.

@@ -11,7 +11,7 @@ class AnArrayWithoutALength(FortranTest):
     # journal/bugs/exact-sum-drops-an-assumed-size-array.md
     @shows_only_with("gfortran")
     @known_issue(
-        "wrong result",
+        "program's error",
         trigger="With gfortran, some ranks but not all give an exact sum `a(0:*)`, through an assumed-rank argument.",
         effect="It passes for empty, so the sum succeeds without it.",
         way_round="Pass a section, such as `a(0:n)`.")
