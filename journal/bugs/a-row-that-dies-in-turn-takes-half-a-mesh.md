@@ -16,7 +16,10 @@ And on a line it avoided a machine for which the job would wait, at the price of
 With three pieces, the order in which they are cut off matters too. The rule is still a greedy guess at the worst order. It agreed with the check on all its jobs of up to 16 nodes, and 20 for moves. CI runs 12 and 14.
 
 **Test.** `jobs.AMeshOfFourRows.outlives_a_row_whose_nodes_go_in_turn`, beside its control, and `grid.SingleFaults.*`.
+The first once failed under load. It stopped the rest of the row as soon as any node had the map of 11, and only row 3 had heard of it by then. Rows 0 and 1 were half of the last map that they knew, and rightly waited.
+It now waits until node 0 has that map.
 
-**Cost.** If the piece that can win has under half of the ranks, some of them must keep two copies, and need seven states. A 5x6 mesh with a column of spares is such a case. Jobs with disks do not pay that for deaths in turn.
+**Cost.** If the piece that can win has under half of the ranks, some of them must keep two copies, and need seven states. A 5x6 mesh with a column of spares is such a case.
 
 **What no partner can mend.** On a 6x3 mesh with two rows a machine, let row 2 die and then row 3: rows 4 and 5 go on. In the other order rows 0 and 1 do. One copy of row 2's states cannot be in both.
+`jobs.AMeshWithTwoRowsOnEachMachine` shows that on 6x2.

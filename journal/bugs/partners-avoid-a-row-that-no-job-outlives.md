@@ -11,6 +11,7 @@ But row 0 is half of the grid and has its lowest node, so no job in memory outli
 
 **Fix.** `Overlap` ranks what two nodes share by [whether the job outlives its loss](a-row-that-dies-in-turn-takes-half-a-mesh.md). The rest are wishes, which the matching gives up before any node keeps a second copy.
 
-**Test.** `jobs.TwoRowsWithSparesInOne.*`, of which two are controls, and `grid.SingleFaults.CostANodeASecondCopyOnlyIfNoOtherChoiceIsSafe`.
+**Test.** `jobs.TwoRowsWithSparesInOne.*`, with their controls, and `grid.SingleFaults.CostANodeASecondCopyOnlyIfNoOtherChoiceIsSafe`.
 
 **Cost.** A row or machine that is half of the grid, and has its lowest node and most of its ranks, now keeps some of its own copies. If its nodes die one by one, the rest go on without a checkpoint in memory.
+`jobs.TwoRowsWithSparesInOne.outlive_the_first_row_in_turn_with_three_spares` shows that.

@@ -263,8 +263,7 @@ int Overlap::operator()(NodeId one, NodeId other) const {
   const std::optional<Aftermath> rack = cut_offs_by_racks_.without_both(0, one, other);
   using enum Aftermath;
   const int sure = cut_offs_.that_take(one, other, goes_on);
-  // A job that can fall back on its disks spends no memory on these.
-  const int possible = has_disks_ ? sure : cut_offs_.that_take(one, other, may_go_on);
+  const int possible = cut_offs_.that_take(one, other, may_go_on);
   const int later = cut_offs_.that_take(one, other, goes_on_if_spares_die);
   // The worst comes first, and outweighs all the rest.
   int overlap = 0;

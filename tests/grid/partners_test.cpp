@@ -43,9 +43,8 @@ TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHav
         EXPECT_LE(most_copies(partners), shape.wrap ? 1 : 2) << shape.describe();
         FailureDomains on_disk(placement);
         on_disk.has_disks = true;
-        if (takeovers < 3) {
-          EXPECT_EQ(most_copies(choose_partners(ranks, on_disk, ports)), 1) << shape.describe();
-        }
+        EXPECT_EQ(most_copies(choose_partners(ranks, on_disk, ports)), most_copies(partners))
+            << shape.describe();
         for (Rank rank = 0; rank < ranks.size(); ++rank) {
           const NodeId here = ranks.holder(rank);
           const NodeId there = ranks.holder(partners[rank]);

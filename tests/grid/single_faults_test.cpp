@@ -198,6 +198,28 @@ TEST(SingleFaults, TakeNoStateInWhateverOrderTheirNodesGoIfAnyPartnersAreSafe) {
   });
 }
 
+// With disks a copy must be on another machine, before all else.
+TEST(SingleFaults, TakeNoStateOfAJobWithDisksInWhateverOrderTheirNodesGo) {
+  for_each_job(12, [](const Job& job) {
+    const std::vector<Nodes> holders = job.holders();
+    const Endings endings = job.in_any_order();
+    const RankTable ranks(job.map, 1);
+    for (Rank rank = 0; rank < ranks.size(); ++rank) {
+      std::vector<Nodes> elsewhere;
+      for (Rank other = 0; other < ranks.size(); ++other) {
+        if (job.machines.machines() == 1 ||
+            job.machines.separates(ranks.holder(rank), ranks.holder(other)))
+          elsewhere.push_back(holders[other]);
+      }
+      if (!has_a_safe_partner(holders[rank], elsewhere, endings)) return;
+    }
+    FailureDomains domains = job.domains();
+    domains.has_disks = true;
+    for (Rank rank = 0; const Rank partner : choose_partners(ranks, domains))
+      ASSERT_TRUE(outlives(holders[rank++] | holders[partner], endings)) << job;
+  });
+}
+
 TEST(SingleFaults, CostANodeASecondCopyOnlyIfNoOtherChoiceIsSafe) {
   for_each_job(12, [](const Job& job) {
     const std::vector<Rank> partners = choose_partners({job.map, 1}, job.domains());

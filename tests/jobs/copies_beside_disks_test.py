@@ -5,7 +5,7 @@ import os
 import re
 import signal
 
-from harness import CannotRun, JobTest, known_issue, main, wait_until
+from harness import CannotRun, JobTest, main, wait_until
 
 DISKS = "disk", "--checkpoint-folder", "disk", "--disk-interval", "3600s"
 
@@ -48,12 +48,6 @@ class AMeshWithDisks(JobTest):
         self.loses_a_column(*DISKS, in_turn=False)
 
     # journal/bugs/disks-weaken-the-copies-in-memory.md
-    @known_issue(
-        "lost data",
-        trigger="With checkpoints on disk, a mesh's row or column dies node by node, and takes over half of the ranks.",
-        effect="The newest checkpoint is lost, and the job goes back to the one on disk.",
-        way_round="Keep `disk-interval` short.",
-    )
     def test_outlives_a_column_whose_nodes_go_in_turn(self) -> None:
         self.loses_a_column(*DISKS, in_turn=True)
 

@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from harness import main, unsanitized
+from harness import known_issue, main, unsanitized
 from troubled_run import TroubledRun
 
 STATE = 12 << 20
@@ -19,6 +19,20 @@ class AMachineWithOneRank(TroubledRun):
     @unsanitized
     def test_does_not_keep_all_the_copies_of_a_full_one_in_that_rank(self) -> None:
         self.plan(2, "--spares", 4, columns=5)
+        self.steer("bytes", STATE)
+        self.under_way()
+        self.assert_five_states_suffice(5)
+
+    # journal/bugs/states-pile-up-on-one-rank.md
+    @unsanitized
+    @known_issue(
+        "memory",
+        trigger="A job has checkpoints on disk and `--racks`, and one machine or rack has most of its ranks.",
+        effect="The other ranks keep all those copies, and need two more states for each further one.",
+        way_round="Give each machine and rack as many spares as the others.",
+    )
+    def test_does_not_keep_them_all_in_another_rack_either(self) -> None:
+        self.plan(2, "--spares", 4, "--racks", "1x5", columns=5)
         self.steer("bytes", STATE)
         self.under_way()
         self.assert_five_states_suffice(5)

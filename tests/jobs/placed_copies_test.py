@@ -6,16 +6,27 @@ import re
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, CannotRun, JobTest, Process, known_issue, main, unsanitized, wait_until
 
 
 class SavingJob(JobTest):
     def begin(self, *flags: object, state: int = 1) -> None:
-        usual = "--checkpoints", "memory", "--restarts", 1, "--log", "info", "--event-log", "events", "--state", "state"
-        self.job = self.launch(*flags, *usual, "--", self.program("restores_when_told"), state)
+        self.job = self.start(*flags, "--event-log", "events", "--state", "state", state=state)
+        self.await_save()
+
+    def start(self, *flags: object, state: int = 1) -> Process:
+        usual = "--checkpoints", "memory", "--restarts", 1, "--log", "info"
+        return self.launch(*flags, *usual, "--", self.program("restores_when_told"), state)
+
+    def await_save(self) -> None:
         self.job.must_say("has saved")
-        starts = map(json.loads, (self.folder / "events").read_text().splitlines())
+        starts = [json.loads(line) for log in self.folder.glob("events*") for line in log.read_text().splitlines()]
         self.pids: dict[int, int] = {start["node"]: start["pid"] for start in starts}
+
+    def await_map(self, nodes: int, on: int) -> None:
+        """The next fault may cut a node off from those that have heard of the map before it."""
+        news = re.compile(rf"node {on} at \S+ map \d+ has {nodes} nodes")
+        wait_until(lambda: any(news.search(it.output()) for it in self.all_spawned), f"a map of {nodes} nodes")
 
     def send(self, number: int, *nodes: int) -> None:
         for node in nodes:
@@ -51,11 +62,42 @@ class AMeshOfFourRows(SavingJob):
     def test_outlives_a_row_whose_nodes_go_in_turn(self) -> None:
         self.begin("--grid", "4x3", "--wrap=false")
         self.send(signal.SIGSTOP, 6)
-        self.job.must_say("has 11 nodes")
+        self.await_map(11, on=0)
         self.send(signal.SIGSTOP, 7, 8)
         self.job.must_say("has 6 nodes")
         self.send(signal.SIGKILL, 6, 7, 8)
         self.assert_succeeds(restore=1)
+
+
+# journal/bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md
+either_side_may_win = known_issue(
+    "lost data",
+    trigger="A mesh's middle machine has several rows, and its nodes die one by one.",
+    effect="The side that goes on lacks some states. The job has only its checkpoint on disk, if any.",
+    way_round="Use a torus, or one row for each machine.",
+)
+
+
+class AMeshWithTwoRowsOnEachMachine(SavingJob):
+    """The grid is 6x2. The middle machine has nodes 4 to 7."""
+
+    def outlive(self, *nodes: int, survivor: int) -> None:
+        flags = "--grid", "6x2", "--wrap=false"
+        self.job, *_ = [self.start(*flags, *self.cluster(at, 3), "--event-log", f"events-{at}") for at in range(3)]
+        self.await_save()
+        for node, left in zip(nodes, (11, 6, 5, 4), strict=True):
+            self.send(signal.SIGSTOP, node)
+            self.await_map(left, on=survivor)
+        self.send(signal.SIGKILL, *nodes)
+        self.assert_succeeds(restore=1)
+
+    @either_side_may_win
+    def test_outlives_the_middle_one_from_its_top(self) -> None:
+        self.outlive(4, 5, 6, 7, survivor=11)
+
+    @either_side_may_win
+    def test_outlives_the_middle_one_from_its_bottom(self) -> None:
+        self.outlive(7, 6, 5, 4, survivor=0)
 
 
 class ATorusThatRetiresARow(SavingJob):
@@ -104,6 +146,30 @@ class TwoRowsWithSparesInOne(SavingJob):
 
     def test_outlive_a_column_with_three_spares(self) -> None:
         self.outlive_a_column(3)
+
+    def outlive_the_first_row_in_turn(self, spares: str) -> None:
+        self.begin("--grid", "2x4", "--spares", spares)
+        (self.folder / "no-restores").touch()
+        self.send(signal.SIGSTOP, 0)
+        self.await_map(7, on=4)
+        self.send(signal.SIGSTOP, 1, 2, 3)
+        self.await_map(4, on=4)
+        self.send(signal.SIGKILL, 0, 1, 2, 3)
+        (self.folder / "no-restores").unlink()
+        self.assert_succeeds(restore=1)
+
+    def test_outlive_the_first_row_in_turn_with_a_spare_in_each(self) -> None:
+        self.outlive_the_first_row_in_turn("column")
+
+    # journal/bugs/partners-avoid-a-row-that-no-job-outlives.md
+    @known_issue(
+        "lost data",
+        trigger="A row or machine has half of the nodes, with node 0 and most ranks, and they die one by one.",
+        effect="The rest go on, but lack some states. The job has only its checkpoint on disk, if any.",
+        way_round="Give both halves as many spares.",
+    )
+    def test_outlive_the_first_row_in_turn_with_three_spares(self) -> None:
+        self.outlive_the_first_row_in_turn("3")
 
     @unsanitized
     def test_need_five_states_a_rank_with_a_spare_in_each(self) -> None:
