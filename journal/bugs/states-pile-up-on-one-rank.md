@@ -16,5 +16,8 @@ The tests read the peak of the one rank on a machine with four spares. Each figu
 Each such round takes a save, so a checkpoint is confirmed that many saves later. A flush makes them all.
 
 **What is left.** Where the job outlives a loss of over half of its ranks, the rest must have more than one copy each. Only copies on idle spares could end that, and those run no rank that could keep one.
-`jobs.MostRanksOnOneSide` shows it. A job with disks and `--racks` also still keeps the larger machine's copies in memory.
-With states of 60 MB, a rank that writes such copies was still seen to take a sixth state for a while, and a limit that left no room for that refused the save. The cause is not known.
+`jobs.MostRanksOnOneSide` shows it. A job with disks and `--racks` also still keeps the larger machine's copies in memory, as `does_not_keep_them_all_in_another_rack_either` shows.
+
+**A sixth state that was none.** With states of 60 MB, a save was once refused on the ranks that write such copies, under a `ulimit -d` of seven states and 80 MB. That did not repeat.
+A log of long allocations shows four images on those ranks, and no more. But as its link threads started, at a moment that varies, each process set 64 MiB aside for packets. With the threads' stacks, that left 28 MB of the limit.
+That heap now grows as it is needed (`fabric.PacketBuffers.*`). Without a flush, a rank of the larger machine does keep a sixth state, until its copy's turn comes.

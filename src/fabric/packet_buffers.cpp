@@ -1,5 +1,7 @@
 #include "fabric/packet_buffers.hpp"
 
+#include <sys/mman.h>
+
 #include <array>
 #include <boost/interprocess/managed_external_buffer.hpp>
 #include <mutex>
@@ -15,14 +17,13 @@ constexpr std::size_t kShortest = 4 << 10;  // Shorter ones are left to malloc.
 // heap for all, a process keeps only the most that they have held together.
 class CommonHeap {
  public:
-  CommonHeap() {
-    if (memory_) heap_.emplace(boost::interprocess::create_only, memory_.get(), kBytes);
-  }
-
   // Null if it has no room.
   std::byte* take(std::size_t size) {
     const std::lock_guard lock(mutex_);
-    return heap_ ? static_cast<std::byte*>(heap_->allocate(size, std::nothrow)) : nullptr;
+    for (;;) {
+      void* const bytes = heap_ ? heap_->allocate(size, std::nothrow) : nullptr;
+      if (bytes != nullptr || !grow()) return static_cast<std::byte*>(bytes);
+    }
   }
   void give_back(std::byte* bytes) {
     const std::lock_guard lock(mutex_);
@@ -30,9 +31,26 @@ class CommonHeap {
   }
 
  private:
-  static constexpr std::size_t kBytes = 64 << 20;  // Only the pages that are used take memory.
+  static constexpr std::size_t kBytes = 64 << 20;
+  static constexpr std::size_t kStep = 4 << 20;
 
-  const std::unique_ptr<std::byte[]> memory_{new (std::nothrow) std::byte[kBytes]};
+  // `ulimit -d` counts every page that may be written, used or not.
+  bool grow() {
+    if (memory_ == MAP_FAILED || size_ == kBytes ||
+        ::mprotect(memory_, size_ + kStep, PROT_READ | PROT_WRITE) != 0) {
+      return false;
+    }
+    size_ += kStep;
+    if (heap_) {
+      heap_->grow(kStep);
+    } else {
+      heap_.emplace(boost::interprocess::create_only, memory_, kStep);
+    }
+    return true;
+  }
+
+  void* const memory_ = ::mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  std::size_t size_ = 0;
   std::mutex mutex_;
   std::optional<boost::interprocess::managed_external_buffer> heap_;
 };
