@@ -282,7 +282,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [`abandon()` waits on a communicator of a later era](bugs/abandon-waits-on-a-communicator-of-a-later-era.md)
 - [Ranks that leave let their splits lapse](bugs/leavers-let-their-splits-lapse.md)
 - [Requests in a redone batch wait for each other](bugs/requests-in-a-redone-batch-wait-for-each-other.md)
-- [A skipped call matches one outside the batch](bugs/skipped-call-matches-one-outside-the-batch.md)
+- [A skipped call matches one outside the batch](bugs/skipped-call-matches-one-outside-the-batch.md) **open**
 
 ### Checkpoints and named runs
 
