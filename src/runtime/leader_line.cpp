@@ -9,6 +9,7 @@
 #include "bootstrap/handshake.hpp"
 #include "os/poller.hpp"
 #include "os/process_handle.hpp"
+#include "runtime/node_board.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -99,6 +100,7 @@ LeaderLine call_leader(const bootstrap::JobConfig& job) {
   leader.outgoing = std::make_unique<QueueWriter>(*leader.own_heap);
   leader.socket.send_file(leader.own_heap->file());
   leader.nodes_heap = std::make_shared<HeapView>(wait_for_file(leader, job.settings));
+  if (leader.nodes_heap->as<NodeBoard>(0).ipc != ipc_identity()) leader.own_heap->stay_in_file();
   leader.wake_fd = wait_for_file(leader, job.settings);
   return leader;
 }

@@ -39,6 +39,7 @@ LocalRanks::Shared::Shared(Slot slots, os::Poller& poller, ThreadedMemory& memor
       board(*new (first_block->bytes.data()) NodeBoard{.clock = os::clock_identity()}),
       wake_watch(poller, wake_fd, os::Poller::Watch::kEachSignal),
       stages(*heap, board, slots, memory) {
+  board.ipc = ipc_identity();
   std::uninitialized_default_construct_n(&board.seat(0), slots);
 }
 

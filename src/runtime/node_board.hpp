@@ -30,6 +30,7 @@ struct NodeBoard {
 
   alignas(kApart) os::Bell bell;  // The node's, which sleeps in its poller.
   std::uint64_t clock = 0;        // The leader's os::clock_identity().
+  std::uint64_t ipc = 0;          // And its ipc_identity().
   bool ranks_may_spin = false;
   HeapOffset meeting_room = 0;                               // 0 if there is none.
   alignas(kApart) std::atomic<bool> moves_are_done = false;  // Some that the node waits for.

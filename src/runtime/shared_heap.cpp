@@ -61,6 +61,11 @@ std::byte* attach(int id, std::size_t size_with_mark) {
 
 }  // namespace
 
+std::uint64_t ipc_identity() {
+  struct stat status {};
+  return ::stat("/proc/thread-self/ns/ipc", &status) == 0 ? status.st_ino : 0;
+}
+
 HeapView::~HeapView() {
   for (std::size_t segment = 0; segment < kSegments; ++segment) {
     if (std::byte* const start = segments_[segment]) unmap(segment, start);
@@ -151,6 +156,11 @@ SharedHeap::SharedHeap() : HeapView(make_file()) {
   os::checked(::ftruncate(file().get(), static_cast<off_t>(size)), "cannot size shared memory");
   for (std::size_t segment = 0; segment < kSegments; ++segment)
     free_[start_of(segment + 1)] = size_of(segment);
+}
+
+void SharedHeap::stay_in_file() {
+  const std::lock_guard lock(mutex_);
+  free_.erase(free_.upper_bound(start_of(segments_in_file())), free_.end());
 }
 
 // The lowest that fits, which keeps the pages in use few.

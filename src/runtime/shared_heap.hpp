@@ -24,6 +24,9 @@ namespace gridcast::runtime {
 // A position in the file, which means the same to every process.
 using HeapOffset = std::uint64_t;
 
+// Equal for processes that can attach each other's System V segments.
+std::uint64_t ipc_identity();
+
 // Any process's view of a heap. All its threads may use it at once.
 class HeapView {
  public:
@@ -50,9 +53,9 @@ class HeapView {
   static std::size_t segment_of(HeapOffset offset);
   // For the heap's owner, before anybody asks for the segment's bytes. Throws std::bad_alloc.
   void provide(std::size_t segment);
+  std::size_t segments_in_file() const;
 
  private:
-  std::size_t segments_in_file() const;
   std::byte* map(std::size_t segment) const;
   void unmap(std::size_t segment, std::byte* start) const;
 
@@ -82,6 +85,8 @@ class SharedHeap final : public HeapView, public std::enable_shared_from_this<Sh
   std::shared_ptr<SharedBlock> allocate(std::size_t size) {
     return std::make_shared<SharedBlock>(shared_from_this(), size);
   }
+  // For a heap whose reader has another ipc_identity(). It then hands out only what the file holds.
+  void stay_in_file();
 
  private:
   friend SharedBlock;

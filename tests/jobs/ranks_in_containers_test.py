@@ -1,6 +1,6 @@
 """A node's ranks must share network and process namespaces, and no others (docs/cluster.md)."""
 
-from harness import GRIDCAST, CannotRun, JobTest, known_issue, main
+from harness import GRIDCAST, CannotRun, JobTest, main
 
 FILE_LIMIT = f"--fsize={64 << 20}"
 
@@ -20,12 +20,6 @@ class RanksInTheirOwnIpcNamespaces(JobTest):
         self.make_a_long_request()
 
     # journal/bugs/a-leader-cannot-attach-its-ranks-memory.md
-    @known_issue(
-        "hang or refusal",
-        trigger="A node's ranks have IPC namespaces of their own, and their requests outgrow `ulimit -f`.",
-        effect="The node's leader aborts, and does not say why.",
-        way_round="Raise `ulimit -f`, or share that namespace.",
-    )
     def test_make_a_long_request_under_the_documented_file_limit(self) -> None:
         self.make_a_long_request(FILE_LIMIT)
 
