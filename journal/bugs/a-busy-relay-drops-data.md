@@ -13,6 +13,19 @@
 **Cause.** `TransitAccount` assumes that a relay is full only while a neighbour pauses. But the streams' windows together exceed its 8 MiB wherever it is the bottleneck.
 A writer sends a dropped packet again and keeps its window, so the relay stays full. Each packet that it drops has already used the ports before it.
 
-**Fix.** None yet.
+**Fix.** Where every node knows the whole pattern, the planner counts the bytes that cross the fullest relay. Trades that are relayed share 5 MiB of window by their lengths, in packets of 16 KiB or more
+(`crowd_of()` in `plan/exchange/exchange_planner.cpp`). The relay's bound is as it was. The first and third rows then sent nothing again, and the third took 3 s for 26, in one run each.
+It costs such exchanges smaller packets, and so more processor time.
 
-**Test.** `jobs.ABusyRelay.passes_long_messages_once`, beside its control.
+**Still open.** No plan knows of other calls, or of others' trades in a pattern that is not whole. One run each, on a busy host:
+
+| | seconds, without the bound | now | sent again, at most |
+| --- | --- | --- | --- |
+| the second row | not run again | 13 | 0.9 times all |
+| the third, with no name | 2.8 | 8.4 | five times all |
+| an all-to-all on 1x32, blocks of 500 kB | 3.3 | 6.5 | 1.1 times all |
+
+**Not built.** To drop only for a next hop that stands still would let a busy relay exceed the manual's 8 MiB. To halve a window on each `resend` comes after the first windows have been dropped,
+and below half a window the reader gives no credit, so it needs a new message.
+
+**Test.** `jobs.ABusyRelay.passes_long_messages_once`, beside its control. `passes_long_messages_once_if_their_pattern_has_no_name` shows what is open.

@@ -6,9 +6,9 @@ from harness import CannotRun, JobTest, known_issue, main, unsanitized
 
 
 class ABusyRelay(JobTest):
-    def exchange(self, size: int) -> None:
-        job = self.launch("--grid", "1x16", "--wrap=false", "--forwarding", "port", "--suspicion-timeout", "300s", "--",
-                          self.program("far_peers"), size)
+    def exchange(self, size: int, name: str = "far", grid: str = "1x16") -> None:
+        job = self.launch("--grid", grid, "--wrap=false", "--forwarding", "port", "--suspicion-timeout", "300s", "--",
+                          self.program("far_peers"), size, name)
         if job.exit_code() != 0:
             raise CannotRun(job.output())
         self.assertLessEqual(max(map(int, re.findall(r"sent (\d+)% again", job.output()))), 10)
@@ -18,14 +18,21 @@ class ABusyRelay(JobTest):
 
     # journal/bugs/a-busy-relay-drops-data.md
     @unsanitized
-    @known_issue(
-        "delay",
-        trigger="Many long messages of an exchange cross one node, as on a long mesh.",
-        effect="They are dropped and sent again, and the call can take five times as long.",
-        way_round="Trade with fewer far peers at once.",
-    )
     def test_passes_long_messages_once(self) -> None:
         self.exchange(2_000_000)
+        self.exchange(1_000_000, grid="1x32")
+
+    # journal/bugs/a-busy-relay-drops-data.md
+    @unsanitized
+    @known_issue(
+        "delay",
+        trigger="Many long messages cross one node, as on a long mesh: of an all-to-all, of several calls at once, "
+                "or of a pattern with no name or over 32 peers a node.",
+        effect="Some are dropped and sent again, and the call can take three times as long.",
+        way_round="Name the pattern, and trade with fewer far peers at once.",
+    )
+    def test_passes_long_messages_once_if_their_pattern_has_no_name(self) -> None:
+        self.exchange(1_000_000, name="", grid="1x32")
 
 
 if __name__ == "__main__":

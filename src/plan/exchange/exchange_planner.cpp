@@ -21,6 +21,10 @@ constexpr std::size_t kWindowPackets = 8;  // Between neighbours.
 // packets wait behind a few others at each.
 constexpr double kPacketsOnDetours = 16;
 constexpr std::size_t kNearHops = 3;  // To a diagonal neighbour, past a spare.
+// For the windows of all trades that cross one node. A writer may run half a window further, and a
+// relay drops what exceeds 8 MiB (fabric/transit_account.hpp).
+constexpr double kRelayRoom = 5 << 20;
+constexpr double kLeastCrowdedPacket = 16 << 10;
 
 std::size_t largest_window(const Trades& trades) {
   return kMaxWindowBytes / std::max<std::size_t>(trades.most_peers, 1);
@@ -31,6 +35,36 @@ std::size_t farthest_hops(const Shape& shape, const Trades& trades) {
   for (const Trade& trade : trades.is_whole ? std::span(trades.list) : std::span<const Trade>())
     hops = std::max(hops, fewest_hops(shape, trade.from, trade.to));
   return hops;
+}
+
+// The most bytes that cross one node on plain routes, which are the same on every map. Nothing if
+// they fit its room, or are not known.
+std::optional<double> crowd_of(const Shape& shape, const Problem& problem) {
+  const Trades& trades = *problem.trades;
+  if (!trades.is_whole || static_cast<double>(problem.bytes * trades.list.size()) <= kRelayRoom)
+    return std::nullopt;
+  std::vector<double> crossing(static_cast<std::size_t>(shape.rows) * shape.columns);
+  for (const Trade& trade : trades.list) {
+    NodeId node = trade.from;
+    for (const Leg& leg : legs_between(shape, trade.from, trade.to)) {
+      take_steps(leg.hops / 4);
+      for (std::size_t hop = 0; hop < leg.hops; ++hop) {
+        node = shape.neighbour(node, leg.direction).value();
+        if (node != trade.to) crossing[index(node)] += static_cast<double>(trade.elements);
+      }
+    }
+  }
+  const double most = std::ranges::max(crossing) * static_cast<double>(problem.unit);
+  return most > kRelayRoom ? std::optional(most) : std::nullopt;
+}
+
+// A window holds a packet at least, so that must fit the longest trade's share of a relay.
+double largest_packet_in_crowd(const Shape& shape, const Problem& problem) {
+  const std::optional<double> crowd = crowd_of(shape, problem);
+  if (!crowd) return static_cast<double>(problem.bytes);
+  const Trade longest = std::ranges::max(problem.trades->list, {}, &Trade::elements);
+  const auto bytes = static_cast<double>(longest.elements * problem.unit);
+  return std::max(kRelayRoom * bytes / *crowd, kLeastCrowdedPacket);
 }
 
 // The most ports that send one packet in turn.
@@ -54,7 +88,8 @@ Cost cost_of(const CommTopology& topology, const Problem& problem, std::size_t h
   return {.port_bytes = bytes / static_cast<double>(ports_of(topology.forwarding)),
           .depth = static_cast<double>((waits_at_port ? 3 : 0) + hops),
           .hidden_depth = has_detours ? kPacketsOnDetours : 0,
-          .largest_packet = std::min(bytes, packet_within(largest_window(trades), problem))};
+          .largest_packet = std::min({bytes, packet_within(largest_window(trades), problem),
+                                      largest_packet_in_crowd(map.shape(), problem)})};
 }
 
 // Each relay holds a few of a trade's packets, and a detour may go round the whole grid.
@@ -77,6 +112,13 @@ std::size_t window_for(const CommTopology& topology, const Trades& trades, const
                                ? std::max(largest_window(trades) / 4, packet_bytes)
                                : largest_window(trades);
   return static_cast<std::size_t>(std::min(wanted, static_cast<double>(most)));
+}
+
+// Trades share a relay by their lengths, so that they end together. One that has the relay to
+// itself keeps its `window`, most of which is spread along its way.
+std::size_t window_in_crowd(std::size_t window, double share, std::size_t packet_bytes) {
+  const double room = std::max(kRelayRoom, static_cast<double>(window));
+  return std::min(window, std::max(static_cast<std::size_t>(room * share), packet_bytes));
 }
 
 // Large packets for a fast link need large windows, which in an all-to-all of many nodes would pile
@@ -109,11 +151,15 @@ Unrouted lanes_of(const CommTopology& topology, const Problem& problem, const Co
   }
   Range written = read;
   take_steps(trades.list.size() / 4);
+  const Shape& shape = topology.map.shape();
+  const std::optional<double> crowd = crowd_of(shape, problem);
   for (std::size_t number = 0; number < trades.list.size(); ++number) {
     const Trade& trade = trades.list[number];
     if ((trade.from == member) == (trade.to == member)) continue;
     const std::size_t bytes = trade.elements * problem.unit;
-    const std::size_t window = window_for(topology, trades, trade, program.packet_bytes);
+    std::size_t window = window_for(topology, trades, trade, program.packet_bytes);
+    if (crowd && fewest_hops(shape, trade.from, trade.to) > 1)
+      window = window_in_crowd(window, static_cast<double>(bytes) / *crowd, program.packet_bytes);
     if (trade.from == member) {
       read = {read.end(), bytes};
       const auto sink = static_cast<std::uint32_t>(made.sent.size());

@@ -1,5 +1,5 @@
-// usage: far_peers BYTES. Each rank sends so many to six ranks that are half the job away, and says
-// what share of its bytes it has had to send again.
+// usage: far_peers BYTES NAME. Each rank sends so many to six ranks that are half the job away, in
+// a pattern of that name, and says what share of its bytes it has had to send again.
 #include <gridcast/gridcast.hpp>
 #include <iostream>
 
@@ -8,7 +8,7 @@ int main(int /*count*/, char** arguments) {
   gridcast::Communicator world = gridcast::join();
   const std::size_t bytes = std::stoul(arguments[1]);
   const int size = world.size();
-  gridcast::Pattern pattern{.name = "far"};
+  gridcast::Pattern pattern{.name = arguments[2]};
   for (int distance = size / 2; distance < size / 2 + kPeers; ++distance) {
     pattern.sends.push_back({(world.rank() + distance) % size, bytes});
     pattern.receives.push_back({(world.rank() + size - distance) % size, bytes});
