@@ -23,7 +23,12 @@ struct RecordedCall {
   Time called;
   std::optional<Time> returned;
   engine::Finished outcome;
-  auto fields() { return std::tie(slot, collective, called, returned, outcome); }
+  // These are stored, so a field that the engine adds to an outcome is not among them.
+  auto fields() {
+    return std::tie(slot, collective, called, returned, outcome.communicator, outcome.sequence,
+                    outcome.error, outcome.left, outcome.came, outcome.culprits, outcome.algorithm,
+                    outcome.created, outcome.reason, outcome.epoch);
+  }
 };
 
 // Data packets that followed each other closely on an outgoing link.
