@@ -248,7 +248,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With `exit-hook` off, an exit spoils another rank's sum](bugs/unhooked-exit-spoils-a-sum.md) **open**
 - [A run that finished on a full disk gave 0, and later ran again](bugs/unrecorded-end-passes-for-a-success.md)
 - [A wrong MTU evicts a node after 3 s](bugs/wrong-mtu-evicts-too-soon.md)
-- [A busy relay drops data, with no fault](bugs/a-busy-relay-drops-data.md)
+- [A busy relay drops data, with no fault](bugs/a-busy-relay-drops-data.md) **open**
 - [A stop at a checkpoint tells another thread that it is evicted](bugs/stop-evicts-another-threads-call.md)
 
 ### Communicators
@@ -633,6 +633,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A wrong key was not named](bugs/wrong-key-and-huge-file-are-not-named.md)
 - [A leader cannot attach its rank's memory](bugs/a-leader-cannot-attach-its-ranks-memory.md)
 - [A move opens the torus under its copies](bugs/a-move-opens-the-torus-under-its-copies.md)
+- [A new field of an outcome made old recordings unreadable](bugs/a-new-field-spoils-old-recordings.md)
 - [A row that dies in turn takes half a mesh](bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md)
 - [An empty input does not bind](bugs/an-empty-input-does-not-bind.md)
 - [`create` took a program that does not exist](bugs/create-takes-a-missing-program.md)
