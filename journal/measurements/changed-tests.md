@@ -118,17 +118,18 @@ At `b901ad5f`, a review found these 18 changes neither as strict, sound nor rest
 
 ## After `16d74477`
 
-Five independent checks, by models that wrote none of the changes, read the differences up to `38056d3d`. They judged by reading, unless a row says otherwise.
+Five independent checks, by models that wrote none of the changes, read the differences up to `f4b80729`. They judged by reading, unless a row says otherwise.
 
 These are **still looser**:
 
 | change | reason |
 | --- | --- |
-| `Partners.AreInAnotherRow...KeepOneCopyEach...` | As strict on a torus. On a mesh any rank may now keep two copies. `SingleFaults` proves that need only up to 12 nodes, and these meshes have 30 and 49. Its new check with disks leaves out three takeovers or more. |
+| `Partners.AreInAnotherRow...KeepOneCopyEach...` | As strict on a torus. On a mesh any rank may now keep two copies. `SingleFaults` proves that need only up to 12 nodes, and these meshes have 30 and 49. With disks it at first still demanded one copy, and now allows two as well (`fef48c8c`). |
 | `Partners.KeepTwoCopiesRatherThanOneFromTheirOwnRow` | The grid went from 2x3 to 3x3. On 2x3 a copy may now lie in its own row, whose loss no job outlives. |
 | `Partners.ForDisksLeaveEvenAMachineWithMostOfTheNodes` | Copies in memory may now stay on that machine. Those on disk must leave it as before, and memory is now bounded. |
 | `memory_is_bounded`, for ranks that do not lead | They now subtract their leader's memory, so pages that only they touch count for nobody. It is stricter for a leader. The allowance is the same, and the forgery is still one byte over. |
 | `GoingBack`, with one place to restore | Any `restore_needed` failed it, and now only one from `restore()` does. The rule changed, and has an upgrade step. Sums and exit codes are checked as before. |
+| `writes_its_backlog_on_the_main_thread` | It passed, and is now expected to fail (`bbfba3f2`). Its body is the same: the fix of [a wrong result](../bugs/stopped-worker-passes-for-finished.md) brought this loss back. |
 | `disks.pml` with backups | No disk becomes the only voter, since its backup cannot be told from a move. That affects only `backups 2`, which is not in CI. CI's `backups 1` missed a run that went back. |
 | A disk's short pause costs no place | A place that is lost after a pause of 10 to 12 s is now skipped, where it could fail. But a hang now fails, where it was skipped. |
 | `is_refused_there_after_a_power_cut_too` | It waits for any `reads-input-*`, whatever that says. Its later checks are the same. |
@@ -149,6 +150,8 @@ The rest:
 | `MachinesOfSpares` expects progress | stricter | It still forbids a fresh start, but no longer shows the refusal that it expected. |
 | Two tests of rank 0's seat went | as strict | `AWholeCheckpoint.is_read_from_a_spare...` has both cases. |
 | `leaving.pml`, `seats.pml` | stricter | They have more behaviours or assertions. The first has no data, so it says nothing of what a repeated call gives, and its new step has no planted bug. The second has no standard input, so it claims more than the code does. |
+| Two tests of a mesh that dies in turn wait until a node that goes on has the map | sound, but **narrower** | They waited for any node's word, which was a race. They no longer meet, by chance, a map that only the lost side has heard of. |
+| `AnArrayWithoutALength`; `RepeatedLastCalls`, `BesideAFailedBatch`, `ABusyRelay` | as strict | The first still gives a wrong sum: only its heading changed, to "program's error". In the others the old cases pass unchanged, and new ones are marked. |
 | `fault_pairs.py` syncs the removal of a disk's filler | sound | A power cut would bring back a fault that had ended. |
 | The ledger's `one_outcome`; the week; `status` between attempts; `damaged_data.cpp`; a machine that is away at the end; `bench_inputs`; two machines that lose a disk | stricter | An excuse or a wait went, or demands were added. |
 | Fortran's locks and empty arrays; `after_a_death`, `forms_in_requests`, `stored_runs`, `python_builds` | stricter | They have more cases. That of an assumed size has one on all ranks, so it missed [a wrong sum](../bugs/exact-sum-drops-an-assumed-size-array.md). |
