@@ -68,8 +68,10 @@ class Languages(ProcessTest):
 
     def test_fortran_has_no_variable_that_threads_would_share(self):
         symbols = self.execute("nm", self.built("libgridcast_fortran.a"))
-        # The exceptions are in C. In turn, they have a lock, are atomic, and are thread-local.
-        self.assertNotRegex(symbols, r" [bd] (?!(spare_counters|bodies\.0|innermost)\n)")
+        # The exceptions are in C. In turn, they have a lock, are atomic, are only an address,
+        # and in the last three cases thread-local.
+        safe = r"spare_counters|known\.\d+|nameless|held|held_count|locks_ever_taken"
+        self.assertNotRegex(symbols, rf" [bd] (?!({safe})\n)")
 
 
 if __name__ == "__main__":
