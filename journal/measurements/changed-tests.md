@@ -157,3 +157,6 @@ The rest:
 | Fortran's locks and empty arrays; `after_a_death`, `forms_in_requests`, `stored_runs`, `python_builds` | stricter | They have more cases. That of an assumed size has one on all ranks, so it missed [a wrong sum](../bugs/exact-sum-drops-an-assumed-size-array.md). |
 | `large_calls`, `lost_packets` | as strict | Lengths and limits are the same. One test still allows 56 MiB, where the manual says 48. |
 | Other job tests, their programs and helpers; `tools/known-issues` | as strict | Marks or a suspicion went, names changed, or cases were added. The old cases run as before. |
+
+`fortran_has_no_variable_that_threads_would_share` failed on the variables that track OpenMP's locks. An independent check found each of them safe, but the first new list of exceptions looser,
+since it had a pattern. As that check advised, the list now gives each variable's file, and their number.

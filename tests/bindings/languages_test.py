@@ -1,5 +1,7 @@
 """Each language's example and checks, on real node processes."""
+import re
 import sys
+from collections import Counter
 
 from processes import BUILD, SOURCE, ProcessTest, main
 
@@ -67,11 +69,14 @@ class Languages(ProcessTest):
         self.check_interruption("split")
 
     def test_fortran_has_no_variable_that_threads_would_share(self):
-        symbols = self.execute("nm", self.built("libgridcast_fortran.a"))
-        # The exceptions are in C. In turn, they have a lock, are atomic, are only an address,
-        # and in the last three cases thread-local.
-        safe = r"spare_counters|known\.\d+|nameless|held|held_count|locks_ever_taken"
-        self.assertNotRegex(symbols, rf" [bd] (?!({safe})\n)")
+        symbols = self.execute("nm", "-A", self.built("libgridcast_fortran.a"))
+        found = re.findall(r"(\w+\.\w+)\.o:\w+ [bd] ([^.\n]+)", symbols)
+        # All are in C.
+        safe = [("batch_bodies.c", name) for name in ("held", "held_count", "locks_ever_taken")]  # Thread-local.
+        safe += [("openmp_locks.c", "known")] * 6 + [("openmp_locks.c", "nameless")]  # Atomic, and a lock.
+        safe += [("tickets.c", "spare_counters")]  # It has a lock.
+        self.assertIn(safe[-1], found)
+        self.assertEqual(Counter(found) - Counter(safe), {})
 
 
 if __name__ == "__main__":
