@@ -260,6 +260,7 @@ class ANamedRun(Pool):
         self.machines[0].must_say("of run sea begins")
         self.assert_a_short_pause_costs_no_place(2, began, attempt=2)
 
+    @unsanitized
     def test_a_founder_that_claims_late_in_the_first_attempt_keeps_its_place(self) -> None:
         self.assertEnds(self.on_own_disk(0, "create"))
         self.pause_disk(1)
