@@ -11,6 +11,8 @@
 int main(int /*count*/, char** words) {
   using namespace std::chrono_literals;
   using gridcast::Error;
+  // A node that is back before the spare has begun takes its own ranks again, and nothing moves.
+  while (std::ifstream("killed") && !std::ifstream("taken")) std::this_thread::sleep_for(1ms);
   gridcast::Communicator world = gridcast::join();
   int step = 0;
   const gridcast::RankState state{{"step", step}};
@@ -19,6 +21,7 @@ int main(int /*count*/, char** words) {
     if (error == Error::no_checkpoint) error = world.start_over(state).error();
     if (error == Error::restore_needed) continue;
     if (error != Error::none) return 2;
+    if (world.rank() == 2) std::ofstream(world.rejoined() ? "taken" : "killed").close();
     if (world.rank() == 2 && !world.rejoined()) (void)std::raise(SIGKILL);
     std::this_thread::sleep_for(20ms);
     std::array is_over{std::ifstream("over") ? 1 : 0};
