@@ -688,3 +688,4 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Two testers of ports and links were loosened](bugs/port-testers-were-loosened.md)
 - [`blight` forbade giving up a slow link for its backlog](bugs/blight-forbids-giving-up-a-backlog.md)
 - [The test of busy cores forgot stolen time](bugs/test-of-busy-cores-forgets-stolen-time.md)
+- [A test waited for a move that never came](bugs/a-test-awaits-a-move-that-never-comes.md)
