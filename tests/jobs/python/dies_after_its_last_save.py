@@ -1,0 +1,33 @@
+"""Rank 1 is killed after the last save. Its next process is slow to start, as a model's is."""
+import os
+import signal
+import time
+from pathlib import Path
+
+import numpy
+
+import gridcast
+
+if Path("has-died").exists():
+    time.sleep(5)
+world = gridcast.join()
+state = {"step": numpy.array(0)}
+while True:
+    try:
+        try:
+            world.restore(state)
+        except gridcast.NoCheckpoint:
+            world.start_over(state)
+        while state["step"] < 3:
+            state["step"] += 1
+            world.save(state)
+        break
+    except gridcast.RestoreNeeded:
+        pass
+if world.rank == 1 and not world.rejoined:
+    while len(list(Path().glob("result-*"))) < world.size - 1:
+        time.sleep(0.05)
+    Path("has-died").touch()
+    print("is killed", flush=True)
+    os.kill(os.getpid(), signal.SIGKILL)
+Path(f"result-{world.rank}").write_text(str(state["step"]))
