@@ -1,0 +1,11 @@
+# An attempt that nobody joined finishes a named run
+
+**Found by** an independent check of the operator's tools.
+
+**How it showed.** A run was started by `./model | tee log`. After a power cut the program was away, so every script exited with 0. The run was recorded as finished in mid-course, and `resume` started nothing once the program was back. With `exec ./model` it goes on.
+
+**Cause**, as read. `LocalProcesses::ended()` takes a process to have stayed out only if it was joining, or some other has joined. If none has, each exit with 0 counts as a finished rank.
+
+**Fix.** None yet. A run that has a checkpoint should finish only by ranks that have joined and left.
+
+**Test.** `jobs.ARunBehindAScript.is_not_finished_by_an_attempt_that_nobody_joined`, which is expected to fail.

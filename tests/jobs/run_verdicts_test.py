@@ -1,0 +1,153 @@
+"""A named run finishes, is given up or is requeued only when its manual says so."""
+
+import signal
+import time
+from unittest import mock
+
+import requeueing_test
+from harness import GRIDCAST, known_issue, main
+from machine_room import send
+from steered_run import LACKS_MACHINES, SAVED, SteeredRun
+from troubled_run import TroubledRun
+
+# As the real one, it passes signals on.
+SRUN_OF_ONE_TASK = """#!/bin/bash
+while [[ $1 == --* ]]; do shift; done
+export SLURM_STEP_ID=0 SLURM_STEP_NUM_TASKS=1 SLURM_STEP_TASKS_PER_NODE=1 SLURM_PROCID=0 SLURM_LOCALID=0
+exec "$@"
+"""
+
+
+class ARunBehindAScript(TroubledRun):
+    @known_issue(
+        "stranded run",
+        trigger="In one attempt all processes exit with 0 before `join()`, as `./model | tee log` does while the "
+        "program is away.",
+        effect="The run is recorded as finished. Every `resume` gives 0, and starts nothing.",
+        way_round="`exec` the program, and fail with a code. Reopen the run by `create --from-checkpoint`.",
+    )
+    def test_is_not_finished_by_an_attempt_that_nobody_joined(self) -> None:
+        self.plan(3, "--", "sh", "-c", "./model | cat")
+        model = self.folder / "model"
+        model.symlink_to(self.program("steered"))
+        self.under_way()
+        confirmed = self.cut_power()
+        model.unlink()
+        self.start_all()
+        self.machines[0].must_say("gridcast: run sea ")
+        self.cut_power()
+        model.symlink_to(self.program("steered"))
+        self.assert_resumes(confirmed, unless="run sea has finished")
+
+    def install_script(self, version: int, *machines: int) -> None:
+        for at in machines:
+            home = self.folder / f"home-{at}"
+            home.mkdir(exist_ok=True)
+            (home / "start.sh").write_text(f'ulimit -c 0; exec "$2"  # Version {version}.\n')
+            self.entries[at] = ["env", "-C", home]
+
+    @known_issue(
+        "stranded run",
+        trigger="An upgrade of a named run's script, as in `sh start.sh`, misses one machine.",
+        effect="That machine does not count as away. Attempts fail until the run is given up, at times despite spares.",
+        way_round="Stop `resume` on that machine until it has the new file.",
+    )
+    def test_waits_for_a_machine_that_missed_its_upgrade(self) -> None:
+        self.plan(3, "--attempts", 2, "--may-differ", "PWD", "--", "sh", "start.sh")
+        self.install_script(1, 0, 1, 2)
+        self.under_way()
+        self.must_end(self.on(0, "stop", "--at-checkpoint"))
+        for machine in self.machines.values():
+            self.must_end(machine, SAVED)
+        self.install_script(2, 0, 1)
+        self.start_all()
+        self.wait_for(lambda: "waiting, because this machine and" in self.output(), unless="was given up.*")
+        self.install_script(2, 2)
+        self.assert_goes_on(unless="was given up.*")
+
+
+class TheFinishOfANamedRun(TroubledRun):
+    def finish_but_for_rank_0(self) -> None:
+        lingers = '"$1" || exit; while [ -e "$TMPDIR.lingers" ]; do sleep 0.05; done; echo exits'
+        self.plan(3, "--spares", 1, "--patience", "20s", "--", "sh", "-c", lingers)
+        self.under_way()
+        self.steer("tmp-0.lingers")
+        self.steer("finish")
+        for at in 1, 2:
+            self.machines[at].must_say("exits")
+        time.sleep(8)  # Nothing shows when the first machine has heard of that.
+
+    @known_issue(
+        "lost data",
+        trigger="A process stays stopped after a spare has taken its rank, and the job comes to its end.",
+        effect="Its launcher never ends. A named run's other machines run the last steps again, in a new attempt.",
+        way_round="Kill the stopped process.",
+    )
+    def test_does_not_wait_for_a_stopped_process_that_was_replaced(self) -> None:
+        self.plan(3, "--spares", 2, columns=2)
+        self.under_way()
+        send([self.process_of(2)], signal.SIGSTOP)
+        self.machines[2].must_say("[2] restored")
+        self.must_go_on()
+        self.steer("finish")
+        self.wait_for(lambda: self.output().count("run sea has finished") == 3, unless="leaves its attempt.*")
+        self.assert_all_end(0)
+
+    @known_issue(
+        "lost data",
+        trigger="Most machines are lost or cut off as the last rank exits, and `resume` is run again on that rank's.",
+        effect="It gives 0, though only its own disk has the finish. The others run the last steps again, or wait.",
+        way_round="Leave `--patience` out, and let the first `resume` wait for the others.",
+    )
+    def test_gives_0_only_once_most_disks_have_it(self) -> None:
+        self.finish_but_for_rank_0()
+        self.cut_power(1, 2)
+        self.allow("tmp-0.lingers")
+        self.machines[0].must_say("too few disks have recorded that")
+        self.must_end(self.machines[0], LACKS_MACHINES)
+        if self.start(0).exit_code() == LACKS_MACHINES:
+            return
+        self.must_end(self.machines[0])
+        returned = [self.start(at) for at in (1, 2)]
+        self.wait_for(lambda: all(it.exit_code(0) is not None for it in returned), unless="attempt . of run sea begins")
+
+    @known_issue(
+        "stop or signal",
+        trigger="The machine whose rank exits last is cut off or paused just then, and the others finish without it.",
+        effect="It ignores their messenger, and waits for ever for disks to record the finish.",
+        way_round="Run `resume` again on the others.",
+    )
+    def test_reaches_a_machine_that_was_away_as_its_rank_exited(self) -> None:
+        self.finish_but_for_rank_0()
+        self.machines[0].signal(signal.SIGSTOP)
+        self.allow("tmp-0.lingers")
+        for at in 1, 2:
+            self.must_end(self.machines[at])
+        self.machines[0].signal(signal.SIGCONT)
+        self.assert_all_end(0, 0)
+
+
+class ASlurmJobThatOwesAStop(SteeredRun):
+    submit = requeueing_test.ASlurmJob.submit
+    was_requeued = requeueing_test.ASlurmJob.was_requeued
+
+    @known_issue(
+        "stop or signal",
+        trigger="Slurm's warning comes while `stop --at-checkpoint` waits for the next save.",
+        effect="The command succeeds, but the job is requeued, and the run goes on.",
+        way_round="Check `squeue` after the stop, and `scancel` the job.",
+    )
+    def test_is_not_requeued_after_the_warning(self) -> None:
+        with mock.patch.object(requeueing_test, "SRUN", SRUN_OF_ONE_TASK):
+            self.submit(1)
+        self.stop_saving()
+        stop = self.spawn(GRIDCAST, "stop", "--at-checkpoint")
+        stop.must_say("in its next blocking save")
+        self.job.signal(signal.SIGUSR1)
+        self.allow("no-saves")
+        was_requeued = self.was_requeued()
+        self.assertFalse(was_requeued and stop.exit_code() == 0, "the stop has succeeded, and the job is requeued")
+
+
+if __name__ == "__main__":
+    main()
