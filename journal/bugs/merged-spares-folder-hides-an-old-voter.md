@@ -1,0 +1,12 @@
+# A spare machine's folder, merged into an earlier release's, hides that disk
+
+**Found by** an independent check of the operator's tools.
+
+**How it showed.** `b901ad5f` ran `--grid 3x2 --spares 2` on three machines, and was stopped at a checkpoint. Its folders were copied, and the spare machine's merged into another.
+This release then waited, saying "only 1 of the run's 2 disks are here". That happened in all four runs in which the spare's disk had the higher name, and not in the fifth. A run that this release made goes on.
+
+**Cause**, as read. `CheckpointFolder::list()` takes the highest name in `disk/`. A record with no seal, beside only one voter's name, is not seen to be a copy, so the voter's name is ignored.
+
+**Fix.** None yet. A folder with several names could count as a copy, whichever of them vote.
+
+**Test.** None yet. It needs stored folders of `b901ad5f` with a machine of spares.
