@@ -110,12 +110,12 @@ std::vector<std::string> names_of(const std::vector<std::uint64_t>& machines,
   return names;
 }
 
-std::string lack_of_claims(const storage::DiskRecord& newest, storage::Votes votes,
+std::string lack_of_claims(const storage::DiskRecord& newest, storage::Votes votes, bool is_live,
                            const DiskReplies& idle) {
   for (const storage::DiskReply& reply : idle) {
     if (has_a_vote(reply, newest.stamp)) reply.listing.add_to(votes);
   }
-  return lack_of_majority(newest, votes);
+  return lack_of_majority(newest, votes, is_live);
 }
 
 }  // namespace
@@ -127,7 +127,7 @@ storage::DiskTerms DiskSteps::terms() const {
     homes.emplace_back(home.row, home.column);
   }
   return {settings_.named_run, homes.size(), storage::layout_of(homes),
-          settings_.lost_disks && !is_open()};
+          settings_.lost_disks && !is_open(), is_open()};
 }
 
 std::vector<storage::SeenDisk> DiskSteps::Loading::ranks_disks() const {
@@ -202,7 +202,7 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
         return "a newer job has claimed the run's disks, so this one must end";
       survey.listing.add_to(votes);
     }
-    if (std::string lack = lack_of_claims(*state_.record, votes, loading.idle); !lack.empty())
+    if (std::string lack = lack_of_claims(*state_.record, votes, true, loading.idle); !lack.empty())
       return lack;
     if (state_.confirmed_call != 0 &&
         loading.newest < storage::Stamp{state_.record->stamp.attempt, state_.confirmed_call}) {
@@ -395,7 +395,7 @@ Request DiskSteps::claim(Loading& loading) {
     loading.is_overtaken = loading.is_overtaken || listing.newest_record > loading.newest;
   }
   if (loading.is_overtaken) return request;
-  const auto lack = std::bind_front(lack_of_claims, next, std::move(votes));
+  const auto lack = std::bind_front(lack_of_claims, next, std::move(votes), false);
   DiskReplies idle;
   if (!state_.idle_machines.empty()) {
     request = ask_idle(idle, {.run = next.run, .attempt = attempt, .is_founding = !loading.record},

@@ -36,7 +36,7 @@ std::string lack_of_voters(const storage::DiskRecord& record, storage::Votes vot
     if (reply.state != State::away && reply.listing.newest_claim == record.stamp.attempt)
       reply.listing.add_to(votes);
   }
-  return lack_of_majority(record, votes);
+  return lack_of_majority(record, votes, /*is_live=*/true);
 }
 
 std::string lack_of_votes(const storage::DiskRecord& record, storage::Votes votes,
@@ -45,7 +45,7 @@ std::string lack_of_votes(const storage::DiskRecord& record, storage::Votes vote
     if (reply.state == State::done && reply.listing.newest_record == record.stamp)
       reply.listing.add_to(votes);
   }
-  return lack_of_majority(record, votes);
+  return lack_of_majority(record, votes, /*is_live=*/true);
 }
 
 }  // namespace
@@ -217,7 +217,7 @@ void DiskSteps::note_disks(const std::vector<RanksDisk>& disks) noexcept {
   // A folder that machines share is the only voter, and idle ones have it too.
   const auto is_elsewhere = [&](const RanksDisk& it) { return it.machine != disks[0].machine; };
   if (state_.ranks_votes.originals.size() == 1 && std::ranges::any_of(disks, is_elsewhere) &&
-      lack_of_majority(*state_.record, state_.ranks_votes).empty()) {
+      lack_of_majority(*state_.record, state_.ranks_votes, /*is_live=*/true).empty()) {
     state_.idle_machines.clear();
   }
 }

@@ -210,11 +210,13 @@ storage::DiskSet RunDisk::moved_disks(const storage::DiskRecord& newest,
   return {names.begin(), names.end()};
 }
 
-std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks) const {
+std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks, bool is_live) const {
   if (!view_.record) return "this machine's disk has no record of the run";
   std::vector<storage::SeenDisk> disks = disks_of(launcher_, machines);
   for (storage::SeenDisk& disk : disks) disk.parts.reset();
-  return judge_disks(disks, view_.record, terms_of(*view_.record, true, lost_disks)).why;
+  storage::DiskTerms terms = terms_of(*view_.record, true, lost_disks);
+  terms.is_live = is_live;
+  return judge_disks(disks, view_.record, terms).why;
 }
 
 }  // namespace gridcast::launch

@@ -30,7 +30,7 @@ bool RunEnding::is_on_a_majority() const {
     if (status.named.is_end_recorded && has_written(status)) return true;
     written.push_back(has_written(status));
   }
-  return disk_.lack_of_majority(written, false).empty();
+  return disk_.lack_of_majority(written, false, /*is_live=*/true).empty();
 }
 
 bool RunEnding::may_write() {
@@ -45,7 +45,7 @@ bool RunEnding::may_write() {
   }
   if (state_ == storage::RunState::stopped && !is_written &&
       (disk_.view().report.command != launcher_.own.named.command ||
-       !disk_.lack_of_majority(ending, false).empty())) {
+       !disk_.lack_of_majority(ending, false, /*is_live=*/true).empty())) {
     return false;
   }
   if (run_ == 0) std::tie(run_, attempt_) = std::pair(newest.run, newest.newest_claim);

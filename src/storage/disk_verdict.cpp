@@ -53,8 +53,8 @@ class Judge {
     if (std::string why = misfit(*record, terms_); !why.empty()) return {Kind::refuse, why};
     Votes votes;
     for (const std::size_t at : counted_) disks_[at].listing.add_to(votes);
-    if (std::string why = lack_of_majority(*record, votes); !why.empty() && !terms_.lost_disks)
-      return {Kind::wait, why};
+    const std::string lack = lack_of_majority(*record, votes, terms_.is_live);
+    if (!lack.empty() && !terms_.lost_disks) return {Kind::wait, lack};
     // A disk gets a record before any parts, so it has lost one.
     const auto has_only_parts = [this](std::size_t at) {
       return states_[at] == FolderState::empty && disks_[at].listing.checkpoints > 0;

@@ -39,6 +39,7 @@ struct DiskTerms {
   std::uint64_t ranks = 0;      // These two are the job's, as in a DiskRecord.
   std::uint64_t layout = 0;
   bool lost_disks = false;  // It needs no majority, and an empty folder will stay so.
+  bool is_live = false;     // It has claimed the disks already. See lack_of_majority().
 };
 
 struct DiskVerdict {

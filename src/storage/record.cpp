@@ -48,15 +48,16 @@ DiskSet choose_voters(const Candidates& here, const DiskSet& last) {
   return {voters.front(), senior, voters.back()};
 }
 
-std::string lack_of_majority(const DiskRecord& record, const Votes& votes) {
+std::string lack_of_majority(const DiskRecord& record, const Votes& votes, bool is_live) {
   const auto is_original = [&](DiskName disk) {
     return votes.originals.contains(disk) || (!record.checkpoint && votes.blank.contains(disk));
   };
-  for (const DiskSet& recorded : record.disk_sets) {
-    const std::size_t present = std::ranges::count_if(recorded, is_original);
-    if (2 * present > recorded.size()) continue;
+  for (DiskSet recorded : record.disk_sets) {
     // The senior of two may have gone on alone, so the junior cannot vouch for a copy of it.
     const bool has_a_senior = std::ranges::adjacent_find(recorded) != recorded.end();
+    if (!is_live) recorded.erase(std::ranges::unique(recorded).begin(), recorded.end());
+    const std::size_t present = std::ranges::count_if(recorded, is_original);
+    if (2 * present > recorded.size()) continue;
     if (are_all_here(votes.folders, recorded)) {
       if (!has_a_senior || present == 0) continue;
       return "the senior of the run's two disks is here only as a copy or a backup, which may be "

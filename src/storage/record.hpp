@@ -84,6 +84,9 @@ DiskSet choose_voters(const Candidates& here, const DiskSet& last);
 
 // Empty if the job has, of each of the record's sets, a majority of the originals. Copies
 // count too if no disk of that set is missing, but the senior's only if the junior is a copy too.
-std::string lack_of_majority(const DiskRecord& record, const Votes& votes);
+//
+// The senior's second vote counts only for a job that `is_live`, and so knows the newest record by
+// itself. To one that begins, the senior may be a snapshot, which only the junior can show.
+std::string lack_of_majority(const DiskRecord& record, const Votes& votes, bool is_live = false);
 
 }  // namespace gridcast::storage

@@ -105,6 +105,15 @@ class BothKeepersOfARankAreAway(TroubledRun):
         self.assert_goes_on(unless=given_up)
 
 
+# journal/bugs/one-lost-disk-of-two-strands-a-run.md
+one_of_two_is_too_few = known_issue(
+    "stranded run",
+    trigger="A run on two machines loses its power, and one of its disks.",
+    effect="It goes on only once a person gives `--lost-disks`.",
+    way_round="Use three machines or more, or a shared folder.",
+)
+
+
 class OneLostDisk(TroubledRun):
     def test_is_outlived_if_the_run_was_created_on_it(self) -> None:
         self.plan(3)
@@ -125,15 +134,11 @@ class OneLostDisk(TroubledRun):
         shutil.rmtree(self.disk(lost))
         self.assert_resumes(confirmed, unless=WAITS_FOR_DISKS)
 
+    @one_of_two_is_too_few
     def test_is_outlived_by_a_run_on_two_machines(self) -> None:
         self.lose_one_of_two(1)
 
-    @known_issue(
-        "stranded run",
-        trigger="A run on two machines loses the disk on which it began.",
-        effect="It goes on only once a person gives `--lost-disks`.",
-        way_round="Use three machines or more, or a shared folder.",
-    )
+    @one_of_two_is_too_few
     def test_is_outlived_by_a_run_on_two_machines_if_it_began_there(self) -> None:
         self.lose_one_of_two(0)
 

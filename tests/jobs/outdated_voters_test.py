@@ -22,9 +22,11 @@ class NoRunGoesBack(TroubledRun):
         self.under_way()
         self.cut_power()
         shutil.copytree(self.disk(0), self.folder / "backup")
-        for at in set(range(self.count)) - {1}:
-            self.start(at)
+        self.start_all()
+        self.machines[hosts].must_say("stands by")
         self.must_go_on()
+        self.cut_power(1)
+        self.machines[hosts].must_say("] confirmed")
         self.must_go_on()
         confirmed = self.cut_power()
         shutil.rmtree(self.disk(0))

@@ -36,6 +36,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model disks 2 2 1)
   add_test(NAME model.ADiskThatIsPutBackFromABackupTakesNoRunBack
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model backups 1)
+  add_test(NAME model.ASnapshotAloneTakesNoRunBack
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model backups 3)
   add_test(NAME model.DisksThatBelongToMachinesLoseNothingAndBeginNoAttemptInVain
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model seats 3 2 1 1 1)
   add_test(NAME model.AnAttemptHasOneFirstMapThoughItLacksANode

@@ -6,8 +6,9 @@
 // disk, and writing a file is apart from looking for a rival's. An attempt that is never scheduled
 // again has lost its power. Any attempt may have any number, since one that is too low only fails
 // its claim. With BACKUPS, the power fails once, and a disk is put back as it was at the
-// start, or at any time if that is 2. In a save, disk 2 may be idle: it then gets no parts, and a
-// record only if its vote is needed. It checks that:
+// start, or at any time if that is 2. With 3 it is a snapshot, which passes for the disk. In a
+// save, disk 2 may be idle: it then gets no parts, and a record only if its vote is needed.
+// It checks that:
 //
 // 1. No attempt begins from a checkpoint that is older than one which an older attempt confirms,
 //    even later. None begins without the run's record.
@@ -25,6 +26,7 @@
 // begins on set 0. Sets 1 and 2 are majorities of it, and sets 3 to 5 are not.
 #define SET(n) \
   ((n) == 0 -> 14 : ((n) == 1 -> 12 : ((n) == 2 -> 7 : ((n) == 3 -> 3 : ((n) == 4 -> 1 : 8)))))
+#define FIRST_SET (BACKUPS == 3)  // Snapshots begin on set 1 instead, which has two disks.
 // `copies` are the disks that were put back, until they get their next record. The code gives those
 // new names, which only delays their votes.
 // Disk 3 began as a copy of disk 1, and answers for that only in a set that lacks its own name.
@@ -41,6 +43,10 @@
 #define IS_QUORUM(some, list) \
   (SUFFICES(some, list, 0) && SUFFICES(some, list, 1) && SUFFICES(some, list, 2) && \
    SUFFICES(some, list, 3) && SUFFICES(some, list, 4) && SUFFICES(some, list, 5))
+// But no attempt begins on the word of a senior alone, which may be a snapshot.
+#define LACKS_ONE(some, list, n) (HAS(list, n) && !ALL_ARE_HERE(some, n))
+#define MAY_BEGIN(some, list) \
+  (IS_QUORUM(some, list) && !LACKS_ONE(some, list, 1) && !LACKS_ONE(some, list, 3))
 #define HERE (SET(reach) & ~idle)
 #define EACH_DISK(steps) \
   do :: atomic { disk < DISKS && !HAS(HERE, disk) -> disk++ } \
@@ -59,7 +65,7 @@ bool begins_empty;
 // A run's record is twice the number of its attempt, plus 1 if it tells of the ending.
 #define HAS_ENDED(named) ((named) % 2)
 
-byte claim[DISKS], parts[DISKS], named[DISKS], copies;
+byte claim[DISKS], parts[DISKS], named[DISKS], copies, snapshots;
 byte started, powerless;  // A bit for each attempt.
 Record record[DISKS];
 // Only the checks read these.
@@ -72,6 +78,14 @@ byte beside_idle;  // A bit for each checkpoint that was written while disk 2 wa
 #define IS_WHOLE(c) (IS_ON(c, 0) && IS_ON(c, 1) && IS_ON(c, 2) && IS_ON(c, 3))
 #define MAY_VOTE(disk) (!HAS(SET(own.last), disk) || record[disk].stamp > 0)
 #define LACKS_PARTS ((HERE & ~written_to[own.checkpoint]) != 0)
+// No rule helps if a snapshot is here, and other voters bear it out that all know too little.
+#define KNOWS_AS_MUCH(d, e) \
+  (record[d].stamp >= record[e].stamp && named[d] >= named[e] && claim[d] >= claim[e])
+#define KNOWS_ALL(d) (HAS(HERE & OTHER_VOTERS, d) && \
+  KNOWS_AS_MUCH(d, 0) && KNOWS_AS_MUCH(d, 1) && KNOWS_AS_MUCH(d, 2) && KNOWS_AS_MUCH(d, 3))
+#define OTHER_VOTERS (PLACES(HERE, own.last) & SET(own.last) & ~snapshots)
+#define IS_MISLED ((HERE & snapshots) != 0 && OTHER_VOTERS != 0 && \
+  !(KNOWS_ALL(0) || KNOWS_ALL(1) || KNOWS_ALL(2) || KNOWS_ALL(3)))
 
 inline raise(number, to) { number = (number < to -> to : number) }
 inline require_newest() { if :: claim[disk] > self -> goto end :: else fi }
@@ -135,13 +149,13 @@ proctype backup() {
   byte disk, old_claim, old_parts, old_named;
   Record old;
   atomic {
-    started == 0 || BACKUPS == 2 -> select(disk : 1 .. 3);
+    started == 0 || BACKUPS == 2 -> select(disk : (1 + FIRST_SET) .. 3);
     COPY(old, record[disk]); old_claim = claim[disk]; old_parts = parts[disk]; old_named = named[disk]
   }
   atomic {
-    powerless = started; copies = 1 << disk;
+    powerless = started; lost = 1 << disk;
     COPY(record[disk], old); claim[disk] = old_claim; parts[disk] = old_parts; named[disk] = old_named;
-    lost = copies
+    if :: BACKUPS == 3 -> snapshots = lost :: else -> copies = lost fi
   }
 }
 
@@ -153,7 +167,7 @@ proctype attempt(byte self) provided (!HAS(powerless, _pid)) {
   EACH_DISK(claim_and_list());
   atomic {
     if
-    :: own.stamp > 0 && IS_QUORUM(HERE, own.sets) && !HAS_ENDED(newest_named)
+    :: own.stamp > 0 && MAY_BEGIN(HERE, own.sets) && !HAS_ENDED(newest_named) && !IS_MISLED
     :: else -> goto end
     fi;
     assert(own.stamp > 0 && (ended_by == 0 || ended_by > self));
@@ -207,9 +221,11 @@ end:
 init {
   byte n;
   atomic {
-    if :: BACKUPS != 1 -> begins_empty = true :: SAVERS > 0 fi;
-    written_to[0] = SET(0);
-    for (n : 1 .. 3) { record[n].stamp = 1; record[n].sets = 1; parts[n] = 1 }
+    if :: BACKUPS % 2 == 0 -> begins_empty = true :: SAVERS > 0 fi;
+    written_to[0] = SET(FIRST_SET);
+    for (n : 1 + FIRST_SET .. 3) {
+      record[n].stamp = 1; record[n].sets = 1 << FIRST_SET; record[n].last = FIRST_SET; parts[n] = 1
+    }
     for (n : 1 .. ATTEMPTS) { run attempt(n) }
     if :: BACKUPS -> run backup() :: else fi
   }

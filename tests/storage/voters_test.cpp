@@ -44,12 +44,35 @@ TEST(Voters, ThatAreTwoLeaveTheSecondVoteWithTheSenior) {
   EXPECT_THAT(choose_voters({.holders = {2, 1}}, {1, 2}), ElementsAre(1, 2, 2));
 }
 
-TEST(TwoDisks, GoOnWithoutTheJuniorWhichThenCannotTakeTheRunBack) {
+// The junior's folder is exchanged for an empty one under a running job, and put back afterwards.
+void save_without_the_junior(const DiskJob& job, int mark) {
+  job.run([&](Communicator& world) {
+    Marked old(world.rank(), 0);
+    EXPECT_TRUE(world.restore(old.state()));
+    if (world.rank() == 0) fs::rename(job.disk(1), job.disk(8));
+    EXPECT_TRUE(world.barrier());
+    EXPECT_TRUE(world.save(Marked(world.rank(), mark).state()));
+    EXPECT_TRUE(world.flush());
+  });
+  fs::rename(job.disk(1), job.disk(9));
+  fs::rename(job.disk(8), job.disk(1));
+}
+
+TEST(TwoDisks, BeginNoJobWithTheSeniorAloneUnlessItIsToldTo) {
   DiskJob job;
   job.shape = {2, 2};
   job.save(1);
   job.disk_of_row = {0, 2};
-  job.save(2);
+  EXPECT_THAT(job.restored(), HasSubstr("only 1 of the run's 2 disks"));
+  job.settings.lost_disks = true;
+  EXPECT_EQ(job.restored(), "mark 1");
+}
+
+TEST(TwoDisks, GoOnWithoutTheJuniorWhichThenCannotTakeTheRunBack) {
+  DiskJob job;
+  job.shape = {2, 2};
+  job.save(1);
+  save_without_the_junior(job, 2);
   job.disk_of_row = {3, 1};
   EXPECT_THAT(job.restored(), HasSubstr("only 1 of the run's 2 disks"));
   job.disk_of_row = {0, 1};
@@ -71,8 +94,7 @@ TEST(TwoDisks, DoNotGoOnFromABackupOfTheSeniorBesideAJuniorThatItHadReplaced) {
   job.shape = {2, 2};
   job.save(1);
   merge(job.disk(0), job.disk(2));
-  job.disk_of_row = {0, 3};
-  job.save(2);
+  save_without_the_junior(job, 2);
   job.disk_of_row = {2, 1};
   EXPECT_THAT(job.restored(), HasSubstr("is here only as a copy"));
 }
