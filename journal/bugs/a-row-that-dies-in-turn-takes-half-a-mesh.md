@@ -21,5 +21,24 @@ It now waits until node 0 has that map.
 
 **Cost.** If the piece that can win has under half of the ranks, some of them must keep two copies, and need seven states. A 5x6 mesh with a column of spares is such a case.
 
-**What no partner can mend.** On a 6x3 mesh with two rows a machine, let row 2 die and then row 3: rows 4 and 5 go on. In the other order rows 0 and 1 do. One copy of row 2's states cannot be in both.
-`jobs.AMeshWithTwoRowsOnEachMachine` shows that on 6x2.
+## A middle machine of several rows
+
+On a 6x3 mesh with two rows a machine, let row 2 die and then row 3: rows 4 and 5 go on. In the other order rows 0 and 1 do. One copy of row 2's states cannot be in both, so this was first left open.
+
+**Fix.** A rank that some loss could take with its partner gets a second partner (`grid/second_partners.hpp`). Both copies travel in the save's one exchange, so one outcome still confirms everything, for requests too.
+A restore surveys and fetches them like any other, and remakes them in one more step. `checkpoints.pml` does not have them: they only add holders of the confirmed image.
+
+| not taken | why |
+| --- | --- |
+| Letting only one side win | It changes who may vote, and stops jobs that go on today. |
+| Keeping them as stand-ins' copies | A move replaces those, and a survey has room for one holder of each kind. |
+| A second exchange in each save | A request is one collective, and a death between the two would find the copy missing. |
+
+**Tests.** `jobs.AMeshWithTwoRowsOnEachMachine.*`, `engine.SecondPartners.*` and `grid.SingleFaults.TakeNoStateWithBothPartnersAndCostASecondOnlyIfNoneIsSafe`.
+The first could never have passed from the top: rank 0 is left out there, so its next restore rightly gives `evicted`. It now judges the one after that.
+
+**Cost.** On that mesh the outer ranks keep two copies, and need seven states. A rank with two partners sends from a buffer of two more states, since an exchange's messages lie end to end.
+Such a job has no stand-ins. In every job, a survey's entries grow from 16 bytes to 24.
+
+**What is left.** The second is chosen after the first. Of all jobs of up to 12 nodes, 36 ranks would be safe with another pair and are not with theirs. All are on meshes that already lack a node or a link.
+A second copy whose keeper moves is not entrusted to anybody, so it is missing until the restore that follows the move.

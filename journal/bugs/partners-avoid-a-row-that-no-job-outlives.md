@@ -13,5 +13,11 @@ But row 0 is half of the grid and has its lowest node, so no job in memory outli
 
 **Test.** `jobs.TwoRowsWithSparesInOne.*`, with their controls, and `grid.SingleFaults.CostANodeASecondCopyOnlyIfNoOtherChoiceIsSafe`.
 
-**Cost.** A row or machine that is half of the grid, and has its lowest node and most of its ranks, now keeps some of its own copies. If its nodes die one by one, the rest go on without a checkpoint in memory.
-`jobs.TwoRowsWithSparesInOne.outlive_the_first_row_in_turn_with_three_spares` shows that.
+**A mistake in it.** A job does outlive that row if its nodes die one by one, and the row now kept some of its own copies. So the rest went on without a checkpoint.
+`CutOffs` now counts such a half among the losses that a job may outlive. Rank 0 is safe from its column only in row 0, and from its row only on rank 4, so it has [two partners](a-row-that-dies-in-turn-takes-half-a-mesh.md#a-middle-machine-of-several-rows).
+`outlive_the_first_row_in_turn_with_three_spares` shows it, and `Partners.KeepTwoCopiesRatherThanOneFromTheirOwnRow` has its first grid again.
+
+**Cost.** The copies pile up again, as they must: four states can outlive row 0 only on rank 4. So `need_five_states_a_rank_with_three_spares` is expected to fail. No choice of partners passes both tests.
+
+**What is left.** With disks, if that half is a machine, its copies still [go to the other's disk alone](states-pile-up-on-one-rank.md). To keep them in memory too would refuse every save of a run whose memory is limited as the manual asks, with no fault at all.
+The job has its checkpoint on disk, as when that machine dies at once. `jobs.TwoMachinesWithDisksAndSparesOnOne` is expected to fail.

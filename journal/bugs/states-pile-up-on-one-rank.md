@@ -17,6 +17,7 @@ Each such round takes a save, so a checkpoint is confirmed that many saves later
 
 **What is left.** Where the job outlives a loss of over half of its ranks, the rest must have more than one copy each. Only copies on idle spares could end that, and those run no rank that could keep one.
 `jobs.MostRanksOnOneSide` shows it. A job with disks and `--racks` also still keeps the larger machine's copies in memory, as `does_not_keep_them_all_in_another_rack_either` shows.
+That was left on purpose. Its rack has just half of the nodes, so to send those copies to disk alone would [lose them from memory](partners-avoid-a-row-that-no-job-outlives.md) if its nodes die in turn.
 
 **A sixth state that was none.** With states of 60 MB, a save was once refused on the ranks that write such copies, under a `ulimit -d` of seven states and 80 MB. That did not repeat.
 A log of long allocations shows four images on those ranks, and no more. But as its link threads started, at a moment that varies, each process set 64 MiB aside for packets. With the threads' stacks, that left 28 MB of the limit.

@@ -19,6 +19,8 @@ struct Holding {
   std::uint64_t has_saved_by_request : 1 = 0;
   std::uint32_t copy_on = 0;    // 1 + the rank that has its copy.
   std::uint32_t escrow_on = 0;  // Likewise.
+  std::uint32_t second_on = 0;  // Likewise.
+  std::uint32_t unused = 0;     // All bytes are sent and hashed, so none may be padding.
 
   using Place = std::uint32_t Holding::*;
 
@@ -72,6 +74,9 @@ class CheckpointSteps {
   Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
   std::vector<PeerCount> copies_to_keep(const std::vector<std::size_t>& sizes);
   const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }
+  const std::vector<SecondPartner>& second_partners() {
+    return store_.second_partners(*era_, handle_.identity().homes);
+  }
   // For pattern_name(), of a step whose messages change with the partners and stand-ins.
   std::string with_damage(const char* step) const {
     return store_.agreed_damage(*era_).empty() ? step
@@ -100,6 +105,9 @@ class CheckpointSteps {
   Outcome hear_of_damage(base::Bytes told, std::size_t size);
   Outcome copy_in_pieces(std::size_t count);
   Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes, Piece piece, bool blocks);
+  void add_second_partners(const std::function<std::size_t(Rank)>& size_of);
+  Call copy_with_second_partners(PendingCall& pending, const std::vector<std::size_t>& sizes);
+  Outcome remake_second_copies();
   Outcome stop(Outcome saved);
   Outcome find_checkpoint();
   Outcome survey();

@@ -5,11 +5,12 @@
 namespace gridcast::client {
 namespace {
 
-std::vector<Rank> partners_in(const engine::NewEra& era, const RankTable& homes,
-                              const FailureDomains& domains) {
+std::pair<std::vector<Rank>, std::vector<SecondPartner>> partners_in(
+    const engine::NewEra& era, const RankTable& homes, const FailureDomains& domains) {
   const RankTable ranks(homes.shape(), homes.per_node(),
                         Holders(homes.holders().spares(), era.moves));
-  return choose_partners(ranks, domains, era.ports);
+  const std::vector<Rank> partners = choose_partners(ranks, domains, era.ports);
+  return {partners, choose_second_partners(ranks, domains, partners)};
 }
 
 }  // namespace
@@ -39,12 +40,23 @@ std::span<std::byte> Images::of(Rank rank) const {
   return {};
 }
 
+Images Images::split_off_after(std::size_t count) {
+  Images rest;
+  if (count == list_.size()) return rest;
+  rest.list_.assign(list_.begin() + static_cast<std::ptrdiff_t>(count), list_.end());
+  for (const PeerCount& image : rest.list_) rest.size_ += image.count;
+  list_.resize(count);
+  size_ -= rest.size_;
+  rest.bytes_ = std::shared_ptr<std::byte[]>(bytes_, bytes_.get() + size_);
+  return rest;
+}
+
 void CheckpointStore::catch_up(int incarnation) {
   if (const std::shared_ptr<PendingCall> request = std::exchange(request_, {}).lock())
     request->session->await(*request, std::nullopt);
   if (is_draft_confirmed_.exchange(false)) {
     std::swap(confirmed, draft);
-    draft.escrow = {};
+    draft.escrow = draft.seconds = {};
     if (era_of_request) follow_map_of_request(*era_of_request);
   }
   era_of_request.reset();
@@ -98,10 +110,16 @@ const std::vector<Rank>& CheckpointStore::partners(const engine::NewEra& era,
   if (partners_.empty() || partners_era_ != era.number) {
     const FailureDomains present = domains(era);
     harmless_damage_ = {present.dead, present.cuts};
-    partners_ = partners_in(era, homes, present);
+    std::tie(partners_, second_partners_) = partners_in(era, homes, present);
     partners_era_ = era.number;
   }
   return partners_;
+}
+
+const std::vector<SecondPartner>& CheckpointStore::second_partners(const engine::NewEra& era,
+                                                                   const RankTable& homes) {
+  partners(era, homes);
+  return second_partners_;
 }
 
 bool CheckpointStore::would_change_partners(const GridDamage& damage, const engine::NewEra& era,
@@ -111,7 +129,7 @@ bool CheckpointStore::would_change_partners(const GridDamage& damage, const engi
   FailureDomains changed = domains(era);
   changed.dead = damage.dead;
   changed.cuts = damage.cuts;
-  if (partners_in(era, homes, changed) != present) return true;
+  if (partners_in(era, homes, changed) != std::pair(present, second_partners_)) return true;
   harmless_damage_ = GridDamage(damage);
   return false;
 }

@@ -9,7 +9,7 @@
 #include "client/disk_state.hpp"
 #include "client/image_memory.hpp"
 #include "client/state.hpp"
-#include "grid/partners.hpp"
+#include "grid/second_partners.hpp"
 
 namespace gridcast::client {
 
@@ -23,6 +23,8 @@ class Images {
   const std::vector<PeerCount>& list() const { return list_; }  // Ascending by rank.
   std::span<std::byte> bytes() const { return {bytes_.get(), size_}; }
   std::span<std::byte> of(Rank rank) const;
+  // It keeps its first `count` images, and gives the rest, which stay where they lie.
+  Images split_off_after(std::size_t count);
 
  private:
   std::vector<PeerCount> list_;
@@ -34,8 +36,9 @@ class Images {
 // A rank's share of one checkpoint.
 struct CheckpointShare {
   Images own;
-  Images copies;  // Of the ranks whose partner it is.
-  Images escrow;  // What it keeps as a stand-in: after a restore, or while ranks move.
+  Images copies;   // Of the ranks whose partner it is.
+  Images seconds;  // Of those whose second partner it is.
+  Images escrow;   // What it keeps as a stand-in: after a restore, or while ranks move.
 };
 
 using engine::GridDamage;
@@ -59,6 +62,8 @@ class CheckpointStore {
   FailureDomains domains(const engine::NewEra& era) const;
   // By rank. See grid/partners.hpp.
   const std::vector<Rank>& partners(const engine::NewEra& era, const RankTable& homes);
+  const std::vector<SecondPartner>& second_partners(const engine::NewEra& era,
+                                                    const RankTable& homes);
   // These two are for new_partners.cpp. The second takes an encoded GridDamage, since what follows
   // from an agreed outcome must need no memory.
   bool would_change_partners(const GridDamage& damage, const engine::NewEra& era,
@@ -78,6 +83,7 @@ class CheckpointStore {
   } unsent;
   CheckpointShare confirmed;
   CheckpointShare draft;
+  Images outgoing;                 // A rank with two partners sends its image twice from here.
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
   bool has_saved_by_request = false;
   std::shared_ptr<const engine::NewEra> era_of_request;  // Until this has caught up with it.
@@ -94,6 +100,7 @@ class CheckpointStore {
   std::atomic<bool> is_draft_confirmed_ = false;
   std::weak_ptr<PendingCall> request_;
   std::vector<Rank> partners_;
+  std::vector<SecondPartner> second_partners_;
   engine::Era partners_era_ = 0;
   GridDamage harmless_damage_;  // It is known to give `partners_`.
   base::Bytes agreed_damage_;   // If there is any, it replaces that of this era's first map:

@@ -30,6 +30,7 @@
 //
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 // disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
+// second_copies.cpp has what is added where some ranks have two partners.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -277,6 +278,9 @@ Request CheckpointSteps::start_save() {
 Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes, Piece piece,
                            bool blocks) {
   CheckpointShare& draft = store_.draft;
+  draft.seconds = {};
+  if (!second_partners().empty()) return copy_with_second_partners(pending, sizes);
+  store_.outgoing = {};
   const std::size_t whole = sizes[self_];
   const std::size_t length = piece.length(whole);
   const bool packs_afterwards = !packed_ && !store_.confirmed.escrow.list().empty() &&
@@ -331,11 +335,13 @@ Outcome CheckpointSteps::restore() {
   if (is_world()) store_.claims_to_compare = 0;
   Outcome outcome = find_checkpoint();
   for (const auto& [kept, kept_on] : {std::pair(&CheckpointShare::copies, &Holding::copy_on),
+                                      std::pair(&CheckpointShare::seconds, &Holding::second_on),
                                       std::pair(&CheckpointShare::escrow, &Holding::escrow_on)}) {
     const auto is_found = [on = kept_on](const Holding& it) { return it.is_to_fetch(on); };
     if (!failed(outcome) && std::ranges::any_of(holdings_, is_found))
       outcome = fetch(kept, kept_on);
   }
+  if (!failed(outcome) && !second_partners().empty()) outcome = remake_second_copies();
   if (!failed(outcome)) outcome = remake();
   if (disk_ && !failed(outcome)) store_.may_lack_room_for_forms = true;
   if (disk_) disk_->end_restore(outcome);
@@ -369,6 +375,7 @@ Outcome CheckpointSteps::survey() {
 Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held) {
   return step("survey", [&](PendingCall& /*pending*/) {
     image();
+    partners();  // They decide which steps follow, so a want of memory must show here.
     held.assign(group > 1 ? ranks_ / group + 2 : ranks_, {});
     holdings_.reserve(ranks_);
     holdings_.resize(held.size() + 1);
@@ -382,6 +389,7 @@ Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held
     };
     const auto here = static_cast<std::uint32_t>(self_ / group * group) + 1;
     for (const PeerCount& kept : store_.confirmed.copies.list()) entry(kept).copy_on = here;
+    for (const PeerCount& kept : store_.confirmed.seconds.list()) entry(kept).second_on = here;
     for (const PeerCount& kept : store_.confirmed.escrow.list()) entry(kept).escrow_on = here;
     for (const PeerCount& kept : store_.confirmed.own.list()) {
       Holding& own = entry(kept);
@@ -418,7 +426,8 @@ bool CheckpointSteps::spread_over_groups(Rank group) {
   holdings_.resize(ranks_);
   for (Rank rank = ranks_ - 1; rank > 0; --rank) {
     Holding& holding = holdings_[rank] = holdings_[rank / group];
-    for (const Holding::Place place : {&Holding::copy_on, &Holding::escrow_on}) {
+    for (const Holding::Place place :
+         {&Holding::copy_on, &Holding::second_on, &Holding::escrow_on}) {
       if (holding.*place != 0) holding.*place += rank % group;
     }
   }
@@ -439,7 +448,7 @@ Outcome CheckpointSteps::no_checkpoint(const OutcomeData& survey) const noexcept
 bool CheckpointSteps::each_has_one_partner() {
   std::vector<bool> keeps_a_copy(ranks_);
   for (const Rank partner : partners()) keeps_a_copy[partner] = true;
-  return std::ranges::count(keeps_a_copy, false) == 0;
+  return std::ranges::count(keeps_a_copy, false) == 0 && second_partners().empty();
 }
 
 // A disk gets its copies from the partners. A request cannot go in pieces.

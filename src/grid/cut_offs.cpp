@@ -62,7 +62,11 @@ bool can_outvote_in_turn(const Map& map, const Set& piece, const Set& machine,
     if (beaten == rivals.end()) return false;
     rivals.erase(beaten);
   }
-  return true;
+  // A lone node must also outvote the last of the machine's, which is beside it.
+  const NodeId first = node_id(piece.find_first());
+  return piece.count() > 1 || voters == piece ||
+         std::ranges::any_of(map.around(first),
+                             [&](NodeId it) { return voters[index(it)] && it > first; });
 }
 
 // The map, with each connected *patch* of a machine's nodes drawn as one point. Every rank makes a
@@ -72,7 +76,7 @@ class Patches {
   Patches(const Map& map, const Placement& placement);
 
   // It notes what that cuts off.
-  Aftermath lose(std::size_t machine);
+  Aftermath lose(std::size_t machine, bool with_halves = false);
   void add_losses_to(CutOffs::Losses& by_node) const;
 
  private:
@@ -181,8 +185,7 @@ bool Patches::is_quorum_once_spares_die(Count some) const {
   return 2 * some.holders >= holders_ && some.nodes > holders_ - some.holders;
 }
 
-// The pieces that some order of the machine's deaths leaves in charge. If there are several, no
-// partner is safe for the machine's own ranks, and only one with over half of the rest counts.
+// The pieces that some order of the machine's deaths leaves in charge.
 std::vector<Set> Patches::winners_in_turn(const Set& machine,
                                           const std::vector<Set>& pieces) const {
   std::vector<Set> winners;
@@ -194,24 +197,23 @@ std::vector<Set> Patches::winners_in_turn(const Set& machine,
     if (can_outvote_in_turn(map_, nodes_of(piece), nodes_of(machine), std::move(rivals)))
       winners.push_back(piece);
   }
-  if (winners.size() < 2 || count(machine).holders == 0) return winners;
-  std::erase_if(winners,
-                [&](const Set& it) { return 2 * count(it).nodes <= count(~machine).nodes; });
   return winners;
 }
 
-Aftermath Patches::lose(std::size_t machine) {
+Aftermath Patches::lose(std::size_t machine, bool with_halves) {
   using enum Aftermath;
   Set lost(patches_.size());
   for (const std::size_t at : of_machine_[machine]) lost.set(at);
   const Count gone = count(lost);
   const Count rest{live_ - gone.nodes, holders_ - gone.holders};
   const bool has_quorum = is_quorum(rest, !lost[0]);
-  if (!has_quorum && !is_quorum_once_spares_die(rest)) return ends;
+  const bool may_outlive =
+      has_quorum || (with_halves && rest.nodes == gone.nodes && gone.nodes > 1);
+  if (!may_outlive && !is_quorum_once_spares_die(rest)) return ends;
   const std::vector<Set> pieces = pieces_without(lost);
   if (has_quorum && pieces.empty()) return goes_on;
-  Aftermath best = has_quorum ? may_go_on : goes_on_if_spares_die;
-  const std::vector<Set> winners = has_quorum ? winners_in_turn(lost, pieces) : std::vector<Set>();
+  Aftermath best = may_outlive ? may_go_on : goes_on_if_spares_die;
+  const std::vector<Set> winners = may_outlive ? winners_in_turn(lost, pieces) : std::vector<Set>();
   for (const Set& piece : pieces) {
     const Count own = count(piece);
     const bool wins_in_turn = std::ranges::count(winners, piece) > 0;
@@ -268,14 +270,14 @@ Patches after_losing_each_node(const Map& map) {
 
 }  // namespace
 
-CutOffs::CutOffs(const Map& map, std::initializer_list<Placement> placements)
+CutOffs::CutOffs(const Map& map, std::initializer_list<Placement> placements, bool with_halves)
     : placements_(placements) {
   for (const Placement& placement : placements) {
     auto& aftermaths = aftermaths_.emplace_back(placement.machines(), Aftermath::ends);
     if (placement.machines() == 1) continue;
     Patches patches(map, placement);
     for (std::size_t machine = 0; machine < aftermaths.size(); ++machine)
-      aftermaths[machine] = patches.lose(machine);
+      aftermaths[machine] = patches.lose(machine, with_halves);
     patches.add_losses_to(losses_);
   }
   // On a whole grid, a node cuts others off only if it is a row or a column.
@@ -293,6 +295,20 @@ int CutOffs::that_take(NodeId one, NodeId other, Aftermath at_least) const {
   if (found == losses_.end()) return 0;
   return static_cast<int>(std::ranges::count_if(
       found->second, [&](const Set& loss) { return loss[index(one)] && loss[index(other)]; }));
+}
+
+int CutOffs::that_may_take_all(NodeId one, NodeId other, NodeId third) const {
+  int count = 0;
+  for (std::size_t at = 0; at < placements_.size(); ++at) {
+    if (without_both(at, one, other) >= Aftermath::may_go_on && without_both(at, one, third))
+      ++count;
+  }
+  const auto found = losses_.find(Aftermath::may_go_on);
+  if (found == losses_.end()) return count;
+  for (const Set& loss : found->second) {
+    if (loss[index(one)] && loss[index(other)] && loss[index(third)]) ++count;
+  }
+  return count;
 }
 
 }  // namespace gridcast

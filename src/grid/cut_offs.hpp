@@ -33,8 +33,10 @@ enum class Aftermath : std::uint8_t {
 
 class CutOffs {
  public:
-  // Any one node may be lost, or any one "machine" of any of these placements.
-  CutOffs(const Map& map, std::initializer_list<Placement> placements);
+  // Any one node may be lost, or any one "machine" of any of these placements. One that has
+  // just half of the nodes, and the lowest, can be outlived only in turn. That counts if
+  // `with_halves`.
+  CutOffs(const Map& map, std::initializer_list<Placement> placements, bool with_halves = true);
 
   // Of the machine that both nodes have in that one of the placements, if they have the same.
   std::optional<Aftermath> without_both(std::size_t placement, NodeId one, NodeId other) const;
@@ -42,6 +44,8 @@ class CutOffs {
   // or only a part of what another does, is not counted. So a whole mesh has four at most, one for
   // each edge.
   int that_take(NodeId one, NodeId other, Aftermath at_least) const;
+  // Likewise for three nodes and `may_go_on`, but with the losses that cut nobody off.
+  int that_may_take_all(NodeId one, NodeId other, NodeId third) const;
 
   using Losses = std::map<Aftermath, std::vector<boost::dynamic_bitset<>>>;
 

@@ -221,22 +221,24 @@ Map map_of(const RankTable& ranks, const FailureDomains& domains) {
 }  // namespace
 
 Overlap::Overlap(const RankTable& ranks, const FailureDomains& domains)
-    : Overlap(domains, map_of(ranks, domains)) {
+    : Overlap(domains, map_of(ranks, domains), choose_disk_copies(ranks, domains).empty()) {
   for (const DiskCopy& copy : choose_disk_copies(ranks, domains)) {
     const std::size_t node = index(ranks.holder(copy.of));
     machines_[node] = domains.machines.machines() + node;
   }
 }
 
-Overlap::Overlap(const FailureDomains& domains, const Map& map)
+Overlap::Overlap(const FailureDomains& domains, const Map& map, bool with_halves)
     : shape_(map.shape()),
       has_disks_(domains.has_disks),
       machines_(groups(shape_, domains.machines, domains.has_disks)),
       racks_(groups(shape_, domains.racks, domains.has_disks)),
       planned_(groups(shape_, domains.planned, domains.has_disks)),
-      cut_offs_(map, {domains.machines, Placement::row_on_each_machine(shape_),
-                      Placement::blocks(shape_, shape_.rows, 1)}),
-      cut_offs_by_racks_(map, {domains.racks}) {}
+      cut_offs_(map,
+                {domains.machines, Placement::row_on_each_machine(shape_),
+                 Placement::blocks(shape_, shape_.rows, 1)},
+                with_halves),
+      cut_offs_by_racks_(map, {domains.racks}, with_halves) {}
 
 std::vector<std::size_t> Overlap::groups(const Shape& shape, const Placement& placement,
                                          bool avoids_large_ones) {
@@ -282,6 +284,11 @@ int Overlap::operator()(NodeId one, NodeId other) const {
     overlap = 2 * overlap + (is_shared ? 1 : 0);
   }
   return overlap;
+}
+
+std::pair<int, int> Overlap::losses_of(NodeId one, NodeId other, NodeId third) const {
+  return {cut_offs_.that_may_take_all(one, other, third),
+          cut_offs_by_racks_.that_may_take_all(one, other, third)};
 }
 
 std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,

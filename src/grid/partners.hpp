@@ -24,6 +24,7 @@
 //    augmenting path, as in any bipartite matching. If there is none, they try again without
 //    the wishes that guard against no loss that the job outlives. Only then does a node keep two
 //    copies, as it must if one loss takes most of the ranks.
+// 4. If no one partner is safe from every loss, there is a second (second_partners.hpp).
 #pragma once
 
 #include "grid/cut_offs.hpp"
@@ -53,9 +54,11 @@ class Overlap {
   Overlap(const RankTable& ranks, const FailureDomains& domains);
   int operator()(NodeId one, NodeId other) const;
   int without_wishes(NodeId one, NodeId other) const { return (*this)(one, other) >> kWishes; }
+  // How many losses take all three nodes, of those that the job may outlive. Racks' come second.
+  std::pair<int, int> losses_of(NodeId one, NodeId other, NodeId third) const;
 
  private:
-  Overlap(const FailureDomains& domains, const Map& map);
+  Overlap(const FailureDomains& domains, const Map& map, bool with_halves);
   // By node: its machine or rack, or a number of its own if that is not to be avoided.
   static std::vector<std::size_t> groups(const Shape& shape, const Placement& placement,
                                          bool avoids_large_ones);

@@ -424,7 +424,8 @@ Gathering::Verdict AttemptGathering::claim() {
     if (claimed.back() && describes_better(status.named.disk, described))
       described = status.named.disk;
   }
-  if (!own_.is_won && !disk_.lack_of_majority(claimed, offer.lost_disks, /*is_live=*/false).empty()) return waiting;
+  if (!own_.is_won && !disk_.lack_of_majority(claimed, offer.lost_disks, /*is_live=*/false).empty())
+    return waiting;
   if (!own_.is_won && (described.command != own_.command || described.state() != RunState::open))
     return waiting;
   own_.is_won = true;

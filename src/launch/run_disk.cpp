@@ -210,7 +210,8 @@ storage::DiskSet RunDisk::moved_disks(const storage::DiskRecord& newest,
   return {names.begin(), names.end()};
 }
 
-std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks, bool is_live) const {
+std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks,
+                                      bool is_live) const {
   if (!view_.record) return "this machine's disk has no record of the run";
   std::vector<storage::SeenDisk> disks = disks_of(launcher_, machines);
   for (storage::SeenDisk& disk : disks) disk.parts.reset();

@@ -3,7 +3,7 @@
 #include <ctime>
 
 #include "engine/problem.hpp"
-#include "grid/partners.hpp"
+#include "grid/second_partners.hpp"
 #include "workload/bound.hpp"
 #include "workload/exchange_peers.hpp"
 
@@ -156,6 +156,9 @@ std::optional<Schedule> rehearse_save(const workload::Workload& workload) {
   std::vector<plan::Trade> copies;
   for (Rank rank = 0; rank < ranks.size(); rank += workload.ranks_per_node)
     copies.push_back({ranks.holder(rank), ranks.holder(partners[rank]), bytes});
+  for (const auto [of, keeper] : choose_second_partners(ranks, workload.placement, partners)) {
+    if (ranks.slot(of) == 0) copies.push_back({ranks.holder(of), ranks.holder(keeper), bytes});
+  }
   const plan::Problem problem = engine::problem_of(
       {.collective = Collective::exchange, .element = 1},
       std::make_shared<plan::Trades>(plan::Trades::of(std::move(copies), true)), ranks.per_node());

@@ -112,6 +112,12 @@ TEST(Partners, OnAGridWithOneRowAreStillOtherNodes) {
 }
 
 TEST(Partners, KeepTwoCopiesRatherThanOneFromTheirOwnRow) {
+  const RankTable ranks(Shape{2, 3}, 1, Holders({node_id(5)}));
+  const std::vector<Rank> partners = choose_partners(ranks, {});
+  for (Rank rank = 0; rank < 5; ++rank) EXPECT_NE(rank / 3, partners[rank] / 3);
+}
+
+TEST(Partners, KeepTwoCopiesRatherThanOneFromTheirOwnRowOfThree) {
   const RankTable ranks(Shape{3, 3}, 1, Holders({node_id(5), node_id(6), node_id(7), node_id(8)}));
   const std::vector<Rank> partners = choose_partners(ranks, {});
   for (Rank rank = 0; rank < 5; ++rank) EXPECT_NE(rank / 3, partners[rank] / 3);

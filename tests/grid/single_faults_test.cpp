@@ -8,11 +8,12 @@
 #include <set>
 
 #include "grid/movers.hpp"
+#include "grid/second_partners.hpp"
 
 namespace gridcast {
 namespace {
 
-using Nodes = std::uint32_t;      // A bit for each.
+using Nodes = std::uint64_t;      // A bit for each.
 using Endings = std::set<Nodes>;  // For each fault that the job outlives, who keeps their memory.
 
 Nodes bit(NodeId node) { return Nodes{1} << index(node); }
@@ -71,8 +72,9 @@ struct Job {
     endings.erase(0);
     return endings;
   }
-  // Also where the lost nodes go one by one, or the job waits until they are back.
-  Endings in_any_order() const {
+  // Also where the lost nodes go one by one, or the job waits until they are back. Half of all
+  // nodes may go in turn even if they have the lowest, `with_halves`.
+  Endings in_any_order(bool with_halves = true) const {
     Endings endings = at_once();
     const Nodes live = set_of(map.live_nodes());
     for (const Nodes all : faults()) {
@@ -84,7 +86,8 @@ struct Job {
         for (Nodes rest = all & ~lost; rest != 0; rest &= rest - 1)
           play(next != 0 ? next : voters, lost | lowest(rest));
       };
-      if (!is_quorum(live & ~all, live)) continue;
+      const bool is_half = 2 * std::popcount(all) == std::popcount(live) && all != lowest(all);
+      if (!is_quorum(live & ~all, live) && !(with_halves && is_half)) continue;
       endings.insert(live & ~all);
       play(live, 0);
     }
@@ -198,12 +201,38 @@ TEST(SingleFaults, TakeNoStateInWhateverOrderTheirNodesGoIfAnyPartnersAreSafe) {
   });
 }
 
-// With disks a copy must be on another machine, before all else.
-TEST(SingleFaults, TakeNoStateOfAJobWithDisksInWhateverOrderTheirNodesGo) {
+TEST(SingleFaults, TakeNoStateWithBothPartnersAndCostASecondOnlyIfNoneIsSafe) {
   for_each_job(12, [](const Job& job) {
     const std::vector<Nodes> holders = job.holders();
     const Endings endings = job.in_any_order();
     const RankTable ranks(job.map, 1);
+    const std::vector<Rank> partners = choose_partners(ranks, job.domains());
+    std::vector<Nodes> seconds(holders.size());
+    for (const auto [of, keeper] : choose_second_partners(ranks, job.domains(), partners)) {
+      seconds[of] = holders[keeper];
+      ASSERT_FALSE(has_a_safe_partner(holders[of], holders, endings)) << job << ": rank " << of;
+    }
+    for (std::size_t rank = 0; rank < holders.size(); ++rank) {
+      // The second is chosen after the first. On a damaged grid, a few other pairs do better.
+      const bool two_can_be_safe = std::ranges::any_of(holders, [&](Nodes other) {
+        return (job.map.is_whole() || other == holders[partners[rank]]) &&
+               has_a_safe_partner(holders[rank] | other, holders, endings);
+      });
+      ASSERT_EQ(outlives(holders[rank] | holders[partners[rank]] | seconds[rank], endings),
+                two_can_be_safe)
+          << job << ": rank " << rank;
+    }
+  });
+}
+
+// With disks a copy must be on another machine, before all else.
+TEST(SingleFaults, TakeNoStateOfAJobWithDisksInWhateverOrderTheirNodesGo) {
+  for_each_job(12, [](const Job& job) {
+    const std::vector<Nodes> holders = job.holders();
+    const RankTable ranks(job.map, 1);
+    FailureDomains domains = job.domains();
+    domains.has_disks = true;
+    const Endings endings = job.in_any_order(choose_disk_copies(ranks, domains).empty());
     for (Rank rank = 0; rank < ranks.size(); ++rank) {
       std::vector<Nodes> elsewhere;
       for (Rank other = 0; other < ranks.size(); ++other) {
@@ -213,8 +242,6 @@ TEST(SingleFaults, TakeNoStateOfAJobWithDisksInWhateverOrderTheirNodesGo) {
       }
       if (!has_a_safe_partner(holders[rank], elsewhere, endings)) return;
     }
-    FailureDomains domains = job.domains();
-    domains.has_disks = true;
     for (Rank rank = 0; const Rank partner : choose_partners(ranks, domains))
       ASSERT_TRUE(outlives(holders[rank++] | holders[partner], endings)) << job;
   });
@@ -226,6 +253,28 @@ TEST(SingleFaults, CostANodeASecondCopyOnlyIfNoOtherChoiceIsSafe) {
     if (std::set(partners.begin(), partners.end()).size() == partners.size()) return;
     EXPECT_FALSE(one_copy_each_is_safe(job.holders(), job.in_any_order())) << job;
   });
+}
+
+// These are the meshes of partners_test.cpp.
+TEST(SingleFaults, CostANodeOfALargerMeshASecondCopyOnlyIfNoOtherChoiceIsSafe) {
+  for (const Shape shape : {Shape{5, 6, false}, {7, 7, false}}) {
+    std::vector<NodeId> spares(shape.rows);
+    for (int row = 0; row < shape.rows; ++row) spares[row] = shape.node(row, shape.columns - 1);
+    Holders::Moves moves;
+    for (int takeovers = 0; takeovers <= 3; ++takeovers) {
+      Map map(shape);
+      map.set_holders(Holders(spares, moves));
+      for (const Placement& machines :
+           {Placement::row_on_each_machine(shape), Placement::blocks(shape, 2, 2),
+            Placement::blocks(shape, shape.rows, 1), Placement::spread(shape, 4)}) {
+        const Job job{map, machines};
+        const std::vector<Rank> partners = choose_partners({map, 1}, job.domains());
+        if (std::set(partners.begin(), partners.end()).size() == partners.size()) continue;
+        EXPECT_FALSE(one_copy_each_is_safe(job.holders(), job.in_any_order())) << job;
+      }
+      moves[shape.node(takeovers, takeovers)] = spares[takeovers + 1];
+    }
+  }
 }
 
 // Its idle nodes go at once, and the others in a save.

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -14,8 +15,8 @@ class SavingJob(JobTest):
         self.job = self.start(*flags, "--event-log", "events", "--state", "state", state=state)
         self.await_save()
 
-    def start(self, *flags: object, state: int = 1) -> Process:
-        usual = "--checkpoints", "memory", "--restarts", 1, "--log", "info"
+    def start(self, *flags: object, state: int = 1, kept: str = "memory") -> Process:
+        usual = "--checkpoints", kept, "--restarts", 1, "--log", "info"
         return self.launch(*flags, *usual, "--", self.program("restores_when_told"), state)
 
     def await_save(self) -> None:
@@ -32,11 +33,12 @@ class SavingJob(JobTest):
         for node in nodes:
             os.kill(self.pids[node], number)
 
-    def assert_succeeds(self, restore: int) -> None:
-        """Restore 0 is the one with which the job began."""
+    def assert_succeeds(self, restore: int, rank_0_is_left_out: bool = False) -> None:
+        """Restore 0 is the one with which the job began. One in which rank 0 is left out has no outcome."""
 
         def restores() -> list[str]:
-            return re.findall(r"restore gave (\w+)\n", self.job.output())
+            found = re.findall(r"restore gave (\w+)\n", self.job.output())
+            return [it for it in found if it != "evicted" or not rank_0_is_left_out]
 
         wait_until(lambda: len(restores()) > restore, "the restore")
         self.assertEqual(restores()[restore], "none")
@@ -69,15 +71,6 @@ class AMeshOfFourRows(SavingJob):
         self.assert_succeeds(restore=1)
 
 
-# journal/bugs/a-row-that-dies-in-turn-takes-half-a-mesh.md
-either_side_may_win = known_issue(
-    "lost data",
-    trigger="A mesh's middle machine has several rows, and its nodes die one by one.",
-    effect="The side that goes on lacks some states. The job has only its checkpoint on disk, if any.",
-    way_round="Use a torus, or one row for each machine.",
-)
-
-
 class AMeshWithTwoRowsOnEachMachine(SavingJob):
     """The grid is 6x2. The middle machine has nodes 4 to 7."""
 
@@ -89,13 +82,11 @@ class AMeshWithTwoRowsOnEachMachine(SavingJob):
             self.send(signal.SIGSTOP, node)
             self.await_map(left, on=survivor)
         self.send(signal.SIGKILL, *nodes)
-        self.assert_succeeds(restore=1)
+        self.assert_succeeds(restore=1, rank_0_is_left_out=survivor != 0)
 
-    @either_side_may_win
     def test_outlives_the_middle_one_from_its_top(self) -> None:
         self.outlive(4, 5, 6, 7, survivor=11)
 
-    @either_side_may_win
     def test_outlives_the_middle_one_from_its_bottom(self) -> None:
         self.outlive(7, 6, 5, 4, survivor=0)
 
@@ -134,6 +125,15 @@ class ATorusThatRetiresARow(SavingJob):
         self.assert_succeeds(restore=1)
 
 
+# journal/bugs/states-pile-up-on-one-rank.md
+copies_pile_up = known_issue(
+    "memory",
+    trigger="The job outlives a loss that takes over half of its ranks, as with many spares in one place.",
+    effect="The other ranks keep all those copies, and need two more states for each further one.",
+    way_round="Spread the spares evenly, on a mesh to both sides of its middle.",
+)
+
+
 class TwoRowsWithSparesInOne(SavingJob):
     def outlive_a_column(self, spares: int) -> None:
         self.begin("--grid", "2x4", "--spares", spares)
@@ -161,13 +161,6 @@ class TwoRowsWithSparesInOne(SavingJob):
     def test_outlive_the_first_row_in_turn_with_a_spare_in_each(self) -> None:
         self.outlive_the_first_row_in_turn("column")
 
-    # journal/bugs/partners-avoid-a-row-that-no-job-outlives.md
-    @known_issue(
-        "lost data",
-        trigger="A row or machine has half of the nodes, with node 0 and most ranks, and they die one by one.",
-        effect="The rest go on, but lack some states. The job has only its checkpoint on disk, if any.",
-        way_round="Give both halves as many spares.",
-    )
     def test_outlive_the_first_row_in_turn_with_three_spares(self) -> None:
         self.outlive_the_first_row_in_turn("3")
 
@@ -176,19 +169,45 @@ class TwoRowsWithSparesInOne(SavingJob):
         self.need_five_states("column")
 
     @unsanitized
+    @copies_pile_up
     def test_need_five_states_a_rank_with_three_spares(self) -> None:
         self.need_five_states("3")
 
 
-class MostRanksOnOneSide(SavingJob):
-    # journal/bugs/states-pile-up-on-one-rank.md
-    @unsanitized
+class TwoMachinesWithDisksAndSparesOnOne(SavingJob):
+    # journal/bugs/partners-avoid-a-row-that-no-job-outlives.md
     @known_issue(
-        "memory",
-        trigger="The job outlives a loss that takes over half of its ranks, as with many spares in one place.",
-        effect="The other ranks keep all those copies, and need two more states for each further one.",
-        way_round="Spread the spares evenly, on a mesh to both sides of its middle.",
+        "lost data",
+        trigger="With disks, a machine has half of the nodes, with node 0 and most ranks, and they die one by one.",
+        effect="The job goes back to its checkpoint on disk, as it would if they died at once.",
+        way_round="Give both machines as many spares.",
     )
+    def test_outlive_the_first_in_turn_in_memory(self) -> None:
+        flags = "--grid", "2x4", "--spares", 3, "--checkpoint-folder", "disk"
+        self.job, other = [self.start(*flags, *self.cluster(at, 2), "--event-log", f"events-{at}", kept="disk")
+                           for at in range(2)]
+        self.await_save()
+        (self.folder / "no-restores").touch()
+        self.send(signal.SIGSTOP, 0)
+        self.await_map(7, on=4)
+        self.send(signal.SIGSTOP, 1, 2, 3)
+        self.await_map(4, on=4)
+        self.send(signal.SIGKILL, 0, 1, 2, 3)
+        for checkpoint in self.folder.glob("disk/checkpoint-*"):  # So only memory can serve the restore.
+            shutil.rmtree(checkpoint, ignore_errors=True)
+        (self.folder / "no-saves").touch()  # So no move leads to another restore.
+        (self.folder / "no-restores").unlink()
+
+        def restores() -> list[str]:
+            return re.findall(r"restore gave (\w+)\n", self.job.output() + other.output())
+
+        wait_until(lambda: len(restores()) > 1, "the restore")
+        self.assertEqual(restores()[1], "none")
+
+
+class MostRanksOnOneSide(SavingJob):
+    @unsanitized
+    @copies_pile_up
     def test_need_five_states_a_rank(self) -> None:
         self.need_five_states("4", "--wrap=false", grid="1x9")
 

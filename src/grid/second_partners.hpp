@@ -1,0 +1,35 @@
+// Who keeps a further copy where no one partner is safe.
+//
+// If the nodes of a mesh's middle machine die one by one, their order decides which side goes on:
+//
+//     . . . .    goes on if the lower row dies first
+//     . . . .
+//     x x x x
+//     x x x x
+//     . . . .    goes on if the upper row dies first
+//     . . . .
+//
+// So each of that machine's ranks has its partner on one side, and a *second partner* on the other.
+#pragma once
+
+#include <span>
+
+#include "grid/partners.hpp"
+
+namespace gridcast {
+
+struct SecondPartner {
+  Rank of = 0;
+  Rank keeper = 0;
+
+  bool operator==(const SecondPartner&) const = default;
+};
+
+// One for each rank that a loss could take with its partner, if the job may outlive that loss and
+// any other rank would. Of the safest it is the nearest that has the fewest copies. Most jobs have
+// none. Ascending by `of`.
+std::vector<SecondPartner> choose_second_partners(const RankTable& ranks,
+                                                  const FailureDomains& domains,
+                                                  std::span<const Rank> partners);
+
+}  // namespace gridcast
