@@ -6,7 +6,7 @@ disk was lost. The other two had the run's `named-` record, but all three machin
 **Cause.** At the time, a launcher's claim copies only the `named-` record (`RunDisk::record()`). The machine that founds an attempt needs a `confirmed-` one,
 which only ranks copy, in their first restore.
 
-**Fix.** While there is no checkpoint, the founders copy the record to all their disks and make those the voters, before any rank starts (`launch/voter_change.hpp`).
+**Fix.** While there is no checkpoint, the founders copy the record to all their disks and make those the voters, before any rank starts (`storage/voter_change.hpp`).
 So such an attempt's ranks now wait for the slowest founder's disk.
 
 **Tests.** `jobs.OneLostDisk.is_outlived_if_the_run_was_created_on_it` and `launch.FirstVoters.*`.

@@ -14,9 +14,10 @@ The *voters* are a record's sets of disks. The *seats* are the machines that hav
    [The launcher's rules](../../src/launch/README.md#a-named-run) have its table. Launchers, the hosts that share out places, and ranks all ask it.
 2. **A rank begins at every disk that has a part** (`launch/seats.hpp`). The first map takes those seats as moves, and the next save sends the ranks home.
 3. **Every machine's disk votes**, with ranks or without. [How idle disks vote](how-idle-disks-vote.md) has that half.
-4. **While there is no checkpoint, the founders change the voters before any rank starts** (`launch/voter_change.hpp`).
+4. **While there is no checkpoint, the founders change the voters before any rank starts** (`storage/voter_change.hpp`).
 
-One rule stayed with the launchers, since it needs the grid: `doubt_of_copies()`, which asks whether an attempt could have run on other copies of a run's only disk.
+Two rules at first stayed with the launchers, and are now part of the verdict. One asks whether an attempt could have run on other copies of a run's only disk. It needs the grid, so the caller passes a predicate.
+The other is the change of voters. The leader asks for the verdict before the claims, and every founder again after them, when copies have their own names.
 
 ## Options
 

@@ -173,28 +173,6 @@ std::string AttemptGathering::objection(const Survey& survey) const {
   return "";
 }
 
-// A copy of a run's only disk is all of its disks. But if an attempt has begun on this copy and
-// left no record here, then it may have gone on from other copies. Its ranks would have left a
-// record on some disk that has its claim, unless all could be on the other machines.
-std::string AttemptGathering::doubt_of_copies(const Survey& survey) const {
-  const DiskReport& report = disk_.view().report;
-  const storage::Listing& own = report.listing;
-  const bool has_begun_here = own.is_copy && own.disk != own.copy_of && report.machines != 0 &&
-                              own.newest_run_record.attempt == own.newest_claim &&
-                              own.newest_claim > own.newest_record.attempt;
-  if (!has_begun_here || named_.lost_disks) return "";
-  std::vector<bool> others;
-  for (const LauncherStatus& status : launcher_.statuses()) {
-    others.push_back(!survey.present[others.size()] ||
-                     status.named.disk.listing.newest_claim < own.newest_claim);
-  }
-  if (!lack_of_nodes(others, launcher_.job, launcher_.layout).empty()) return "";
-  return fmt::format(
-      "only a copy of the run's folder is here, and the other disks of attempt {} may hold a newer "
-      "checkpoint. Bring them back, or if they are gone for good, start the job with --lost-disks",
-      own.newest_claim.number);
-}
-
 // One shared disk is a majority on both sides of a cut, and with standbys both may have machines
 // enough. A live attempt keeps touching its claim, so only a side with most of all machines takes
 // the run from it.
@@ -233,7 +211,7 @@ void AttemptGathering::leave_out_spoilers(Survey& survey) const {
   rest.present = without_spoilers(launcher_, survey.present);
   if (rest.present != survey.present && record &&
       lack_of_nodes(rest.present, launcher_.job, launcher_.layout).empty() &&
-      lack_of_input(rest).empty() && doubt_of_copies(rest).empty() &&
+      lack_of_input(rest).empty() &&
       judge_launch(launcher_, disks_of(launcher_, rest.present), *record).may_begin()) {
     survey = std::move(rest);
   }
@@ -281,8 +259,7 @@ std::string AttemptGathering::try_to_found(Survey survey) {
         lack.empty() ? layout.machines[*leader].name + " has yet to begin an attempt" : lack);
   }
   const LaunchVerdict verdict = judge_launch(launcher_, disks, *view.record);
-  own_.lack_of_disks = verdict.may_begin() ? doubt_of_copies(survey) : verdict.why;
-  if (own_.lack_of_disks.empty()) own_.lack_of_disks = sign_of_a_live_attempt(*view.record);
+  own_.lack_of_disks = verdict.may_begin() ? sign_of_a_live_attempt(*view.record) : verdict.why;
   if (verdict.kind == storage::DiskVerdict::Kind::refuse) {
     // Every disk has been read again by then.
     refuses_since_ = refused_since.value_or(elapsed());
@@ -310,9 +287,8 @@ std::string AttemptGathering::try_to_found(Survey survey) {
                      .identity = launcher_.own.identity,
                      .attempt = {survey.newest_claim.number + 1, storage::random_name()},
                      .lost_disks = named_.lost_disks,
-                     .has_moved = !disk_.moved_disks(*view.record, founders).empty(),
                      .seats = verdict.moves};
-  if (offer.has_moved || (!view.record->checkpoint && !offer.lost_disks))
+  if (!verdict.change.steps.empty() || (!view.record->checkpoint && !offer.lost_disks))
     offer.record = view.record;
   for (std::size_t at = 0; at < founders.size(); ++at)
     offer.founders.push_back(founders[at] ? launcher_.statuses()[at].life : 0);
@@ -370,18 +346,13 @@ bool AttemptGathering::change_voters(const std::vector<bool>& claimed) {
   const AttemptOffer& offer = launcher_.gossip.offer().value();
   if (!offer.record || launcher_.gossip.came_back()) return true;
   if (!change_) {
-    std::vector<Founder> founders;
+    const std::vector<bool> founders(offer.founders.begin(), offer.founders.end());
     for (std::size_t at = 0; at < claimed.size(); ++at) {
-      if (offer.founders[at] == 0) continue;
-      if (!claimed[at]) return false;
-      founders.push_back(
-          {launcher_.layout.machines[at].host, launcher_.statuses()[at].named.disk.listing});
+      if (founders[at] && !claimed[at]) return false;
     }
-    change_ = offer.has_moved
-                  ? after_a_move(*offer.record,
-                                 disk_.moved_disks(*offer.record,
-                                                   {offer.founders.begin(), offer.founders.end()}))
-                  : before_any_checkpoint(*offer.record, founders);
+    change_ = judge_disks(disks_of(launcher_, founders), offer.record,
+                          {offer.run, offer.record->ranks, offer.record->layout, offer.lost_disks})
+                  .change;
   }
   if (!std::ranges::binary_search(change_->writers, own_.disk.listing.disk)) return true;
   own_.records_written = records_begun_;

@@ -15,7 +15,7 @@
 //    is *won* once those reports are a majority by the newest record among them, and the newest
 //    record of the run among them is still open and has this command.
 // 5. If the run has moved, or has no checkpoint yet, the founders wait for all their claims, and
-//    make their disks its voters (voter_change.hpp).
+//    make their disks its voters (storage/voter_change.hpp).
 // 6. Each writes the run's record again as this attempt's, and starts its ranks.
 //
 // A launcher that gives an attempt up ends, and `gridcast resume` makes another.
@@ -30,7 +30,6 @@
 #include "launch/attempt_identity.hpp"
 #include "launch/gathering.hpp"
 #include "launch/run_disk.hpp"
-#include "launch/voter_change.hpp"
 
 namespace gridcast::launch {
 
@@ -66,7 +65,6 @@ class AttemptGathering {
   std::optional<Verdict> consider_offers();
   std::string objection(const Survey& survey) const;
   std::string another_command() const;
-  std::string doubt_of_copies(const Survey& survey) const;
   std::string sign_of_a_live_attempt(const storage::DiskRecord& record) const;
   std::string lack_of_input(const Survey& survey) const;
   void leave_out_spoilers(Survey& survey) const;
@@ -81,7 +79,7 @@ class AttemptGathering {
   RunDisk& disk_;
   AttemptIdentity identity_{launcher_};
   Step step_ = Step::seeking;
-  std::optional<VoterChange> change_;  // These two are of step 5.
+  std::optional<storage::VoterChange> change_;  // These two are of step 5.
   std::uint32_t records_begun_ = 0;
   bool is_last_try_ = false;
   bool has_told_of_input_ = false;

@@ -27,8 +27,12 @@ struct DiskReport {
   InputFacts input;                        // By its mark.
 
   storage::SeenDisk seen(std::string owner) const {
-    return {std::move(owner), is_read ? storage::Reach::here : storage::Reach::unreadable, listing,
-            has_record, parts};
+    return {.owner = std::move(owner),
+            .reach = is_read ? storage::Reach::here : storage::Reach::unreadable,
+            .listing = listing,
+            .has_record = has_record,
+            .parts = parts,
+            .has_begun = machines != 0};
   }
   storage::RunState state() const {
     return command == 0 ? storage::RunState::open
@@ -147,7 +151,6 @@ struct AttemptOffer {
   storage::AttemptId attempt;           // Its nonce is the launchers' RunId.
   std::vector<std::uint64_t> founders;  // By machine, a launcher's life. 0: it begins without.
   bool lost_disks = false;
-  bool has_moved = false;  // Its disks are copies, so the founders record their new names.
   // The newest, if the founders are to write it again: after a move, or if it has no checkpoint.
   std::optional<storage::DiskRecord> record;
   Holders::Moves seats;
@@ -157,8 +160,8 @@ struct AttemptOffer {
 
   bool operator==(const AttemptOffer&) const = default;
   auto fields() {
-    return std::tie(run, command, identity, attempt, founders, lost_disks, has_moved, record, seats,
-                    admits, state);
+    return std::tie(run, command, identity, attempt, founders, lost_disks, record, seats, admits,
+                    state);
   }
 };
 

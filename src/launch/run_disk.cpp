@@ -4,6 +4,7 @@
 
 #include "base/checksum.hpp"
 #include "bootstrap/seats_note.hpp"
+#include "launch/founders.hpp"
 #include "launch/hosts.hpp"
 #include "launch/input_mark.hpp"
 #include "launch/seats.hpp"
@@ -87,6 +88,7 @@ std::vector<storage::SeenDisk> disks_of(const LauncherContext& launcher,
   std::vector<storage::SeenDisk> disks;
   for (std::size_t at = 0; at < machines.size(); ++at) {
     disks.push_back(launcher.statuses()[at].named.disk.seen(launcher.layout.machines[at].name));
+    disks[at].host = launcher.layout.machines[at].host;
     disks[at].has_ranks = false;
     if (!machines[at]) disks[at].reach = storage::Reach::away;
   }
@@ -103,8 +105,12 @@ LaunchVerdict judge_launch(const LauncherContext& launcher,
   const bool rank_0_has_input = std::ranges::none_of(
       launcher.statuses(), [](const auto& it) { return it.named.had_no_input; });
   const JobSpec& job = launcher.job;
-  const storage::DiskVerdict verdict = judge_disks(
-      disks, newest, terms_of(newest, job.named != nullptr, job.named && job.named->lost_disks));
+  storage::DiskTerms disk_terms =
+      terms_of(newest, job.named != nullptr, job.named && job.named->lost_disks);
+  disk_terms.can_hold_all_ranks = [&](const std::vector<bool>& machines) {
+    return lack_of_nodes(machines, job, launcher.layout).empty();
+  };
+  const storage::DiskVerdict verdict = judge_disks(disks, newest, disk_terms);
   const SeatingTerms terms{job.ranks(), job.map.live_nodes(), launcher.layout.machine_of_node,
                            rank_0_has_input};
   return {verdict, seat_ranks(verdict, disks, newest, terms)};
@@ -180,34 +186,6 @@ void RunDisk::record(const storage::DiskRecord& record) {
   post([record, disk = view_.report.listing.disk](const CheckpointFolder& folder) {
     folder.write_record(record, disk);
   });
-}
-
-storage::DiskSet RunDisk::moved_disks(const storage::DiskRecord& newest,
-                                      const std::vector<bool>& machines) const {
-  if (newest.disk_sets.empty()) return {};
-  storage::DiskSet last = newest.disk_sets.back();
-  last.erase(std::ranges::unique(last).begin(), last.end());
-  if (last.size() == 1) return {};  // Machines that are away may have further copies.
-  storage::Votes votes;
-  std::set<storage::DiskName> places;
-  std::set<storage::DiskName> names;
-  bool has_moved = false;
-  for (std::size_t machine = 0; machine < machines.size(); ++machine) {
-    const storage::Listing& listing = launcher_.statuses()[machine].named.disk.listing;
-    if (listing.run == newest.run && listing.newest_record > newest.stamp) return {};
-    const storage::DiskName place = listing.names().place_in(last);
-    if (!machines[machine] || place == 0 || listing.newest_record == storage::Stamp()) continue;
-    listing.add_to(votes);
-    places.insert(place);
-    names.insert(listing.disk);
-    const bool is_half_recorded = listing.copy_of != 0 && newest.disk_sets.size() > 1;
-    has_moved = has_moved || listing.is_copy || is_half_recorded;
-  }
-  if (!has_moved || places.size() != last.size() || names.size() != last.size() ||
-      !storage::lack_of_majority(newest, votes).empty()) {
-    return {};
-  }
-  return {names.begin(), names.end()};
 }
 
 std::string RunDisk::lack_of_majority(const std::vector<bool>& machines, bool lost_disks,

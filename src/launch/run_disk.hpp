@@ -57,10 +57,6 @@ class RunDisk {
   // they have. It gives why not, or nothing.
   std::string lack_of_majority(const std::vector<bool>& machines, bool lost_disks,
                                bool is_live) const;
-  // The names of the run's disks on these machines, if some are copies. It is empty unless each
-  // disk is there just once, with a record.
-  storage::DiskSet moved_disks(const storage::DiskRecord& newest,
-                               const std::vector<bool>& machines) const;
 
  private:
   void post(std::function<void(const storage::CheckpointFolder&)> write);

@@ -45,6 +45,13 @@ class Judge {
            disks_[at].listing.newest_record == newest_;
   }
 
+  std::optional<std::size_t> teller() const {
+    for (std::size_t at = 0; at < disks_.size(); ++at) {
+      if (can_tell(at)) return at;
+    }
+    return std::nullopt;
+  }
+
   DiskVerdict verdict(const std::optional<DiskRecord>& record) const {
     if (std::string why = strangers(); !why.empty()) return {Kind::refuse, why};
     if (newest_ == Stamp()) return without_a_record();
@@ -61,10 +68,46 @@ class Judge {
     };
     if (!record->checkpoint && std::ranges::any_of(counted_, has_only_parts))
       return {Kind::refuse, kPartsWithoutARecord};
-    return with_seats(*record);
+    DiskVerdict verdict = with_seats(*record);
+    if (!verdict.may_begin() || terms_.named_run == 0) return verdict;
+    if (std::string why = doubt_of_copies(); !why.empty()) return {Kind::wait, why};
+    verdict.change = change_of_voters(*record);
+    return verdict;
   }
 
  private:
+  // A copy of a run's only disk is all of its disks. But if an attempt has begun on the teller's
+  // copy and left no record there, then it may have gone on from other copies. Its ranks would have
+  // left a record on some disk that has its claim, unless all could be on the other machines.
+  std::string doubt_of_copies() const {
+    const std::optional<std::size_t> at = teller();
+    if (!at || terms_.lost_disks || !terms_.can_hold_all_ranks) return "";
+    const Listing& copy = disks_[*at].listing;
+    const bool has_begun_there = copy.is_copy && copy.disk != copy.copy_of &&
+                                 disks_[*at].has_begun &&
+                                 copy.newest_run_record.attempt == copy.newest_claim &&
+                                 copy.newest_claim > copy.newest_record.attempt;
+    if (!has_begun_there) return "";
+    std::vector<bool> others;
+    for (const SeenDisk& disk : disks_)
+      others.push_back(disk.reach != Reach::here || disk.listing.newest_claim < copy.newest_claim);
+    if (!terms_.can_hold_all_ranks(others)) return "";
+    return fmt::format(
+        "only a copy of the run's folder is here, and the other disks of attempt {} may hold a "
+        "newer checkpoint. Bring them back, or if they are gone for good, start the job with "
+        "--lost-disks",
+        copy.newest_claim.number);
+  }
+
+  VoterChange change_of_voters(const DiskRecord& record) const {
+    std::vector<const SeenDisk*> disks;
+    disks.reserve(counted_.size());
+    for (const std::size_t at : counted_) disks.push_back(&disks_[at]);
+    VoterChange change = after_a_move(record, disks);
+    if (!change.steps.empty() || record.checkpoint || terms_.lost_disks) return change;
+    return before_any_checkpoint(record, disks);
+  }
+
   std::string strangers() const {
     for (std::size_t at = 0; at < disks_.size() && terms_.named_run == 0; ++at) {
       if (states_[at] == FolderState::foreign)
@@ -148,8 +191,8 @@ class Judge {
                   lacking.size() > 1 ? fmt::format(", or {} more", lacking.size() - 1) : "")};
     }
     const auto tells = [this](std::size_t at) { return can_tell(at); };
-    const auto teller = std::ranges::find_if(counted_, tells);
-    if (teller != counted_.end() && std::ranges::none_of(seats, tells)) seats.push_back(*teller);
+    const auto first = std::ranges::find_if(counted_, tells);
+    if (first != counted_.end() && std::ranges::none_of(seats, tells)) seats.push_back(*first);
     verdict.needed = seats.size();
 
     // Machines that share a folder show the same, and one of them is enough.
@@ -208,11 +251,7 @@ std::vector<FolderState> states_of(std::span<const SeenDisk> disks, std::uint64_
 }
 
 std::optional<std::size_t> teller_among(std::span<const SeenDisk> disks, std::uint64_t named_run) {
-  const Judge judge(disks, {.named_run = named_run});
-  for (std::size_t at = 0; at < disks.size(); ++at) {
-    if (judge.can_tell(at)) return at;
-  }
-  return std::nullopt;
+  return Judge(disks, {.named_run = named_run}).teller();
 }
 
 DiskVerdict judge_disks(std::span<const SeenDisk> disks, const std::optional<DiskRecord>& newest,

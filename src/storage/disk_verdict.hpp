@@ -8,6 +8,7 @@
 
 #include "storage/checkpoint_folder.hpp"
 #include "storage/part_list.hpp"
+#include "storage/voter_change.hpp"
 
 namespace gridcast::storage {
 
@@ -21,6 +22,9 @@ struct SeenDisk {
   bool has_record = false;             // It can read the listing's newest.
   std::optional<PartList> parts = {};  // None: nobody has looked, so it may have any.
   bool has_ranks = true;               // Even if it is given no seat.
+  // Only launchers know these two.
+  std::string host = {};
+  bool has_begun = false;  // Its newest record of the run is an attempt's, and not from `create`.
 };
 
 // The first that fits is a disk's state. Only the last four are read or counted.
@@ -40,6 +44,8 @@ struct DiskTerms {
   std::uint64_t layout = 0;
   bool lost_disks = false;  // It needs no majority, and an empty folder will stay so.
   bool is_live = false;     // It has claimed the disks already. See lack_of_majority().
+  // For a named run's next attempt: whether the machines of these disks have nodes for all ranks.
+  std::function<bool(const std::vector<bool>&)> can_hold_all_ranks = {};
 };
 
 struct DiskVerdict {
@@ -53,6 +59,7 @@ struct DiskVerdict {
   // once.
   std::vector<std::size_t> seats = {};
   std::size_t needed = 0;
+  VoterChange change = {};  // Of a named run. It holds once these disks have all been claimed.
 
   bool may_begin() const { return kind == Kind::afresh || kind == Kind::restore; }
 };

@@ -2,12 +2,11 @@
 
 #include <gmock/gmock.h>
 
-#include "launch/voter_change.hpp"
-
 namespace gridcast::launch {
 namespace {
 
 using storage::DiskSet;
+using storage::VoterChange;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
@@ -82,13 +81,17 @@ TEST(Seats, PartRank0FromItsInputOnlyIfNoOtherDiskHasAPart) {
 
 // It was created on the first.
 VoterChange first_voters(const std::vector<storage::DiskName>& disks) {
-  std::vector<Founder> founders;
+  std::vector<storage::SeenDisk> founders;
   founders.reserve(disks.size());
   for (const storage::DiskName disk : disks) {
-    founders.push_back({std::to_string(founders.size()),
-                        {.disk = disk, .newest_record = disk == 1 ? kRecord : storage::Stamp()}});
+    founders.push_back(
+        {.listing = {.disk = disk, .newest_record = disk == 1 ? kRecord : storage::Stamp()},
+         .has_record = disk == 1,
+         .host = std::to_string(founders.size())});
   }
-  return before_any_checkpoint({.stamp = kRecord, .disk_sets = {{1}}}, founders);
+  return judge_disks(founders, storage::DiskRecord{.run = 1, .stamp = kRecord, .disk_sets = {{1}}},
+                     {.named_run = 1})
+      .change;
 }
 
 TEST(FirstVoters, HaveTheRecordAndThenAppearBesideTheOld) {
