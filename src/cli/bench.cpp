@@ -11,9 +11,9 @@
 #include "cli/named_run.hpp"
 #include "cli/output_file.hpp"
 #include "launch/capacity.hpp"
+#include "launch/job_host.hpp"
 #include "launch/log_file.hpp"
 #include "launch/named_run.hpp"
-#include "launch/standby.hpp"
 #include "os/cores.hpp"
 #include "os/read_text.hpp"
 

@@ -11,9 +11,9 @@
 #include "config/settings.hpp"
 #include "launch/child.hpp"
 #include "launch/event_log.hpp"
+#include "launch/job_host.hpp"
 #include "launch/rank_ends.hpp"
 #include "launch/spool.hpp"
-#include "launch/standby.hpp"
 #include "observe/story.hpp"
 #include "workload/workload.hpp"
 

@@ -1,5 +1,6 @@
 // A host of a job with standby machines waits for a place, runs a launcher there, and waits again
-// if it loses that. places.hpp has the rules.
+// if it loses that. places.hpp has the rules, standby_ending.cpp how it ends, and
+// standby_status.cpp what it tells.
 #pragma once
 
 #include <functional>
@@ -10,25 +11,6 @@
 #include "observe/standby_report.hpp"
 
 namespace gridcast::launch {
-
-// It outlasts a named run's attempts, and so need not find out again which machines are lost.
-class JobHost {
- public:
-  explicit JobHost(const JobSpec& job);
-  ~JobHost();
-
-  // Calls `launch` for each place that this machine gets, with the job as it is there, or at once
-  // if there are no standby machines. Returns its exit code, or the run's if this machine is
-  // waiting then. A negative code ends nothing on other machines. A named run waits out
-  // whatever is os::Unavailable.
-  int in_a_place(const std::function<int(const JobSpec&)>& launch);
-
- private:
-  void join_pool();
-
-  const JobSpec job_;
-  std::unique_ptr<PlaceKeeper> standby_;
-};
 
 // From the launcher with this folder, if its job has standby machines.
 std::optional<observe::StandbyReport> read_standby_report(const std::filesystem::path& mailbox);
