@@ -26,7 +26,7 @@ The other is the change of voters. The leader asks for the verdict before the cl
 | How does an idle disk give up its parts? | A rank is seated there. | Its launcher sends them. That is a new protocol for bulk data, outside the plans that keep messages off each other's links. |
 | A listing does not show that a file is damaged. | Every disk with a part gets a seat. Each had a rank when it was written, so there are ranks enough, unless some are copies. | The fewest seats that have every part, as first designed, and a report from a rank that finds damage. `gridcast run` has no next decision to tell. |
 | How many ranks go to such a machine? | All whose own disks lack the parts that it has. | One. It would read the whole machine's states for the others. |
-| Does rank 0 move? | If it has standard input, only for a part that no other disk lists. | Like any other. The spare's machine may lack that input. |
+| Does rank 0 move? | If it has standard input, only for a part that no other disk lists, or [back to a machine with the same input](../bugs/rank-0-stays-away-from-its-only-whole-file.md). | Like any other. The spare's machine may lack that input. |
 | A later restore needs other seats, or a machine that is away. | A named run ends its attempt inside that `restore()`, and the next decides anew. `gridcast run` is refused, and the same command resumes it. | Moving ranks in a restore. A move needs a confirmed checkpoint in memory, which is what has been lost. |
 | A standby has a needed part. | The verdict's seats get the places first. | The newest records, as before. A replaced machine may have the parts and an old record. |
 | Who is told the newest record? | One machine judges by its own. The others' reports leave the voters out. | Every launcher, by every other. With a thousand disks, that is 10 MB in each status message. |

@@ -302,6 +302,7 @@ Gathering::Verdict AttemptGathering::seek() {
   identity_.tick();
   own_.had_no_input = launcher_.own.input.state == InputFacts::State::empty ||
                       launcher_.processes.input().has_none_to_give();
+  own_.own_input = launcher_.processes.input().checksum();
   const Survey survey = take_survey();
   backs_off_until_ = named_.last_change + back_off(survey.fruitless);
   tend_disk(survey.described.command == own_.command || launcher_.gossip.newest_offer());

@@ -41,6 +41,7 @@ void Gathering::look_at_disk() {
   const DiskCondition& found = disk_->look(false);
   own.named.disk = found.report;
   own.named.had_no_input = launcher_.processes.input().has_none_to_give();
+  own.named.own_input = launcher_.processes.input().checksum();
   own.has_tried_disk = found.fitness != Fitness::unknown;
 }
 

@@ -27,6 +27,11 @@ bool InputGiver::awaits_first_host() const {
   return !is_first_host_ && input_.learn().state == State::unknown && !input_.has_bytes();
 }
 
+std::uint64_t InputGiver::checksum() const {
+  const InputFacts own = input_.as_offered();
+  return own.file != 0 && own.head_size != 0 ? own.file : own.head;
+}
+
 InputSupply InputGiver::supply(const InputFacts& known) const {
   if (!has_waited_in_vain_ && !input_.is_another(known)) return InputSupply::will_do;
   return was_asked_ ? InputSupply::refused : InputSupply::lacking;

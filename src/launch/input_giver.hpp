@@ -36,6 +36,7 @@ class InputGiver {
   bool is_late() const { return is_first_host_ && input_.is_late(); }
   // Whether rank 0 will have none, and so may begin anywhere. It can tell before any rank starts.
   bool has_none_to_give() const { return is_first_host_ && input_.is_empty(); }
+  std::uint64_t checksum() const;  // Of this machine's own, or 0 if that has no bytes.
   InputSupply supply(const InputFacts& known) const;
 
  private:

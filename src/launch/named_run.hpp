@@ -131,15 +131,16 @@ struct AttemptStatus {
   bool has_ended = false;        // and now from after it has tried to record that.
   bool is_end_recorded = false;  // On a majority of the disks. All repeat it.
   InputSupply input = InputSupply::will_do;
-  bool had_no_input = false;  // For rank 0. In a job with no name, as of `has_tried_disk`.
-  bool cannot_start = false;  // These two are in spoilers.hpp.
+  bool had_no_input = false;    // For rank 0. In a job with no name, as of `has_tried_disk`.
+  std::uint64_t own_input = 0;  // Likewise: a checksum of this machine's, or 0 if it has none.
+  bool cannot_start = false;    // These two are in spoilers.hpp.
   std::vector<std::string> spoilers;
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
     return std::tie(command, cannot_start, spoilers, early_failures, disk, lack_of_disks,
                     has_claimed, is_won, records_written, health, disk_stalls, is_ending, has_ended,
-                    is_end_recorded, input, had_no_input);
+                    is_end_recorded, input, had_no_input, own_input);
   }
 };
 

@@ -32,6 +32,17 @@ storage::DiskTerms terms_of(const storage::DiskRecord& record, bool is_named, bo
   return {is_named ? record.run : 0, record.ranks, record.layout, lost_disks};
 }
 
+std::set<std::size_t> machines_with_input(const LauncherContext& launcher) {
+  const std::vector<LauncherStatus>& statuses = launcher.statuses();
+  const std::uint64_t input =
+      statuses[home_of_rank_0(launcher.job, launcher.layout)].named.own_input;
+  std::set<std::size_t> machines;
+  for (std::size_t at = 0; at < statuses.size() && input != 0; ++at) {
+    if (statuses[at].named.own_input == input) machines.insert(at);
+  }
+  return machines;
+}
+
 }  // namespace
 
 void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedRun* named,
@@ -112,7 +123,7 @@ LaunchVerdict judge_launch(const LauncherContext& launcher,
   };
   const storage::DiskVerdict verdict = judge_disks(disks, newest, disk_terms);
   const SeatingTerms terms{job.ranks(), job.map.live_nodes(), launcher.layout.machine_of_node,
-                           rank_0_has_input};
+                           rank_0_has_input, machines_with_input(launcher)};
   return {verdict, seat_ranks(verdict, disks, newest, terms)};
 }
 

@@ -28,8 +28,11 @@ class Seating {
   // From now on, that machine keeps a rank.
   void give_a_rank(std::size_t at, bool is_needed) {
     machines_[at].is_seat = true;
-    if (machines_[at].holders == 0)
-      move_best(at, [&](NodeId home) { return is_needed || !has_input(home); });
+    if (machines_[at].holders > 0) return;
+    move_best(at, [&](NodeId home) {
+      return is_needed || !has_input(home) ||
+             (terms_.machines_with_input.contains(at) && machines_[at].parts.contains(home));
+    });
   }
 
   // Otherwise its one rank would read all its parts for the others, and hold them all at once.

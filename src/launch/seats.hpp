@@ -13,6 +13,8 @@ struct SeatingTerms {
   std::vector<std::size_t> machine_of_node;  // Its place among the disks.
   // Other machines may lack its standard input. So it then moves only if nothing else will do.
   bool rank_0_has_input = true;
+  // But these have the same as its home's. It may go back to one of them that has its part.
+  std::set<std::size_t> machines_with_input = {};
 };
 
 // If ranks are too few for all of the verdict's seats, the first come first.

@@ -5,7 +5,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import GRIDCAST, CannotRun, known_issue, main, wait_until
+from harness import GRIDCAST, CannotRun, main, wait_until
 from machine_room import send
 from troubled_run import TroubledRun
 
@@ -44,22 +44,22 @@ class APartsOnlyWholeFileIsOnAMachineOfSpares(Seats):
     def test_in_a_run_with_no_name(self) -> None:
         self.go_on_to_the_end("run")
 
-    @known_issue(
-        "stranded run",
-        trigger="Rank 0 has standard input, and a part's only whole file is on the machine that it had moved to.",
-        effect="If no other rank can be spared for that machine, the restore is refused.",
-        way_round="Remove the damaged file.",
-    )
-    def test_to_which_only_rank_0_can_go_with_its_input(self) -> None:
+    def go_where_only_rank_0_can(self, verb: str) -> None:
         self.steer("input", "depth = 4000")
         self.entries = {at: ["sh", "-c", 'exec "$0" "$@" < input'] for at in range(4)}
         self.plan(4, "--spares", 1)
-        self.under_way()
+        self.under_way(verb)
         self.retire(0)
         confirmed = self.cut_power_between_saves()
         for file in set(self.files_of(0)) - set(self.files_of(0, at=3)):
             file.write_text("damaged")
-        self.assert_resumes(confirmed, unless=REFUSED)
+        self.assert_resumes(confirmed, unless=REFUSED, verb=verb)
+
+    def test_to_which_only_rank_0_can_go_with_its_input(self) -> None:
+        self.go_where_only_rank_0_can("resume")
+
+    def test_to_which_only_rank_0_can_go_with_its_input_in_a_run_with_no_name(self) -> None:
+        self.go_where_only_rank_0_can("run")
 
 
 class AHomeThatBeginsIdle(Seats):
