@@ -153,6 +153,8 @@ std::string AttemptGathering::objection(const Survey& survey) const {
   const DiskReport& described = survey.described;
   if (described.command == 0) {
     if (!all_have_come || !others_that_may_have_record(launcher_.job).empty()) return "";
+    // The command and its folder have proved right, so the disks are only away.
+    if (named_.last_attempt.number != 0) return "";
     if (survey.run != 0) {
       return "no disk has the run's record whole" +
              (disk_.view().damage.empty() ? "" : ": " + disk_.view().damage);

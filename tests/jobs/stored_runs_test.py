@@ -62,6 +62,11 @@ class AStoredOcean(JobTest):
         self.take("shared", 3)
         self.assert_resumes(150)
 
+    def test_resumes_from_a_copy_of_its_shared_folder_on_every_machine(self) -> None:
+        self.take("shared", 3)
+        self.disks = [shutil.copytree(self.folder / "disk", self.folder / f"disk-{at}").name for at in range(3)]
+        self.assert_resumes(150)
+
     def test_resumes_after_spares_took_over(self) -> None:
         self.take("takeover", 4, "--spares", 2)
         self.assert_resumes(350)

@@ -1,0 +1,114 @@
+"""A run's folder is away for a while, or a machine has missed how the run ended."""
+
+import contextlib
+import shutil
+import signal
+from pathlib import Path
+
+from harness import CannotRun, known_issue, main
+from machine_room import send
+from steered_run import STOPPED
+from troubled_run import TroubledRun
+
+PROMISED_SECONDS = 20
+
+
+class ASharedFolderThatIsBrieflyAway(TroubledRun):
+    def take_it_away_between_attempts(self, hosts: int) -> None:
+        self.plan(hosts, columns=2, shared=True)
+        self.under_way()
+        self.stop_saving()
+        confirmed = self.last("confirmed")
+        unmounted = self.disk(0).rename(self.folder / "unmounted")
+        self.steer("abort", 3)
+        waits = "none here has the run's record"
+        self.wait_for(lambda: all(waits in it.output() for it in self.machines.values()),
+                      unless="gridcast: there is no record.*")
+        shutil.rmtree(self.disk(0), ignore_errors=True)
+        unmounted.rename(self.disk(0))
+        self.allow("no-saves")
+        self.assert_goes_on(unless=r"\] .*refused.*")
+        self.assertEqual(self.last("restored"), confirmed)
+
+    def test_is_awaited_by_one_machine(self) -> None:
+        self.take_it_away_between_attempts(1)
+
+    def test_is_awaited_by_three_machines(self) -> None:
+        self.take_it_away_between_attempts(3)
+
+
+class AMachineThatMissedTheEnd(TroubledRun):
+    """journal/bugs/machine-away-at-the-end-waits-for-ever.md"""
+
+    def go_on_without_it(self) -> None:
+        self.plan(4, "--spares", 1)
+        self.under_way()
+        self.cut_power(1)
+        self.must_go_on()
+
+    def end_what_the_services_left(self) -> None:
+        """As systemd does. Only this test's processes have its temporary folders."""
+        for variables in (it / "environ" for it in Path("/proc").iterdir() if it.name.isdigit()):
+            with contextlib.suppress(OSError):
+                is_messenger = variables.with_name("cmdline").read_bytes() == b"gridcast\0messenger\0"
+                if is_messenger and f"TMPDIR={self.folder}/".encode() in variables.read_bytes():
+                    send([int(variables.parent.name)], signal.SIGKILL)
+
+    def assert_hears_of_it(self) -> None:
+        late = self.start(1)
+        self.assertIsNotNone(late.exit_code(PROMISED_SECONDS), late.output())
+
+    @known_issue(
+        "stop or signal",
+        trigger="Under systemd, a machine is away when its named run is stopped.",
+        effect="Once back, it waits for the others for ever.",
+        way_round="Stop its unit, or start another machine's.",
+    )
+    def test_hears_of_a_stop_under_systemd(self) -> None:
+        self.entries = {at: ["sh", "-c", 'SYSTEMD_EXEC_PID=$$ exec "$@"', "sh"] for at in range(4)}
+        self.go_on_without_it()
+        self.on(0, "stop")
+        for machine in self.machines.values():
+            self.must_end(machine, STOPPED)
+        self.end_what_the_services_left()
+        self.assert_hears_of_it()
+
+    @known_issue(
+        "stop or signal",
+        trigger="A machine is away when its named run ends, and returns with an empty folder.",
+        effect="It waits for the others for ever.",
+        way_round="Stop it.",
+    )
+    def test_hears_of_it_with_an_empty_folder(self) -> None:
+        self.go_on_without_it()
+        self.steer("finish")
+        for machine in self.machines.values():
+            self.must_end(machine)
+        shutil.rmtree(self.disk(1))
+        self.assert_hears_of_it()
+
+
+class ARunWithNoName(TroubledRun):
+    # journal/bugs/a-later-restore-cannot-read-an-idle-disk.md
+    @known_issue(
+        "stranded run",
+        trigger="Under `gridcast run`, a rank and its partner die together, and their machines are left with no ranks.",
+        effect="No rank can read their disks, so the restore is refused.",
+        way_round="Give the same command again, or use a named run.",
+    )
+    def test_restores_from_machines_that_have_lost_their_ranks(self) -> None:
+        self.plan(7, "--spares", 2)
+        self.under_way("run")
+        self.stop_saving()
+        keepers = sorted(self.keepers(2))
+        if keepers not in ([1, 2], [2, 3]):
+            raise CannotRun(f"without machines {keepers}, the grid is in pieces")
+        ranks = [self.process_of(rank) for rank in keepers]
+        send(ranks, signal.SIGSTOP)
+        send(ranks, signal.SIGKILL)
+        self.allow("no-saves")
+        self.assert_goes_on(unless="refused.*No other disk has it whole")
+
+
+if __name__ == "__main__":
+    main()
