@@ -127,7 +127,7 @@ storage::DiskTerms DiskSteps::terms() const {
     homes.emplace_back(home.row, home.column);
   }
   return {settings_.named_run, homes.size(), storage::layout_of(homes),
-          settings_.lost_disks && !is_open(), is_open()};
+          settings_.lost_disks && !is_open(), is_live()};
 }
 
 std::vector<storage::SeenDisk> DiskSteps::Loading::ranks_disks() const {
@@ -137,6 +137,7 @@ std::vector<storage::SeenDisk> DiskSteps::Loading::ranks_disks() const {
     disks.push_back({fmt::format("rank {}", disks.size()),
                      survey.is_read ? storage::Reach::here : storage::Reach::unreadable,
                      survey.listing, survey.record_size > 0});
+    disks.back().host = std::to_string(survey.seat.machine);
   }
   return disks;
 }
@@ -202,7 +203,8 @@ std::string DiskSteps::objection_to(const Loading& loading) const {
         return "a newer job has claimed the run's disks, so this one must end";
       survey.listing.add_to(votes);
     }
-    if (std::string lack = lack_of_claims(*state_.record, votes, true, loading.idle); !lack.empty())
+    if (std::string lack = lack_of_claims(*state_.record, votes, is_live(), loading.idle);
+        !lack.empty())
       return lack;
     if (state_.confirmed_call != 0 &&
         loading.newest < storage::Stamp{state_.record->stamp.attempt, state_.confirmed_call}) {
@@ -395,7 +397,8 @@ Request DiskSteps::claim(Loading& loading) {
     loading.is_overtaken = loading.is_overtaken || listing.newest_record > loading.newest;
   }
   if (loading.is_overtaken) return request;
-  const auto lack = std::bind_front(lack_of_claims, next, std::move(votes), false);
+  const bool trusts_senior = is_live() || is_one_shared_folder(loading.ranks_disks());
+  const auto lack = std::bind_front(lack_of_claims, next, std::move(votes), trusts_senior);
   DiskReplies idle;
   if (!state_.idle_machines.empty()) {
     request = ask_idle(idle, {.run = next.run, .attempt = attempt, .is_founding = !loading.record},

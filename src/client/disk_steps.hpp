@@ -161,6 +161,8 @@ class DiskSteps {
   void open(const Loading& loading, storage::DiskRecord record,
             const std::vector<storage::Listing>& claimed, const storage::DiskSet& voters) noexcept;
   storage::DiskTerms terms() const;
+  // As in DiskTerms. A named run's launchers have claimed the disks before any rank starts.
+  bool is_live() const { return is_open() || settings_.named_run != 0; }
 
   CommHandle& world_;
   CheckpointStore& store_;

@@ -25,6 +25,7 @@ struct DiskReport {
   storage::DiskRecord brief;  // That record without its disks, which every launcher would repeat.
   std::optional<storage::PartList> parts;  // Listed only until ranks start.
   InputFacts input;                        // By its mark.
+  bool is_watched = false;  // It shows all that this process has seen there since it had ranks.
 
   storage::SeenDisk seen(std::string owner) const {
     return {.owner = std::move(owner),
@@ -32,7 +33,8 @@ struct DiskReport {
             .listing = listing,
             .has_record = has_record,
             .parts = parts,
-            .has_begun = machines != 0};
+            .has_begun = machines != 0,
+            .is_watched = is_watched};
   }
   storage::RunState state() const {
     return command == 0 ? storage::RunState::open
@@ -41,7 +43,7 @@ struct DiskReport {
   bool operator==(const DiskReport&) const = default;
   auto fields() {
     return std::tie(is_read, listing, input, has_record, last_fruitful, command, machines,
-                    is_writable, brief, parts);
+                    is_writable, brief, parts, is_watched);
   }
 };
 
@@ -66,7 +68,8 @@ struct NamedRun {
   // It rises whenever this machine is seen to get something done there. See HostDisk::hangs().
   std::shared_ptr<std::atomic<std::uint64_t>> disk_progress =
       std::make_shared<std::atomic<std::uint64_t>>();
-  std::filesystem::path verdicts;  // Where to note how the run has ended, if anywhere.
+  storage::Stamp newest_record_seen;  // In that folder.
+  std::filesystem::path verdicts;     // Where to note how the run has ended, if anywhere.
   Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.
   std::uint64_t most_fruitless_attempts = 10;
   bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.

@@ -136,8 +136,15 @@ RunDisk::RunDisk(const LauncherContext& launcher)
     : launcher_(launcher), machines_(checksum_of_machines(launcher.job.cluster, launcher.layout)) {}
 
 bool RunDisk::is_idle() {
-  if (next_ && thread_.wait({})) view_ = std::move(*std::exchange(next_, nullptr));
-  return !next_;
+  if (!next_ || !thread_.wait({})) return !next_;
+  view_ = std::move(*std::exchange(next_, nullptr));
+  NamedRun& named = *launcher_.job.named;
+  const storage::Listing& listing = view_.report.listing;
+  named.newest_record_seen = std::max(named.newest_record_seen, listing.newest_record);
+  view_.report.is_watched = named.last_attempt.number != 0 &&
+                            listing.newest_claim >= named.last_attempt &&
+                            listing.newest_record == named.newest_record_seen;
+  return true;
 }
 
 void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {

@@ -59,8 +59,12 @@ class Judge {
       return {Kind::wait, "none here can read the newest `confirmed-` file"};
     if (std::string why = misfit(*record, terms_); !why.empty()) return {Kind::refuse, why};
     Votes votes;
-    for (const std::size_t at : counted_) disks_[at].listing.add_to(votes);
-    const std::string lack = lack_of_majority(*record, votes, terms_.is_live);
+    for (const std::size_t at : counted_) {
+      disks_[at].listing.add_to(votes);
+      if (disks_[at].is_watched) votes.watched.insert(disks_[at].listing.disk);
+    }
+    const std::string lack =
+        lack_of_majority(*record, votes, terms_.is_live || is_one_shared_folder(disks_));
     if (!lack.empty() && !terms_.lost_disks) return {Kind::wait, lack};
     // A disk gets a record before any parts, so it has lost one.
     const auto has_only_parts = [this](std::size_t at) {
@@ -226,6 +230,14 @@ std::string misfit(const DiskRecord& record, const DiskTerms& terms) {
       "the checkpoint on disk is of another grid, with {} ranks. To begin afresh, choose another "
       "folder",
       record.ranks);
+}
+
+bool is_one_shared_folder(std::span<const SeenDisk> disks) {
+  const auto is_the_same = [&](const SeenDisk& it) {
+    return it.reach == Reach::here && it.listing.disk == disks.front().listing.disk;
+  };
+  const auto is_elsewhere = [&](const SeenDisk& it) { return it.host != disks.front().host; };
+  return std::ranges::all_of(disks, is_the_same) && std::ranges::any_of(disks, is_elsewhere);
 }
 
 std::vector<FolderState> states_of(std::span<const SeenDisk> disks, std::uint64_t named_run) {

@@ -22,9 +22,10 @@ struct SeenDisk {
   bool has_record = false;             // It can read the listing's newest.
   std::optional<PartList> parts = {};  // None: nobody has looked, so it may have any.
   bool has_ranks = true;               // Even if it is given no seat.
-  // Only launchers know these two.
   std::string host = {};
-  bool has_begun = false;  // Its newest record of the run is an attempt's, and not from `create`.
+  // Only launchers know these two.
+  bool has_begun = false;   // Its newest record of the run is an attempt's, and not from `create`.
+  bool is_watched = false;  // As in Votes.
 };
 
 // The first that fits is a disk's state. Only the last four are read or counted.
@@ -69,6 +70,9 @@ std::uint64_t layout_of(const std::vector<std::pair<int, int>>& homes);
 // Why a job cannot restore that record's checkpoint, whatever disks it has. Empty if it can.
 std::string misfit(const DiskRecord& record, const DiskTerms& terms);
 
+// Whether several hosts are here, and all show one disk. If that is the senior of two, the junior
+// was a bare mount point, which none will show again. So it counts as for a live job.
+bool is_one_shared_folder(std::span<const SeenDisk> disks);
 std::vector<FolderState> states_of(std::span<const SeenDisk> disks, std::uint64_t named_run);
 // The first disk that can read the run's newest record. It is long, so only one is asked for it.
 std::optional<std::size_t> teller_among(std::span<const SeenDisk> disks, std::uint64_t named_run);

@@ -54,8 +54,9 @@ std::string lack_of_majority(const DiskRecord& record, const Votes& votes, bool 
   };
   for (DiskSet recorded : record.disk_sets) {
     // The senior of two may have gone on alone, so the junior cannot vouch for a copy of it.
-    const bool has_a_senior = std::ranges::adjacent_find(recorded) != recorded.end();
-    if (!is_live) recorded.erase(std::ranges::unique(recorded).begin(), recorded.end());
+    const auto senior = std::ranges::adjacent_find(recorded);
+    const bool has_a_senior = senior != recorded.end();
+    if (has_a_senior && !is_live && !votes.watched.contains(*senior)) recorded.erase(senior);
     const std::size_t present = std::ranges::count_if(recorded, is_original);
     if (2 * present > recorded.size()) continue;
     if (are_all_here(votes.folders, recorded)) {

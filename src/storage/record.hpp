@@ -67,6 +67,8 @@ struct Votes {
   // These hold no record and no parts, so they have no seal. Once there is a checkpoint, a disk
   // joins a set only with a record. Such a one is then a backup from before it joined.
   std::set<DiskName> blank;
+  // A process that has lived since it wrote to these can tell that they have forgotten nothing.
+  std::set<DiskName> watched = {};
 };
 
 // The disks that may be the next voters.
@@ -86,7 +88,8 @@ DiskSet choose_voters(const Candidates& here, const DiskSet& last);
 // count too if no disk of that set is missing, but the senior's only if the junior is a copy too.
 //
 // The senior's second vote counts only for a job that `is_live`, and so knows the newest record by
-// itself. To one that begins, the senior may be a snapshot, which only the junior can show.
+// itself, or if the senior is watched. Otherwise it may be a snapshot, which only the junior can
+// show.
 std::string lack_of_majority(const DiskRecord& record, const Votes& votes, bool is_live = false);
 
 }  // namespace gridcast::storage

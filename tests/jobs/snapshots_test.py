@@ -1,7 +1,6 @@
 """A disk of a run on two machines is rolled back. Hard links stand in for its snapshot."""
 
 import os
-import re
 import shutil
 
 from harness import main
@@ -9,24 +8,32 @@ from troubled_run import TroubledRun
 
 
 class ASnapshotOfTheFirstOfTwoDisks(TroubledRun):
-    def put_it_back_while_the_other_is_unmounted(self, verb: str) -> None:
+    def put_it_back_while_the_other_is_unmounted(self, verb: str, has_power: bool = False) -> None:
         self.plan(2)
         self.under_way(verb)
         self.cut_power()
         snapshot = shutil.copytree(self.disk(0), self.folder / "snapshot", copy_function=os.link)
         self.start_all(verb)
         self.must_go_on()
-        confirmed = self.cut_power()
+        self.stop_saving()
+        confirmed = self.last("confirmed") if has_power else self.cut_power()
         for entry in list(self.disk(0).iterdir()):
             entry.rename(self.folder / f"gone-{entry.name}")
         shutil.copytree(snapshot, self.disk(0), copy_function=os.link, dirs_exist_ok=True)
         unmounted = self.disk(1).rename(self.folder / "unmounted")
 
-        self.start_all(verb)
-        self.wait_for(lambda: re.search("(because|refused.*:) only 1 of", self.output()), unless=r"\] restored \d+")
+        restores = self.output().count("] restored")
+        if has_power:
+            self.steer("abort", 3)
+        else:
+            self.start_all(verb)
+        self.wait_for(lambda: "only 1 of" in self.output() or self.output().count("] restored") > restores,
+                      unless="was given up")
+        self.assertEqual(self.output().count("] restored"), restores, "the run went back")
         self.cut_power()
         shutil.rmtree(self.disk(1), ignore_errors=True)
         unmounted.rename(self.disk(1))
+        self.allow("no-saves")
         self.assert_resumes(confirmed, unless=r"\] .*refused.*", verb=verb)
 
     def test_does_not_take_a_named_run_back(self) -> None:
@@ -34,6 +41,19 @@ class ASnapshotOfTheFirstOfTwoDisks(TroubledRun):
 
     def test_does_not_take_a_run_with_no_name_back(self) -> None:
         self.put_it_back_while_the_other_is_unmounted("run")
+
+    def test_does_not_take_a_run_back_whose_launchers_live_on(self) -> None:
+        self.put_it_back_while_the_other_is_unmounted("resume", has_power=True)
+
+
+class TheSecondOfTwoHosts(TroubledRun):
+    def test_is_replaced_by_a_standby_while_the_first_lives(self) -> None:
+        self.plan(2, standbys=1)
+        self.under_way()
+        self.stop_saving()
+        self.cut_power(1)
+        self.allow("no-saves")
+        self.assert_goes_on(unless="because only 1 of the run's 2 disks")
 
 
 if __name__ == "__main__":

@@ -43,10 +43,11 @@
 #define IS_QUORUM(some, list) \
   (SUFFICES(some, list, 0) && SUFFICES(some, list, 1) && SUFFICES(some, list, 2) && \
    SUFFICES(some, list, 3) && SUFFICES(some, list, 4) && SUFFICES(some, list, 5))
-// But no attempt begins on the word of a senior alone, which may be a snapshot.
+// But no attempt begins on the word of a senior alone, which may be a snapshot, unless a launcher has
+// lived to see that nothing was put back.
 #define LACKS_ONE(some, list, n) (HAS(list, n) && !ALL_ARE_HERE(some, n))
 #define MAY_BEGIN(some, list) \
-  (IS_QUORUM(some, list) && !LACKS_ONE(some, list, 1) && !LACKS_ONE(some, list, 3))
+  (IS_QUORUM(some, list) && (lost == 0 || !LACKS_ONE(some, list, 3) && !LACKS_ONE(some, list, 1)))
 #define HERE (SET(reach) & ~idle)
 #define EACH_DISK(steps) \
   do :: atomic { disk < DISKS && !HAS(HERE, disk) -> disk++ } \

@@ -75,7 +75,7 @@ TEST(TwoDisks, GoOnWithoutTheJuniorWhichThenCannotTakeTheRunBack) {
   save_without_the_junior(job, 2);
   job.disk_of_row = {3, 1};
   EXPECT_THAT(job.restored(), HasSubstr("only 1 of the run's 2 disks"));
-  job.disk_of_row = {0, 1};
+  job.disk_of_row = {0, 9};
   EXPECT_EQ(job.restored(), "mark 2");
 }
 
