@@ -19,3 +19,5 @@ A job of `gridcast run` has no record by which to tell a letter's run from the n
 **Cost.** One sleeping process on each machine, with a key in its memory, only if a machine was away and the folder is not shared.
 
 **Tests.** `jobs.OneBadMachine.*at_the_end*`. The one of a service only sets systemd's variable.
+
+**What is left.** `jobs.AMachineThatMissedTheEnd.*` are expected to fail. A stop under systemd leaves no messenger. And an empty folder cannot show that a letter is of its own run: the name may have been used again.

@@ -1,12 +1,12 @@
 # One lost disk of two strands a run
 
-**Half of it is open, and no rule can end that half.** `jobs.OneLostDisk.is_outlived_by_a_run_on_two_machines_if_it_began_there` shows it.
+**It is open if the power fails too, and no rule can end that safely.** `jobs.OneLostDisk.is_outlived_by_a_run_on_two_machines*` show it.
 
 **Found by** an independent check of the promises, since promise 13 says "any one machine's disk". The other disk had every part, but the run waited for `--lost-disks`.
 
 **Cause.** One of two is no majority.
 
-**Fix, for one of the two.** The *senior* disk is listed twice, so it has two votes of three. It is the one that had more votes before, or else rank 0's. Every majority has it, so any two meet.
+**Fix, for one of the two, while the run has power.** The *senior* disk is listed twice, so it has two votes of three. It is the one that had more votes before, or else rank 0's. Every majority has it, so any two meet.
 A copy of it counts only beside a copy of the other. `disks.pml` has the rule, and catches `half-of-the-disks-suffice`, in which both break the tie.
 
 **A mistake in it.** At first [the junior vouched for a backup of the senior](senior-disks-backup-takes-a-run-back.md).
@@ -21,6 +21,8 @@ So it goes on, from before what A confirmed. A third vote settles that, and a th
 | The senior as the only voter | Its backup would be all of the run's disks, and could take the run back. |
 | A third vote in each machine's home or temporary folder | It is lost with a whole machine, so the same two histories remain. |
 
-**Tests.** `jobs.OneLostDisk.is_outlived_by_a_run_on_two_machines`, and `TwoDisks` in `tests/storage`. `without_a_majority_of_its_disks_unless_it_is_told_to` now removes the senior.
+**Why not after a power cut.** The senior at first began jobs alone too, and [so did its snapshot](a-snapshot-of-one-of-two-disks-takes-a-run-back.md).
 
-**Cost.** A [snapshot](a-copy-votes-as-its-disk.md) of the senior passes for it, and now takes a run on two machines back if the other disk is away. Records of two disks that earlier releases wrote get their senior with the next checkpoint.
+**Tests.** `jobs.TheSecondOfTwoHosts`, and `TwoDisks` in `tests/storage`. `without_a_majority_of_its_disks_unless_it_is_told_to` now removes the senior.
+
+**Cost.** Records of two disks that earlier releases wrote get their senior with the next checkpoint.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from harness import CannotRun, known_issue, main
 from machine_room import send
+from sites_test import Site
 from steered_run import STOPPED
 from troubled_run import TroubledRun
 
@@ -37,7 +38,7 @@ class ASharedFolderThatIsBrieflyAway(TroubledRun):
         self.take_it_away_between_attempts(3)
 
 
-class AMachineThatMissedTheEnd(TroubledRun):
+class AMachineThatMissedTheEnd(TroubledRun, Site):
     """journal/bugs/machine-away-at-the-end-waits-for-ever.md"""
 
     def go_on_without_it(self) -> None:
@@ -86,6 +87,29 @@ class AMachineThatMissedTheEnd(TroubledRun):
             self.must_end(machine)
         shutil.rmtree(self.disk(1))
         self.assert_hears_of_it()
+
+    @known_issue(
+        "delay",
+        trigger="A machine is cut off as a `gridcast run` ends on the others.",
+        effect="It waits for `isolation-timeout`.",
+        way_round="Stop it, or set a shorter timeout.",
+    )
+    def test_hears_of_it_in_a_run_with_no_name(self) -> None:
+        self.network = "10.0.0"
+        sides = [self.enclosure("-n", "ip link set lo up").pid for _ in range(2)]
+        self.entries = {at: ["nsenter", "-t", sides[at == 1], "-n"] for at in range(4)}
+        self.succeed(*self.entries[0], "ip", "link", "add", "eth0", "type", "veth", "peer", "eth0", "netns", sides[1])
+        for at, entry in self.entries.items():
+            self.succeed(*entry, "sh", "-c", f"ip address add {self.host(at)}/24 dev eth0 && ip link set eth0 up")
+        self.plan(4, "--spares", 1)
+        self.under_way("run")
+        self.succeed(*self.entries[1], "ip", "link", "set", "eth0", "down")
+        self.must_go_on()
+        self.steer("finish")
+        for at in 0, 2, 3:
+            self.machines[at].exit_code()
+        self.succeed(*self.entries[1], "ip", "link", "set", "eth0", "up")
+        self.assertIsNotNone(self.machines[1].exit_code(PROMISED_SECONDS))
 
 
 class ARunWithNoName(TroubledRun):

@@ -5,7 +5,7 @@ import subprocess
 import sys
 from typing import Any
 
-from harness import GRIDCAST, PATIENCE, SOURCE, Process, main, unsanitized, within
+from harness import GRIDCAST, PATIENCE, SOURCE, Process, known_issue, main, unsanitized, wait_until, within
 from standard_input_test import REFUSAL, InputTest
 
 
@@ -100,6 +100,21 @@ class AFirstHostThatComesLate(InputTest):
     def test_takes_a_place_beside_machines_with_idle_pipes(self) -> None:
         self.take_a_place_beside_machines_with(self.idle_pipe())
 
+    # journal/bugs/input-that-a-process-cannot-be-asked-about.md
+    @known_issue(
+        "lost job or node",
+        trigger="A standby begins in the first host's place. That host comes later, and it alone has standard input.",
+        effect="The job ends with 1, even if the program reads none. A named run loses only an attempt.",
+        way_round="Give every machine the same input, or none.",
+    )
+    def test_with_input_ends_no_job_that_reads_none(self) -> None:
+        self.shares_a_disk, self.flags, self.words = True, self.standby(), ("./model", "never")
+        self.on(0, "create").must_say("is recorded")
+        others = [self.on(machine, "resume") for machine in (1, 2, 3)]
+        self.must_go_on(*others)
+        self.on(0, "resume", stdin=self.file())
+        self.assertFalse(others[0].says("began without the standard input"))
+
 
 class WhatASpareIsGiven(InputTest):
     job = "run", "--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--"
@@ -111,6 +126,23 @@ class WhatASpareIsGiven(InputTest):
         self.assert_go_on(job, sums={3})
         self.kill(0, job)  # Its spare may have been told another size.
         self.assertRegex(self.assertEnds(job, 1), f"{REFUSAL}.*ulimit -f")
+
+    # journal/bugs/input-that-a-process-cannot-be-asked-about.md
+    @known_issue(
+        "program's error",
+        trigger="A program asks for the size of its standard input before `join()`, in a job with spares.",
+        effect="A spare is told the size of rank 0's, even if it then becomes another rank.",
+        way_round="Ask after `join()`.",
+    )
+    def test_has_no_size_if_it_becomes_another_rank(self) -> None:
+        script = "stat -L -c %s /dev/stdin > size-$$; exec ./model never"
+        job = self.spawn(GRIDCAST, *self.job, "sh", "-c", script, stdin=self.file())
+        self.must_go_on(job)
+        job.must_say("rank 1 is process")
+        self.kill(1, job)
+        wait_until(lambda: len(self.lives(1, job)) > 1, "the spare")
+        first, second = [(self.folder / f"size-{pid}").read_text() for pid in self.lives(1, job)]
+        self.assertEqual(second, first)
 
     @unsanitized
     def test_has_the_lines_that_python_was_told_of(self) -> None:
