@@ -67,7 +67,7 @@ void Attempt::open_trades(std::span<const LocalCall> calls) {
                       : layout.without_census(*view_.rank_map, call);
   }
   layout.interleave_own_trade(calls);
-  open_transfer(call, Buffers(layout, trades_, calls, waves_.context.host.memory()));
+  open_transfer(call, Buffers(layout, trades_, calls, waves_.context.host));
 }
 
 void Attempt::open_transfer(const CollectiveArgs& call, Buffers buffers) {

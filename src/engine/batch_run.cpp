@@ -58,14 +58,13 @@ std::optional<Buffers> BatchRun::buffers_unless_fence(
       is_root_gone(call, rank_map)) {
     return std::nullopt;
   }
-  Memory& memory = waves_.context.host.memory();
+  Host& host = waves_.context.host;
   std::optional<Buffers> buffers;
   if (has_trades(call.collective)) {
-    const MessageLayout layout(rank_map, calls_, waves_.context.host);
-    buffers.emplace(layout, trades ? trades : layout.without_census(rank_map, call), calls_,
-                    memory);
+    const MessageLayout layout(rank_map, calls_, host);
+    buffers.emplace(layout, trades ? trades : layout.without_census(rank_map, call), calls_, host);
   } else {
-    buffers.emplace(rank_map, calls_, memory);
+    buffers.emplace(rank_map, calls_, host.memory());
   }
   if (is_too_much(buffers->problem())) buffers.reset();
   return buffers;

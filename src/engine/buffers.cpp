@@ -55,17 +55,18 @@ Buffers::Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memo
 }
 
 Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades> trades,
-                 std::span<const LocalCall> calls, Memory& memory)
-    : memory_(memory),
+                 std::span<const LocalCall> calls, Host& host)
+    : memory_(host.memory()),
       first_(calls.front()),
       problem_(std::make_shared<plan::Problem>(
-          problem_of(*first_.issue, std::move(trades), calls.size()))) {
+          problem_of(*first_.issue, std::move(trades), calls.size()))),
+      work_(host) {
   note_calls(calls);
   const auto map = [&](Mapping& mapping, const std::vector<MessageLayout::Part>& parts) {
     mapping.reserve(parts.size());
     Range range;
     for (const MessageLayout::Part& part : parts) {
-      layout.work.step();
+      work_->step();
       range = {range.end(), part.elements * first_.issue->element};
       extend(mapping, {range, part.slot, part.address});
     }
@@ -79,6 +80,13 @@ Buffers::Buffers(std::span<std::byte> bytes, LocalMemory& memory)
     : memory_(memory),
       inputs_{{Extent{{0, bytes.size()}, 0, reinterpret_cast<Address>(bytes.data())}}},
       outputs_(inputs_) {}
+
+Buffers::~Buffers() {
+  if (!work_) return;
+  for (std::vector<Mapping>* mappings : {&inputs_, &outputs_}) {
+    for (Mapping& mapping : *mappings) work_->let_go_of(mapping);
+  }
+}
 
 void Buffers::note_calls(std::span<const LocalCall> calls) {
   for (const auto& [slot, rank, call] : calls) {
@@ -130,6 +138,7 @@ void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> cal
 }
 
 void Buffers::before_access(Slot slot, Address address, std::size_t size) {
+  if (work_) work_->step();
   for (const auto& [owner, copy] : input_copies_) {
     if (owner == slot) copy->before_access(address, size);
   }

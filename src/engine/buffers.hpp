@@ -1,6 +1,7 @@
 // Shows a plan the buffers of all a node's ranks as one input and one output.
 #pragma once
 
+#include "engine/long_work.hpp"
 #include "engine/rank_map.hpp"
 
 namespace gridcast::engine {
@@ -14,9 +15,11 @@ class Buffers {
   Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memory& memory);
   // For an exchange or an all-to-all.
   Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades> trades,
-          std::span<const LocalCall> calls, Memory& memory);
+          std::span<const LocalCall> calls, Host& host);
   // Bytes of the node's own, which are both the input and the output.
   Buffers(std::span<std::byte> bytes, LocalMemory& memory);
+  Buffers(Buffers&&) = default;
+  ~Buffers();
 
   bool are_the_nodes_own() const { return first_.issue == nullptr; }
   // Not for bytes of the node's own.
@@ -75,6 +78,7 @@ class Buffers {
   std::vector<LocalCall> staged_calls_;  // All the calls, if any has a loan.
   std::unique_ptr<Staging> staging_;
   std::optional<std::size_t> readable_output_ = 0;
+  std::optional<LongWork> work_;  // Only for messages, whose mappings may be long.
 };
 
 }  // namespace gridcast::engine

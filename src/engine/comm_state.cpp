@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/invariant.hpp"
+#include "engine/long_work.hpp"
 #include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
@@ -287,6 +288,9 @@ void CommState::finish(Caller& caller, Finished&& outcome) {
         outer->last_troubled_ = std::max(outer->last_troubled_.value_or(0), batch->sequence);
     }
   }
+  const LongWork work(context_.host);
+  work.let_go_of(caller.queue.front().call.sends);
+  work.let_go_of(caller.queue.front().call.receives);
   caller.queue.pop_front();
   caller.last_answered = context_.now;
   caller.pass_due_change_on();

@@ -57,9 +57,11 @@ std::vector<Part> parts_of(const RankMap& rank_map, NodeId self, std::span<const
   } else {
     for (const LocalCall& local : calls) add_messages(parts, rank_map, local, sent, work);
   }
-  std::ranges::sort(parts, {}, [&](const Part& part) {
+  std::ranges::sort(parts.data(), parts.data() + parts.size(), [&](const Part& a, const Part& b) {
     work.step();
-    return std::tuple(part.peer != self, part.peer, part.from, part.to, part.listed);
+    if (a.peer != b.peer) return b.peer != self && (a.peer == self || a.peer < b.peer);
+    if (a.from != b.from) return a.from < b.from;
+    return a.to != b.to ? a.to < b.to : a.listed < b.listed;
   });
   return parts;
 }
@@ -100,6 +102,7 @@ void interleave(std::vector<Part>& parts, NodeId self, std::span<const LocalCall
     work.step();
     slices.push_back(other);
   }
+  work.let_go_of(parts);
   parts = std::move(slices);
 }
 
@@ -120,6 +123,11 @@ MessageLayout::MessageLayout(const RankMap& rank_map, std::span<const LocalCall>
       self(rank_map.node_of(calls.front().rank)),
       sends(parts_of(rank_map, self, calls, true, work)),
       receives(parts_of(rank_map, self, calls, false, work)) {}
+
+MessageLayout::~MessageLayout() {
+  work.let_go_of(sends);
+  work.let_go_of(receives);
+}
 
 void MessageLayout::interleave_own_trade(std::span<const LocalCall> calls) {
   if (calls.front().issue->collective == Collective::halo) return;

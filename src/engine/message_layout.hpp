@@ -2,24 +2,9 @@
 #pragma once
 
 #include "engine/buffers.hpp"
-#include "engine/node.hpp"
+#include "engine/long_work.hpp"
 
 namespace gridcast::engine {
-
-// A rank may list millions of messages, so every loop over them takes its steps here.
-class LongWork {
- public:
-  explicit LongWork(Host& host) : host_(host) {}
-
-  void step() {
-    constexpr std::size_t kStepsInSilence = 4096;
-    if (++steps_ % kStepsInSilence == 0) host_.keep_in_touch();
-  }
-
- private:
-  Host& host_;
-  std::size_t steps_ = 0;
-};
 
 // Messages with no elements, and those to or from absent ranks, are left out.
 struct MessageLayout {
@@ -35,6 +20,8 @@ struct MessageLayout {
 
   // The calls are of one exchange, halo or all-to-all.
   MessageLayout(const RankMap& rank_map, std::span<const LocalCall> calls, Host& host);
+  MessageLayout(const MessageLayout&) = delete;
+  ~MessageLayout();
 
   // This node's trades alone, as if there were no others.
   plan::Trades own_trades() const;
