@@ -157,6 +157,7 @@ Every entry has a line here.
 - [Limits that have no expected failure](measurements/limits-without-a-test.md)
 - [The audit's excuses](measurements/the-audits-excuses.md)
 - [Verdicts on the core under faults](measurements/verdicts-on-the-core-under-faults.md)
+- [The core under random faults](measurements/the-core-under-random-faults.md)
 
 ## Bugs
 
@@ -250,6 +251,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A wrong MTU evicts a node after 3 s](bugs/wrong-mtu-evicts-too-soon.md)
 - [A busy relay drops data, with no fault](bugs/a-busy-relay-drops-data.md) **open**
 - [A stop at a checkpoint tells another thread that it is evicted](bugs/stop-evicts-another-threads-call.md)
+- [A relay beside cuts drops a named pattern's data](bugs/a-relay-beside-cuts-drops-data.md)
 
 ### Communicators
 
@@ -283,6 +285,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Ranks that leave let their splits lapse](bugs/leavers-let-their-splits-lapse.md)
 - [Requests in a redone batch wait for each other](bugs/requests-in-a-redone-batch-wait-for-each-other.md)
 - [A skipped call matches one outside the batch](bugs/skipped-call-matches-one-outside-the-batch.md) **open**
+- [A newcomer joins a batch behind its row](bugs/newcomer-joins-a-batch-behind-its-row.md)
+- [A skipped call matches one in another communicator's batch](bugs/skipped-call-matches-one-in-another-batch.md)
 
 ### Checkpoints and named runs
 
@@ -346,6 +350,15 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A backup of the senior of two disks takes a run back](bugs/senior-disks-backup-takes-a-run-back.md)
 - [A standby was refused only when it was needed](bugs/standby-is-refused-only-when-needed.md)
 - [A stop between two attempts parted the hosts of a run with standbys](bugs/stop-between-attempts-parts-hosts-from-standbys.md)
+- [A folder that is briefly away ends `resume`](bugs/a-folder-that-is-briefly-away-ends-resume.md)
+- [A later restore cannot read an idle disk](bugs/a-later-restore-cannot-read-an-idle-disk.md)
+- [A snapshot of one of two disks takes a run back](bugs/a-snapshot-of-one-of-two-disks-takes-a-run-back.md)
+- [A finish on one disk of three is believed](bugs/finish-on-one-disk-is-believed.md)
+- [A spare machine's folder, merged into an earlier release's, hides that disk](bugs/merged-spares-folder-hides-an-old-voter.md)
+- [After a restore, reopen() gives the split of a later step](bugs/reopen-gives-a-split-of-a-later-step.md)
+- [A restore takes a skipped call's number](bugs/restore-takes-a-skipped-calls-number.md)
+- [A skipped call's refusal hides a needed restore](bugs/skipped-calls-refusal-hides-a-needed-restore.md)
+- [Slurm's warning undoes a stop at a checkpoint](bugs/slurms-warning-undoes-a-stop.md)
 
 ### A rank's process
 
@@ -406,6 +419,10 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Custom operations whose tables differ pass for one](bugs/operations-with-other-tables-pass-for-one.md) **open**
 - [A program's name hides its threads](bugs/programs-name-hides-its-threads.md)
 - [A rank that ends by pthread_exit() stays for ever](bugs/pthread-exit-never-ends-a-rank.md)
+- [A death before a move aborts rank 0](bugs/death-before-a-move-aborts-rank-0.md)
+- [Ranks that leave wait for no restart](bugs/leavers-wait-for-no-restart.md)
+- [Rank 0 stays away from its only whole file](bugs/rank-0-stays-away-from-its-only-whole-file.md)
+- [A skipped call blames a hidden barrier](bugs/skipped-call-blames-a-hidden-barrier.md)
 
 ### C, Fortran and Python
 
@@ -459,6 +476,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A stop at a checkpoint lost all that Python had buffered](bugs/stop-loses-pythons-output.md)
 - [A spare forgets how Python reads lines](bugs/spare-forgets-how-python-reads-lines.md)
 - [A stop at a checkpoint raises SystemError in Python's `finally`](bugs/stop-breaks-pythons-tuples.md)
+- [A row's sum after Fortran's begin_batch() stops the survivors](bugs/fortran-row-sum-in-a-begun-batch-stops-survivors.md)
 
 ### The MPI drop-in
 
@@ -656,6 +674,13 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Starting scripts that are not found](bugs/starting-scripts-that-are-not-found.md)
 - [A stopped worker passes for finished](bugs/stopped-worker-passes-for-finished.md)
 - [Three kinds of code were left out of a job's build](bugs/three-kinds-of-code-are-not-compared.md)
+- [An attempt that nobody joined finishes a named run](bugs/attempt-that-nobody-joined-finishes-a-run.md)
+- [Input that a process cannot be asked about](bugs/input-that-a-process-cannot-be-asked-about.md)
+- [The main thread closes a stopped worker's file](bugs/main-thread-closes-a-stopped-workers-file.md)
+- [An upgrade of a script that misses one machine ends a named run](bugs/missed-upgrade-of-a-script-ends-a-run.md)
+- [A stopped process that was replaced holds up the finish](bugs/stopped-process-holds-up-the-finish.md)
+- [A timed join cuts a stopped worker off](bugs/timed-join-cuts-a-stopped-worker-off.md)
+- [A machine with an unrecorded finish ignores the messenger](bugs/unrecorded-finish-ignores-the-messenger.md)
 
 ### Strangers and keys
 
