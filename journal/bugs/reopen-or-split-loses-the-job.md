@@ -16,6 +16,7 @@ Only giving back what was dropped would not do: a death can find one row done wi
 At first a split stood whenever any rank held a part. An independent check lost a job in which one row had given its part up, and the other still held its own.
 Another lost one to a death after the last call: the ranks that had ended had dropped their parts, so the newcomer split alone. They now count as holding them.
 
-**Not mended.** If some ranks keep their parts, while others gave theirs up before the last save, only the latter split. That looks just like a program in which some ranks have no use for their part.
+Some ranks may keep their parts, while others gave theirs up before the last save. Only the latter then split, which lost the job too. During the restore that looks just like a program in which some ranks have no use for their part, and never split again.
+The two differ only once such a rank splits. So that call lets the split lapse and ends the era, and after the next restore all split. It costs such a program a second recovery and restore for each death.
 
-**Test.** `engine.ReopenOrSplit.*`, and `jobs.AModelOutlivesADeath.with_its_rows_in_a_local_variable` and `with_a_split_that_leaves_a_rank_out`.
+**Test.** `engine.ReopenOrSplit.*`, and `jobs.AModelOutlivesADeath.with_its_rows_in_a_local_variable`, `with_a_split_that_leaves_a_rank_out` and `with_a_part_that_its_rank_discards`.

@@ -190,6 +190,14 @@ bool Names::is_left_out_again(const CommIdentity& parent, std::string_view name)
          missed_.erase(key_of(parent.id, engine::path_below(parent.name, name))) > 0;
 }
 
+bool Names::lapses_by_split(const CommIdentity& parent, std::string_view name) {
+  if (missed_.empty() || !standing_.is_current(parent)) return false;
+  auto key = missed_.extract(key_of(parent.id, engine::path_below(parent.name, name)));
+  if (!key) return false;
+  let_go_.insert(std::move(key));
+  return true;
+}
+
 void Names::on_call(CommStatus& status) {
   status.require_open();
   status.is_unused_since_restore = false;

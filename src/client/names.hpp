@@ -23,6 +23,10 @@
 // 2. Any other *stands*. Every part of it counts as unopened until it is used, like a newcomer's.
 // 3. A rank that a standing split left out finds nothing, and so splits alone. That is answered
 //    here, and takes no number.
+// 4. So does a rank that gave its part up before the last save. But it wants a part, which takes
+// all
+//    ranks. It lets the split lapse, and its call ends the era (engine/era.hpp). All then restore
+//    once more, and split again.
 #pragma once
 
 #include <map>
@@ -55,6 +59,7 @@ class Names {
   void close_given_up();
   void on_saved() { let_go_.clear(); }
   bool is_left_out_again(const CommIdentity& parent, std::string_view name);  // See 3.
+  bool lapses_by_split(const CommIdentity& parent, std::string_view name);    // See 4.
 
   // The session calls the rest.
   void expect_restores() { expects_restores_ = true; }

@@ -231,6 +231,8 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
     if (!standing_.ended) halt();
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
+  const bool splits_alone = call.collective == Collective::split &&
+                            names_.lapses_by_split(*pending.status->identity, call.name);
   names_.on_call(*pending.status);
   if (goes_on_by(pending)) names_.give_up_dropped();
   if (call.part_of == Collective::save) names_.close_given_up();
@@ -238,6 +240,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   call.communicator = pending.status->identity->id;
   const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;
   numbering_.number(*pending.status, call, is_restoring);
+  call.ends_era = call.ends_era || splits_alone;
   pending.report.sequence = call.sequence;
   pending.report.place = call.place;
   if (!standing_.leaving && !call.part_of) last_calls_.note(pending, call, place);

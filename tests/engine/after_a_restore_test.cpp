@@ -172,5 +172,25 @@ TEST(ReopenOrSplit, OutlivesADeathWithARankLeftOut) {
   check_all_habits([](Rank rank) { return rank == 0 ? -1 : 0; });
 }
 
+// Ranks 0 and 3 discard theirs. The others of a part may keep it, and the victim may be either
+// kind.
+TEST(ReopenOrSplit, OutlivesADeathWithPartsThatOnlySomeRanksKeep) {
+  for (const int colours : {1, 3}) {
+    with_a_death_in_each_of(6, [&](Communicator& world, sim::Process& process) {
+      int step = 0;
+      Part part;
+      loop(world, {{"step", step}}, [&] {
+        Outcome outcome = reopen_or_split(world, process, part, world.rank() % colours);
+        if (world.rank() % 3 == 0) part.reset();
+        while (outcome && step < 4) {
+          process.sleep(1s);
+          outcome = world.save({{"step", ++step}});
+        }
+        return outcome;
+      });
+    });
+  }
+}
+
 }  // namespace
 }  // namespace gridcast

@@ -29,12 +29,6 @@ class AModelOutlivesADeath(JobTest):
     def test_with_rows_that_the_others_have_dropped_as_they_ended(self) -> None:
         self.check_that_it_finishes("with_a_death_after_the_last_call")
 
-    @known_issue(
-        "lost job or node",
-        trigger="After a restore, all ranks split if `reopen()` gives nothing. Some keep their parts, and others "
-                "discarded theirs before the last save.",
-        effect="Only the latter split, so a death loses the job.",
-        way_round="Give those ranks a negative colour, or keep their parts.")
     def test_with_a_part_that_its_rank_discards(self) -> None:
         self.check_that_it_finishes("with_a_part_discarded")
 
