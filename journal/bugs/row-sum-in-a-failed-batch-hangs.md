@@ -17,9 +17,9 @@ That also keeps a newcomer's call from matching one of the batch that its coming
 
 **Cost.** One barrier on each such communicator after a failed batch. A skipped call costs a recovery and 0.3 s. In a job that has split, an abandoned batch whose other ranks are slow costs recoveries too, at doubling gaps of up to 10 s.
 At first `start()` waited for the barrier without limit. An independent check hung a ring whose ranks started requests on two communicators in different orders. It now waits for 1 s, and the request then stands behind the barrier.
-If a slow rank makes a call of the failed batch after that, the request gives `mismatch`.
 
 **Not mended.** Calls that another thread makes, and calls on a communicator with ranks outside the batch.
-And a rank that has skipped a call may make its next outside any batch. That gets no barrier, and can match the skipped one. Not tried: a node could change the signature of inner calls once their batch has failed, which would give `mismatch`.
+A worker's call inside a batch looks just like that of a thread which has nothing to do with the batch, and whose peer is only slow. To refuse it would put such threads a call apart.
+Only the program can say which it is, by a call that would have to be added to all four languages. That was not built.
 
 **Test.** `engine.InnerCalls.*`, `jobs.TheManualsLoops*` and `jobs.AModelOutlivesADeath.with_a_rows_sum_inside_a_batch`.

@@ -6,12 +6,15 @@
 
 **Cause.** Only a call inside a batch is preceded by the barriers of `client/inner_calls.hpp`. One outside takes the number that its rank has skipped.
 
-**Fix.** An inner call's signature has a mark, so it matches no call outside. A call outside that fails on a number which its rank has skipped is issued again with the next.
-Barriers would not do. A rank that returns cannot know that they are due, and they would change `successes()` where no batch has used the communicator.
+**Fix.** An inner call's signature has a mark, so it matches no call outside, and such a number can only fail. The agreed failure says whose it is (`engine/skipped_calls.hpp`).
+If it is the inner call's, the skipper's node moves all of that rank's queued calls on by one. Otherwise, as for a change of members, the skipper's next call takes it. The others' next call outside then gets it again, with its number.
 
-**Cost.** A call that some members make inside a batch, and others outside, now gives `mismatch`. After a failed batch or its own return, a rank copies each call's arguments. That was not timed.
+| tried or weighed | verdict |
+| --- | --- |
+| Barriers before calls outside too | A rank that returns cannot know that they are due, and they would change `successes()` where no batch has used the communicator. |
+| The library issues the failed call again | Built first. It could move no call that had another behind it, no batch and no split. And a rank that alone got `membership_changed` stayed a call apart unless it repeated that call. The manual had these as rules. |
+| Pass over a change of members too, and keep it due | Nobody knows yet whether a slow rank's inner call will take that number. So it would have to hold after every failed batch, and the failure would wait for all members' calls. |
 
-**Still open.** A call cannot move once a later one has the next number: `two_requests_outside_do_not_match_each_other`.
-Nor does a batch, a split, or a call that gets `membership_changed`. Only the rank that skipped has that failure, and it is back in step only if it makes the call again.
+**Cost.** A call that some members make inside a batch, and others outside, gives `mismatch`. If all ranks had an inner call's `membership_changed`, and go on outside, all have it a second time.
 
-**Test.** `jobs.BesideAFailedBatch.a_sum_outside_does_not_match_one_that_was_skipped` and `InnerCalls.ThatARankHasSkippedMatchNoneOutsideTheBatch`.
+**Test.** `jobs.BesideAFailedBatch.*` and `engine.InnerCalls.*`.

@@ -66,7 +66,7 @@ Outcome Batch::abandon() {
 bool Batch::is_failed_by(const Outcome& failure) const {
   const client::CommStatus status = handle_->session->snapshot(*handle_->status);
   return Access::report(failure).identity == status.identity && status.batch &&
-         failure.sequence() == status.batch->sequence;
+         Access::report(failure).sequence == status.batch->sequence;
 }
 
 // Only the ranks that have the failure skip the rest. Others would wait for them for ever, in any

@@ -8,8 +8,7 @@ std::shared_ptr<PendingCall> get_back_in_step(const CommHandle& handle,
                                               bool is_for_request) noexcept {
   constexpr Duration kPatience = std::chrono::seconds(1);
   Session& session = *handle.session;
-  const std::optional<engine::OuterBatch> outer = session.begin_barriers(*handle.status);
-  if (!outer) return nullptr;
+  if (!session.begin_barriers(*handle.status)) return nullptr;
   engine::DueChange untold;
   for (;;) {
     auto barrier = std::make_shared<PendingCall>();
@@ -25,7 +24,7 @@ std::shared_ptr<PendingCall> get_back_in_step(const CommHandle& handle,
     if (outcome && outcome->unchecked) outcome->unchecked->dismiss();
     if (outcome && outcome->error == Error::membership_changed) {
       untold.add({engine::RankList(outcome->left), engine::RankList(outcome->came)});
-    } else if (!outcome || barrier->earliest_outer_batch.value_or(*outer) == *outer) {
+    } else {
       session.keep_due(*handle.status, untold);
       return barrier;
     }

@@ -7,8 +7,9 @@
 // 2. The ranks have then used up different numbers. So the first inner call after a failed batch is
 //    preceded by barriers, until one succeeds. They and that batch's inner calls bear its number,
 //    and so match no call of another. A rank that comes back has skipped a batch too.
-// 3. An inner call matches no call outside a batch. If the latter has taken the number of one that
-//    its rank skipped, it is issued again with the next (OpenCalls::issue_again()).
+// 3. An inner call matches no call outside a batch. The node moves those, and the barriers, past
+// the
+//    numbers that their rank has skipped (engine/skipped_calls.hpp).
 #pragma once
 
 #include "client/comm_handle.hpp"

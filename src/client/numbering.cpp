@@ -14,6 +14,7 @@ void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is
     call.era = status.batch->era;
     call.sequence = status.batch->sequence;
     call.place = status.batch->calls++;
+    call.upsets = status.batch->upsets;
     if (call.collective != Collective::batch) return;
     status.batch.reset();
     std::erase(open_batches_, &status);
@@ -30,11 +31,11 @@ void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is
   call.sequence = status.next++;
 }
 
-void Numbering::begin_batch(CommStatus& status) {
+void Numbering::begin_batch(CommStatus& status, std::vector<engine::OuterBatch> upsets) {
   open_batches_.push_back(&status);
   bring_up_to_date(status);
-  status.batch = {status.era, status.next++, std::this_thread::get_id(), outer_batch(status),
-                  status.last_upset};
+  status.batch = {status.era,          status.next++,     std::this_thread::get_id(),
+                  outer_batch(status), status.last_upset, std::move(upsets)};
 }
 
 const CommStatus* Numbering::outermost_around(const CommStatus& inner) const {
@@ -51,7 +52,7 @@ const CommStatus* Numbering::outermost_around(const CommStatus& inner) const {
 std::optional<engine::OuterBatch> Numbering::outer_batch(const CommStatus& status) const {
   const CommStatus* const outer = outermost_around(status);
   if (outer == nullptr) return std::nullopt;
-  return engine::OuterBatch{outer->identity->id, outer->batch.value().sequence};
+  return engine::OuterBatch{outer->identity->id, outer->batch.value().sequence + outer->shift};
 }
 
 std::optional<engine::OuterBatch> Numbering::upset_of(const CommStatus& status) const {
@@ -65,6 +66,7 @@ std::optional<engine::OuterBatch> Numbering::upset_of(const CommStatus& status) 
 void Numbering::bring_up_to_date(CommStatus& status) const {
   if (status.era >= restored_) return;
   status.last_upset.reset();
+  status.shift = 0;
   status.era = restored_;
   status.next = engine::first_number_of(restored_);
 }
@@ -72,7 +74,7 @@ void Numbering::bring_up_to_date(CommStatus& status) const {
 Sequence Numbering::next_number(CommStatus status, bool is_world) const {
   bring_up_to_date(status);
   const engine::Era known = *latest_.known;
-  if (known == restored_ || status.batch) return status.next;
+  if (known == restored_ || status.batch) return status.next + status.shift;
   return is_world && restoring_ == known ? next_step_ : engine::first_number_of(known);
 }
 
@@ -97,6 +99,7 @@ void Numbering::finish_restore(CommStatus& world, bool has_changed_state) {
   if (restored_ == restoring_) return;
   world.era = restored_ = restoring_;
   world.next = next_step_;
+  world.shift = 0;
   world.last_upset.reset();
 }
 

@@ -11,7 +11,7 @@ class Numbering {
   static constexpr std::uint64_t kMarkOfInnerCall = std::uint64_t{1} << 63U;  // In its signature.
 
   void number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore);
-  void begin_batch(CommStatus& status);
+  void begin_batch(CommStatus& status, std::vector<engine::OuterBatch> upsets);
   // The communicators that have one. Each is kept alive by its Batch.
   const std::vector<CommStatus*>& open_batches() const { return open_batches_; }
   // See inner_calls.hpp. Both are for a call that this thread makes next. The second gives the

@@ -63,11 +63,8 @@ bool OpenCalls::add(PendingCall& pending) {
 }
 
 void OpenCalls::send(PendingCall& pending, engine::CollectiveArgs&& call) {
-  const bool is_plain = !call.outer_batch && !call.place && !call.part_of &&
-                        call.subgroup.empty() && call.collective != Collective::split &&
-                        call.collective != Collective::leave;
-  if (is_plain && !upsets_.empty())
-    pending.arguments = std::make_unique<engine::CollectiveArgs>(call);
+  pending.upsets_before = upsets_.count();
+  if (!call.place && call.subgroup.empty()) call.upsets = upsets_.for_call_on(*pending.status);
   call.due_change.add(std::exchange(pending.status->due_change, {}));
   if (call.refusal.empty())
     endpoint_.lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies()});
@@ -75,41 +72,28 @@ void OpenCalls::send(PendingCall& pending, engine::CollectiveArgs&& call) {
 }
 
 void OpenCalls::on_admission(const engine::Admitted& welcome) {
-  upsets_.clear();
+  upsets_ = {};
+  if (!welcome.job_was_running) return;
+  const std::size_t all = welcome.communicators.front().roster.expand().size();
   for (const engine::Opened& opened : welcome.communicators) {
-    if (welcome.job_was_running && opened.next > 0) note_upset(opened.id, opened.next - 1);
+    if (opened.next > 0)
+      upsets_.note({opened.id, opened.next - 1}, opened.roster.expand().size() == all);
   }
 }
 
-void OpenCalls::note_upset(engine::CommunicatorId communicator, Sequence number) {
-  Sequence& last = upsets_[communicator];
-  last = std::max(last, number);
-}
-
-// Step 3 of inner_calls.hpp. Calls keep their order, so only a communicator's latest can move.
-bool OpenCalls::issue_again(PendingCall& pending, const engine::Finished& failure) {
-  if (!pending.arguments || !failure.outer_batch || failure.error == Error::membership_changed)
-    return false;
-  const auto upset = upsets_.find(failure.outer_batch->communicator);
-  if (upset == upsets_.end() || upset->second < failure.outer_batch->sequence) return false;
-  CommStatus& status = *pending.status;
-  if (status.next != failure.sequence + 1 || status.has_left || standing_.leaving ||
-      endings_.is_over(status.identity->incarnation) || !endpoint_.may_lend_buffers()) {
-    return false;
-  }
-  engine::CollectiveArgs call = std::move(*pending.arguments);
-  pending.report.sequence = call.sequence = status.next++;
-  calls_.emplace(key_of(pending), &pending);
-  send(pending, std::move(call));
-  return true;
+void OpenCalls::note_upset(const OutcomeData& batch) {
+  const CommIdentity& communicator = *batch.identity;
+  if (standing_.is_current(communicator))
+    upsets_.note({communicator.id, batch.number()}, communicator.size == communicator.homes.size());
 }
 
 void OpenCalls::add_unawaited(std::shared_ptr<CommStatus> status,
                               const engine::CollectiveArgs& end) {
-  note_upset(end.communicator, end.sequence);
   PendingCall& pending = unawaited_[{end.communicator, end.sequence}];
   pending.report = {status->identity, end.collective, end.sequence};
+  pending.report.shift = status->shift;
   pending.status = std::move(status);
+  note_upset(pending.report);
 }
 
 void OpenCalls::finish(engine::Finished&& finished) noexcept {
@@ -117,7 +101,6 @@ void OpenCalls::finish(engine::Finished&& finished) noexcept {
   const auto oldest = calls_.lower_bound({id, finished.sequence, 0});
   if (oldest != calls_.end() && oldest->first < Key(id, finished.sequence + 1, 0)) {
     PendingCall& pending = *calls_.extract(oldest).mapped();
-    if (issue_again(pending, finished)) return;
     conclude(pending, std::move(finished));
     conclude_calls_in_line(id);
   } else if (auto end = unawaited_.extract({id, finished.sequence})) {
@@ -187,29 +170,39 @@ void OpenCalls::conclude_calls_in_line(engine::CommunicatorId communicator) noex
 void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexcept {
   OutcomeData& report = pending.report;
   CommStatus& status = *pending.status;
+  if (finished.shift) {
+    // Request::sequence() reads it without the lock.
+    if (report.shift != finished.shift->of_this) report.shift = finished.shift->of_this;
+    status.shift = finished.shift->of_later;
+  }
   if (finished.error != Error::none && report.place) {
     note_failed_batch(status, report, finished);
-    note_upset(status.identity->id, report.sequence);
+    note_upset(report);
   }
   if (finished.error != Error::none && (report.place || !finished.came.empty()))
-    status.last_upset = std::max(status.last_upset.value_or(0), report.sequence);
-  pending.earliest_outer_batch = finished.outer_batch;
+    status.last_upset = std::max(status.last_upset.value_or(0), report.number());
   report.error = finished.error;
   report.left = finished.left.expand();
   report.came = finished.came.expand();
   report.culprits = finished.culprits.expand();
   report.algorithm = std::move(finished.algorithm);
   report.reason = std::move(finished.reason);
-  if (report.error == Error::membership_changed) {
-    status.members = changed(*status.members, report);
-    endpoint_.note_change(report.left, report.came, report.identity->roster);
-  }
   report.members = status.members;
+  if (report.error == Error::membership_changed) {
+    MemberList& after = status.members_after[report.number()];
+    if (!after) {
+      after = status.members = changed(*status.members, report);
+      endpoint_.note_change(report.left, report.came, report.identity->roster);
+    }
+    report.members = after;
+  }
   if (report.error == Error::restore_needed) report.news = news_;
   if (needs_rejoin(report.error)) endings_.note(report.identity->incarnation, report.error);
 
   if (report.error == Error::none && !report.is_provisional()) {
     ++status.successes;
+    status.members_after.clear();
+    status.upsets_passed = pending.upsets_before;
     if (report.sequence >= status.first_barrier) status.in_step_since = status.realigned_for;
     if (status.change_is_due_at <= report.sequence) status.change_is_due_at.reset();
     if (pending.notes_success_in) *pending.notes_success_in = true;

@@ -8,6 +8,7 @@
 
 #include "client/endings.hpp"
 #include "client/held_buffers.hpp"
+#include "client/upsets.hpp"
 
 namespace gridcast::client {
 
@@ -32,6 +33,7 @@ class OpenCalls {
   void fail_all(Error ending) noexcept;                        // The node has ended.
   void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.
 
+  const Upsets& upsets() const { return upsets_; }
   bool empty() const { return calls_.empty(); }
   bool has_unawaited() const { return !unawaited_.empty(); }
   bool all_outlive_exit() const;
@@ -49,8 +51,7 @@ class OpenCalls {
   // An outcome cannot be had twice, so if memory runs out here the rank dies.
   void conclude(PendingCall& pending, engine::Finished finished) noexcept;
   void watch(OutcomeData& failure);
-  void note_upset(engine::CommunicatorId communicator, Sequence number);
-  bool issue_again(PendingCall& pending, const engine::Finished& failure);
+  void note_upset(const OutcomeData& batch);
 
   Endpoint& endpoint_;
   const Standing& standing_;
@@ -59,8 +60,7 @@ class OpenCalls {
   const EraNews& news_;
   std::map<Key, PendingCall*> calls_;
   std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall> unawaited_;
-  // The last number of each communicator that may be a batch in which this rank skipped calls.
-  std::map<engine::CommunicatorId, Sequence> upsets_;
+  Upsets upsets_;
   std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;
 };
 

@@ -242,6 +242,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   numbering_.number(*pending.status, call, is_restoring);
   call.ends_era = call.ends_era || splits_alone;
   pending.report.sequence = call.sequence;
+  if (call.era == pending.status->era) pending.report.shift = pending.status->shift;
   pending.report.place = call.place;
   if (!standing_.leaving && !call.part_of) last_calls_.note(pending, call, place);
   if (!standing_.leaving && call.confirms_checkpoint) last_calls_.begin();
@@ -289,7 +290,7 @@ void Session::begin_batch(CommStatus& status) {
   status.require_open();
   if (status.batch)
     throw std::invalid_argument(status.identity->name + " has a batch open already");
-  numbering_.begin_batch(status);
+  numbering_.begin_batch(status, calls_.upsets().for_call_on(status));
   if (status.last_upset) has_redone_a_batch_ = true;
 }
 
@@ -324,7 +325,7 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
       .refusal = std::string(kBatchWasAbandoned),
       .is_unawaited = !status->batch->failure || !*status->batch->failure_is_seen};
   end.due_change = std::move(cause);
-  status->last_upset = status->batch->sequence;
+  status->last_upset = status->batch->sequence + status->shift;
   end.was_overlooked = end.is_unawaited && status->batch->failure;
   numbering_.number(*status, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
@@ -376,7 +377,7 @@ void Session::discard(PendingCall& pending) noexcept {
       endpoint_->warn(fmt::format(
           "rank {} destroyed the open request of collective {} ({}) of {}, which {}: wait for a "
           "request first, or abandon() it",
-          communicator.world_rank(communicator.rank), pending.report.sequence,
+          communicator.world_rank(communicator.rank), pending.report.number(),
           name(pending.report.collective), communicator.name, consequence));
     };
     const bool is_unwritten = pending.has_output_to_write();

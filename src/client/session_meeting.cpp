@@ -47,7 +47,7 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
   names_.give_up_dropped();
   engine::CollectiveArgs& issue = checked->issue;
   issue.communicator = communicator.id;
-  issue.sequence = status.next;
+  issue.sequence = status.next + status.shift;
   if (numbering_.outer_batch(status)) issue.signature ^= Numbering::kMarkOfInnerCall;
   if (!endpoint_->meet({issue, checked->input, checked->output, communicator.incarnation,
                         communicator.rank, static_cast<std::size_t>(communicator.size)})) {
@@ -58,7 +58,8 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
               .sequence = status.next++,
               .root = issue.root,
               .members = status.members,
-              .algorithm = checked->issue.count > 0 ? "shared-memory" : ""};
+              .algorithm = checked->issue.count > 0 ? "shared-memory" : "",
+              .shift = status.shift};
   ++status.successes;
   return outcome;
 } catch (const std::bad_alloc&) {

@@ -40,7 +40,8 @@ struct OpenBatch {
   Sequence sequence = 0;
   std::thread::id thread;
   std::optional<engine::OuterBatch> outer;
-  std::optional<Sequence> last_upset;  // See CommStatus. As it was when this began.
+  std::optional<Sequence> last_upset;      // See CommStatus. As it was when this began.
+  std::vector<engine::OuterBatch> upsets;  // Likewise. See Upsets.
   engine::BatchPlace calls = 0;
   std::shared_ptr<const engine::Finished> failure;     // Once any of its calls has failed.
   std::shared_ptr<std::atomic<bool>> failure_is_seen;  // Likewise. By the program.
@@ -52,8 +53,10 @@ struct CommStatus {
   MemberList members;
   Sequence next = 0;
   std::uint64_t successes = 0;
-  engine::Era era = 0;  // To which `next` belongs.
-  int handles = 0;      // See names.hpp.
+  engine::Era era = 0;              // To which `next` belongs.
+  Sequence shift = 0;               // See engine::Renumbering. Only the upsets below include it.
+  std::uint64_t upsets_passed = 0;  // See Upsets.
+  int handles = 0;                  // See names.hpp.
   std::optional<OpenBatch> batch;
   std::optional<Sequence> last_failed_batch;
   // See inner_calls.hpp. The last number here that was a failed batch, or that a rank's return
@@ -67,6 +70,8 @@ struct CommStatus {
   engine::DueChange due_change;  // Of dropped requests. The next call takes it to the node.
   // The node may hold a change that is due, until a call from this number on has succeeded.
   std::optional<Sequence> change_is_due_at;
+  // After each change since the last success, by its number. A later call may be given it again.
+  std::map<Sequence, MemberList> members_after;
   bool has_lost_name = false;
   bool is_unused_since_restore = false;
   bool has_left = false;  // The node takes no more calls on it from this rank.
@@ -103,7 +108,9 @@ struct OutcomeData {
   std::optional<engine::BatchPlace> place;      // In a batch.
   std::shared_ptr<std::atomic<bool>> batchs_failure_is_seen;
   EraNews news;
+  Sequence shift = 0;
 
+  Sequence number() const { return sequence + shift; }  // As all ranks know it.
   void note_look() const {
     if (unchecked) unchecked->dismiss();
     if (batchs_failure_is_seen) *batchs_failure_is_seen = true;
@@ -149,9 +156,8 @@ struct PendingCall {
   std::shared_ptr<const OutcomeData> outcome;
   bool is_told = false;  // The program has been given that.
   std::optional<engine::Opened> created;
-  std::optional<engine::OuterBatch> earliest_outer_batch;  // See engine::Failure.
-  std::shared_ptr<PendingCall> barrier;                    // See get_back_in_step().
-  std::unique_ptr<engine::CollectiveArgs> arguments;       // If it may have to be issued again.
+  std::shared_ptr<PendingCall> barrier;  // See get_back_in_step().
+  std::uint64_t upsets_before = 0;       // See Upsets.
   engine::Era era = 0;
 
   // All of this rank's memory that the node may read or write for the call.

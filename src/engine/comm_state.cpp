@@ -43,7 +43,13 @@ CommState::Caller* CommState::caller_in(Slot slot) {
 
 void CommState::issue(Slot slot, CollectiveArgs&& call) {
   Caller* caller = caller_in(slot);
-  GRIDCAST_ASSERT(caller && !caller->has_given_up && call.sequence == caller->issued);
+  GRIDCAST_ASSERT(caller && !caller->has_given_up);
+  if (std::exchange(caller->era, call.era) != call.era) {
+    caller->shift = 0;
+    caller->skipped = {};
+  }
+  call.sequence += caller->shift;
+  GRIDCAST_ASSERT(call.sequence == caller->issued);
   if (call.is_last_of_its_number()) ++caller->issued;
   if (call.collective == Collective::batch) {
     caller->last_ended_batch = call.sequence;
@@ -54,6 +60,15 @@ void CommState::issue(Slot slot, CollectiveArgs&& call) {
   caller->queue.emplace_back(std::move(call), deadline, issued);
   if (caller->queue.size() == 1) caller->pass_due_change_on();
   hand_out_failures();
+}
+
+void CommState::Caller::shift_by(int step) {
+  shift += step;
+  issued += step;
+  for (Queued& waiting : queue) {
+    waiting.call.sequence += step;
+    if (waiting.call.collective == Collective::batch) last_ended_batch = waiting.call.sequence;
+  }
 }
 
 // Only as a call becomes the first, since one that has begun must not change.
@@ -216,6 +231,7 @@ void CommState::succeed() {
   may_get_stale_calls_ = may_get_stale_calls_ && first_call().issue->part_of == Collective::restore;
   ended_ = collective == Collective::leave;
   for (Caller& caller : callers_) {
+    caller.skipped.on_success();
     Finished own = outcome;
     if (const auto child = children.find(caller.slot); child != children.end()) {
       own.created = std::move(child->second);
@@ -255,27 +271,42 @@ void CommState::hand_out_failures() {
         caller.queue.emplace_back(CollectiveArgs{id(), caller.issued++, Collective::leave}, kNever,
                                   Time());
       }
-      const Sequence sequence = caller.queue.front().call.sequence;
-      if (sequence == next_) break;
-      const Failure& failure = failures_.at(sequence);
-      finish(caller, {.error = failure.error,
-                      .left = failure.left,
-                      .came = failure.came,
-                      .culprits = failure.culprits,
-                      .reason = failure.reason,
-                      .outer_batch = failure.outer_batch});
+      const CollectiveArgs& call = caller.queue.front().call;
+      if (const auto owed = caller.skipped.take_owed(call)) {
+        hand_out(caller, owed->failure, owed->sequence);
+        continue;
+      }
+      if (call.sequence == next_) break;
+      const Failure& failure = failures_.at(call.sequence);
+      if (!caller.is_amid_batch && SkippedCalls::passes_over(call, failure)) {
+        caller.shift_by(1);
+      } else {
+        caller.skipped.on_failure(call, failure);
+        hand_out(caller, failure);
+      }
     }
     all_issued = std::min(all_issued, caller.issued);
   }
   if (!may_get_stale_calls_) failures_.forget_before(all_issued);
 }
 
-void CommState::finish(Caller& caller, Finished&& outcome) {
+void CommState::hand_out(Caller& caller, const Failure& failure, std::optional<Sequence> earlier) {
+  finish(caller,
+         {.error = failure.error,
+          .left = failure.left,
+          .came = failure.came,
+          .culprits = failure.culprits,
+          .reason = failure.reason},
+         earlier);
+}
+
+// With an `earlier` number, the call bears that one and leaves its own to the next.
+void CommState::finish(Caller& caller, Finished&& outcome, std::optional<Sequence> earlier) {
   const Collective collective = caller.queue.front().call.collective;
   const bool is_last = caller.queue.front().call.is_last_of_its_number();
   const Error error = outcome.error;
   outcome.communicator = id();
-  outcome.sequence = caller.queue.front().call.sequence;
+  outcome.sequence = caller.queue.front().call.sequence - caller.shift;
   if (const CollectiveArgs& call = caller.queue.front().call; error != Error::none) {
     const DueChange told{outcome.left, outcome.came};
     if (!call.due_change.is_told_by(told)) caller.due_change.add(call.due_change);
@@ -291,7 +322,10 @@ void CommState::finish(Caller& caller, Finished&& outcome) {
   const LongWork work(context_.host);
   work.let_go_of(caller.queue.front().call.sends);
   work.let_go_of(caller.queue.front().call.receives);
+  caller.is_amid_batch = !is_last && error == Error::none && !caller.queue.front().call.outer_batch;
   caller.queue.pop_front();
+  if (earlier && is_last) caller.shift_by(-1);
+  outcome.shift = {earlier ? *earlier - outcome.sequence : caller.shift, caller.shift};
   caller.last_answered = context_.now;
   caller.pass_due_change_on();
   if (!caller.queue.empty())

@@ -30,6 +30,7 @@
 #include "engine/batch_run.hpp"
 #include "engine/inquest.hpp"
 #include "engine/missed_failures.hpp"
+#include "engine/skipped_calls.hpp"
 
 namespace gridcast::engine {
 
@@ -116,7 +117,7 @@ class CommState {
   // In place of move_to(), for a decision that has begun an era (see era.hpp).
   void end_era(const Map& map);
   // What a call of an earlier era gets.
-  Failure stale_failure(Sequence sequence) const;
+  Failure stale_failure(Slot slot, const CollectiveArgs& call);
   void evict(Error why);
 
   Status::Open status() const;
@@ -145,7 +146,14 @@ class CommState {
     bool owes_reason = false;                 // It was shut out, and the log has yet to say so.
     DueChange due_change;                     // Until a call is first in the queue, and takes it.
     bool overlooks_calls_in_batches = false;  // So only a batch's end can tell it.
+    SkippedCalls skipped;
+    Sequence shift = 0;  // See Renumbering. It holds for the calls of this era:
+    Era era = 0;
+    // A call of its batch outside any other has returned, so that batch cannot move.
+    bool is_amid_batch = false;
 
+    Sequence first_number() const { return queue.empty() ? issued : queue.front().call.sequence; }
+    void shift_by(int step);
     void pass_due_change_on();
     bool has_own_call() const {
       return !queue.empty() && queue.front().call.collective != Collective::leave;
@@ -181,7 +189,8 @@ class CommState {
   void fail(Failure failure);
   void end_work();
   void hand_out_failures();
-  void finish(Caller& caller, Finished&& outcome);
+  void hand_out(Caller& caller, const Failure& failure, std::optional<Sequence> earlier = {});
+  void finish(Caller& caller, Finished&& outcome, std::optional<Sequence> earlier = {});
 
   NodeContext& context_;
   Owner& keeper_;

@@ -56,6 +56,7 @@ CommProgress CommState::report(Time surveyed) {
   std::vector<Rank> between_calls;
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
+    progress.is_taken_outside |= caller.is_amid_batch && caller.first_number() == next_;
     progress.some_have_not_called |= caller.queue.empty();
     if (caller.queue.empty()) {
       if (place > 0) between_calls.push_back(caller.rank);
@@ -216,8 +217,12 @@ void CommState::end_era(const Map& map) {
 }
 
 // A number that had failed before its era ended keeps that failure, which others have been given.
-Failure CommState::stale_failure(Sequence sequence) const {
-  return failures_.has(sequence) ? failures_.at(sequence) : Failure{Error::restore_needed};
+Failure CommState::stale_failure(Slot slot, const CollectiveArgs& call) {
+  const Caller* const caller = caller_in(slot);
+  const Sequence sequence = call.sequence + (caller && caller->era == call.era ? caller->shift : 0);
+  if (!failures_.has(sequence) || SkippedCalls::passes_over(call, failures_.at(sequence)))
+    return {Error::restore_needed};
+  return failures_.at(sequence);
 }
 
 void CommState::evict(Error why) {

@@ -68,8 +68,8 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
 
 std::optional<Failure> CommTable::failure_at_once(Slot slot, const CollectiveArgs& call) {
   if (call.era == context_.era || comms_.empty()) return open_subgroup(slot, call);
-  const CommState* const comm = call.subgroup.empty() ? find(call.communicator) : nullptr;
-  return comm ? comm->stale_failure(call.sequence) : Failure{Error::restore_needed};
+  CommState* const comm = call.subgroup.empty() ? find(call.communicator) : nullptr;
+  return comm ? comm->stale_failure(slot, call) : Failure{Error::restore_needed};
 }
 
 // See subgroup_ledger.hpp. Returns the call's outcome if it fails at once.

@@ -131,6 +131,8 @@ struct CollectiveArgs {
   DueChange due_change;         // The node adds what it knows of.
   bool ends_era = false;        // See era.hpp.
   std::optional<OuterBatch> outer_batch;
+  // Batches up to these may have failed and made the rank skip calls on this communicator.
+  std::vector<OuterBatch> upsets;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -140,7 +142,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
-                    ends_era, is_request, outer_batch);
+                    ends_era, is_request, outer_batch, upsets);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
@@ -268,6 +270,13 @@ struct Refused {
   auto fields() { return std::tie(reason, was_not_needed, has_moved); }
 };
 
+// A rank counts its calls, but its node may give them other numbers. See skipped_calls.hpp.
+struct Renumbering {
+  Sequence of_this = 0;  // What to add to the rank's count. It wraps round to subtract.
+  Sequence of_later = 0;
+  auto fields() { return std::tie(of_this, of_later); }
+};
+
 // The node will not touch the call's buffers again. Those of a batch's calls come in issue order.
 struct Finished {
   CommunicatorId communicator{};
@@ -279,12 +288,12 @@ struct Finished {
   std::string algorithm;
   std::optional<Opened> created;
   std::string reason;
-  Epoch epoch{};                          // The node's latest map. Only a real driver fills it in.
-  std::optional<OuterBatch> outer_batch;  // See Failure.
+  Epoch epoch{};  // The node's latest map. Only a real driver fills it in.
+  std::optional<Renumbering> shift;
 
   auto fields() {
     return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created, reason,
-                    epoch, outer_batch);
+                    epoch, shift);
   }
 };
 

@@ -177,6 +177,7 @@ void CommProgress::add(CommProgress other) {
   all.untold = united(all.untold, other.untold);
   all.some_came_back = all.some_came_back || other.some_came_back;
   all.note_outer_batch(other.outer_batch);
+  all.is_taken_outside = all.is_taken_outside || other.is_taken_outside;
   all.was_named = all.was_named || other.was_named;
   all.blocked = united(all.blocked, other.blocked);
   all.blocked_elsewhere = united(all.blocked_elsewhere, other.blocked_elsewhere);
@@ -310,7 +311,7 @@ std::optional<Failure> fault_of_callers(const CommProgress& verdict, const RankL
 
 std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members) {
   std::optional<Failure> failure = fault_of_callers(verdict, members);
-  if (failure) failure->outer_batch = verdict.outer_batch;
+  if (failure) failure->outer_batch = verdict.owner();
   return failure;
 }
 
@@ -333,7 +334,7 @@ std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const Rec
   return Failure{.error = Error::refused,
                  .culprits = culprits,
                  .reason = "the rank skipped this call, in a batch in which something had failed",
-                 .outer_batch = verdict.outer_batch};
+                 .outer_batch = verdict.owner()};
 }
 
 }  // namespace gridcast::engine

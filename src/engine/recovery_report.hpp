@@ -73,11 +73,14 @@ struct CommProgress {
   bool is_deadlocked = false;  // Only a verdict sets this.
   std::optional<BatchProgress> batch;
   std::optional<OuterBatch> outer_batch;  // The earliest of any caller's.
+  // `next` is some rank's batch, outside any other, and a call of that has returned.
+  bool is_taken_outside = false;
 
   void add(CommProgress other);
   void note_outer_batch(const std::optional<OuterBatch>& other);
   // Keeps its form, and its reason if it is refused. Returns its fingerprint.
   std::uint64_t note_call(Rank rank, const CollectiveArgs& call);
+  std::optional<OuterBatch> owner() const { return is_taken_outside ? std::nullopt : outer_batch; }
   // Step 5 in subgroup_ledger.hpp.
   bool is_put_off() const { return some_came_back && !was_named; }
   bool some_called() const { return latest_caller.first != Duration::max(); }
@@ -95,7 +98,7 @@ struct CommProgress {
                     commits_an_error, is_last, missed_deadline, overdue,
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
-                    is_deadlocked, batch, waits_for_a_stopped_rank, outer_batch);
+                    is_deadlocked, batch, waits_for_a_stopped_rank, outer_batch, is_taken_outside);
   }
 };
 
@@ -105,7 +108,8 @@ struct Failure {
   RankList came;
   RankList culprits;
   std::string reason;
-  std::optional<OuterBatch> outer_batch;  // The earliest in which any rank had made the call.
+  std::optional<OuterBatch>
+      outer_batch;  // If only that batch's calls get this. See skipped_calls.hpp.
 
   bool operator==(const Failure&) const = default;
   auto fields() { return std::tie(error, left, came, culprits, reason, outer_batch); }

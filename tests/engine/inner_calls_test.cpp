@@ -128,6 +128,109 @@ TEST(InnerCalls, ThatARankHasSkippedMatchNoneOutsideTheBatch) {
   }
 }
 
+enum class Outside : std::uint8_t { calls, requests, batch, split };
+using Outcomes = std::vector<std::tuple<Sequence, Error, std::vector<Rank>>>;
+
+// No call is made again, and none that succeeds may have met another.
+Outcomes go_on_outside(Communicator& row, Outside first) {
+  Outcomes outcomes;
+  const auto note = [&](const Outcome& it) {
+    outcomes.emplace_back(it.sequence(), it.error(), it.members());
+  };
+  if (first == Outside::batch) note(row.batch([&] { row.barrier().error(); }));
+  if (first == Outside::split) note(row.duplicate("twin").outcome);
+  std::array<std::array<int, 2>, 4> values{{{1, -1}, {2, -2}, {3, -3}, {4, -4}}};
+  std::vector<Request> requests;
+  for (auto& data : values) {
+    requests.push_back(
+        row.start(Communicator::typed(Collective::allreduce, data, data, 0, {}, Op::max)));
+    if (first == Outside::calls) requests.back().wait().error();
+  }
+  for (Request& request : requests) note(request.wait());
+  for (const auto& data : values) EXPECT_EQ(data[0], -data[1]);
+  EXPECT_EQ(std::get<Error>(outcomes.back()), Error::none);
+  EXPECT_EQ(std::get<Sequence>(outcomes.back()) + 1, row.next_sequence());
+  return outcomes;
+}
+
+// On 2x4, rank 0 skips the calls that rank 1 makes. One of them is late, and `deaths` of their row
+// come before either.
+void expect_one_outcome_outside(Style style, Outside first, Rank late, int deaths) {
+  SCOPED_TRACE(testing::Message() << int(style) << ", " << int(first) << ", " << late << ", "
+                                  << deaths);
+  std::map<Rank, Outcomes> outcomes;
+  sim::Simulation simulation({.first_map = Map({2, 4})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    process.sleep(world.rank() == late ? 20s : 5s);
+    {
+      const Batch dropped = world.begin_batch();
+      if (world.rank() != 0) compare(row, style, 7);
+    }
+    outcomes[world.rank()] = go_on_outside(row, first);
+  });
+  for (int dead = 0; dead < deaths; ++dead)
+    simulation.after(1s + dead * 1s, [&, dead] { simulation.kill(node_id(3 - dead)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(outcomes.at(0), outcomes.at(1));
+  EXPECT_EQ(std::get<Error>(outcomes.at(0).at(deaths)), Error::none);
+}
+
+void expect_one_outcome_outside(int deaths) {
+  for (const Style style : {Style::blocking, Style::requests, Style::inner_batch}) {
+    for (const Outside first :
+         {Outside::calls, Outside::requests, Outside::batch, Outside::split}) {
+      for (const Rank late : {0, 1}) expect_one_outcome_outside(style, first, late, deaths);
+    }
+  }
+}
+
+TEST(InnerCalls, ThatARankHasSkippedFailNoLaterRequestBatchOrSplit) {
+  expect_one_outcome_outside(0);
+}
+
+TEST(InnerCalls, ThatTellOnlySomeRanksOfADeathLeaveAllInStepOutside) {
+  expect_one_outcome_outside(1);
+  expect_one_outcome_outside(2);
+}
+
+// Ranks 0 to 4 skip, and some have their halo before rank 5 makes its inner call.
+TEST(InnerCalls, ThatComeAfterAnotherBatchHasGivenResultsFailItOnAll) {
+  std::map<Rank, Outcomes> outcomes;
+  int early_results = 0;
+  sim::Simulation simulation({.first_map = Map({1, 6})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator twin = world.duplicate("all").communicator.value();
+    if (const Batch dropped = world.begin_batch(); world.rank() == 5) {
+      process.sleep(5s);
+      EXPECT_FALSE(compare(twin, Style::blocking, 1));
+    }
+    const Outcome first = twin.batch([&] {
+      const std::array<int, 4> edges{};
+      std::array<int, 4> halo{};
+      early_results += twin.halo(edges, halo) ? 1 : 0;
+    });
+    outcomes[world.rank()] = go_on_outside(twin, Outside::requests);
+    outcomes[world.rank()].emplace_back(first.sequence(), first.error(), first.members());
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_GT(early_results, 0);
+  for (const auto& [rank, seen] : outcomes) EXPECT_EQ(seen, outcomes.at(5)) << rank;
+}
+
+TEST(InnerCalls, OfAFailedBatchThatComeLateFailNoRequestOfTheNext) {
+  sim::Simulation simulation({.first_map = Map({1, 2})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    if (const Batch dropped = world.begin_batch(); world.rank() == 1) {
+      process.sleep(5s);
+      EXPECT_FALSE(compare(row, Style::blocking, 1));
+    }
+    EXPECT_TRUE(world.batch([&] { EXPECT_TRUE(compare(row, Style::requests, 2)); }));
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(InnerCalls, MayBeStartedInDifferentOrdersAfterAFailedBatch) {
   simulate({.first_map = Map({1, 2})}, [](Communicator& world) {
     std::array groups{world.duplicate("one").communicator.value(),

@@ -1,7 +1,7 @@
 """What becomes of the other communicators that a batch has used, once a death has failed it."""
 import sys
 
-from harness import PATIENCE, SOURCE, JobTest, Process, known_issue, main, unsanitized, wait_until, within
+from harness import PATIENCE, SOURCE, JobTest, Process, main, unsanitized, wait_until, within
 
 
 @unsanitized
@@ -27,11 +27,6 @@ class BesideAFailedBatch(JobTest):
     def test_a_sum_outside_does_not_match_one_that_was_skipped(self) -> None:
         self.check_cells(victim=5)
 
-    @known_issue(
-        "wrong result",
-        trigger="A rank skips a row's call in a failed batch. It next starts several requests on the row, outside one.",
-        effect="The first gives `mismatch`, and the row stays one call apart.",
-        way_round="Redo the batch before any other call on the row, or wait for the first request.")
     def test_two_requests_outside_do_not_match_each_other(self) -> None:
         job = self.play("starts_two_outside", victim=5)
         job.must_say("[1] the row has")
