@@ -33,6 +33,10 @@ std::optional<LastCalls::Kept> copy_of(PendingCall& pending, engine::CollectiveA
   if (input.size() != pending.node_input().size()) return std::nullopt;
   call.input_copy = nullptr;
   call.signature = key;
+  if (call.collective != Collective::barrier) {
+    call.input_digest =
+        base::checksum_of_numbers(pending.status->identity->rank, key, base::checksum(input));
+  }
   return LastCalls::Kept{
       key, std::move(call), {input.begin(), input.end()}, pending.node_output().size()};
 }
@@ -77,7 +81,8 @@ void LastCalls::note(PendingCall& pending, engine::CollectiveArgs& call,
   if (place == 0 || call.place) return;
   auto copy = copy_of(pending, call, meets_leavers_ ? call.signature : key_of(call, place));
   if (!copy) return;
-  copy->output_checksum = pending.output_checksum = std::make_shared<std::uint64_t>();
+  call.input_digest = copy->call.value().input_digest;
+  copy->digest_of_inputs = pending.digest_of_inputs = std::make_shared<std::uint64_t>();
   keep(std::move(*copy));
   has_kept_all_ = true;
 } catch (const std::bad_alloc&) {

@@ -24,7 +24,8 @@ class LastCalls {
     std::optional<engine::CollectiveArgs> call;  // None for a flush().
     base::Bytes input = {};
     std::size_t output_size = 0;
-    std::shared_ptr<std::uint64_t> output_checksum = {};  // Written as the call succeeds.
+    std::shared_ptr<std::uint64_t> digest_of_inputs =
+        {};  // Of all ranks. Written as the call succeeds.
 
     bool has_data() const { return call && call->collective != Collective::barrier; }
   };

@@ -4,7 +4,6 @@
 #include <iterator>
 #include <utility>
 
-#include "base/checksum.hpp"
 #include "engine/recovery_report.hpp"
 
 namespace gridcast::client {
@@ -206,7 +205,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
     if (report.sequence >= status.first_barrier) status.in_step_since = status.realigned_for;
     if (status.change_is_due_at <= report.sequence) status.change_is_due_at.reset();
     if (pending.notes_success_in) *pending.notes_success_in = true;
-    if (pending.output_checksum) *pending.output_checksum = base::checksum(pending.node_output());
+    if (pending.digest_of_inputs) *pending.digest_of_inputs = finished.digest_of_inputs;
     pending.created = std::move(finished.created);
   }
   if (report.error == Error::none && pending.buffers.has_summed_only_doubtful_inputs()) {

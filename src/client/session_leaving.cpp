@@ -7,24 +7,27 @@
 // 3. Newcomers then announce each call, and the rank makes it again (last_calls.hpp). Once they
 //    announce none, all offer to leave.
 // 4. A call with data is first rehearsed on copies, by the newcomers too. The rank goes on to the
-//    real one only if no other call had that key, and it gets the output that it got at first.
+//    real one only if no other call had that key, and the digest of all ranks' inputs is what it
+//    was at first. So each newcomer gives the very bytes that its dead rank gave, from the same
+//    place.
 // 5. Otherwise, or if it has not kept the call, or after any failure but a further death, the rank
 //    leaves for good. The newcomers' call then gets `mismatch`.
 //
 // Invariant: none of this touches the program's memory or runs its code, so it may happen during
 // exit(). tests/model/leaving.pml checks that no rank's leave() returns before the job's end.
-#include "base/checksum.hpp"
 #include "client/checkpoint_steps.hpp"
 
 namespace gridcast::client {
 namespace {
 
 // A rehearsal is no call of the program's, and so counts as a step of the restore.
-Outcome repeat(CommHandle& world, const LastCalls::Kept& kept, base::Bytes& output,
-               bool is_rehearsal) {
+Outcome repeat(CommHandle& world, const LastCalls::Kept& kept,
+               const std::shared_ptr<std::uint64_t>& digest_of_rehearsal = nullptr) {
   if (!kept.call) return CheckpointSteps(world, {}, Collective::save).flush();
+  base::Bytes output;
   const auto prepare = [&](PendingCall& pending) {
-    if (is_rehearsal) pending.part_of = Collective::restore;
+    if (digest_of_rehearsal) pending.part_of = Collective::restore;
+    pending.digest_of_inputs = digest_of_rehearsal;
     output.resize(kept.output_size);
     pending.buffers = CallBuffers(kept.input, output);
     engine::CollectiveArgs call = kept.call.value();
@@ -59,14 +62,14 @@ bool serve_newcomers(CommHandle& world, const LastCalls& last) {
     if (failed(outcome) || asked == LastCalls::kNoKey) break;
     next = std::ranges::find(next, calls.end(), asked, &LastCalls::Kept::key);
     if (next == calls.end()) return false;
-    base::Bytes output;
     if (next->has_data()) {
       if (!last.is_unique(asked)) return false;
-      outcome = repeat(world, *next, output, /*is_rehearsal=*/true);
+      const auto digest = std::make_shared<std::uint64_t>();
+      outcome = repeat(world, *next, digest);
       if (failed(outcome)) break;
-      if (base::checksum(output) != *next->output_checksum) return false;
+      if (*digest != *next->digest_of_inputs) return false;
     }
-    outcome = repeat(world, *next, output, /*is_rehearsal=*/false);
+    outcome = repeat(world, *next);
   }
   dismiss(outcome);
   return !failed(outcome) || error_of(outcome) == Error::restore_needed;
@@ -93,8 +96,7 @@ void Session::ask_leavers_for(const std::shared_ptr<CommStatus>& status,
   CommHandle world = handle_of(*this, status);
   std::uint64_t asked = 0;
   if (failed(agree_on_next_call(world, call.key, asked)) || !call.has_data()) return;
-  base::Bytes output;
-  dismiss(repeat(world, call, output, /*is_rehearsal=*/true));
+  dismiss(repeat(world, call, std::make_shared<std::uint64_t>()));
 }
 
 void Session::note_flush(const std::shared_ptr<CommStatus>& status) {

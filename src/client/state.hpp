@@ -149,7 +149,7 @@ struct PendingCall {
   // Of a step of a save or a restore. The flag belongs to the session.
   std::optional<Collective> part_of;
   std::atomic<bool>* notes_success_in = nullptr;
-  std::shared_ptr<std::uint64_t> output_checksum;  // If LastCalls keeps the call.
+  std::shared_ptr<std::uint64_t> digest_of_inputs;  // If LastCalls keeps the call.
 
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;

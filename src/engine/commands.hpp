@@ -133,6 +133,7 @@ struct CollectiveArgs {
   std::optional<OuterBatch> outer_batch;
   // Batches up to these may have failed and made the rank skip calls on this communicator.
   std::vector<OuterBatch> upsets;
+  std::uint64_t input_digest = 0;  // If the rank may have to repeat the call. See commit.hpp.
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -142,7 +143,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
-                    ends_era, is_request, outer_batch, upsets);
+                    ends_era, is_request, outer_batch, upsets, input_digest);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
@@ -290,10 +291,11 @@ struct Finished {
   std::string reason;
   Epoch epoch{};  // The node's latest map. Only a real driver fills it in.
   std::optional<Renumbering> shift;
+  std::uint64_t digest_of_inputs = 0;  // The exclusive or of all members' `input_digest`.
 
   auto fields() {
     return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created, reason,
-                    epoch, shift);
+                    epoch, shift, digest_of_inputs);
   }
 };
 

@@ -107,6 +107,42 @@ TEST(GoingBack, ARestoreThatHadNothingToUndoLetsASaveFollow) {
   });
 }
 
+// Whether the newcomer's last call succeeds. The dead rank gave 1, and no input of theirs shows in
+// the result.
+bool serves_newcomer(Shape shape, std::size_t victim, Op op, double input, const char* quantity) {
+  std::optional<bool> is_served;
+  sim::Setup setup{.first_map = Map(shape), .keeps_checkpoints = true};
+  setup.forwarding = Forwarding::port;
+  sim::Simulation simulation(setup, [&](sim::Process& process) {
+    Communicator world = process.join();
+    int step = 0;
+    loop(world, {{"step", step}}, [&] { return world.flush(); });
+    const bool is_victim = world.rank() == static_cast<Rank>(victim);
+    std::array own{world.rejoined() ? input : is_victim ? 1 : 1e30};
+    Call call = Communicator::typed(Collective::allreduce, own, own, 0, {}, op);
+    call.signature = world.rejoined() ? quantity : "heat";
+    const bool has_succeeded = bool(world.start(call).wait());
+    if (world.rejoined()) is_served = has_succeeded;
+    if (is_victim) process.sleep(2s);
+  });
+  simulation.after(1s, [&] { simulation.restart(node_id(victim)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  return is_served.value();
+}
+
+// The first two grids commit by rounds, and the last by its trees.
+TEST(LastCalls, AreRepeatedOnlyForTheVeryInputThatTheDeadRankGave) {
+  for (const Shape shape : {Shape{2, 2}, Shape{2, 3}, Shape{5, 6}}) {
+    for (const std::size_t victim : {0, 3}) {
+      for (const Op op : {Op::max, Op::sum}) {
+        EXPECT_TRUE(serves_newcomer(shape, victim, op, 1, "heat"));
+        EXPECT_FALSE(serves_newcomer(shape, victim, op, 2, "heat"));
+        EXPECT_FALSE(serves_newcomer(shape, victim, op, 1, "salt"));
+      }
+    }
+  }
+}
+
 using Part = std::optional<Communicator>;
 
 // Then a barrier on the part, a second later.

@@ -7,9 +7,10 @@ from harness import SOURCE, CannotRun, JobTest, Process, known_issue, main, unsa
 # journal/bugs/repeated-last-call-gives-another-result.md
 looks_the_same = known_issue(
     "wrong result",
-    trigger="A rank dies after the last `allreduce`. After a restore, that very line reduces another quantity.",
-    effect="If the newcomer's input leaves the result unchanged, it gets that of the old quantity.",
-    way_round="Let only the saved state decide what is reduced after the last save.")
+    trigger="A rank dies after the last `allreduce`. After a restore, that very line reduces another quantity, "
+            "of which the newcomer has the very bytes that the dead rank had of the first.",
+    effect="It gets the result that the dead rank got, which is of the old quantity.",
+    way_round="Let only the saved state decide what is reduced after the last save, or give each its own line.")
 
 
 @unsanitized
@@ -48,7 +49,6 @@ class RepeatedLastCalls(JobTest):
     def test_do_not_mix_two_turns_to_which_the_newcomer_gives_the_same(self) -> None:
         self.check_totals("sums_beside_land", heat="3000", salt="3")
 
-    @looks_the_same
     def test_give_no_maximum_of_another_quantity(self) -> None:
         self.check_totals("finds_a_maximum", heat="1000")
 
