@@ -7,6 +7,6 @@ That rank's restore gave `mismatch`, while the others waited in theirs, one numb
 
 **Cause,** by reading. `OpenCalls::send()` lets no step of a save or a restore be issued again, so those do not pass over skipped numbers.
 
-**Fix.** None yet.
+**Fix.** The node now [moves every kind of call](skipped-call-matches-one-outside-the-batch.md) past such numbers.
 
-**Test.** `jobs.AfterASkippedCall.a_restore_or_a_save_succeeds`, a known issue.
+**Test.** `jobs.AfterASkippedCall.a_restore_or_a_save_succeeds`.

@@ -7,6 +7,6 @@ The manual's loop exits on any error but the latter.
 
 **Cause,** by reading. A number that failed before its era ended keeps that failure. `CommTable::issue()` hands it out without its `outer_batch`, so the rank does not pass over the number.
 
-**Fix.** None yet.
+**Fix.** A call of an earlier era that would [pass over](skipped-call-matches-one-outside-the-batch.md) its number's failure gets `restore_needed`.
 
-**Test.** `jobs.AfterASkippedCall.a_death_gives_restore_needed`, a known issue.
+**Test.** `jobs.AfterASkippedCall.a_death_gives_restore_needed`.

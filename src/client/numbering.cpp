@@ -7,7 +7,8 @@ namespace gridcast::client {
 void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore) {
   untold_.mark(call);
   call.outer_batch = status.batch ? status.batch->outer : outer_batch(status);
-  if (call.outer_batch && call.collective != Collective::leave) call.signature ^= kMarkOfInnerCall;
+  if (call.outer_batch && call.collective != Collective::leave)
+    call.signature ^= mark_of(*call.outer_batch);
   if (call.outer_batch && call.outer_batch == status.realigned_in)
     call.signature ^= (call.outer_batch->sequence + 1) << 1U;
   if (status.batch) {

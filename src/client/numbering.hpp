@@ -8,7 +8,10 @@ namespace gridcast::client {
 
 class Numbering {
  public:
-  static constexpr std::uint64_t kMarkOfInnerCall = std::uint64_t{1} << 63U;  // In its signature.
+  // In an inner call's signature.
+  static std::uint64_t mark_of(const engine::OuterBatch& outer) {
+    return std::uint64_t{1} << 63U | static_cast<std::uint64_t>(outer.communicator);
+  }
 
   void number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore);
   void begin_batch(CommStatus& status, std::vector<engine::OuterBatch> upsets);

@@ -48,7 +48,8 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
   engine::CollectiveArgs& issue = checked->issue;
   issue.communicator = communicator.id;
   issue.sequence = status.next + status.shift;
-  if (numbering_.outer_batch(status)) issue.signature ^= Numbering::kMarkOfInnerCall;
+  if (const auto outer = numbering_.outer_batch(status))
+    issue.signature ^= Numbering::mark_of(*outer);
   if (!endpoint_->meet({issue, checked->input, checked->output, communicator.incarnation,
                         communicator.rank, static_cast<std::size_t>(communicator.size)})) {
     return nullptr;

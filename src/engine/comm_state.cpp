@@ -145,7 +145,7 @@ bool CommState::advance() {
 bool CommState::may_begin() {
   const auto is_ready = [this](const Caller& caller) {
     return !caller.queue.empty() && !caller.queue.front().expired_in_queue &&
-           !caller.queue.front().call.ends_era &&
+           !caller.queue.front().call.ends_era && !caller.is_held_back() &&
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
   if (!std::ranges::all_of(callers_, is_ready)) return false;
@@ -276,21 +276,22 @@ void CommState::hand_out_failures() {
         hand_out(caller, owed->failure, owed->sequence);
         continue;
       }
-      if (call.sequence == next_) break;
+      if (call.sequence == next_ || caller.is_held_back()) break;
       const Failure& failure = failures_.at(call.sequence);
       if (!caller.is_amid_batch && SkippedCalls::passes_over(call, failure)) {
         caller.shift_by(1);
       } else {
-        caller.skipped.on_failure(call, failure);
         hand_out(caller, failure);
       }
     }
-    all_issued = std::min(all_issued, caller.issued);
+    all_issued = std::min(all_issued, caller.first_number());
   }
   if (!may_get_stale_calls_) failures_.forget_before(all_issued);
 }
 
 void CommState::hand_out(Caller& caller, const Failure& failure, std::optional<Sequence> earlier) {
+  caller.skipped.on_failure(caller.queue.front().call, earlier.value_or(caller.first_number()),
+                            failure);
   finish(caller,
          {.error = failure.error,
           .left = failure.left,
@@ -390,17 +391,17 @@ Time CommState::decision_due() const {
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (caller.queue.empty()) continue;
-    const Queued& waiting = caller.queue.front();
-    first = std::min({first, waiting.deadline, when_to_look_for_skippers(waiting)});
+    first = std::min({first, caller.queue.front().deadline, when_to_look_for_skippers(caller)});
   }
   return first;
 }
 
 // Only a recovery can tell a rank that has skipped a call from one that is slow. Both the inner
 // call and the batch's end ask for one, since either's node may be alone in knowing of the trouble.
-Time CommState::when_to_look_for_skippers(const Queued& waiting) const {
+Time CommState::when_to_look_for_skippers(const Caller& caller) const {
   constexpr Duration kFirstLook = std::chrono::milliseconds(300);
   constexpr Duration kLongestGap = std::chrono::seconds(10);
+  const Queued& waiting = caller.queue.front();
   const CollectiveArgs& call = waiting.call;
   bool may_be_stuck = context_.grid_is_shared && call.collective == Collective::batch &&
                       last_troubled_ >= call.sequence;
@@ -408,7 +409,7 @@ Time CommState::when_to_look_for_skippers(const Queued& waiting) const {
     const CommState* const outer = keeper_.find(batch->communicator);
     may_be_stuck = may_be_stuck || (outer != nullptr && outer->last_troubled_ >= batch->sequence);
   }
-  if (!may_be_stuck) return kNever;
+  if (!may_be_stuck && !caller.is_held_back()) return kNever;
   const Time looked = std::max(waiting.issued, last_report_);
   return looked + std::clamp(looked - waiting.issued, kFirstLook, kLongestGap);
 }

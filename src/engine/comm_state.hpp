@@ -153,6 +153,7 @@ class CommState {
     bool is_amid_batch = false;
 
     Sequence first_number() const { return queue.empty() ? issued : queue.front().call.sequence; }
+    bool is_held_back() const { return !queue.empty() && skipped.holds_back(queue.front().call); }
     void shift_by(int step);
     void pass_due_change_on();
     bool has_own_call() const {
@@ -165,7 +166,7 @@ class CommState {
   LocalCall first_call() const;
   std::vector<LocalCall> first_calls() const;
   bool may_begin();
-  Time when_to_look_for_skippers(const Queued& waiting) const;
+  Time when_to_look_for_skippers(const Caller& caller) const;
   bool try_to_start();
   bool advance_batch();
   void hand_out_result();  // Of a call of the batch that is not its last.

@@ -57,8 +57,11 @@ CommProgress CommState::report(Time surveyed) {
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
     progress.is_taken_outside |= caller.is_amid_batch && caller.first_number() == next_;
-    progress.some_have_not_called |= caller.queue.empty();
-    if (caller.queue.empty()) {
+    const bool is_held = caller.is_held_back();
+    caller.skipped.report(progress, is_held && caller.queue.front().deadline <= context_.now);
+    progress.most_untaken = std::max(progress.most_untaken, next_ - caller.first_number());
+    progress.some_have_not_called |= caller.queue.empty() || is_held;
+    if (caller.queue.empty() || is_held) {
       if (place > 0) between_calls.push_back(caller.rank);
       continue;
     }
@@ -156,7 +159,11 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   const bool stalls = view_.stalls_in == next_ || (verdict && verdict->waits_for_a_stopped_rank);
   if (map != old_map->map) view_ = view_on(map, id(), old_map->roster);
   if (stalls) view_.stalls_in = next_;
+  if (verdict) {
+    for (Caller& caller : callers_) caller.skipped.on_verdict(*verdict);
+  }
   if (failure) return fail(*failure);
+  hand_out_failures();
   if (!verdict || verdict->next != next_ || !verdict->batch || verdict->batch->reached == 0) return;
   if (!batch_) batch_ = std::make_unique<BatchRun>(context_, view_, next_, patterns_);
   batch_->move_to(std::move(old_map), *verdict->batch);

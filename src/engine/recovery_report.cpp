@@ -10,6 +10,12 @@
 namespace gridcast::engine {
 namespace {
 
+template <class T>
+void insert_once(std::vector<T>& ascending, const T& value) {
+  const auto place = std::ranges::lower_bound(ascending, value);
+  if (place == ascending.end() || *place != value) ascending.insert(place, value);
+}
+
 RankList united(const RankList& one, const RankList& other) {
   std::vector<Rank> ranks;
   std::ranges::set_union(one.expand(), other.expand(), std::back_inserter(ranks));
@@ -176,7 +182,9 @@ void CommProgress::add(CommProgress other) {
   all.refusals.add(other.refusals);
   all.untold = united(all.untold, other.untold);
   all.some_came_back = all.some_came_back || other.some_came_back;
-  all.note_outer_batch(other.outer_batch);
+  for (const OuterBatch& outer : other.outer_batches) all.note_outer_batch(outer);
+  for (const TakenFailures& run : other.taken) all.note_taken(run);
+  all.most_untaken = std::max(all.most_untaken, other.most_untaken);
   all.is_taken_outside = all.is_taken_outside || other.is_taken_outside;
   all.was_named = all.was_named || other.was_named;
   all.blocked = united(all.blocked, other.blocked);
@@ -188,8 +196,10 @@ void CommProgress::add(CommProgress other) {
 }
 
 void CommProgress::note_outer_batch(const std::optional<OuterBatch>& other) {
-  if (other) outer_batch = std::min(outer_batch.value_or(*other), *other);
+  if (other) insert_once(outer_batches, *other);
 }
+
+void CommProgress::note_taken(const TakenFailures& run) { insert_once(taken, run); }
 
 std::uint64_t CommProgress::note_call(Rank rank, const CollectiveArgs& call) {
   note_outer_batch(call.outer_batch);
@@ -263,7 +273,7 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
       excuse_ranks_ahead(progress, *progress.batch);
       compare_first_calls(progress, *progress.batch);
     }
-    if (progress.shows_failure() || progress.outer_batch) continue;
+    if (progress.shows_failure() || !progress.outer_batches.empty()) continue;
     progress.callers.clear();
     progress.forms.clear();
   }
@@ -311,17 +321,20 @@ std::optional<Failure> fault_of_callers(const CommProgress& verdict, const RankL
 
 std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members) {
   std::optional<Failure> failure = fault_of_callers(verdict, members);
-  if (failure) failure->outer_batch = verdict.owner();
+  if (failure) failure->outer_batches = verdict.owners();
   return failure;
 }
 
 std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const RecoveryReport& all,
                                           const std::vector<Rank>& world_ranks) {
-  if (!verdict.outer_batch || verdict.all_prepared || verdict.some_lag) return std::nullopt;
+  if (verdict.outer_batches.empty() || verdict.all_prepared || verdict.some_lag)
+    return std::nullopt;
   RankList gone_on;
   for (const auto& [batch, ranks] : all.skippers) {
-    if (batch.communicator == verdict.outer_batch->communicator && batch >= *verdict.outer_batch)
-      gone_on = united(gone_on, ranks);
+    const auto is_ended = [&last = batch](const OuterBatch& it) {
+      return it.communicator == last.communicator && it <= last;
+    };
+    if (std::ranges::any_of(verdict.outer_batches, is_ended)) gone_on = united(gone_on, ranks);
   }
   const std::vector<Rank> skippers = gone_on.expand();
   std::vector<Rank> among_members;
@@ -334,7 +347,7 @@ std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const Rec
   return Failure{.error = Error::refused,
                  .culprits = culprits,
                  .reason = "the rank skipped this call, in a batch in which something had failed",
-                 .outer_batch = verdict.owner()};
+                 .outer_batches = verdict.owners()};
 }
 
 }  // namespace gridcast::engine

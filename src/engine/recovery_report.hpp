@@ -39,6 +39,16 @@ struct BatchProgress {
 // places.
 inline constexpr std::uint64_t kAnyCallOfBatch = 0;
 
+// Numbers whose failures a rank's calls took after a failed batch. See skipped_calls.hpp.
+struct TakenFailures {
+  Sequence first = 0;
+  Sequence last = 0;
+  std::optional<CommunicatorId> in;  // Whose batches those calls were in.
+
+  auto operator<=>(const TakenFailures&) const = default;
+  auto fields() { return std::tie(first, last, in); }
+};
+
 // Of one communicator, over some of its nodes. They are never more than one collective apart.
 struct CommProgress {
   Sequence next = 0;  // The first collective that is undecided on the foremost node.
@@ -72,15 +82,20 @@ struct CommProgress {
   RankList blocked_elsewhere;
   bool is_deadlocked = false;  // Only a verdict sets this.
   std::optional<BatchProgress> batch;
-  std::optional<OuterBatch> outer_batch;  // The earliest of any caller's.
+  std::vector<OuterBatch> outer_batches;  // Of any callers. Both lists ascend.
+  std::vector<TakenFailures> taken;
+  Sequence most_untaken = 0;  // No rank has more failures before `next` yet to take.
   // `next` is some rank's batch, outside any other, and a call of that has returned.
   bool is_taken_outside = false;
 
   void add(CommProgress other);
   void note_outer_batch(const std::optional<OuterBatch>& other);
+  void note_taken(const TakenFailures& run);
   // Keeps its form, and its reason if it is refused. Returns its fingerprint.
   std::uint64_t note_call(Rank rank, const CollectiveArgs& call);
-  std::optional<OuterBatch> owner() const { return is_taken_outside ? std::nullopt : outer_batch; }
+  std::vector<OuterBatch> owners() const {
+    return is_taken_outside ? std::vector<OuterBatch>() : outer_batches;
+  }
   // Step 5 in subgroup_ledger.hpp.
   bool is_put_off() const { return some_came_back && !was_named; }
   bool some_called() const { return latest_caller.first != Duration::max(); }
@@ -98,7 +113,8 @@ struct CommProgress {
                     commits_an_error, is_last, missed_deadline, overdue,
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
-                    is_deadlocked, batch, waits_for_a_stopped_rank, outer_batch, is_taken_outside);
+                    is_deadlocked, batch, waits_for_a_stopped_rank, outer_batches, taken,
+                    most_untaken, is_taken_outside);
   }
 };
 
@@ -108,11 +124,11 @@ struct Failure {
   RankList came;
   RankList culprits;
   std::string reason;
-  std::optional<OuterBatch>
-      outer_batch;  // If only that batch's calls get this. See skipped_calls.hpp.
+  std::vector<OuterBatch>
+      outer_batches;  // In which ranks had made the call. See skipped_calls.hpp.
 
   bool operator==(const Failure&) const = default;
-  auto fields() { return std::tie(error, left, came, culprits, reason, outer_batch); }
+  auto fields() { return std::tie(error, left, came, culprits, reason, outer_batches); }
 };
 
 struct RecoveryReport {

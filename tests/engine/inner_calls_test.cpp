@@ -128,7 +128,7 @@ TEST(InnerCalls, ThatARankHasSkippedMatchNoneOutsideTheBatch) {
   }
 }
 
-enum class Outside : std::uint8_t { calls, requests, batch, split };
+enum class Outside : std::uint8_t { calls, requests, batch, split, in_another_batch };
 using Outcomes = std::vector<std::tuple<Sequence, Error, std::vector<Rank>>>;
 
 // No call is made again, and none that succeeds may have met another.
@@ -162,11 +162,14 @@ void expect_one_outcome_outside(Style style, Outside first, Rank late, int death
   sim::Simulation simulation({.first_map = Map({2, 4})}, [&](sim::Process& process) {
     Communicator world = process.join();
     Communicator row = world.split_rows().communicator.value();
+    Communicator ocean = world.duplicate("ocean").communicator.value();
     process.sleep(world.rank() == late ? 20s : 5s);
     {
-      const Batch dropped = world.begin_batch();
+      const Batch dropped = ocean.begin_batch();
       if (world.rank() != 0) compare(row, style, 7);
     }
+    std::optional<Batch> other;
+    if (first == Outside::in_another_batch) other.emplace(world.begin_batch());
     outcomes[world.rank()] = go_on_outside(row, first);
   });
   for (int dead = 0; dead < deaths; ++dead)
@@ -178,8 +181,8 @@ void expect_one_outcome_outside(Style style, Outside first, Rank late, int death
 
 void expect_one_outcome_outside(int deaths) {
   for (const Style style : {Style::blocking, Style::requests, Style::inner_batch}) {
-    for (const Outside first :
-         {Outside::calls, Outside::requests, Outside::batch, Outside::split}) {
+    for (const Outside first : {Outside::calls, Outside::requests, Outside::batch, Outside::split,
+                                Outside::in_another_batch}) {
       for (const Rank late : {0, 1}) expect_one_outcome_outside(style, first, late, deaths);
     }
   }
@@ -216,6 +219,20 @@ TEST(InnerCalls, ThatComeAfterAnotherBatchHasGivenResultsFailItOnAll) {
   EXPECT_EQ(simulation.run(), std::nullopt);
   EXPECT_GT(early_results, 0);
   for (const auto& [rank, seen] : outcomes) EXPECT_EQ(seen, outcomes.at(5)) << rank;
+}
+
+TEST(InnerCalls, ThatHaveToldAllRanksOfADeathFailNoCallOutside) {
+  sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    process.sleep(world.rank() == 0 ? 20s : 5s);
+    if (const Batch dropped = world.begin_batch(); world.rank() < 3) {
+      EXPECT_EQ(row.barrier().error(), Error::membership_changed);
+    }
+    EXPECT_TRUE(compare(row, Style::requests, 1));
+  });
+  simulation.after(1s, [&] { simulation.kill(node_id(2)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
 TEST(InnerCalls, OfAFailedBatchThatComeLateFailNoRequestOfTheNext) {

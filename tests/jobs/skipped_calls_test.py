@@ -31,31 +31,16 @@ class AfterASkippedCall(JobTest):
         self.assertEqual(self.gave("counts_after_a_death", "none", "count", *CHECKPOINTS), "RestoreNeeded")
 
     # journal/bugs/skipped-call-matches-one-in-another-batch.md
-    @known_issue(
-        "wrong result",
-        trigger="A rank skips a row's call in a failed batch. Its next on the row is in another communicator's batch.",
-        effect="The two calls match, and give a wrong result as a success. The row stays one call apart, and can hang.",
-        way_round="Redo the batch before any other that uses the row.")
     def test_a_sum_in_another_communicators_batch_is_right(self) -> None:
         self.assertEqual(self.gave("counts_in_the_world", "exception", "count"), "3.0")
         self.assertEqual(self.gave("counts_in_the_world", "death", "count"), "3.0")
 
     # journal/bugs/restore-takes-a-skipped-calls-number.md
-    @known_issue(
-        "hang or refusal",
-        trigger="A rank skips a world call in another communicator's abandoned batch. All then save or restore.",
-        effect="That rank alone gets `mismatch` or `refused`, and the others wait for it.",
-        way_round="Make a barrier on the world first.")
     def test_a_restore_or_a_save_succeeds(self) -> None:
         self.assertEqual(self.gave("goes_back", "exception", "restore", *CHECKPOINTS), "a success")
         self.assertEqual(self.gave("saves", "exception", "save", *CHECKPOINTS), "a success")
 
     # journal/bugs/skipped-calls-refusal-hides-a-needed-restore.md
-    @known_issue(
-        "lost job or node",
-        trigger="A rank skips a row's call in an abandoned batch. A restore is needed before its next on the row.",
-        effect="That call gives `refused` or `mismatch` on this rank alone, so the usual loop exits.",
-        way_round="Make a barrier on the row after such a batch.")
     def test_a_death_gives_restore_needed(self) -> None:
         self.assertEqual(self.gave("counts_after_a_death", "exception", "count", *CHECKPOINTS), "RestoreNeeded")
 
