@@ -22,6 +22,9 @@ None. The manual now says to wait for or drop every request first. These were we
 | Refuse a restore while a request has not given its outcome | It ends programs that never look at that request, which work today. |
 | Have the second restore fail the newcomer's call with `restore_needed` | It was built on [a call that ends the era](two-places-pass-for-one.md), and taken out again. While the survivors fail in their late wait, the newcomer starts a save, which fails too. After the next restore the roles are swapped, for ever: the test's four ranks printed 1,319 such failures in 3 s. So no fix is possible while the late wait gives `restore_needed`, and promise 1 allows it nothing else. |
 
+No other choice of the failing call ends that. Once some ranks hold a failed request and the others none, each round begins with the same sum. If it fails, nothing has changed.
+If it succeeds, it does so on all. The former then take their old failure, and the latter start a save that can only fail, with no call in between. So the two kinds never become one.
+
 ## Test
 
 `jobs.ALateWaitForASave.does_not_lose_the_job`, a known issue.
