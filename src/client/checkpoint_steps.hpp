@@ -71,6 +71,7 @@ class CheckpointSteps {
   const StateImage& image();
   void pack_if_threads_run_on();
   std::uint32_t changes_since_a_death();
+  static Call maximum(std::span<const std::byte> own, std::span<std::byte> all);
   Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
   std::vector<PeerCount> copies_to_keep(const std::vector<std::size_t>& sizes);
   const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }

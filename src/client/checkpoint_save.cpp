@@ -1,0 +1,237 @@
+// The steps of a save. checkpoints.cpp lists them, with their invariants.
+#include "client/checkpoint_steps.hpp"
+
+namespace gridcast::client {
+namespace {
+
+constexpr std::size_t kPiecesWithStandIns = 4;
+
+}  // namespace
+
+// While this thread waits, another's exception may destroy the state. So it is read before any
+// wait, even that for an earlier request. If that fails, the step that needs the image is refused.
+void CheckpointSteps::pack_if_threads_run_on() try {
+  std::size_t bytes = 0;
+  for (const RankState::Part& part : state_.parts) bytes += part.bytes.size();
+  if (handle_.zero_copy || !session_.buffers_may_be_another_threads(bytes)) return;
+  check_call();
+  const std::size_t size = image().size();
+  Images own = store_.has_open_request() ? Images() : std::exchange(store_.unused().own, {});
+  own.make_room_for({{self_, size}}, memory_);
+  image().pack(own.bytes());
+  packed_ = std::move(own);
+} catch (const std::exception&) {
+  why_not_packed_ = std::current_exception();
+}
+
+// For a save that directly follows the restore after a death, and otherwise 0. See UntoldDeath.
+std::uint32_t CheckpointSteps::changes_since_a_death() {
+  if (session_.out_of_reach() || !session_.has_only_restored()) return 0;
+  try {
+    const StateImage now(state_, memory_);
+    now.require_fit(store_.confirmed.own.bytes());
+    return now.changes_since(store_.confirmed.own.bytes());
+  } catch (const std::exception&) {
+    return 1;  // It has other parts now.
+  }
+}
+
+Outcome CheckpointSteps::save() {
+  if (whole_ == Collective::restore && is_world() && store_.claims_to_compare > 0) {
+    if (std::optional<Outcome> failure = compare_names(store_.claims_to_compare)) return *failure;
+  }
+  if (disk_) {
+    if (Outcome outcome = disk_->advance().wait(); failed(outcome)) return outcome;
+  }
+  Agenda agenda;
+  Outcome outcome = agree_on(agenda);
+  if (!failed(outcome)) outcome = copy_in_pieces(agenda.has_stand_ins ? kPiecesWithStandIns : 1);
+  if (failed(outcome)) return outcome;
+  store_.sizes = std::move(sizes_);
+  store_.may_lack_room_for_forms = false;
+  store_.disk.has_unwritten_checkpoint = true;
+  if (agenda.stops) return stop(std::move(outcome));
+  outcome = hand_over(agenda.petitions, std::move(outcome));
+  if (!disk_ || failed(outcome)) return outcome;
+  disk_->send_copies_if_due();
+  disk_->write_if_due();
+  return outcome;
+}
+
+// It also finds `sizes_`. Most saves have no news, and so move nothing that grows with the job.
+Outcome CheckpointSteps::agree_on(Agenda& agenda) {
+  // A rank's word is its image's size, whether it is asked to stop, and in the top byte its node's
+  // petition.
+  constexpr unsigned kPetitionShift = 56;
+  constexpr std::size_t kStop = std::size_t{1} << (kPetitionShift - 1);
+  std::size_t word = 0;
+  base::Bytes damage;
+  std::array<std::uint32_t, 5> own{};
+  std::array<std::uint32_t, 5> any{};
+  Outcome outcome =
+      step("agenda", [&](PendingCall& /*pending*/) {
+        if (image().size() >= kStop) throw std::bad_alloc();
+        const Petition petition = own_petition();
+        word = image().size();
+        if (whole_ == Collective::save && store_.settings.is_asked_to_stop()) word |= kStop;
+        sizes_ = store_.sizes;
+        sizes_.resize(ranks_);
+        damage = damage_to_tell();
+        own = {word != sizes_[self_] || petition.wish != Wish::stay,
+               !store_.confirmed.escrow.list().empty() && !disk_ && each_has_one_partner(),
+               static_cast<std::uint32_t>(damage.size()), changes_, ~changes_};
+        word |= std::size_t{petition.packed()} << kPetitionShift;
+        return maximum(std::as_bytes(std::span(own)), std::as_writable_bytes(std::span(any)));
+      }).wait();
+  const auto [has_news, has_stand_ins, damage_size, most_changes, inverse_changes] = any;
+  if (!failed(outcome) && most_changes != ~inverse_changes) session_.note_different_changes();
+  // New partners may give a rank two copies, which cannot come in pieces.
+  agenda.has_stand_ins = has_stand_ins != 0 && damage_size == 0;
+  if (!failed(outcome) && damage_size != 0)
+    outcome = hear_of_damage(std::move(damage), damage_size);
+  if (failed(outcome) || has_news == 0) return outcome;
+  outcome = step("sizes", [&](PendingCall& /*pending*/) {
+              agenda.petitions.reserve(ranks_);
+              return Communicator::typed(Collective::allgather, std::span(&word, 1), sizes_);
+            }).wait();
+  if (failed(outcome)) return outcome;
+  for (std::size_t& size : sizes_) {
+    agenda.petitions.push_back(Petition::unpacked(size >> kPetitionShift));
+    agenda.stops = agenda.stops || (size & kStop) != 0;
+    size &= kStop - 1;
+  }
+  return outcome;
+}
+
+// With several pieces, a stand-in whose image keeps its size has room for only one in its draft.
+// A lone thread cannot change its state in a blocking call, so the whole can be packed afterwards.
+Outcome CheckpointSteps::copy_in_pieces(std::size_t count) {
+  Outcome outcome;
+  for (Piece piece{0, count}; piece.number < count; ++piece.number) {
+    const auto spell = [&](PendingCall& pending) { return copy(pending, sizes_, piece, true); };
+    outcome = step("copy", spell).wait();
+    if (failed(outcome)) return outcome;
+  }
+  if (store_.draft.own.bytes().size() < sizes_[self_]) {
+    std::swap(store_.draft.own, store_.confirmed.own);
+    image().pack(store_.draft.own.bytes());
+  }
+  store_.catch_up(handle_.identity().incarnation);
+  return outcome;
+}
+
+// The checkpoint is confirmed, so the save has succeeded even if the flush fails. The next call
+// then tells of a death, and the next save or flush of a bad disk. A later save tries again.
+Outcome CheckpointSteps::stop(Outcome saved) try {
+  session_.hold_other_threads(true);
+  // The program's deadline is for a save that waits for no disk. This has `disk-timeout`.
+  const std::optional<Duration> deadline = std::exchange(handle_.deadline, std::nullopt);
+  Outcome flushed = flush();
+  handle_.deadline = deadline;
+  dismiss(flushed);
+  if (!failed(flushed)) {
+    store_.disk.finish_removal();
+    arithmetic_.reset();
+    session_.hold_other_threads(true);  // Anew, since the grace period begins only now.
+    session_.stop_at_checkpoint();
+  } else if (error_of(flushed) == Error::refused) {
+    store_.disk.untold_refusal = std::move(flushed);
+  }
+  session_.hold_other_threads(false);
+  return saved;
+} catch (...) {
+  session_.hold_other_threads(false);  // The program unwinds, and may wait for its threads.
+  throw;
+}
+
+Outcome CheckpointSteps::flush() {
+  Outcome outcome = step("flush", [](PendingCall& /*pending*/) { return Call(); }).wait();
+  return disk_ && !failed(outcome) ? disk_->flush().wait() : outcome;
+}
+
+// A request is one collective, so each partner must know already how much will come.
+// A checkpoint from disk may be of an earlier release, whose images have no room for the parts'
+// forms. So the first request after a restore tells its size, and waits if any has changed.
+Request CheckpointSteps::start_save_of_any_size() {
+  std::size_t size = 0;
+  Request request = step("sizes of a request", [&](PendingCall& /*pending*/) {
+    size = image().size();
+    sizes_.resize(ranks_);
+    return Communicator::typed(Collective::allgather, std::span(&size, 1), sizes_);
+  });
+  if (failed(request.wait())) return request;
+  store_.may_lack_room_for_forms = false;
+  store_.has_saved_by_request = true;
+  request = step("request", [&](PendingCall& pending) {
+    return copy(pending, sizes_, {0, 1}, false);
+  });
+  store_.note_request(Access::shared_pending(request));
+  if (sizes_ != store_.sizes && !failed(request.wait())) store_.sizes = std::move(sizes_);
+  return request;
+}
+
+Request CheckpointSteps::start_save() {
+  if (changes_ != 0) session_.note_different_changes();  // It has no step in which to compare them.
+  if (disk_) {
+    if (Request request = disk_->advance(); failed(request.wait())) return request;
+    disk_->send_copies_if_due();
+    disk_->write_if_due();  // The last checkpoint, since this one has yet to be confirmed.
+    store_.disk.has_unwritten_checkpoint = true;
+    if (store_.may_lack_room_for_forms) return start_save_of_any_size();
+  }
+  Request request = step("request", [&](PendingCall& pending) {
+    if (store_.sizes.empty() || store_.sizes[self_] != image().size()) {
+      throw std::invalid_argument(
+          "start_save() needs a state of the last checkpoint's size: use save() for the first "
+          "checkpoint, and when the size changes");
+    }
+    store_.has_saved_by_request = true;
+    store_.era_of_request = era_;
+    return copy(pending, store_.sizes, {0, 1}, false);
+  });
+  if (is_world()) store_.note_request(Access::shared_pending(request));
+  return request;
+}
+
+// Only where each rank keeps one copy may there be several pieces. The state stays as it is while a
+// call `blocks`, so the links need not stand idle until all of it is packed.
+Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>& sizes, Piece piece,
+                           bool blocks) {
+  CheckpointShare& draft = store_.draft;
+  draft.seconds = {};
+  if (!second_partners().empty()) return copy_with_second_partners(pending, sizes);
+  store_.outgoing = {};
+  const std::size_t whole = sizes[self_];
+  const std::size_t length = piece.length(whole);
+  const bool packs_afterwards = !packed_ && !store_.confirmed.escrow.list().empty() &&
+                                store_.confirmed.own.bytes().size() == whole;
+  if (piece.number == 0) {
+    if (packed_) {
+      draft.own = std::exchange(*packed_, {});
+    } else {
+      draft.own.make_room_for({{self_, packs_afterwards ? length : whole}}, memory_);
+    }
+    draft.copies.make_room_for(copies_to_keep(sizes), memory_);
+  }
+  const auto input = draft.own.bytes().subspan(packs_afterwards ? 0 : piece.offset(whole), length);
+  pattern_ = {.name = pattern_name(with_damage(piece.count == 1 ? "copy" : "piece").c_str(), sizes),
+              .sends = {{partners()[self_], length}},
+              .receives = draft.copies.list()};
+  for (PeerCount& coming : pattern_.receives) coming.count = piece.length(coming.count);
+  if (piece.number + 1 == piece.count) store_.confirm_by(pending);
+  const std::span<std::byte> copies = draft.copies.bytes();
+  const auto output = copies.subspan(piece.offset(copies.size()), piece.length(copies.size()));
+  if (packed_) return exchange(input, output);
+  const auto pack = [&image = image(), start = piece.offset(whole)](std::span<std::byte> bytes,
+                                                                    std::size_t offset) {
+    image.pack(bytes, start + offset);
+  };
+  if (blocks && session_.follows_input_copies() && memory_.has_real_bytes()) {
+    pending.buffers = CallBuffers::filled_lazily(input, output, pack);
+  } else {
+    pack(input, 0);
+  }
+  return exchange(input, output);
+}
+
+}  // namespace gridcast::client
