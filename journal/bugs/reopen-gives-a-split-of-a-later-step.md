@@ -6,6 +6,8 @@
 
 **Cause.** A name means its latest split, which a restore leaves alone. `Names::on_split()` keeps no note that it has replaced the split that stood at the last save. The manual says that a later split still exists, but not that its advice then gives the wrong one.
 
-**Not fixed.** No fix has been tried. Such a split could lapse in the restore, as one that was given up does.
+**Fix.** Such a split lapses in the restore, as one that was given up does, so all ranks split again from their restored state. One with the same ranks as before stands.
 
-**Test.** `jobs.TeamsThatChange.give_them_after_a_death_after_the_change`, a known issue, beside its control.
+**Cost.** A program that changes its teams, and counts on `reopen()` to find the later ones after a restore, must now split if that gives nothing.
+
+**Test.** `jobs.TeamsThatChange.give_them_after_a_death_after_the_change`, and `engine.ReopenOrSplit.GivesNoSplitOfALaterStep`.

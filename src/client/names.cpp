@@ -81,16 +81,33 @@ std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std:
   Named outdated{made};
   if (!standing_.is_current(parent.identity()))
     return made ? hold(outdated, parent.session) : nullptr;
+  const std::uint64_t key = key_of(parent.identity().id, path);
   if (const auto older = by_path_.extract(path)) {
+    if (expects_restores_) note_former(key, *older.mapped().status);
     older.mapped().status->has_lost_name = true;
     // It may keep the name for other members. If not, the next recovery closes it.
     if (older.mapped().is_unopened) give_up(*older.mapped().status);
   }
   close_given_up();
-  let_go_.erase(key_of(parent.identity().id, path));
-  left_out_.erase(key_of(parent.identity().id, path));
+  let_go_.erase(key);
+  left_out_.erase(key);
+  if (const auto found = former_.find(key); found != former_.end()) {
+    Former& former = found->second;
+    if (!made || made->identity->roster != former.part->roster) former.has_changed = true;
+  }
   // Last, since an exception that destroyed the handle would take the session's lock again.
   return made ? hold(by_path_[path] = {made}, parent.session) : nullptr;
+}
+
+void Names::note_former(std::uint64_t key, const CommStatus& status) {
+  Former& former = former_[key];
+  former.part = status.identity;
+  former.saves = saves_;
+}
+
+void Names::on_saved() {
+  let_go_.clear();
+  std::erase_if(former_, [&](const auto& entry) { return entry.second.saves < saves_; });
 }
 
 std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_view name) {
@@ -148,6 +165,9 @@ std::vector<std::uint64_t> Names::claims() const {
   std::vector<std::uint64_t> claims;
   claims.reserve(let_go_.size() + by_path_.size());
   for (const std::uint64_t key : let_go_) claims.push_back(key | kHasLetGo);
+  for (const auto& [key, former] : former_) {
+    if (former.has_changed) claims.push_back(key | kHasLetGo);
+  }
   for (const auto& [path, named] : by_path_) {
     // A rank that has ended will split no more, so its newcomers must not either.
     const bool holds = named.status->handles > 0 || standing_.leaving;
@@ -178,6 +198,10 @@ void Names::settle(std::span<std::uint64_t> all_claims) {
     status->is_unused_since_restore = stands;
     if (!stands && named.is_unopened) close(*status);
     if (!stands) by_path_.erase(status->identity->name);
+  }
+  // It must lapse in a further restore too, but only until it is split again.
+  for (const auto& [key, former] : std::exchange(former_, {})) {
+    if (former.has_changed) let_go_.insert(key);
   }
 }
 
@@ -225,8 +249,10 @@ void Names::give_up(CommStatus& status, bool closes) {
     endpoint_->post(engine::GiveUp{status.identity->id, closes});
   const auto named = by_path_.find(status.identity->name);
   if (named == by_path_.end() || named->second.status.get() != &status) return;
-  if (const auto key = expects_restores_ ? key_of(*status.identity) : std::nullopt)
+  if (const auto key = expects_restores_ ? key_of(*status.identity) : std::nullopt) {
     let_go_.insert(*key);
+    note_former(*key, status);
+  }
   by_path_.erase(named);
 }
 
@@ -251,6 +277,7 @@ void Names::forget() {
   dropped_.clear();
   given_up_.clear();
   let_go_.clear();
+  former_.clear();
   left_out_.clear();
   missed_.clear();
 }

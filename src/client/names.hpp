@@ -20,6 +20,7 @@
 //
 // 1. A split *lapses* if a rank has given up or closed its part since the last save, or if one has
 //    dropped its part and none holds one. It loses its name on all ranks, so all split again.
+//    So does one that has replaced a namesake of other ranks since then. It is of a later step.
 // 2. Any other *stands*. Every part of it counts as unopened until it is used, like a newcomer's.
 // 3. A rank that a standing split left out finds nothing, and so splits alone. That is answered
 //    here, and takes no number.
@@ -57,7 +58,8 @@ class Names {
   std::vector<std::uint64_t> claims() const;
   void settle(std::span<std::uint64_t> all_claims);  // It may be padded with zeros.
   void close_given_up();
-  void on_saved() { let_go_.clear(); }
+  void on_last_step_of_save() { ++saves_; }
+  void on_saved();
   bool is_left_out_again(const CommIdentity& parent, std::string_view name);  // See 3.
   bool lapses_by_split(const CommIdentity& parent, std::string_view name);    // See 4.
 
@@ -76,6 +78,14 @@ class Names {
     bool is_unopened = false;
   };
 
+  // The last part of a name that this rank has had, though it may be gone.
+  struct Former {
+    std::shared_ptr<const CommIdentity> part;
+    std::uint64_t saves = 0;   // As it went. A request may confirm an earlier state after that.
+    bool has_changed = false;  // A later split has made another of other ranks.
+  };
+
+  void note_former(std::uint64_t key, const CommStatus& status);
   static std::shared_ptr<CommHandle> hold(Named& named, const std::shared_ptr<Session>& session);
   void give_up(CommStatus& status, bool closes = false);
   void explain_miss(const CommIdentity& from, std::string_view name) const;
@@ -84,11 +94,13 @@ class Names {
   const Standing& standing_;
   bool has_warned_of_lost_name_ = false;
   bool expects_restores_ = false;
+  std::uint64_t saves_ = 0;
 
   // All are of the present incarnation.
   std::map<std::string, Named, std::less<>> by_path_;  // Unopened, held or dropped.
   std::vector<std::shared_ptr<CommStatus>> dropped_;
   std::vector<std::shared_ptr<CommStatus>> given_up_;
+  std::map<std::uint64_t, Former> former_;  // By key, since the last save.
   std::set<std::uint64_t> let_go_;    // The keys of those given up or closed since the last save.
   std::set<std::uint64_t> left_out_;  // Of those that stood in the last restore without this rank.
   std::set<std::uint64_t> missed_;    // Of those among them that were sought since the last call.

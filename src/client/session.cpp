@@ -236,6 +236,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   names_.on_call(*pending.status);
   if (goes_on_by(pending)) names_.give_up_dropped();
   if (call.part_of == Collective::save) names_.close_given_up();
+  if (call.confirms_checkpoint) names_.on_last_step_of_save();
   buffers_.hold(pending, call);
   call.communicator = pending.status->identity->id;
   const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;

@@ -208,6 +208,31 @@ TEST(ReopenOrSplit, OutlivesADeathWithARankLeftOut) {
   check_all_habits([](Rank rank) { return rank == 0 ? -1 : 0; });
 }
 
+// The teams change in every step, and a started save is waited for only after the next change.
+Outcome change_teams(Communicator& world, sim::Process& process, Part& team, int& step) {
+  Outcome outcome = reopen_or_split(world, process, team, world.rank() / (step % 3 + 1));
+  std::optional<Request> save;
+  while (outcome && step < 6) {
+    EXPECT_EQ(team.value().size(), step % 3 + 1);
+    process.sleep(1s);
+    ++step;
+    Split split = world.split("part", world.rank() / (step % 3 + 1));
+    outcome = split.outcome;
+    if (outcome) team = split.communicator;
+    if (save) save->wait().error();
+    if (outcome && step % 2 == 0) save = world.start_save({{"step", step}});
+  }
+  return outcome && save ? save->wait() : outcome;
+}
+
+TEST(ReopenOrSplit, GivesNoSplitOfALaterStep) {
+  with_a_death_in_each_of(8, [](Communicator& world, sim::Process& process) {
+    int step = 0;
+    Part team;
+    loop(world, {{"step", step}}, [&] { return change_teams(world, process, team, step); });
+  });
+}
+
 // Ranks 0 and 3 discard theirs. The others of a part may keep it, and the victim may be either
 // kind.
 TEST(ReopenOrSplit, OutlivesADeathWithPartsThatOnlySomeRanksKeep) {

@@ -1,7 +1,7 @@
 """A name is split anew between a save and a death, and the program splits only if reopen() gives nothing."""
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -21,12 +21,6 @@ class TeamsThatChange(JobTest):
         self.check(1)
 
     # journal/bugs/reopen-gives-a-split-of-a-later-step.md
-    @known_issue(
-        "wrong result",
-        trigger="A name is split anew, with other colours, between a save and a death. "
-                "The program then splits only if `reopen()` gives nothing.",
-        effect="The repeated timesteps run on the later split, and the job ends with other bits.",
-        way_round="Split again after every restore, or put the timestep of the split into its name.")
     def test_give_them_after_a_death_after_the_change(self) -> None:
         self.check(3)
 
