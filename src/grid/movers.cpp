@@ -32,6 +32,8 @@ void add_for_each_slot(std::vector<ThirdCopy>& copies, const RankTable& ranks, T
 Map with_working_links(Map map, const RankTable& ranks, std::span<const Petition> petitions) {
   for (Rank rank = 0; rank < ranks.size(); rank += static_cast<Rank>(ranks.per_node())) {
     for (const Direction link : kDirections) {
+      // A holder may have been replaced since its petition. The move then fails in any case.
+      if (!ranks.shape().neighbour(ranks.holder(rank), link)) continue;
       if ((petitions[rank].working_links & 1U << index(link)) != 0)
         map.restore(ranks.holder(rank), link);
     }

@@ -2,7 +2,7 @@
 import re
 import sys
 
-from harness import GRIDCAST, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import GRIDCAST, SOURCE, CannotRun, JobTest, main, unsanitized, wait_until
 
 AGENDA, COPY = 5, 7  # Steps of src/client/checkpoints.cpp, counted from the job's first.
 
@@ -34,11 +34,6 @@ class ADeathBeforeAMove(JobTest):
         self.keeps_the_checkpoint(AGENDA, "--wrap=false")
 
     # journal/bugs/death-before-a-move-aborts-rank-0.md
-    @known_issue(
-        "lost data",
-        trigger="On a mesh, a node dies at the end of a save in which another wishes to retire or go home.",
-        effect="Rank 0 can abort too. If one of the two kept the other's copy, the checkpoint in memory is lost.",
-        way_round="Keep checkpoints on disk, or use a torus.")
     def test_keeps_the_checkpoint_on_a_mesh(self) -> None:
         for _ in range(12):  # The death may fail the copy instead.
             self.keeps_the_checkpoint(COPY, "--wrap=false")
