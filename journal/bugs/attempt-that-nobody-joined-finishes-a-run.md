@@ -6,6 +6,9 @@
 
 **Cause**, as read. `LocalProcesses::ended()` takes a process to have stayed out only if it was joining, or some other has joined. If none has, each exit with 0 counts as a finished rank.
 
-**Fix.** None yet. A run that has a checkpoint should finish only by ranks that have joined and left.
+**Fix.** Once a named run has a checkpoint, only a process that has left the job finishes its rank. Any other attempt has failed, and counts towards `--attempts`.
+A run with no checkpoint still finishes so, since its program may never call `join()`.
 
-**Test.** `jobs.ARunBehindAScript.is_not_finished_by_an_attempt_that_nobody_joined`, which is expected to fail.
+**Test.** `jobs.ARunBehindAScript.is_not_finished_by_an_attempt_that_nobody_joined`.
+
+**Cost.** A script can no longer finish such a run by exiting with 0 in place of its program. `gridcast stop` ends it.

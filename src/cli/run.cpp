@@ -12,6 +12,7 @@
 #include "launch/child.hpp"
 #include "launch/event_log.hpp"
 #include "launch/job_host.hpp"
+#include "launch/named_run.hpp"
 #include "launch/rank_ends.hpp"
 #include "launch/spool.hpp"
 #include "observe/story.hpp"
@@ -139,7 +140,10 @@ class Run : public launch::LauncherObserver {
       return failed(process, exit, "exited with a call open");
     }
     // A program may exit with 0 on SIGTERM, and its run must then go on.
-    if (!options_.job.named || !(exit.expected || exit.had_not_left))
+    // So may a script whose program is away.
+    const launch::NamedRun* named = options_.job.named.get();
+    if (named == nullptr ||
+        !(exit.expected || exit.had_not_left || (named->has_checkpoint && !exit.had_left)))
       ends_.succeeded(process, exit, story_of(process, kWasMissed));
   }
 

@@ -96,6 +96,8 @@ void NamedAttempt::note_start() const {
   for (const LauncherStatus& status : launcher_.statuses()) {
     if (status.named.disk.listing.newest_record > named_.record_at_request)
       named_.record_at_request.reset();
+    if (status.named.disk.brief.run == offer.run && status.named.disk.brief.checkpoint)
+      named_.has_checkpoint = true;
   }
   named_.last_attempt = offer.attempt;
   named_.last_change = Time::clock::now();

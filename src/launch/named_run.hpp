@@ -84,6 +84,7 @@ struct NamedRun {
   std::uint64_t early_failures = 0;
   int early_kills = 0;              // Attempts in a row that a SIGKILL has ended soon.
   std::uint64_t created_as = 0;     // `create` claims an attempt, and none up to that was in vain.
+  bool has_checkpoint = false;      // Then only ranks that have joined and left can finish it.
   bool has_tried_with_all = false;  // Its last attempt lacked no machine that could be had.
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
   // The run and the attempt in which all ranks have finished, until enough disks say so.

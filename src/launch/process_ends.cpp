@@ -119,6 +119,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
                           (was_joining || job_had_a_map_ || mailbox.any_joined());
   const bool had_not_left = was_a_member || stayed_out;
   exit.had_not_left = had_not_left || outsider;
+  exit.had_left = had_left;
   if (ranks_.holders().has_spares()) {
     learn_rank(slot);
     mailbox.remove(bootstrap::Mailbox::given_rank(slot.process.number));

@@ -19,13 +19,6 @@ exec "$@"
 
 
 class ARunBehindAScript(TroubledRun):
-    @known_issue(
-        "stranded run",
-        trigger="In one attempt all processes exit with 0 before `join()`, as `./model | tee log` does while the "
-        "program is away.",
-        effect="The run is recorded as finished. Every `resume` gives 0, and starts nothing.",
-        way_round="`exec` the program, and fail with a code. Reopen the run by `create --from-checkpoint`.",
-    )
     def test_is_not_finished_by_an_attempt_that_nobody_joined(self) -> None:
         self.plan(3, "--", "sh", "-c", "./model | cat")
         model = self.folder / "model"
