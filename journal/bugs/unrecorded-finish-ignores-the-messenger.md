@@ -6,6 +6,6 @@
 
 **Cause**, as read. Only a launcher that seeks an attempt looks at `heard_end`. `NamedAttempt::record_finish()` does not.
 
-**Fix.** None yet. The letter should settle an unrecorded finish too.
+**Fix.** A letter of this run's end overtakes an unrecorded finish, as a later attempt does. The launcher then seeks again, and records what the letter says.
 
-**Test.** `jobs.TheFinishOfANamedRun.reaches_a_machine_that_was_away_as_its_rank_exited`, which is expected to fail.
+**Test.** `jobs.TheFinishOfANamedRun.reaches_a_machine_that_was_away_as_its_rank_exited`.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "bootstrap/attempt_note.hpp"
+#include "launch/end_letter.hpp"
 #include "launch/founders.hpp"
 #include "os/unavailable.hpp"
 
@@ -130,7 +131,8 @@ void NamedAttempt::record_finish() {
   const auto [run, attempt] = named_.unrecorded_finish.value();
   LauncherStatus& own = launcher_.own;
   const bool is_in_attempt = launcher_.gossip.offer().has_value();
-  if (!is_in_attempt && is_overtaken(run, attempt)) {
+  const bool has_heard_end = ends_run_on(disk_.view().report, named_.heard_end);
+  if (!is_in_attempt && (is_overtaken(run, attempt) || has_heard_end)) {
     named_.unrecorded_finish.reset();
     own.named.is_ending = own.named.has_ended = false;
     return ending_.reset();

@@ -104,12 +104,6 @@ class TheFinishOfANamedRun(TroubledRun):
         returned = [self.start(at) for at in (1, 2)]
         self.wait_for(lambda: all(it.exit_code(0) is not None for it in returned), unless="attempt . of run sea begins")
 
-    @known_issue(
-        "stop or signal",
-        trigger="The machine whose rank exits last is cut off or paused just then, and the others finish without it.",
-        effect="It ignores their messenger, and waits for ever for disks to record the finish.",
-        way_round="Run `resume` again on the others.",
-    )
     def test_reaches_a_machine_that_was_away_as_its_rank_exited(self) -> None:
         self.finish_but_for_rank_0()
         self.machines[0].signal(signal.SIGSTOP)
