@@ -7,6 +7,6 @@ This release then waited, saying "only 1 of the run's 2 disks are here". That ha
 
 **Cause**, as read. `CheckpointFolder::list()` takes the highest name in `disk/`. A record with no seal, beside only one voter's name, is not seen to be a copy, so the voter's name is ignored.
 
-**Fix.** None yet. A folder with several names could count as a copy, whichever of them vote.
+**Fix.** A folder whose voter's name is not its highest counts as merged, like one with two voters' names. So it is a copy of that voter, and takes a new name when it is claimed.
 
-**Test.** None yet. It needs stored folders of `b901ad5f` with a machine of spares.
+**Test.** `storage.MergedFolders.CountThoughADiskWithoutAVoteHasTheHigherName`. Its records are originals, which show no copy either.

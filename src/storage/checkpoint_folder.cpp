@@ -269,7 +269,10 @@ CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& foun
   if (found.run == 0) found.run = record.run;
   found.newest_claim = std::max(found.newest_claim, record.stamp.attempt);
   const std::set<DiskName> originals = originals_by(record);
-  found.is_copy = file.is_copy() || originals.size() > 1;
+  // The folder that was merged into it may be no voter's, and have the higher name.
+  const bool is_merged = originals.size() > 1 || (found.copy_of == 0 && !originals.empty() &&
+                                                  !originals.contains(found.disk));
+  found.is_copy = file.is_copy() || is_merged;
   if (!found.is_copy) return {};
   found.copy_of = originals.empty() ? 0 : *originals.rbegin();
   found.merged = std::reduce(originals.begin(), originals.end()) - found.copy_of;

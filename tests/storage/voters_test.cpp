@@ -1,6 +1,8 @@
 // Which disks become voters, and which may stand for them.
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "disk_job.hpp"
 #include "storage/checkpoint_folder.hpp"
 
@@ -113,6 +115,16 @@ TEST(MergedFolders, CountForEachOfTheirDisksButOnlyIfNoneIsMissing) {
     fs::remove_all(job.disk(2));
     EXPECT_EQ(job.restored(), "mark 2");
   }
+}
+
+TEST(MergedFolders, CountThoughADiskWithoutAVoteHasTheHigherName) {
+  const DiskJob job;
+  job.save(1);
+  for (const int machine : {0, 1})
+    std::ofstream(job.disk(machine) / "disk" /
+                  (machine == 0 ? "fffffffffffffffe" : "ffffffffffffffff"))
+        .close();
+  EXPECT_EQ(job.restored(), "mark 1");
 }
 
 TEST(AFileSystem, ThatCannotSyncAFolderKeepsCheckpoints) {
