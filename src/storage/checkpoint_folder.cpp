@@ -272,7 +272,11 @@ CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& foun
   // The folder that was merged into it may be no voter's, and have the higher name.
   const bool is_merged = originals.size() > 1 || (found.copy_of == 0 && !originals.empty() &&
                                                   !originals.contains(found.disk));
-  found.is_copy = file.is_copy() || is_merged;
+  // Copies of a run's only disk would otherwise keep one name for ever. The original loses nothing
+  // by taking a new one, since it is all of the run's disks.
+  const bool may_be_one_of_many = file.body.empty() && record.checkpoint &&
+                                  record.disk_sets.size() == 1 && record.disk_sets[0].size() == 1;
+  found.is_copy = file.is_copy() || is_merged || may_be_one_of_many;
   if (!found.is_copy) return {};
   found.copy_of = originals.empty() ? 0 : *originals.rbegin();
   found.merged = std::reduce(originals.begin(), originals.end()) - found.copy_of;

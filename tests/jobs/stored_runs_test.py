@@ -66,6 +66,9 @@ class AStoredOcean(JobTest):
         self.take("shared", 3)
         self.disks = [shutil.copytree(self.folder / "disk", self.folder / f"disk-{at}").name for at in range(3)]
         self.assert_resumes(150)
+        self.on_all("create", "--from-checkpoint")
+        shutil.rmtree(self.folder / "disk-1")  # The copies have become three disks, so one may be lost.
+        self.assert_resumes(600)
 
     def test_resumes_after_spares_took_over(self) -> None:
         self.take("takeover", 4, "--spares", 2)
