@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 
 from harness import main
 from troubled_run import TroubledRun
@@ -17,10 +18,14 @@ class ASnapshotOfTheFirstOfTwoDisks(TroubledRun):
         self.must_go_on()
         self.stop_saving()
         confirmed = self.last("confirmed") if has_power else self.cut_power()
+        for at in self.machines:  # So none writes in a folder that is half put back.
+            self.signal_machine(at, signal.SIGSTOP)
         for entry in list(self.disk(0).iterdir()):
             entry.rename(self.folder / f"gone-{entry.name}")
         shutil.copytree(snapshot, self.disk(0), copy_function=os.link, dirs_exist_ok=True)
         unmounted = self.disk(1).rename(self.folder / "unmounted")
+        for at in self.machines:
+            self.signal_machine(at, signal.SIGCONT)
 
         restores = self.output().count("] restored")
         if has_power:
