@@ -7,6 +7,6 @@ The manual says `refused`. If the batch was abandoned, Python lets that `Mismatc
 
 **Cause,** by reading. The barrier of `get_back_in_step()` takes the skipped number before a recovery has looked for skippers, and is then compared like any call.
 
-**Fix.** None yet.
+**Fix.** The evidence says which calls follow a failed batch. A mismatch between those and a call of that batch becomes the skipped call's refusal, which names them.
 
-**Test.** `jobs.AfterASkippedCall.the_call_that_was_skipped_is_refused`, a known issue.
+**Test.** `jobs.AfterASkippedCall.the_call_that_was_skipped_is_refused`.

@@ -58,7 +58,9 @@ bool is_sound(const CommProgress& progress, int world_size) {
            });
   };
   const std::optional<BatchProgress>& batch = progress.batch;
-  return (!batch || (std::ranges::all_of(batch->between_calls, fits) &&
+  return std::ranges::all_of(progress.callers_after,
+                             [&](const auto& it) { return it.second.within(world_size); }) &&
+         (!batch || (std::ranges::all_of(batch->between_calls, fits) &&
                      are_sound(batch->first_callers, batch->first_refusals))) &&
          are_sound(progress.callers, progress.refusals) && progress.untold.within(world_size) &&
          progress.blocked.within(world_size) && progress.blocked_elsewhere.within(world_size);
@@ -184,6 +186,8 @@ void CommProgress::add(CommProgress other) {
   all.some_came_back = all.some_came_back || other.some_came_back;
   for (const OuterBatch& outer : other.outer_batches) all.note_outer_batch(outer);
   for (const TakenFailures& run : other.taken) all.note_taken(run);
+  for (const auto& [upset, ranks] : other.callers_after)
+    all.callers_after[upset] = united(all.callers_after[upset], ranks);
   all.most_untaken = std::max(all.most_untaken, other.most_untaken);
   all.is_taken_outside = all.is_taken_outside || other.is_taken_outside;
   all.was_named = all.was_named || other.was_named;
@@ -203,6 +207,10 @@ void CommProgress::note_taken(const TakenFailures& run) { insert_once(taken, run
 
 std::uint64_t CommProgress::note_call(Rank rank, const CollectiveArgs& call) {
   note_outer_batch(call.outer_batch);
+  for (const OuterBatch& upset : call.upsets) {
+    if (upset != call.outer_batch)
+      callers_after[upset] = united(callers_after[upset], RankList({rank}));
+  }
   const std::uint64_t key = fingerprint(call);
   forms[key] = CallSummary::of(call);
   if (!call.refusal.empty()) refusals.add({RankList({rank}), call.refusal, call.due_change});
@@ -290,6 +298,28 @@ Failure name_is_spent(std::size_t size) {
 
 namespace {
 
+// Those of `ranks` that are listed under a caller's outer batch, or a later one of its
+// communicator.
+RankList beyond_outer_batches(const CommProgress& verdict,
+                              const std::map<OuterBatch, RankList>& ranks) {
+  RankList beyond;
+  for (const auto& listed : ranks) {
+    const auto is_ended = [&](const OuterBatch& it) {
+      return it.communicator == listed.first.communicator && it <= listed.first;
+    };
+    if (std::ranges::any_of(verdict.outer_batches, is_ended))
+      beyond = united(beyond, listed.second);
+  }
+  return beyond;
+}
+
+Failure skipped_by(const RankList& culprits, const CommProgress& verdict) {
+  return {.error = Error::refused,
+          .culprits = culprits,
+          .reason = "the rank skipped this call, in a batch in which something had failed",
+          .outer_batches = verdict.owners()};
+}
+
 // A node that lags may have made its call already, so nobody is blamed until it has caught up.
 std::optional<Failure> fault_of_callers(const CommProgress& verdict, const RankList& members) {
   if (verdict.all_prepared || verdict.some_lag || verdict.callers.empty()) return std::nullopt;
@@ -321,6 +351,11 @@ std::optional<Failure> fault_of_callers(const CommProgress& verdict, const RankL
 
 std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members) {
   std::optional<Failure> failure = fault_of_callers(verdict, members);
+  if (failure && failure->error == Error::mismatch) {
+    if (const RankList skippers = beyond_outer_batches(verdict, verdict.callers_after);
+        !skippers.empty())
+      return skipped_by(skippers, verdict);
+  }
   if (failure) failure->outer_batches = verdict.owners();
   return failure;
 }
@@ -329,14 +364,7 @@ std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const Rec
                                           const std::vector<Rank>& world_ranks) {
   if (verdict.outer_batches.empty() || verdict.all_prepared || verdict.some_lag)
     return std::nullopt;
-  RankList gone_on;
-  for (const auto& [batch, ranks] : all.skippers) {
-    const auto is_ended = [&last = batch](const OuterBatch& it) {
-      return it.communicator == last.communicator && it <= last;
-    };
-    if (std::ranges::any_of(verdict.outer_batches, is_ended)) gone_on = united(gone_on, ranks);
-  }
-  const std::vector<Rank> skippers = gone_on.expand();
+  const std::vector<Rank> skippers = beyond_outer_batches(verdict, all.skippers).expand();
   std::vector<Rank> among_members;
   for (Rank rank = 0; rank < std::ssize(world_ranks); ++rank) {
     if (std::ranges::binary_search(skippers, world_ranks[rank])) among_members.push_back(rank);
@@ -344,10 +372,7 @@ std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const Rec
   RankList culprits(among_members);
   for (const auto& [call, ranks] : verdict.callers) culprits = without(culprits, ranks);
   if (culprits.empty()) return std::nullopt;
-  return Failure{.error = Error::refused,
-                 .culprits = culprits,
-                 .reason = "the rank skipped this call, in a batch in which something had failed",
-                 .outer_batches = verdict.owners()};
+  return skipped_by(culprits, verdict);
 }
 
 }  // namespace gridcast::engine

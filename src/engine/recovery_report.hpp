@@ -84,6 +84,8 @@ struct CommProgress {
   std::optional<BatchProgress> batch;
   std::vector<OuterBatch> outer_batches;  // Of any callers. Both lists ascend.
   std::vector<TakenFailures> taken;
+  std::map<OuterBatch, RankList>
+      callers_after;          // Whose calls follow a failed batch, by its number.
   Sequence most_untaken = 0;  // No rank has more failures before `next` yet to take.
   // `next` is some rank's batch, outside any other, and a call of that has returned.
   bool is_taken_outside = false;
@@ -114,7 +116,7 @@ struct CommProgress {
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
                     is_deadlocked, batch, waits_for_a_stopped_rank, outer_batches, taken,
-                    most_untaken, is_taken_outside);
+                    most_untaken, callers_after, is_taken_outside);
   }
 };
 

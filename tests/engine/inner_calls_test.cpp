@@ -235,6 +235,24 @@ TEST(InnerCalls, ThatHaveToldAllRanksOfADeathFailNoCallOutside) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+// Rank 1 cannot wait to see whether rank 0 will skip the inner call.
+TEST(InnerCalls, ThatHaveToldOfADeathHoldNoCallPastItsDeadline) {
+  sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    process.sleep(world.rank() == 0 ? 20s : 5s);
+    if (const Batch dropped = world.begin_batch(); row.barrier()) return;
+    row.set_deadline(2s);
+    const Outcome outside = row.barrier();
+    EXPECT_EQ(outside.error(), Error::membership_changed);
+    EXPECT_EQ(outside.sequence(), 0U);
+    row.set_deadline(60s);
+    EXPECT_TRUE(compare(row, Style::requests, 1));
+  });
+  simulation.after(1s, [&] { simulation.kill(node_id(2)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(InnerCalls, OfAFailedBatchThatComeLateFailNoRequestOfTheNext) {
   sim::Simulation simulation({.first_map = Map({1, 2})}, [&](sim::Process& process) {
     Communicator world = process.join();

@@ -2,7 +2,7 @@
 import re
 import sys
 
-from harness import SOURCE, JobTest, known_issue, main, unsanitized, wait_until
+from harness import SOURCE, JobTest, main, unsanitized, wait_until
 
 CHECKPOINTS = "--checkpoints", "memory", "--restarts", "1"
 
@@ -45,11 +45,6 @@ class AfterASkippedCall(JobTest):
         self.assertEqual(self.gave("counts_after_a_death", "exception", "count", *CHECKPOINTS), "RestoreNeeded")
 
     # journal/bugs/skipped-call-blames-a-hidden-barrier.md
-    @known_issue(
-        "wrong report",
-        trigger="A rank skips a row's call in a failed batch, and redoes the batch at once.",
-        effect="The others' call gives `mismatch`, in place of `refused`, and blames the library's own barrier.",
-        way_round="Redo the batch after either.")
     def test_the_call_that_was_skipped_is_refused(self) -> None:
         self.assertEqual(self.gave("sums_late", "exception", "heat", rank=1), "Refused")
 
