@@ -117,7 +117,7 @@ typedef struct gridcast_outcome {
   gridcast_ranks culprits; /* Of a mismatch, a missed deadline or a refusal. */
   const char* algorithm;
   const char* message;
-  const char* reason; /* Of a refusal: what was wrong with the first culprit's call. */
+  const char* reason; /* Of a refusal, a mismatch, or a deadline that passed with no spare. */
   int provisional;    /* The call was inside a batch, whose end has the outcome that counts. */
 } gridcast_outcome;
 
@@ -218,8 +218,8 @@ GRIDCAST_NODISCARD gridcast_status gridcast_alltoallv(gridcast_comm* comm, const
                                                       const size_t* receive_counts,
                                                       gridcast_type type);
 
-/* Sets into[i] = into[i] (op) from[i]. It must be associative and commutative. It runs on the
- * library's thread, and the data need not be aligned. */
+/* Sets into[i] = into[i] (op) from[i]. It must be associative and commutative. It runs on a thread
+ * of the library's, or on any that is inside a call. The data need not be aligned. */
 typedef void (*gridcast_combine)(void* into, const void* from, size_t count, void* context);
 
 /* Any collective, spelled out like gridcast::Call. Zero is the default of every field. */

@@ -48,13 +48,14 @@ class [[nodiscard]] GRIDCAST_API Outcome {
   Collective collective() const;
   // The ranks that took part, ascending. After membership_changed, those that will from now on.
   const std::vector<Rank>& members() const;
-  // For membership_changed. A rank that was restarted is in both.
+  // For membership_changed and restore_needed. A rank that was restarted is in both.
   const std::vector<Rank>& left() const;
   const std::vector<Rank>& came() const;
   // For mismatch, deadline_missed, refused and no_checkpoint.
   const std::vector<Rank>& culprits() const;
   // For refused: what was wrong with the call of the first of culprits(). For mismatch: what
-  // differed, with the values of the two most common calls.
+  // differed, with the values of the two most common calls. For deadline_missed: a rank for which
+  // no spare is left, if any.
   const std::string& reason() const;
   // Of a call inside a batch. Its result is exact, but counts only if the batch's end succeeds.
   bool provisional() const;
