@@ -158,6 +158,8 @@ Every entry has a line here.
 - [The audit's excuses](measurements/the-audits-excuses.md)
 - [Verdicts on the core under faults](measurements/verdicts-on-the-core-under-faults.md)
 - [The core under random faults](measurements/the-core-under-random-faults.md)
+- [Where the documents contradicted each other](measurements/contradictions.md)
+- [Every pair of faults in a named run](measurements/every-pair-of-faults.md)
 
 ## Bugs
 
@@ -359,6 +361,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A restore takes a skipped call's number](bugs/restore-takes-a-skipped-calls-number.md)
 - [A skipped call's refusal hides a needed restore](bugs/skipped-calls-refusal-hides-a-needed-restore.md)
 - [Slurm's warning undoes a stop at a checkpoint](bugs/slurms-warning-undoes-a-stop.md)
+- [Copies of an old shared folder keep one name](bugs/copies-of-an-old-shared-folder-keep-one-name.md)
 
 ### A rank's process
 
