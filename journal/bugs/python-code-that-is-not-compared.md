@@ -7,6 +7,8 @@
 **Fix.** Modules go by their names, and the script may have any name. `modules.py` reads each file as it is imported, or as `gridcast` is if that comes later.
 An audit hook did that first, but it cannot be removed, and made `id()` six times slower.
 
-**Open** for an edit before `import gridcast`, since Python keeps no module's source. A file that is newer than the process could be refused, but so is one that the program has just generated.
+Python keeps no module's source. So one that was imported before `gridcast`, and whose file has changed since the process began, counts as unlike any other.
 
-**Test.** `jobs.ANewerPythonProgram.*`. That case is a known issue.
+**Cost.** A program that writes a module and then imports it must import `gridcast` first, as the error says. A file server whose clock is behind can hide such an edit.
+
+**Test.** `jobs.ANewerPythonProgram.*`.

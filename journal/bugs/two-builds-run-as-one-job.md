@@ -23,8 +23,7 @@ spares were used up. Now the others end the attempt for it.
 **Modules.** Ranks of a right program may differ in what they have imported or opened, so one checksum of it all would refuse right
 programs. Neighbours compare only the files that both have (`bootstrap/modules.hpp`). For that, a greeting may have 8 KiB, and not 4.
 
-**Still open.** What is loaded after `join()` has not been read when the nodes meet. To compare every file that a program might load
-would refuse a restart for an edit to a script beside it, and still miss wrong ones.
+What is loaded after `join()` is [compared in another way](late-module-is-not-compared.md).
 
 **Checked.** An independent check of the launcher got new Python code in by a repointed link and as a zip file (`tests/jobs/python_builds_test.py`).
-Modules now go by their names, and Python's script may have any name. A module that is edited between its import and the first `join()` still passes for the new one.
+Modules now go by their names, and Python's script may have any name.

@@ -10,6 +10,7 @@
 #include "base/codec.hpp"
 #include "base/time.hpp"
 #include "engine/era.hpp"
+#include "grid/loaded_module.hpp"
 #include "grid/movers.hpp"
 #include "grid/rank_table.hpp"
 
@@ -206,7 +207,7 @@ struct RequestWait {
 };
 
 using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
-                             OfferToLeave, RequestWait>;
+                             OfferToLeave, RequestWait, LoadedModule>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

@@ -62,6 +62,7 @@ class Node::Parts {
   void obey(Slot slot, Command&& command);
   void on_ask(Slot slot, NodeRequest ask);
   void leave(Slot slot, std::optional<Era> only_in);
+  void end_if_a_module_differs();
   void watch_stragglers();
   void watch_for_hangs(HangWatch& watch);
   void retire_if_stalls_cost_more(Duration since_save);
@@ -250,7 +251,17 @@ void Node::Parts::take_events() {
       comms_.on_packet(std::move(*packet));
     } else {
       agreement_.on_arrival(*arrival);
+      end_if_a_module_differs();
     }
+  }
+}
+
+void Node::Parts::end_if_a_module_differs() {
+  if (const std::optional<std::string>& odd = agreement_.modules().odd_one()) {
+    context_.host.end_node(fmt::format(
+        "it and the job have loaded different builds of `{}`. If that is on purpose, give all of "
+        "the job --programs-differ, or GRIDCAST_PROGRAMS_DIFFER=true",
+        *odd));
   }
 }
 
@@ -264,6 +275,10 @@ void Node::Parts::obey(Slot slot, Command&& command) {
   if (const auto* bulletin = std::get_if<BulletinPost>(&command)) {
     static_assert(BulletinPost::kLongest == membership::Bulletin::kLongest);
     return agreement_.spread({bulletin->text}, std::nullopt);
+  }
+  if (const auto* loaded = std::get_if<LoadedModule>(&command)) {
+    agreement_.note_module(*loaded);
+    return end_if_a_module_differs();
   }
   if (const auto* blocked = std::get_if<Blocked>(&command)) {
     return comms_.note_blocked(slot, blocked->subgroup);

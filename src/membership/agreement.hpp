@@ -20,6 +20,7 @@
 #include <set>
 
 #include "grid/event.hpp"
+#include "membership/module_ledger.hpp"
 #include "membership/neighbours.hpp"
 #include "membership/open_collectives.hpp"
 #include "membership/planning_debt.hpp"
@@ -70,6 +71,8 @@ class Agreement {
 
   void spread(const Bulletin& bulletin, std::optional<Direction> from);
   std::vector<std::string> bulletins() const;  // In ascending order.
+  void note_module(const LoadedModule& loaded);
+  const ModuleLedger& modules() const { return modules_; }
 
   MemberState member_state() const { return member_state_; }
   bool recovering() const { return wave_.has_value(); }
@@ -174,6 +177,7 @@ class Agreement {
   std::map<NodeId, Time> left_out_at_;
   std::array<Epoch, kDirections.size()> left_out_by_{};
   std::map<std::string, Time> bulletins_;  // With when each is forgotten, on the awake clock.
+  ModuleLedger modules_;
   bool ended_ = false;
   bool first_map_is_impossible_ = false;
 

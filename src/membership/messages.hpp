@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "base/codec.hpp"
+#include "grid/loaded_module.hpp"
 #include "grid/map.hpp"
 
 namespace gridcast::membership {
@@ -188,8 +189,14 @@ struct Stuck {
   auto fields() { return std::tie(nodes, communicators); }
 };
 
+// See module_ledger.hpp.
+struct ModuleNews {
+  std::vector<LoadedModule> modules;
+  auto fields() { return std::tie(modules); }
+};
+
 using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin,
-                             RegisterNews, Stranded, Waiting, Stuck>;
+                             RegisterNews, Stranded, Waiting, Stuck, ModuleNews>;
 
 // Whether every node and link that these name exists. `any` is any map of the job, for its shape
 // and spares.

@@ -18,6 +18,7 @@
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
 #include "runtime/meetings.hpp"
+#include "runtime/module_watch.hpp"
 #include "runtime/node_client.hpp"
 #include "runtime/prefault.hpp"
 #include "runtime/sleeper.hpp"
@@ -55,6 +56,7 @@ class RankEndpoint final : public client::Endpoint {
         warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
+    if (!job.build.empty()) modules_.emplace();
     if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
     if (auto room = node_->meeting_room()) meetings_.emplace(std::move(room));
@@ -63,10 +65,12 @@ class RankEndpoint final : public client::Endpoint {
 
   void post(engine::Command&& command) override {
     tell_of_meetings();
+    if (std::holds_alternative<engine::CollectiveArgs>(command)) tell_of_modules();
     node_->post(std::move(command));
   }
   bool holds_meetings() const override { return meetings_.has_value(); }
   bool meet(const client::Meeting& meeting) override {
+    if (tell_of_modules()) return false;  // The node must judge them first.
     if (meetings_.value().should_tell()) tell_of_meetings();
     return meetings_.value().meet(meeting);
   }
@@ -127,6 +131,14 @@ class RankEndpoint final : public client::Endpoint {
     for (const engine::Met& met : meetings_->take_news()) node_->post(met);
   }
 
+  // Returns whether there were any to tell of.
+  bool tell_of_modules() noexcept {
+    if (!modules_) return false;
+    std::vector<LoadedModule> news = modules_->take_news();
+    for (LoadedModule& loaded : news) node_->post(std::move(loaded));
+    return !news.empty();
+  }
+
   std::optional<engine::Notice> receive_by(Time latest) {
     node_->help_until(latest);
     return noted(inbox_.take(latest));
@@ -162,6 +174,7 @@ class RankEndpoint final : public client::Endpoint {
   Inbox inbox_;
   std::unique_ptr<NodeClient> node_;
   std::optional<Meetings> meetings_;
+  std::optional<ModuleWatch> modules_;  // Unless the job's builds may differ.
   std::unique_ptr<ExitHalt> exit_halt_;
 };
 

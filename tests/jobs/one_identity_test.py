@@ -2,7 +2,7 @@
 
 import sys
 
-from harness import PATIENCE, SOURCE, Process, known_issue, main, unsanitized, within
+from harness import PATIENCE, SOURCE, Process, main, unsanitized, within
 from shares_harness import SharesTest
 
 OTHER = {"INPUT": "100"}
@@ -174,10 +174,6 @@ class AfterARebuild(IdentityTest):
         self.check_restart_is_refused(self.with_an_edited_module(SCRIPT.replace("GAIN = 1", imports)))
 
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="A module that the program loads only after `join()` is changed under a running job.",
-                 effect="Ranks with the old and the new code run as one job.",
-                 way_round="Load modules before `join()`.")
     def test_a_module_that_is_imported_late_gets_into_the_next_attempt_only(self) -> None:
         launchers = self.with_an_edited_module(SCRIPT.replace("= GAIN", '= __import__("physics").GAIN'))
         self.kill(1, launchers[1])

@@ -3,7 +3,7 @@
 import sys
 import zipapp
 
-from harness import SOURCE, Process, known_issue, main, unsanitized, wait_until
+from harness import SOURCE, Process, main, unsanitized, wait_until
 from shares_harness import SharesTest
 
 SCRIPT = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
@@ -56,10 +56,6 @@ class ANewerPythonProgram(SharesTest):
         self.check_early_edit("import physics\n" + SCRIPT.replace("GAIN = 1", SETTING_UP))
 
     @unsanitized
-    @known_issue("wrong result",
-                 trigger="A Python module is edited after the ranks have imported it, but before `import gridcast`.",
-                 effect="They pass for the new code, so a restarted rank that runs it is let in.",
-                 way_round="Import `gridcast` first.")
     def test_does_not_get_in_by_an_edit_before_the_library_is_imported(self) -> None:
         self.check_early_edit(f"import os, time\n{SETTING_UP}\n" + SCRIPT.replace("GAIN = 1", ""))
 

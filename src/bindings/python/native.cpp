@@ -14,6 +14,7 @@
 
 #include "../c/fortran_access.hpp"
 #include "gridcast/gridcast.hpp"
+#include "gridcast/note_module.hpp"
 #include "gridcast/within_node.hpp"
 
 namespace gridcast::python {
@@ -502,6 +503,7 @@ PYBIND11_MODULE(_native, module) {
   py::register_exception<StopExit>(module, "StopExit", PyExc_SystemExit);
   module.def("has_stopped", [] { return has_stopped.load(); });
   module.def("exit_as_stopped", [] { Py_AtExit([] { std::exit(EX_TEMPFAIL); }); });
+  module.def("note_module", note_module);
   module.def("abort", &gridcast::abort);
   module.def("join", join_or_resume);
 }

@@ -3,9 +3,12 @@ import contextlib
 import inspect
 import os
 import sys
+import time
 from importlib.machinery import PathFinder
 from pathlib import Path
 from typing import Iterator, Optional, Sequence
+
+from . import _native
 
 _OTHERS = tuple(os.path.dirname(file) + os.sep for file in (os.__file__, __file__))
 
@@ -30,6 +33,28 @@ def _read(file: str) -> Optional[bytes]:
         return None
 
 
+def _start_of_process() -> float:
+    """By the wall clock, and rounded up to a tick."""
+    ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19]) + 1
+    age = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
+    return time.time() - age
+
+
+def _read_afterwards(file: str) -> Optional[bytes]:
+    """Python keeps no module's source. If its file has changed since the process began, it is like no other."""
+    with contextlib.suppress(OSError):
+        if _start_of_process() < os.stat(file).st_ctime <= time.time():
+            _unknown.append(file)
+            return os.urandom(16)
+    return _read(file)
+
+
+def _note(name: str, file: str, source: Optional[bytes]) -> None:
+    _sources[file] = source
+    if source is not None:
+        _native.note_module(os.fsencode(name), source)
+
+
 class _Onlooker:
     """A finder that finds nothing, but reads each file that is about to be imported."""
 
@@ -37,10 +62,13 @@ class _Onlooker:
     def find_spec(name: str, path: Optional[Sequence[str]], target: object = None) -> None:
         spec = PathFinder.find_spec(name, path)
         if spec is not None and spec.origin is not None and _is_own(spec.origin):
-            _sources[spec.origin] = _read(spec.origin)
+            _note(name, spec.origin, _read(spec.origin))
 
 
-_sources = {file: _read(file) for _, file in _imported()}
+_sources: dict[str, Optional[bytes]] = {}
+_unknown: list[str] = []
+for _name, _file in _imported():
+    _note(_name, _file, _read_afterwards(_file))
 sys.meta_path.insert(0, _Onlooker)
 
 
@@ -56,4 +84,11 @@ def as_imported() -> Iterator[bytes]:
                 copy.write(source)
                 file = f"/proc/self/fd/{copy.fileno()}"
             lines.append(os.fsencode(f"{name}={file}"))
-        yield b"\n".join(lines)
+        try:
+            yield b"\n".join(lines)
+        except _native.JoinError as error:
+            if _unknown and "different builds" in str(error):
+                raise _native.JoinError(
+                    f"{error}. {_unknown[0]} has changed since this process began, so nobody knows which version "
+                    "it has imported. If the program writes that file, import gridcast first") from None
+            raise
