@@ -144,6 +144,80 @@ void combine_each(void* into, const void* from, std::size_t count, const Operati
   }
 }
 
+inline std::uint64_t mixed(std::uint64_t checksum, std::uint64_t word) {
+  checksum = (checksum ^ word) * 0x9e3779b97f4a7c15 + 1;
+  return checksum ^ (checksum >> 29);
+}
+
+// Padding may hold anything. A value whose padding the compiler cannot find is left out.
+template <class Value>
+std::uint64_t checksum_of_bits([[maybe_unused]] const Value& value) {
+#if __has_builtin(__builtin_clear_padding)
+  constexpr bool kIsComparable = true;
+#else
+  constexpr bool kIsComparable = std::has_unique_object_representations_v<Value> ||
+                                 (std::is_arithmetic_v<Value> && sizeof(Value) <= 8);
+#endif
+  std::uint64_t checksum = 0;
+  if constexpr (kIsComparable) {
+    union Copy {  // As in combine_each().
+      std::array<std::byte, 1> none{};
+      Value value;
+    };
+    const auto add = [&](Copy& copy) {
+      __builtin_memcpy(static_cast<void*>(&copy), &value, sizeof value);
+#if __has_builtin(__builtin_clear_padding)
+      __builtin_clear_padding(&copy);
+#endif
+      for (std::size_t at = 0; at < sizeof value; at += 8) {
+        std::uint64_t word = 0;
+        __builtin_memcpy(&word, reinterpret_cast<const std::byte*>(&copy) + at,
+                         sizeof value - at < 8 ? sizeof value - at : 8);
+        checksum = mixed(checksum, word);
+      }
+    };
+    if constexpr (sizeof value > 4096) {  // It might not fit on the stack.
+      add(*std::make_unique<Copy>());
+    } else {
+      Copy copy;
+      add(copy);
+    }
+  }
+  return checksum;
+}
+
+template <template <class...> class Template, class T>
+constexpr bool kIsA = false;
+template <template <class...> class Template, class... Arguments>
+constexpr bool kIsA<Template, Template<Arguments...>> = true;
+
+template <class Table>
+std::uint64_t checksum_of_table(const Table& table) {
+  std::uint64_t checksum = 0;
+  if constexpr (std::ranges::range<const Table>) {
+    for (const std::ranges::range_value_t<const Table>& element : table) {
+      if constexpr (requires { typename Table::hasher; }) {  // Its order means nothing.
+        checksum += mixed(0, checksum_of_table(element));
+      } else {
+        checksum = mixed(checksum, checksum_of_table(element));
+      }
+    }
+  } else if constexpr (kIsA<std::tuple, Table> || kIsA<std::pair, Table>) {
+    std::apply(
+        [&](const auto&... parts) {
+          ((checksum = mixed(checksum, checksum_of_table(parts))), ...);
+        },
+        table);
+  } else if constexpr (kIsA<std::optional, Table>) {
+    if (table) checksum = mixed(1, checksum_of_table(*table));
+  } else if constexpr (kCapturesNothing<Table>) {
+    checksum = checksum_of_table(identify(table));
+  } else if constexpr (std::is_trivially_copyable_v<Table>) {  // with_table() rejects the rest.
+    checksum = checksum_of_bits(table);
+  }
+  return checksum;
+}
+
 template <class Table>
 auto copy_of_table(const Table& table) {
   if constexpr (std::ranges::common_range<const Table> && !kOwnsItsValues<Table>) {
@@ -254,8 +328,8 @@ Reduction<T> custom(Operation operation, std::string signature = {}) {
 
 // Likewise for `T operation(T, T, const Table&)`, which is given a copy of `table` that is made
 // now. The table is made of numbers, structs of numbers, containers, pairs, tuples and optionals.
-// Any other range, such as a std::span, is copied into a std::vector. Tables are not compared
-// either.
+// Any other range, such as a std::span, is copied into a std::vector. Ranks whose tables differ get
+// `mismatch` too, unless they give the same `signature`.
 template <class T, class Operation, class Table>
 requires(!std::convertible_to<const Table&, std::string> ||
          !std::invocable<Operation, T&, T&>) Reduction<T> custom(Operation operation,
@@ -263,8 +337,13 @@ requires(!std::convertible_to<const Table&, std::string> ||
                                                                  std::string signature = {}) {
   Reduction<T> made(Combine(), std::move(signature));
   client::fill_or_refuse(made.refusal, [&] {
-    if (made.signature.empty()) made.signature = client::identify(operation);
-    made.combine = client::with_table<T>(operation, client::copy_of_table(table));
+    const auto copy = client::copy_of_table(table);
+    made.combine = client::with_table<T>(operation, copy);
+    if (!made.signature.empty()) return;
+    made.signature = client::identify(operation);
+    if (made.signature.empty())
+      made.signature = client::signature_of_function(made.combine.function());
+    made.signature += " with table " + std::to_string(client::checksum_of_table(*copy));
   });
   if (client::kCapturesNothing<Operation>) made.combine = std::move(made.combine).borrowing();
   return made;

@@ -6,6 +6,11 @@
 
 **Cause.** An operation is known only by its place in the program, or its signature.
 
-**Fix.** None yet. `custom()` copies a table, so it could take a checksum of it. It cannot see what a function borrows, or that a signature is untrue.
+**Fix.** `custom()` puts a checksum of its copy into the signature, unless the program gives one. It goes by values: padding and the order of a hash table do not count.
 
-**Test.** `jobs.UnnoticedMistakes.operations_whose_tables_differ_mismatch`, a known issue.
+**Cost.** One more pass over the table. Clang cannot find padding, so there a struct counts only if it is all integers, with no gaps.
+
+**Still open** for captures, a C context, and a signature that is untrue. C++ cannot list a lambda's captures, and its bytes may hold addresses or padding, which differ between the
+ranks of a right program. So may a context's. What is behind an address has no known length. A signature exists to make operations that look different pass for one.
+
+**Tests.** `jobs.UnnoticedMistakes.operations_whose_tables_differ_mismatch` and `tables_are_compared_by_their_values_alone`. `operations_whose_captures_differ_mismatch` is a known issue.

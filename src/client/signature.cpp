@@ -148,7 +148,7 @@ std::string signature_of(const void* wrapper, const std::type_info& type) {
 
 bool client::has_unknown_operation(const Call& call) {
   return call.signature.empty() ? signature_of_function(call.combine.function()) == kInNoFile
-                                : call.signature == kInNoFile;
+                                : call.signature.starts_with(kInNoFile);
 }
 
 std::uint64_t client::hash_of_signature(const Call& call) {

@@ -8,11 +8,20 @@ class UnnoticedMistakes(JobTest):
     # journal/bugs/operations-with-other-tables-pass-for-one.md
     @known_issue(
         "program's error",
-        trigger="Ranks give one custom operation different tables or captures, or different operations one signature.",
+        trigger="Ranks give one custom operation different captures, or different operations one signature.",
         effect="The call succeeds with a mixture.",
-        way_round="Put a checksum of the table into the signature.")
+        way_round="Give `custom()` those values as its table.")
+    def test_operations_whose_captures_differ_mismatch(self) -> None:
+        self.check_mismatch("captures")
+
     def test_operations_whose_tables_differ_mismatch(self) -> None:
-        job = self.launch("--grid", "1x2", "--", self.program("unnoticed_mistakes"), "tables")
+        self.check_mismatch("tables")
+
+    def test_tables_are_compared_by_their_values_alone(self) -> None:
+        self.assertEnds(self.launch("--grid", "1x2", "--", self.program("compares_tables")))
+
+    def check_mismatch(self, case: str) -> None:
+        job = self.launch("--grid", "1x2", "--", self.program("unnoticed_mistakes"), case)
         job.must_say("[1] got")
         self.assertNotIn("got none", job.output())
 

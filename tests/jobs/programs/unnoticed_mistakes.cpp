@@ -1,4 +1,4 @@
-// usage: unnoticed_mistakes tables|exit. On 1x2, rank 1 says what it gets from a sum of ones.
+// usage: unnoticed_mistakes tables|captures|exit. On 1x2, rank 1 says what a sum of ones gives.
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,6 +24,12 @@ gridcast::Outcome sum_with_own_table(gridcast::Communicator& world, std::vector<
   return world.allreduce(total, total, gridcast::custom<long>(capped, 1L + world.rank()));
 }
 
+gridcast::Outcome sum_with_own_capture(gridcast::Communicator& world, std::vector<long>& total) {
+  const long cap = 1L + world.rank();
+  const auto capped = [&cap](long left, long right) { return std::min(left + right, cap); };
+  return world.allreduce(total, total, gridcast::custom<long>(capped).borrowing());
+}
+
 // Rank 0 exits on SIGUSR1, while it waits for rank 1.
 gridcast::Outcome sum_beside_an_exit(gridcast::Communicator& world, std::vector<long>& total) {
   thread_local const Field field;
@@ -39,8 +45,10 @@ gridcast::Outcome sum_beside_an_exit(gridcast::Communicator& world, std::vector<
 int main(int /*count*/, char** arguments) {
   gridcast::Communicator world = gridcast::join();
   std::vector<long> total(1 << 20, 1);
-  const auto sum =
-      std::string_view(arguments[1]) == "exit" ? sum_beside_an_exit : sum_with_own_table;
+  const std::string_view which = arguments[1];
+  const auto sum = which == "exit"     ? sum_beside_an_exit
+                   : which == "tables" ? sum_with_own_table
+                                       : sum_with_own_capture;
   const gridcast::Outcome outcome = sum(world, total);
   const auto [least, most] = std::ranges::minmax(total);
   std::cout << "got " << name(outcome.error()) << ", from " << least << " to " << most << std::endl;
