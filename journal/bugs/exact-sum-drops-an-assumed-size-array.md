@@ -11,3 +11,7 @@
 Only the address differs, and either may be on the heap. So an assumed-rank argument cannot tell them apart.
 
 **Test.** `jobs.AnArrayWithoutALength.is_not_left_out_of_an_exact_sum`.
+
+**The attempt.** A form for each rank would take an expression without a doubt, so that the form of assumed rank could refuse all that is doubtful. In a small module, gfortran 12.2
+rejects both in one generic as ambiguous. With only the former, a caller's own assumed-rank argument no longer compiles, and correct programs pass those.
+What is left is to refuse the expression again, and give it a function of its own. That breaks programs that follow the manual.

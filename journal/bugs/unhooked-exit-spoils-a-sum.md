@@ -6,6 +6,8 @@
 
 **Cause.** Without the hook, the library hears of an exit only from a handler, and those destructors run first.
 
-**Fix.** None yet. With the hook off, every call could work on copies.
+**Fix.** With the hook off, a blocking call works on copies, as a threaded program's does.
 
-**Test.** `jobs.UnnoticedMistakes.an_exit_that_is_not_hooked_spoils_no_sum`, a known issue.
+**Cost.** Those copies' time and memory, with that setting only. `zero_copy` declines them.
+
+**Test.** `jobs.UnnoticedMistakes.an_exit_that_is_not_hooked_spoils_no_sum`.

@@ -13,7 +13,7 @@ constexpr std::size_t kPiecesWithStandIns = 4;
 void CheckpointSteps::pack_if_threads_run_on() try {
   std::size_t bytes = 0;
   for (const RankState::Part& part : state_.parts) bytes += part.bytes.size();
-  if (handle_.zero_copy || !session_.buffers_may_be_another_threads(bytes)) return;
+  if (handle_.zero_copy || !session_.buffers_may_be_destroyed(bytes)) return;
   check_call();
   const std::size_t size = image().size();
   Images own = store_.has_open_request() ? Images() : std::exchange(store_.unused().own, {});

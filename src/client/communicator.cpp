@@ -133,12 +133,12 @@ std::optional<Outcome> try_within_node(Communicator& communicator, const Call& c
 }
 
 // The buffers may belong to another thread, where an exception may destroy them in mid-call. So
-// the call is refused if there is no memory for the copies.
+// may an exit() that is not hooked. The call is refused if there is no memory for the copies.
 Outcome Communicator::run_with(const Call& call, bool may_be_packed) {
   if (std::optional<Outcome> met = try_within_node(*this, call)) return std::move(*met);
   const std::size_t bytes = call.input.size() + call.output.size();
   const bool copies = bytes > 0 && !call.zero_copy && !handle_->zero_copy &&
-                      handle_->session->buffers_may_be_another_threads(bytes);
+                      handle_->session->buffers_may_be_destroyed(bytes);
   return begin(*handle_, call, copies ? CallStyle::copying_request : CallStyle::blocking,
                may_be_packed, Caller::waits)
       .wait();

@@ -72,6 +72,8 @@ class Endpoint {
 
   // False if exit() may have destroyed the buffers of a call that this thread begins now.
   virtual bool may_lend_buffers() { return true; }
+  // Whether the library hears of exit() before that destroys anything.
+  virtual bool guards_exits() const { return true; }
   // For the call that is posted next, unless that is a refusal.
   virtual void lend(const Loan& /*loan*/) {}
   // Room for a request's copies, where the node can reach them even while this rank is stopped. If

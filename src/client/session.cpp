@@ -178,14 +178,15 @@ CommStatus Session::snapshot(const CommStatus& status) {
   return copy;
 }
 
-bool Session::buffers_may_be_another_threads(std::size_t bytes) const {
+bool Session::buffers_may_be_destroyed(std::size_t bytes) const {
   constexpr std::size_t kCheaperToCopy = std::size_t{256} << 10;
   const auto is_alone = [&] {
     if (std::this_thread::get_id() != joining_thread_) return false;
     // The quick count takes a link thread that is just starting for one of the program's.
     return threads_.count() <= 1 || (bytes > kCheaperToCopy && !has_other_threads());
   };
-  return can_copy_buffers() && !out_of_reach() && !is_alone() && endpoint_->may_lend_buffers();
+  return can_copy_buffers() && !out_of_reach() && (!endpoint_->guards_exits() || !is_alone()) &&
+         endpoint_->may_lend_buffers();
 }
 
 bool Session::has_other_threads() const {

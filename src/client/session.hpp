@@ -64,7 +64,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool follows_input_copies() const { return endpoint_->follows_input_copies(); }
   bool can_copy_buffers() const { return endpoint_->can_copy_buffers(); }
   // Of a call that this thread begins now. False if it may not copy them.
-  bool buffers_may_be_another_threads(std::size_t bytes) const;
+  bool buffers_may_be_destroyed(std::size_t bytes) const;
   // Whether any other thread may run the program's code during a blocking call of this one.
   bool has_other_threads() const;
   ScratchBuffer take_spare(std::size_t largest = SIZE_MAX);

@@ -112,6 +112,7 @@ class RankEndpoint final : public client::Endpoint {
     node_->hang_up();
   }
   bool may_lend_buffers() override { return runtime::may_lend_buffers(); }
+  bool guards_exits() const override { return exit_is_hooked(); }
   void lend(const client::Loan& loan) override { node_->lend(loan); }
   client::ScratchBuffer share(std::size_t size, client::ScratchBuffer spare) override {
     return node_->share(size, std::move(spare));

@@ -26,11 +26,6 @@ class UnnoticedMistakes(JobTest):
         self.assertNotIn("got none", job.output())
 
     # journal/bugs/unhooked-exit-spoils-a-sum.md
-    @known_issue(
-        "program's error",
-        trigger="With `exit-hook` off, a rank exits in the middle of a call on a `thread_local` buffer.",
-        effect="The other ranks can get a wrong sum as a success.",
-        way_round="Keep `exit-hook` on.")
     def test_an_exit_that_is_not_hooked_spoils_no_sum(self) -> None:
         job = self.ranks([self.program("unnoticed_mistakes"), "exit"], "1x2", exit_hook="off", log="debug",
                          isolation_timeout="5s").start()
