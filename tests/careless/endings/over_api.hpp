@@ -52,7 +52,7 @@ class ApiJob {
     };
     const std::span first(buffer, 1);
     if (table == Table::none) return gridcast::Op::sum;
-    if (table == Table::owned) return gridcast::custom<std::int64_t>(kAdd, first);
+    if (table == Table::owned) return gridcast::custom<std::int64_t>(kAdd, first, "sum");
     const auto add = [first](std::int64_t a, std::int64_t b) { return kAdd(a, b, first); };
     return gridcast::custom<std::int64_t>(add).borrowing();
   }
