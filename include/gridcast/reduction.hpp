@@ -144,6 +144,9 @@ void combine_each(void* into, const void* from, std::size_t count, const Operati
   }
 }
 
+// A signature that begins with this names no function, so the library adds that.
+inline constexpr const char* kWithTable = " with table ";
+
 inline std::uint64_t mixed(std::uint64_t checksum, std::uint64_t word) {
   checksum = (checksum ^ word) * 0x9e3779b97f4a7c15 + 1;
   return checksum ^ (checksum >> 29);
@@ -161,7 +164,7 @@ std::uint64_t checksum_of_bits([[maybe_unused]] const Value& value) {
   std::uint64_t checksum = 0;
   if constexpr (kIsComparable) {
     union Copy {  // As in combine_each().
-      std::array<std::byte, 1> none{};
+      Copy() {}   // NOLINT(modernize-use-equals-default): that would be deleted.
       Value value;
     };
     const auto add = [&](Copy& copy) {
@@ -340,10 +343,8 @@ requires(!std::convertible_to<const Table&, std::string> ||
     const auto copy = client::copy_of_table(table);
     made.combine = client::with_table<T>(operation, copy);
     if (!made.signature.empty()) return;
-    made.signature = client::identify(operation);
-    if (made.signature.empty())
-      made.signature = client::signature_of_function(made.combine.function());
-    made.signature += " with table " + std::to_string(client::checksum_of_table(*copy));
+    made.signature = client::identify(operation) + client::kWithTable +
+                     std::to_string(client::checksum_of_table(*copy));
   });
   if (client::kCapturesNothing<Operation>) made.combine = std::move(made.combine).borrowing();
   return made;

@@ -152,6 +152,8 @@ bool client::has_unknown_operation(const Call& call) {
 }
 
 std::uint64_t client::hash_of_signature(const Call& call) {
+  if (call.signature.starts_with(kWithTable))
+    return base::checksum(signature_of_function(call.combine.function()) + call.signature);
   if (!call.signature.empty()) return base::checksum(call.signature);
   if (!engine::reduces(call.collective) || call.op != Op::custom) return 0;
   return base::checksum(signature_of_function(call.combine.function()));

@@ -104,6 +104,7 @@ void tables(Job& job) {
     return left * right;
   };
   const bool is_odd = job.world.rank() == 1;
+  plain[0] = 1;
   const Sum usual = custom<long>(first, plain);
   expect(job.start(job.call(is_odd ? custom<long>(first, Field(2, 1)) : usual)) &&
              job.has(job.world.size()),
