@@ -53,6 +53,7 @@ concept MadeOfNumbers = std::is_trivially_copyable_v<T> && requires {
 template <class T>
 constexpr bool kOwnsItsValues = std::is_arithmetic_v<T> || kCapturesNothing<T> || MadeOfNumbers<T>;
 template <class... Parts>
+// NOLINTNEXTLINE(misc-redundant-expression): two parts may have one type.
 constexpr bool kAllOwn = (kOwnsItsValues<std::remove_cv_t<Parts>> && ...);
 template <std::ranges::range Container>
 requires requires { typename Container::allocator_type; }
