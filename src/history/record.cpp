@@ -135,10 +135,7 @@ class Walk {
     expect(adds_up, Promise::no_silent_shrinking, "{} less {} with {} is not {}",
            list_text(*members_), list_text(outcome.left), list_text(outcome.came),
            list_text(outcome.members));
-    // Spares vote too, but are too few to go on alone.
-    if (record_.has_spares) {
-      return expect(name_ != "world" || !stayed.empty(), Promise::spares, "no rank stayed");
-    }
+    if (record_.has_spares) return check_majority_with_spares(stayed, outcome.left);
     const bool half_came_back = 2 * stayed.size() == members_->size() && !stayed.empty() &&
                                 stayed.front() == members_->front() &&
                                 without(outcome.left, outcome.came).empty();
@@ -147,25 +144,56 @@ class Walk {
            list_text(*members_));
   }
 
-  // A spare may die before it has written which rank it was given, so only the totals can be
-  // compared.
-  void check_total_of_excuses(const Ranks& left) {
-    int unspent = 0;
-    for (const int rank : left) departures_[rank] += leaving_.contains(rank) ? 0 : 1;
-    for (const auto& [process, count] : record_.excuses) unspent += count;
-    for (const auto& [rank, count] : departures_) unspent -= count;
-    expect(unspent >= 0, Promise::no_silent_shrinking, "some of {} were left out for no fault",
-           list_text(left));
+  // Idle spares vote too, and write nothing, so all count as having voted. Exactly half may go on,
+  // since a history does not say which side has the lowest node.
+  void check_majority_with_spares(const Ranks& stayed, const Ranks& left) {
+    if (name_ != "world") return;
+    expect(!stayed.empty(), Promise::spares, "no rank stayed");
+    expect(stayed.size() + record_.spare_processes.value_or(left.size()) >= left.size(),
+           Promise::one_map, "{} went on without {}, and are no majority even with every spare",
+           list_text(stayed), list_text(left));
   }
 
+  // Nothing if its holder died before it had written which rank it was given.
+  std::optional<int> holder_of(int rank) const {
+    if (!record_.has_spares) return rank;
+    const auto holders = record_.holders.find(rank);
+    if (holders == record_.holders.end()) return std::nullopt;
+    const auto later = holders->second.upper_bound(sequence_);
+    if (later == holders->second.begin()) return std::nullopt;
+    const auto [since, process] = *std::prev(later);
+    const auto left = last_left_.find(rank);
+    if (left != last_left_.end() && left->second >= since) return std::nullopt;
+    return process;
+  }
+
+  int unspent_excuses(int process) {
+    const auto excuses = record_.excuses.find(process);
+    return (excuses == record_.excuses.end() ? 0 : excuses->second) - departures_[process];
+  }
+
+  // Each departure spends a fault of the rank's holder. One whose holder is not on record needs a
+  // fault of a process that held no other rank, and which no other departure spends.
   void check_excuses(const Ranks& left) {
-    if (record_.has_spares) return check_total_of_excuses(left);
-    for (const int rank : left) {
-      const auto excuses = record_.excuses.find(rank);
-      const int most = excuses == record_.excuses.end() ? 0 : excuses->second;
-      expect(leaving_.contains(rank) || ++departures_[rank] <= most, Promise::no_silent_shrinking,
-             "rank {} was left out for no fault", rank);
+    std::set<int> busy;
+    for (const int rank : communicator_.roster) {
+      if (const std::optional<int> holder = holder_of(rank)) busy.insert(*holder);
     }
+    int of_the_idle = 0;
+    for (const auto& [process, count] : record_.excuses)
+      of_the_idle += busy.contains(process) ? 0 : unspent_excuses(process);
+    for (const int rank : left) {
+      const std::optional<int> holder = holder_of(rank);
+      last_left_[rank] = sequence_;
+      if (leaving_.contains(rank)) continue;
+      expect((holder ? unspent_excuses(*holder) : of_the_idle--) > 0, Promise::no_silent_shrinking,
+             "rank {} was left out for no fault", rank);
+      ++(holder ? departures_[*holder] : unrecorded_departures_);
+    }
+    int unspent = 0;
+    for (const auto& [process, count] : record_.excuses) unspent += unspent_excuses(process);
+    expect(unrecorded_departures_ <= std::max(unspent, 0), Promise::no_silent_shrinking,
+           "some of {} were left out for no fault", list_text(left));
   }
 
   // Members that cannot be shown to have stayed away count as having called.
@@ -270,7 +298,9 @@ class Walk {
   std::uint64_t sequence_ = 0;
   std::optional<Ranks> members_;
   std::optional<std::uint64_t> successes_;
-  std::map<int, int> departures_;
+  std::map<int, int> departures_;  // By process.
+  int unrecorded_departures_ = 0;
+  std::map<int, std::uint64_t> last_left_;  // By rank.
   std::map<int, Caller> leaving_;
 };
 

@@ -93,6 +93,9 @@ struct Record {
   std::map<int, int> deaths;  // Of those. They explain nothing that a running process is told.
   std::set<int> lost;
   bool has_spares = false;
+  std::optional<std::size_t> spare_processes;
+  // By world rank, and by the number at which it opened the world: the process that held the rank.
+  std::map<int, std::map<std::uint64_t, int>> holders;
 };
 
 // The checks that need every rank's lines.

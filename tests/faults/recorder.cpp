@@ -51,9 +51,14 @@ Channel Recorder::opened(Communicator communicator) {
   std::string name = communicator.name().substr(communicator.name().rfind('/') + 1);
   if (name == "world") places_ = ranks_by_place(communicator);
   if (name != "world") name += fmt::format("@{}", roster.front());
-  write("opened", fmt::format("comm={} roster={} members={} next={} successes={}", name,
+  std::string spares;
+  if (name == "world" && surroundings_.process()) {
+    spares = fmt::format(" spares={}",
+                         places_.size() * communicator.grid().ranks_per_node - roster.size());
+  }
+  write("opened", fmt::format("comm={} roster={} members={} next={} successes={}{}", name,
                               list_text(roster), list_text(communicator.members()),
-                              communicator.next_sequence(), communicator.successes()));
+                              communicator.next_sequence(), communicator.successes(), spares));
   std::vector<Rank> members = communicator.members();
   return {std::move(communicator), std::move(name), std::move(members)};
 }

@@ -153,6 +153,43 @@ returned rank=0 life=a comm=world seq=3 error=none members=0)"),
               breaks_it);
 }
 
+// Five ranks, of which only rank 0 makes calls. Processes from 5 on are spares.
+std::vector<Breach> after_takeovers(int spares, std::string_view struck,
+                                    const std::vector<std::string_view>& departures) {
+  std::string history = fmt::format("struck processes={}\n", struck);
+  for (int rank = 0; rank < 5; ++rank) {
+    history += fmt::format(
+        "joined rank={0} life=a process={0}\n"
+        "opened rank={0} life=a comm=world roster=0-4 members=0-4 next=0 successes=0 spares={1}\n",
+        rank, spares);
+  }
+  for (std::size_t at = 0; at < departures.size(); ++at) {
+    history += fmt::format(
+        "called rank=0 life=a comm=world seq={0} call=barrier\nreturned rank=0 life=a comm=world "
+        "seq={0} error=membership_changed members=0-4 left={1} came={1}\n",
+        at, departures[at]);
+  }
+  for (int rank = 0; rank < 5; ++rank) history += fmt::format("ended rank={} life=a\n", rank);
+  return checked(history).breaches();
+}
+
+TEST(Checker, HoldsADepartureAgainstTheFaultsOfTheRanksOwnHolder) {
+  const auto is_needless = Contains(testing::Field(&Breach::promise, Promise::no_silent_shrinking));
+  EXPECT_THAT(after_takeovers(2, "1", {"1"}), IsEmpty());
+  EXPECT_THAT(after_takeovers(2, "2", {"1"}), is_needless);
+  EXPECT_THAT(after_takeovers(2, "5", {"1"}), is_needless);
+  // Rank 1's second holder writes nothing. It may have been an idle spare, but not rank 2's holder.
+  EXPECT_THAT(after_takeovers(2, "1,5", {"1", "1"}), IsEmpty());
+  EXPECT_THAT(after_takeovers(2, "1,2", {"1", "1"}), is_needless);
+  EXPECT_THAT(after_takeovers(2, "1,5", {"1", "1", "1"}), is_needless);
+}
+
+TEST(Checker, DemandsAMajorityOfHoldersAndSpares) {
+  EXPECT_THAT(after_takeovers(4, "1-4", {"1-4"}), IsEmpty());
+  EXPECT_THAT(after_takeovers(2, "1-4", {"1-4"}),
+              Contains(testing::Field(&Breach::promise, Promise::one_map)));
+}
+
 // The second death was of a process that had not been admitted, so no departure has used it up.
 TEST(Checker, DoesNotLetADeathExcuseALaterEviction) {
   const std::string eviction =
