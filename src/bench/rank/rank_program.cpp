@@ -123,19 +123,16 @@ class Stay {
     return outcome;
   }
 
-  // Returns when this rank had its state. Ranks share cores, so it then waits until all have.
-  Time restore() {
+  // Returns once every rank has its state. Ranks share cores, so none may check its own sooner.
+  void restore() {
     Outcome outcome;
-    Time restored;
     do {
       throw_unless_usual(restore_or_start_over());
-      restored = environment_.now();
       outcome = world().communicator().barrier();
     } while (outcome.error() == Error::restore_needed);
     throw_unless_usual(outcome);
     next_lap_ = outcome.sequence();
     for (auto& [over, team] : teams_) team.go_on_from_checkpoint();
-    return restored;
   }
 
   void check_state() {
@@ -150,7 +147,8 @@ class Stay {
     Interval& timed = totals_.timings[0].timed;
     timed.from = std::min(timed.from, began_ ? began_->first : failed);
     began_.reset();
-    timed.to = restore();
+    restore();
+    timed.to = environment_.now();
     totals_.counters.cpu += environment_.cpu_time() - cpu_at_start;
     totals_.restoring = timed.to - failed;
     totals_.resumes_at = state_->next();
