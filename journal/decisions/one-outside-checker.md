@@ -56,6 +56,7 @@ faults and writes the launcher's events, so any scenario can be played by hand a
 
 One kind is lost. The old driver had the kernel change bytes of packets, which the kernel refuses in a user namespace, and the audit
 needs no root. Corruption stays covered by `bad-wires` and by the launcher's `corrupt` fault, but not for ranks that are started by hand.
+It has since been [put back](../measurements/changed-tests.md#putting-the-rest-back), and so have victims that are drawn at each fault.
 
 The old driver asked, at each fault, whether a majority would be left. The new one draws a set of victims beforehand, so a job strikes
 fewer different nodes, but an eviction of any other node is a breach at once.

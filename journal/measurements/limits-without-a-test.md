@@ -12,7 +12,6 @@ Each open bug has a test that is expected to fail. These limits of the manual an
 | A failure does not zero the output in Fortran, in a batch, or in a buffer that cannot be trusted. | Promises 2 and 12 and their limits say so. The call still fails alike on all. |
 | A job that has lost more nodes than it has spares waits. | Promise 10: no collective goes ahead while a rank has no holder. That it may [spin meanwhile](../bugs/restore-spins-while-spares-are-short.md) is a bug. |
 | A save gets its rank killed where the kernel overcommits. | The allocation succeeds, so the library has nothing to refuse. The others see a death. |
-| An unreadable input or a read-only output crashes its rank. | It is the program's error, as with `memcpy`, and no promise gives it a message. The audit checks that the others hear of a death, and get no wrong success. |
 | All wait for a rank that never calls. | It looks like one that computes. Deadlines and `rank-timeout` end the wait, and no default suits every model. |
 | A rank whose standard error is blocked ends late, and so is restarted late. | It waits for its last lines, as [the manual says](../../docs/observing.md). In the two jobs that showed it, the audit itself was blocking the log. |
 | A start by hand gives up if a founder is replaced, or a rank dies before it has joined. | By promises 7 and 9 that is an error at start-up: a replacement might be another job's. `a_founder_gives_up_if_its_neighbour_is_replaced` demands it. |

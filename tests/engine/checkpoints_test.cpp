@@ -58,6 +58,18 @@ TEST(Checkpoints, EveryCallFailsUntilARestoreHoweverOftenEachRankRetries) {
   });
 }
 
+// The parameter says whether a call has told the ranks of a death before they restore.
+class CheckpointsAfterADeath : public testing::TestWithParam<bool> {
+ protected:
+  static void perhaps_hear_of_it(Communicator& world) {
+    if (!GetParam()) return;
+    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Told, CheckpointsAfterADeath, testing::Bool());
+
+// tests/jobs/starting_over_unasked_test.py has ranks that were not told.
 TEST(Checkpoints, ARankAndItsCopyBothLostFailAllAlikeUntilTheJobStartsOver) {
   after_restarting({0, 4}, [](Communicator& world, int& value) {
     EXPECT_EQ(world.barrier().error(), Error::restore_needed);
@@ -92,9 +104,9 @@ TEST(Checkpoints, NextSequenceSaysWhereAllRanksGoOnWhileARestoreIsNeeded) {
   });
 }
 
-TEST(Checkpoints, ARestoreIntoOtherPartsIsRefusedOnAllAndWritesNothing) {
+TEST_P(CheckpointsAfterADeath, ARestoreIntoOtherPartsIsRefusedOnAllAndWritesNothing) {
   after_restarting({4}, [](Communicator& world, int& value) {
-    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+    perhaps_hear_of_it(world);
     const Outcome wrong = world.restore({{world.rank() == 4 ? "other" : "value", value}});
     EXPECT_THAT(wrong.culprits(), ElementsAre(4));
     EXPECT_EQ(wrong.reason(),
@@ -205,7 +217,7 @@ TEST(Checkpoints, RanksThatLeaveServeANewcomerUnlessAllHaveLeft) {
 
 // Node 4's copy of rank 0 goes to a stand-in. A save in between goes in pieces, of which a stand-in
 // holds one at a time unless its state has grown.
-TEST(Checkpoints, AnyNodeMayDieAfterARestoreWithAStandInOrAfterTheNextSave) {
+TEST_P(CheckpointsAfterADeath, AnyNodeMayDieAfterARestoreWithAStandInOrAfterTheNextSave) {
   const auto field_of = [](Rank rank, std::size_t size) {
     std::vector<char> field(size + rank);
     std::iota(field.begin(), field.end(), rank + size);
@@ -227,14 +239,14 @@ TEST(Checkpoints, AnyNodeMayDieAfterARestoreWithAStandInOrAfterTheNextSave) {
         EXPECT_TRUE(world.rejoined() || world.save(state()));
         if (process.now() < sim::kStart + 2s) {
           sleep_until(2s);
-          EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+          perhaps_hear_of_it(world);
           EXPECT_TRUE(world.restore(state()));
           field = field_of(world.rank(), last_size);
           ++saves;
           EXPECT_TRUE(!saves_again || world.save(state()));
         }
         sleep_until(4s);
-        EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+        perhaps_hear_of_it(world);
         field.assign(last_size + world.rank(), 0);
         EXPECT_TRUE(world.restore(state()));
         EXPECT_EQ(field, field_of(world.rank(), last_size));
@@ -250,7 +262,7 @@ TEST(Checkpoints, AnyNodeMayDieAfterARestoreWithAStandInOrAfterTheNextSave) {
 }
 
 // Parts end anywhere in a page of the image, and some are empty. Odd sizes are on one rank alone.
-TEST(Checkpoints, EachOfANodesRanksGetsItsOwnPartsBackWhetherOrNotTheirSizesDiffer) {
+TEST_P(CheckpointsAfterADeath, EachOfANodesRanksGetsItsOwnPartsBackWhetherOrNotTheirSizesDiffer) {
   for (const Rank odd_one : {-1, 0, 13, 26}) {
     const auto fields_of = [&](Rank rank) {
       std::vector<std::vector<int>> fields;
@@ -274,7 +286,7 @@ TEST(Checkpoints, EachOfANodesRanksGetsItsOwnPartsBackWhetherOrNotTheirSizesDiff
         for (const Time then : {sim::kStart + 2s, sim::kStart + 4s}) {
           if (process.now() > then) continue;
           process.sleep(then - process.now());
-          EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+          perhaps_hear_of_it(world);
           for (std::vector<int>& field : fields) std::ranges::fill(field, -1);
           EXPECT_TRUE(world.restore(state));
           EXPECT_EQ(fields, fields_of(world.rank()));

@@ -1,6 +1,8 @@
 // A restore gives what was saved, or is refused: it never reads the bytes as other values.
 #include <gmock/gmock.h>
 
+#include <bit>
+
 #include "client/part_form.hpp"
 #include "simulated_job.hpp"
 
@@ -60,7 +62,30 @@ TEST(PartForms, ARequestThatGivesNoTypesFitsAnyType) {
     ASSERT_TRUE(world.save({{"value", value}}));
     ASSERT_TRUE(world.start_save({{"value", std::as_writable_bytes(std::span(value))}}).wait());
     EXPECT_TRUE(world.restore({{"value", other}}));
+    EXPECT_EQ(other, std::bit_cast<long>(1.0));
   });
+}
+
+// Whatever the checkpoint before it gave, and whether it blocks or not.
+TEST(PartForms, OnlyASaveThatGivesItsPartAsBytesMayBeReadAsAnotherType) {
+  for (int scene = 0; scene < 8; ++scene) {
+    SCOPED_TRACE(scene);
+    const bool was_typed = (scene & 1) != 0;
+    const bool is_typed = (scene & 2) != 0;
+    const bool blocks = (scene & 4) != 0;
+    simulate({.first_map = Map({1, 2}), .keeps_checkpoints = true}, [&](Communicator& world) {
+      std::array value{1.0};
+      const RankState typed{{"value", value}};
+      const RankState bytes{{"value", std::as_writable_bytes(std::span(value))}};
+      const RankState& state = is_typed ? typed : bytes;
+      ASSERT_TRUE(world.save(was_typed ? typed : bytes));
+      value = {2.0};
+      ASSERT_TRUE(blocks ? world.save(state) : world.start_save(state).wait());
+      long other = 0;
+      EXPECT_EQ(world.restore({{"value", other}}).error(), is_typed ? Error::refused : Error::none);
+      EXPECT_EQ(other, is_typed ? 0 : std::bit_cast<long>(2.0));
+    });
+  }
 }
 
 TEST(PartForms, AFormIsCutToWholeTraitsForTheRoomThatAnEarlierReleaseLeft) {

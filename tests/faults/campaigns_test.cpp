@@ -91,6 +91,11 @@ TEST(SeededSchedule, FindsAMismatchWhileARankHasNoHolder) {
   EXPECT_THAT(run_schedule(kFirstSpareSchedule + 667).complaints, IsEmpty());
 }
 
+// A rank comes back, and finds a nested communicator whose parent has been closed.
+TEST(SeededSchedule, ReopensAChildOfAClosedParent) {
+  EXPECT_THAT(run_schedule(9'002'002'320).complaints, IsEmpty());
+}
+
 // A rank comes back between the making of a parent and a subgroup of it.
 TEST(SeededSchedule, HasAllRanksNameTheSameSubgroup) {
   EXPECT_THAT(run_schedule(kFirstCommunicatorSchedule + 500'018).complaints, IsEmpty());
@@ -267,12 +272,12 @@ TEST(RealProcesses, KeepEveryPromiseThroughTakeovers) {
   EXPECT_GT(verdict.tally["ranks.taken_over"], 0U);
 }
 
-TEST(RealProcesses, WithSparesEndWithATakeoverIfTheFaultsBroughtNone) {
+TEST(RealProcesses, HaveASpareTakeOverFromAHolderThatIsKilled) {
   Verdict verdict = run({.shape = {3, 3},
                          .ranks_per_node = 2,
-                         .mix = {.seed = 2, .kinds = {launch::FaultKind::reset}},
+                         .mix = {.seed = 2, .kinds = {launch::FaultKind::kill}},
                          .faults = 1,
-                         .spares = Holders({node_id(5)})});
+                         .spares = Holders({node_id(4)})});
   EXPECT_THAT(verdict.complaints, IsEmpty());
   EXPECT_EQ(verdict.tally["ranks.taken_over"], 2U);
 }

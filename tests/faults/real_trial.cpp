@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr Duration kPatience = 90s;
 // A pause that is no longer is no reason to drop a link.
 constexpr Duration kShortPause = 1s;
+// The suspicion timeout, which a cut beside the death may cost, and as much again.
+constexpr Duration kTakeover = 6s;
 
 std::map<std::string, std::string> settings_of(const RealTrial& trial) {
   std::map<std::string, std::string> settings = trial.settings;
@@ -107,11 +109,22 @@ class Referee final : public launch::LauncherObserver {
         stop_if_whole();
       });
     }
-    launcher_.after(next->after, [this, fault = next->fault] {
-      account_for(fault);
-      launcher_.strike(fault);
-      strike_next();
-    });
+    planned_ += next->after;
+    launcher_.after(next->after, [this, fault = next->fault] { strike(fault); });
+  }
+
+  void strike(const launch::Fault& fault, Duration waited = {}) {
+    if (fault.kind == FaultKind::restart && is_takeover_due()) {
+      if (waited < kTakeover)
+        return launcher_.after(50ms, [this, fault, waited] { strike(fault, waited + 50ms); });
+      verdict_.complaints.emplace_back("an idle spare did not take a dead node's ranks in time");
+    }
+    if (fault.kind == FaultKind::kill) last_kill_ = planned_;
+    if (fault.kind == FaultKind::pause)
+      pauses_end_ = std::max(pauses_end_, planned_ + fault.duration);
+    account_for(fault);
+    launcher_.strike(fault);
+    strike_next();
   }
 
   void account_for(const launch::Fault& fault) {
@@ -136,24 +149,18 @@ class Referee final : public launch::LauncherObserver {
     ++verdict_.tally[fmt::format("faults.{}", kind)];
   }
 
-  // A node that is back before a spare has its ranks keeps them. So on a slow host the random
-  // faults may all pass without a takeover.
-  void kill_a_holder_for_good() {
-    const NodeId node = node_id(*admitted_.begin() / trial_.ranks_per_node);
-    admitted_.erase(admitted_.begin(), std::next(admitted_.begin(), trial_.ranks_per_node));
-    const launch::Fault fault{.kind = FaultKind::kill, .nodes = {node}};
-    account_for(fault);
-    launcher_.strike(fault);
+  // A node that is back before a spare has its ranks keeps them. So until there has been a
+  // takeover, a dead holder's restart waits for one, unless a pause or another death holds that up.
+  bool is_takeover_due() const {
+    return trial_.spares.has_spares() && !verdict_.tally.contains("ranks.taken_over") &&
+           dead_.size() == 1 && std::ranges::count(trial_.spares.spares(), *dead_.begin()) == 0 &&
+           last_kill_ > pauses_end_;
   }
 
   // A rank that has ended by itself may never be back, and the others would go on for ever.
   void stop_if_whole() {
     const bool is_settled = admitted_.size() == ranks_ || !verdict_.complaints.empty();
     if (!faults_over_ || !is_settled) return;
-    if (trial_.spares.has_spares() && verdict_.complaints.empty() &&
-        !verdict_.tally.contains("ranks.taken_over")) {
-      return kill_a_holder_for_good();
-    }
     is_ending_ = true;
     std::ofstream(stop_file_).put('\n');
   }
@@ -179,6 +186,10 @@ class Referee final : public launch::LauncherObserver {
   std::map<Rank, std::string> last_lines_;
   std::set<ProcessNumber> admitted_;
   std::set<NodeId> dead_;
+  // By the plan of faults, from its start.
+  Duration planned_{};
+  Duration last_kill_{};
+  Duration pauses_end_{};
   bool striking_ = false;
   bool faults_over_ = false;
   bool is_ending_ = false;

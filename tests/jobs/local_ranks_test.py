@@ -49,6 +49,21 @@ class LocalRankMemory(JobTest):
             self.assertTrue(job.all_say(range(2, 8), "ended"), job.output())
             self.assertNotIn("WRONG", job.output())
             self.assertEnds(job[1], -signal.SIGSEGV)
+        return job[1].output()
+
+    # journal/bugs/protected-buffer-gets-no-message.md
+    @known_issue(
+        "wrong report",
+        trigger="A rank that does not lead its node passes an unreadable input, or a read-only output.",
+        effect="It dies of SIGSEGV, with no message that names the buffer. No result is wrong.",
+        way_round="Find the call with a debugger.")
+    def test_that_is_protected_is_named_as_its_rank_dies(self) -> None:
+        try:
+            said = [self.check_protection(mode) for mode in ("no-reading", "no-writing")]
+        except AssertionError as failure:
+            raise CannotRun from failure
+        for output in said:
+            self.assertIn("cannot be", output)
 
     def test_is_not_read_where_the_program_may_not(self):
         self.check_protection("no-reading")

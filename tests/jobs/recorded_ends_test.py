@@ -103,7 +103,7 @@ class AnEndThatCannotBeRecorded(SteeredRun):
         self.assertTrue(self.machines[2].says("joins attempt 2"), self.output())
 
     def test_gives_69_when_patience_runs_out(self) -> None:
-        self.plan(1, "--patience", "20s", columns=2)
+        self.plan(1, "--patience", "10s", columns=2)
         self.finish_with_failing_disks(0)
         self.assertIn("too few disks have recorded", self.assert_all_end(LACKS_MACHINES))
 

@@ -154,7 +154,8 @@ class RankZeroOnAnotherMachine(InputTest):
         self.assertEnds(self.on(0, "create"))
         launchers = [self.on(0, "resume", stdin=self.file()), self.on(1, "resume"), self.on(2, "resume")]
         self.must_go_on(launchers[0])
-        self.assertTrue(within(PATIENCE, lambda: any(self.folder.glob("disk/reads-input-*"))))
+        has_read = "disk/reads-input-0-4-*"  # The 4 is InputFacts::State::read.
+        self.assertTrue(within(PATIENCE, lambda: any(self.folder.glob(has_read))))
         for launcher in launchers:
             launcher.end()
         others = [self.on(1, "resume"), self.on(2, "resume")]

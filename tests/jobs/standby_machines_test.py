@@ -2,6 +2,7 @@
 import json
 import os
 import signal
+import threading
 import time
 from pathlib import Path
 from typing import Any
@@ -238,10 +239,10 @@ class ANamedRun(Pool):
     @unsanitized
     def test_a_disk_that_pauses_at_the_start_keeps_its_place(self) -> None:
         self.assertEnds(self.on_own_disk(0, "create"))
-        began = self.pause_disk(0)
+        self.pause_disk_briefly(0)
         self.machines = [self.on_own_disk(number, "resume") for number in range(4)]
         wait_until((self.folder / "0/tmp/sync-has-hung").exists, "a sync")
-        self.assert_a_short_pause_costs_no_place(0, began)
+        self.assert_a_short_pause_costs_no_place(0)
 
     @unsanitized
     def test_a_founder_that_claims_later_than_the_rest_keeps_its_place(self) -> None:
@@ -255,10 +256,10 @@ class ANamedRun(Pool):
         self.pause_disk(1)  # This holds the attempt up until the last host is ready for it.
         self.machines = [self.on_own_disk(number, "resume") for number in range(4)]
         self.machines[0].must_say(f": {self.host(1)}; the job lacks")
-        began = self.pause_disk(2)
+        self.pause_disk_briefly(2)
         (self.folder / "1/tmp/sync-hangs").unlink()
         self.machines[0].must_say("of run sea begins")
-        self.assert_a_short_pause_costs_no_place(2, began, attempt=2)
+        self.assert_a_short_pause_costs_no_place(2, attempt=2)
 
     @unsanitized
     def test_a_founder_that_claims_late_in_the_first_attempt_keeps_its_place(self) -> None:
@@ -266,25 +267,28 @@ class ANamedRun(Pool):
         self.pause_disk(1)
         self.machines = [self.on_own_disk(number, "resume") for number in range(4)]
         self.machines[0].must_say(f": {self.host(1)}; the job lacks")
-        began = self.pause_disk(2)
+        self.pause_disk_briefly(2)
         (self.folder / "1/tmp/sync-hangs").unlink()
         wait_until(lambda: len(list(self.folder.glob("[01]/disk/attempt-1-*"))) == 2, "the others' claims")
-        self.assert_a_short_pause_costs_no_place(2, began)
+        self.assert_a_short_pause_costs_no_place(2)
 
-    def pause_disk(self, number: int) -> float:
+    def pause_disk(self, number: int) -> None:
         (self.folder / f"{number}/tmp").mkdir(parents=True, exist_ok=True)
         (self.folder / f"{number}/tmp/sync-hangs").touch()
-        return time.monotonic()
 
-    def assert_a_short_pause_costs_no_place(self, number: int, began: float, attempt: int = 1) -> None:
+    def pause_disk_briefly(self, number: int) -> None:
+        """For 10 s at most, however long the test then takes to stage its case."""
+        self.pause_disk(number)
+        timer = threading.Timer(10, (self.folder / f"{number}/tmp/sync-hangs").unlink, [True])
+        self.addCleanup(timer.cancel)
+        timer.start()
+
+    def assert_a_short_pause_costs_no_place(self, number: int, attempt: int = 1) -> None:
         time.sleep(5)
-        (self.folder / f"{number}/tmp/sync-hangs").unlink()
-        pause = time.monotonic() - began
+        (self.folder / f"{number}/tmp/sync-hangs").unlink(missing_ok=True)
         within(PATIENCE, lambda: "of run sea begins" in self.machines[number].output()
                or any("shared out again" in machine.output() for machine in self.machines))
         output = "".join(machine.output() for machine in self.machines)
-        if "shared out again" in output and pause > 10:
-            self.skipTest("this machine has made the pause about as long as a disk is given")
         self.assertIn(f"attempt {attempt} of run sea begins", self.machines[number].output(), output)
         self.assertNotIn("shared out again", output)
 

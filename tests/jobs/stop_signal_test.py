@@ -43,7 +43,7 @@ class TheStopSignal(StopSignalTest):
         self.check_a_machine_that_comes_back(lambda: self.disk(2).exists())
 
     def test_gives_no_75_if_the_attempt_is_lost_before_it_saves(self) -> None:
-        self.plan(3)
+        self.plan(3, "--give-up-after", "1s")
         self.under_way()
         self.stop_saving()
         self.machines[0].signal(signal.SIGUSR1)
@@ -120,7 +120,7 @@ class AProgramsOwnCode(SteeredRun):
 
 class AStopThatWasGranted(SteeredRun):
     def test_does_not_stop_the_resumed_run_through_a_machine_that_missed_the_save(self) -> None:
-        self.plan(3, "--spares", 1, shared=True)
+        self.plan(3, "--spares", 1, "--give-up-after", "1s", shared=True)
         self.under_way()
         self.stop_saving()
         self.on(0, "stop", "--at-checkpoint")

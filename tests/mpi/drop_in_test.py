@@ -2,6 +2,7 @@
 import os
 import re
 import unittest
+from typing import Optional
 
 from processes import BUILD, SOURCE, ProcessTest, main
 
@@ -29,11 +30,26 @@ def program(name):
 
 
 class MpiTest(ProcessTest):
+    over_tcp = False
+
+    def run(self, result: Optional[unittest.TestResult] = None) -> Optional[unittest.TestResult]:
+        """Real links are memory on one machine and TCP between machines, so their tests run on both."""
+        self.had_real_links = False
+        result = super().run(result)
+        if self.had_real_links:
+            self.over_tcp = True
+            print("Again, over TCP.", flush=True)
+            super().run(result)
+        return result
+
     def mpirun(self, *command, ranks=4, drop_in=HOST, options=(), succeeds=True, **settings):
         """With emulation, the drop-in takes everything. A setting of None is left unset."""
         settings = {"grid": "2x2", "summary": 1, "emulate": "on", **settings}
         if settings["emulate"] is None and settings.get("threshold") is None:
             settings.setdefault("bandwidth", "1Gbit/s")  # The scenes' long calls are long for that.
+        if drop_in and settings["grid"] and settings["emulate"] != "on" and "transport" not in settings:
+            self.had_real_links = True
+            settings["transport"] = "tcp" if self.over_tcp else None
         variables = [f"GRIDCAST_{name.upper()}={value}" for name, value in settings.items()
                      if value is not None]
         if drop_in:

@@ -21,7 +21,15 @@ TEST(AGuessedRate, GivesLargePacketsThatHalveToAboutThoseOfTheSameRateGiven) {
     topology.speed.is_guess = false;
     const Program given = Planner(topology).program(problem, NodeId{});
     EXPECT_EQ(given.halvings, 0);
-    EXPECT_GE(guessed.packet_bytes, 128 << 10);
+    if (collective == Collective::allreduce) {
+      EXPECT_GT(guessed.packet_bytes, 200'000);
+    } else {
+      // The best for a chain of three hops, if each packet costs as much as 64 KiB. It is rounded
+      // so that its halves hold whole elements.
+      EXPECT_NEAR(guessed.packet_bytes, std::sqrt(problem.bytes * 65536.0 / 3),
+                  problem.element << guessed.halvings);
+    }
+    EXPECT_LT(given.packet_bytes, 100'000);
     EXPECT_GE(guessed.packet_bytes, 3 * given.packet_bytes);
     EXPECT_NEAR(std::log2(guessed.packet_bytes >> guessed.halvings), std::log2(given.packet_bytes),
                 0.6);

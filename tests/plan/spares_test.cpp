@@ -1,4 +1,6 @@
 // Plans for jobs with spares, before and after ranks have moved (see plan/homes.hpp).
+#include <numeric>
+
 #include "proofs.hpp"
 
 namespace gridcast::plan::proofs {
@@ -203,32 +205,43 @@ TEST(Spares, ACollectiveUnderWayIsReroutedWhenIdleSparesDieAndLinksAreCut) {
   }
 }
 
-TEST(Spares, AColumnOfIdleSparesLeavesThePlansOfTheGridWithoutIt) {
+void compare_with_and_without_spares(Forwarding forwarding, Collective collective,
+                                     std::size_t elements, std::size_t tolerance) {
   const Map map = with_spare_column({12, 13});
+  const CommTopology with = holders_of(all_homes(map), map, forwarding);
+  CommTopology without = whole(Shape{12, 12});
+  without.forwarding = forwarding;
+  const Proof spared = prove(with, rooted_at_first_home(with, collective, elements));
+  ASSERT_TRUE(spared.verdict) << spared.verdict.complaint;
+  const Proof plain = prove(without, rooted_at_first_home(without, collective, elements));
+  EXPECT_EQ(spared.first.algorithm, plain.first.algorithm);
+  std::vector<std::size_t> sent;
+  std::vector<std::size_t> due;
+  for (std::size_t member = 0; member < with.members.size(); ++member) {
+    sent.push_back(spared.verdict.traffic.nodes[index(with.members[member])].sent);
+    due.push_back(plain.verdict.traffic.nodes[member].sent);
+  }
+  // Without routers, a sum's rings leave other nodes a share less to pass on.
+  if (forwarding == Forwarding::port && collective == Collective::allreduce) {
+    std::ranges::sort(sent);
+    std::ranges::sort(due);
+  }
+  for (std::size_t at = 0; at < sent.size(); ++at)
+    ASSERT_NEAR(sent[at], due[at], tolerance) << spared.first.algorithm;
+  EXPECT_EQ(std::reduce(sent.begin(), sent.end()), std::reduce(due.begin(), due.end()));
+  if (collective == Collective::allreduce) {
+    EXPECT_LE(spared.verdict.traffic.busiest_port(), plain.verdict.traffic.busiest_port());
+  }
+}
+
+TEST(Spares, AColumnOfIdleSparesLeavesThePlansOfTheGridWithoutIt) {
   for (const Forwarding forwarding : kForwardings) {
-    const CommTopology with = holders_of(all_homes(map), map, forwarding);
-    CommTopology without = whole(Shape{12, 12});
-    without.forwarding = forwarding;
+    // The elements that are left over when a sum is shared out may fall to other nodes.
     for (const Collective collective : kPlanned) {
-      const Problem problem = rooted_at_first_home(with, collective, 2'000'000);
-      const Proof spared = prove(with, problem);
-      ASSERT_TRUE(spared.verdict) << spared.verdict.complaint;
-      const bool is_left_to_rings =
-          forwarding == Forwarding::port && collective == Collective::allreduce;
-      if (is_left_to_rings) {
-        EXPECT_LE(spared.verdict.traffic.busiest_port(), 2 * problem.bytes + 1000);
-        continue;
-      }
-      const Proof plain = prove(without, rooted_at_first_home(without, collective, 2'000'000));
-      EXPECT_EQ(spared.first.algorithm, plain.first.algorithm);
-      for (std::size_t member = 0; member < with.members.size(); ++member) {
-        // A sum's columns may own a few elements more or fewer.
-        ASSERT_NEAR(spared.verdict.traffic.nodes[index(with.members[member])].sent,
-                    plain.verdict.traffic.nodes[member].sent,
-                    collective == Collective::allreduce ? 1000 : 0)
-            << spared.first.algorithm;
-      }
+      compare_with_and_without_spares(forwarding, collective, 2'000'000,
+                                      collective == Collective::allreduce ? 12 * 8 : 0);
     }
+    compare_with_and_without_spares(forwarding, Collective::allreduce, 1'990'656, 0);  // None are.
   }
 }
 

@@ -40,6 +40,7 @@ int main(int count, char** arguments) {
     if (outcome && step == 10) break;
     if (outcome) continue;
     if (outcome.error() != gridcast::Error::restore_needed) return std::cerr << outcome << '\n', 1;
+    std::cout << "rank " << world.rank() << " is sent back from step " << step << std::endl;
   }
   std::cout << "timestep " << timestep << ", sum " << total[0] << '\n';
 }

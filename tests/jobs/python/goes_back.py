@@ -51,4 +51,5 @@ while True:
     except gridcast.RestoreNeeded as failure:
         if has_one_place and failure.outcome.collective == "restore":
             raise
+        print(f"rank {world.rank} is sent back from step {model[STEP]:g}", flush=True)
 print(f"timestep {model[TIMESTEP]:g}, sum {total[0]:g}")
