@@ -27,7 +27,7 @@ DIES_WITH_US = ["setpriv", "--pdeathsig=KILL"]
 
 @dataclasses.dataclass
 class Plan:
-    # The launcher's kinds but `corrupt`; `lose` (a share of packets), `slow_port` and `hogs`.
+    # The launcher's kinds, and `lose` (a share of packets), `slow_port` and `hogs`.
     faults: list[Fault]
     # These are timed from the moment at which the first rank begins to leave.
     last_faults: list[Fault] = dataclasses.field(default_factory=list)
@@ -75,6 +75,8 @@ class Job:
         self.starts: dict[int, int] = {}  # By node: the number of its last.
         self.started_at: dict[int, int] = {}
         self.troubles: list[Fault] = []
+        self.lost_founders: set[int] = set()  # Nodes that were killed before the run had a name.
+        self.start_has_failed = False
 
     def log(self, event: str, **fields: object) -> None:
         print(
@@ -133,12 +135,19 @@ class Job:
 
     def reap(self, rank: int, expected: bool) -> None:
         code = self.running[rank].wait()
-        self.log_rank("end", rank, code=max(code, 0), signal=max(-code, 0), expected=expected)
+        how: dict[str, object] = {"code": max(code, 0), "signal": max(-code, 0)}
+        if code == -signal.SIGKILL and not self.knows_its_run():
+            how["early"] = "founder"
+            self.lost_founders.add(rank // self.per_node)
+        elif code == -signal.SIGKILL and not (expected or self.has_joined(rank, self.running[rank].pid)):
+            how["early"] = "rank"
+        self.log_rank("end", rank, **how, expected=expected)
         self.codes[rank] = 0 if expected else code if code >= 0 else 128 - code
-        pid = self.running.pop(rank).pid
+        del self.running[rank]
         node = rank // self.per_node
-        if code == -signal.SIGKILL and not expected and not self.has_joined(rank, pid):
-            self.send([node], signal.SIGKILL)  # Or they would wait for it until `start-timeout`.
+        self.start_has_failed |= code == 1 and bool(self.lost_founders) and not self.knows_its_run()
+        if self.start_has_failed:
+            return
         if not (expected or self.ranks_of([node]) or (self.folder / "leaving").exists()):
             if self.starts[node] < self.restarts:
                 delay = self.dice.choice((0, 0, 0.002, 0.02, 0.3, 1, 4))
@@ -146,9 +155,6 @@ class Job:
 
     def strike(self, fault: Fault) -> None:
         kind, nodes, links = fault["kind"], fault.get("nodes", []), fault.get("links", [])
-        if kind in ("kill", "restart") and not self.knows_its_run():
-            self.timers.enter(0.001, 0, self.strike, (fault,))  # A founder cannot be replaced.
-            return
         lasts = seconds(fault.get("duration", "0ms"))
         self.log(kind, nodes=nodes, links=links, duration_ns=lasts * 1e9)
         if kind in ("kill", "restart"):
@@ -189,12 +195,24 @@ class Job:
         while faults:
             self.timers.enter(seconds(faults[0]["after"]), 0, self.strike, (faults.pop(0),))
 
-    def run(self) -> int:
-        if self.plan.one_core:
-            os.sched_setaffinity(0, [random.choice(sorted(os.sched_getaffinity(0)))])
+    def start_all(self) -> None:
         for node in self.dice.sample(self.links.nodes, len(self.links.nodes)):
             if str(node) not in self.settings.get("dead", "").split(","):
                 self.start(node)
+
+    def start_all_again(self) -> None:
+        """As the founders' error says, but only once each of them has given up by itself."""
+        if len(self.ranks_of(list(self.lost_founders))) == len(self.running):
+            self.send(list(self.lost_founders), signal.SIGKILL)
+            for rank in list(self.running):
+                self.reap(rank, expected=True)
+            self.start_has_failed, self.lost_founders = False, set()
+            self.start_all()
+
+    def run(self) -> int:
+        if self.plan.one_core:
+            os.sched_setaffinity(0, [random.choice(sorted(os.sched_getaffinity(0)))])
+        self.start_all()
         self.schedule(self.plan.faults)
         while self.running:
             self.timers.run(blocking=False)
@@ -204,6 +222,8 @@ class Job:
                 self.reader.turn()
             for rank in [rank for rank, each in self.running.items() if each.poll() is not None]:
                 self.reap(rank, expected=False)
+            if self.start_has_failed:
+                self.start_all_again()
             time.sleep(0.002)
         return max(self.codes.values())
 

@@ -1,6 +1,7 @@
 """One generator for each promise in README.md. Each yields a sentence for each breach."""
 import collections
 import math
+import re
 import zlib
 
 import communicator_checks
@@ -10,7 +11,7 @@ import life_checks
 import long_checks
 import model
 import spare_checks
-from record import ENDINGS
+from record import ENDINGS, Record
 
 OUTCOME_FIELDS = ("error", "members", "left", "came", "culprits", "algorithm", "reason")
 
@@ -335,6 +336,21 @@ def claims_hold(record):
             yield f"rank {line['life'][0]}: {line['what']}: got {line['got']}, not {line['due']}"
 
 
+def _named_an_early_death(record: Record, end: dict[str, int]) -> bool:
+    """Whether a kill before a join made this process give up, and it named one that was missing."""
+    per_node, names = record.scenario.ranks_per_node, []
+    for death in (each for each in record.events if "early" in each):
+        if death["early"] == "founder" and end["start"] == 0:
+            names.append(f"node {death['node']} was replaced before the run had begun")
+            gone = {str(each["node"]) for each in record.events if each["event"] == "end"
+                    and each["time_ns"] < end["time_ns"] and each["node"] != end["node"]}
+            names.append(f"the first map still lacks [^:]*node ({'|'.join(gone)}) at")
+        if (death["node"], death["start"]) == (end["node"], end["start"]):
+            names.append(rf"\b{death['process']}\b" if death["process"] % per_node else "leader")
+    return any(re.search(name, line["message"]) for name in names for line in record.lines["refused"]
+               if end["code"] == 1 and line["life"] == (end["process"], end["start"], 0))
+
+
 def no_hang(record):
     if record.ending != (1 if record.scenario.stalls else record.scenario.exit_code):
         yield f"the job ended with: {record.ending}"
@@ -350,6 +366,7 @@ def no_hang(record):
             killed = killed or (event.get("signal") == 11
                                 and event.get("rank", -1) == record.scenario.segfaults)
             killed = killed or (event.get("pid"), event.get("code")) in ordered
+            killed = killed or _named_an_early_death(record, event)
             if not killed and (event.get("code") or event.get("signal")):
                 yield f"a process of node {event['node']} crashed: {event}"
     if record.ending == record.scenario.exit_code:

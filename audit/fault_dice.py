@@ -141,8 +141,6 @@ class FaultDice:
 
     def spoil(self, at: float) -> None:
         kind = self.dice.choice(("lose", "lose", "corrupt"))
-        if self.job.by_hand is not None:  # The kernel changes no packet in a user namespace.
-            kind = "lose"
         self._trouble(kind, at, self._some_link(), share=self.dice.choice((0.003, 0.01, 0.03)))
 
     def slow(self, at: float) -> None:

@@ -37,32 +37,9 @@ def longest_starvation(record: Record) -> float:
     return max(lengths, default=0)
 
 
-def _times_out_of_reach(record: Record, node: int, since: float, until: float) -> Iterator[Span]:
-    """Slow and lossy links hide nobody. If dead nodes alone do, it counts as for ever."""
-    faults = list(excuses.faults_of(record, lasting=("cut",)))
-    absences = [each for each in excuses.absences_of(record) if each[2] != node]
-    edges = {time for each in faults + absences for time in each[:2] if since < time < until}
-    for start, end in itertools.pairwise(sorted({since, until, *edges})):
-        dead = {one for began, ended, one in absences if began <= start < ended}
-        active = [fault for fault in faults if fault[0] <= start < fault[1]]
-        away = dead.union(*(fault[2] for fault in active))
-        cuts = {link for fault in active for link in fault[3]}
-        if not excuses.is_with_a_majority(record.scenario, node, dead, set()):
-            yield start, math.inf
-        elif not excuses.is_with_a_majority(record.scenario, node, away, cuts):
-            yield start, end
-
-
 def short_faults_evict_nobody(record: Record) -> Iterator[str]:
-    """A node must have been out of reach for over 2 s. Breaks of under 0.5 s do not count."""
-    if "heartbeat" in record.scenario.settings and "suspicion-timeout" in record.scenario.settings:
-        return  # Its timeouts are shorter than that.
-    for node, call, since, until in excuses.unasked_endings(record):
-        longest, first, last = 0.0, 0.0, -math.inf
-        for start, end in _times_out_of_reach(record, node, since, until):
-            first = start if start > last + 0.5 * SECOND else first
-            longest, last = max(longest, end - first), end
-        if longest <= 2 * SECOND:
+    for call, longest, harmless in excuses.times_out_of_reach(record):
+        if longest <= harmless:
             yield f"{call} gave {call.error}, after only {longest / SECOND:.2f} s out of reach"
 
 

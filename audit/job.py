@@ -16,6 +16,7 @@ import machines
 
 REPAIRS = pathlib.Path(__file__).with_name("steps") / "repairs.py"
 LAST_FAULT = 60  # Seconds. A job that has not reached its strikes by then is stuck.
+START_TIMEOUT = 120  # For so long, others wait for a process that died before it had joined.
 
 
 @dataclasses.dataclass
@@ -32,7 +33,8 @@ class Scenario:
     intake: str = ""  # The rate at which each of them takes bytes in, behind a short queue.
     # By node, where each of its starts in turn is struck, such as "kill:prepared:30".
     strikes: dict = dataclasses.field(default_factory=dict)
-    strikes_may_lapse: bool = False  # Their points may never come, so the job does not wait for them.
+    # A node that is killed again and again after the faults, until every strike's point has come.
+    prodded: int = None
     signals: tuple = ()  # (seconds, rank, signal), for one process. Rank -1 is the launcher.
     orders: tuple = ()  # (seconds, rank, one of client/orders.hpp).
     commands: tuple = ()  # (seconds, node, seconds): `gridcast retire`, and so much later `restart`.
@@ -170,6 +172,7 @@ class Scenario:
                 "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires),
                 "nests": int(self.nests), "all_types": int(self.all_types), "throws": self.throws,
                 "trades": self.trades, "mixed_tags": int(self.mixed_tags),
+                "ranks_per_node": self.ranks_per_node,
                 "window": self.window, "deadline_ms": self.deadline_ms, "orders": len(self.orders)}
         if self.dies_at_end is not None:
             keys["die_at_end"] = self.dies_at_end
@@ -183,7 +186,9 @@ class Scenario:
                    *program]
         if self.by_hand is not None:
             (folder / "by-hand.json").write_text(json.dumps({"faults": inside, **self.by_hand}))
-            return ["unshare", "-rnm", sys.executable, "-B", by_hand.__file__, folder, *command]
+            # The kernel changes packets only for root, so such a job needs that.
+            spaces = "-nm" if any(fault["kind"] == "corrupt" for fault in inside) else "-rnm"
+            return ["unshare", spaces, sys.executable, "-B", by_hand.__file__, folder, *command]
         if self.machines == 1:
             return command
         (folder / "machines.json").write_text(
@@ -214,42 +219,53 @@ def _running(scenario, events):
     return dict(running.values())
 
 
-def _note_stop(folder, node, since):
+def _note_stop(folder, process, since):
     """Of a process that the launcher did not stop, and that is about to go on."""
     with open(folder / "stops", "a") as stops:
-        print(json.dumps({"node": node, "from": since * 1e9, "until": time.monotonic_ns()}), file=stops)
+        print(json.dumps({"process": process, "from": since * 1e9, "until": time.monotonic_ns()}),
+              file=stops)
 
 
-def _wake_sleepers(scenario, events, asleep, folder):
-    for event in _running(scenario, events).values():
+def _wake_sleepers(scenario, events, asleep, folder, last_look):
+    for process, event in _running(scenario, events).items():
         if event["node"] in scenario.strikes:
             try:
                 stat = pathlib.Path(f"/proc/{event['pid']}/stat").read_text()
             except OSError:
                 continue
             if stat.rpartition(") ")[2].startswith("T"):
-                since = asleep.setdefault(event["pid"], time.monotonic())
-                if time.monotonic() - since >= scenario.nap_seconds:
-                    _note_stop(folder, event["node"], since)
+                ran, seen = asleep.setdefault(event["pid"], (last_look, time.monotonic()))
+                if time.monotonic() - seen >= scenario.nap_seconds:
+                    _note_stop(folder, process, ran)
                     os.kill(event["pid"], signal.SIGCONT)
                     del asleep[event["pid"]]
+            else:
+                asleep.pop(event["pid"], None)
 
 
-def _send_due_signals(scenario, pending, events, folder, launcher):
-    if scenario.by_hand is not None and not any(folder.glob("state/node-*/run")):
-        return  # A founder cannot be replaced.
+def _send_due_signals(scenario, pending, events, folder, launcher, stopped):
     running = {**_running(scenario, events), -1: {"pid": launcher.pid}}
     while pending and events and time.monotonic() > events[0]["time_ns"] / 1e9 + pending[0][0]:
-        due, rank, number = pending.pop(0)
+        _, rank, number = pending.pop(0)
         if isinstance(number, str):
             (folder / f"order.{rank}").write_text(number)
             continue
-        if number == signal.SIGCONT and rank >= 0:
-            stopped = max(at for at, whom, _ in scenario.signals if whom == rank and at < due)
-            _note_stop(folder, rank // scenario.ranks_per_node, events[0]["time_ns"] / 1e9 + stopped)
+        if number == signal.SIGCONT and rank in stopped:
+            _note_stop(folder, rank, stopped.pop(rank))
         if rank in running:
+            if number == signal.SIGSTOP and rank >= 0:
+                stopped.setdefault(rank, time.monotonic())
+            if number == signal.SIGKILL:
+                with open(folder / "kills", "a") as kills:
+                    print(json.dumps({"process": rank, "time": time.monotonic_ns()}), file=kills)
             with contextlib.suppress(ProcessLookupError):
                 os.kill(running[rank]["pid"], number)
+
+
+def _prod(scenario, events):
+    """A kill that is due now, once no process has started or ended for a second."""
+    if time.monotonic_ns() > events[-1]["time_ns"] + 1e9:
+        yield 0, scenario.prodded * scenario.ranks_per_node, signal.SIGKILL
 
 
 def _give_due_commands(pending, events, folder, gridcast):
@@ -264,27 +280,31 @@ def _watch(scenario, launcher, folder, gridcast):
     """Lets the clients stop once the faults are over, and says how the job ended."""
     began, calm_since, asleep = time.monotonic(), None, {}
     signals = sorted([*scenario.signals, *scenario.orders], key=lambda each: each[0])
-    commands, given = sorted(scenario.commands), []
+    commands, given, stopped = sorted(scenario.commands), [], {}
     while launcher.poll() is None:
+        last_look = time.monotonic()
         time.sleep(0.1)
         events = _events(folder)
         given += _give_due_commands(commands, events, folder, gridcast)
-        _send_due_signals(scenario, signals, events, folder, launcher)
+        _send_due_signals(scenario, signals, events, folder, launcher, stopped)
         if scenario.nap_seconds:
-            _wake_sleepers(scenario, events, asleep, folder)
+            _wake_sleepers(scenario, events, asleep, folder, last_look)
         struck = sum(event["event"] not in ("start", "end") and "lasts" not in event
                      for event in events)
         starts = collections.Counter(event["node"] for event in events if event["event"] == "start")
-        armed = scenario.restarts and not scenario.strikes_may_lapse and any(
+        armed = scenario.restarts and any(
             starts[node] <= "".join(points).count("kill") * scenario.ranks_per_node
             for node, points in scenario.strikes.items())
+        if armed and scenario.prodded is not None and struck >= len(scenario.faults) and not signals:
+            signals += _prod(scenario, events)
         armed = armed or commands or any(each.poll() is None for each in given)
         if calm_since is None and struck >= len(scenario.faults) and not signals and not armed:
             calm_since = time.monotonic()
         calm = time.monotonic() - calm_since if calm_since else -1
         if calm > (1 if scenario.faults or scenario.orders else 0) and not scenario.endless:
             (folder / "stop").touch()
-        if calm > scenario.patience or time.monotonic() - began > scenario.patience + LAST_FAULT:
+        patience = scenario.patience + START_TIMEOUT * any("early" in event for event in events)
+        if calm > patience or time.monotonic() - began > patience + LAST_FAULT:
             return "stalled" if scenario.stalls else "hung"
     return launcher.returncode
 
@@ -305,6 +325,7 @@ def _all_end_soon(pids, folder):
 def play(scenario, gridcast, clients, folder):
     folder.mkdir(parents=True)
     (folder / "stops").touch()
+    (folder / "kills").touch()
     (folder / "commands").touch()
     with open(folder / "output", "w") as output:
         launcher = subprocess.Popen(scenario.command(gridcast, clients, folder),

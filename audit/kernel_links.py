@@ -77,7 +77,12 @@ class KernelLinks:
         for fault in faults:
             share = fault.get("share", 1)
             some = f"numgen random mod 10000 < {int(share * 10000)}"
-            harm = {"cut": "drop", "stall": "drop", "lose": f"{some} drop"}.get(fault["kind"])
+            harm = {
+                "cut": "drop",
+                "stall": "drop",
+                "lose": f"{some} drop",
+                "corrupt": f"meta length > 110 {some} @th,640,8 set 0x5a",
+            }.get(fault["kind"])
             if fault["kind"] == "slow_port":
                 rates[fault["nodes"][0], PORT] = int(self.nominal * share)
             for node, side in self._senders(fault):

@@ -166,14 +166,15 @@ def run(folder, command):
             merged.write(json.dumps(event) + "\n")
 
         def strike(at, kind, machine, seconds=None, **how):
+            """An `end_of_fault` names its fault by the time at which that began."""
+            event = {"time_ns": (now := time.monotonic_ns()), "event": kind, "machine": machine, **how}
             if kind == "end_of_fault":
                 endings.pop(how["of"])()
+                event["time_ns"] = time.monotonic_ns()
             elif end := getattr(machines[machine], kind)(**how):
-                endings[id(end)] = end
-                due.append((at + seconds, {"kind": "end_of_fault", "machine": machine,
-                                           "of": id(end)}))
-                return log({"time_ns": time.monotonic_ns(), "event": kind, "lasts": True})
-            log({"time_ns": time.monotonic_ns(), "event": kind})
+                endings[now], event["lasts"] = end, True
+                due.append((at + seconds, {"kind": "end_of_fault", "machine": machine, "of": now}))
+            log(event)
 
         running = True
         while running:

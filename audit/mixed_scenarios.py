@@ -147,6 +147,22 @@ def roving(seed: int) -> Scenario:
     return job
 
 
+def anyone(seed: int) -> Scenario:
+    """Each fault has victims of its own, if with those of the last 12 s it leaves a connected majority."""
+    dice = random.Random(f"anyone {seed}")
+    job, weights = _job("anyone", seed, dice, SHAPES[3:], seed % 2 == 1), {**NODES, "pause": 4}
+    faults, at, struck_at = FaultDice(job, dice), 2.0, dict[int, float]()
+    while at < 40:
+        faults.victims = dice.sample(faults.nodes, dice.choice((1, 1, 1, 2)))
+        away = {*faults.victims, *(node for node, then in struck_at.items() if then > at - 12)}
+        if 2 * len(away) < len(faults.nodes) and spare_links(dice, job, 0, away) is not None:
+            struck_at |= dict.fromkeys(faults.victims, at)
+            getattr(faults, *dice.choices(list(weights), list(weights.values())))(at)
+        at += dice.choice((0.002, 0.02, 0.26)) if dice.random() < 0.3 else dice.expovariate(1)
+    job.cut_off, job.faults = tuple(struck_at), job.faults + pause(41, 0.001, 0)
+    return job
+
+
 def spoiled(seed: int) -> Scenario:
     """Ranks that were started by hand get bytes changed, dropped and cut short, among other faults."""
     job = mixed(("harmless", "everything")[seed % 2], 2 * seed + 1)
@@ -273,6 +289,7 @@ LARGE: list[Scenario] = []
 DRAWN = (
     *(functools.partial(mixed, name) for name in MIXES),
     roving,
+    anyone,
     spoiled,
     calm,
     halves,

@@ -93,6 +93,7 @@ class Record:
         self.calm = Record(folder / "calm", scenario.without_faults()) if has_twin else None
         self.events = list(read_lines(folder / "events"))
         self.stops = list(read_lines(folder / "stops"))
+        self.kills = list(read_lines(folder / "kills"))
         self.calls = []
         self.lines = collections.defaultdict(list)  # The other lines, by event.
         for path in sorted(folder.glob("*.jsonl")):

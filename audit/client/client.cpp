@@ -283,6 +283,7 @@ int take_part(const Options& options, const std::string& rank) {
   while (std::filesystem::exists(path())) ++start;
   const int file = ::open(path().c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
   AuditLine{file, "started"};
+  if (std::stoi(rank) % options.number("ranks_per_node") != 0) count_borrowed_memory();
   gridcast::JoinOptions join;
   const std::string strike = options.text("strike." + rank + "." + std::to_string(start));
   if (!strike.empty()) join.settings["strike"] = strike;

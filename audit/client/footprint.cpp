@@ -22,6 +22,7 @@ namespace audit {
 namespace {
 
 std::array<std::atomic<void*>, 1024> borrowed_mappings;  // Read without the mutex.
+std::atomic<bool> counts_borrowed = false;
 std::mutex mutex;
 std::size_t borrowed = 0;
 std::size_t peak = 0;
@@ -55,6 +56,7 @@ bool replace_mapping(void* old, void* fresh) {
 }
 
 void borrow(void* start, std::size_t size) {
+  if (counts_borrowed) return;
   const std::lock_guard lock(mutex);
   if (!replace_mapping(nullptr, start)) return;  // It then counts as this process's own.
   note_peak();
@@ -66,6 +68,8 @@ void borrow(void* start, std::size_t size) {
 }
 
 }  // namespace
+
+void count_borrowed_memory() { counts_borrowed = true; }
 
 std::size_t peak_footprint() {
   const std::lock_guard lock(mutex);

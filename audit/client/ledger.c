@@ -29,6 +29,7 @@ static void note(const char* event, const int64_t* numbers, int count) {
 }
 
 static gridcast_status note_outcome(const char* event, gridcast_status status) {
+  if (status == GRIDCAST_REFUSED) printf("reason %s\n", gridcast_last_outcome()->reason);
   note(event, (int64_t[]){status, (int64_t)gridcast_last_outcome()->sequence}, 2);
   if (status == GRIDCAST_REFUSED) (void)fprintf(stderr, "%s\n", gridcast_last_outcome()->message);
   return status;

@@ -26,6 +26,7 @@ contains
   subroutine note_outcome(event, outcome)
     character(*), intent(in) :: event
     type(gridcast_outcome), intent(in) :: outcome
+    if (outcome%status == gridcast_refused) print '(2a)', "reason ", outcome%reason
     call note(event, [int(outcome%status, 8), outcome%sequence])
   end subroutine
 

@@ -40,6 +40,8 @@ def note_outcome(event: str, call: Callable[[], Any]) -> int:
         status, outcome = 0, call()
     except gridcast.Failure as failure:
         status, outcome = STATUSES.get(type(failure).__name__, -1), failure.outcome
+        if isinstance(failure, gridcast.Refused):
+            os.write(1, f"reason {outcome.reason}\n".encode())
     note(event, status, outcome.sequence)
     return status
 

@@ -29,7 +29,7 @@ class BadDisks(Operator):
         """Briefly, or else the run must go on without it, perhaps after a power cut."""
         self.see_it_recover()
         (host,) = self.holders()
-        self.note("bad_disk", machine=host.index)
+        self.note("bad_disk", machines=[host.index])
         mend = spoil(self.disk_of(host))
         self.let_pass((0, 0.3), (0.5, 4))
         if self.dice.random() < 0.4:
@@ -74,7 +74,7 @@ class BadDisks(Operator):
         self.see_it_recover()
         hosts = self.holders(self.dice.randint(2, len(self.hosts)))
         marks = [self.disk_of(host).with_suffix(".hangs") for host in hosts]
-        self.note("bad_disk")
+        self.note("bad_disk", machines=[host.index for host in hosts])
         self.note("freeze")
         for mark in marks:
             mark.touch()

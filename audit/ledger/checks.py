@@ -1,6 +1,7 @@
 """One function for each promise."""
 
 import functools
+import re
 from collections.abc import Hashable, Iterator
 
 import numpy as np
@@ -55,10 +56,13 @@ def same_bits(record: LedgerRecord) -> Breaches:
             yield f"{entry} differ from {other}"
 
 
-def _a_disk_is_bad(record: LedgerRecord, time: int) -> bool:
-    """Or was, and the run has not yet flushed twice since."""
-    bad, good = (_times_of(record, event=event) for event in ("bad_disk", "good_disk"))
-    return sum(each < time for each in bad) > sum(each < time for each in good)
+def _blames_a_bad_disk(record: LedgerRecord, entry: Entry) -> bool:
+    """Or one that was bad, if the run has not yet flushed twice since."""
+    bad = []
+    for line in (each for each in record.story if each["event"] in ("bad_disk", "good_disk")):
+        bad = line.get("machines", []) if line["time"] < entry.time else bad
+    named = set(map(int, re.findall(r"/disk(\d+)\b", entry.reason)))
+    return entry.event in ("saved", "flushed") and bool(named) and named <= set(bad)
 
 
 def one_outcome(record: LedgerRecord) -> Breaches:
@@ -71,7 +75,7 @@ def one_outcome(record: LedgerRecord) -> Breaches:
             other = first.setdefault((entry.attempt, event, number), entry)
             if other.numbers != entry.numbers:
                 yield f"{entry} gave {status}, and {other} {other.numbers[0]}"
-            if status == REFUSED and event != "stepped" and _a_disk_is_bad(record, entry.time):
+            if status == REFUSED and _blames_a_bad_disk(record, entry):
                 continue
             if status not in (0, RESTORE_NEEDED, NO_CHECKPOINT, MISMATCH * (entry.time > end)):
                 yield f"{entry} gave {status}"

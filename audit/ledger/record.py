@@ -11,6 +11,8 @@ chain names one whole history. Odd steps are batches. A line is EVENT TIME STEP 
     halo                              what came from each side
     stepped saved flushed restored    the status as in C, and the call's number
     finished                          nothing. The rank is about to exit with 0.
+
+Before a refusal comes a line with the word `reason` and its text.
 """
 
 import collections
@@ -34,6 +36,7 @@ class Entry:
     rank: int
     sent: int  # The latest nonce, which is the time at which the step began.
     nonces: tuple[int, ...]  # Those that were gathered last.
+    reason: str  # Of the latest refusal.
 
     @property
     def attempt(self) -> str:
@@ -53,15 +56,19 @@ class LedgerRecord:
             entries.sort(key=lambda entry: entry.time)
 
     def _add_life(self, path: Path) -> None:
-        rank, sent = -1, 0
+        rank, sent, reason = -1, 0, ""
         nonces: tuple[int, ...] = ()
         for line in path.read_text().split("\n")[:-1]:  # A SIGKILL may cut the last one short.
             event, *words = line.split()
+            if event == "reason":
+                reason = " ".join(words)
+                continue
             time, step, chain, *numbers = map(int, words)
             rank = numbers[0] if event == "joined" else rank
             sent = numbers[0] if event == "sent" else sent
             nonces = tuple(numbers[2::4]) if event == "gathered" else nonces
-            entry = Entry(event, time, (step, chain), tuple(numbers), path.name, rank, sent, nonces)
+            head = step, chain
+            entry = Entry(event, time, head, tuple(numbers), path.name, rank, sent, nonces, reason)
             self.entries[event].append(entry)
 
     def good(self, event: str) -> list[Entry]:

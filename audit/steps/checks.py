@@ -4,6 +4,7 @@ import collections
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from signal import SIGKILL, SIGTERM
 
+from .evictions import evictions_have_a_cause
 from .jobs import Line, StepRecord, where
 from .model import Model
 
@@ -298,6 +299,7 @@ CHECKS = (
     batch_is_one_collective,
     spoiled_batches_fail,
     only_due_errors,
+    evictions_have_a_cause,
     always_whole,
     nobody_runs_ahead,
     restored_as_saved,

@@ -92,6 +92,8 @@ FORGERIES: tuple[tuple[Callable[[StepRecord], Iterator[str]], Forgery], ...] = (
     (checks.spoiled_batches_fail, _set("batch", {"error": "refused"}, culprits=())),
     (checks.only_due_errors, _set("saved", GOOD, error="membership_changed", reason="")),
     (checks.only_due_errors, _set("flushed", GOOD, error="moved", reason="")),
+    (checks.evictions_have_a_cause, _set("batch", GOOD, error="evicted")),
+    (checks.evictions_have_a_cause, _set("batch", GOOD, error="isolated")),
     (checks.always_whole, _set("batch", GOOD, members=(0,))),
     (checks.nobody_runs_ahead, _set("probe", {}, error="none")),
     (checks.nobody_runs_ahead, _forget_the_restores),

@@ -93,8 +93,8 @@ class StepRecord:
         self.lives: dict[tuple[int, ...], list[Line]] = collections.defaultdict(list)
         self.events: list[Line] = []
         self.endings: list[object] = []
-        for attempt in range(len(scenario.earlier) + 1):
-            here = folder / str(attempt)
+        self.folders = [folder / str(attempt) for attempt in range(len(scenario.earlier) + 1)]
+        for attempt, here in enumerate(self.folders):
             self.endings.append(json.loads((here / "ending").read_text()))
             self.events += [*read_lines(here / "events"), *read_lines(here / "commands")]
             for path in here.glob("*.jsonl"):

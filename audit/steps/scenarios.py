@@ -191,7 +191,7 @@ def homecomings(seed: int) -> StepJob:
     job.commands = tuple((at, node, 1) for node in retirees)
     moments = ("frozen", "accepted", "installed")
     job.strikes = {struck_one: kills(*(f"{x}:{dice.randint(2, 6)}" for x in 2 * moments))}
-    job.strikes_may_lapse = True
+    job.prodded = others[0]
     for turn in range(6):
         at, row = 2.5 + 2.5 * turn, dice.randrange(4)
         job.faults += restart(at, *[x for x in others if x // 5 == row][: dice.randint(2, 4)])
