@@ -38,6 +38,10 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model backups 1)
   add_test(NAME model.ASnapshotAloneTakesNoRunBack
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model backups 3)
+  if(NOT GRIDCAST_SANITIZE)  # It takes minutes, and sanitizers do not change it.
+    add_test(NAME model.ABackupFromAnyTimeTakesNoRunBack
+             COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model backups 2)
+  endif()
   add_test(NAME model.DisksThatBelongToMachinesLoseNothingAndBeginNoAttemptInVain
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model seats 3 2 1 1 1)
   add_test(NAME model.AnAttemptHasOneFirstMapThoughItLacksANode

@@ -58,7 +58,7 @@
 // `last` is the newest of its sets.
 typedef Record { byte stamp; byte checkpoint; byte sets; byte last }
 // Checkpoint 0 may also stand for none, and disks then join as each attempt begins.
-bool begins_empty;
+bool begins_empty, had_one_voter;
 #define HAS_PARTS (!begins_empty || own.checkpoint != 0)
 #define STAMP(call) (8 * self + (call))
 #define COPY(to, from) \
@@ -154,6 +154,8 @@ proctype backup() {
     COPY(old, record[disk]); old_claim = claim[disk]; old_parts = parts[disk]; old_named = named[disk]
   }
   atomic {
+    // No other disk knows what an only voter has confirmed, so its backup cannot be told from a move.
+    !(disk == 3 && had_one_voter) ->
     powerless = started; lost = 1 << disk;
     COPY(record[disk], old); claim[disk] = old_claim; parts[disk] = old_parts; named[disk] = old_named;
     if :: BACKUPS == 3 -> snapshots = lost :: else -> copies = lost fi
@@ -177,8 +179,7 @@ proctype attempt(byte self) provided (!HAS(powerless, _pid)) {
     own.stamp = STAMP(0);
     if
     :: !HAS_PARTS -> own.last = reach
-    // Partners share disk 3. A backup of an only voter cannot be told from a move.
-    :: !HAS_PARTS && reach == 1 && !BACKUPS -> own.last = 5
+    :: !HAS_PARTS && reach == 1 -> own.last = 5; had_one_voter = BACKUPS > 0  // Partners share disk 3.
     :: else
     fi;
     newest_named = 0
