@@ -338,7 +338,7 @@ def claims_hold(record):
 
 def _named_an_early_death(record: Record, end: dict[str, int]) -> bool:
     """Whether a kill before a join made this process give up, and it named one that was missing."""
-    per_node, names = record.scenario.ranks_per_node, []
+    names = []
     for death in (each for each in record.events if "early" in each):
         if death["early"] == "founder" and end["start"] == 0:
             names.append(f"node {death['node']} was replaced before the run had begun")
@@ -346,7 +346,7 @@ def _named_an_early_death(record: Record, end: dict[str, int]) -> bool:
                     and each["time_ns"] < end["time_ns"] and each["node"] != end["node"]}
             names.append(f"the first map still lacks [^:]*node ({'|'.join(gone)}) at")
         if (death["node"], death["start"]) == (end["node"], end["start"]):
-            names.append(rf"\b{death['process']}\b" if death["process"] % per_node else "leader")
+            names.append(rf"waited in vain for .*\b{death['process']}\b")
     return any(re.search(name, line["message"]) for name in names for line in record.lines["refused"]
                if end["code"] == 1 and line["life"] == (end["process"], end["start"], 0))
 

@@ -58,7 +58,7 @@ def same_bits(record: LedgerRecord) -> Breaches:
 
 def _blames_a_bad_disk(record: LedgerRecord, entry: Entry) -> bool:
     """Or one that was bad, if the run has not yet flushed twice since."""
-    bad = []
+    bad: list[int] = []
     for line in (each for each in record.story if each["event"] in ("bad_disk", "good_disk")):
         bad = line.get("machines", []) if line["time"] < entry.time else bad
     named = set(map(int, re.findall(r"/disk(\d+)\b", entry.reason)))
