@@ -48,14 +48,10 @@ function(gridcast_tests name)
   gridcast_precompiled(test ${name}_tests)
   target_compile_options(${name}_tests PRIVATE $<$<CONFIG:Release>:-O1>)  # It compiles sooner.
   set(label whole)
-  set(seconds 900)
   if(tests_QUICK)
     set(label quick)
     add_dependencies(quick_tests ${name}_tests)
-    if(GRIDCAST_SANITIZE)
-      set(seconds 1800)  # One simulated schedule then computes for 8 minutes.
-    endif()
   endif()
   gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       NO_PRETTY_VALUES DISCOVERY_TIMEOUT 300 PROPERTIES TIMEOUT ${seconds} LABELS ${label})
+                       NO_PRETTY_VALUES DISCOVERY_TIMEOUT 300 PROPERTIES TIMEOUT 900 LABELS ${label})
 endfunction()
