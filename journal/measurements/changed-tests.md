@@ -78,7 +78,7 @@ A fourth check read two more. The audit's two stages (`06a0eb2e`) are as strict:
 ## Which loosened tests were put back
 
 At `b901ad5f`, a review found these 18 changes neither as strict, sound nor restored. An independent check, by a model that wrote none of them, read each at `38056d3d`.
-**Five are restored, two partly, and eleven are not.** It did not rerun the workloads and seeds that first failed.
+**Five are restored, two partly, and eleven are not.** It did not rerun the workloads and seeds that first failed. The [last section](#putting-the-rest-back) has what was done since.
 
 | commit | what was loosened | restored? |
 | --- | --- | --- |
@@ -160,3 +160,33 @@ The rest:
 
 `fortran_has_no_variable_that_threads_would_share` failed on the variables that track OpenMP's locks. An independent check found each of them safe, but the first new list of exceptions looser,
 since it had a pattern. As that check advised, the list now gives each variable's file, and their number.
+
+## Putting the rest back
+
+This is by the model that made the changes, so it holds no verdict.
+
+| what was loosened | what was done | what the old test gave |
+| --- | --- | --- |
+| Disks that pause at the start may skip | The skip is gone. The pause ends 5 s after the case is staged, as before, but a timer ends it after 10 s in all. | |
+| `memory_is_bounded` | A rank that does not lead subtracts nothing. A leader still subtracts what it has borrowed at the peak. | |
+| A trial kills a holder for good | That is gone. [A restart waits for a takeover that is due](../bugs/test-of-takeovers-may-see-none.md), for 6 s at most. | |
+| No founder is killed | Kills keep their times again. A process may then exit with 1 only from its first `join()`, naming the replaced node or one that had ended. All must give up by themselves, and the job must run once all are started again. | 5 of 24 `mixed-edges` failed. Founders gave up, as promises 7 and 9 demand. Where each was restarted alone, it made others give up: three jobs did not end in 3 minutes. |
+| The strikes of `steps-homecomings` may lapse | The job waits for all six. After its faults, a node is killed again and again until their points have come. | |
+| A rank that dies before it has joined takes its node along | The driver kills no sibling. They must give up within `start-timeout` and name that rank, and the node must come back. Only such a job, or one that lost a founder, gets those 120 s more. | It allowed 60 s for a wait that the settings make 120 s. |
+| A protected buffer crashes its rank | A test demands the message again. | [It fails, and is marked](../bugs/protected-buffer-gets-no-message.md). |
+| No corruption by the kernel | The rule and the draws are back. Such a job needs root, as it did. | |
+| Fewer victims | `mixed-anyone-*` draws victims at each fault, whenever a majority is left. | |
+| Departures with spares | Each spends a fault of the rank's own holder. One whose holder wrote nothing needs a fault of a process with no other rank. Those who stay must be half or more, with all spares counted for them. The benchmark's histories do not give the number of spares, so they lack that last check. | 3,000 schedules pass. |
+| The drop-in covers less of TCP | Each test of `drop_in_test.py` with real links runs over memory and then over TCP. Emulated links were always memory. | It passes. |
+| An allreduce beside idle spares | With no elements left over, each node's bytes are equal, or without routers their sorted list. At the old length they are within 96 bytes. Totals are equal, and the fullest port is no fuller. | Left-over elements, and without routers a ring's lighter place, fall to other nodes. Nothing promises which. |
+| Twice the time under sanitizers | It is 900 s again. | The longest test known took 362 s of CPU, and 487 s at a load of 90. |
+| A broadcast's packets | A sum's need 200 kB again, and those for a given rate under 100 kB. A broadcast's must be the rule's 147.8 kB, within rounding. | A broadcast has 147,840 bytes, and never had 200 kB. |
+| An untimed barrier after a restore | It is timed. No figure was measured again. | |
+| Two timings of stops, and one of patience | They are 1 s and 10 s again. | They pass. |
+| Four tests of `Checkpoints` | Three run with and without the barrier, as `CheckpointsAfterADeath`. The fourth's old workload is `StartingOverUnasked`. | Three pass. [One fails, and is marked](../bugs/death-is-told-again-after-starting-over.md). |
+| `PartForms` | Eight cases of typed and untyped, blocking and not: only a save as bytes may be read as another type. The bytes are checked. | It demanded borrowed types, which [were a bug](../bugs/request-to-save-goes-by-the-last-form.md). |
+| `GoingBack`, with one place | Each rank must get exactly one `restore_needed`, from its first call after the restore. | It demanded none, where the manual now promises that one. |
+| Any `reads-input-*` | The mark must say that the input was read. | |
+| `disks.pml` with backups | A disk may become the only voter. Only that disk's own backup is left out. `backups 2` is in CI. End states are still not checked. | Spin finds a run that goes back, once an only voter is replaced by its backup. No other disk knows of what was lost. |
+| Seed 9002002320 | It is `SeededSchedule.ReopensAChildOfAClosedParent`. | It passes. |
+| The audit's named runs | CI plays one job of each of five families, with real timeouts. `ledger-wide-*` stays out. | |

@@ -2,7 +2,7 @@
 
 An independent check, by a model that wrote none of it, read `audit/excuses.py` at `bf388af6` against the promises as they stood at `b901ad5f`.
 It also gave 14 made-up records of one eviction on 4x4 to `excuses_lapse` and `short_faults_evict_nobody`. "Passes" means that both accepted the record.
-No code was changed, so **the excuses that are too wide are still there**.
+The table is of that commit. [What was changed since](#what-was-narrowed) follows it.
 
 `only_delays` narrows them all: only a node that its scenario kills or lists as cut off may be left out. But such a node may then be left out at any time.
 
@@ -21,3 +21,26 @@ No code was changed, so **the excuses that are too wide are still there**.
 | An excuse lasts until the node begins a successful call on the world, 1 s or more after the fault. | Yes: a vote from that time may still bind a leader. | Yes |
 
 The jobs of `audit/steps` and `audit/ledger` do not use this file. They accept `evicted` and `isolated` without asking for a cause.
+
+## What was narrowed
+
+This is by the model that made the changes, so it holds no verdict. `audit/excuses_test.py` forges a record that must pass, and one that must not, for each of the rows but that of `audit/steps`, which has two forgeries of its own.
+
+| excuse | now |
+| --- | --- |
+| A pause, cut or stall | It must last for over two thirds of the job's own `suspicion-timeout`, and to within 1 s of it. Breaks do not count, and one of two heartbeats begins the count again. With `evict-silent` off it excuses nothing. |
+| `heartbeat` and `suspicion-timeout` are both set | No exception is left. |
+| A stopped process | Only a leader counts. The record has the process, and the time of the signal. For a named point it has the time of the last look before it. |
+| Slow, lossy, damaging or flapping links | They excuse nothing. |
+| A machine's fault | The log has the machine, the sender and the end. A freeze hides that machine's nodes, and a path that loses all packets cuts its links. A lost machine's nodes are dead. Nothing else counts. |
+| Absent nodes | A death counts from its kill or its logged end. An eviction counts from the first change of members after that node's last success. Nodes that were gone before the last success are not in the map. The absence must last as long as a cut. |
+| An abandoned call | It must be of that incarnation. |
+| A death up to 1 s later | A kill must be on record before the eviction, or the scenario must have the process end itself. |
+| `isolated` | The node must have run without a majority for 0.9 of `isolation-timeout`, in one stretch since its last success. |
+| Any eviction in `audit/steps` | The same rules hold. That client writes only outcomes, so faults count from one success earlier. |
+| The ledger's refusal while a disk is bad | It must be of a save or a flush, and its reason must name that disk and no other. A refused restore is never excused. |
+
+The new rules were held to 58 real jobs with 858 faults, most of them at a load of 60 to 90 on 32 cores, and objected to none.
+One of those, `chaos-3`, breached `no_hang`, whose rule is as before: it was still computing 60 s after its faults. Its timeout is 400 ms, and the host had stopped a node for 3.3 s.
+
+**Still wide.** `audit/ledger` asks no cause for an eviction. A time in which no side had a majority excuses any node. A cut of one direction counts as a cut of both.
