@@ -340,7 +340,7 @@ def _named_an_early_death(record: Record, end: dict[str, int]) -> bool:
     """Whether a kill before a join made this process give up, and it named one that was missing."""
     names = []
     for death in (each for each in record.events if "early" in each):
-        if death["early"] == "founder" and end["start"] == 0:
+        if death["early"] == "founder" and end["start"] == int(end["node"] == death["node"]):
             names.append(f"node {death['node']} was replaced before the run had begun")
             gone = {str(each["node"]) for each in record.events if each["event"] == "end"
                     and each["time_ns"] < end["time_ns"] and each["node"] != end["node"]}
