@@ -190,3 +190,5 @@ This is by the model that made the changes, so it holds no verdict.
 | `disks.pml` with backups | A disk may become the only voter. Only that disk's own backup is left out. `backups 2` is in CI. End states are still not checked. | Spin finds a run that goes back, once an only voter is replaced by its backup. No other disk knows of what was lost. |
 | Seed 9002002320 | It is `SeededSchedule.ReopensAChildOfAClosedParent`. | It passes. |
 | The audit's named runs | CI plays one job of each of five families, with real timeouts. `ledger-wide-*` stays out. | |
+
+The jobs that first failed were played once each, and pass: `mixed-restarts-250203`, `mixed-restarts-250215`, `steps-homecomings-250002` and `wiring-settled-200201`. A seed does not repeat a job's timing.
