@@ -426,6 +426,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Ranks that leave wait for no restart](bugs/leavers-wait-for-no-restart.md)
 - [Rank 0 stays away from its only whole file](bugs/rank-0-stays-away-from-its-only-whole-file.md)
 - [A skipped call blames a hidden barrier](bugs/skipped-call-blames-a-hidden-barrier.md)
+- [A death is told again after the ranks have started over](bugs/death-is-told-again-after-starting-over.md)
+- [A rank with a protected buffer dies with no message](bugs/protected-buffer-gets-no-message.md)
 
 ### C, Fortran and Python
 
@@ -480,6 +482,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A spare forgets how Python reads lines](bugs/spare-forgets-how-python-reads-lines.md)
 - [A stop at a checkpoint raises SystemError in Python's `finally`](bugs/stop-breaks-pythons-tuples.md)
 - [A row's sum after Fortran's begin_batch() stops the survivors](bugs/fortran-row-sum-in-a-begun-batch-stops-survivors.md)
+- [A module that was loaded after `join()` was not compared](bugs/late-module-is-not-compared.md)
 
 ### The MPI drop-in
 
