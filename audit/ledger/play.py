@@ -39,7 +39,9 @@ def play(job: LedgerJob, gridcast: Path, clients: Path, folder: Path) -> None:
         module = next(gridcast.parents[1].glob("**/gridcast/__init__.py"))
         variables["PYTHONPATH"] = module.parents[1]
     subprocess.run(
-        ["unshare", "-rnm", sys.executable, "-B", "-m", "ledger.play"],
+        ["unshare", "-rnm", "setpriv", "--pdeathsig=KILL", sys.executable, "-B", "-m", "ledger.play"],
+        # Frozen machines would get SIGHUP if the caller's process group were orphaned.
+        start_new_session=True,
         input=pickle.dumps((job, folder, list(map(str, words)))),
         env=os.environ | {name: str(value) for name, value in variables.items()},
         cwd=HERE.parent,
