@@ -17,15 +17,13 @@ A writer sends a dropped packet again and keeps its window, so the relay stays f
 (`crowd_of()` in `plan/exchange/exchange_planner.cpp`). The relay's bound is as it was. The first and third rows then sent nothing again, and the third took 3 s for 26, in one run each.
 It costs such exchanges smaller packets, and so more processor time.
 
-**Still open.** No plan knows of other calls, or of others' trades in a pattern that is not whole. One run each, on a busy host:
+Where a node knows only its own trades, one of h hops takes it that 2(h-1) nodes each send as much as the busiest across one relay (`senders_across_a_relay()`). Both ends can work that out.
+The third row with no name had sent five times all again, in 8.4 s, and now sent nothing again, in 3 s, in one run each. Five simulated all-to-alls took 0 to 1.1% longer.
 
-| | seconds, without the bound | now | sent again, at most |
-| --- | --- | --- | --- |
-| the second row | not run again | 13 | 0.9 times all |
-| the third, with no name | 2.8 | 8.4 | five times all |
-| an all-to-all on 1x32, blocks of 500 kB | 3.3 | 6.5 | 1.1 times all |
+**Still open.** No plan knows of other calls: the second row, simulated, sends 12% again. The estimate knows nothing of cuts: 4x4 with three sent 16% again, with no name.
+And a window holds a packet at least, so enough trades still fill a relay.
 
 **Not built.** To drop only for a next hop that stands still would let a busy relay exceed the manual's 8 MiB. To halve a window on each `resend` comes after the first windows have been dropped,
 and below half a window the reader gives no credit, so it needs a new message.
 
-**Test.** `jobs.ABusyRelay.passes_long_messages_once`, beside its control. `passes_long_messages_once_if_their_pattern_has_no_name` shows what is open.
+**Test.** `jobs.ABusyRelay.passes_long_messages_once`, beside its control. `passes_long_messages_once_if_their_pattern_has_no_name` failed before too. `passes_long_messages_once_if_they_are_of_several_calls` shows what is open.

@@ -7,6 +7,7 @@ A node sent 47% of its bytes again on a 2x16 mesh with one cut, and 69% on 4x4 w
 
 **Cause,** by reading. `crowd_of()` counts the bytes on a whole grid's plain routes, and not on those that the map leaves.
 
-**Fix.** None yet.
+**Fix.** `crowd_on()` also counts them on the routes that were chosen for the call's first map, and the fuller count sets the windows. A cut in the middle of a call changes only later calls' windows.
+It costs such exchanges smaller packets.
 
-**Test.** `jobs.ARelayBesideCuts.passes_long_messages_once`, a known issue, beside its control.
+**Test.** `jobs.ARelayBesideCuts.passes_long_messages_once`, beside its control.

@@ -24,15 +24,28 @@ class ABusyRelay(JobTest):
 
     # journal/bugs/a-busy-relay-drops-data.md
     @unsanitized
+    def test_passes_long_messages_once_if_their_pattern_has_no_name(self) -> None:
+        self.exchange(1_000_000, name="", grid="1x32")
+
+    def most_sent_again(self, calls: int) -> int:
+        job = self.spawn(self.program("far_peers_at_once"), calls)
+        if job.exit_code() != 0:
+            raise CannotRun(job.output())
+        return max(map(int, re.findall(r"sent (\d+)% again", job.output())))
+
+    # journal/bugs/a-busy-relay-drops-data.md
+    @unsanitized
     @known_issue(
         "delay",
-        trigger="Many long messages cross one node, as on a long mesh: of an all-to-all, of several calls at once, "
-                "or of a pattern with no name or over 32 peers a node.",
+        trigger="Many long messages cross one node: of several calls at once, or, beside cuts or on a very long "
+                "mesh, of an all-to-all or a pattern with no name.",
         effect="Some are dropped and sent again, and the call can take three times as long.",
         way_round="Name the pattern, and trade with fewer far peers at once.",
     )
-    def test_passes_long_messages_once_if_their_pattern_has_no_name(self) -> None:
-        self.exchange(1_000_000, name="", grid="1x32")
+    def test_passes_long_messages_once_if_they_are_of_several_calls(self) -> None:
+        if self.most_sent_again(1) > 10:
+            raise CannotRun("even one call fills the relay")
+        self.assertEqual(self.most_sent_again(4), 0)
 
 
 if __name__ == "__main__":

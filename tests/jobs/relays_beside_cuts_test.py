@@ -1,7 +1,7 @@
 """Next to nothing is sent twice through a relay that cuts have made the bottleneck."""
 import re
 
-from harness import CannotRun, JobTest, known_issue, main, unsanitized
+from harness import CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -17,11 +17,6 @@ class ARelayBesideCuts(JobTest):
         self.exchange()
 
     # journal/bugs/a-relay-beside-cuts-drops-data.md
-    @known_issue(
-        "delay",
-        trigger="Cut links lead a named pattern's long messages through one node.",
-        effect="Some are dropped and sent again, in every exchange.",
-        way_round="Trade with fewer far peers at once.")
     def test_passes_long_messages_once(self) -> None:
         for _ in range(12):  # On a busy host, the senders may be slower than the relay.
             self.exchange("--cut", "4-8,5-9,6-10")

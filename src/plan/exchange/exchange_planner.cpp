@@ -37,12 +37,23 @@ std::size_t farthest_hops(const Shape& shape, const Trades& trades) {
   return hops;
 }
 
+bool may_fill_a_relay(const Problem& problem) {
+  return static_cast<double>(problem.bytes) * static_cast<double>(problem.trades->count) >
+         kRelayRoom;
+}
+
+bool needs_a_relay(const Map& map, const Trade& trade) {
+  const auto joins_them = [&](Direction link) {
+    return map.shape().neighbour(trade.from, link) == trade.to && !map.is_cut(trade.from, link);
+  };
+  return trade.from != trade.to && std::ranges::none_of(kDirections, joins_them);
+}
+
 // The most bytes that cross one node on plain routes, which are the same on every map. Nothing if
 // they fit its room, or are not known.
 std::optional<double> crowd_of(const Shape& shape, const Problem& problem) {
   const Trades& trades = *problem.trades;
-  if (!trades.is_whole || static_cast<double>(problem.bytes * trades.list.size()) <= kRelayRoom)
-    return std::nullopt;
+  if (!trades.is_whole || !may_fill_a_relay(problem)) return std::nullopt;
   std::vector<double> crossing(static_cast<std::size_t>(shape.rows) * shape.columns);
   for (const Trade& trade : trades.list) {
     NodeId node = trade.from;
@@ -58,9 +69,40 @@ std::optional<double> crowd_of(const Shape& shape, const Problem& problem) {
   return most > kRelayRoom ? std::optional(most) : std::nullopt;
 }
 
+// The same on the routes that were chosen for a map, whose damage may lead them all one way.
+std::optional<double> crowd_on(const TradeRoutes& routes, const Map& map, const Problem& problem) {
+  const Shape& shape = map.shape();
+  std::vector<double> crossing(static_cast<std::size_t>(shape.rows) * shape.columns);
+  for (std::size_t number = 0; number < problem.trades->list.size(); ++number) {
+    const Trade& trade = problem.trades->list[number];
+    if (!needs_a_relay(map, trade)) continue;
+    double parts = 0;
+    for (const SplitPath& path : routes.of(number)) parts += static_cast<double>(path.parts);
+    for (const SplitPath& path : routes.of(number)) {
+      take_steps(path.route.hops() / 4);
+      const double elements = static_cast<double>(trade.elements * path.parts) / parts;
+      NodeId node = trade.from;
+      path.route.all_hops([&](Direction hop) {
+        node = shape.neighbour(node, hop).value();
+        if (node != trade.to) crossing[index(node)] += elements;
+        return true;
+      });
+    }
+  }
+  const double most = std::ranges::max(crossing) * static_cast<double>(problem.unit);
+  return most > kRelayRoom ? std::optional(most) : std::nullopt;
+}
+
+// Where others' trades are not known: how many nodes would send across one relay, if all their
+// trades had so many hops. They lie on both sides of it, less than that far away.
+double senders_across_a_relay(const CommTopology& topology, const Trades& trades,
+                              std::size_t hops) {
+  return static_cast<double>(std::min<std::size_t>(
+      {2 * (std::max<std::size_t>(hops, 2) - 1), topology.members.size(), trades.count}));
+}
+
 // A window holds a packet at least, so that must fit the longest trade's share of a relay.
-double largest_packet_in_crowd(const Shape& shape, const Problem& problem) {
-  const std::optional<double> crowd = crowd_of(shape, problem);
+double largest_packet_in_crowd(const Problem& problem, std::optional<double> crowd) {
   if (!crowd) return static_cast<double>(problem.bytes);
   const Trade longest = std::ranges::max(problem.trades->list, {}, &Trade::elements);
   const auto bytes = static_cast<double>(longest.elements * problem.unit);
@@ -78,7 +120,8 @@ std::size_t most_senders(const TradeRoutes& routes) {
 }
 
 // If no packet is held up at more than so many `hops`.
-Cost cost_of(const CommTopology& topology, const Problem& problem, std::size_t hops) {
+Cost cost_of(const CommTopology& topology, const Problem& problem, std::size_t hops,
+             std::optional<double> crowd) {
   const Trades& trades = *problem.trades;
   const auto bytes = static_cast<double>(problem.bytes);
   const Map& map = topology.map;
@@ -89,7 +132,7 @@ Cost cost_of(const CommTopology& topology, const Problem& problem, std::size_t h
           .depth = static_cast<double>((waits_at_port ? 3 : 0) + hops),
           .hidden_depth = has_detours ? kPacketsOnDetours : 0,
           .largest_packet = std::min({bytes, packet_within(largest_window(trades), problem),
-                                      largest_packet_in_crowd(map.shape(), problem)})};
+                                      largest_packet_in_crowd(problem, crowd)})};
 }
 
 // Each relay holds a few of a trade's packets, and a detour may go round the whole grid.
@@ -139,7 +182,7 @@ struct Unrouted {
 };
 
 Unrouted lanes_of(const CommTopology& topology, const Problem& problem, const Cost& cost,
-                  NodeId member) {
+                  std::optional<double> crowd, NodeId member) {
   const Trades& trades = *problem.trades;
   Unrouted made{empty_program(topology, problem, cost)};
   Program& program = made.program;
@@ -152,13 +195,16 @@ Unrouted lanes_of(const CommTopology& topology, const Problem& problem, const Co
   Range written = read;
   take_steps(trades.list.size() / 4);
   const Shape& shape = topology.map.shape();
-  const std::optional<double> crowd = crowd_of(shape, problem);
   for (std::size_t number = 0; number < trades.list.size(); ++number) {
     const Trade& trade = trades.list[number];
     if ((trade.from == member) == (trade.to == member)) continue;
     const std::size_t bytes = trade.elements * problem.unit;
     std::size_t window = window_for(topology, trades, trade, program.packet_bytes);
-    if (crowd && fewest_hops(shape, trade.from, trade.to) > 1)
+    if (!trades.is_whole) {
+      crowd = static_cast<double>(problem.bytes) *
+              senders_across_a_relay(topology, trades, fewest_hops(shape, trade.from, trade.to));
+    }
+    if (crowd && *crowd > kRelayRoom && needs_a_relay(topology.map, trade))
       window = window_in_crowd(window, static_cast<double>(bytes) / *crowd, program.packet_bytes);
     if (trade.from == member) {
       read = {read.end(), bytes};
@@ -304,8 +350,8 @@ void send_far_trades_first(Program& program, const CommTopology& topology, NodeI
 
 Program ExchangePlanner::program(const CommTopology& first, const CommTopology& topology,
                                  const Problem& problem, NodeId member) {
-  const auto [cost, routed_packet_bytes] = sizing_for(first, problem);
-  Unrouted made = lanes_of(first, problem, cost, member);
+  const auto [cost, crowd, routed_packet_bytes] = sizing_for(first, problem);
+  Unrouted made = lanes_of(first, problem, cost, crowd, member);
   Program& program = made.program;
   if (problem.trades->is_whole) {
     const Latest& latest = routes_for(topology, problem, routed_packet_bytes);
@@ -334,15 +380,23 @@ ExchangePlanner::Sizing ExchangePlanner::sizing_for(const CommTopology& topology
                                                     const Problem& problem) {
   const Trades& trades = *problem.trades;
   const std::size_t hops = farthest_hops(topology.map.shape(), trades);
-  Sizing sizing{cost_of(topology, problem, hops)};
+  const std::optional<double> plain_crowd = crowd_of(topology.map.shape(), problem);
+  Sizing sizing{cost_of(topology, problem, hops, plain_crowd), plain_crowd};
   if (!trades.is_whole) return sizing;
   const Program relayed = empty_program(topology, problem, sizing.cost);
   sizing.routed_packet_bytes = relayed.packet_bytes >> relayed.halvings;
+  if (may_fill_a_relay(problem)) {
+    const TradeRoutes& routes = routes_for(topology, problem, sizing.routed_packet_bytes).routes;
+    sizing.crowd = std::max(plain_crowd, crowd_on(routes, topology.map, problem));
+    sizing.cost = cost_of(topology, problem, hops, sizing.crowd);
+  }
   if (hops <= kNearHops || !topology.may_borrow()) return sizing;
   const Latest& latest = routes_for(topology, problem, sizing.routed_packet_bytes);
   // A trade that is split needs its small packets, to share them out evenly.
-  if (latest.routes.paths.size() == trades.list.size())
-    sizing.cost = cost_of(topology, problem, std::clamp(latest.most_senders, kNearHops, hops));
+  if (latest.routes.paths.size() == trades.list.size()) {
+    sizing.cost =
+        cost_of(topology, problem, std::clamp(latest.most_senders, kNearHops, hops), sizing.crowd);
+  }
   return sizing;
 }
 

@@ -43,6 +43,7 @@ class ExchangePlanner {
   };
   struct Sizing {
     Cost cost;                            // It sets the packets' size.
+    std::optional<double> crowd;          // The bytes that cross the fullest relay, if too many.
     std::size_t routed_packet_bytes = 0;  // The size that routes are chosen for.
   };
 
