@@ -14,6 +14,7 @@ layer is the host's.
 
 None yet, but `MPI_Init` now says so, and names the order of loading that works. Starting the drop-in after such a layer's
 `MPI_Init` was not tried: it would miss the frees of communicators and operations that the layer passes on.
+Any collective that the layer wraps would still go to the host, and then in silence. To reach those the drop-in would have to replace `dlsym` for the whole process, which was judged riskier than the bug.
 The change that brought this stays, since it ended a wrong sum.
 
 ## Test

@@ -38,11 +38,6 @@ class DropIn(JobTest):
         self.assertEnds(self.scene("worker_at_exit"))
 
     # journal/bugs/mpich-loses-a-delete-callbacks-error.md
-    @known_issue(
-        "wrong report",
-        trigger="Under the drop-in for MPICH, a delete callback fails.",
-        effect="`MPI_Comm_free` succeeds.",
-        way_round="Have the callback record its failure.")
     def test_a_delete_callbacks_error_is_returned_under_mpich(self):
         def output(*variables):
             job = self.spawn("mpirun.mpich", "-n", 1, "env", "GRIDCAST_GRID=1x1", "GRIDCAST_SUMMARY=1", *variables,
@@ -123,12 +118,6 @@ class DropIn(JobTest):
         return job
 
     # journal/bugs/mpi-lone-sum-hangs-on-a-split-node.md
-    @known_issue(
-        "hang or refusal",
-        trigger="Under the drop-in, a node's ranks are on two machines, and the program relies on "
-                "leaving a short `MPI_Reduce` early.",
-        effect="It hangs. The standard allows that, but Open MPI and MPICH run it.",
-        way_round="Keep a node's ranks on one machine.")
     def test_a_short_reduce_may_be_left_early_where_a_nodes_ranks_are_on_two_machines(self):
         host = self.scene("short_reduce_is_left_early", drop_in=False, ranks=8)
         if host.exit_code() != 0:
@@ -136,14 +125,20 @@ class DropIn(JobTest):
         self.assertEnds(self.on_two_machines("short_reduce_is_left_early", "GRIDCAST_GRID=2x2", ranks=8), seconds=8)
 
     # journal/bugs/mpi-lone-sum-hangs-on-a-split-node.md
+    def test_so_does_a_sum_where_a_nodes_ranks_are_on_two_machines(self):
+        job = self.on_two_machines("long_sum_meets_finalize", "GRIDCAST_THRESHOLD=0")
+        job.must_say("calling")
+        self.assertTrue(job.says("the call failed", 8), job.output())
+
+    # journal/bugs/mpi-lone-sum-hangs-on-a-split-node.md
     @known_issue(
         "hang or refusal",
         trigger="Under the drop-in, a node's ranks are on two machines, and a wrong program makes "
-                "a long sum while another rank makes no reduction, barrier or allgather there.",
+                "a long sum while another rank waits in a short broadcast or the like.",
         effect="The sum waits for ever, as it does without the drop-in.",
         way_round="Keep a node's ranks on one machine.")
-    def test_so_does_a_sum_where_a_nodes_ranks_are_on_two_machines(self):
-        job = self.on_two_machines("long_sum_meets_finalize", "GRIDCAST_THRESHOLD=0")
+    def test_a_sum_on_a_split_node_fails_if_the_others_wait_in_a_broadcast(self) -> None:
+        job = self.on_two_machines("long_sum_meets_a_broadcast", "GRIDCAST_GRID=2x2", ranks=8)
         job.must_say("calling")
         self.assertTrue(job.says("the call failed", 8), job.output())
 

@@ -131,8 +131,7 @@ class Calls(MpiTest):
         self.assertEqual(self.calls(self.scene("sum_in_a_delete_callback")), (24, 0))
 
     def test_a_delete_callback_may_sum_though_ranks_have_made_different_numbers_of_keys(self):
-        self.assertEqual(self.calls(self.scene("delete_callbacks_with_keys_that_differ")),
-                         (20, 0) if HOST == "openmpi" else (16, 0))
+        self.assertEqual(self.calls(self.scene("delete_callbacks_with_keys_that_differ")), (20, 0))
 
     def test_a_copy_callback_may_make_a_window_on_the_parent(self):
         self.assertEqual(self.calls(self.scene("window_in_a_copy_callback")), (8, 0))
@@ -500,6 +499,12 @@ class Start(MpiTest):
 
     def test_such_a_sum_fails_if_the_others_make_another_collective(self):
         self.with_rank_3_elsewhere("long_sum_meets_a_barrier", ranks=8, emulate=None)
+
+    def test_sums_on_a_split_node_fail_if_one_rank_finalizes_instead(self) -> None:
+        self.with_rank_3_elsewhere("long_sums_meet_one_ranks_finalize", grid="1x2")
+
+    def test_short_reduces_on_a_split_node_are_left_early(self) -> None:
+        self.assertIn("on two machines", self.with_rank_3_elsewhere("many_short_reduces", ranks=8, emulate=None))
 
     def test_such_a_sum_needs_no_communicator_to_spare(self):
         self.with_rank_3_elsewhere("no_communicator_to_spare", grid="1x2")

@@ -892,7 +892,7 @@ void delete_callbacks_with_keys_that_differ() {
     fails = fails_now;
     MPI_Comm copy = MPI_COMM_NULL;
     MPI_Comm_dup(parent, &copy);
-    if (MPI_Comm_free(&copy) != MPI_SUCCESS) sum_ones(copy);  // Only under Open MPI.
+    if (MPI_Comm_free(&copy) != MPI_SUCCESS) sum_ones(copy);
   }
   fails = false;
 }
@@ -1366,6 +1366,45 @@ void long_sum_meets_finalize() {
   if (long_sum_of_floats(MPI_COMM_WORLD) != MPI_SUCCESS) say("the call failed\n");
 }
 
+void long_sum_meets_a_broadcast() {
+  int word = 0;
+  if (rank != 0) MPI_Bcast(&word, 1, MPI_INT, 0, MPI_COMM_WORLD);
+  long_sum_meets_finalize();
+}
+
+void long_sums_meet_one_ranks_finalize() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm comm = split(0);
+  if (rank != 2) expect(long_sum_of_floats(comm) != MPI_SUCCESS, "a failure");
+}
+
+// More than may be open at once, on a communicator that is then duplicated and freed.
+void many_short_reduces() {
+  MPI_Comm comm = split(0);
+  const auto reduce = [&](int calls) {
+    for (int call = 0; call < calls; ++call) {
+      int total = 0;
+      MPI_Reduce(&call, &total, 1, MPI_INT, MPI_SUM, 0, comm);
+      expect(rank != 0 || total == call * size, "this call's sum");
+    }
+  };
+  short_reduce_is_left_early();
+  reduce(300);
+  if (rank == 1) ::sleep(2);  // So it is asked whether it has finalized.
+  long_sum_of_floats(comm);
+  reduce(3);
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Request copied = MPI_REQUEST_NULL;
+  MPI_Comm_idup(comm, &copy, &copied);
+  reduce(10);
+  MPI_Wait(&copied, MPI_STATUS_IGNORE);
+  MPI_Comm_free(&comm);
+  comm = copy;
+  reduce(3);
+  MPI_Comm_free(&comm);
+  short_reduce_is_left_early();
+}
+
 // MPICH has room for about 2,000. Open MPI has more than this takes.
 void long_sum_with_no_communicator_to_spare() {
   MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
@@ -1516,6 +1555,9 @@ int main(int argc, char** argv) {
       {"short_reduce_is_left_early", short_reduce_is_left_early},
       {"skipped_sum_on_a_split_node", skipped_sum_on_a_split_node},
       {"long_sum_meets_a_barrier", long_sum_meets_a_barrier},
+      {"long_sum_meets_a_broadcast", long_sum_meets_a_broadcast},
+      {"long_sums_meet_one_ranks_finalize", long_sums_meet_one_ranks_finalize},
+      {"many_short_reduces", many_short_reduces},
       {"long_sum_meets_finalize", long_sum_meets_finalize},
       {"no_communicator_to_spare", long_sum_with_no_communicator_to_spare},
       {"long_sum_and_late_poller", long_sum_and_late_poller},

@@ -35,8 +35,8 @@ bool has_one_result_whoever_runs_it(const Offer& offer) noexcept {
          is_exact(*offer.op, Datatype(offer.type));
 }
 
-// MPI lets any collective do so, but programs count on leaving a short broadcast or gather early.
-bool may_wait_for_all_ranks(const Offer& offer) {
+// On a split node. These wait for all ranks anyway, or may be mistaken for a sum that is taken.
+bool is_compared(const Offer& offer) {
   return offer.op || offer.collective == Collective::barrier ||
          offer.collective == Collective::allgather;
 }
@@ -88,7 +88,8 @@ int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... 
         if (in_forked_child()) return refuse_forked_child();
         reason = take_or_decline(offer, *twin, [&] { take(*twin, arguments...); });
       }
-      if (reason != nullptr && may_wait_for_all_ranks(offer)) twin->require_that_no_rank_takes_it();
+      if (reason != nullptr && is_compared(offer))
+        twin->require_that_no_rank_takes_it(offer.collective != Collective::reduce);
     } catch (...) {
       return raise_current_exception(comm);
     }

@@ -89,6 +89,9 @@ GRIDCAST_ENTRY(Comm_dup_with_info)(MPI_Comm parent, MPI_Info info, MPI_Comm* chi
 }
 
 GRIDCAST_ENTRY(Comm_idup)(MPI_Comm parent, MPI_Comm* child, MPI_Request* request) {
+  // Open MPI starts nonblocking sums for this as it polls, so ranks would not order ours alike.
+  if (Twin* const twin = twin_of(parent); kForOpenMpi && twin != nullptr)
+    twin->comparisons().use_blocking_sums();
   return duplicate(GRIDCAST_HOST(Comm_idup), parent, child, child, request);
 }
 

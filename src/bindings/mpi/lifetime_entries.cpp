@@ -30,6 +30,7 @@ void end_service() noexcept {
   static bool has_ended = false;
   if (std::exchange(has_ended, true)) return;
   const std::optional<OwnSummary> summary = stop_counting(gridcast_world());
+  finish_comparisons();
   close_twins();
   begin_leaving();
   if (summary) print_summary(*summary);
@@ -62,7 +63,7 @@ int initialize(Host host, Arguments... arguments) {
   note_this_process_is_the_rank();
   join_through_host();
   int keyval = MPI_KEYVAL_INVALID;
-  PMPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, last_callback, &keyval, nullptr);
+  GRIDCAST_HOST(Comm_create_keyval)(MPI_COMM_NULL_COPY_FN, last_callback, &keyval, nullptr);
   PMPI_Comm_set_attr(MPI_COMM_SELF, keyval, nullptr);
   return MPI_SUCCESS;
 }

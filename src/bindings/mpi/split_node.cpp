@@ -1,7 +1,6 @@
 #include "split_node.hpp"
 
 #include <algorithm>
-#include <array>
 #include <deque>
 #include <mutex>
 #include <set>
@@ -13,23 +12,6 @@ namespace {
 
 // Never destroyed, since an exit handler may still make calls.
 const RunWithoutNodes* run_without_nodes = nullptr;
-
-// What the ranks tell each other before a call. A bit differs if it is set on some rank both in a
-// word and in its complement.
-struct Words {
-  std::array<std::uint64_t, 2> steps = {UINT64_MAX, UINT64_MAX};
-  std::array<std::uint64_t, 2> call = {};
-  std::array<std::uint64_t, 2> function = {};
-  std::uint64_t is_taken = 0;
-};
-
-// On the program's own communicator, as one more of its collectives.
-Words joined(Words words, MPI_Comm comm) {
-  const int code = GRIDCAST_HOST(Allreduce)(
-      MPI_IN_PLACE, &words, sizeof words / sizeof(std::uint64_t), MPI_UINT64_T, MPI_BOR, comm);
-  if (code != MPI_SUCCESS) throw Failed(host_error(code));
-  return words;
-}
 
 // A tag that no other open call of this rank receives with.
 class OwnTag {
@@ -64,8 +46,10 @@ class OwnTag {
 // communicators. A message has its receiver's tag, and a call reads all that are sent to it.
 class HostMessenger : public Messenger {
  public:
-  HostMessenger(MPI_Comm comm, std::uint64_t steps, const std::string& function)
+  HostMessenger(MPI_Comm comm, Comparisons& comparisons, std::uint64_t steps,
+                const std::string& function)
       : comm_(comm),
+        comparisons_(comparisons),
         members_(world_ranks(comm)),
         tags_(members_.size()),
         steps_(steps),
@@ -77,11 +61,12 @@ class HostMessenger : public Messenger {
   // With no digest, this rank refuses the call.
   Difference find_difference(std::optional<std::uint64_t> digest) {
     has_compared_ = true;
-    const Words all = joined({.steps = {steps_, ~steps_},
-                              .call = {digest.value_or(UINT64_MAX), ~digest.value_or(0)},
-                              .function = {function_, ~function_},
-                              .is_taken = 1},
-                             comm_);
+    const Comparisons::Words all =
+        comparisons_.join({.steps = {steps_, ~steps_},
+                           .call = {digest.value_or(UINT64_MAX), ~digest.value_or(0)},
+                           .function = {function_, ~function_},
+                           .is_taken = 1},
+                          comm_);
     if ((all.steps[0] & all.steps[1]) != 0) return Difference::steps;
     if ((all.call[0] & all.call[1]) != 0) return Difference::call;
     return (all.function[0] & all.function[1]) != 0 ? Difference::function : Difference::none;
@@ -130,6 +115,7 @@ class HostMessenger : public Messenger {
   };
 
   MPI_Comm comm_;
+  Comparisons& comparisons_;
   std::vector<Rank> members_;
   OwnTag own_tag_;
   std::vector<int> tags_;  // Each member's.
@@ -146,11 +132,9 @@ void prepare_for_split_node(const JoinOptions& options) {
   PMPI_Comm_set_errhandler(private_world(), MPI_ERRORS_ARE_FATAL);
 }
 
-bool does_another_rank_take_it(MPI_Comm comm) { return joined({}, comm).is_taken != 0; }
-
-Difference run_on_split_node(MPI_Comm comm, const Call& call, std::uint64_t steps,
-                             const std::string& function) {
-  HostMessenger messenger(comm, steps, function);
+Difference run_on_split_node(MPI_Comm comm, Comparisons& comparisons, const Call& call,
+                             std::uint64_t steps, const std::string& function) {
+  HostMessenger messenger(comm, comparisons, steps, function);
   try {
     int rank = 0;
     PMPI_Comm_rank(comm, &rank);

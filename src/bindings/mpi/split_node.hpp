@@ -2,6 +2,7 @@
 // Gridcast's plan, so that a sum still has the bits that it has on any other machines.
 #pragma once
 
+#include "comparisons.hpp"
 #include "gridcast/gridcast.hpp"
 #include "host.hpp"
 
@@ -10,17 +11,12 @@ namespace gridcast::mpi {
 // In MPI_Init.
 void prepare_for_split_node(const JoinOptions& options);
 
-// For a call that this rank leaves to the host. With no nodes, a rank that has taken it by mistake
-// can hear of that only from this. It is collective over `comm`, and meets run_on_split_node(),
-// which then finds that the steps differ.
-bool does_another_rank_take_it(MPI_Comm comm);
-
 // The first thing that the ranks differ in, of these.
 enum class Difference : std::uint8_t { steps, call, function, none };
 
 // Collective over `comm`. Runs the call only if there is no difference, and no rank refuses it.
 // `steps` counts the calls that were left to the host.
-Difference run_on_split_node(MPI_Comm comm, const Call& call, std::uint64_t steps,
-                             const std::string& function);
+Difference run_on_split_node(MPI_Comm comm, Comparisons& comparisons, const Call& call,
+                             std::uint64_t steps, const std::string& function);
 
 }  // namespace gridcast::mpi

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "access.hpp"
+#include "finalize_watch.hpp"
 #include "job.hpp"
 #include "split_node.hpp"
 
@@ -19,6 +20,7 @@ struct Listed {
   std::thread::id freed_by = {};
   // The host may then give the handle to another thread at any time.
   bool has_lost_its_mark = false;
+  int last_callbacks_code = MPI_SUCCESS;
 
   bool is_freed_here() const { return freed_by == std::this_thread::get_id(); }
 };
@@ -101,12 +103,15 @@ int forget(MPI_Comm comm, int /*keyval*/, void* /*value*/, void* /*state*/) {
   if (in_forked_child()) return MPI_SUCCESS;  // The mutex may have been held at the fork.
   std::unique_ptr<Twin> ended;                // It outlives the lock.
   const std::scoped_lock lock(twins().handles_mutex);
-  if (Listed* const it = listed(comm); it != nullptr && it->is_freed_here()) {
+  Listed* const it = listed(comm);
+  if (it == nullptr) return MPI_SUCCESS;
+  const int code = std::exchange(it->last_callbacks_code, MPI_SUCCESS);
+  if (it->is_freed_here()) {
     it->has_lost_its_mark = true;
   } else {
     ended = unlist(comm);
   }
-  return MPI_SUCCESS;
+  return code;
 }
 
 void mark_again(MPI_Comm comm) {
@@ -174,10 +179,10 @@ void Twin::require_in_step() const {
   if (!failure_.empty()) throw Failed(failure_);
 }
 
-void Twin::require_that_no_rank_takes_it() {
+void Twin::require_that_no_rank_takes_it(bool waits) {
   if (rule().split_node().empty()) return;
   if (!rule().takes_everything() && objection() != nullptr) return;
-  if (does_another_rank_take_it(comm_)) fail_for_good(kOutOfStep);
+  if (comparisons_.is_taken_elsewhere(comm_, waits)) fail_for_good(kOutOfStep);
 }
 
 Communicator& Twin::open() {
@@ -248,7 +253,7 @@ void Twin::run_or_fail(const Call& call, const std::string& rest, Errands* erran
 }
 
 void Twin::run_without_nodes(const Call& call, const std::string& function) try {
-  switch (run_on_split_node(comm_, call, steps_->left_to_host, function)) {
+  switch (run_on_split_node(comm_, comparisons_, call, steps_->left_to_host, function)) {
     case Difference::steps:
       fail_for_good(kOutOfStep);
     case Difference::call:
@@ -288,11 +293,22 @@ void Twin::agree_to_pass_on(std::string_view function, std::string_view reason) 
 
 void open_twins() {
   Twins& all = twins();
-  PMPI_Comm_create_keyval(MPI_COMM_DUP_FN, forget, &all.keyval, nullptr);
+  GRIDCAST_HOST(Comm_create_keyval)(MPI_COMM_DUP_FN, forget, &all.keyval, nullptr);
   make_twin(MPI_COMM_WORLD, 0);
   all.of_world = look_up(MPI_COMM_WORLD);
   all.of_world->bind(MPI_COMM_WORLD);
   all.serving = true;
+}
+
+void finish_comparisons() {
+  if (!twins().serving || !rule().may_take_anything() || rule().split_node().empty()) return;
+  // No other thread may be in MPI by now. The host's polling may run callbacks that end twins.
+  std::vector<MPI_Comm> handles;
+  for (const auto& [comm, entry] : twins().by_handle) handles.push_back(comm);
+  for (MPI_Comm comm : handles) {
+    if (Twin* const twin = look_up(comm)) twin->comparisons().finish();
+  }
+  answer_until_all_finalize();
 }
 
 // A rank that is still in a call on one of them hears now that this one has gone.
@@ -325,6 +341,12 @@ void make_twin_of_duplicate(MPI_Comm comm, TwinId id) noexcept {
   twins().by_handle[comm].twin = std::make_unique<Twin>(id);
 }
 
+void note_delete_callback(MPI_Comm comm, int code) {
+  if (in_forked_child()) return;
+  const std::scoped_lock lock(twins().handles_mutex);
+  if (Listed* const it = listed(comm)) it->last_callbacks_code = code;
+}
+
 Duplicating::Duplicating(MPI_Comm parent)
     : parent_(parent), lends_a_mark_(has_lost_its_mark_here(parent)) {
   if (lends_a_mark_) mark_again(parent_);
@@ -335,6 +357,7 @@ Duplicating::~Duplicating() {
 }
 
 Freeing::Freeing(MPI_Comm comm) : comm_(comm) {
+  if (Twin* const twin = look_up(comm)) twin->comparisons().finish();
   std::unique_ptr<Twin> ended;  // It outlives the lock.
   const std::scoped_lock lock(twins().handles_mutex);
   Listed* const it = listed(comm);

@@ -19,6 +19,7 @@
 
 #include <map>
 
+#include "comparisons.hpp"
 #include "gridcast/gridcast.hpp"
 #include "host.hpp"
 #include "rule.hpp"
@@ -55,8 +56,9 @@ class Twin {
   // Throws Failed.
   void require_in_step() const;
   // Before a call goes to the host. It is collective if a node is split, and otherwise does
-  // nothing.
-  void require_that_no_rank_takes_it();
+  // nothing. Unless it `waits`, a later call may fail in its place.
+  void require_that_no_rank_takes_it(bool waits);
+  Comparisons& comparisons() { return comparisons_; }
   void count_call_left_to_host() { ++steps_->left_to_host; }
 
   // Runs a collective over all ranks, or throws Failed. The ranks' `function` is compared too, but
@@ -93,10 +95,13 @@ class Twin {
   std::string failure_;  // Once it is out of step, or has failed to open.
   std::optional<Communicator> open_;
   std::shared_ptr<Errands> errands_;
+  Comparisons comparisons_;
 };
 
 // Gives the world its twin. Under a rule that takes nothing, twins are only there to be counted.
 void open_twins();
+// In MPI_Finalize, if a node is split. It is collective over the world.
+void finish_comparisons();
 // Later calls go to the host.
 void close_twins();
 
@@ -106,6 +111,9 @@ void make_twin(MPI_Comm comm, TwinId id) noexcept;
 // The host has copied the parent's mark (see twins.cpp). So `comm` is not touched, as the child of
 // MPI_Comm_idup may not be. Both hosts give its handle at once.
 void make_twin_of_duplicate(MPI_Comm comm, TwinId id) noexcept;
+
+// One of the program's has returned `code`. See keyval_entries.cpp.
+void note_delete_callback(MPI_Comm comm, int code);
 
 // Lasts while the host duplicates a communicator that has a twin. In a delete callback its mark may
 // be gone, and is put back for the host to copy.
