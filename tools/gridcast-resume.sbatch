@@ -39,8 +39,11 @@ requeue() {
   exit 75
 }
 
+# `gridcast stop --at-checkpoint` makes this file. It gives the same exit code as the warning does.
+was_told_to_stop() { [ -e "$GRIDCAST_VERDICTS/stop" ]; }
+
 while kill -0 $tasks 2> /dev/null; do
-  if [ -n "$requeue_at" ] && [ $SECONDS -ge "$requeue_at" ]; then
+  if [ -n "$requeue_at" ] && [ $SECONDS -ge "$requeue_at" ] && ! was_told_to_stop; then
     requeue "its time is up, though it has not saved since the warning"
   fi
   sleep 1 || true
@@ -56,6 +59,7 @@ done
 # A signal has ended the launchers. srun gives 253 if that was for lack of memory.
 if [ -z "$verdict" ] && [ $code -gt 128 ]; then code=69; fi
 
+if was_told_to_stop; then exit $code; fi
 case $code in
   0 | 2 | 143) ;;  # It has finished, was refused, or was stopped for good.
   69) requeue "it has lost machines" ;;

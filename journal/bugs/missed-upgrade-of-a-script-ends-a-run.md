@@ -4,8 +4,10 @@
 
 **How it showed.** The command was `sh start.sh`, and one machine had the old script. Each attempt began with it and failed in `join()`, until the run was given up with 1. That also happened once with spares enough for that machine. With `./start.sh` the others wait for it, and say why.
 
-**Cause**, as read. `identity_of()` has a digest of the first word only, while nodes also compare scripts and libraries. Both ends of a link are refused, so healthy neighbours can be blamed as spoilers too, and then none is left out.
+**Cause.** `identity_of()` has a digest of the first word only, while nodes also compare scripts and libraries. Both ends of a link are refused, so healthy neighbours can be blamed as spoilers too, and then none is left out.
 
-**Fix.** None yet. Launchers could compare `digest_of_scripts()` too. That leaves libraries, and a program inside a wrapper.
+**Fix.** A named run's launchers compare `digest_of_scripts()` as part of the build. As among nodes, a script that only one machine has does not count.
 
-**Test.** `jobs.ARunBehindAScript.waits_for_a_machine_that_missed_its_upgrade`, which is expected to fail.
+**Still open.** A launcher does not see libraries, imported modules, or a program that a script starts. If an upgrade of those misses a machine, attempts still fail in `join()`.
+
+**Test.** `jobs.ARunBehindAScript.waits_for_a_machine_that_missed_its_upgrade`.

@@ -71,6 +71,10 @@ class Mailbox {
   static constexpr std::string_view kGracePeriod = "grace-period";
   static constexpr std::string_view kEnvironment = "environment";  // That ranks are started with.
   static constexpr std::string_view kVariables = "variables";      // The digest of the launcher's.
+  // The job is finishing, and no other machine has a process left.
+  static constexpr std::string_view kFinishesLast = "finishes-last";
+  // The file that `gridcast stop --at-checkpoint` makes for tools/gridcast-resume.sbatch.
+  static constexpr std::string_view kStopVerdict = "stop-verdict";
   // It has signalled its ranks, and their grace period runs. They may be saving.
   static constexpr std::string_view kWarned = "warned";
   // Ranks leave the first, and then look for the second in each blocking save.

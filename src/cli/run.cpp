@@ -164,6 +164,16 @@ class Run : public launch::LauncherObserver {
     if (std::string line = ends_.successes(); !line.empty()) launcher_.publish(std::move(line));
   }
 
+  void stands_still() override { idle(); }
+
+  bool awaits_no_rank() const override {
+    const Rank ranks = options_.job.ranks().size();
+    for (Rank rank = 0; rank < ranks; ++rank) {
+      if (!ends_.is_done_with(rank)) return false;
+    }
+    return true;
+  }
+
   void heard(std::size_t machine, std::string_view line) override {
     const std::optional<launch::RankFailure> failure = ends_.hear(machine, line);
     if (!failure || failure->restarting) return;

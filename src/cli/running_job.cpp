@@ -59,6 +59,9 @@ config::Settings settings_told(const JobToAsk& options, const Replies& replies) 
     throw std::runtime_error(
         fmt::format("run {} waits here, because {}", attempt->name, attempt->waits_because));
   }
+  if (bootstrap::Mailbox(directions.mailbox).read(bootstrap::Mailbox::kFinishesLast))
+    throw std::runtime_error(
+        "no node answers. The job is finishing, and waits only for this machine");
   const auto absent = bootstrap::Mailbox(directions.mailbox).read(bootstrap::Mailbox::kAbsent);
   if (absent && !absent->empty()) {
     throw std::runtime_error("no node answers. The launcher here waits for " + *absent);

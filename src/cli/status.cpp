@@ -228,6 +228,9 @@ int stop_at_checkpoint(const fs::path& given) {
     if (!directions.mailbox.empty()) is_of_a_run = directions.run != config::RunId::none;
     if (!mailbox.read(Mailbox::kStopAtCheckpoint)) mailbox.leave(Mailbox::kStopAtCheckpoint);
   };
+  // The stop signal asks for the same, but Slurm's job is requeued after that.
+  if (const auto verdict = Mailbox(launchers.front().folder()).read(Mailbox::kStopVerdict))
+    std::ofstream(*verdict).close();
   for (const launch::LauncherProcess& process : launchers) ask(Mailbox(process.folder()));
   fmt::print("The job ends in its next blocking save.\n");
   std::fflush(stdout);

@@ -35,6 +35,8 @@ NamedAttempt::NamedAttempt(const LauncherContext& launcher)
   if (named_.order) launcher.mailbox.order_stop(*std::exchange(named_.order, std::nullopt));
   if (named_.stops_at_checkpoint || named_.has_had_stop_signal)
     launcher.mailbox.leave(Mailbox::kStopAtCheckpoint);
+  if (!named_.verdicts.empty())
+    launcher.mailbox.leave(Mailbox::kStopVerdict, absolute(named_.verdicts / "stop").string());
   note_wait("its disk has not answered yet");
   if (const auto finish = named_.unrecorded_finish)
     ending_.emplace(launcher_, disk_, finish->first, finish->second, RunState::finished, false);
@@ -184,11 +186,9 @@ Gathering::Verdict NamedAttempt::gather() {
     if (verdict.outcome == Outcome::given_up) why_given_up_ = std::exchange(verdict.why, "");
   } else {
     verdict = gathering_.seek();
-    if (const auto& found = gathering_.ending()) {
-      const auto& [run, stamp] = *found;
-      ending_.emplace(launcher_, disk_, run, stamp.attempt, static_cast<RunState>(stamp.call),
-                      true);
-    }
+    if (const auto found = gathering_.take_ending())
+      ending_.emplace(launcher_, disk_, found->run, found->attempt, found->state,
+                      found->is_recorded);
   }
   if (knows_an_attempt()) named_.lost_disks = false;
   answer_stop_signal();

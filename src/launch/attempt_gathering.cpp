@@ -27,8 +27,8 @@ constexpr std::size_t kReadTicks = 40;
 bool has_read_its_disk(const LauncherStatus& status) { return status.named.disk.is_read; }
 
 bool describes_better(const DiskReport& one, const DiskReport& other) {
-  return std::pair(one.listing.newest_run_record, one.command != 0) >
-         std::pair(other.listing.newest_run_record, other.command != 0);
+  return std::tuple(one.listing.newest_run_record, one.command != 0, !one.is_provisional) >
+         std::tuple(other.listing.newest_run_record, other.command != 0, !other.is_provisional);
 }
 
 // Standbys may have taken the places of the only machines that have the record.
@@ -97,6 +97,7 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
   if (const std::optional<DiskReport>& end = named_.heard_end;
       end && ends_run_on(survey.described, end) && !launcher_.gossip.newest_offer()) {
     survey.described = *end;
+    survey.described.is_provisional = false;  // No letter is sent before the end is recorded.
   }
   if (survey.described.command != 0 && survey.described.machines == 0)
     named_.created_as = survey.described.listing.newest_run_record.attempt.number;
@@ -135,7 +136,7 @@ std::optional<Gathering::Verdict> AttemptGathering::consider_offers() {
   if (own_.disk.listing.run != 0 && own_.disk.listing.run != offer.run)
     return Verdict{Outcome::refused, another_run(named_)};
   if (offer.state != RunState::open) {
-    ending_ = {offer.run, stamp_of(offer.attempt, offer.state)};
+    ending_ = FoundEnd{offer.run, offer.attempt, offer.state};
     return Verdict{.why = "the run has ended"};
   }
   if (const std::string why = identity_.refusal(offer); !why.empty())
@@ -299,6 +300,17 @@ std::string AttemptGathering::try_to_found(Survey survey) {
   return "";
 }
 
+// A live attempt settles a provisional finish. Otherwise it is written under the newest claim,
+// since a disk that has that claim takes nothing older.
+std::optional<AttemptGathering::FoundEnd> AttemptGathering::end_shown_by(
+    const Survey& survey) const {
+  const DiskReport& disk = survey.described;
+  if (!disk.is_provisional || named_.lost_disks)
+    return FoundEnd{survey.run, disk.listing.newest_run_record.attempt, disk.state()};
+  if (launcher_.gossip.newest_offer()) return std::nullopt;
+  return FoundEnd{survey.run, survey.newest_claim, disk.state(), /*is_recorded=*/false};
+}
+
 Gathering::Verdict AttemptGathering::seek() {
   ++ticks_;
   identity_.tick();
@@ -320,7 +332,7 @@ Gathering::Verdict AttemptGathering::seek() {
           "this machine's folder shows no run, and the one that has ended on others may be an "
           "earlier one. All machines must come, and their folders hold one run");
     }
-    if (survey.is_settled) ending_ = {survey.run, survey.described.listing.newest_run_record};
+    if (survey.is_settled) ending_ = end_shown_by(survey);
     return {.why = "the run has ended"};
   }
   if (const std::string why = identity_.refusal(); !why.empty()) return {Outcome::refused, why};

@@ -43,8 +43,14 @@ class AttemptGathering {
   Verdict seek();
   // From then on. It has begun once its ranks may start.
   Verdict claim();
-  // A record of the run's end that it has heard of while it sought, with the run that it is of.
-  const std::optional<std::pair<std::uint64_t, storage::Stamp>>& ending() const { return ending_; }
+  // A record of the run's end that it has heard of while it sought.
+  struct FoundEnd {
+    std::uint64_t run = 0;
+    storage::AttemptId attempt;
+    storage::RunState state = storage::RunState::open;
+    bool is_recorded = true;  // Otherwise most disks have yet to be shown to have it.
+  };
+  std::optional<FoundEnd> take_ending() { return std::exchange(ending_, std::nullopt); }
 
  private:
   enum class Step : std::uint8_t { seeking, claiming, claimed, recording };
@@ -65,6 +71,7 @@ class AttemptGathering {
   std::optional<Verdict> consider_offers();
   std::string objection(const Survey& survey) const;
   std::string another_command() const;
+  std::optional<FoundEnd> end_shown_by(const Survey& survey) const;
   std::string sign_of_a_live_attempt(const storage::DiskRecord& record) const;
   std::string lack_of_input(const Survey& survey) const;
   void leave_out_spoilers(Survey& survey) const;
@@ -92,7 +99,7 @@ class AttemptGathering {
   std::pair<storage::AttemptId, std::int64_t> last_claim_;  // On its disk, and when it was touched.
   Duration claim_changed_at_{};
   std::vector<std::uint64_t> first_beats_;  // By machine.
-  std::optional<std::pair<std::uint64_t, storage::Stamp>> ending_;
+  std::optional<FoundEnd> ending_;
 };
 
 }  // namespace gridcast::launch

@@ -35,13 +35,14 @@ bool AttemptIdentity::is_odd_seeker(std::size_t machine) const {
 }
 
 bool AttemptIdentity::is_outvoted(bool by_build) const {
-  std::map<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t>, std::size_t> votes;
+  std::map<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, std::string>, std::size_t> votes;
   for (std::size_t at = 0; at < first_beats_.size(); ++at) {
     const Identity& other = launcher_.statuses()[at].identity;
     if (!is_odd_seeker(at) || (difference(own_, other) == IdentityDifference::build) != by_build)
       continue;
-    if (2 * ++votes[{other.job, other.variables, by_build ? other.build : 0}] > first_beats_.size())
-      return true;
+    const std::size_t alike = ++votes[{other.job, other.variables, by_build ? other.build : 0,
+                                       by_build ? other.scripts : ""}];
+    if (2 * alike > first_beats_.size()) return true;
   }
   return false;
 }

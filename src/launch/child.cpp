@@ -296,10 +296,14 @@ void Child::signal(int number) {
   if (::kill(-pid_, number) != 0) ::kill(pid_, number);
 }
 
-void Child::wake() {
+bool Child::is_stopped() const {
   siginfo_t info{};
   ::waitid(P_PID, pid_, &info, WSTOPPED | WNOHANG | WNOWAIT);
-  if (info.si_pid != 0 || has_stopped_descendant(pid_)) signal(SIGCONT);
+  return info.si_pid != 0 || has_stopped_descendant(pid_);
+}
+
+void Child::wake() {
+  if (is_stopped()) signal(SIGCONT);
 }
 
 std::optional<Exit> Child::collect(bool may_leave_it_behind) {

@@ -46,8 +46,9 @@ class Child {
   int pid() const { return pid_; }
   void signal(int number);
   bool will_not_die() const;  // It had SIGKILL long ago.
-  // Sends SIGCONT only if the process or a descendant is stopped. That signal takes back the
-  // SIGSTOP with which a tracer attaches, as LeakSanitizer does at exit, which then hangs.
+  bool is_stopped() const;    // Or any descendant.
+  // Sends SIGCONT only if it is stopped. That signal takes back the SIGSTOP with which a tracer
+  // attaches, as LeakSanitizer does at exit, which then hangs.
   void wake();
   // When the launcher heard of the process's end, or kNever. It hears of ends in their order, which
   // SIGCHLD does not tell.

@@ -100,11 +100,14 @@ bool HostDisk::hangs() {
 }
 
 void HostDisk::record_ending(const DiskReport& other) {
-  if (known_.condition.report.listing.newest_run_record == other.listing.newest_run_record) return;
+  const DiskReport& own = known_.condition.report;
+  if (own.listing.newest_run_record == other.listing.newest_run_record && !own.is_provisional)
+    return;
   const storage::RunRecord record{other.listing.run, other.listing.newest_run_record,
                                   named_->command, other.machines};
   thread_.post([record, folder = CheckpointFolder(folder_)] {
     folder.write_run_record(record, folder.claim(record.run, record.stamp.attempt).disk);
+    folder.set_provisional(record.stamp, false);
   });
   thread_.wait(kHungAfter);
 }

@@ -4,12 +4,28 @@
 
 #include "base/checksum.hpp"
 #include "base/codec.hpp"
+#include "bootstrap/scripts.hpp"
+#include "config/quantities.hpp"
 #include "config/starters.hpp"
 #include "config/variables.hpp"
 #include "launch/held_program.hpp"
 #include "launch/layout.hpp"
 
 namespace gridcast::launch {
+namespace {
+
+// As among nodes, a script that only one of them has does not count.
+bool scripts_differ(std::string_view one, std::string_view other) {
+  if (one == other) return false;
+  for (const std::string_view ours : config::words(one, " ")) {
+    for (const std::string_view theirs : config::words(other, " ")) {
+      if (theirs != ours && theirs.starts_with(ours.substr(0, ours.find('=') + 1))) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 std::string launchers_variables(const JobLayout& layout, const config::Key& key) {
   os::Environment own = os::first_environment();
@@ -28,7 +44,9 @@ Identity identity_of(const JobSpec& job, const JobLayout& layout, const std::str
       .programs_differ = layout.programs_differ};
   if (!job.terms.empty() || layout.machines.size() == 1) return identity;
   std::vector<std::string> command = job.program;
-  identity.build = HeldProgram::named(command.front()).digest();
+  const HeldProgram& program = HeldProgram::named(command.front());
+  identity.build = program.digest();
+  if (job.named) identity.scripts = bootstrap::digest_of_scripts(program.path(), command);
   identity.command_here = base::checksum(base::encode(command));
   command.front() = std::filesystem::path(command.front()).filename();
   identity.command = base::checksum(base::encode(command));
@@ -40,8 +58,8 @@ IdentityDifference difference(const Identity& one, const Identity& other) {
   if (one.job != other.job) return IdentityDifference::job;
   if (is_one_program && one.command != other.command) return IdentityDifference::command;
   if (one.variables != other.variables) return IdentityDifference::variables;
-  return is_one_program && one.build != other.build ? IdentityDifference::build
-                                                    : IdentityDifference::none;
+  const bool builds_differ = one.build != other.build || scripts_differ(one.scripts, other.scripts);
+  return is_one_program && builds_differ ? IdentityDifference::build : IdentityDifference::none;
 }
 
 void HeardVariables::hear(const std::string& digest) {

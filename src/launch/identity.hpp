@@ -16,7 +16,7 @@ namespace gridcast::launch {
 struct JobSpec;
 struct JobLayout;
 
-// Checksums, but for the last.
+// Checksums, but for the last two.
 struct Identity {
   std::uint64_t job = 0;           // The grid, and a benchmark's workload.
   std::uint64_t command = 0;       // The program's name and arguments,
@@ -24,9 +24,12 @@ struct Identity {
   std::uint64_t build = 0;
   std::uint64_t variables = 0;  // Of launchers_variables().
   bool programs_differ = false;
+  std::string scripts = {};  // In a named run: bootstrap::digest_of_scripts(). Part of the build.
 
   bool operator==(const Identity&) const = default;
-  auto fields() { return std::tie(job, command, command_here, build, variables, programs_differ); }
+  auto fields() {
+    return std::tie(job, command, command_here, build, variables, programs_differ, scripts);
+  }
 };
 
 // Their digest (config/variables.hpp), with the working folder.

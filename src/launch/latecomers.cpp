@@ -56,6 +56,19 @@ void LocalProcesses::end_latecomers() {
   });
 }
 
+bool LocalProcesses::has_only_stopped_nodes() const {
+  const auto is_stopped = [](const Slot& slot) { return slot.child && slot.child->is_stopped(); };
+  return std::ranges::all_of(nodes_, [&](const auto& it) {
+    return !it.second.running() || std::ranges::any_of(it.second.slots, is_stopped);
+  });
+}
+
+void LocalProcesses::wake_the_stopped() {
+  for (auto& [number, node] : nodes_) {
+    if (!node.paused()) node.wake();
+  }
+}
+
 bool LocalProcesses::has_a_first_start_outside() const {
   return std::ranges::any_of(nodes_, [this](const auto& it) {
     return it.second.starts == 1 && it.second.running() && !has_joined(it.second, {});

@@ -35,6 +35,7 @@ constexpr Duration kLongestFarewell = std::chrono::seconds(15);
 // For one that was interrupted, or started nothing.
 constexpr Duration kHurriedFarewell = std::chrono::seconds(2);
 constexpr std::size_t kTendTicks = 2;
+constexpr std::size_t kFinishTicks = 10;
 constexpr std::size_t kMostTicksForInput = std::chrono::seconds(30) / GossipLog::kTick;
 
 // The first letter of each published line says whom it is for.
@@ -388,6 +389,17 @@ class Launcher::Parts {
     own_.stops_at_checkpoint = mailbox_.read(Mailbox::kStopAtCheckpoint).has_value();
   }
 
+  // A process that is stopped cannot find out that the job has gone on without it.
+  void tend_finish() {
+    if (share_.has_only_stopped_nodes()) observer_.stands_still();
+    if (observer_.awaits_no_rank()) share_.wake_the_stopped();
+    const auto is_busy = [&](const LauncherStatus& it, auto at) {
+      return at != layout_.self && !it.idle;
+    };
+    if (context_.machines_that(is_busy).empty() && !mailbox_.read(Mailbox::kFinishesLast))
+      mailbox_.leave(Mailbox::kFinishesLast);
+  }
+
   void supervise() {
     errands_.tick();
     if (context_.any(&LauncherStatus::stopped)) stop();
@@ -413,6 +425,7 @@ class Launcher::Parts {
     gossip_log_.deliver();
     own_.idle = share_.idle();
     own_.finishing = share_.finishing();
+    if (own_.finishing && !own_.idle && ticks_ % kFinishTicks == 0) tend_finish();
     if (is_interrupted()) return own_.idle ? leave() : void();
     const bool is_recording_end = attempt_ && attempt_->is_recording_end(observer_.has_finished());
     if (has_given_up() && !is_recording_end) return own_.idle ? leave() : void();

@@ -88,6 +88,10 @@ class LauncherObserver {
   virtual bool has_finished() const { return false; }
   // This machine's last process has ended. What is published now still reaches the others.
   virtual void idle() {}
+  // The job is finishing, and each node that is left here has a process that is stopped.
+  virtual void stands_still() {}
+  // Whether each rank has finished, or another has finished without it.
+  virtual bool awaits_no_rank() const { return false; }
   // What a machine published, this one included: once, and in that machine's order.
   virtual void heard(std::size_t /*machine*/, std::string_view /*line*/) {}
 };

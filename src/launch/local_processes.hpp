@@ -45,6 +45,8 @@ class LocalProcesses {
   // Whether a node runs that has no restart left, and one that has been in the job.
   bool has_a_last_life() const;
   bool has_a_survivor() const;
+  // Whether each node that runs has a process that is stopped.
+  bool has_only_stopped_nodes() const;
   // The nodes that have any process left.
   std::vector<NodeId> running() const;
   std::vector<NodeId> retired() const;
@@ -72,6 +74,7 @@ class LocalProcesses {
   // Of a pause, this only does the stopping.
   void strike(const Fault& fault);
   void resume(const Fault& pause);
+  void wake_the_stopped();   // But a pause that was asked for lasts its time.
   void pass_on(int signal);  // To every process that has a rank.
   // To every process, and starts none again.
   void end(int signal);

@@ -25,7 +25,8 @@ struct DiskReport {
   storage::DiskRecord brief;  // That record without its disks, which every launcher would repeat.
   std::optional<storage::PartList> parts;  // Listed only until ranks start.
   InputFacts input;                        // By its mark.
-  bool is_watched = false;  // It shows all that this process has seen there since it had ranks.
+  bool is_watched = false;      // It shows all that this process has seen there since it had ranks.
+  bool is_provisional = false;  // It has a finish, of which it does not know that most disks do.
 
   storage::SeenDisk seen(std::string owner) const {
     return {.owner = std::move(owner),
@@ -43,7 +44,7 @@ struct DiskReport {
   bool operator==(const DiskReport&) const = default;
   auto fields() {
     return std::tie(is_read, listing, input, has_record, last_fruitful, command, machines,
-                    is_writable, brief, parts, is_watched);
+                    is_writable, brief, parts, is_watched, is_provisional);
   }
 };
 

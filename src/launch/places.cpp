@@ -82,10 +82,15 @@ std::optional<DiskReport> Places::ending(std::uint64_t own_run) const {
   DiskReport newest;
   for (const DiskReport& disk : reports) {
     const storage::Listing& listing = disk.listing;
-    if (listing.run == run && listing.newest_run_record > newest.listing.newest_run_record)
+    if (listing.run == run &&
+        std::pair(listing.newest_run_record, !disk.is_provisional) >
+            std::pair(newest.listing.newest_run_record, !newest.is_provisional)) {
       newest = disk;
+    }
   }
-  if (newest.state() == storage::RunState::open || largest_run() != RunId::none)
+  // Only launchers can bring a provisional finish to most disks.
+  if (newest.state() == storage::RunState::open || newest.is_provisional ||
+      largest_run() != RunId::none)
     return std::nullopt;
   return newest;
 }

@@ -44,6 +44,8 @@ class RankEnds {
   std::vector<RankFailure> failures() const;
   bool any_finished() const { return !finished_.empty(); }
   std::size_t finished() const { return finished_.size(); }
+  // Whether it has finished, or a rank that finished had missed it.
+  bool is_done_with(Rank rank) const { return finished_.contains(rank) || missed_.contains(rank); }
 
  private:
   struct Successes {

@@ -69,6 +69,7 @@ void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedR
   });
   try_to("named-", report.listing.newest_run_record, [&](const storage::Stamp& stamp) {
     view.run_record = folder.read_run_record(stamp);
+    report.is_provisional = folder.is_provisional(stamp);
     if (named != nullptr && view.run_record->command == named->command_in_first_form)
       view.run_record->command = named->command;
     report.command = checksum_of(view.run_record->command);
@@ -195,8 +196,18 @@ void RunDisk::record(std::uint64_t run, const storage::AttemptId& attempt,
                      storage::RunState state) {
   const storage::RunRecord record{run, stamp_of(attempt, state), launcher_.job.named->command,
                                   machines_};
+  const bool is_provisional =
+      state == storage::RunState::finished && launcher_.job.named->state != state;
   post([=](const CheckpointFolder& folder) {
-    folder.write_run_record(record, folder.claim(run, attempt).disk);
+    const storage::DiskName disk = folder.claim(run, attempt).disk;
+    if (is_provisional) folder.set_provisional(record.stamp, true);
+    folder.write_run_record(record, disk);
+  });
+}
+
+void RunDisk::confirm_finish() {
+  post([finish = view_.report.listing.newest_run_record](const CheckpointFolder& folder) {
+    folder.set_provisional(finish, false);
   });
 }
 

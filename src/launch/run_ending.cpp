@@ -56,7 +56,7 @@ void RunEnding::note_if_recorded() {
   AttemptStatus& own = launcher_.own.named;
   NamedRun& named = *launcher_.job.named;
   own.is_end_recorded = own.is_end_recorded || is_on_a_majority();
-  // A finish that was found on a disk is believed, unless it is seen not to reach most of them.
+  // An earlier release marks no finish as provisional, so one may be seen not to reach most disks.
   const std::size_t failures = std::ranges::count_if(launcher_.statuses(), [this](const auto& it) {
     return it.named.has_ended && !has_written(it);
   });
@@ -101,6 +101,11 @@ void RunEnding::tick(bool must_end) {
     own.has_ended = true;
     // A record that a newer claim has overtaken counts for nothing.
     if (disk_.view().failure.empty()) own.disk = disk_.view().report;
+  } else if (launcher_.job.named->state == storage::RunState::finished &&
+             disk_.view().report.is_provisional && !std::exchange(has_confirmed_, true)) {
+    disk_.confirm_finish();
+    ticks_ =
+        std::min(ticks_, kTicksForOthers);  // However long it has insisted, the disk gets time.
   } else if ((all_have_written && launcher_.job.named->state == state_) || is_late) {
     step_ = Step::over;
   } else if (insists && !disk_.view().failure.empty() && ticks_ % kRetryTicks == 0) {

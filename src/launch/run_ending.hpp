@@ -10,6 +10,8 @@
 //    of the disks have it.
 // 4. A stop is given up after some seconds. A finish is tried until it is recorded, by one launcher
 //    after another if need be, since the run would otherwise begin again after a success.
+// 5. A finish is marked as provisional on each disk, until its launcher knows that it is recorded.
+//    A later launcher that finds it only with that mark goes on from step 1.
 //
 // Invariant (tests/model/disks.pml): no attempt is won once an ending is on a majority of the
 // disks. One that is on fewer may be found or not, and the first attempt that is won settles that.
@@ -45,6 +47,7 @@ class RunEnding {
   const storage::RunState state_;
   Step step_ = Step::beginning;
   std::size_t ticks_ = 0;
+  bool has_confirmed_ = false;
 };
 
 }  // namespace gridcast::launch

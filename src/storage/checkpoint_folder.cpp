@@ -27,6 +27,7 @@ constexpr std::string_view kRun = "run-";
 constexpr std::string_view kClaim = "attempt-";
 constexpr std::string_view kRecord = "confirmed-";
 constexpr std::string_view kRunRecord = "named-";
+constexpr std::string_view kProvisional = "provisional-";
 constexpr std::string_view kCheckpoint = "checkpoint-";
 constexpr std::string_view kTemporary = "temporary-";
 constexpr std::string_view kPart = "rank-";
@@ -468,9 +469,26 @@ void CheckpointFolder::write_record_if_missing(const DiskRecord& record, DiskNam
 void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) const {
   write_twice(kRunRecord, record.run, record.stamp, base::encode(record), disk);
   for (const std::string& name : names_in(path_)) {
-    if (stamp_in(name, kRunRecord).value_or(record.stamp) < record.stamp)
-      ::unlink((path_ / name).c_str());
+    for (const std::string_view kind : {kRunRecord, kProvisional}) {
+      if (stamp_in(name, kind).value_or(record.stamp) < record.stamp)
+        ::unlink((path_ / name).c_str());
+    }
   }
+}
+
+bool CheckpointFolder::is_provisional(const Stamp& run_record) const {
+  return fs::exists(path_ / name_of(kProvisional, run_record));
+}
+
+void CheckpointFolder::set_provisional(const Stamp& run_record, bool is_so) const {
+  const fs::path mark = path_ / name_of(kProvisional, run_record);
+  const fs::path record = path_ / name_of(kRunRecord, run_record);
+  if (!is_so) {
+    fs::remove(mark);
+  } else if (::access(record.c_str(), F_OK) != 0) {  // Another machine may share the folder.
+    make_name(mark);
+  }
+  sync_folder(path_);
 }
 
 std::uintmax_t CheckpointFolder::room_for_next_checkpoint(const OnProgress& on_progress) const {
@@ -507,7 +525,8 @@ void CheckpointFolder::touch_lasting_files() const {
   for (const std::string& name : names_in(path_ / kDisk)) touch(path_ / kDisk / name);
   for (const std::string& name : names_in(path_)) {
     if (name == kDisk || name.starts_with(kReadsInput) || hexadecimal_in(name, kRun) != 0 ||
-        stamp_in(name, kClaim) || stamp_in(name, kRunRecord) || stamp_in(name, kRecord)) {
+        stamp_in(name, kClaim) || stamp_in(name, kRunRecord) || stamp_in(name, kRecord) ||
+        stamp_in(name, kProvisional)) {
       touch(path_ / name);
     }
   }

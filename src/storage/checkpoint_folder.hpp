@@ -64,6 +64,7 @@ class CheckpointFolder {
   RunRecord read_run_record(const Stamp& stamp) const;
   base::Bytes read_part(const PartId& part) const;
   bool has_part(const PartId& part, bool is_copy) const;  // By its name alone.
+  bool is_provisional(const Stamp& run_record) const;
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
   PartList list_parts() const;  // A checkpoint whose folder cannot be read has none.
   // When it was last touched, by the file system's clock, or 0. That changes while its job lives.
@@ -85,6 +86,8 @@ class CheckpointFolder {
   void write_record_if_missing(const DiskRecord& record, DiskName disk) const;
   // Likewise. It then removes the older ones.
   void write_run_record(const RunRecord& record, DiskName disk) const;
+  // A finish is provisional from before it is written until most disks are known to have it.
+  void set_provisional(const Stamp& run_record, bool is_so) const;
   // Makes the folder and its name if need be, and throws unless a file can be written there.
   void prove_writable() const;
 

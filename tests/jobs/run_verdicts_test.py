@@ -1,11 +1,10 @@
 """A named run finishes, is given up or is requeued only when its manual says so."""
 
 import signal
-import time
 from unittest import mock
 
 import requeueing_test
-from harness import GRIDCAST, known_issue, main
+from harness import GRIDCAST, known_issue, main, wait_until
 from machine_room import send
 from steered_run import LACKS_MACHINES, SAVED, SteeredRun
 from troubled_run import TroubledRun
@@ -39,12 +38,6 @@ class ARunBehindAScript(TroubledRun):
             (home / "start.sh").write_text(f'ulimit -c 0; exec "$2"  # Version {version}.\n')
             self.entries[at] = ["env", "-C", home]
 
-    @known_issue(
-        "stranded run",
-        trigger="An upgrade of a named run's script, as in `sh start.sh`, misses one machine.",
-        effect="That machine does not count as away. Attempts fail until the run is given up, at times despite spares.",
-        way_round="Stop `resume` on that machine until it has the new file.",
-    )
     def test_waits_for_a_machine_that_missed_its_upgrade(self) -> None:
         self.plan(3, "--attempts", 2, "--may-differ", "PWD", "--", "sh", "start.sh")
         self.install_script(1, 0, 1, 2)
@@ -68,14 +61,14 @@ class TheFinishOfANamedRun(TroubledRun):
         self.steer("finish")
         for at in 1, 2:
             self.machines[at].must_say("exits")
-        time.sleep(8)  # Nothing shows when the first machine has heard of that.
 
-    @known_issue(
-        "lost data",
-        trigger="A process stays stopped after a spare has taken its rank, and the job comes to its end.",
-        effect="Its launcher never ends. A named run's other machines run the last steps again, in a new attempt.",
-        way_round="Kill the stopped process.",
-    )
+        def first_machine_has_heard() -> bool:
+            status = self.on(0, "status")
+            status.exit_code()
+            return "waits only for this machine" in status.output()
+
+        wait_until(first_machine_has_heard, "the first machine to hear that the others have finished")
+
     def test_does_not_wait_for_a_stopped_process_that_was_replaced(self) -> None:
         self.plan(3, "--spares", 2, columns=2)
         self.under_way()
@@ -86,12 +79,6 @@ class TheFinishOfANamedRun(TroubledRun):
         self.wait_for(lambda: self.output().count("run sea has finished") == 3, unless="leaves its attempt.*")
         self.assert_all_end(0)
 
-    @known_issue(
-        "lost data",
-        trigger="Most machines are lost or cut off as the last rank exits, and `resume` is run again on that rank's.",
-        effect="It gives 0, though only its own disk has the finish. The others run the last steps again, or wait.",
-        way_round="Leave `--patience` out, and let the first `resume` wait for the others.",
-    )
     def test_gives_0_only_once_most_disks_have_it(self) -> None:
         self.finish_but_for_rank_0()
         self.cut_power(1, 2)
@@ -118,12 +105,6 @@ class ASlurmJobThatOwesAStop(SteeredRun):
     submit = requeueing_test.ASlurmJob.submit
     was_requeued = requeueing_test.ASlurmJob.was_requeued
 
-    @known_issue(
-        "stop or signal",
-        trigger="Slurm's warning comes while `stop --at-checkpoint` waits for the next save.",
-        effect="The command succeeds, but the job is requeued, and the run goes on.",
-        way_round="Check `squeue` after the stop, and `scancel` the job.",
-    )
     def test_is_not_requeued_after_the_warning(self) -> None:
         with mock.patch.object(requeueing_test, "SRUN", SRUN_OF_ONE_TASK):
             self.submit(1)
