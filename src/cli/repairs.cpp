@@ -19,11 +19,16 @@ struct RepairOptions : JobToAsk {
   bool waits = false;
 };
 
+const RepairOptions& located(RepairOptions& options) {
+  locate(options);
+  return options;
+}
+
 // The job as it is now, and the nodes that the command line names.
 struct Situation {
-  explicit Situation(RepairOptions& given) : options(given) {
-    locate(given);
+  explicit Situation(RepairOptions& given) : options(located(given)) {
     addresses = config::read_addresses(options.addresses);
+    directions = launch::read_directions(options.addresses);
     replies = ask_all(options, addresses);
     job = settings_told(options, replies);
     const std::vector<std::string> hosts = config::host_names(addresses);
@@ -41,11 +46,21 @@ struct Situation {
     std::vector<bootstrap::AdminQuestion> questions;
     questions.reserve(whom.size());
     for (const NodeId node : whom) questions.push_back({node, request});
-    return bootstrap::ask_nodes(addresses, config::Key::read(options.key_file), questions,
-                                options.patience, options.job);
+    return bootstrap::ask_nodes(addresses, key, questions, options.patience, options.job);
+  }
+  bool is_named() const { return !directions.attempt_of.empty(); }
+  void require_same_attempt() const {
+    const launch::JobLocator latest = launch::read_directions(options.addresses);
+    if (latest.run == directions.run && !latest.mailbox.empty()) return;
+    throw std::runtime_error(
+        fmt::format("the attempt has ended, or is out of reach, so the run has not retired {}. "
+                    "Each attempt starts all nodes",
+                    observe::listed_nodes(nodes)));
   }
 
   const RepairOptions& options;
+  const config::Key key = config::Key::read(options.key_file);  // That file goes with the launcher.
+  launch::JobLocator directions;
   std::vector<config::NodeAddress> addresses;
   Replies replies;
   config::Settings job;
@@ -108,6 +123,21 @@ std::string plan_retirement(const Situation& now) {
   return news;
 }
 
+// Nodes also end with a named run's attempt, and the next one gives them their ranks again. So only
+// a map that does without them shows that they have retired.
+void wait_for_map_without_the_nodes(const Situation& now) {
+  for (;; std::this_thread::sleep_for(200ms)) {
+    bool any_answers = false;
+    for (const auto& reply : now.ask(now.job.first_map().live_nodes(), bootstrap::AskStatus{})) {
+      any_answers = any_answers || reply.status;
+      if (!reply.status || !reply.status->member) continue;
+      const Map map = map_of(*reply.status, now.job.first_map());
+      if (std::ranges::none_of(now.nodes, [&](NodeId node) { return map.live(node); })) return;
+    }
+    if (!any_answers) now.require_same_attempt();
+  }
+}
+
 int retire(RepairOptions& options) {
   const Situation now(options);
   const std::string news = plan_retirement(now);
@@ -131,7 +161,10 @@ int retire(RepairOptions& options) {
       if (!has_ended(reply)) still_in.push_back(left[at]);
     }
     left = std::move(still_in);
+    if (now.is_named() && launch::read_directions(options.addresses).run != now.directions.run)
+      now.require_same_attempt();
   }
+  if (now.is_named()) wait_for_map_without_the_nodes(now);
   fmt::print("No process of {} runs any longer.\n", observe::listed_nodes(now.nodes));
   return 0;
 }

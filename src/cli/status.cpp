@@ -91,8 +91,10 @@ std::string describe_job(const StatusOptions& options,
   if (const auto attempt = bootstrap::AttemptNote::read(mailbox)) {
     advice.run = attempt->name;
     advice.attempt = attempt->number;
-    advice.on_return = [](const std::string& host) { return "run `gridcast resume` on " + host; };
   }
+  // A shared state folder may lead to no launcher here.
+  if (advice.attempt != 0 || !directions.attempt_of.empty())
+    advice.on_return = [](const std::string& host) { return "run `gridcast resume` on " + host; };
   return options.json ? status_json(diagnosis, advice) : status_text(diagnosis, advice);
 }
 

@@ -141,7 +141,9 @@ class Launcher::Parts {
     signals_.stop_listening();
     ending_.signal = signals_.interruption();
     if (attempt_) attempt_->pass_on_requests(has_only_heard_of_stop_);
-    if (attempt_ && own_.began && !job_.cluster.seat && !layout_.tasks) write_end_letter();
+    if (attempt_ && (own_.began || job_.named->records_the_end) && !job_.cluster.seat &&
+        !layout_.tasks)
+      write_end_letter();
     if (attempt_) ending_.gave_up = attempt_->why_given_up();
     if (is_stop(own_.order) || is_stop(mailbox_.stop_order()) || is_interrupted()) {
       give_up_on_stalled_readers();
@@ -191,7 +193,7 @@ class Launcher::Parts {
       const AttemptStatus& other = context_.statuses()[at].named;
       if (at == layout_.self) continue;
       if (other.disk.listing.disk == disk.listing.disk) return;
-      if (!other.is_ending)
+      if (!other.has_ended)
         letter.ports[layout_.machines[at].host] = layout_.machines[at].address.port;
     }
     if (!letter.ports.empty()) job_.named->letter = std::move(letter);

@@ -13,6 +13,7 @@ RunEnding::RunEnding(const LauncherContext& launcher, RunDisk& disk, std::uint64
                      storage::AttemptId attempt, storage::RunState state,
                      bool is_recorded_elsewhere)
     : launcher_(launcher), disk_(disk), run_(run), attempt_(attempt), state_(state) {
+  if (!is_recorded_elsewhere) launcher.job.named->records_the_end = true;
   if (is_recorded_elsewhere) {
     launcher.job.named->state = state;
   } else if (state == storage::RunState::finished) {

@@ -101,7 +101,7 @@ int PlaceKeeper::tell_of_end(int code) {
     };
     if (!own_.exit_code || std::ranges::none_of(places.hosts(), is_untold)) break;
   }
-  if (job_.named && own_.has_begun) write_end_letter();
+  if (job_.named && (own_.has_begun || job_.named->records_the_end)) write_end_letter();
   return code;
 }
 
@@ -119,7 +119,11 @@ void PlaceKeeper::write_end_letter() {
                    {rosters_secret_.begin(), rosters_secret_.end()},
                    Roster::news_of_end(disk)};
   for (HostNumber host = 0; host < names_.size(); ++host) {
-    if (!places.hosts()[host].standing.exit_code) letter.ports[names_[host]] = rosters_port_;
+    const HostStanding& other = places.hosts()[host].standing;
+    const bool knows =
+        other.exit_code || (other.disk.report.listing.newest_run_record == letter.end &&
+                            !other.disk.report.is_provisional);
+    if (!knows) letter.ports[names_[host]] = rosters_port_;
   }
   if (!letter.ports.empty()) named.letter = std::move(letter);
 }

@@ -4,7 +4,7 @@ import signal
 from unittest import mock
 
 import requeueing_test
-from harness import GRIDCAST, known_issue, main, wait_until
+from harness import GRIDCAST, main, wait_until
 from machine_room import send
 from steered_run import LACKS_MACHINES, SAVED, SteeredRun
 from troubled_run import TroubledRun
