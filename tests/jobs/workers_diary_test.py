@@ -2,7 +2,7 @@
 import signal
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -23,24 +23,42 @@ class AStoppedWorkerWritesItsDiary(JobTest):
     def test_if_the_main_thread_joins_it(self) -> None:
         self.check("join")
 
-    # journal/bugs/timed-join-cuts-a-stopped-worker-off.md
-    @known_issue(
-        "lost data",
-        trigger="A Python worker is stopped at a checkpoint, and the main thread joins it with a timeout.",
-        effect="The rank exits in the middle of the worker's `finally`, whose output is lost.",
-        way_round="Join it with no timeout.")
     def test_if_the_main_thread_joins_it_with_a_timeout(self) -> None:
         self.check("timed-join")
 
-    # journal/bugs/main-thread-closes-a-stopped-workers-file.md
-    @known_issue(
-        "lost data",
-        trigger="A Python worker is stopped at a checkpoint. "
-                "The main thread holds its file in a `with`, and polls or waits for an event.",
-        effect="The file is closed before the worker's `finally` can write to it.",
-        way_round="Let the worker open its own files, or join it with no timeout.")
     def test_to_a_file_that_the_main_thread_has_opened(self) -> None:
         self.check("event")
+
+
+@unsanitized
+class AStoppedWorkerUnwindsFirst(JobTest):
+    def check(self, how: str, expected: str, *flags: str) -> None:
+        self.built("python")
+        job = self.launch("--grid", "1x2", "--checkpoints", "disk", "--checkpoint-folder", "sea",
+                          "--stop-signal", "USR1", *flags, "--",
+                          sys.executable, SOURCE / "tests/jobs/python/unwinds_in_order.py", how)
+        self.assertEqual(job.exit_code(), 75, job.output())
+        diaries = [(self.folder / f"diary-{rank}").read_text().split() for rank in range(2)]
+        self.assertEqual(diaries, 2 * [expected.split()], job.output())
+        self.assertNotIn("Traceback", job.output())
+
+    def test_in_a_pool(self) -> None:
+        self.check("pool", "worker owner")
+
+    def test_if_the_main_thread_makes_a_call(self) -> None:
+        self.check("call", "worker owner")
+
+    def test_if_a_third_thread_joins_it_with_a_timeout(self) -> None:
+        self.check("third", "worker owner")
+
+    def test_unless_it_waits_for_the_main_threads_finally(self) -> None:
+        self.check("waits", "owner worker")
+
+    def test_unless_it_needs_the_main_threads_lock(self) -> None:
+        self.check("locks", "owner worker", "--grace-period", "12s")
+
+    def test_and_the_exit_awaits_another_thread_whose_join_was_interrupted(self) -> None:
+        self.check("other", "worker owner other")
 
 
 if __name__ == "__main__":

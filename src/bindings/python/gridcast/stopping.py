@@ -4,8 +4,9 @@ SystemExit ends only its own thread, and Python then waits for the others. The t
 Every other goes on for as long as it can. It gets SystemExit once it calls the library or joins the saver, once all
 only wait for each other, or when its time is up. Some waits cannot be broken, so files are flushed.
 
-A worker stays in save() until the main thread has had its SystemExit. So that cannot see the worker end, in whatever
-way, and take its work for done.
+If a worker saves, the threads that may be waiting for it stand still while it unwinds: the main one, and any that joins
+it. They are sent SystemExit before save() raises, so they cannot take its work for done. That takes effect only once
+the worker has unwound, so they cannot close what it still uses.
 """
 import atexit
 import contextlib
@@ -17,25 +18,35 @@ import queue
 import sys
 import threading
 import time
+import traceback
 from itertools import chain, compress, starmap
 from pathlib import Path
-from types import FrameType
-from typing import Any, NoReturn, Optional
+from types import CodeType, FrameType
+from typing import Any, Callable, NoReturn, Optional
 
 from . import _native
 
 _SECONDS_BETWEEN_LOOKS = 0.5
+_SECONDS_TO_KNOW_THE_SAVER = 3  # There is none if Ctrl-C has abandoned the save.
 _SECONDS_FOR_THE_MAIN_THREAD = 22  # With no launcher. The others then have no limit.
 _MAIN_THREADS_SHARE = 1 / 3  # Of the time, if a worker saves. That needs the rest to tidy up.
 _FILES = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
 _told: set[int] = set()  # The threads that have had their SystemExit.
+_saver_is_known = threading.Event()
+_others_may_unwind = threading.Event()
 
 
-class Stopped(SystemExit):
-    """One thread can send another only an exception's class, so this one knows its code."""
+def _exit_after_the_saver() -> SystemExit:
+    if _saver_is_known.wait(_SECONDS_TO_KNOW_THE_SAVER):
+        _others_may_unwind.wait()
+    return SystemExit(os.EX_TEMPFAIL)
 
-    def __init__(self, code: int = os.EX_TEMPFAIL) -> None:
-        super().__init__(code)
+
+class _Stopped(SystemExit):
+    """One thread can send another only an exception's class. The other calls that before it runs any handler."""
+
+    def __new__(cls, *_: object) -> Any:
+        return _exit_after_the_saver()  # Not of this class, for which threading would print a traceback.
 
 
 class _Wake:
@@ -47,9 +58,11 @@ class _Wake:
     __eq__ = __repr__ = __getattribute__ = _exit
 
 
-def exit_if_due() -> None:
+def exit_if_due(joins_the_saver: bool = False) -> None:
     if _native.has_stopped() and threading.get_ident() not in _told:
         _told.add(threading.get_ident())
+        if joins_the_saver or threading.current_thread() is threading.main_thread():
+            raise _exit_after_the_saver()
         raise SystemExit(os.EX_TEMPFAIL)
 
 
@@ -68,11 +81,9 @@ def _endless_wait(frame: Optional[FrameType]) -> Any:
 
 def _interrupt(thread: int) -> None:
     _told.add(thread)
-    # threading would print a traceback for a subclass, and only the main thread's code counts.
-    kind = Stopped if thread == threading.main_thread().ident else SystemExit
     # In this order, or the thread could have gone on to a wait in its `finally`.
     lock = _endless_wait(sys._current_frames().get(thread))
-    ctypes.pythonapi.PyThreadState_SetAsyncExc(ctypes.c_ulong(thread), ctypes.py_object(kind))
+    ctypes.pythonapi.PyThreadState_SetAsyncExc(ctypes.c_ulong(thread), ctypes.py_object(_Stopped))
     if lock is not None:
         with contextlib.suppress(RuntimeError):  # It has just been woken.
             lock.release()
@@ -123,10 +134,33 @@ def _interrupt_the_rest(threads: set[int]) -> None:
             _interrupt(thread)
 
 
-def _watch(ended: threading.Event) -> None:
+def _wait_for(is_over: Callable[[], bool], until: float, watcher: Optional[int] = None) -> None:
+    """Gives up at that time, or once all other threads only wait for each other."""
+    earlier: dict[int, Any] = {}
+    while not is_over():
+        locks, left = _deadlock(watcher), until - time.monotonic()
+        if left <= 0 or (locks and locks == earlier):
+            return
+        time.sleep(min(left, _SECONDS_BETWEEN_LOOKS))
+        earlier = locks
+
+
+def _work_of(thread: int) -> Optional[CodeType]:
+    """The outermost function of the program's that it is in. A pool's thread outlives that."""
+    top = sys._current_frames().get(thread)
+    functions = [frame.f_code for frame, _ in (traceback.walk_stack(top) if top else ())
+                 if frame.f_globals.get("__name__") not in ("threading", "concurrent.futures.thread")]
+    return functions[-1] if functions else None
+
+
+def _watch(ended: threading.Event, saver_has_unwound: Callable[[], bool]) -> None:
     seconds = _seconds_to_tidy_up()
     left = _SECONDS_FOR_THE_MAIN_THREAD if seconds is None else seconds
     until = time.monotonic() + left
+    try:
+        _wait_for(lambda: _others_may_unwind.is_set() or ended.is_set() or saver_has_unwound(), until)
+    finally:
+        _others_may_unwind.set()
     earlier: dict[int, Any] = {}
     while not ended.wait(left if 0 < left < _SECONDS_BETWEEN_LOOKS else _SECONDS_BETWEEN_LOOKS):
         locks = _deadlock()
@@ -152,38 +186,43 @@ def _end_those_that_join(saver: threading.Thread) -> None:
     def join(timeout: Optional[float] = None) -> None:
         type(saver).join(saver, timeout)
         if not _is_ending(threading.get_ident()):
-            exit_if_due()
+            exit_if_due(joins_the_saver=True)
 
     vars(saver)["join"] = join
     _interrupt_the_rest({thread for thread, frame in sys._current_frames().items()
                          if _is_in(frame, "join", "_wait_for_tstate_lock") and frame.f_locals["self"] is saver})
 
 
-def _end_the_main_thread(watcher: Optional[int], seconds: float) -> None:
-    main = threading.main_thread().ident or 0
+def _has_no_more_to_do(thread: int) -> bool:
+    frame = sys._current_frames().get(thread)
+    return thread in _told or _is_ending(thread) or frame is None or _awaits_a_thread(frame)
+
+
+def _outlast(saver: threading.Thread, seconds: float) -> None:
+    """Not by join(): an exception in that can mark a living thread as ended. A daemon that saves gets `seconds`."""
     until = time.monotonic() + seconds
-    earlier: dict[int, Any] = {}
-    while main not in _told and not _is_ending(main):
-        frame, locks, left = sys._current_frames().get(main), _deadlock(watcher), until - time.monotonic()
-        if left <= 0 or frame is None or _awaits_a_thread(frame) or (locks and locks == earlier):
-            _interrupt_the_rest({main})
-        else:
-            time.sleep(min(left, _SECONDS_BETWEEN_LOOKS))
-        earlier = locks
+    while any(not thread.daemon or (thread is saver and time.monotonic() < until)
+              for thread in threading.enumerate() if thread is not threading.main_thread() and thread.ident):
+        time.sleep(0.01)
 
 
 def end_other_threads() -> None:
     """The caller then raises SystemExit."""
-    _told.add(threading.get_ident())
-    ended = threading.Event()
-    watcher = threading.Thread(target=_watch, args=[ended], daemon=True)
+    saver, main = threading.get_ident(), threading.main_thread().ident or 0
+    _told.add(saver)
+    work, ended = _work_of(saver), threading.Event()
+    watcher = threading.Thread(target=_watch, args=[ended, lambda: _work_of(saver) is not work], daemon=True)
     with contextlib.suppress(RuntimeError):  # No thread is to be had.
         watcher.start()
         atexit.register(watcher.join)  # It must hold no file's lock when the interpreter ends.
         atexit.register(ended.set)
-    if threading.current_thread() is not threading.main_thread():
+    if saver == main or watcher.ident is None:
+        _others_may_unwind.set()
+    _saver_is_known.set()
+    seconds = _seconds_to_tidy_up() or _SECONDS_FOR_THE_MAIN_THREAD
+    atexit.register(_outlast, threading.current_thread(), seconds)
+    if saver != main:
         _native.exit_as_stopped()  # The main thread may come to its end by itself.
-        seconds = _seconds_to_tidy_up() or _SECONDS_FOR_THE_MAIN_THREAD
-        atexit.register(threading.Thread.join, threading.current_thread(), seconds)  # It may be a daemon.
         _end_those_that_join(threading.current_thread())
-        _end_the_main_thread(watcher.ident, seconds * _MAIN_THREADS_SHARE)
+        _wait_for(lambda: _has_no_more_to_do(main), time.monotonic() + seconds * _MAIN_THREADS_SHARE, watcher.ident)
+        _interrupt_the_rest({main})
