@@ -15,6 +15,14 @@ Where `allreduce` or `broadcast` returns an integer, the call has one type and o
 The first fix took any length, by making one or two more collectives where some value needed over 63 bits. Another tester showed that this was worse than the bug. Those counted in `successes`,
 so a restarted rank that skipped as many calls went on out of step, and its sums were wrong, as successes. It was taken out. A call's length must be known before any rank's value is, so one collective cannot carry every integer.
 
+## Why the limit stays
+
+| way out | why not |
+| --- | --- |
+| A batch of two calls, the length and then the value | It was built. `2**5000` arrived, as one success. But no rank knows the others' values, so every integer call must be a batch. A rank that then died after the job's last `allreduce(3)` failed the job in 3 runs of 3, since its replacement's batch met ranks that had finished. With the plain call all three ended well. |
+| A batch only after the plain call is refused for its length | A refusal outranks a mismatch. So a rank that made another call would get the same refusal and go on, while the rest used a second number. They would be out of step. |
+| A greater fixed length | It moves the limit, and every call pays. |
+
 ## Test
 
 `jobs.Python.integers_may_be_long` failed before either fix, and `a_call_with_a_long_integer_is_one_success` under the first. `integers_may_have_any_length` is expected to fail.
