@@ -153,8 +153,7 @@ SMALL = [
     Scenario("half-restarted", 3, 4, settings=SLOW, seed=11, expects=CHANGES,
              faults=pause(2.9, 0.5, *range(12)) + kill(3, *range(6, 12)) +
              restart(5, *range(6, 12), disk="stale")),
-    Scenario("lowest-half-restarted", 3, 4, settings=SLOW, seed=11, isolation_seconds=2,
-             stalls=True, patience=10, expects=("isolated",),
+    Scenario("lowest-half-restarted", 3, 4, settings=SLOW, seed=11, expects=CHANGES,
              faults=pause(2.9, 0.5, *range(12)) + kill(3, *range(6)) +
              restart(5, *range(6), disk="stale")),
     Scenario("one-of-two-restarted", 1, 2, 2, settings=TCP, seed=11, splits="odd", expects=CHANGES,

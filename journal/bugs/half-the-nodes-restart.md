@@ -1,4 +1,4 @@
-# A job stopped when exactly half of its nodes restarted (fixed, unless the lowest node is among them, or their launcher was not seen to go)
+# A job stopped when exactly half of its nodes restarted (fixed, unless the lowest node is lost together with its launcher)
 
 **How it showed.** One machine of two was restarted. Every node then ran, and no collective ever did again.
 
@@ -10,9 +10,22 @@ Nothing rests on knowing that a process has ended, so the new ones may run anywh
 
 The launcher does not end a job at such a half if the rest have been restarted, if a fault that restarts is still due, or if the job is on
 several machines and the command can be run again. It still does under `mpirun` and `srun`, once a rank has finished or is leaving, and while a machine calls that cannot be let in.
-It ends the other half at once, and says why.
 
-**What is left.** The job still stops if the lowest node is in the half that ends.
+**The casting vote.** That fix left the job stopped if the lowest node was in the half that ended. A launcher's proof of death does not mend this on several machines: the lowest half may have gone on with replacements
+before it died (the second rule of the table below). What a launcher can give is memory. So each map now has one casting vote, and names the lowest member's launcher as its keeper (`grid/casting_votes.hpp`).
+The first process of that node to hear of a tie takes the vote, by compare-and-swap in the launcher's memory: the member for its own half, or a successor for the other. Only one kind of half is then ever a quorum of that map.
+That holds even if the old process still runs.
+
+A first draft had the member deposit the vote as it installed the map. A half that died between accepting a map and installing it then left no vote. Naming the keeper in the map closed that gap.
+To let a launcher vouch that *any* number of dead members had not voted was thought through, and dropped. A value that such members promised, and a third party accepted, can outrank the one that the survivors choose.
+
+`tools/check-model twins 3` (3.4 million states), `1 2 0 6` (8.9 million) and `reboots 1 2 0 3` found no error, and now demand that either half go on. `casting-vote-is-taken-twice` and `either-half-goes-on` each gave two maps with one number.
+Of 300 schedules from 9,900,000,000, which always kill the lowest node, all ran again.
+
+The history's checker had the old promise built in. It still holds a job without a launcher to it, which is every older schedule. Three tests and the audit's `lowest-half-restarted` expected such a job to be ended, and now expect it to go on.
+`with_the_lowest_among_them_are_not_awaited_once_its_launcher_has_gone` asks what one of them did.
+
+**What is left.** The job still stops if the lowest node ends together with its launcher, as in a power cut, or was started by hand.
 
 **Where that has no fix.** This argument is for halves on different machines, where whatever could vouch for a half can be cut off or copied with it. Say that a rule lets half A go on when B's nodes come
 back, and show it something. Whatever they show comes from their machines, and a copy of a virtual machine holds the same while the first runs on. So
@@ -22,16 +35,15 @@ happened, so B may never go on, whatever it is shown. Thus a rule can serve one 
 Waiting does not help, since B may be paused for any time, and nor does asking a launcher, which
 can be cut off with it. Only a third party could tell, and such a job has none. The argument is on paper. Spin has checked only the rules in the table below.
 
-**Where it is merely not done.** A launcher that has started every node of the job, on one machine, is such a third party. It has itself collected the old processes' ends, and a copy of its machine would
-copy the survivors' votes too, which [is excluded](../../docs/security.md). So it could probably let either half go on, and the first fix did let such a job go on. Nothing here shows that to be impossible, and it
-was neither modelled nor written: it would be a second rule for who may decide. The same may hold for other jobs whose nodes all share one machine.
+**Where it is merely not done.** Ranks that are started by hand on one machine could keep the vote in a named piece of shared memory. Nobody would remove that after a kill.
 
 **Test.** `jobs.HalfTheNodes.*` and `jobs.HalfUnderALauncher.*`, `HalfSchedules.KeepEveryPromise`, and the model's `twins`. `tools/plant-bugs` has `either-half-goes-on`, `half-goes-on-alone` and `half-never-goes-on`.
-`jobs.HalfTheNodes.restart_with_the_lowest_among_them_and_the_job_runs_again` is expected to fail, and so is `jobs.HalfUnderALauncher.with_the_lowest_among_them_are_restarted_by_the_only_launcher`. `nor_with_one_in_an_exact_copy_of_its_running_kernel`,
+`jobs.HalfTheNodes.restart_with_the_lowest_among_them_and_the_job_runs_again` is expected to fail. `jobs.HalfUnderALauncher.with_the_lowest_among_them_*` failed before the casting vote. `nor_with_one_in_an_exact_copy_of_its_running_kernel`,
 `so_is_one_in_a_new_container` and `with_the_lowest_among_them_are_not_awaited` failed under the first fix. [checking.md](../measurements/checking.md) has the model's runs.
 
 **Cost.** A launcher's status says whether it has the lowest node. A job on several machines that loses the other half
-of its nodes for good waits for `isolation-timeout`, and says so, where it was ended within seconds. Unlike the first fix, this one does not outlive the restart of the lowest half on its own machines.
+of its nodes for good waits for `isolation-timeout`, and says so, where it was ended within seconds. With the casting vote that holds for either half.
+A tie takes one more survey. A launcher reserves 128 KiB, and breaks 16,384 ties at most. Like a node, it must not be resumed twice from one image.
 
 **An independent tester** saw no breach in ten real jobs whose other half kept restarting. One had to be run twice, since a SIGHUP had ended its rank 0 just as the tester's shell ended.
 With a second process of node 1 admitted while the first was paused, the first did not go on with a new node 0, in three runs. The changed tests ask as much as before of safety, and ask only the half with the lowest node to go on.

@@ -15,8 +15,9 @@ constexpr std::string_view kOfTheGrid[] = {
     "grid",       "wrap",      "ranks-per-node",   "ports", "forwarding",
     "bandwidth",  "latency",   "spares",           "dead",  "cut",
     "algorithms", "placement", "machine-bandwidth"};
-constexpr std::string_view kOfTheLauncher[] = {"rank",  "process",      "addresses", "key-file",
-                                               "state", "window-table", "mailbox",   "modules"};
+constexpr std::string_view kOfTheLauncher[] = {"rank",     "process", "addresses",
+                                               "key-file", "state",   "window-table",
+                                               "mailbox",  "modules", "casting-votes"};
 constexpr std::string_view kOfEveryDay[] = {
     "emulate", "encrypt",      "log",         "settings",
     "trace",   "grace-period", "checkpoints", "checkpoint-folder"};

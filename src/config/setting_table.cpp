@@ -344,6 +344,8 @@ constexpr std::array kTable = std::to_array<Setting>({
      read_path_window},
     {"window-table", "", "Where a machine's nodes share those windows. The launcher sets it.",
      [](Settings& into, Text text) { into.window_table = text; }},
+    {"casting-votes", "", "Where the vote that breaks a tie is kept. The launcher sets it.",
+     [](Settings& into, Text text) { into.casting_votes = text; }},
     // Gains secrecy: frames are otherwise only authenticated, and can be read on the wire. Off for
     // its CPU, 63 ms of a core a node in each timestep against 14, which took the main job over TCP
     // from 1.46 of its bound to 1.76 on a full machine. Turn it on where others can read the

@@ -57,6 +57,7 @@ struct Settings {
   Transport transport = Transport::automatic;
   std::size_t path_window = 0;  // 0 if links do not share one.
   std::filesystem::path window_table;
+  std::filesystem::path casting_votes;
   std::optional<std::size_t> link_streams;
   bool allows_rounds = true;
   // setting_table.cpp says why `encrypt`, `trace` and `summary` are off, and when to turn them on.

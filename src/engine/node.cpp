@@ -41,6 +41,7 @@ class Node::Parts {
         asked_(config_.ranks_per_node) {
     agreement_.begin_without(config_.absent);
     agreement_.begin_with(config_.seats);
+    agreement_.share(config_.casting_votes);
     agreement_.set_time(now);
     if (config_.merges_wake_ups) router_.merge_wake_ups();
   }

@@ -10,6 +10,7 @@
 #include "engine/memory.hpp"
 #include "engine/status.hpp"
 #include "fabric/packet.hpp"
+#include "grid/casting_votes.hpp"
 #include "grid/event.hpp"
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
@@ -47,6 +48,7 @@ struct NodeConfig {
   bool merges_wake_ups = false;
   std::uint64_t nonce = 0;  // Random, and new for every process.
   std::shared_ptr<RankMapCache> rank_maps = make_rank_map_cache();
+  std::shared_ptr<CastingVotes> casting_votes;  // Those that outlast this process, if any do.
 
   RankTable ranks_on(const Map& map) const { return {map, ranks_per_node}; }
 };

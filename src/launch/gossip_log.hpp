@@ -79,6 +79,7 @@ struct LauncherStatus {
   bool had_a_last_life = false;      // These two are for StrandedWatch::may_begin_afresh().
   bool has_a_survivor = false;
   MajorityReport census;
+  Epoch casting_vote{};                       // The last map whose vote it keeps.
   std::optional<NodeCount> stranded;          // Why it has stopped, if that is why.
   std::optional<bootstrap::StopOrder> order;  // Likewise.
   // The machines that refuse its key. It calls only a few, and the others would think them absent.
@@ -92,8 +93,8 @@ struct LauncherStatus {
   auto fields() {
     return std::tie(beat, life, identity, port, has_tried_disk, has_met_all, began, joining, joined,
                     left, idle, finishing, stopped, stops_at_checkpoint, cut_short, any_ended,
-                    had_a_last_life, has_a_survivor, census, stranded, order, refused_by,
-                    saw_the_end, ended_without, input, named, errand, replies);
+                    had_a_last_life, has_a_survivor, census, casting_vote, stranded, order,
+                    refused_by, saw_the_end, ended_without, input, named, errand, replies);
   }
   bool operator==(const LauncherStatus&) const = default;
 };

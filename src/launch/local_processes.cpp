@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <csignal>
+#include <cstring>
 
 #include "bootstrap/job_config.hpp"
 #include "bootstrap/mailbox.hpp"
@@ -109,6 +110,8 @@ LocalProcesses::LocalProcesses(asio::io_context& io, const JobSpec& job, const J
   config::SettingTexts texts = files;
   texts["state"] = disks_.root();
   texts["window-table"] = transport::WindowTable::path_of(window_table_);
+  std::memcpy(&casting_votes_->keeper, config::random_digest().data(), sizeof(std::uint64_t));
+  texts["casting-votes"] = transport::WindowTable::path_of(votes_file_);
   texts.merge(common_settings(job, layout));
   // Read here too, so that a bad one is said once, and not by every process.
   const config::Settings settings = config::read_settings(texts);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/settings.hpp"
+#include "grid/casting_votes.hpp"
 #include "launch/child.hpp"
 #include "launch/disks.hpp"
 #include "launch/input_giver.hpp"
@@ -13,6 +14,7 @@
 #include "launch/port_holder.hpp"
 #include "launch/scratch.hpp"
 #include "os/descriptor.hpp"
+#include "os/nameless_file.hpp"
 #include "transport/shared_window.hpp"
 
 namespace gridcast::launch {
@@ -53,6 +55,8 @@ class LocalProcesses {
   void ask_status(const std::vector<NodeId>& nodes,
                   const std::function<void(const engine::Status&)>& hear);
   // Once any process has ended anywhere, these two are as the nodes have them.
+  // The last map whose casting vote this launcher keeps.
+  Epoch latest_casting_vote() const { return casting_votes_->latest_map; }
   Duration isolation_timeout() const { return isolation_timeout_; }
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
   Duration start_timeout() const { return start_timeout_; }
@@ -156,6 +160,8 @@ class LocalProcesses {
   LinkFaults link_faults_;
   PortHolder reserved_ports_;
   os::Descriptor window_table_ = transport::WindowTable::make_file();
+  os::Descriptor votes_file_ = os::make_nameless_file("gridcast-votes", sizeof(CastingVotes));
+  std::shared_ptr<CastingVotes> casting_votes_ = os::map_whole<CastingVotes>(votes_file_);
   CommandLine command_;
   std::size_t running_ = 0;
   std::size_t times_tended_ = 0;

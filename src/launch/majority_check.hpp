@@ -8,8 +8,8 @@
 // 2. Each says that it needs a majority, so that none of its ranks can end by itself. No member
 //    has an isolation timeout that is worth waiting for.
 // 3. Those that may have a vote on the latest map that any holds are under half of that map. Nodes
-//    that start later have none. Exactly half are too few as well, unless they have the map's
-//    lowest node, and the rest have been started again or may yet be. If none holds a map
+//    that start later have none. Exactly half are too few as well, unless they can get the map's
+//    casting vote, and the rest have been started again or may yet be. If none holds a map
 //    any more, they are too few unless they are all of the job's nodes, which then begin afresh.
 //    Or else no restart is expected, and no connected piece of the running nodes is over half.
 // 4. That stays so while every machine asks afresh, since their answers are of different moments.
@@ -33,7 +33,7 @@ struct NodeCount {
   std::uint64_t voters = 0;      // With those that have yet to hear of that map.
   std::uint64_t leaving = 0;
   std::uint64_t restarted = 0;  // That map holds their nodes, but not these incarnations.
-  bool has_lowest = false;      // The map's lowest node may be among the voters.
+  bool has_lowest = false;      // The map's lowest node may be a voter, or get its casting vote.
   std::vector<NodeId> running;  // Which the `nodes` are.
 
   void add(NodeCount other);

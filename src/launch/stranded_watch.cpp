@@ -15,6 +15,7 @@ std::optional<StrandedWatch::Verdict> StrandedWatch::tick() {
   LauncherStatus& own = launcher_.own;
   const auto is_vacant = [this](const auto&, auto at) { return launcher_.gossip.vacant(at); };
   own.any_ended = launcher_.processes.any_ended() || !launcher_.machines_that(is_vacant).empty();
+  own.casting_vote = launcher_.processes.latest_casting_vote();
   if (++ticks_ % kCensusTicks == 0 && !own.stopped && launcher_.any(&LauncherStatus::any_ended)) {
     take_census();
     if (launcher_.job.map.holders().has_spares() || launcher_.processes.keeps_checkpoints())
@@ -46,7 +47,7 @@ StrandedWatch::Verdict StrandedWatch::explain(const NodeCount& count) const {
       "map {} can still vote. The rest have ended, and a restarted node has no vote{}",
       count.voters, count.map_size, static_cast<std::uint32_t>(count.epoch),
       2 * count.voters == count.map_size && !count.has_lowest
-          ? ". Exactly half can go on only with the map's lowest node"
+          ? ". Exactly half can go on only with the map's lowest node, or its launcher"
           : "")};
 }
 
@@ -120,6 +121,12 @@ void StrandedWatch::take_census() {
   }
   Epoch map{};
   for (const MajorityReport& report : reports) map = std::max(map, report.count.epoch);
+  const auto keeps_casting_vote = [&](const LauncherStatus& status, auto machine) {
+    return status.casting_vote == map && !gossip.vacant(machine);
+  };
+  if (!launcher_.machines_that(keeps_casting_vote).empty()) {
+    for (MajorityReport& report : reports) report.count.has_lowest = true;
+  }
   std::vector<NodeId> running = launcher_.processes.running();
   const auto has_ended = [&](ProcessNumber process) {
     return layout.machines.size() == job.ranks().processes() && launcher_.statuses()[process].idle;

@@ -9,16 +9,18 @@
 // An incarnation votes only on successors of a map that holds it, and a restart makes a new
 // incarnation. So no vote can be forgotten and cast again.
 //
-// A quorum is a majority of the last map, or exactly half of it with its lowest node. So any two
-// quorums share a voter, and nothing rests on knowing that a process has ended: a node that answers
-// from a new one may still run elsewhere, cut off. The half also waits until each of the other
-// nodes answers, so that a cut alone never evicts half of a job.
+// A quorum is a majority of the last map, or exactly half of it with its casting vote
+// (casting_votes.hpp). So any two quorums share a voter, and nothing rests on knowing that a
+// process has ended: a node that answers from a new one may still run elsewhere, cut off. The half
+// also waits until each of the other nodes answers, so that a cut alone never evicts half of a job.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 
+#include "grid/casting_votes.hpp"
 #include "grid/event.hpp"
 #include "membership/module_ledger.hpp"
 #include "membership/neighbours.hpp"
@@ -43,6 +45,8 @@ class Agreement {
   // Before anything else. The first map may lack these nodes (tests/model/founders.pml).
   void begin_without(const std::vector<NodeId>& absent);
   void begin_with(Holders::Moves seats) { seats_ = std::move(seats); }  // See takeover.hpp.
+  // Without these, a casting vote ends with this process.
+  void share(std::shared_ptr<CastingVotes> votes) { casting_votes_ = std::move(votes); }
   void set_time(Time now) { neighbours_.set_time(now); }
   void showed_life(Time now) { neighbours_.showed_life(now); }
   void on_arrival(const fabric::Arrival& arrival);
@@ -103,6 +107,7 @@ class Agreement {
     Findings findings;
     bool has_quorum = false;
     bool found_no_majority = false;  // Every node of the tree hears that.
+    bool is_tied = false;            // And this.
     bool awaits_held_links = false;
     bool owes_word_of_wait = false;  // To the leader.
     bool wait_is_over = false;
@@ -151,6 +156,10 @@ class Agreement {
   void begin_epoch();
   void take_member_state(const Decision& decision, bool is_next);
 
+  std::uint64_t keeper() const;
+  CastingVotes::Taker as_taker() const;
+  bool take_casting_vote();  // Returns whether it has it only from now on.
+
   void send_wave(Direction to, decltype(WaveMessage::body) body);
   void announce(EventKind kind);
 
@@ -166,6 +175,7 @@ class Agreement {
   Map map_;
   Neighbours neighbours_;
   RollCall roll_call_;
+  std::shared_ptr<CastingVotes> casting_votes_;
 
   MemberState member_state_ = MemberState::joiner;
   Time joining_since_;
@@ -188,6 +198,7 @@ class Agreement {
   int repeated_surveys_ = 0;
   bool had_two_answers_ = false;  // To the last survey that this node led to its end.
   std::optional<Vote> vote_;
+  std::optional<CastingVotes::Taker> took_casting_vote_as_;
   std::function<void()> on_leaving_;  // Empty unless this node has asked to leave.
   std::map<NodeId, Time> missing_since_;
   bool has_heard_missing_ = false;  // Since the last Stalled.

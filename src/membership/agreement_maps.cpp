@@ -13,6 +13,7 @@ void Agreement::install(const Decision& decision, std::optional<Direction> from)
     if (map_.live(node)) left_out_at_[node] = neighbours_.awake();
   }
   last_ = decision;
+  if (casting_votes_ && decision.keeper == keeper()) casting_votes_->latest_map = decision.epoch;
   map_ = map_of(decision, first_map_);
   begin_epoch();
   event_sink_.observe(
@@ -43,6 +44,7 @@ void Agreement::begin_epoch() {
   for (const Direction link : kDirections) is_cut_[index(link)] = map_.is_cut(self_, link);
   wave_.reset();
   vote_.reset();
+  took_casting_vote_as_.reset();
   highest_round_ = 0;
   repeated_surveys_ = 0;
   had_two_answers_ = false;

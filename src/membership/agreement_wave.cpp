@@ -25,7 +25,12 @@ void merge(Findings& all, Findings more, OpenCollectives& collectives) {
   append(all.links, more.links);
   all.some_were_members = all.some_were_members || more.some_were_members;
   all.missing_were_heard = all.missing_were_heard || more.missing_were_heard;
+  all.has_casting_vote = all.has_casting_vote || more.has_casting_vote;
   all.slow_ports.merge(more.slow_ports);
+  all.keepers.merge(more.keepers);
+  const auto stays = std::ranges::find_if(
+      all.keepers, [&](const auto& it) { return std::ranges::count(all.leaving, it.first) == 0; });
+  if (stays != all.keepers.end()) all.keepers.erase(std::next(stays), all.keepers.end());
   if (more.highest_vote &&
       (!all.highest_vote || all.highest_vote->ballot < more.highest_vote->ballot)) {
     all.highest_vote = std::move(more.highest_vote);
@@ -98,6 +103,10 @@ void Agreement::step() {
   // Waiting for quiet links keeps the old map's data from meeting the new map's.
   if (wave_->phase == Phase::surveying && wave_->awaited.empty() && router_.quiet()) report();
   if (!wave_) return;
+  if (std::exchange(wave_->is_tied, false) && take_casting_vote()) {
+    lead();
+    return step();
+  }
   if (wave_->phase == Phase::stalled) try_to_propose();
   if (wave_->phase == Phase::reported && wave_->owes_word_of_wait && has_waited_for_missing()) {
     wave_->owes_word_of_wait = false;
@@ -126,6 +135,8 @@ void Agreement::report() {
   Findings own{.highest_vote = vote_};
   own.missing_were_heard = has_heard_missing_;
   own.some_were_members = was_member_;
+  own.has_casting_vote = took_casting_vote_as_ == as_taker();
+  own.keepers[self_] = keeper();
   if (member_state_ == MemberState::member) {
     own.members = {self_};
     if (on_leaving_) own.leaving = {self_};
@@ -171,7 +182,8 @@ void Agreement::report() {
   if (!assessment.has_quorum || !assessment.missing.empty() || !missing_since_.empty()) {
     on_stalled({assessment.missing, static_cast<std::uint32_t>(wave_->findings.members.size()),
                 assessment.has_quorum, assessment.unreached, assessment.has_held_links,
-                wave_->findings.missing_were_heard, assessment.some_are_behind_others});
+                wave_->findings.missing_were_heard, assessment.some_are_behind_others,
+                assessment.is_tied});
   }
 }
 
@@ -202,6 +214,7 @@ void Agreement::on_stalled(const Stalled& stalled) {
   wave_->awaits_held_links = stalled.tries_held_links && !stalled.missing.empty();
   wave_->owes_word_of_wait = !stalled.missing.empty() && wave_->parent &&
                              map_.shape().neighbour(self_, *wave_->parent) == wave_->ballot.leader;
+  wave_->is_tied = stalled.is_tied;
   missing_since_ = std::move(since);
   if (stalled.has_quorum) {
     isolation_.reset();

@@ -35,9 +35,10 @@ struct Decision {
   // Only in a job with spares. See takeover.hpp.
   Holders::Moves moves;
   std::vector<NodeId> takers;  // Ascending: the nodes that begin to hold ranks, admitted or not.
+  std::uint64_t keeper = 0;    // Of its casting vote.
 
   auto fields() {
-    return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts, moves, takers);
+    return std::tie(epoch, origin, dead, cuts, rates, admitted, verdicts, moves, takers, keeper);
   }
 };
 
@@ -76,10 +77,12 @@ struct Findings {
   bool missing_were_heard = false;  // Since the last Stalled. See Stranded.
   bool some_were_members = false;   // A process that answered has been in a map, if only once.
   std::vector<NodeId> leaving;      // Members that ask to be left out.
+  bool has_casting_vote = false;    // See grid/casting_votes.hpp.
+  std::map<NodeId, std::uint64_t> keepers;  // Of the nodes that may be the next map's lowest.
 
   auto fields() {
     return std::tie(members, joiners, links, slow_ports, highest_vote, collectives,
-                    missing_were_heard, some_were_members, leaving);
+                    missing_were_heard, some_were_members, leaving, has_casting_vote, keepers);
   }
 };
 
@@ -95,10 +98,11 @@ struct Stalled {
   std::vector<NodeId> unreached;  // All that did not answer. The way to the missing may lie there.
   bool tries_held_links = false;  // So nobody counts as out of reach yet.
   bool restarts_wait = false;     // Some of the missing were in reach a moment ago.
-  bool some_are_behind_others = false;  // See Assessment.
+  bool some_are_behind_others = false;  // See Assessment for these two.
+  bool is_tied = false;
   auto fields() {
     return std::tie(missing, members, has_quorum, unreached, tries_held_links, restarts_wait,
-                    some_are_behind_others);
+                    some_are_behind_others, is_tied);
   }
 };
 // From a child of the leader, which has waited out the timeout for all that are missing. The

@@ -1,6 +1,7 @@
 #include "membership/next_map.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "grid/paths.hpp"
@@ -80,14 +81,15 @@ Map with_measured_rates(Map map, const Findings& findings) {
   return map;
 }
 
-bool is_quorum(const Map& last, const Findings& findings, const Map& answered) {
+bool is_tied(const Map& last, const Findings& findings, const Map& answered) {
+  const auto is_back = [&](NodeId node) { return answered.live(node); };
+  return findings.members.size() * 2 == last.live_count() &&
+         std::ranges::all_of(last.live_nodes(), is_back);
+}
+
+bool is_quorum(const Map& last, const Findings& findings, bool is_tied) {
   const std::size_t twice_the_voters = 2 * findings.members.size();
-  if (twice_the_voters != last.live_count()) return twice_the_voters > last.live_count();
-  const std::vector<NodeId> nodes = last.live_nodes();
-  const bool has_lowest = std::ranges::count(findings.members, nodes.front()) > 0;
-  const bool rest_are_back =
-      std::ranges::all_of(nodes, [&](NodeId node) { return answered.live(node); });
-  return has_lowest && rest_are_back;
+  return twice_the_voters > last.live_count() || (is_tied && findings.has_casting_vote);
 }
 
 }  // namespace
@@ -138,8 +140,9 @@ Assessment assess(const Map& last, Epoch last_epoch, const Findings& findings,
     return silent_links[index(node)] == 0 ? std::ranges::any_of(last.around(node), is_unreached)
                                           : std::ranges::all_of(last.around(node), is_unreached);
   });
+  assessment.is_tied = is_tied(last, findings, answered);
   assessment.has_quorum =
-      is_first ? assessment.missing.empty() : is_quorum(last, findings, answered);
+      is_first ? assessment.missing.empty() : is_quorum(last, findings, assessment.is_tied);
   return assessment;
 }
 
@@ -175,6 +178,9 @@ Decision next_map(const Map& last, Epoch last_epoch, const Findings& findings) {
                     .dead = map.dead_nodes(),
                     .cuts = map.cuts(),
                     .rates = map.rates()};
+  for (const auto& [node, keeper] : findings.keepers | std::views::reverse) {
+    if (map.live(node)) decision.keeper = keeper;
+  }
   if (last_epoch != Epoch{}) {
     decision.admitted = findings.joiners;
     std::ranges::sort(decision.admitted);

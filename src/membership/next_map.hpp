@@ -8,6 +8,7 @@ namespace gridcast::membership {
 struct Assessment {
   // See agreement.hpp. The first map needs every node.
   bool has_quorum = false;
+  bool is_tied = false;  // Exactly half of the last map are members, and all the rest are back.
   // Nodes of the last map that did not answer, and may yet: nobody saw them end, and not all their
   // links have been silent for the whole timeout.
   std::vector<NodeId> missing;

@@ -18,6 +18,7 @@
 #include "observe/wording.hpp"
 #include "os/error_output.hpp"
 #include "os/kernel_counters.hpp"
+#include "os/nameless_file.hpp"
 #include "runtime/node_config.hpp"
 #include "runtime/spare_notes.hpp"
 #include "runtime/termination.hpp"
@@ -29,10 +30,21 @@ constexpr const char* kRunBeganWithout =
     "the run has begun without this process. To return to it, set GRIDCAST_REJOIN to what "
     "`gridcast status --run` prints";
 
+// A process in a container of its own cannot reach its launcher's.
+std::shared_ptr<CastingVotes> casting_votes_of_launcher(const config::Settings& settings) {
+  if (settings.casting_votes.empty()) return nullptr;
+  try {
+    return os::map_whole<CastingVotes>(os::open_nameless_file(settings.casting_votes));
+  } catch (const std::system_error&) {
+    return nullptr;
+  }
+}
+
 engine::NodeConfig real_config_of(const config::Settings& settings) {
   engine::NodeConfig config = config_of(settings);
   config.describe_node = [&settings](NodeId node) { return settings.describe(node); };
   config.merges_wake_ups = true;
+  config.casting_votes = casting_votes_of_launcher(settings);
   std::memcpy(&config.nonce, config::random_digest().data(), sizeof(config.nonce));
   return config;
 }

@@ -188,7 +188,8 @@ void Incarnation::attach() {
                                    .merges_wake_ups = setup.merges_wake_ups,
                                    .nonce = context_.random.next(),
                                    .rank_maps = setup.shares_plans ? context_.rank_maps
-                                                                   : engine::make_rank_map_cache()},
+                                                                   : engine::make_rank_map_cache(),
+                                   .casting_votes = setup.casting_votes},
                 *this, context_.clock.now());
   set_link_speeds();
   context_.network.set_presence(node_, Presence::listening);

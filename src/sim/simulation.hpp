@@ -36,6 +36,8 @@ struct Setup {
   std::map<Collective, std::string> algorithms;
   Placement placement;
   bool keeps_checkpoints = false;
+  // Stands for a launcher that outlives every fault. Without one, a vote ends with its node.
+  std::shared_ptr<CastingVotes> casting_votes;
   // One cache of plans for all nodes saves most of a large grid's planning. But it hides the bugs
   // by which real nodes, with a cache each, would come to different plans.
   bool shares_plans = true;

@@ -1,15 +1,11 @@
 #include "transport/shared_window.hpp"
 
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <array>
 #include <atomic>
 #include <span>
 
-#include "os/forks.hpp"
+#include "os/nameless_file.hpp"
 
 namespace gridcast::transport {
 
@@ -38,9 +34,7 @@ std::size_t room_taken_by(std::size_t in_flight) {
 }  // namespace
 
 os::Descriptor WindowTable::make_file() {
-  os::Descriptor file(os::checked(::memfd_create("gridcast-windows", MFD_CLOEXEC), "memfd_create"));
-  os::checked(::ftruncate(file.get(), sizeof(Layout)), "ftruncate");
-  return file;
+  return os::make_nameless_file("gridcast-windows", sizeof(Layout));
 }
 
 // Not getpid(), which may count in another namespace than /proc does.
@@ -50,21 +44,8 @@ std::filesystem::path WindowTable::path_of(const os::Descriptor& file) {
          std::to_string(file.get());
 }
 
-WindowTable::WindowTable(const std::filesystem::path& file) {
-  const auto open = [&file] { return ::open(file.c_str(), O_RDWR | O_CLOEXEC | O_NONBLOCK); };
-  const os::Descriptor memory(os::checked(os::close_on_fork(open), file.c_str()));
-  struct stat facts {};
-  os::checked(::fstat(memory.get(), &facts), "fstat");
-  // A file with a name is somebody's data.
-  if (facts.st_size != sizeof(Layout) || facts.st_nlink != 0) {
-    throw std::system_error(std::make_error_code(std::errc::invalid_argument), file);
-  }
-  void* const address =
-      ::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-  os::checked(address == MAP_FAILED ? -1 : 0, "mmap");
-  ::madvise(address, sizeof(Layout), MADV_DONTFORK);
-  layout_ = {static_cast<Layout*>(address), [](Layout* all) { ::munmap(all, sizeof(Layout)); }};
-}
+WindowTable::WindowTable(const std::filesystem::path& file)
+    : layout_(os::map_whole<Layout>(os::open_nameless_file(file))) {}
 
 std::unique_ptr<WindowShare> WindowShare::join(WindowTable& table, std::uint64_t link,
                                                std::uint64_t path, std::size_t window) {

@@ -157,6 +157,12 @@ TEST(HalfSchedules, KeepEveryPromise) {
   }
 }
 
+TEST(HalfSchedules, GoOnWithoutTheLowestNodeIfItsLauncherLives) {
+  for (std::uint64_t place = 0; place < 60; ++place) {
+    EXPECT_THAT(run_schedule(kFirstLowerHalfSchedule + place).complaints, IsEmpty()) << place;
+  }
+}
+
 TEST(HalfSchedules, KeepInStepOnASubgroupThatStartsAfresh) {
   for (const std::uint64_t place : {800565, 800994, 801491}) {
     EXPECT_THAT(run_schedule(kFirstHalfSchedule + place).complaints, IsEmpty()) << place;

@@ -15,9 +15,10 @@ constexpr std::array kSecondPoints = {reported, proposed, accepted, decided, ins
 
 }  // namespace
 
-HalfRestarts::HalfRestarts(Trial& trial, const Map& first_map, std::uint64_t seed)
+HalfRestarts::HalfRestarts(Trial& trial, const sim::Setup& setup, std::uint64_t seed)
     : trial_(trial),
-      nodes_(first_map.live_nodes()),
+      nodes_(setup.first_map.live_nodes()),
+      has_launcher_(setup.casting_votes != nullptr),
       random_(seed),
       rounds_left_(random_.between(1, 3)) {
   trial_.expect_fault();
@@ -54,14 +55,14 @@ void HalfRestarts::observe(NodeId node, EventKind point) {
 
 void HalfRestarts::strike_half() {
   ambush_.reset();
-  lowest_is_lost_ = rounds_left_ == 0 && random_.percent(25);
+  lowest_is_lost_ = !has_launcher_ && rounds_left_ == 0 && random_.percent(25);
   half_.assign(nodes_.begin() + 1, nodes_.end());
   if (random_.percent(50)) std::ranges::reverse(half_);
   for (std::size_t at = random_.percent(50) ? half_.size() : 0; at > 1; --at) {
     std::swap(half_[at - 1], half_[random_.below(at)]);
   }
   half_.resize(nodes_.size() / 2);
-  if (lowest_is_lost_) half_.back() = nodes_.front();
+  if (lowest_is_lost_ || has_launcher_) half_.back() = nodes_.front();
 
   // What a dying node still sends may complete a decision, and then more than half could be left.
   const Death death = random_.pick(std::array{Death::kill, Death::power_off});

@@ -2,7 +2,8 @@
 // being admitted. The rest must all stay, and the job must run again on every node.
 //
 // But if the lowest node is among those that restart, their old processes might only be cut off,
-// and going on with replacements for the rest. Nobody may be admitted then.
+// and going on with replacements for the rest. Nobody may be admitted then, unless a launcher has
+// kept the casting vote.
 #pragma once
 
 #include "trial.hpp"
@@ -11,7 +12,7 @@ namespace gridcast::faults {
 
 class HalfRestarts {
  public:
-  HalfRestarts(Trial& trial, const Map& first_map, std::uint64_t seed);
+  HalfRestarts(Trial& trial, const sim::Setup& setup, std::uint64_t seed);
   HalfRestarts(const HalfRestarts&) = delete;
 
   void judge(Verdict& verdict) const;
@@ -32,6 +33,7 @@ class HalfRestarts {
 
   Trial& trial_;
   std::vector<NodeId> nodes_;
+  bool has_launcher_;
   sim::Random random_;
   int rounds_left_;
   std::optional<Ambush> ambush_;

@@ -167,10 +167,11 @@ Verdict run_half_restarts(std::uint64_t seed, std::ostream* story, Duration plan
   setup.planning_step = planning_step;
   setup.timeouts.isolation = 20s;
   setup.timeouts.start = 20s;
+  if (seed >= kFirstLowerHalfSchedule) setup.casting_votes = std::make_shared<CastingVotes>();
   if (story) *story << describe(setup);
   const Communicators communicators = random.percent(15) ? Communicators::many : Communicators::few;
   Trial trial(setup, ClientScript(seed, 8 << 10, Twists::some, communicators), story);
-  HalfRestarts restarts(trial, setup.first_map, random.next());
+  HalfRestarts restarts(trial, setup, random.next());
   Verdict verdict = trial.run();
   restarts.judge(verdict);
   return verdict;

@@ -23,6 +23,8 @@ inline constexpr std::uint64_t kFirstExchangeSchedule = 7'000'000'000;
 inline constexpr std::uint64_t kFirstSpareSchedule = 8'000'000'000;
 // From this one on, exactly half of the nodes restart.
 inline constexpr std::uint64_t kFirstHalfSchedule = 9'000'000'000;
+// From this one, the lowest node is always among them, and its launcher lives on.
+inline constexpr std::uint64_t kFirstLowerHalfSchedule = 9'900'000'000;
 // For a thousand million from this one, most calls are in batches. The seeds take turns at the
 // faults and the programs of the first three kinds and of those with spares.
 inline constexpr std::uint64_t kFirstBatchSchedule = 12'000'000'000;

@@ -102,21 +102,22 @@ TEST(Checker, ComparesBitsWithAnotherRun) {
 }
 
 TEST(Checker, LetsHalfGoOnOnlyWithTheLowestAndIfAllTheRestCameBack) {
-  const auto breaks_one_map = [](const std::string& change) {
-    const std::vector<Breach> breaches =
-        checked(
-            "opened rank=0 life=a comm=world roster=0-3 members=0-3 next=0 successes=0\n"
-            "called rank=0 life=a comm=world seq=0 call=barrier\n"
-            "returned rank=0 life=a comm=world seq=0 error=membership_changed " +
-            change)
-            .breaches();
-    return std::ranges::count(breaches, Promise::one_map, &Breach::promise) > 0;
+  const auto breaks_one_map = [](const std::string& change, bool has_launcher = false) {
+    Checker checker = checked(
+        "opened rank=0 life=a comm=world roster=0-3 members=0-3 next=0 successes=0\n"
+        "called rank=0 life=a comm=world seq=0 call=barrier\n"
+        "returned rank=0 life=a comm=world seq=0 error=membership_changed " +
+        change);
+    if (!has_launcher) checker.expect_no_launcher();
+    return std::ranges::count(checker.breaches(), Promise::one_map, &Breach::promise) > 0;
   };
   EXPECT_FALSE(breaks_one_map("members=0-3 left=2-3 came=2-3"));
   EXPECT_TRUE(breaks_one_map("members=0-2 left=2-3 came=2"));
   EXPECT_TRUE(breaks_one_map("members=0-1 left=2-3"));
   EXPECT_TRUE(breaks_one_map("members=0-3 left=0-1 came=0-1"));
   EXPECT_TRUE(breaks_one_map("members=0-3 left=1-3 came=1-3"));
+  EXPECT_FALSE(breaks_one_map("members=0-3 left=0-1 came=0-1", true));
+  EXPECT_TRUE(breaks_one_map("members=1-3 left=0-1 came=1", true));
 }
 
 // Process 2 is a spare, and takes over rank 1.

@@ -36,8 +36,9 @@ def has_an_answer(launcher):
 # journal/bugs/half-the-nodes-restart.md
 lowest_half_cannot_return = known_issue(
     "lost job or node",
-    trigger="Exactly half of the nodes end at once, the lowest live node among them.",
-    effect="The job never runs again, even if they are restarted, and even on one machine.",
+    trigger="Exactly half of the nodes end at once, the lowest live node among them. Its launcher ends too, "
+            "or it was started without one.",
+    effect="The job never runs again, even if they are restarted.",
     way_round="A [named run](named-runs.md) starts again from its checkpoint. Put under half of the nodes on "
               "each machine.")
 
@@ -171,13 +172,20 @@ class HalfUnderALauncher(JobTest):
         self.assertTrue(launchers[0].says(WAITS), launchers[0].output())
         self.assertFinishes(launchers[0], self.machine(1, *self.cluster(1, 2), *self.rejoin()))
 
-    def test_with_the_lowest_among_them_are_not_awaited(self):
+    def test_with_the_lowest_among_them_crash_and_the_command_is_run_again(self) -> None:
         launchers = self.two_machines()
         self.kill_ranks(0, (0, 1))
-        for launcher in launchers:
-            self.assertIn("only with the map's lowest node", self.assertEnds(launcher, 137))
+        self.assertTrue(launchers[1].says(WAITS), launchers[1].output())
+        self.assertEnds(self.machine(0, *self.cluster(0, 2), *self.rejoin()))
+        self.assertFinishes(*launchers)
 
-    @lowest_half_cannot_return
+    def test_with_the_lowest_among_them_are_not_awaited_once_its_launcher_has_gone(self) -> None:
+        launchers = self.two_machines()
+        self.kill_ranks(0, (0, 1))
+        launchers[1].must_say(WAITS)
+        launchers[0].signal(signal.SIGINT)
+        self.assertIn("only with the map's lowest node", self.assertEnds(launchers[1], 137))
+
     def test_with_the_lowest_among_them_are_restarted_by_the_only_launcher(self):
         self.grid = ("--grid", "1x2")
         launcher = self.machine(0, "--restarts", 1)

@@ -328,10 +328,9 @@ class Restarts(JobTest):
                 launcher.end()
             self.port += 100
 
-    def test_but_the_job_is_ended_as_a_failure_if_it_was_the_lower_of_two(self):
+    def test_a_missed_rank_is_restarted_though_it_was_the_lower_of_two(self) -> None:
         (launcher,) = self.far_apart("too_soon", "1x2")
-        self.assertNotIn(launcher.exit_code(), (0, None), launcher.output())
-        self.assertIn("only with the map's lowest node", launcher.output())
+        self.assertTrue(launcher.says("[0] is back"), launcher.output())
 
 
 class RestartsThatCannotFork(JobTest):

@@ -53,8 +53,8 @@ TEST_F(Stranded, HalfThatDieAgainAfterTheirLastRestartAreNotAwaited) {
   expect_ended("job --grid 1x2 --restarts 1 -- mmm mx", "only 1 of the 2 nodes of map 2");
 }
 
-TEST_F(Stranded, HalfWithoutTheLowestNodeIsEndedAndToldWhy) {
-  expect_ended("job --grid 1x2 --restarts 1 -- mx mmm", "only with the map's lowest node");
+TEST_F(Stranded, HalfWithoutTheLowestNodeGoesOnUntilItsRestartsAreUsedUp) {
+  expect_ended("job --grid 1x2 --restarts 1 -- mx mmm", "only 1 of the 2 nodes of map 2");
 }
 
 // Node 1 is the lowest, so node 2 gets back in, and dies again.

@@ -16,6 +16,9 @@
  * started while its old process runs on. Places 0 and 3 are one node, and 1 and 2 the other. A cut then
  * heals at any moment, and each end may find either process of its neighbour.
  *
+ * A map's casting vote is after src/grid/casting_votes.hpp. Here every process of the lowest node
+ * can reach it, even a twin, which allows all that a launcher's memory does and more.
+ *
  * With -DREBOOTS, a crash and a restart at once may count as one fault.
  *
  * With -DSPARES, the last place is a spare, after src/membership/takeover.hpp. Each other place is
@@ -70,6 +73,7 @@
 /* Findings have the same layout, with members in place of the live, and these flags. */
 #define SOME_AHEAD (1 << 16)
 #define SOME_UNPREPARED (1 << 17)
+#define CASTING_VOTE (1 << 24)
 
 mtype = { survey, findings, proposal, accepted, decision, obituary, link_down, link_up };
 mtype = { dead, joiner, member };
@@ -93,6 +97,7 @@ chan wires[N * N] = [4 * FAULTS + 6] of { mtype, byte, byte, int, byte, int };
 byte working[N];
 byte cuts[N];
 byte faults;
+mtype casting_vote[EPOCHS];  /* Once it is taken, the standing of the process that took it. */
 byte lives = count(FIRST_MAP);
 
 /* What only the checks may read. */
@@ -110,6 +115,7 @@ hidden byte i, j, kind, epoch, ballot, vote_ballot, reach, voters;
 hidden int body, vote;
 
 #define me nodes[self]
+#define is_lowest has_lowest(bit_of(self), live_in(me.last))
 
 inline send(to, what, content) {
   if
@@ -332,6 +338,7 @@ inline report() {
                     (me.prepared -> 0 : SOME_UNPREPARED) | (me.planned_on -> SOME_BEGUN : 0)
   fi;
   each(i) { body = body | (adjacent(self, i) && !has(me.links, i) -> cut_bit(self, i) : 0) };
+  body = body | (is_lowest && casting_vote[me.epoch] == me.standing -> CASTING_VOTE : 0);
   merge(body, me.vote_ballot, me.vote);
   if
   :: me.parent == self -> me.phase = stalled
@@ -342,7 +349,7 @@ inline report() {
 inline propose() {
   if
   :: me.found_ballot > 0 -> body = me.found_vote
-  :: else -> body = me.found & ~(SOME_AHEAD | SOME_UNPREPARED) | new_in(me.found) |
+  :: else -> body = me.found & ~(SOME_AHEAD | SOME_UNPREPARED | CASTING_VOTE) | new_in(me.found) |
                     ((me.found & SOME_AHEAD) || !(me.found & SOME_UNPREPARED) -> SUCCEEDS : 0);
      give_out_ranks()
   fi;
@@ -356,11 +363,16 @@ inline finish_accepting() {
   fi
 }
 
-#define lead_over_half (2 * count(live_in(me.found)) - count(live_in(me.last)))
-#define unheard (live_in(me.last) & ~live_in(me.found))
-#define rest_are_back (!(nodes_of(unheard) & ~nodes_of(new_in(me.found))))
-#define half_will_do (has_lowest(live_in(me.found), live_in(me.last)) && rest_are_back)
-#define has_quorum (me.epoch > 0 && (lead_over_half > 0 || lead_over_half == 0 && half_will_do))
+#define lead_over_half(it) (2 * count(live_in(it.found)) - count(live_in(it.last)))
+#define unheard(it) (live_in(it.last) & ~live_in(it.found))
+#define rest_are_back(it) (!(nodes_of(unheard(it)) & ~nodes_of(new_in(it.found))))
+#define is_tied(it) (it.phase == stalled && lead_over_half(it) == 0 && rest_are_back(it))
+#define half_will_do (is_tied(me) && (me.found & CASTING_VOTE))
+#define has_quorum (me.epoch > 0 && (lead_over_half(me) > 0 || half_will_do))
+#define leads_to_tie(it) (it.epoch == me.epoch && it.ballot == me.ballot && is_tied(it))
+#define hears_of_tie (leads_to_tie(nodes[0]) || leads_to_tie(nodes[1]) || \
+                      leads_to_tie(nodes[N - 2]) || leads_to_tie(nodes[N - 1]))
+#define may_take_vote (is_lowest && casting_vote[me.epoch] == 0)
 #define all_are_new (me.phase == stalled && new_in(me.found) == bit_of(N) - 1)
 #define at_work (me.standing == member && me.phase == calm && me.outcome == open)
 #define all_of(set) (set[me.epoch] == holders_in(me.last))
@@ -387,6 +399,7 @@ end:
   :: d_step { me.standing == joiner && me.phase == calm && me.links -> lead(); skip }
   :: d_step { me.phase == surveying && !me.awaited -> report(); skip }
   :: d_step { me.phase == stalled && has_quorum -> propose(); skip }
+  :: d_step { hears_of_tie && may_take_vote -> casting_vote[me.epoch] = me.standing; lead(); skip }
   :: d_step { all_are_new && me.epoch > 0 -> forget_map(); skip }
   :: d_step { all_are_new && me.epoch == 0 && !new_job ->
               each(i) { assert(nodes[i].standing != member) }; new_job = 1 }
@@ -418,8 +431,8 @@ end:
 
 /* Wherever nodes in reach of each other are a majority of the latest map that any of them has heard
  * of, they are all members that have an outcome, and no recovery is left over. So they are if half
- * are members, its lowest node among them, and the rest of its nodes are in reach too. If all nodes
- * are in reach and none is a member, a new job has begun. */
+ * are members, the rest of its nodes are in reach too, and its casting vote has not
+ * gone to the other half. If all nodes are in reach and none is a member, a new job has begun. */
 inline check_for_hangs(origin) {
   reach = bit_of(origin);
   each(i) { each(j) { reach = reach | (has(reach, j) -> working[j] : 0) } };
@@ -433,8 +446,8 @@ inline check_for_hangs(origin) {
   body = live_in(decided[epoch]);
   voters = voters & reach & body;
   kind = 2 * count(voters) > count(body) ||
-         2 * count(voters) == count(body) && has_lowest(voters, body) &&
-         !(nodes_of(body) & ~nodes_of(reach));
+         2 * count(voters) == count(body) && !(nodes_of(body) & ~nodes_of(reach)) &&
+         casting_vote[epoch] != (has_lowest(voters, body) -> joiner : member);
   each(i) {
     assert(!kind || !has(reach, i) ||
            nodes[i].standing == member && nodes[i].phase == calm && nodes[i].outcome != open)
