@@ -72,10 +72,11 @@ None of its 127 real jobs blamed anything healthy, and the 63 that were slow bot
 They do complain of a port that is blamed without proof: 26 of 40 did, with that planted. A planted `kLongestRoundTrip` of 0.1 s had gone uncaught because it blames no port at all.
 `process-faults` now makes the same complaints.
 
-**Still open: a healthy link is blamed beside a faster port.** A developer found it with `tools/slow-host 9 3x3 1000mbit 200mbit`, encrypted, and calls of 8 MB. It showed in 5 of 25 jobs before
+**A healthy link was blamed beside a faster port.** A developer found it with `tools/slow-host 9 3x3 1000mbit 200mbit`, encrypted, and calls of 8 MB. It showed in 5 of 25 jobs before
 [the changes to padding](padding-fills-memory.md), and in 5 of 49 with some or all of them. One was traced. The job had never filled a port, so the slow node took 35 MB/s for the full rate, of which its own
 25 were over 60%. The train then raised both ports' traffic by over a fifth, which counts as proof, though the link gave all its rate up to the train. To ask that the link keep its rate would
-hide those that crawl, and may deliver nothing during a train. No fix was tried. `jobs.SlowPorts.a_link_that_yields_to_the_train_round_it_is_not_blamed` replays those rates.
+hide those that crawl, and may deliver nothing during a train. So that is asked only of one that falls short by more than a whole packet: it is then blamed only if the train brings both ports to 88% of their rate.
+`jobs.SlowPorts.a_link_that_yields_to_the_train_round_it_is_not_blamed` replays those rates, and failed before.
 
 **Cost.** A link that is really slow can wait for a later test, 5 s on. In 75 simulated jobs the same 60 links were found, 2 of them that much later. One beside a port under 60% is
 found only if it is far slower. A port's test can take six heartbeats, and sends a ping on each link at each. No message changed.

@@ -13,6 +13,7 @@ constexpr double kFirstTrainBytes = 32 << 10;
 // dwarf both, unless it is so slow that it takes long all the same.
 constexpr double kLastTrainBytes = 512 << 10;
 constexpr double kMostTrainBytes = 16 << 20;
+constexpr double kLongestPacket = 256 << 10;
 constexpr double kFarFaster = 2;
 // Of a port with no queue, whose traffic is then counted exactly.
 constexpr double kRiseFromIdle = 1.5;
@@ -158,7 +159,10 @@ void BacklogTest::on_train_answered(const Pong& pong, Time now) {
   // If the link has sped up too, the rise shows only that some hardship has passed.
   const bool is_still_slow =
       loaded.link - rate * loaded.seconds < std::min(train.bytes / 4, train.backlog_bytes / 2);
-  const bool may_be_port = std::min(rate_out, rate_in) < IntakeTest::kSlow * port_.full_rate();
+  // One that crawls may deliver nothing during a train in any case.
+  const bool has_yielded = rate * loaded.seconds - kFarFaster * loaded.link > kLongestPacket;
+  const bool may_be_port = std::min(rate_out, rate_in) <
+                           (has_yielded ? kNearlyAll : IntakeTest::kSlow) * port_.full_rate();
   const bool is_own_limit = (ports_had_room && !may_be_port) || were_ports_idle;
   if (is_own_limit && is_still_slow && port_.is_slow_for_a_link(rate)) {
     cancel();

@@ -14,10 +14,10 @@
 //    rises and falls with the job's, and TCP may starve one of its links, so steps 2 and 3 prove
 //    nothing. There only the intervals count in which the ping around waited in no queue. The link
 //    is slow if it had work in those, while both ports moved far less than they then did with the
-//    train. A link that had no such intervals must be found slow twice.
+//    train. A link that had no such intervals must be found slow twice. If the link gave its rate
+//    up to the train, the two share a limit, and any port that is short of its rate may be that.
 // 5. A port may have been slow, and have healed as the train set out. So the link must be seen to
-// be
-//    slow once more afterwards.
+//    be slow once more afterwards.
 //
 // Nothing is sent over the link itself. A train starts short, and is followed by a longer one only
 // if it was quick. So the test costs little however slow the link or the way around may be.

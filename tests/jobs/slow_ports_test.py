@@ -58,11 +58,6 @@ class SlowPorts(JobTest):
         self.assertIn("was named", self.simulate("hidden_port", "near"))
 
     # journal/bugs/slow-port-gets-healthy-ones-blamed.md
-    @known_issue(
-        "wrong report",
-        trigger="With emulation off, a fast port slows down.",
-        effect="A healthy link beside it can be blamed, and used less for a while.",
-        way_round="Run `gridcast check`.")
     def test_a_link_that_yields_to_the_train_round_it_is_not_blamed(self):
         self.assertIn("was excused", self.simulate("link_that_yields"))
 
