@@ -22,9 +22,15 @@ The first must name nobody, and the second must name the rank. More surveys are 
 
 Where faults hold up the surveys but earlier round trips were quick, offsets between clocks could be kept from those. That assumes that the clocks have
 kept step since, and a suspended machine's does not, so it could blame a punctual rank. It was not written.
-An independent check found that the argument stands only for round trips of over D. For those between D/4 and D it shows nothing, and no simple fix was found.
+An independent check found that the argument stands only for round trips of over D. For those between D/4 and D it shows nothing.
 
-`jobs.Communicators.a_late_rank_is_named_though_every_survey_is_slow` shows what is left, and is expected to fail.
+**A second fix.** Only the leader judged, and it allowed for the survey of the whole grid. Now every node judges its own subtree as it reports, and allows only for the time that this took.
+So a punctual neighbour proves a rank late across one hop. A node remembers such a proof, in case that wave never ends.
+`jobs.Communicators.a_late_rank_is_named_though_every_survey_is_slow` failed before. With a deadline of 50 ms, that rank is now named over links of 20 and 30 ms.
+It costs one more field in a report.
+
+Over links of 40 ms it is not, and the argument above holds. `a_late_rank_is_named_though_its_own_link_is_slower_than_the_deadline` is expected to fail.
+The audit's `mixed-recurring-0` once met this bug among failing links. That did not repeat before this fix, in one real job or 10 simulated ones, so the fix was not seen to mend it.
 
 An independent check of the promises met this in a real job (seed 515002 of `hasty`). The deadline was 1 ms, a rank called 5.6 ms after the first, and nobody was named.
 The flight recordings show four surveys, which together took about 46 ms.

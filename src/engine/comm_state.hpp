@@ -109,6 +109,8 @@ class CommState {
 
   // A recovery: report, then settle under the old map, then move to the new one.
   CommProgress report(Time surveyed);
+  // The survey that showed it may never end, and the next may be too slow to show it again.
+  void remember_late_caller(const CommProgress& subtree);
   void report_skippers(RecoveryReport& recovery) const;
   std::optional<SplitRecord> offspring() const;  // Of a split that is prepared.
   void settle(const CommProgress* verdict);
@@ -215,6 +217,7 @@ class CommState {
   // The last number that failed or was abandoned, or inside which another call failed.
   std::optional<Sequence> last_troubled_;
   Time last_report_;
+  std::optional<std::pair<Sequence, Rank>> late_caller_;
   KnownPatterns patterns_;
   // By world rank: the last number that failed because it left or came.
   std::map<Rank, Sequence> last_changes_;

@@ -49,6 +49,7 @@ CommProgress CommState::report(Time surveyed) {
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
   progress.was_named = was_named_;
+  if (late_caller_ && late_caller_->first == next_) progress.late_caller = late_caller_->second;
   progress.plans_differ = plans_differ();
   progress.waits_for_a_stopped_rank = waits_for_a_stopped_rank();
   if (batch_) progress.batch = batch_->report();
@@ -93,6 +94,10 @@ CommProgress CommState::report(Time surveyed) {
     }
   }
   return progress;
+}
+
+void CommState::remember_late_caller(const CommProgress& subtree) {
+  if (subtree.late_caller) late_caller_ = {subtree.next, *subtree.late_caller};
 }
 
 void CommState::report_skippers(RecoveryReport& recovery) const {

@@ -77,7 +77,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void list_working_set(base::WorkingSet& set) const;
 
   void freeze() override;
-  base::Bytes report() override;
+  base::Bytes report(const base::Bytes& below) override;
   base::Bytes merge(const base::Bytes& one, const base::Bytes& other) override;
   bool needs_quicker_survey(const base::Bytes& merged) override;
   base::Bytes judge(const base::Bytes& merged, bool admits_anyone) override;

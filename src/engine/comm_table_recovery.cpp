@@ -56,7 +56,7 @@ void CommTable::freeze() {
   for_unborn_.clear();
 }
 
-base::Bytes CommTable::report() {
+base::Bytes CommTable::report(const base::Bytes& below) {
   survey_.answered = context_.now;
   RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared,
                           .families = register_.families(),
@@ -83,6 +83,15 @@ base::Bytes CommTable::report() {
     if (subgroups_.is_spent(id))
       recovery.spent_subgroups[id] = subgroups_.failure_of(id).value_or(Failure{});
   }
+  if (!below.empty()) {
+    RecoveryReport own = std::exchange(recovery, RecoveryReport::decode(below, world_size()));
+    context_.host.keep_in_touch();
+    recovery.add(std::move(own));
+    context_.host.keep_in_touch();
+  }
+  for (auto& [id, progress] : recovery.communicators)
+    progress.find_late_caller(survey_.answered - survey_.came);
+  for (const auto& comm : comms_) comm->remember_late_caller(recovery.communicators.at(comm->id()));
   return base::encode(recovery);
 }
 

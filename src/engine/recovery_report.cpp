@@ -63,6 +63,7 @@ bool is_sound(const CommProgress& progress, int world_size) {
          (!batch || (std::ranges::all_of(batch->between_calls, fits) &&
                      are_sound(batch->first_callers, batch->first_refusals))) &&
          are_sound(progress.callers, progress.refusals) && progress.untold.within(world_size) &&
+         RankList({progress.late_caller.value_or(0)}).within(world_size) &&
          progress.blocked.within(world_size) && progress.blocked_elsewhere.within(world_size);
 }
 
@@ -180,6 +181,7 @@ void CommProgress::add(CommProgress other) {
   all.missed_deadline = std::max(all.missed_deadline, other.missed_deadline);
   all.overdue = std::max(all.overdue, other.overdue);
   all.latest_caller = std::min(all.latest_caller, other.latest_caller);
+  all.late_caller = std::max(all.late_caller, other.late_caller);
   all.forms.merge(other.forms);
   all.refusals.add(other.refusals);
   all.untold = united(all.untold, other.untold);
@@ -220,7 +222,14 @@ std::uint64_t CommProgress::note_call(Rank rank, const CollectiveArgs& call) {
 bool CommProgress::may_hide_a_late_rank(Duration survey) const {
   if (!missed_deadline || all_prepared || some_lag || some_have_not_called || batch) return false;
   const Duration age = latest_caller.first;
-  return age >= *missed_deadline - survey && age < overdue + survey;
+  return !late_caller && age < overdue + survey;
+}
+
+// The survey came to the last caller's node no sooner than to this one, so this blames no rank that
+// called in the deadline's first half. In a batch, it may only have been waiting for another.
+void CommProgress::find_late_caller(Duration survey) {
+  const auto [age, latest] = latest_caller;
+  if (missed_deadline && !batch && age < *missed_deadline - survey) late_caller = latest;
 }
 
 RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) {
@@ -276,7 +285,6 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
   grid_is_shared = grid_is_shared || !split_records.empty() || !families.empty();
   for (auto& [id, progress] : communicators) {
     progress.all_reported_after_deadline = progress.overdue >= survey;
-    if (progress.missed_deadline) *progress.missed_deadline -= survey;
     if (progress.batch) {
       excuse_ranks_ahead(progress, *progress.batch);
       compare_first_calls(progress, *progress.batch);
@@ -339,11 +347,9 @@ std::optional<Failure> fault_of_callers(const CommProgress& verdict, const RankL
   // Reports from before the deadline cannot show who was late. The next recovery will. A rank that
   // is alone need not wait for that.
   if (!verdict.all_reported_after_deadline && members.expand().size() > 1) return std::nullopt;
-  // A rank can be late and still call before the recovery reaches it. The survey came to its node
-  // no sooner than it began, so this blames no rank that called in the deadline's first half.
-  // In a batch, the last to call may only have been waiting for another.
-  const auto [age, latest] = verdict.latest_caller;
-  if (late.empty() && !verdict.batch && age < *verdict.missed_deadline) late = RankList({latest});
+  // A rank can be late and still call before the recovery reaches it.
+  if (late.empty() && !verdict.batch && verdict.late_caller)
+    late = RankList({*verdict.late_caller});
   return Failure{.error = Error::deadline_missed, .culprits = late};
 }
 

@@ -61,8 +61,7 @@ struct CommProgress {
   bool commits_an_error = false;  // See Attempt::error().
   bool is_last = false;           // `next` is the communicator's `leave`.
   bool plans_differ = false;
-  // If a deadline has passed: how long before a report half of it had gone. In a verdict, how long
-  // before the survey began, at the least.
+  // If a deadline has passed: how long before a report half of it had gone.
   std::optional<Duration> missed_deadline;
   // And how long before a report it passed. Only a verdict sets `all_reported_after_deadline`.
   Duration overdue{};
@@ -71,6 +70,8 @@ struct CommProgress {
   std::map<std::uint64_t, CallSummary> forms;  // Likewise.
   // The last of them to call, and how long before the survey reached its node.
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
+  // One that some node knows to have called in a deadline's second half. See find_late_caller().
+  std::optional<Rank> late_caller;
   Refusals refusals;  // Among the callers.
   // Of a pending subgroup: the members of whose leaving or coming some caller had not been told.
   RankList untold;
@@ -109,6 +110,8 @@ struct CommProgress {
   // Whether reports that lie up to `survey` apart leave it open if the last call was late. They
   // never do if that is under a quarter of the deadline.
   bool may_hide_a_late_rank(Duration survey) const;
+  // Each node does this for its own subtree, whose reports lie closer together than the grid's.
+  void find_late_caller(Duration survey);
 
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
@@ -116,7 +119,7 @@ struct CommProgress {
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
                     is_deadlocked, batch, waits_for_a_stopped_rank, outer_batches, taken,
-                    most_untaken, callers_after, is_taken_outside);
+                    most_untaken, callers_after, is_taken_outside, late_caller);
   }
 };
 

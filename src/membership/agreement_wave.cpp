@@ -140,7 +140,7 @@ void Agreement::report() {
   if (member_state_ == MemberState::member) {
     own.members = {self_};
     if (on_leaving_) own.leaving = {self_};
-    own.collectives = collectives_.report();
+    own.collectives = collectives_.report(std::exchange(wave_->findings.collectives, {}));
   } else {
     own.joiners = {self_};
     answered_as_joiner_.insert(wave_->ballot);

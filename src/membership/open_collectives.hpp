@@ -12,7 +12,8 @@ class OpenCollectives {
   // Nothing may become prepared, start or finish from now until install() or evict(). It is called
   // again for each further ballot.
   virtual void freeze() = 0;
-  virtual Bytes report() = 0;
+  // Of this node together with its subtree, which has reported `below`.
+  virtual Bytes report(const Bytes& below) = 0;
   // Empty bytes are the report of a node that has nothing to say.
   virtual Bytes merge(const Bytes& one, const Bytes& other) = 0;
   // Whether the survey that has just ended took so long that another would give a better verdict.

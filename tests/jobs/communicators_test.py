@@ -100,16 +100,19 @@ class Communicators(JobTest):
         self.assertLess(float(job.output().split()[-1]), 1.01)
 
     # journal/bugs/a-late-rank-goes-unnamed.md
-    @known_issue(
-        "wrong report",
-        trigger="A late rank calls before the recovery reaches it, and four surveys in a row each "
-                "take over a quarter of the deadline.",
-        effect="`deadline_missed` names nobody.",
-        way_round="Set a longer deadline.")
     def test_a_late_rank_is_named_though_every_survey_is_slow(self):
         if self.outcome_of(1) != "deadline_missed 5":
             raise CannotRun("the rank was not named even over quick links")
         self.assertEqual(self.outcome_of(20), "deadline_missed 5")
+
+    @known_issue(
+        "wrong report",
+        trigger="A late rank calls before the recovery reaches it, and every round trip to its node's "
+                "neighbours takes over half of the deadline.",
+        effect="`deadline_missed` can name nobody, since nodes share no clock.",
+        way_round="Set a longer deadline.")
+    def test_a_late_rank_is_named_though_its_own_link_is_slower_than_the_deadline(self) -> None:
+        self.assertEqual(self.outcome_of(40), "deadline_missed 5")
 
 
 if __name__ == "__main__":
