@@ -32,6 +32,8 @@ class Connector {
     virtual void neighbour_refuses(Direction side, std::string why) = 0;
     // The neighbour's machine has answered a redial().
     virtual void neighbour_reachable(Direction side) = 0;
+    // Its process took such a call, or made one. A kernel answers even for one that is stopped.
+    virtual void neighbour_runs(Direction /*side*/) {}
     // A neighbour has ended with the job, and its line may not have told.
     virtual void neighbour_said_farewell(Direction side, const fabric::Label& hello) = 0;
     // A neighbour keeps to another process of this node, and says that this map holds no

@@ -14,8 +14,10 @@ Coroutine<> Connector::Desk::take_call(std::shared_ptr<Socket> socket) {
     Handshake handshake(*socket, job_.key, Handshake::Role::callee);
     const std::optional<LastWord> last = co_await handshake.trade_nonces_or_hear_last_word();
     if (last) {
-      poller_.post([this, side = kDirections[last->side % kDirections.size()],
-                    hello = last->farewell] { listener_.neighbour_said_farewell(side, hello); });
+      poller_.post([this, side = kDirections[last->side % kDirections.size()], word = *last] {
+        word.runs_on != 0 ? listener_.neighbour_runs(side)
+                          : listener_.neighbour_said_farewell(side, word.farewell);
+      });
       co_return;
     }
     const auto greeting = Handshake::understand<Greeting>(co_await handshake.receive());

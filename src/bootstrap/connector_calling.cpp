@@ -1,13 +1,21 @@
 #include <fmt/format.h>
 #include <asio/ip/tcp.hpp>
+#include <asio/use_awaitable.hpp>
 
 #include "bootstrap/connector_desk.hpp"
 #include "bootstrap/wake_call.hpp"
 #include "config/log.hpp"
 
 namespace gridcast::bootstrap {
+namespace {
 
 using namespace std::chrono_literals;
+
+std::uint32_t side_seen_from(Direction neighbour) {
+  return static_cast<std::uint32_t>(index(opposite(neighbour)));
+}
+
+}  // namespace
 
 Coroutine<> Connector::Desk::keep_line(std::shared_ptr<Side> side) {
   const auto wanted = [&side] {
@@ -129,6 +137,12 @@ Coroutine<> Connector::Desk::call_again(Side& side, ConnectionId stalled, bool r
       co_await call(side, std::move(socket));
     } else {
       socket.set_option(Socket::linger(true, 0));  // Leaves no port in TIME_WAIT.
+      const SocketTimeout deadline(socket, kConnectTimeout);
+      const LastWord word{.side = side_seen_from(side.direction), .runs_on = 1};
+      co_await say_last_word(socket, job_.key, word);
+      std::array<std::byte, 1> of_its_nonce{};
+      co_await socket.async_read_some(asio::buffer(of_its_nonce), asio::use_awaitable);
+      poller_.post([this, direction = side.direction] { listener_.neighbour_runs(direction); });
     }
   } catch (const std::runtime_error& error) {
     config::Log::of_node(settings_).debug(
@@ -138,7 +152,7 @@ Coroutine<> Connector::Desk::call_again(Side& side, ConnectionId stalled, bool r
 
 Coroutine<> Connector::Desk::call_to_say(Direction direction, fabric::Label farewell) {
   Socket socket = co_await connect_to(sides_.at(direction)->address, kConnectTimeout);
-  co_await say_last_word(socket, job_.key, {index(opposite(direction)), farewell});
+  co_await say_last_word(socket, job_.key, {side_seen_from(direction), 0, farewell});
 }
 
 Coroutine<Socket> Connector::Desk::nearest_way(Direction direction, Socket tcp) {

@@ -95,8 +95,12 @@ struct Welcome {
 // All that a node sends which has ended, and cannot wait for a paused neighbour's nonce. The
 // neighbour's kernel keeps it. To replay it does no harm, since the farewell names the one process
 // that it is meant for.
+//
+// On a path too lossy for a handshake, a node says in the same way that it still runs. To replay
+// that can only put its eviction off, by Timers::lost_data() at most.
 struct LastWord {
-  std::uint64_t side = 0;  // Where the sender is, as the receiver sees it.
+  std::uint32_t side = 0;     // Where the sender is, as the receiver sees it.
+  std::uint32_t runs_on = 0;  // If not 0, there is no farewell.
   fabric::Label farewell;
 };
 Coroutine<> say_last_word(Socket& socket, const config::Key& key, LastWord word);

@@ -505,6 +505,7 @@ void Node::disconnected(Direction direction) {
 }
 void Node::reachable(Direction direction) { parts_->arrive({direction, LinkChange::reachable}); }
 void Node::stalled(Direction direction) { parts_->arrive({direction, LinkChange::stalled}); }
+void Node::neighbour_runs(Direction direction) { parts_->arrive({direction, LinkChange::runs}); }
 void Node::gone(Direction direction) { parts_->arrive({direction, LinkChange::gone}); }
 void Node::receive(Direction direction, fabric::Packet packet) {
   parts_->arrive({direction, std::move(packet)});

@@ -97,6 +97,7 @@ class Node {
   void reachable(Direction direction);
   // The connection before the next was given up, with bytes that were never acknowledged.
   void stalled(Direction direction);
+  void neighbour_runs(Direction direction);
   // The neighbour's process is known to be gone: its address refuses connections.
   void gone(Direction direction);
   // A packet whose checksum and lengths were right. `direction` is where the neighbour lies.

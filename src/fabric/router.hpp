@@ -14,6 +14,7 @@ enum class LinkChange : std::uint8_t {
   connected,
   disconnected,  // The session lives on, and what was lost is sent again over the next connection.
   reachable,     // A second connection was answered, so the first is stalled and not cut.
+  runs,          // No connection works, but the neighbour's process has made or taken a call.
   stalled,       // The last connection was given up, with bytes that the network kept losing.
   gone,          // The neighbour's process has ended.
   gap,           // Packets were lost, and have been asked for again.

@@ -55,6 +55,10 @@ void LinkWatch::on_change(fabric::LinkChange change, Time now) {
       silence_.on_reachable(now);
       if (up() && silence_.note_stall()) rate_.on_loss(Loss::stall, now);
       return;
+    case fabric::LinkChange::runs:
+      // A link that carries nothing else must fall in the end.
+      if (up() && now - last_bytes_ < timeouts_.lost_data()) last_heard_ = last_excused_ = now;
+      return;
     case fabric::LinkChange::stalled:
       if (!up()) return;
       last_excused_ = now;  // Acknowledgements may have been stuck too.
@@ -370,7 +374,7 @@ void LinkWatch::on_heartbeat(bool is_last_link, Time now) {
   if (has_ended_) return awaits_farewell(now) ? say_hello(now, {}) : void();
   const std::uint64_t heard = prober_.router().bytes_heard(prober_.link());
   if (std::exchange(bytes_heard_, heard) != heard) {
-    last_heard_ = now;
+    last_heard_ = last_bytes_ = now;
     // While a port that crawls sends one long packet, its other links may hear nothing at all.
     const bool crawls = !prober_.router().emulated() && has_late_hellos(now);
     if (up() && crawls && prober_.is_amid_packet()) prober_.vouch_for_neighbour();

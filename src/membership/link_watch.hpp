@@ -199,6 +199,7 @@ class LinkWatch {
   std::uint32_t hellos_said_ = 0;
   std::uint32_t hellos_heard_ = 0;  // The number of the last one.
   std::uint64_t bytes_heard_ = 0;
+  Time last_bytes_;
   Time last_heard_;
   Time last_hello_;
   int disconnections_ = 0;  // Since then.

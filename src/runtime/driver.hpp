@@ -105,6 +105,9 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
     links_.neighbour_reachable(side);
     node_->reachable(side);
   }
+  void neighbour_runs(Direction side) override {
+    if (node_) links_.neighbour_runs(*node_, side);
+  }
   void line_trouble(Direction side, std::string why, bool hopeless) override;
   void stray_call(std::string why) override;
   void rank_attached(engine::Slot slot, pid_t process, os::Descriptor socket) override;

@@ -130,6 +130,10 @@ void Links::neighbour_reachable(Direction direction) {
   side.is_given_up = side.is_given_up || is_stalled(side, os::clock_now());
 }
 
+void Links::neighbour_runs(engine::Node& node, Direction direction) {
+  if (!sides_[index(direction)].loses_incoming) node.neighbour_runs(direction);
+}
+
 // Later packets are on their way all the time, and say nothing of this one.
 bool Links::may_hold(Side& side, std::uint32_t packet) {
   const std::optional<transport::Delivery> delivery = side.connection->delivery();

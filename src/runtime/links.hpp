@@ -10,6 +10,9 @@
 // 3. If nobody answers, the reader resets it after twice Timers::outage(), and the writer's kernel
 //    a little later (see bootstrap::tune_tcp()).
 // 4. The end that calls makes a new one, and the link's session sends again what was lost.
+//
+// On a lossy path all that can take longer than the suspicion timeout. So each of those dials that
+// the neighbour's process takes is a sign of life, for both ends.
 #pragma once
 
 #include <random>
@@ -33,6 +36,7 @@ class Links {
   void hear_farewell(engine::Node& node, Direction direction, const fabric::Label& hello);
   void redial(Direction direction, fabric::Redial request);
   void neighbour_reachable(Direction direction);
+  void neighbour_runs(engine::Node& node, Direction direction);
   // The node has dropped the link, or taken it up again.
   void link_changed(Direction direction, bool up);
   void call_ended(const engine::Finished& call);

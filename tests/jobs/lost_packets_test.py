@@ -185,6 +185,32 @@ class BehindAFirewall(InAPrivateNetwork):
             self.assertTrue(self.job[0].says(end), self.job.output())
 
 
+# journal/bugs/a-lossy-only-link-evicts-its-node.md
+class ALossyOnlyLink(InAPrivateNetwork):
+    """At its worst, heavy loss lets only the first few segments of each connection through."""
+
+    def lose_all_but_first_segments(self, seconds: int) -> None:
+        self.prepare("1x3", 0, *self.inside)
+        self.job.start()
+        self.play_a_round()
+        port = self.job.addresses[2][1]  # The last node only takes calls.
+        rules = self.spawn(*self.inside, "nft", ";".join([
+            f"add set ip faults lossy {{ type inet_proto; flags timeout; elements = {{ 6 timeout {seconds}s }}; }}",
+            *(f"add rule ip faults in ip protocol @lossy tcp {end} {port} ct bytes > 1000 drop"
+              for end in ("sport", "dport"))]))
+        if rules.exit_code() != 0:
+            self.skipTest(f"the kernel has no such firewall: {rules.output()}")
+
+    def test_keeps_its_node_though_no_connection_works_for_7_s(self) -> None:
+        self.lose_all_but_first_segments(7)
+        self.assertTrue(self.job.all_say(range(3), self.begin_round()), self.job.output())
+
+    def test_loses_its_node_if_no_connection_ever_works(self) -> None:
+        self.lose_all_but_first_segments(1000)
+        self.begin_round()
+        self.assertTrue(self.job.all_say([0, 1], "(allreduce) failed: rank 2"), self.job.output())
+
+
 class DroppingRelay(Relay):
     def __init__(self, test: JobTest, far: tuple[str, int]) -> None:
         self.doomed: set[socket.socket] = set()
