@@ -54,12 +54,11 @@ void Neighbours::advance() {
   if (beats) next_beat_ = now + timeouts_.heartbeat;
   if (ticks) next_tick_ = kNever;
   if (beats) {
-    // A link that is known to be slow explains why bytes wait, and could take no padding.
-    Directions links = up_links();
-    const auto is_slow = [&](Direction link) {
-      return watches_[index(link)]->is_known_to_be_slow();
-    };
-    if (std::ranges::any_of(links, is_slow)) links.clear();
+    // A link that is known to be slow could take no padding, so the others must fill the port.
+    Directions links;
+    for (const Direction link : up_links()) {
+      if (!watches_[index(link)]->is_known_to_be_slow()) links.push_back(link);
+    }
     port_slowed_ |= port_.on_heartbeat({links.data(), links.size()}, awake_);
     machine_.on_heartbeat(awake_);
     notice_jam();

@@ -37,7 +37,7 @@ bool PortLoad::Padding::was_held_up(Time now) const {
 }
 
 void PortLoad::begin(std::span<const Direction> links, double rate, Time now) {
-  last_beat_ = {};
+  last_beat_ = behind_intake_ = {};
   most_in_ = most_out_ = 0;
   // The second of two tests need not find the amounts afresh.
   const bool follows = now < full_until_;
@@ -61,13 +61,18 @@ IntakeTest::Load PortLoad::on_heartbeat(std::span<const Direction> links,
                                         double full_rate, Time now) {
   using enum IntakeTest::Load::State;
   const double enough = IntakeTest::kSlow * beat.expected_rate;
+  // Acknowledgements that have waited behind a busy intake come in one lump.
+  rate_out = std::min(rate_out, full_rate);
   const Traffic traffic{beat.rate * seconds(beat.time), rate_out * seconds(beat.time), beat.time};
   // One heartbeat would not do, since a burst follows every stall.
   const Traffic lately = traffic + std::exchange(last_beat_, traffic);
   if (lately.time > traffic.time) {
     most_in_ = std::max(most_in_, rate_of(lately.in, lately.time));
-    most_out_ = std::max(most_out_, rate_of(lately.out, lately.time));
+    const Traffic acknowledged = behind_intake_ + traffic;
+    most_out_ = std::max(most_out_, rate_of(acknowledged.out, acknowledged.time));
   }
+  const bool intake_is_busy = rate_of(lately.in, lately.time) >= kBusy * full_rate;
+  behind_intake_ = intake_is_busy ? behind_intake_ + traffic : traffic;
   if (std::min(most_in_, most_out_) >= enough || links.size() < 2) {
     return {had_room, most_in_};
   }

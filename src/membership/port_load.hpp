@@ -68,6 +68,8 @@ class PortLoad {
   bool are_all_held_up_ = false;
   Time full_until_;  // The last finding is remembered so long.
   Traffic last_beat_;
+  // That, and the beats before it in which a busy intake may have held acknowledgements up.
+  Traffic behind_intake_;
   double most_in_ = 0;  // These two are rates, and a round trip may lie between them.
   double most_out_ = 0;
   Traffic round_;  // Since its padding began to come back.

@@ -14,9 +14,7 @@ constexpr double kAlike = 0.7;
 // A peak is a little too high. A pace that is too high lets the queue grow without end, while
 // acknowledgements make up for one that is too low.
 constexpr double kPacedShare = 0.9;
-// Delays make lumps, which raise a peak further. A port is blamed only by this much of one.
-constexpr double kSureShare = 0.8;
-constexpr std::uint64_t kProbesInABeat = 8 << 10;  // In bytes, at most.
+constexpr std::int64_t kOnlyProbes = 8 << 10;  // In bytes.
 constexpr int kBeatsToBeFull = 4;
 
 std::uint32_t in_kilo(double rate) {
@@ -38,16 +36,16 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
 
   const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
   const double rate = kKilo * latest_.port;
-  const bool is_peak = has_been_loaded_ && !bears_out_setting();
-  const double expected = fraction(share_) * (is_peak ? kSureShare : 1) * full_rate();
+  const double expected = fraction(share_) * full_rate();
   const std::int64_t out = router_.bytes_out();
   const std::int64_t sent = out - std::exchange(bytes_out_, out);
   const double rate_out = rate_of(sent, time);
   // A port that moves next to nothing is stalled or idle. One that is slow outward may hear nothing
   // for long, since its neighbours are waiting for it.
   const std::uint64_t heard = router_.bytes_heard();
-  const bool moves = heard - std::exchange(bytes_heard_, heard) > kProbesInABeat ||
-                     std::cmp_greater(sent, kProbesInABeat);
+  moved_ += std::max(static_cast<std::int64_t>(heard - std::exchange(bytes_heard_, heard)), sent);
+  const bool moves = moved_ > kOnlyProbes;
+  if (moves) moved_ = 0;
   quiet_for_ = moves ? Duration() : quiet_for_ + time;
   const bool was_loaded = test_.wants_padding();
   const bool has_backlog = rate_out < IntakeTest::kSlow * expected &&

@@ -31,7 +31,7 @@ class PortWatch {
   PortWatch(fabric::Router& router, const Timers& timeouts)
       : router_(router), timeouts_(timeouts), load_(router) {}
 
-  // `links` are those that are up. Returns whether the port's share was lowered.
+  // `links` are up, and not slow. Returns whether the port's share was lowered.
   bool on_heartbeat(std::span<const Direction> links, Time now);
   Share share() const { return share_; }
   // To a ping that went over this link.
@@ -65,6 +65,7 @@ class PortWatch {
   std::int64_t bytes_out_ = 0;
   std::uint64_t bytes_heard_ = 0;
   Duration quiet_for_{};
+  std::int64_t moved_ = 0;  // Bytes, in that time.
   Peaks latest_;
   Peaks own_;
   Peaks known_;  // By this node or its neighbours.

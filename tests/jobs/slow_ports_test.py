@@ -2,16 +2,6 @@
 from harness import BUILD, GRIDCAST, SOURCE, CannotRun, JobTest, known_issue, main
 
 
-# journal/bugs/slow-port-gets-healthy-ones-blamed.md
-slow_port_not_named = known_issue(
-    "wrong report",
-    trigger="With emulation off, a port is slow beside a link known to be slow, or under 80 kB/s, "
-            "or at 48 to 60% with a wrong `bandwidth`, or only outward while the job fills it "
-            "inward.",
-    effect="The port is not named.",
-    way_round="Run `gridcast check`.")
-
-
 class SlowPorts(JobTest):
     def simulate(self, program, *arguments):
         job = self.spawn(self.program(program), *arguments)
@@ -41,19 +31,15 @@ class SlowPorts(JobTest):
     def test_a_link_at_half_the_rate_of_its_slow_port_is_found(self):
         self.assertIn("link 4-5", self.simulate("measured_rates", "both"))
 
-    @slow_port_not_named
     def test_a_slow_port_is_named_beside_its_slow_link(self):
         self.assertIn("port", self.simulate("measured_rates", "both"))
 
-    @slow_port_not_named
     def test_so_is_one_that_carries_50_kilobytes_a_second(self):
         self.assertIn("was named", self.simulate("hidden_port", "crawling"))
 
-    @slow_port_not_named
     def test_so_is_one_that_sends_little_while_the_job_fills_it_inward(self):
         self.assertIn("was named", self.simulate("hidden_port", "outward"))
 
-    @slow_port_not_named
     def test_so_is_one_at_55_percent_under_a_wrong_bandwidth(self):
         self.assertIn("was named", self.simulate("hidden_port", "near"))
 
