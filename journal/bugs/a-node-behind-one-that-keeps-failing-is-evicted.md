@@ -32,6 +32,7 @@ A recovery that misses nodes behind others can wait through one more failure, ev
 
 **Still open.** A map with both nodes needs one life of the node in front that lasts through a survey. If it lives only while another member pauses there is none, and the choice is to evict the node behind
 or to let the job stand still for as long as that goes on. A wave that outlives the nodes in its tree might avoid both, though every call would still fail, since each death fails one. That has not been tried.
+Fifty timeouts in place of five were. The node then stayed, but the rest had no outcome for the whole 29 s of the faults, where the guard allows 21. It was not kept.
 `jobs.FaultsInTurn.a_node_stays_behind_one_that_never_lives_through_a_recovery` is expected to fail.
 
 An independent tester ran real jobs on a line of nine, with one pausing member and one to three nodes behind the dying one. Those were evicted in 2 of 9 jobs, each time after 18 or 19 s, and in 7 of 9 at `e07fd12`.

@@ -46,6 +46,7 @@ A developer traced that, with a card that lets through only 2 kB at once. What t
 
 None was kept. Even the last loses links, and it gives up what lets a healed partition carry on at once. A stopped node's kernel sends segments too. A fix seems to need signs of life that
 do not go by TCP. The test's own card is worse still: it lets 16 kB through at once, at 5 kB/s, so it can be wholly silent for 3.2 s. It must be smoothed before it can show a fix.
+To count [calls beside a stalled link](a-lossy-only-link-evicts-its-node.md) as signs of life did not mend that test either, in two runs of two.
 
 An independent check traced the simulated job that still dropped a link. A link that is backed up gets one hello a second, so the neighbour kept saying that it heard nothing, and such hellos excused no missing acknowledgement.
 On such a link they now do (`APortThatTakesInAFewKilobytes.KeepsItsLinks`). A neighbour that really hears nothing ends the session itself.

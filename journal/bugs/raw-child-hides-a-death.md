@@ -16,6 +16,8 @@ callee sees it come from another port than the caller's. And when one closes, th
 
 **What is left.** Behind a proxy there is then no lifeline. A death, and a pause during which the proxy closes the connection, both show as a close and then
 silence, and the second must be waited for. A NAT that changes ports looks like a proxy. Before Linux 5.9 the thread gets no table of its own, and no other way was tried.
+A later look found that the child is not even needed behind a proxy. A plain SIGKILL went unnoticed there too, for the 10 s that it was watched. Only a refused call shows a death, and a proxy takes every call.
+It then closes one that it cannot pass on, whether the node is dead or cut off, so that is no proof. Keeping the sockets from the child would therefore not mend that case.
 Something that closes idle connections in an orderly way, and keeps their ports, can still have a node evicted that is paused just then.
 
 **Test.** `jobs.LostPartner.a_raw_child_does_not_hide_*`, for a local rank's death and `exec` and for a leader's death.

@@ -56,11 +56,11 @@ class Proxies(JobTest):
     # journal/bugs/raw-child-hides-a-death.md
     @known_issue(
         "lost job or node",
-        trigger="With `evict-silent` off, a node leader dies and its `_Fork` or raw `clone` child "
-                "lives on. Its links pass a proxy, a NAT that changes ports or a network that "
-                "drops idle connections, or Linux is older than 5.9.",
-        effect="The job waits until that child ends.",
-        way_round="Use `fork()`.")
+        trigger="With `evict-silent` off, a node leader dies behind a proxy. Or its `_Fork` or raw "
+                "`clone` child lives on, behind a NAT that changes ports or a network that drops "
+                "idle connections, or before Linux 5.9.",
+        effect="The job waits for it: behind a proxy for ever, and otherwise until that child ends.",
+        way_round="Keep `evict-silent` on behind a proxy, and use `fork()`.")
     def test_a_raw_child_does_not_hide_a_death_behind_one(self):
         job = self.start([self.program("lost_partner"), "child-outlives", 3])
         job.must_say(range(4), "joined")
