@@ -35,6 +35,10 @@ and the death stays due for the first other call.
 
 **Still open.** All ranks may change the same parts, the survivors for a reason that the newcomer lacks. Such a program makes the very same calls as one that has told its newcomer the reason, so no rule can pass one and fail the other.
 
+**A rule that fails both** was built: the first save passes only if no rank's state has changed. It ended the wrong result, and the marked test passed. But two independent scripts that show
+a full disk after a reboot hear of a death from outside, restore, and save their next step, as `b901ad5f` allowed. Their save then gave `restore_needed`: one failed, and the other tested nothing.
+Both held with a barrier and a second restore. The rule was left out, since such programs must keep working.
+
 ## Test
 
 `engine.GoingBack.*` and `tests/jobs/going_back_elsewhere_test.py`, whose last test is the known issue.
