@@ -68,16 +68,16 @@ An independent check traced real jobs, and found two ways to miss a port that is
   that is known to be slow (`jobs.SlowPorts.a_slow_port_is_named_beside_its_slow_link`). No fix was tried for these, nor for a port under 80 kB/s, which counts as stalled since probes alone can move that much.
   A developer later gave the other three cases tests of their own (`tests/jobs/simulated/hidden_port.cpp`). Each port is named once what hides it is taken away.
 
-Those four were mended later, and each test then passed by its own change alone.
+Three of those four were mended later, and each test then passed by its own change alone.
 
 | what hid the port | change |
 | --- | --- |
 | A link that is known to be slow | The other links carry the padding. In that test's job, the tests and the new map cost 2.9 s of 17.5. With only the link slow they cost nothing. |
 | Under 80 kB/s | Bytes add up from beat to beat, so a stall is under 8 KiB in 0.3 s. A port under about 30 kB/s is still not named. |
-| A wrong `bandwidth` | A port is held to the whole measured peak, and not to 80% of it. |
+| A wrong `bandwidth` | **Still open.** To hold a port to the whole measured peak, and not to 80% of it, named it. But with the first change, seed 7000000047 then blamed a healthy port, so the margin stays. |
 | A full intake | Acknowledgements waited behind it, and then came in a lump of 1.4 times the port's rate, which passed for room. A beat now counts for that rate at most, and together with the busy beats before it. To time the padding by the neighbours' clocks did not help. |
 
-With them all, 2,000 port schedules blamed nothing healthy. With the first three, nor did 150 healthy jobs with long round trips and a `bandwidth` ten times too high. The real campaigns of `tools/slow-host` were not repeated.
+With all four changes, 2,000 port schedules blamed nothing healthy. With the first three, nor did 150 healthy jobs with long round trips and a `bandwidth` ten times too high. The real campaigns of `tools/slow-host` were not repeated.
 
 None of its 127 real jobs blamed anything healthy, and the 63 that were slow both ways named the port within 10 s, of the 16 s that `SlowHost` allows. 1,600 port schedules had no complaint.
 They do complain of a port that is blamed without proof: 26 of 40 did, with that planted. A planted `kLongestRoundTrip` of 0.1 s had gone uncaught because it blames no port at all.

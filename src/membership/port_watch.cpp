@@ -14,6 +14,8 @@ constexpr double kAlike = 0.7;
 // A peak is a little too high. A pace that is too high lets the queue grow without end, while
 // acknowledgements make up for one that is too low.
 constexpr double kPacedShare = 0.9;
+// Delays make lumps, which raise a peak further. A port is blamed only by this much of one.
+constexpr double kSureShare = 0.8;
 constexpr std::int64_t kOnlyProbes = 8 << 10;  // In bytes.
 constexpr int kBeatsToBeFull = 4;
 
@@ -36,7 +38,8 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
 
   const auto shares_network = [&](Direction link) { return router_.wire().shares_network(link); };
   const double rate = kKilo * latest_.port;
-  const double expected = fraction(share_) * full_rate();
+  const bool is_peak = has_been_loaded_ && !bears_out_setting();
+  const double expected = fraction(share_) * (is_peak ? kSureShare : 1) * full_rate();
   const std::int64_t out = router_.bytes_out();
   const std::int64_t sent = out - std::exchange(bytes_out_, out);
   const double rate_out = rate_of(sent, time);

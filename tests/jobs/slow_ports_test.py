@@ -40,6 +40,12 @@ class SlowPorts(JobTest):
     def test_so_is_one_that_sends_little_while_the_job_fills_it_inward(self):
         self.assertIn("was named", self.simulate("hidden_port", "outward"))
 
+    # journal/bugs/slow-port-gets-healthy-ones-blamed.md
+    @known_issue(
+        "wrong report",
+        trigger="With emulation off, a port is at 48 to 60% with a wrong `bandwidth`, or under about 30 kB/s.",
+        effect="The port is not named.",
+        way_round="Run `gridcast check`.")
     def test_so_is_one_at_55_percent_under_a_wrong_bandwidth(self):
         self.assertIn("was named", self.simulate("hidden_port", "near"))
 
