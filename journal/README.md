@@ -254,6 +254,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A busy relay drops data, with no fault](bugs/a-busy-relay-drops-data.md) **open**
 - [A stop at a checkpoint tells another thread that it is evicted](bugs/stop-evicts-another-threads-call.md)
 - [A relay beside cuts drops a named pattern's data](bugs/a-relay-beside-cuts-drops-data.md)
+- [A node was evicted behind an only link that lost three packets in ten](bugs/a-lossy-only-link-evicts-its-node.md)
 
 ### Communicators
 
@@ -289,6 +290,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A skipped call matches one outside the batch](bugs/skipped-call-matches-one-outside-the-batch.md) **open**
 - [A newcomer joins a batch behind its row](bugs/newcomer-joins-a-batch-behind-its-row.md)
 - [A skipped call matches one in another communicator's batch](bugs/skipped-call-matches-one-in-another-batch.md)
+- [A dropped batch keeps the number of a skipped call](bugs/dropped-batch-keeps-a-skipped-number.md)
 
 ### Checkpoints and named runs
 
@@ -362,6 +364,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A skipped call's refusal hides a needed restore](bugs/skipped-calls-refusal-hides-a-needed-restore.md)
 - [Slurm's warning undoes a stop at a checkpoint](bugs/slurms-warning-undoes-a-stop.md)
 - [Copies of an old shared folder keep one name](bugs/copies-of-an-old-shared-folder-keep-one-name.md)
+- [Some splits of a later step outlast a restore](bugs/some-later-splits-outlast-a-restore.md)
 
 ### A rank's process
 
@@ -428,6 +431,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A skipped call blames a hidden barrier](bugs/skipped-call-blames-a-hidden-barrier.md)
 - [A death is told again after the ranks have started over](bugs/death-is-told-again-after-starting-over.md)
 - [A rank with a protected buffer dies with no message](bugs/protected-buffer-gets-no-message.md)
+- [`retire --wait` takes an attempt's end for success](bugs/retire-takes-an-attempts-end-for-success.md)
+- [With two discarded parts, one death loses the job](bugs/two-discarded-parts-lose-the-job.md)
 
 ### C, Fortran and Python
 
@@ -687,6 +692,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A stopped process that was replaced holds up the finish](bugs/stopped-process-holds-up-the-finish.md)
 - [A timed join cuts a stopped worker off](bugs/timed-join-cuts-a-stopped-worker-off.md)
 - [A machine with an unrecorded finish ignores the messenger](bugs/unrecorded-finish-ignores-the-messenger.md)
+- [`status` advises `--rejoin` for a named run](bugs/status-advises-rejoin-for-a-named-run.md)
+- [A stop between two attempts leaves no messenger](bugs/stop-between-attempts-leaves-no-messenger.md)
 
 ### Strangers and keys
 
