@@ -77,29 +77,52 @@ A fourth check read two more. The audit's two stages (`06a0eb2e`) are as strict:
 
 ## Which loosened tests were put back
 
-At `b901ad5f`, a review found these 18 changes neither as strict, sound nor restored. An independent check, by a model that wrote none of them, read each at `38056d3d`.
-**Five are restored, two partly, and eleven are not.** It did not rerun the workloads and seeds that first failed. The [last section](#putting-the-rest-back) has what was done since.
+At `b901ad5f`, a review listed 28 changes, and found these 18 neither as strict, sound nor restored. An independent check, by a model that wrote none of them, read how each stands at `de68d559`.
+**Eight are restored, two are replaced by tests as strict, and eight are still looser.** That means that a test accepts or leaves out something that it once did not, even if a promise allows it.
+The check judged by reading, and played no job. [The last section](#putting-the-rest-back) has the runs.
 
-| commit | what was loosened | restored? |
+| commit | what was loosened | verdict | reason |
+| --- | --- | --- | --- |
+| `7822cb47` | The ledger accepts a refused restore while two machines are away. | restored | No refused restore is excused. |
+| `9d508eb1`, `d78815af` | A job that begins afresh is judged as two. | restored | That is gone, and `never_begins_afresh` was added. |
+| `97ac8003` | A disk hangs only after five flushes. | restored | It hangs after the first. |
+| `3480a6d8` | `status` is asked only once the next launcher is up. | restored | The lines are the old ones. |
+| `bc1e40d4` | The audit's short named run stays out of CI. | restored | CI plays it, and five more with real timeouts. `ledger-wide-*` stays out. |
+| `3e951370` | Tests of disks that pause at the start skip after 12 s. | restored | Nothing is skipped. A timer ends the pause after 10 s, so a host that needs over 5 s to stage the case tries less of it. The first of these tests once paused all disks, and now pauses one. |
+| `bb11abf1` | Simulated tests get twice the time under sanitizers. | restored | It is 900 s again. |
+| `5f391efc` | The benchmark has an untimed barrier after a restore. | restored | It is timed. Losses to a death that were measured meanwhile still leave it out. |
+| `88224a23` | `memory_is_bounded` subtracts the most that a leader ever borrowed. | replaced, as strict | Only a leader subtracts, and only pages that are resident in it at that moment and belong to another rank. No passing peak can hide. |
+| `d24e6818` | A broadcast's packets need 128 KiB, not 200 kB. | replaced, as strict | The bounds for a sum and for a given rate are back. A broadcast never had 200 kB, and is now held to the rule's 147.8 kB from both sides. |
+| `f6eb53f5`, `1ba60dd5` | A protected buffer is expected to crash its rank. | **still looser** | The crash still passes. A second test demands the message, but [is expected to fail](../bugs/protected-buffer-gets-no-message.md). |
+| `562fee2b`, `af35e6e6` | With spares, departures are held against the total of faults, and only one rank must stay. | **still looser** than without spares | A departure now spends its own holder's fault. But every spare counts as a vote, even a dead one, and exactly half always passes. The benchmark's histories have no check of majorities. |
+| `53627680`, `d78815af` | By hand, a rank that dies before it has joined takes its node along. | **still looser** | The driver kills no sibling, so the library is tried again. But siblings may now exit with 1 if they name that rank, and the job gets 120 s more. A node's ranks are promised to die together. |
+| `6654a7aa` | No founder is killed before the run has a name, and the strikes of `steps-homecomings` may lapse. | **still looser** | All strikes and kills are back. But founders may now give up, naming the node, as promises 7 and 9 allow. Such a job gets 120 s more, even if nobody had to wait. |
+| `b901ad5f` | If its faults brought no takeover, a trial kills a holder for good. | **still looser**, in time | The extra kill is gone, and a missed takeover fails. But [a restart waits](../bugs/test-of-takeovers-may-see-none.md) for up to 6 s, so one that takes a whole `suspicion-timeout` passes. |
+| `ca0584de`, `05535e94` | The audit has no corruption by the kernel, and fewer victims. | **still looser**, in coverage | Corruption is back, by the same rule. Only `mixed-anyone-*` draws victims at each fault, and it has no lossy, slow or flapping links. |
+| `3428e65f`, `f5ff4988` | The drop-in's tests link by memory, and cover less of TCP. | **still looser**, in coverage | Those of `tests/mpi` with real links now run over both. `DropIn` in `tests/jobs/standby_test.py` ran over TCP, and still has only memory. |
+| `55e215cc`, `abf24de9` | An allreduce's traffic beside idle spares need not be equal. | **still looser**, by nothing that is promised | At the old length a node may differ by 96 bytes, and without routers the lists are sorted first. Totals must be equal, and a second length has no tolerance. |
+
+The same check read the later loosenings that the next two sections found, and that have been worked on since. **Three are restored, two are replaced, and two are still looser.**
+
+| what was loosened | verdict | reason |
 | --- | --- | --- |
-| `7822cb47` | The ledger accepts a refused restore while two machines are away. | Yes. Another excuse still accepts any refused save or restore while a disk is bad. |
-| `9d508eb1`, `d78815af` | A job that begins afresh is judged as two. | Yes, and `never_begins_afresh` was added. |
-| `97ac8003` | A disk hangs only after five flushes. | Yes: after the first. |
-| `3480a6d8` | `status` is asked only once the next launcher is up. | Yes |
-| `bc1e40d4` | The audit's short named run stays out of CI. | Yes, since `88224a23`. No timeout can fire in it, and the audit's other named runs are still not in CI. |
-| `3e951370` | Tests of disks that pause at the start skip after 12 s. | **Partly.** A hang fails again. A lost place is skipped if the host stretched the pause past 10 s. |
-| `88224a23` | `memory_is_bounded` subtracts the most that a leader ever borrowed. | **Partly.** It subtracts what is borrowed at the peak, but now for every rank. |
-| `b901ad5f` | If its faults brought no takeover, a trial kills a holder for good. | **No** |
-| `6654a7aa` | No founder is killed before the run has a name, and the strikes of `steps-homecomings` may lapse. | **No.** That job can still pass with no strike. |
-| `f6eb53f5`, `1ba60dd5` | A protected buffer is expected to crash its rank. | **No.** It is [held to be the program's error](limits-without-a-test.md). |
-| `53627680`, `d78815af` | By hand, a rank that dies before it has joined takes its node along. | **No.** It is [held to be an error at start-up](limits-without-a-test.md). |
-| `ca0584de`, `05535e94` | The audit has no corruption by the kernel, and fewer victims. | **No** |
-| `562fee2b`, `af35e6e6` | With spares, departures are held against the total of faults, and only one rank must stay. | **No** |
-| `3428e65f`, `f5ff4988` | The drop-in's tests link by memory, and cover less of TCP. | **No** |
-| `55e215cc`, `abf24de9` | An allreduce's traffic beside idle spares need not be equal. | **No** further: within 1,000 bytes, or only under a bound. |
-| `bb11abf1` | Simulated tests get twice the time under sanitizers. | **No** |
-| `d24e6818` | A broadcast's packets need 128 KiB, not 200 kB. | **No** |
-| `5f391efc` | The benchmark has an untimed barrier after a restore. | **No** |
+| Two timings of stops, and one of patience | restored | They are 1 s and 10 s again. |
+| Any `reads-input-*` | restored | The mark must say that the input was read. |
+| Seed 9002002320 is in no suite | restored | It is `SeededSchedule.ReopensAChildOfAClosedParent`. |
+| `PartForms` | replaced, as strict | The old demand [was a bug](../bugs/request-to-save-goes-by-the-last-form.md). Eight cases each have an exact outcome and exact bytes. |
+| `GoingBack`, with one place | replaced, as strict | Each rank must get exactly one `restore_needed`, at the step that the new rule gives. |
+| Four tests of `Checkpoints` | **still looser** | Three run with and without the barrier. The fourth's old workload [showed a bug](../bugs/death-is-told-again-after-starting-over.md), and is marked. It checks errors, but no longer culprits or values. |
+| `disks.pml` with backups | **still looser** | A disk may become the only voter, and `backups 2` is in CI. But that disk's own backup is left out, with which Spin finds a run that goes back. End states are not checked. |
+
+The three tests of `Partners` and `writes_its_backlog_on_the_main_thread` were not worked on, and are **still looser** too.
+
+It also read what three fixes changed in existing tests:
+
+| commit | verdict | reason |
+| --- | --- | --- |
+| `4d3d02ef`, busy relays | stricter | Two marks went, and bodies and limits stayed. The known issue that is left also names all-to-alls and nameless patterns beside cuts, but its test tries only several calls at once. |
+| `7ab882cf`, the drop-in | stricter | Three marks went, and bodies stayed. MPICH must now give Open MPI's count of calls. The hang that is left has a marked test of its own. |
+| `94fd5db9`, the casting vote | replaced for a new rule, and **looser** in two places | Tests that expected the half without the lowest node to end now demand that it goes on. But `FreshStarts` accepts either a restore or a failure when half are lost. And under a launcher the history checker lets either half go on, without seeing who had the vote. |
 
 ## From `b901ad5f` to `16d74477`
 
@@ -120,7 +143,7 @@ At `b901ad5f`, a review found these 18 changes neither as strict, sound nor rest
 
 Five independent checks, by models that wrote none of the changes, read the differences up to `f4b80729`. They judged by reading, unless a row says otherwise.
 
-These are **still looser**:
+These were **looser** then. [The verdicts above](#which-loosened-tests-were-put-back) say which still are.
 
 | change | reason |
 | --- | --- |
@@ -163,32 +186,13 @@ since it had a pattern. As that check advised, the list now gives each variable'
 
 ## Putting the rest back
 
-This is by the model that made the changes, so it holds no verdict.
+These runs are by the model that made the changes. The independent check repeated none.
 
-| what was loosened | what was done | what the old test gave |
-| --- | --- | --- |
-| Disks that pause at the start may skip | The skip is gone. The pause ends 5 s after the case is staged, as before, but a timer ends it after 10 s in all. | |
-| `memory_is_bounded` | A rank that does not lead subtracts nothing. A leader still subtracts what it has borrowed at the peak. | |
-| A trial kills a holder for good | That is gone. [A restart waits for a takeover that is due](../bugs/test-of-takeovers-may-see-none.md), for 6 s at most. | |
-| No founder is killed | Kills keep their times again. A process may then exit with 1 only from its first `join()`, naming the replaced node or one that had ended. All must give up by themselves, and the job must run once all are started again. | 5 of 24 `mixed-edges` failed. Founders gave up, as promises 7 and 9 demand. Where each was restarted alone, it made others give up: three jobs did not end in 3 minutes. |
-| The strikes of `steps-homecomings` may lapse | The job waits for all six. After its faults, a node is killed again and again until their points have come. | |
-| A rank that dies before it has joined takes its node along | The driver kills no sibling. They must give up within `start-timeout` and name that rank, and the node must come back. Only such a job, or one that lost a founder, gets those 120 s more. | It allowed 60 s for a wait that the settings make 120 s. |
-| A protected buffer crashes its rank | A test demands the message again. | [It fails, and is marked](../bugs/protected-buffer-gets-no-message.md). |
-| No corruption by the kernel | The rule and the draws are back. Such a job needs root, as it did. | |
-| Fewer victims | `mixed-anyone-*` draws victims at each fault, whenever a majority is left. | |
-| Departures with spares | Each spends a fault of the rank's own holder. One whose holder wrote nothing needs a fault of a process with no other rank. Those who stay must be half or more, with all spares counted for them. The benchmark's histories do not give the number of spares, so they lack that last check. | 3,000 schedules pass. |
-| The drop-in covers less of TCP | Each test of `drop_in_test.py` with real links runs over memory and then over TCP. Emulated links were always memory. | It passes. |
-| An allreduce beside idle spares | With no elements left over, each node's bytes are equal, or without routers their sorted list. At the old length they are within 96 bytes. Totals are equal, and the fullest port is no fuller. | Left-over elements, and without routers a ring's lighter place, fall to other nodes. Nothing promises which. |
-| Twice the time under sanitizers | It is 900 s again. | The longest test known took 362 s of CPU, and 487 s at a load of 90. |
-| A broadcast's packets | A sum's need 200 kB again, and those for a given rate under 100 kB. A broadcast's must be the rule's 147.8 kB, within rounding. | A broadcast has 147,840 bytes, and never had 200 kB. |
-| An untimed barrier after a restore | It is timed. No figure was measured again. | |
-| Two timings of stops, and one of patience | They are 1 s and 10 s again. | They pass. |
-| Four tests of `Checkpoints` | Three run with and without the barrier, as `CheckpointsAfterADeath`. The fourth's old workload is `StartingOverUnasked`. | Three pass. [One fails, and is marked](../bugs/death-is-told-again-after-starting-over.md). |
-| `PartForms` | Eight cases of typed and untyped, blocking and not: only a save as bytes may be read as another type. The bytes are checked. | It demanded borrowed types, which [were a bug](../bugs/request-to-save-goes-by-the-last-form.md). |
-| `GoingBack`, with one place | Each rank must get exactly one `restore_needed`, from its first call after the restore. | It demanded none, where the manual now promises that one. |
-| Any `reads-input-*` | The mark must say that the input was read. | |
-| `disks.pml` with backups | A disk may become the only voter. Only that disk's own backup is left out. `backups 2` is in CI. End states are still not checked. | Spin finds a run that goes back, once an only voter is replaced by its backup. No other disk knows of what was lost. |
-| Seed 9002002320 | It is `SeededSchedule.ReopensAChildOfAClosedParent`. | It passes. |
-| The audit's named runs | CI plays one job of each of five families, with real timeouts. `ledger-wide-*` stays out. | |
+| what was put back | what it gave |
+| --- | --- |
+| Kills of founders | 5 of 24 `mixed-edges` failed the old check, since founders gave up. Where each was restarted alone, it made others give up: three jobs did not end in 3 minutes. The driver now starts all again. |
+| Departures with spares | 3,000 schedules pass. |
+| An allreduce beside idle spares | Left-over elements, and without routers a ring's lighter place, fall to other nodes. |
+| 900 s under sanitizers | The longest test known took 362 s of CPU, and 487 s at a load of 90. |
 
 The jobs that first failed were played once each, and pass: `mixed-restarts-250203`, `mixed-restarts-250215`, `steps-homecomings-250002` and `wiring-settled-200201`. A seed does not repeat a job's timing.

@@ -1,46 +1,44 @@
 # The audit's excuses
 
-An independent check, by a model that wrote none of it, read `audit/excuses.py` at `bf388af6` against the promises as they stood at `b901ad5f`.
-It also gave 14 made-up records of one eviction on 4x4 to `excuses_lapse` and `short_faults_evict_nobody`. "Passes" means that both accepted the record.
-The table is of that commit. [What was changed since](#what-was-narrowed) follows it.
+An independent check, by a model that wrote none of it, read `audit/excuses.py` and the ledger's excuses at `de68d559`, against the promises as they stood at `b901ad5f`.
+It ran `audit/excuses_test.py`, and gave 19 more made-up records on 4x4 to `excuses_lapse` and `short_faults_evict_nobody`. "Passes" means that both accepted the record. It played no job.
 
-`only_delays` narrows them all: only a node that its scenario kills or lists as cut off may be left out. But such a node may then be left out at any time.
+**Of 14 excuses, six are allowed and confirmed from the record. Eight are wider than the promises, or not fully confirmed.**
 
-| excuse for an eviction | do the promises allow it? | is its cause confirmed from the record? |
+`only_delays` narrows those of `excuses.py`: only a node that its scenario kills or lists as cut off may be left out. In `mixed-anyone-*` that is every node that is ever struck.
+
+| excuse | verdict | reason |
 | --- | --- | --- |
-| The node was paused, or cuts and stalls parted it from the majority. | Yes, past `suspicion-timeout`. **Too wide:** the limit is always 2 s. A pause of 2.5 s passes with a timeout of 6 s, and one of 4 s with `evict-silent` off. So do two of 0.9 s that are 0.4 s apart. | Yes: nodes, links and times are logged. |
-| The same, where `heartbeat` and `suspicion-timeout` are both set | **No.** The length is not checked, and a pause of 1 ms passes. | Only that it happened |
-| One of its processes was stopped by a signal or at a named point. | For a leader. **No** for another local rank, which may only delay. | **Partly.** The record has the node, not the rank, and a signal's planned start. |
-| Its links were slow, lossy, damaging or flapping. | **No** for slow links and damaged packets. But `short_faults_evict_nobody` takes this excuse back, except with those two settings. | Links and times, but not that anything was lost |
-| Any machine had a fault. | **No.** Every node is excused, for as long as the scenario's longest fault. A stopped launcher passes, and so does a machine's return. | **No.** The log has neither the machine nor the length. |
-| Other nodes were absent, and left it no majority. | Yes, if they were its way to the last map's majority. The checker counts the first map's, so it is wider once the map has shrunk. | **Partly.** An absence is dated back to that node's last success. If nothing succeeds meanwhile, neighbours that die 20 s after the eviction pass. |
-| Declared dead nodes and cut links are no way round. | Yes | Yes, from the settings |
-| One of its ranks abandoned a call, or exited. | Yes | Yes, by node and time, but not by incarnation |
-| One of its processes died of a signal, up to 1 s later. | Yes: a node's ranks die together. | **Partly.** Node and start must match, but a kill that merely follows the eviction passes. |
-| Any of these excuses `isolated` too. | **No**, only `isolation-timeout` without a majority does. A pause of 2.1 s passes. | **No.** `majority_needed` counts the wait from the job's first kill, cut or signal. |
-| An excuse lasts until the node begins a successful call on the world, 1 s or more after the fault. | Yes: a vote from that time may still bind a leader. | Yes |
+| The node's leader was stopped by a signal, or at a named point. | sound | The record has the process and the times. Another rank's stop excuses nothing. Its length is judged as a pause's. |
+| Its machine froze, or lost every packet on all its paths to the majority. | sound | The record has the machine, the sender and the end. It is then judged as a pause or a cut is. |
+| Declared dead nodes and cut links are no way round. | sound | They are in the settings. |
+| `isolated`, after a time with no majority | sound | It takes 0.9 of `isolation-timeout` in one stretch, without the node's own pauses. |
+| An excuse lasts until the node begins a successful call on the world, 1 s or more after the fault. | sound | A vote from that time may still bind a leader. In `audit/steps` it lasts for one success more, since that client writes only outcomes. |
+| The ledger's refusal while a disk is bad | sound | It must be of a save or a flush, and name only disks that the story has as bad. |
+| The node was paused, or cuts and stalls parted it from the majority. | **slightly wide** | Nodes, links and times are logged, and the limit follows the job's settings. But a cut of one direction counts as one of both. By default a pause of 2.1 s passes: only 2 s are promised, but the timeout is 3 s. |
+| No side had a majority. | **wide** | That excuses any node. An eviction in one half passes after the other half has paused for 2.1 s. |
+| Other nodes were absent, and left it no majority. | **wide** | Deaths count from their kill or logged end. But evictions excuse each other: 9 of 16 nodes that are evicted with no fault at all pass. Five do not. |
+| One of its ranks abandoned a call. | **slightly wide** | Node, incarnation and time are confirmed. But it also excuses `isolated`, where `evicted` is promised. |
+| One of its processes died of a signal. | **partly confirmed** | An earlier death or kill is on record. But with a strike that kills, or in a corner's job, a death up to 1 s after the eviction passes. It also excuses `isolated`. |
+| Its machine or launcher was killed up to 1 s before. | **slightly wide** | Machine and time are confirmed. It also excuses `isolated`. |
+| A process gave up in `join()` after an early kill. | **wide** in time | The kill is on record, and the error must name a missing process. But the whole job gets 120 s more, and for a restarted node no promise allows that wait. |
+| Any `evicted` or `isolated` in `audit/ledger` | **not confirmed** | No cause is asked for. |
 
-The jobs of `audit/steps` and `audit/ledger` do not use this file. They accept `evicted` and `isolated` without asking for a cause.
+One rule may be too narrow. A node whose neighbours have all died must now lack them for as long as a cut, though deaths are noticed at once. No real job has shown that.
 
 ## What was narrowed
 
-This is by the model that made the changes, so it holds no verdict. `audit/excuses_test.py` forges a record that must pass, and one that must not, for each of the rows but that of `audit/steps`, which has two forgeries of its own.
+An earlier independent check, at `bf388af6`, found that all of these passed. Each is now refused, and `audit/excuses_test.py` or a forgery of `audit/steps` shows it.
 
-| excuse | now |
-| --- | --- |
-| A pause, cut or stall | It must last for over two thirds of the job's own `suspicion-timeout`, and to within 1 s of it. Breaks do not count, and one of two heartbeats begins the count again. With `evict-silent` off it excuses nothing. |
-| `heartbeat` and `suspicion-timeout` are both set | No exception is left. |
-| A stopped process | Only a leader counts. The record has the process, and the time of the signal. For a named point it has the time of the last look before it. |
-| Slow, lossy, damaging or flapping links | They excuse nothing. |
-| A machine's fault | The log has the machine, the sender and the end. A freeze hides that machine's nodes, and a path that loses all packets cuts its links. A lost machine's nodes are dead. Nothing else counts. |
-| Absent nodes | A death counts from its kill or its logged end. An eviction counts from the first change of members after that node's last success. Nodes that were gone before the last success are not in the map. The absence must last as long as a cut. |
-| An abandoned call | It must be of that incarnation. |
-| A death up to 1 s later | A kill must be on record before the eviction, or the scenario must have the process end itself. |
-| `isolated` | The node must have run without a majority for 0.9 of `isolation-timeout`, in one stretch since its last success. |
-| Any eviction in `audit/steps` | The same rules hold. That client writes only outcomes, so faults count from one success earlier. |
-| The ledger's refusal while a disk is bad | It must be of a save or a flush, and its reason must name that disk and no other. A refused restore is never excused. |
+- A pause of 2.5 s with a timeout of 6 s, one of 4 s with `evict-silent` off, and short pauses with a break between
+- A pause of any length, where `heartbeat` and `suspicion-timeout` were both set, and there also slow, lossy, damaging or flapping links
+- A stop of a rank that does not lead
+- Any fault of any machine, for every node
+- Neighbours that died 20 s after the eviction, and a majority counted by the first map
+- Another incarnation's abandoned call, and a kill that followed the eviction
+- `isolated` after a pause
+- Any eviction in `audit/steps`
+- Any refused save or restore while any disk was bad
 
-The new rules were held to 58 real jobs with 858 faults, most of them at a load of 60 to 90 on 32 cores, and objected to none.
+The model that narrowed them held the new rules to 58 real jobs with 858 faults, most of them at a load of 60 to 90 on 32 cores. The rules objected to none.
 One of those, `chaos-3`, breached `no_hang`, whose rule is as before: it was still computing 60 s after its faults. Its timeout is 400 ms, and the host had stopped a node for 3.3 s.
-
-**Still wide.** `audit/ledger` asks no cause for an eviction. A time in which no side had a majority excuses any node. A cut of one direction counts as a cut of both.
