@@ -9,6 +9,8 @@ An independent check of the launcher found it by reading.
 **Fix.** The worker stays in `save()` until the main thread has had its `SystemExit`, so there is no end to learn of. Meanwhile the main thread writes its backlog.
 To catch each way of waiting was rejected: a flag that a `finally` sets cannot be caught.
 
+A second worker, which was stopped in another call, still passed for finished. It now stays in that call as long (`AStoppedWorkerUnwindsFirst.and_a_second_worker_*`).
+
 **Cost.** A main thread that polls delays the stop by a third of the time to tidy up, which the worker then lacks. One that writes only after the worker's end [loses those lines](stop-leaves-a-python-thread-waiting.md).
 
 **Test.** `jobs.TheMainThreadGivesNoResult.if_it_polls_the_worker` and the two after it, beside their control.

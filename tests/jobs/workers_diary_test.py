@@ -57,6 +57,15 @@ class AStoppedWorkerUnwindsFirst(JobTest):
     def test_unless_it_needs_the_main_threads_lock(self) -> None:
         self.check("locks", "owner worker", "--grace-period", "12s")
 
+    def test_but_after_another_thread_has_written_its_backlog(self) -> None:
+        self.check("backlog", "writer worker owner")
+
+    def test_as_a_main_thread_that_saves_does_after_a_daemons_backlog(self) -> None:
+        self.check("backlog of the main thread's daemon", "writer worker owner")
+
+    def test_and_a_second_worker_in_a_call_does_not_pass_for_finished(self) -> None:
+        self.check("caller", "worker owner")
+
     def test_and_the_exit_awaits_another_thread_whose_join_was_interrupted(self) -> None:
         self.check("other", "worker owner other")
 

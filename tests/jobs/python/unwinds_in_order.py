@@ -17,8 +17,17 @@ owner_has_signed = threading.Event()
 owners_lock = threading.Lock()
 
 
+def writer(diary: TextIO) -> None:
+    while not gridcast._native.has_stopped():
+        time.sleep(0.1)
+    owner_has_signed.wait(4)  # Its work on the text, which an early end of the owner overtakes.
+    print("writer", file=diary, flush=True)
+
+
 def model(diary: TextIO) -> None:
     state = {"step": numpy.array(0)}
+    if how.startswith("backlog"):
+        threading.Thread(target=writer, args=[diary], daemon=how.endswith("daemon")).start()
     try:
         signal.raise_signal(signal.SIGUSR1)
         world.save(state)
@@ -27,6 +36,14 @@ def model(diary: TextIO) -> None:
             owners_lock.acquire()
         owner_has_signed.wait(None if how == "waits" else 2)
         print("worker", file=diary, flush=True)
+
+
+def caller(has_ended: threading.Event) -> None:
+    try:
+        while True:
+            aside.barrier()
+    finally:
+        has_ended.set()
 
 
 def other() -> None:
@@ -41,9 +58,16 @@ def owner() -> None:
         awaited = threading.Thread(target=model, args=[diary])
         owners_lock.acquire()
         try:
+            if "main" in how:
+                model(diary)
             if how == "pool":
                 pool.submit(model, diary).result()
             awaited.start()
+            if how == "caller":
+                has_ended = threading.Event()
+                threading.Thread(target=caller, args=[has_ended]).start()
+                has_ended.wait()
+                print("finished", file=diary)
             while how == "call":
                 aside.barrier()
             if how == "other":

@@ -1,12 +1,15 @@
 """Ends a program, with all of its threads, once its job has stopped at a checkpoint.
 
-SystemExit ends only its own thread, and Python then waits for the others. The thread that saves gets it from save().
-Every other goes on for as long as it can. It gets SystemExit once it calls the library or joins the saver, once all
-only wait for each other, or when its time is up. Some waits cannot be broken, so files are flushed.
+SystemExit ends only its own thread, and Python then waits for the others. No thread may take the saver's work for done,
+or close what another still uses. So they end in this order:
 
-If a worker saves, the threads that may be waiting for it stand still while it unwinds: the main one, and any that joins
-it. They are sent SystemExit before save() raises, so they cannot take its work for done. That takes effect only once
-the worker has unwound, so they cannot close what it still uses.
+1. The saver stays in save() while the others work off what they have, for at most a third of the time.
+2. Those that may be waiting for it are sent SystemExit: the main thread, and any that joins it. They stand still.
+3. The saver unwinds, and then they do.
+4. Any other gets SystemExit once all only wait for each other, or when the time is up. Some waits cannot be broken,
+   so files are flushed.
+
+A thread that calls the library is stopped too, and unwinds no sooner than the saver.
 """
 import atexit
 import contextlib
@@ -29,16 +32,17 @@ from . import _native
 _SECONDS_BETWEEN_LOOKS = 0.5
 _SECONDS_TO_KNOW_THE_SAVER = 3  # There is none if Ctrl-C has abandoned the save.
 _SECONDS_FOR_THE_MAIN_THREAD = 22  # With no launcher. The others then have no limit.
-_MAIN_THREADS_SHARE = 1 / 3  # Of the time, if a worker saves. That needs the rest to tidy up.
+_SHARE_FOR_BACKLOGS = 1 / 3  # Of the time. The saver needs the rest to tidy up.
 _FILES = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
 _told: set[int] = set()  # The threads that have had their SystemExit.
 _saver_is_known = threading.Event()
+_saver_unwinds = threading.Event()
 _others_may_unwind = threading.Event()
 
 
-def _exit_after_the_saver() -> SystemExit:
+def _exit_after(step: threading.Event) -> SystemExit:
     if _saver_is_known.wait(_SECONDS_TO_KNOW_THE_SAVER):
-        _others_may_unwind.wait()
+        step.wait()
     return SystemExit(os.EX_TEMPFAIL)
 
 
@@ -46,7 +50,7 @@ class _Stopped(SystemExit):
     """One thread can send another only an exception's class. The other calls that before it runs any handler."""
 
     def __new__(cls, *_: object) -> Any:
-        return _exit_after_the_saver()  # Not of this class, for which threading would print a traceback.
+        return _exit_after(_others_may_unwind)  # Not of this class, for which threading would print a traceback.
 
 
 class _Wake:
@@ -62,8 +66,8 @@ def exit_if_due(joins_the_saver: bool = False) -> None:
     if _native.has_stopped() and threading.get_ident() not in _told:
         _told.add(threading.get_ident())
         if joins_the_saver or threading.current_thread() is threading.main_thread():
-            raise _exit_after_the_saver()
-        raise SystemExit(os.EX_TEMPFAIL)
+            raise _exit_after(_others_may_unwind)
+        raise _exit_after(_saver_unwinds)
 
 
 def _is_in(frame: FrameType, *functions: str) -> bool:
@@ -193,9 +197,10 @@ def _end_those_that_join(saver: threading.Thread) -> None:
                          if _is_in(frame, "join", "_wait_for_tstate_lock") and frame.f_locals["self"] is saver})
 
 
-def _has_no_more_to_do(thread: int) -> bool:
-    frame = sys._current_frames().get(thread)
-    return thread in _told or _is_ending(thread) or frame is None or _awaits_a_thread(frame)
+def _all_are_idle(watcher: Optional[int]) -> bool:
+    return all(thread == watcher or thread in _told or _is_ending(thread) or _work_of(thread) is None
+               or _awaits_a_thread(frame) or _endless_wait(frame)
+               for thread, frame in sys._current_frames().items())
 
 
 def _outlast(saver: threading.Thread, seconds: float) -> None:
@@ -224,5 +229,8 @@ def end_other_threads() -> None:
     if saver != main:
         _native.exit_as_stopped()  # The main thread may come to its end by itself.
         _end_those_that_join(threading.current_thread())
-        _wait_for(lambda: _has_no_more_to_do(main), time.monotonic() + seconds * _MAIN_THREADS_SHARE, watcher.ident)
+    try:
+        _wait_for(lambda: _all_are_idle(watcher.ident), time.monotonic() + seconds * _SHARE_FOR_BACKLOGS, watcher.ident)
         _interrupt_the_rest({main})
+    finally:
+        _saver_unwinds.set()
