@@ -9,6 +9,7 @@
 **Fix.** The main thread, and any that joins the worker, stands still while the worker unwinds. It is sent its `SystemExit` first, as before.
 But a thread must make that exception from its class before it can run a handler, and the class waits there for the worker.
 A pool's thread never ends, so the wait is for the outermost function of the program's on that thread.
+Workers that are stopped in other calls are waited for too, even if the main thread saves.
 
 | option | verdict |
 | --- | --- |

@@ -66,6 +66,12 @@ class AStoppedWorkerUnwindsFirst(JobTest):
     def test_and_a_second_worker_in_a_call_does_not_pass_for_finished(self) -> None:
         self.check("caller", "worker owner")
 
+    def test_as_does_a_second_worker_in_a_call(self) -> None:
+        self.check("slow caller", "worker worker owner")
+
+    def test_as_does_a_worker_in_a_call_if_the_main_thread_saves(self) -> None:
+        self.check("slow caller beside main", "worker worker owner")
+
     def test_and_the_exit_awaits_another_thread_whose_join_was_interrupted(self) -> None:
         self.check("other", "worker owner other")
 

@@ -35,15 +35,18 @@ def model(diary: TextIO) -> None:
         if how == "locks":
             owners_lock.acquire()
         owner_has_signed.wait(None if how == "waits" else 2)
-        print("worker", file=diary, flush=True)
+        print("worker\n", end="", file=diary, flush=True)
 
 
-def caller(has_ended: threading.Event) -> None:
+def caller(diary: TextIO, has_ended: threading.Event) -> None:
     try:
         while True:
             aside.barrier()
     finally:
         has_ended.set()
+        if "slow" in how:
+            owner_has_signed.wait(4)
+            print("worker\n", end="", file=diary, flush=True)
 
 
 def other() -> None:
@@ -58,14 +61,15 @@ def owner() -> None:
         awaited = threading.Thread(target=model, args=[diary])
         owners_lock.acquire()
         try:
+            has_ended = threading.Event()
+            if "caller" in how:
+                threading.Thread(target=caller, args=[diary, has_ended]).start()
             if "main" in how:
                 model(diary)
             if how == "pool":
                 pool.submit(model, diary).result()
             awaited.start()
             if how == "caller":
-                has_ended = threading.Event()
-                threading.Thread(target=caller, args=[has_ended]).start()
                 has_ended.wait()
                 print("finished", file=diary)
             while how == "call":

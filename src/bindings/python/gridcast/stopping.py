@@ -5,11 +5,9 @@ or close what another still uses. So they end in this order:
 
 1. The saver stays in save() while the others work off what they have, for at most a third of the time.
 2. Those that may be waiting for it are sent SystemExit: the main thread, and any that joins it. They stand still.
-3. The saver unwinds, and then they do.
+3. The workers that were stopped in save() or another call unwind, and then those do.
 4. Any other gets SystemExit once all only wait for each other, or when the time is up. Some waits cannot be broken,
    so files are flushed.
-
-A thread that calls the library is stopped too, and unwinds no sooner than the saver.
 """
 import atexit
 import contextlib
@@ -35,6 +33,7 @@ _SECONDS_FOR_THE_MAIN_THREAD = 22  # With no launcher. The others then have no l
 _SHARE_FOR_BACKLOGS = 1 / 3  # Of the time. The saver needs the rest to tidy up.
 _FILES = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
 _told: set[int] = set()  # The threads that have had their SystemExit.
+_workers: dict[int, Optional[CodeType]] = {}  # Those that were stopped in a call, with their work.
 _saver_is_known = threading.Event()
 _saver_unwinds = threading.Event()
 _others_may_unwind = threading.Event()
@@ -63,11 +62,12 @@ class _Wake:
 
 
 def exit_if_due(joins_the_saver: bool = False) -> None:
-    if _native.has_stopped() and threading.get_ident() not in _told:
-        _told.add(threading.get_ident())
-        if joins_the_saver or threading.current_thread() is threading.main_thread():
-            raise _exit_after(_others_may_unwind)
-        raise _exit_after(_saver_unwinds)
+    thread = threading.get_ident()
+    if _native.has_stopped() and thread not in _told:
+        if not joins_the_saver and thread != threading.main_thread().ident:
+            _workers[thread] = _work_of(thread)  # First, since the saver goes on once all are told.
+        _told.add(thread)
+        raise _exit_after(_saver_unwinds if thread in _workers else _others_may_unwind)
 
 
 def _is_in(frame: FrameType, *functions: str) -> bool:
@@ -157,12 +157,16 @@ def _work_of(thread: int) -> Optional[CodeType]:
     return functions[-1] if functions else None
 
 
-def _watch(ended: threading.Event, saver_has_unwound: Callable[[], bool]) -> None:
+def _workers_have_unwound() -> bool:
+    return _saver_unwinds.is_set() and all(_work_of(thread) is not work for thread, work in _workers.copy().items())
+
+
+def _watch(ended: threading.Event) -> None:
     seconds = _seconds_to_tidy_up()
     left = _SECONDS_FOR_THE_MAIN_THREAD if seconds is None else seconds
     until = time.monotonic() + left
     try:
-        _wait_for(lambda: _others_may_unwind.is_set() or ended.is_set() or saver_has_unwound(), until)
+        _wait_for(lambda: _others_may_unwind.is_set() or ended.is_set() or _workers_have_unwound(), until)
     finally:
         _others_may_unwind.set()
     earlier: dict[int, Any] = {}
@@ -215,13 +219,15 @@ def end_other_threads() -> None:
     """The caller then raises SystemExit."""
     saver, main = threading.get_ident(), threading.main_thread().ident or 0
     _told.add(saver)
-    work, ended = _work_of(saver), threading.Event()
-    watcher = threading.Thread(target=_watch, args=[ended, lambda: _work_of(saver) is not work], daemon=True)
+    if saver != main:
+        _workers[saver] = _work_of(saver)
+    ended = threading.Event()
+    watcher = threading.Thread(target=_watch, args=[ended], daemon=True)
     with contextlib.suppress(RuntimeError):  # No thread is to be had.
         watcher.start()
         atexit.register(watcher.join)  # It must hold no file's lock when the interpreter ends.
         atexit.register(ended.set)
-    if saver == main or watcher.ident is None:
+    if watcher.ident is None:
         _others_may_unwind.set()
     _saver_is_known.set()
     seconds = _seconds_to_tidy_up() or _SECONDS_FOR_THE_MAIN_THREAD
@@ -234,3 +240,5 @@ def end_other_threads() -> None:
         _interrupt_the_rest({main})
     finally:
         _saver_unwinds.set()
+    if saver == main and _workers:
+        _others_may_unwind.wait()
