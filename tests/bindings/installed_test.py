@@ -95,7 +95,8 @@ class Exports(ProcessTest):
 
     def test_the_drop_ins_export_only_mpi(self):
         hosts_own = {"openmpi": ["ompi_attr_delete_all", "ompi_op_set_cxx_callback"],
-                     "mpich": ["ucp_disconnect_nb", "ucp_worker_create", "ucp_worker_destroy", "ucp_worker_progress"]}
+                     "mpich": ["MPII_Keyval_set_proxy", "ucp_disconnect_nb", "ucp_worker_create", "ucp_worker_destroy",
+                               "ucp_worker_progress"]}
         for host, expected in hosts_own.items():
             names = self.exported(f"libgridcast_{host}.so")
             self.assertEqual(sorted(name for name in names if not re.match("P?MPI_|mpi_", name)), expected)
