@@ -18,3 +18,7 @@ But with the fix as first written, when two of the three were paused for 20 s, t
 whose launchers were all paused together. No fix has been tried. Test: `jobs.PausedLaunchers.so_do_two_that_were_paused_together`, which is expected to fail.
 
 **Since mended.** Echoes no longer count. A launcher that was frozen waits to hear afresh of every other one, which takes a second if they are there. One that has gone with its own share done has ended without it.
+
+**A race was left**, which failed that test once on a busy host. The first launcher's last word may reach a frozen one only through the other, late. Over a second after the thaw it passed for fresh news,
+and once the first had been found gone it was not looked at. With one launcher frozen 7 s earlier and thawed 1.5 or 3 s earlier, that one gave 0 in 6 of 6 runs.
+News now counts only if more follows a second later, with no refused call between, and the last word is read at the end. Test: `so_does_one_that_hears_of_the_first_only_through_the_other`.

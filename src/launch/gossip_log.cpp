@@ -423,8 +423,9 @@ void GossipLog::merge(const Peer& from) {
     return std::ranges::count(it.ended_without, layout_.self) > 0;
   };
   const LauncherStatus& echo = theirs[layout_.self];
-  was_given_up_ = was_given_up_ || (thawed_at_ > 0 && std::ranges::any_of(theirs, gave_up));
-  echoed_idle_ = echoed_idle_ || (echo.life == life_ && echo.idle);
+  was_given_up_ = was_given_up_ ||
+                  ((thawed_at_ > 0 || has_just_thawed()) && std::ranges::any_of(theirs, gave_up));
+  echoed_idle_ = echoed_idle_ || (echo.life == life_ && echo.idle && !has_just_thawed());
   for (std::size_t machine = 0; machine < theirs.size(); ++machine) {
     LauncherStatus& known = launcher_statuses_[machine];
     if (machine == layout_.self) {
@@ -435,6 +436,7 @@ void GossipLog::merge(const Peer& from) {
       }
     } else if (theirs[machine].beat > known.beat) {
       news_ = news_ || !same_but_for_beat(known, theirs[machine]);
+      if (known.life != theirs[machine].life) gone_since_thaw_.erase(machine);
       known = theirs[machine];
       heard_at_[machine] = ticks_;
     }
@@ -487,25 +489,42 @@ bool GossipLog::has_another_schedulers_job(std::size_t machine) const {
   });
 }
 
+bool GossipLog::has_just_thawed() const {
+  return Time::clock::now() - ticked_at_ > kTick * (kLostTicks - 2 * kBeatTicks) && !echoed_idle_ &&
+         run_ != RunId::none;
+}
+
 void GossipLog::note_freeze() {
-  const Time now = Time::clock::now();
-  const bool was_frozen =
-      now - std::exchange(ticked_at_, now) > kTick * (kLostTicks - 2 * kBeatTicks);
-  if (was_frozen && !echoed_idle_ && run_ != RunId::none) {
+  if (has_just_thawed()) {
     thawed_at_ = ticks_;
     for (std::size_t machine = 0; machine < layout_.machines.size(); ++machine) {
-      if (machine != layout_.self && !lost(machine)) unheard_since_thaw_.insert(machine);
+      if (machine != layout_.self && !lost(machine)) unheard_since_thaw_[machine] = 0;
     }
   }
-  std::erase_if(unheard_since_thaw_, [this](std::size_t machine) {
+  ticked_at_ = Time::clock::now();
+  for (auto& [machine, first_news] : unheard_since_thaw_) {
+    if (first_news == 0 && heard_at_[machine] >= thawed_at_) first_news = heard_at_[machine];
+    if (found_nobody_at_[machine] >= first_news) first_news = 0;
+  }
+  std::erase_if(unheard_since_thaw_, [this](const auto& unheard) {
+    const auto [machine, first_news] = unheard;
     const LauncherStatus& other = launcher_statuses_[machine];
-    // What comes at first may have waited in a socket.
-    if (other.saw_the_end || other.left || heard_at_[machine] > thawed_at_ + 2 * kBeatTicks)
-      return true;
+    // What comes at first may have waited in a socket, or in another launcher that was frozen.
+    const bool is_heard = first_news > 0 && heard_at_[machine] > first_news + 2 * kBeatTicks;
+    if (other.saw_the_end || other.left || is_heard) return true;
     const bool has_gone = lost(machine) || port_is_closed(machine);
-    was_given_up_ = was_given_up_ || (has_gone && other.idle);
+    if (has_gone) gone_since_thaw_.insert(machine);
     return has_gone;
   });
+}
+
+bool GossipLog::was_given_up() const {
+  // Its last word may come after it is found gone.
+  const auto has_ended_unheard = [this](std::size_t machine) {
+    const LauncherStatus& other = launcher_statuses_[machine];
+    return other.idle && !other.saw_the_end && !other.left;
+  };
+  return was_given_up_ || std::ranges::any_of(gone_since_thaw_, has_ended_unheard);
 }
 
 void GossipLog::spread_launcher_statuses() {

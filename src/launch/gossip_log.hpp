@@ -31,6 +31,7 @@
 #include <asio/io_context.hpp>
 #include <deque>
 #include <list>
+#include <map>
 #include <set>
 
 #include "bootstrap/mailbox.hpp"
@@ -128,8 +129,8 @@ class GossipLog {
   bool has_another_schedulers_job(std::size_t machine) const;
   // A launcher that was frozen for long enough to be lost must hear afresh of each other one before
   // it ends. Any that has gone meanwhile with its own share done has ended without it.
-  bool is_thawing() const { return !unheard_since_thaw_.empty(); }
-  bool was_given_up() const { return was_given_up_; }
+  bool is_thawing() const { return has_just_thawed() || !unheard_since_thaw_.empty(); }
+  bool was_given_up() const;
   // The machines whose launcher hung up on this one's signature, when it last answered.
   const std::set<std::uint32_t>& refused_by() const { return refused_by_; }
 
@@ -237,6 +238,7 @@ class GossipLog {
   bool is_displaced(const Introduction& who) const;
   bool was_there(const Introduction& who) const;
   bool replaces(const Peer& peer, std::size_t machine) const;
+  bool has_just_thawed() const;
   void note_freeze();
   void enter(RunId run, Duration age);
   static void start_afresh(Peer& peer);
@@ -282,8 +284,9 @@ class GossipLog {
   std::set<std::uint32_t> refused_by_;
   std::size_t ticks_ = 0;
   Time ticked_at_ = Time::clock::now();
-  std::size_t thawed_at_ = 0;  // A tick.
-  std::set<std::size_t> unheard_since_thaw_;
+  std::size_t thawed_at_ = 0;                              // A tick.
+  std::map<std::size_t, std::size_t> unheard_since_thaw_;  // To the tick of its first news, or 0.
+  std::set<std::size_t> gone_since_thaw_;
   bool was_given_up_ = false;
   bool echoed_idle_ = false;  // Another launcher has sent that back, and so waits no more for this.
   bool accepting_ = false;

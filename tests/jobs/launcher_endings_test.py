@@ -637,6 +637,19 @@ class PausedLaunchers(JobTest):
         for launcher in others:
             self.assertEnds(launcher, 1)
 
+    def test_so_does_one_that_hears_of_the_first_only_through_the_other(self) -> None:
+        first, second, third = self.machines()
+        third.signal(signal.SIGSTOP)
+        self.assertIsNone(first.exit_code(7))  # It has hung up on the third by then.
+        second.signal(signal.SIGSTOP)
+        (self.folder / "enough").touch()
+        self.assertIn("were lost", self.assertEnds(first, 1))
+        third.signal(signal.SIGCONT)
+        third.exit_code(3)  # It has found the first gone by then.
+        second.signal(signal.SIGCONT)
+        for launcher in second, third:
+            self.assertEnds(launcher, 1)
+
     def test_all_may_be_paused_together_over_the_end(self):
         launchers = self.machines()
         for launcher in launchers:
