@@ -365,6 +365,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Slurm's warning undoes a stop at a checkpoint](bugs/slurms-warning-undoes-a-stop.md)
 - [Copies of an old shared folder keep one name](bugs/copies-of-an-old-shared-folder-keep-one-name.md)
 - [Some splits of a later step outlast a restore](bugs/some-later-splits-outlast-a-restore.md)
+- [Standbys end a run whose folder is away](bugs/standbys-end-a-run-whose-folder-is-away.md)
 
 ### A rank's process
 
@@ -433,6 +434,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A rank with a protected buffer dies with no message](bugs/protected-buffer-gets-no-message.md)
 - [`retire --wait` takes an attempt's end for success](bugs/retire-takes-an-attempts-end-for-success.md)
 - [With two discarded parts, one death loses the job](bugs/two-discarded-parts-lose-the-job.md)
+- [A finish goes to a bare mount point](bugs/finish-goes-to-a-bare-mount-point.md)
+- [The library's barrier swallows a death](bugs/hidden-barrier-swallows-a-death.md)
 
 ### C, Fortran and Python
 
@@ -694,6 +697,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A machine with an unrecorded finish ignores the messenger](bugs/unrecorded-finish-ignores-the-messenger.md)
 - [`status` advises `--rejoin` for a named run](bugs/status-advises-rejoin-for-a-named-run.md)
 - [A stop between two attempts leaves no messenger](bugs/stop-between-attempts-leaves-no-messenger.md)
+- [A junior that is mounted again strands a run](bugs/remounted-junior-strands-a-run.md)
+- [A stop closes a busy writer's file](bugs/stop-closes-a-busy-writers-file.md)
 
 ### Strangers and keys
 
