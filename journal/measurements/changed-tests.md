@@ -196,3 +196,21 @@ These runs are by the model that made the changes. The independent check repeate
 | 900 s under sanitizers | The longest test known took 362 s of CPU, and 487 s at a load of 90. |
 
 The jobs that first failed were played once each, and pass: `mixed-restarts-250203`, `mixed-restarts-250215`, `steps-homecomings-250002` and `wiring-settled-200201`. A seed does not repeat a job's timing.
+
+## The fixes after `b82bf671`
+
+Four independent checks, by models that wrote none of the changes, read what the fixes of disks, splits, batches, modules and membership did to existing tests. They ran no model or planted bug.
+
+| change | verdict | reason |
+| --- | --- | --- |
+| `OneLostDisk.is_outlived_by_a_run_on_two_machines` is expected to fail; two `TwoDisks` tests lose the disk under a running job | **looser** | After a power cut such a run waits again, as at `b901ad5f`. That is the price of not going back to a snapshot. |
+| `TwoDisks.GoOnWithoutTheJunior...` ends beside a replacement | **looser** | It hid [a regression](../bugs/remounted-junior-strands-a-run.md), which has its own test. |
+| `need_five_states_a_rank_with_three_spares` is expected to fail | **looser** | Memory was traded for the checkpoint. |
+| `disks.pml` lets the senior begin alone if nothing was lost | **kinder than the code** | Its launcher sees every rollback. The real one looks every 5 s. |
+| A mesh that dies from its top passes over rank 0's `evicted` | looser in form, and right | Rank 0 is on the losing side. The next restore must still succeed. |
+| The history's checker lets either half go on by default; `FreshStarts` takes any restored step | **looser** | Only the simulator kept the rule for jobs without a launcher. The step was not checked. |
+| Three tests and the audit expect the lowest half to come back; `recovery.pml` | as strict, for the new rule | No assertion of safety changed. A lost keeper of the casting vote is not modelled. |
+| One more export, `note_module` | looser by one name, and sound | Any other still fails. |
+| `owned_operations.cpp` resets a table; the careless program signs its operation | as strict | Their tables did differ between ranks. |
+| Backups beside a replaced host; snapshots at one moment; `first_voters`; `in_any_order()`; planted bugs that moved | as strict | The assertions are the same, or more endings must be outlived. |
+| `KeepTwoCopiesRatherThanOneFromTheirOwnRow` has 2x3 again; marks that went | stricter | The bodies are the same. But the rows on later splits, modules and tables went before all their cases were fixed. |
