@@ -6,6 +6,7 @@
 
 **Cause.** The first split clears `Names::missed_`, so `lapses_by_split()` no longer knows that the second name was sought.
 
-**Fix.** None yet.
+**Fix.** A call that makes a communicator no longer clears it. That also mends the same loss for a rank that the second split had left out. Each discarded part may cost one more restore.
+Any other call still clears it, since a split that follows other work may be one that all ranks make.
 
-**Test.** `jobs.SplitsAcrossARestore.outlive_a_death_with_two_parts_discarded`.
+**Test.** `jobs.SplitsAcrossARestore.outlive_a_death_with_two_parts_discarded` and `outlive_a_death_with_a_rank_left_out_of_the_second`.

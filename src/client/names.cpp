@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/checksum.hpp"
 #include "engine/split_record.hpp"
 
 namespace gridcast::client {
@@ -28,10 +29,13 @@ std::uint64_t key_of_path(std::string_view path) {
   return XXH3_64bits(path.data(), path.size()) & kPathBits;
 }
 
+std::uint64_t key_of(engine::CommunicatorId parent, std::uint64_t path_key) {
+  const std::uint64_t both = base::checksum_of_numbers(parent, path_key);
+  return path_key | (both & ~kPathBits & ~std::uint64_t{kHolds});
+}
+
 std::uint64_t key_of(engine::CommunicatorId parent, std::string_view path) {
-  const std::uint64_t both =
-      XXH3_64bits_withSeed(path.data(), path.size(), static_cast<std::uint64_t>(parent));
-  return key_of_path(path) | (both & ~kPathBits & ~std::uint64_t{kHolds});
+  return key_of(parent, key_of_path(path));
 }
 
 // Nothing for a subgroup, which cannot be made again.
@@ -77,13 +81,13 @@ std::shared_ptr<CommHandle> Names::hold(Named& named, const std::shared_ptr<Sess
 }
 
 std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std::string& path,
-                                            const std::shared_ptr<CommStatus>& made) {
+                                            const std::shared_ptr<CommStatus>& made,
+                                            std::uint64_t digest) {
   Named outdated{made};
   if (!standing_.is_current(parent.identity()))
     return made ? hold(outdated, parent.session) : nullptr;
   const std::uint64_t key = key_of(parent.identity().id, path);
   if (const auto older = by_path_.extract(path)) {
-    if (expects_restores_) note_former(key, *older.mapped().status);
     older.mapped().status->has_lost_name = true;
     // It may keep the name for other members. If not, the next recovery closes it.
     if (older.mapped().is_unopened) give_up(*older.mapped().status);
@@ -91,23 +95,44 @@ std::shared_ptr<CommHandle> Names::on_split(const CommHandle& parent, const std:
   close_given_up();
   let_go_.erase(key);
   left_out_.erase(key);
-  if (const auto found = former_.find(key); found != former_.end()) {
-    Former& former = found->second;
-    if (!made || made->identity->roster != former.part->roster) former.has_changed = true;
-  }
+  if (expects_restores_) note_latest(key, digest);
   // Last, since an exception that destroyed the handle would take the session's lock again.
   return made ? hold(by_path_[path] = {made}, parent.session) : nullptr;
 }
 
-void Names::note_former(std::uint64_t key, const CommStatus& status) {
-  Former& former = former_[key];
-  former.part = status.identity;
-  former.saves = saves_;
+void Names::note_latest(std::uint64_t key, std::uint64_t digest) {
+  Latest& latest = latest_.try_emplace(key & kPathBits, Latest{key, digest}).first->second;
+  if (latest.digest != digest) {
+    regrouped_[key] = saves_;
+  } else if (const auto older = regrouped_.find(latest.key); older != regrouped_.end()) {
+    regrouped_[key] = older->second;
+  }
+  latest = {key, digest};
+}
+
+// A newcomer has not seen the splits that stand. If no rank with a part has, the digest is zero,
+// and so differs from that of any later split.
+void Names::learn_latest(const std::map<std::uint64_t, std::uint64_t>& digests) {
+  std::set parents{engine::CommunicatorId::world};
+  for (const auto& [path, named] : by_path_) {
+    const CommIdentity& part = *named.status->identity;
+    parents.insert(part.id);
+    parents.insert(part.ancestors.begin(), part.ancestors.end());
+    if (const auto own = digests.find(key_of(part.ancestors.back(), path)); own != digests.end())
+      latest_.try_emplace(key_of_path(path), Latest{own->first, own->second});
+  }
+  for (const auto& [key, digest] : digests) {
+    const std::uint64_t path_key = key & kPathBits;
+    if (latest_.contains(path_key)) continue;
+    for (const engine::CommunicatorId parent : parents) {
+      if (key_of(parent, path_key) == key) latest_[path_key] = {key, digest};
+    }
+  }
 }
 
 void Names::on_saved() {
   let_go_.clear();
-  std::erase_if(former_, [&](const auto& entry) { return entry.second.saves < saves_; });
+  std::erase_if(regrouped_, [&](const auto& entry) { return entry.second < saves_; });
 }
 
 std::shared_ptr<CommHandle> Names::reopen(const CommHandle& from, std::string_view name) {
@@ -163,31 +188,39 @@ void Names::drop(const std::shared_ptr<CommStatus>& status) {
 
 std::vector<std::uint64_t> Names::claims() const {
   std::vector<std::uint64_t> claims;
-  claims.reserve(let_go_.size() + by_path_.size());
-  for (const std::uint64_t key : let_go_) claims.push_back(key | kHasLetGo);
-  for (const auto& [key, former] : former_) {
-    if (former.has_changed) claims.push_back(key | kHasLetGo);
-  }
+  for (const std::uint64_t key : let_go_) claims.insert(claims.end(), {key | kHasLetGo, 0});
+  for (const auto& [key, saves] : regrouped_) claims.insert(claims.end(), {key | kHasLetGo, 0});
   for (const auto& [path, named] : by_path_) {
     // A rank that has ended will split no more, so its newcomers must not either.
     const bool holds = named.status->handles > 0 || standing_.leaving;
     const Claim claim = named.is_unopened ? kCanReopen : holds ? kHolds : kHasDropped;
-    if (const auto key = key_of(*named.status->identity)) claims.push_back(*key | claim);
+    const std::optional<std::uint64_t> key = key_of(*named.status->identity);
+    if (!key) continue;
+    const auto latest = latest_.find(*key & kPathBits);
+    claims.push_back(*key | claim);
+    claims.push_back(latest == latest_.end() ? 0 : latest->second.digest);
   }
   return claims;
 }
 
-void Names::settle(std::span<std::uint64_t> all_claims) {
-  std::ranges::sort(all_claims);
+void Names::settle(std::span<const std::uint64_t> all_claims) {
+  std::set<std::uint64_t> claimed;
+  std::map<std::uint64_t, std::uint64_t> digests;
+  for (std::size_t at = 0; at + 1 < all_claims.size(); at += 2) {
+    if (all_claims[at] == 0) continue;
+    claimed.insert(all_claims[at]);
+    std::uint64_t& digest = digests[all_claims[at] & ~std::uint64_t{kHolds}];
+    digest = std::max(digest, all_claims[at + 1]);
+  }
   const auto lapses = [&](std::uint64_t key) {
-    const auto any = [&](Claim it) { return std::ranges::binary_search(all_claims, key | it); };
+    const auto any = [&](Claim it) { return claimed.contains(key | it); };
     return any(kHasLetGo) || (any(kHasDropped) && !any(kHolds));
   };
+  std::erase_if(digests, [&](const auto& entry) { return lapses(entry.first); });
+  std::erase_if(latest_, [&](const auto& entry) { return lapses(entry.second.key); });
+  learn_latest(digests);
   left_out_.clear();
-  for (const std::uint64_t claim : all_claims) {
-    const std::uint64_t key = claim & ~std::uint64_t{kHolds};
-    if (claim != 0 && !left_out_.contains(key) && !lapses(key)) left_out_.insert(key);
-  }
+  for (const auto& [key, digest] : digests) left_out_.insert(key);
   for (auto next = by_path_.begin(); next != by_path_.end();) {
     Named& named = next++->second;
     const std::shared_ptr<CommStatus> status = named.status;
@@ -200,9 +233,7 @@ void Names::settle(std::span<std::uint64_t> all_claims) {
     if (!stands) by_path_.erase(status->identity->name);
   }
   // It must lapse in a further restore too, but only until it is split again.
-  for (const auto& [key, former] : std::exchange(former_, {})) {
-    if (former.has_changed) let_go_.insert(key);
-  }
+  for (const auto& [key, saves] : std::exchange(regrouped_, {})) let_go_.insert(key);
 }
 
 void Names::close_given_up() {
@@ -222,10 +253,10 @@ bool Names::lapses_by_split(const CommIdentity& parent, std::string_view name) {
   return true;
 }
 
-void Names::on_call(CommStatus& status) {
+void Names::on_call(CommStatus& status, bool makes_communicator) {
   status.require_open();
   status.is_unused_since_restore = false;
-  missed_.clear();
+  if (!makes_communicator) missed_.clear();
   if (!status.has_lost_name || status.identity->rank != 0 ||
       std::exchange(has_warned_of_lost_name_, true))
     return;
@@ -249,10 +280,8 @@ void Names::give_up(CommStatus& status, bool closes) {
     endpoint_->post(engine::GiveUp{status.identity->id, closes});
   const auto named = by_path_.find(status.identity->name);
   if (named == by_path_.end() || named->second.status.get() != &status) return;
-  if (const auto key = expects_restores_ ? key_of(*status.identity) : std::nullopt) {
+  if (const auto key = expects_restores_ ? key_of(*status.identity) : std::nullopt)
     let_go_.insert(*key);
-    note_former(*key, status);
-  }
   by_path_.erase(named);
 }
 
@@ -277,7 +306,8 @@ void Names::forget() {
   dropped_.clear();
   given_up_.clear();
   let_go_.clear();
-  former_.clear();
+  latest_.clear();
+  regrouped_.clear();
   left_out_.clear();
   missed_.clear();
 }

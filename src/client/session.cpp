@@ -232,9 +232,9 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
     if (!standing_.ended) halt();
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
-  const bool splits_alone = call.collective == Collective::split &&
-                            names_.lapses_by_split(*pending.status->identity, call.name);
-  names_.on_call(*pending.status);
+  const bool splits = call.collective == Collective::split;
+  const bool splits_alone = splits && names_.lapses_by_split(*pending.status->identity, call.name);
+  names_.on_call(*pending.status, splits || !call.subgroup.empty());
   if (goes_on_by(pending)) names_.give_up_dropped();
   if (call.part_of == Collective::save) names_.close_given_up();
   if (call.confirms_checkpoint) names_.on_last_step_of_save();

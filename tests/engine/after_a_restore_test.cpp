@@ -233,6 +233,49 @@ TEST(ReopenOrSplit, GivesNoSplitOfALaterStep) {
   });
 }
 
+// Ranks 0 and 4 are a parent of their own. Rank 4 dies first, so it has not seen the first split
+// that it must compare the second with. It is the only one to know both when rank 0 dies.
+void check_two_deaths(int colour_of_four, bool changes) {
+  int finished = 0;
+  const auto program = [&](sim::Process& process) {
+    Communicator world = process.join();
+    const Rank rank = world.rank();
+    Part pair =
+        world.rejoined() ? world.reopen("pair") : world.split("pair", rank % 4).communicator;
+    const int colour = rank == 4 ? colour_of_four : 0;
+    int step = 0;
+    Part team;
+    loop(world, {{"step", step}}, [&] {
+      if (rank == 0 && world.rejoined()) {
+        EXPECT_EQ(pair->reopen("part").has_value(), !changes);
+      }
+      Outcome outcome = reopen_or_split(pair.value(), process, team, colour);
+      process.sleep(10s);
+      if (outcome) outcome = world.barrier();
+      if (!outcome) return outcome;
+      const int same_team = colour < 0 ? colour : 7 - colour;
+      team = pair->split("part", changes ? 0 : same_team).communicator;
+      process.sleep(20s);
+      return world.barrier();
+    });
+    ++finished;
+  };
+  sim::Simulation simulation({.first_map = Map({2, 3}), .keeps_checkpoints = true}, program);
+  simulation.after(5s, [&] { simulation.restart(node_id(4)); });
+  simulation.after(35s, [&] { simulation.restart(node_id(0)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_EQ(finished, 6);
+}
+
+TEST(ReopenOrSplit, ANewcomerTellsWhetherALaterSplitHasOtherTeams) {
+  for (const int colour_of_four : {-1, 1}) {
+    for (const bool changes : {false, true}) {
+      SCOPED_TRACE(testing::Message() << "colour " << colour_of_four << ", " << changes);
+      check_two_deaths(colour_of_four, changes);
+    }
+  }
+}
+
 // Ranks 0 and 3 discard theirs. The others of a part may keep it, and the victim may be either
 // kind.
 TEST(ReopenOrSplit, OutlivesADeathWithPartsThatOnlySomeRanksKeep) {

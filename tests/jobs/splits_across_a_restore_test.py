@@ -2,17 +2,10 @@
 import re
 import sys
 
-from harness import SOURCE, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+
 
 # journal/bugs/some-later-splits-outlast-a-restore.md
-later_split_stands = known_issue(
-    "wrong result",
-    trigger="A name is split anew between a save and a death. Its parent was destroyed and made anew too, "
-            "or only ranks that had no part, or that then die, change teams.",
-    effect="`reopen()` gives the later split, so the job ends with other bits.",
-    way_round="Split again after every restore, with no `reopen()`.")
-
-
 @unsanitized
 class SplitsAcrossARestore(JobTest):
     def totals(self, story: str, step_of_death: int) -> dict[str, str]:
@@ -29,26 +22,35 @@ class SplitsAcrossARestore(JobTest):
         for story in "under_a_new_parent", "with_idle_ranks", "only_the_victims", "discards_two":
             self.assertEqual(len(self.totals(story, -1)), 8, story)
 
-    @later_split_stands
     def test_go_back_under_a_new_parent(self) -> None:
         self.check("under_a_new_parent")
 
-    @later_split_stands
     def test_go_back_for_ranks_that_had_no_part(self) -> None:
         self.check("with_idle_ranks")
 
-    @later_split_stands
     def test_go_back_if_only_the_dead_ranks_had_changed(self) -> None:
         self.check("only_the_victims")
 
     # journal/bugs/two-discarded-parts-lose-the-job.md
-    @known_issue(
-        "lost job or node",
-        trigger="A rank discarded two parts before a save. After a restore, all reopen both before they split either.",
-        effect="That rank makes the second split alone, and all get `mismatch`.",
-        way_round="Split each right after its own `reopen()`.")
     def test_outlive_a_death_with_two_parts_discarded(self) -> None:
         self.check("discards_two")
+
+    def test_outlive_a_death_with_a_rank_left_out_of_the_second(self) -> None:
+        calm = self.totals("idles_in_the_second", -1)
+        self.assertEqual(len(calm), 8)
+        self.assertEqual(self.totals("idles_in_the_second", 3), calm)
+
+    # journal/bugs/later-split-of-a-parent-that-died-whole.md
+    @known_issue(
+        "wrong result",
+        trigger="A name is split anew into other teams after a save. All ranks of its parent then die at once.",
+        effect="`reopen()` gives the later split, so the job ends with other bits.",
+        way_round="Split again after every restore, with no `reopen()`.")
+    def test_go_back_if_the_whole_parent_has_died(self) -> None:
+        totals = self.totals("within_one_node", 3)
+        if len(totals) != 8:
+            raise CannotRun(f"only these ranks ended: {totals}")
+        self.assertEqual(totals["0"], str(2 * 11 + 2 * 1))
 
 
 if __name__ == "__main__":

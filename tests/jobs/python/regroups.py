@@ -38,6 +38,19 @@ def discards_two() -> None:
     held[:] = [None] if world.rank == 5 else parts
 
 
+def idles_in_the_second() -> None:
+    if step == 2:
+        held[0] = world.split("team", world.rank % 2)
+        return
+    team, crew = world.reopen("team"), world.reopen("crew")
+    held[:] = [team or world.split("team", world.rank // 2), crew or world.split("crew", -1 if world.rank == 5 else 0)]
+
+
+def within_one_node() -> None:
+    node = world.reopen("node") or world.split("node", world.rank // 2)
+    held[:] = [part(node, "team", 0 if step < 2 else world.rank), node]
+
+
 def run() -> None:
     try:
         world.restore(state)

@@ -1,0 +1,12 @@
+# A later split outlasts a restore if its whole parent has died
+
+**Found by** the author of the fix for [other such splits](some-later-splits-outlast-a-restore.md), in looking for its gaps.
+
+**How it showed.** The ranks of each node had a communicator, which they split anew after a save. One node died. Its newcomers reopened the later teams, and ended with other sums and exit code 0.
+
+**Cause.** Only the parent's ranks know that the teams have changed since the save.
+
+**Fix.** None yet. If every split that no survivor knows were to lapse, `reopen()` would no longer find unchanged ones that lost all their members.
+All nodes list every split (`engine/register.hpp`), so they could note the change instead.
+
+**Test.** `jobs.SplitsAcrossARestore.go_back_if_the_whole_parent_has_died`.
