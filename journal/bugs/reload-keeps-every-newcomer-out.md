@@ -1,0 +1,11 @@
+# A reload keeps every newcomer out
+
+**Found by** an independent check of the comparison of modules and tables.
+
+**How it showed.** All ranks reloaded a rewritten module. A restarted rank, with the very same code, was killed as a different build, and the others waited. Before late modules were compared, this job finished.
+
+**Cause.** The ledger keeps a name's first version for good.
+
+**Fix.** None yet. The ledger would need versions.
+
+**Test.** `jobs.ComparedModules.a_newcomer_may_have_what_all_have_reloaded`, a known issue.

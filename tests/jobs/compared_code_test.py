@@ -1,0 +1,77 @@
+"""Where the comparison of modules and tables lets a mixture through, or ends the wrong ranks."""
+
+import sys
+
+from harness import SOURCE, JobTest, known_issue, main, unsanitized, wait_until
+
+REFUSAL = "different builds"
+
+
+@unsanitized
+class ComparedModules(JobTest):
+    def output_of(self, case: str, gain: int, last_word: str) -> str:
+        self.built("python")
+        (self.folder / "physics.py").write_text("GAIN = 1\n")
+        job = self.launch("--grid", "3x1", *(("--restarts", 1, "--checkpoints", "memory") * (last_word == "finished")),
+                          "--", sys.executable, SOURCE / "tests/jobs/python/loads_its_physics.py", case, gain)
+        wait_until(lambda: last_word in job.output() or REFUSAL in job.output(), "a result or a refusal")
+        return job.output()
+
+    @known_issue("wrong result",
+                 trigger="A Python module is edited, and some ranks read it again by `importlib.reload()`.",
+                 effect="Ranks with the old and the new code run as one job.",
+                 way_round="Let one rank read the file, and broadcast it.")
+    def test_a_reload_on_one_rank_gives_no_mixture(self) -> None:
+        self.assertNotIn("the sum is 9", self.output_of("one reloads", 7, "the sum is"))
+
+    @known_issue("wrong result",
+                 trigger="A Python module that is loaded by its path after `join()`, as by `spec_from_file_location`, "
+                         "is edited under a running job.",
+                 effect="Ranks with the old and the new code run as one job.",
+                 way_round="Load it by `import`.")
+    def test_a_module_loaded_by_its_path_gives_no_mixture(self) -> None:
+        self.assertNotIn("the sum is 9", self.output_of("path", 7, "the sum is"))
+
+    @known_issue("lost job or node",
+                 trigger="Ranks import a module after `join()`. Before their next call it is edited, and another "
+                         "rank imports it and calls.",
+                 effect="All the ranks with the first version are killed, and a checkpoint in memory is lost.",
+                 way_round="Import modules before `join()`.")
+    def test_a_newcomer_with_an_edit_kills_no_survivor(self) -> None:
+        self.assertNotRegex(self.output_of("survivors compute", 7, "finished"), "rank [02] ends, because it and")
+
+    def test_a_newcomer_with_no_edit_may_call_first(self) -> None:
+        self.assertNotIn(REFUSAL, self.output_of("survivors compute", 1, "finished"))
+
+    @known_issue("lost job or node",
+                 trigger="All ranks reload an edited Python module, and one is later restarted or replaced.",
+                 effect="The newcomer is killed, though it has the code that all the others run.",
+                 way_round="Give `--programs-differ`.")
+    def test_a_newcomer_may_have_what_all_have_reloaded(self) -> None:
+        self.assertNotIn(REFUSAL, self.output_of("all reload", 7, "finished"))
+
+    @known_issue("hang or refusal",
+                 trigger="A rank's wrapper copies a Python script into place, and runs it by `exec`.",
+                 effect="It is refused as a different build, though all have the same file.",
+                 way_round="Leave `exec` out.")
+    def test_a_wrapper_may_copy_the_script_and_exec_it(self) -> None:
+        self.built("python")
+        (self.folder / "source.py").write_text("import gridcast\nwith gridcast.join() as world:\n    world.barrier()\n")
+        wrapper = 'sleep 0.1; flock lock cp -u source.py model.py; exec "$0" model.py'
+        self.assertEnds(self.launch("--grid", "3x1", "--", "sh", "-c", wrapper, sys.executable))
+
+
+class ComparedTables(JobTest):
+    @known_issue("program's error",
+                 trigger="Ranks' tables differ in a member beside a struct's `begin()` and `end()`, or with Clang in a "
+                         "`long double`.",
+                 effect="The call succeeds with a mixture.",
+                 way_round="Put that value into the signature.")
+    def test_all_members_of_an_iterable_struct_count(self) -> None:
+        job = self.launch("--grid", "1x2", "--", self.program("iterable_table"))
+        job.must_say("[1] got")
+        self.assertNotIn("got none", job.output())
+
+
+if __name__ == "__main__":
+    main()
