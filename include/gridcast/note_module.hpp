@@ -8,7 +8,7 @@
 
 namespace gridcast {
 
-// All ranks that load a module of this name must have this source. A process's first one counts.
+// All ranks that load a module of this name must have this source. Call it at each load.
 GRIDCAST_API void note_module(std::string_view name, std::string_view source);
 
 }  // namespace gridcast

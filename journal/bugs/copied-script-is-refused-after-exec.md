@@ -6,6 +6,8 @@
 
 **Cause.** `_read_afterwards()` distrusts a file that is newer than the process, the main script too, and `exec` keeps a process's start time.
 
-**Fix.** None yet. It needs the time at which the interpreter began.
+**Fix.** A script is still running as it imports `gridcast`, so its code is at hand. A newer file is trusted if it compiles to that code.
 
-**Test.** `jobs.ComparedModules.a_wrapper_may_copy_the_script_and_exec_it`, a known issue.
+**Still open** for a copied module whose import has ended before `gridcast`'s. There the error's advice works.
+
+**Test.** `jobs.ComparedModules.a_wrapper_may_copy_the_script_and_exec_it`.

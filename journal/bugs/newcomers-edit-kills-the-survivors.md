@@ -6,6 +6,8 @@
 
 **Cause.** `ModuleWatch::look()` dates and announces a module at the rank's next call. So the first to call stands, and not the first to load.
 
-**Fix.** None yet. A module could be dated as it is loaded, and `note_own()` go by that date.
+**Fix.** A Python module is dated as it is imported, and the earlier import stands, whoever calls first. A newcomer never overrules an entry that it found.
 
-**Test.** `jobs.ComparedModules.a_newcomer_with_an_edit_kills_no_survivor`, a known issue.
+**Still open** where the survivors have made no call since their load, and either it is a library, which is dated at the next call, or the newcomer's clock is behind by more than the time between the loads.
+
+**Test.** `jobs.ComparedModules.a_newcomer_with_an_edit_kills_no_survivor`.

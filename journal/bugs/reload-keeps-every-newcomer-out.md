@@ -6,6 +6,6 @@
 
 **Cause.** The ledger keeps a name's first version for good.
 
-**Fix.** None yet. The ledger would need versions.
+**Fix.** A rank tells of a reload that changes a module, and the latest reload replaces the entry. It ends no node, since ranks reload one after another.
 
-**Test.** `jobs.ComparedModules.a_newcomer_may_have_what_all_have_reloaded`, a known issue.
+**Test.** `jobs.ComparedModules.a_newcomer_may_have_what_all_have_reloaded`.

@@ -10,9 +10,10 @@ namespace gridcast {
 struct LoadedModule {
   std::string name;
   std::uint64_t digest = 0;
-  std::int64_t time = 0;  // When it was first seen, in seconds of the wall clock.
+  std::int64_t time = 0;   // When it was loaded, in nanoseconds of the wall clock.
+  bool is_reload = false;  // The rank had another version before.
 
-  auto fields() { return std::tie(name, digest, time); }
+  auto fields() { return std::tie(name, digest, time, is_reload); }
 };
 
 }  // namespace gridcast

@@ -4,6 +4,10 @@
 // A rank tells its node of what it has loaded before its next call. Every node, an idle spare too,
 // passes each new entry on, and sends all entries over a link that comes up. So a newcomer has them
 // before the map that admits it. If two versions meet, the one that was loaded first stands.
+// But a newcomer never overrules the entries that it found, whatever its clock says.
+//
+// A reload ends no node, since ranks reload one after another. The latest one says what a rank must
+// have that loads the module after it.
 #pragma once
 
 #include <map>
@@ -27,11 +31,13 @@ class ModuleLedger {
 
  private:
   struct Entry {
-    LoadedModule first;
+    LoadedModule standing;
     bool is_loaded_here = false;
+    bool is_inherited = false;  // It was here before this node's ranks told of any module.
   };
   std::map<std::string, Entry> entries_;
   std::optional<std::string> odd_one_;
+  bool has_own_ = false;
 };
 
 }  // namespace gridcast::membership

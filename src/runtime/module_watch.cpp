@@ -1,7 +1,8 @@
 #include "runtime/module_watch.hpp"
 
 #include <atomic>
-#include <ctime>
+#include <chrono>
+#include <set>
 #include <utility>
 
 #include "base/checksum.hpp"
@@ -13,6 +14,7 @@ namespace gridcast::runtime {
 struct NotedModule {
   std::string name;
   std::uint64_t digest;
+  std::int64_t time;
   const NotedModule* earlier;
 };
 
@@ -20,6 +22,10 @@ namespace {
 
 // A list that only grows needs no lock, which a forked child could inherit.
 std::atomic<const NotedModule*> latest_noted = nullptr;
+
+std::int64_t wall_time() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
 
 }  // namespace
 
@@ -32,19 +38,24 @@ std::vector<LoadedModule> ModuleWatch::take_news() noexcept {
 }
 
 void ModuleWatch::look() {
-  const auto add = [&](const std::string& name, std::uint64_t digest) {
-    if (names_.contains(name)) return;
-    news_.push_back({name, digest, std::time(nullptr)});
-    names_.insert(name);
+  const auto add = [&](const std::string& name, std::uint64_t digest, std::int64_t time) {
+    const auto known = digests_.find(name);
+    const bool is_reload = known != digests_.end();
+    if (is_reload && known->second == digest) return;
+    news_.push_back({name, digest, time, is_reload});
+    digests_[name] = digest;
   };
   const NotedModule* const latest = latest_noted;
-  for (const NotedModule* noted = latest; noted != latest_seen_; noted = noted->earlier)
-    add(noted->name, noted->digest);
+  std::set<std::string_view> names;  // No call was made with any but a name's latest version.
+  for (const NotedModule* noted = latest; noted != latest_seen_; noted = noted->earlier) {
+    if (names.insert(noted->name).second) add(noted->name, noted->digest, noted->time);
+  }
   latest_seen_ = latest;
   const std::uint64_t libraries = os::count_library_loads();
   if (libraries == libraries_seen_) return;
   for (const auto& [path, digest] : os::opened_library_digests()) {
-    if (!path.starts_with("/proc/")) add(path, digest);  // That is another file in each process.
+    if (path.starts_with("/proc/")) continue;  // That is another file in each process.
+    if (!digests_.contains(path)) add(path, digest, wall_time());
   }
   libraries_seen_ = libraries;
 }
@@ -52,6 +63,7 @@ void ModuleWatch::look() {
 }  // namespace gridcast::runtime
 
 void gridcast::note_module(std::string_view name, std::string_view source) {
-  auto* const noted = new runtime::NotedModule{std::string(name), base::checksum(source), nullptr};
+  auto* const noted = new runtime::NotedModule{std::string(name), base::checksum(source),
+                                               runtime::wall_time(), nullptr};
   while (!runtime::latest_noted.compare_exchange_weak(noted->earlier, noted)) continue;
 }

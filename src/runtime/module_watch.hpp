@@ -1,7 +1,7 @@
 // Finds what this process has loaded, for its job's ledger (membership/module_ledger.hpp).
 #pragma once
 
-#include <set>
+#include <map>
 #include <vector>
 
 #include "grid/loaded_module.hpp"
@@ -14,8 +14,8 @@ class ModuleWatch {
  public:
   ModuleWatch() { look(); }
 
-  // Gives each name once. It is cheap if nothing has been loaded. What it has no memory for comes
-  // the next time.
+  // Gives each name once, and again if a module is reloaded with a change. It is cheap if nothing
+  // has been loaded. What it has no memory for comes the next time.
   std::vector<LoadedModule> take_news() noexcept;
 
  private:
@@ -23,7 +23,7 @@ class ModuleWatch {
 
   std::uint64_t libraries_seen_ = 0;
   const NotedModule* latest_seen_ = nullptr;
-  std::set<std::string> names_;
+  std::map<std::string, std::uint64_t> digests_;
   std::vector<LoadedModule> news_;
 };
 

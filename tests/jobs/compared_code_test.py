@@ -32,28 +32,15 @@ class ComparedModules(JobTest):
     def test_a_module_loaded_by_its_path_gives_no_mixture(self) -> None:
         self.assertNotIn("the sum is 9", self.output_of("path", 7, "the sum is"))
 
-    @known_issue("lost job or node",
-                 trigger="Ranks import a module after `join()`. Before their next call it is edited, and another "
-                         "rank imports it and calls.",
-                 effect="All the ranks with the first version are killed, and a checkpoint in memory is lost.",
-                 way_round="Import modules before `join()`.")
     def test_a_newcomer_with_an_edit_kills_no_survivor(self) -> None:
         self.assertNotRegex(self.output_of("survivors compute", 7, "finished"), "rank [02] ends, because it and")
 
     def test_a_newcomer_with_no_edit_may_call_first(self) -> None:
         self.assertNotIn(REFUSAL, self.output_of("survivors compute", 1, "finished"))
 
-    @known_issue("lost job or node",
-                 trigger="All ranks reload an edited Python module, and one is later restarted or replaced.",
-                 effect="The newcomer is killed, though it has the code that all the others run.",
-                 way_round="Give `--programs-differ`.")
     def test_a_newcomer_may_have_what_all_have_reloaded(self) -> None:
         self.assertNotIn(REFUSAL, self.output_of("all reload", 7, "finished"))
 
-    @known_issue("hang or refusal",
-                 trigger="A rank's wrapper copies a Python script into place, and runs it by `exec`.",
-                 effect="It is refused as a different build, though all have the same file.",
-                 way_round="Leave `exec` out.")
     def test_a_wrapper_may_copy_the_script_and_exec_it(self) -> None:
         self.built("python")
         (self.folder / "source.py").write_text("import gridcast\nwith gridcast.join() as world:\n    world.barrier()\n")

@@ -68,7 +68,7 @@ def survivors_compute(step: int) -> None:
             Path("died").touch()
             signal.raise_signal(signal.SIGKILL)
         wait_for("called")
-        time.sleep(2)  # Loads are ordered by whole seconds.
+        time.sleep(2)  # The newcomer's entry spreads meanwhile.
 
 
 def take_steps(take: Callable[[int], None]) -> None:

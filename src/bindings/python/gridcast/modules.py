@@ -4,6 +4,7 @@ import inspect
 import os
 import sys
 import time
+import traceback
 from importlib.machinery import PathFinder
 from pathlib import Path
 from typing import Iterator, Optional, Sequence
@@ -40,13 +41,24 @@ def _start_of_process() -> float:
     return time.time() - age
 
 
+def _is_running(file: str, source: bytes) -> bool:
+    """Whether this source gives the very code that is importing gridcast, as a script does."""
+    with contextlib.suppress(SyntaxError, ValueError):
+        for frame, _ in traceback.walk_stack(inspect.currentframe()):
+            if frame.f_code.co_name == "<module>" and frame.f_code.co_filename == file:
+                return frame.f_code == compile(source, file, "exec", dont_inherit=True)
+    return False
+
+
 def _read_afterwards(file: str) -> Optional[bytes]:
-    """Python keeps no module's source. If its file has changed since the process began, it is like no other."""
+    """Python keeps no module's source, and its code only while that runs. So any other whose file has changed
+    since the process began is like no other."""
+    source = _read(file)
     with contextlib.suppress(OSError):
-        if _start_of_process() < os.stat(file).st_ctime <= time.time():
+        if _start_of_process() < os.stat(file).st_ctime <= time.time() and not _is_running(file, source or b""):
             _unknown.append(file)
             return os.urandom(16)
-    return _read(file)
+    return source
 
 
 def _note(name: str, file: str, source: Optional[bytes]) -> None:
