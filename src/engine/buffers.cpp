@@ -84,7 +84,7 @@ Buffers::Buffers(std::span<std::byte> bytes, LocalMemory& memory)
 Buffers::~Buffers() {
   if (!work_) return;
   for (std::vector<Mapping>* mappings : {&inputs_, &outputs_}) {
-    for (Mapping& mapping : *mappings) work_->let_go_of(mapping);
+    if (!mappings->empty()) work_->let_go_of(*mappings, mappings->front().capacity());
   }
 }
 

@@ -15,10 +15,13 @@ class LongWork {
   }
 
   // For a list that is no longer needed. To free a long one is a single step, of up to a second.
-  template <class List>
-  void let_go_of(List& list) const {
-    if (list.capacity() > kStepsInSilence)
-      host_.free_aside(std::make_shared<List>(std::move(list)));
+  template <class Owner>
+  void let_go_of(Owner& owner, std::size_t length) const {
+    if (length > kStepsInSilence) host_.free_aside(std::make_shared<Owner>(std::move(owner)));
+  }
+  template <class Item>
+  void let_go_of(std::vector<Item>& list) const {
+    let_go_of(list, list.capacity());
   }
 
  private:
