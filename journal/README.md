@@ -366,6 +366,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [Copies of an old shared folder keep one name](bugs/copies-of-an-old-shared-folder-keep-one-name.md)
 - [Some splits of a later step outlast a restore](bugs/some-later-splits-outlast-a-restore.md)
 - [Standbys end a run whose folder is away](bugs/standbys-end-a-run-whose-folder-is-away.md)
+- [A script that its wrapper copies is refused after `exec`](bugs/copied-script-is-refused-after-exec.md)
+- [A later split outlasts a restore if its whole parent has died](bugs/later-split-of-a-parent-that-died-whole.md)
 
 ### A rank's process
 
@@ -436,6 +438,8 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [With two discarded parts, one death loses the job](bugs/two-discarded-parts-lose-the-job.md)
 - [A finish goes to a bare mount point](bugs/finish-goes-to-a-bare-mount-point.md)
 - [The library's barrier swallows a death](bugs/hidden-barrier-swallows-a-death.md)
+- [A table that can be iterated is compared only in part](bugs/iterable-table-is-compared-in-part.md)
+- [A reload keeps every newcomer out](bugs/reload-keeps-every-newcomer-out.md)
 
 ### C, Fortran and Python
 
@@ -491,6 +495,9 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A stop at a checkpoint raises SystemError in Python's `finally`](bugs/stop-breaks-pythons-tuples.md)
 - [A row's sum after Fortran's begin_batch() stops the survivors](bugs/fortran-row-sum-in-a-begun-batch-stops-survivors.md)
 - [A module that was loaded after `join()` was not compared](bugs/late-module-is-not-compared.md)
+- [A module that is loaded by its path is not compared](bugs/module-loaded-by-path-is-not-compared.md)
+- [A newcomer's edited module kills the survivors](bugs/newcomers-edit-kills-the-survivors.md)
+- [A reloaded module is not compared](bugs/reloaded-module-is-not-compared.md)
 
 ### The MPI drop-in
 
