@@ -102,6 +102,7 @@ void NamedAttempt::note_start() const {
     if (status.named.disk.brief.run == offer.run && status.named.disk.brief.checkpoint)
       named_.has_checkpoint = true;
   }
+  named_.has_seen_it_run = true;
   named_.last_attempt = offer.attempt;
   named_.last_change = Time::clock::now();
   const auto absent = launcher_.machines_that([&](const auto&, auto at) { return !founders[at]; });

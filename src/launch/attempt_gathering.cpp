@@ -154,8 +154,7 @@ std::string AttemptGathering::objection(const Survey& survey) const {
   const DiskReport& described = survey.described;
   if (described.command == 0) {
     if (!all_have_come || !others_that_may_have_record(launcher_.job).empty()) return "";
-    // The command and its folder have proved right, so the disks are only away.
-    if (named_.last_attempt.number != 0) return "";
+    if (named_.has_seen_it_run) return "";
     if (survey.run != 0) {
       return "no disk has the run's record whole" +
              (disk_.view().damage.empty() ? "" : ": " + disk_.view().damage);
@@ -324,8 +323,11 @@ Gathering::Verdict AttemptGathering::seek() {
   const bool is_exhausted = named_.has_failed && survey.fruitless >= named_.most_fruitless_attempts;
   is_last_try_ = is_exhausted && std::ranges::all_of(launcher_.statuses(), has_read_its_disk);
   if (const std::optional<Verdict> verdict = consider_offers()) return *verdict;
-  if (const std::string why = objection(survey); !why.empty())
-    return {survey.is_settled ? Outcome::refused : Outcome::waiting, why};
+  if (const std::string why = objection(survey); !why.empty()) {
+    if (!survey.is_settled) return {Outcome::waiting, why};
+    named_.was_refused_for_no_record = survey.described.command == 0;
+    return {Outcome::refused, why};
+  }
   if (survey.described.state() != RunState::open) {
     if (!survey.is_own_run) {
       return wait_because(

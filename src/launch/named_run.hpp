@@ -75,6 +75,11 @@ struct NamedRun {
   std::uint64_t most_fruitless_attempts = 10;
   bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.
 
+  // This machine has had ranks, or has stood by, in an attempt. So its command and its folder have
+  // proved right, and disks that show no record of the run are only away.
+  bool has_seen_it_run = false;
+  bool was_refused_for_no_record = false;
+
   storage::AttemptId last_attempt;  // In which this machine started ranks,
   bool has_failed = false;          // and whether a rank failed in it, or aborted.
   bool has_lacked_input = false;    // In its last attempt, rank 0 went to a machine without that.

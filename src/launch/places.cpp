@@ -102,10 +102,12 @@ std::uint64_t Places::attempt_of(RunId run) const {
   return 0;
 }
 
-std::optional<bootstrap::StopOrder> Places::failure_to_found() const {
+std::optional<bootstrap::StopOrder> Places::failure_to_found(bool has_seen_it_run) const {
   std::size_t failed = 0;
   for (HostNumber host = 0; host < hosts_.size(); ++host) {
     const std::optional<bootstrap::StopOrder>& failure = hosts_[host].standing.failure;
+    if (failure && failure->kind == bootstrap::StopOrder::Kind::for_now && has_seen_it_run)
+      continue;
     if (is_alive(host) && failure && 2 * ++failed > nodes_.size()) return failure;
   }
   return std::nullopt;

@@ -106,7 +106,8 @@ class Places {
   std::uint64_t named_run_of(RunId attempt) const;  // As its launchers' disks have it, or 0.
   std::uint64_t attempt_of(RunId run) const;
   // If the founders of most places were refused or have given up, so that no run can begin.
-  std::optional<bootstrap::StopOrder> failure_to_found() const;
+  // A refusal `for_now` is for lack of the run's record. One that has seen it run waits for that.
+  std::optional<bootstrap::StopOrder> failure_to_found(bool has_seen_it_run) const;
   bool has_fit_standby(RunId run) const;
   bool shares_its_disk(HostNumber host) const;
   // Whether standbys and spares can take over from this host, and from all whose disks stall too.

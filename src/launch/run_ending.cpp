@@ -75,8 +75,12 @@ void RunEnding::note_if_recorded() {
 void RunEnding::tick(bool must_end) {
   if (is_over()) return;
   AttemptStatus& own = launcher_.own.named;
+  const auto& unrecorded = launcher_.job.named->unrecorded_finish;
+  const bool has_insisted = unrecorded && !must_end;
   note_if_recorded();
-  const bool insists = launcher_.job.named->unrecorded_finish && !must_end;
+  // However long that took, a write that is under way gets time.
+  if (has_insisted && !unrecorded) ticks_ = std::min(ticks_, kTicksForOthers);
+  const bool insists = unrecorded && !must_end;
   const bool is_late = ++ticks_ > kTicksForOthers && !insists;
   bool all_have_written = true;
   for (std::size_t at = 0; at < launcher_.statuses().size(); ++at) {
@@ -109,7 +113,8 @@ void RunEnding::tick(bool must_end) {
         std::min(ticks_, kTicksForOthers);  // However long it has insisted, the disk gets time.
   } else if ((all_have_written && launcher_.job.named->state == state_) || is_late) {
     step_ = Step::over;
-  } else if (insists && !disk_.view().failure.empty() && ticks_ % kRetryTicks == 0) {
+  } else if (insists && ticks_ % kRetryTicks == 0) {
+    // Even a write that succeeded may have gone to a bare mount point.
     disk_.record(run_, attempt_, state_);
     step_ = Step::writing;
   }

@@ -89,7 +89,9 @@ int PlaceKeeper::run(const std::function<int(const JobSpec&)>& launch) {
       if (!job_.named) tell_of_failure({kRefused, lack.what()});
       throw;
     } catch (const std::invalid_argument& refusal) {
-      tell_of_failure({kRefused, refusal.what()});
+      tell_of_failure(job_.named && job_.named->was_refused_for_no_record
+                          ? bootstrap::StopOrder::for_now(kRefused, refusal.what())
+                          : bootstrap::StopOrder{kRefused, refusal.what()});
       throw;
     }
   }
@@ -144,7 +146,7 @@ std::optional<int> PlaceKeeper::wait_for_place() {
     if (const std::optional<int> code = end_of_named_run(before)) return code;
     if (const std::optional<int> code = before.exit_code_of(own_.run)) return code;
     if (has_missed_a_stop_at_checkpoint(before)) return bootstrap::StopOrder::kSaved;
-    if (const std::optional<bootstrap::StopOrder> failure = before.failure_to_found()) {
+    if (const auto failure = before.failure_to_found(has_seen_it_run())) {
       say("this machine ends with those that have the places: " + failure->why);
       return failure->code;
     }
@@ -196,6 +198,7 @@ void PlaceKeeper::follow_run(const Places& places) {
       const std::uint64_t on_disk = own_.disk.report.listing.run;
       if (on_disk != 0 && on_disk != run) throw std::invalid_argument(another_run(*job_.named));
       followed_run_ = run;
+      job_.named->has_seen_it_run = true;
     }
   } else if (own_.run == RunId::none) {
     own_.run = places.run_founded_with(own_.life);
@@ -343,10 +346,11 @@ std::vector<std::string> PlaceKeeper::keep_place(RunId entered) {
     const bool is_only_late = entered != RunId::none && places.largest_run() == entered &&
                               own_.disk.fitness != Fitness::unfit;
     const bool is_founder = is_only_late || places.founders({.may_lack_some = true}) == holders_;
-    const bool is_in_vain = own_.run == RunId::none ? !is_founder || places.failure_to_found()
-                                                    : places.launchers_in(own_.run) == 0 ||
-                                                          (own_.disk.fitness == Fitness::unfit &&
-                                                           places.has_fit_standby(own_.run));
+    const bool is_in_vain =
+        own_.run == RunId::none
+            ? !is_founder || places.failure_to_found(has_seen_it_run())
+            : places.launchers_in(own_.run) == 0 ||
+                  (own_.disk.fitness == Fitness::unfit && places.has_fit_standby(own_.run));
     if (is_in_vain_.is(is_in_vain, kLooksToSettle) && is_in_vain)
       lose_place("machines have come or gone, so the places are shared out again");
   }

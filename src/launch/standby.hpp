@@ -60,6 +60,7 @@ class PlaceKeeper {
   void leave_place();
   [[noreturn]] void lose_place(const std::string& why);
   bool should_come_last() const;
+  bool has_seen_it_run() const { return job_.named && job_.named->has_seen_it_run; }
   Places look();
   std::optional<int> wait_for_place();
   bool has_missed_a_stop_at_checkpoint(const Places& places) const;

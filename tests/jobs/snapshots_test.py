@@ -3,12 +3,24 @@
 import os
 import shutil
 import signal
+from pathlib import Path
 
-from harness import main
+from harness import known_issue, main
 from troubled_run import TroubledRun
 
 
 class ASnapshotOfTheFirstOfTwoDisks(TroubledRun):
+    def put_back_and_unmount_the_other(self, snapshot: Path) -> Path:
+        for at in self.machines:  # So none writes in a folder that is half put back.
+            self.signal_machine(at, signal.SIGSTOP)
+        for entry in list(self.disk(0).iterdir()):
+            entry.rename(self.folder / f"gone-{entry.name}")
+        shutil.copytree(snapshot, self.disk(0), copy_function=os.link, dirs_exist_ok=True)
+        unmounted = self.disk(1).rename(self.folder / "unmounted")
+        for at in self.machines:
+            self.signal_machine(at, signal.SIGCONT)
+        return unmounted
+
     def put_it_back_while_the_other_is_unmounted(self, verb: str, has_power: bool = False) -> None:
         self.plan(2)
         self.under_way(verb)
@@ -18,14 +30,7 @@ class ASnapshotOfTheFirstOfTwoDisks(TroubledRun):
         self.must_go_on()
         self.stop_saving()
         confirmed = self.last("confirmed") if has_power else self.cut_power()
-        for at in self.machines:  # So none writes in a folder that is half put back.
-            self.signal_machine(at, signal.SIGSTOP)
-        for entry in list(self.disk(0).iterdir()):
-            entry.rename(self.folder / f"gone-{entry.name}")
-        shutil.copytree(snapshot, self.disk(0), copy_function=os.link, dirs_exist_ok=True)
-        unmounted = self.disk(1).rename(self.folder / "unmounted")
-        for at in self.machines:
-            self.signal_machine(at, signal.SIGCONT)
+        unmounted = self.put_back_and_unmount_the_other(snapshot)
 
         restores = self.output().count("] restored")
         if has_power:
@@ -49,6 +54,30 @@ class ASnapshotOfTheFirstOfTwoDisks(TroubledRun):
 
     def test_does_not_take_a_run_back_whose_launchers_live_on(self) -> None:
         self.put_it_back_while_the_other_is_unmounted("resume", has_power=True)
+
+    # journal/bugs/a-fresh-snapshot-passes-a-launchers-look.md
+    @known_issue(
+        "lost data",
+        trigger="Under a live run on two machines, the first disk goes back by under 5 s, and the second is unmounted.",
+        effect="If the attempt ends before it saves again, the next restores the snapshot's checkpoint.",
+        way_round="End `resume` before you roll a disk back.",
+    )
+    def test_does_not_take_a_run_back_if_it_is_newer_than_the_launchers_last_look(self) -> None:
+        self.plan(2)
+        self.under_way()
+        self.stop_saving()
+        os.kill(self.machines[0].pid, signal.SIGSTOP)  # So it takes no look, however long its rank needs to save.
+        snapshot = shutil.copytree(self.disk(0), self.folder / "snapshot", copy_function=os.link)
+        self.must_go_on()
+        self.stop_saving()
+        confirmed = self.last("confirmed")
+        self.put_back_and_unmount_the_other(snapshot)
+        restores = self.machines[1].output().count("] restored")
+        self.steer("abort", 3)
+        self.wait_for(lambda: "only 1 of" in self.output() or self.machines[1].output().count("] restored") > restores,
+                      unless="(?!)")
+        if "only 1 of" not in self.output():
+            self.assertGreaterEqual(self.last("restored"), confirmed, "the run went back")
 
 
 class TheSecondOfTwoHosts(TroubledRun):

@@ -26,13 +26,6 @@ class TheFinishOfARunWithASharedFolder(UnmountedRun):
         self.steer("finish")
         self.assert_all_end(0)
 
-    # journal/bugs/finish-goes-to-a-bare-mount-point.md
-    @known_issue(
-        "stop or signal",
-        trigger="A named run's shared folder, or most of its disks, are unmounted as its ranks finish.",
-        effect="`resume` goes on waiting to record that, even once they are back.",
-        way_round="Restart `resume`, which runs the last steps again.",
-    )
     def test_is_recorded_once_that_is_back(self) -> None:
         self.unmount()
         self.steer("finish")
@@ -58,15 +51,23 @@ class AHostThatHasHadRanks(UnmountedRun):
     def test_waits_for_its_shared_folder(self) -> None:
         self.wait_while_the_others_reboot(standbys=0)
 
-    # journal/bugs/standbys-end-a-run-whose-folder-is-away.md
-    @known_issue(
-        "stranded run",
-        trigger="A run with standbys lacks its shared folder, and most places go to machines that have had no ranks.",
-        effect="Every `resume` exits with 2, even those that had ranks, and systemd restarts none.",
-        way_round="Mount the folder, and run `resume` again.",
-    )
     def test_waits_for_its_shared_folder_beside_a_standby(self) -> None:
         self.wait_while_the_others_reboot(standbys=1)
+
+
+class AHostThatHasStoodBy(UnmountedRun):
+    def test_waits_for_its_shared_folder_in_a_place_that_it_gets(self) -> None:
+        self.unmount(standbys=1)
+        confirmed = self.last("confirmed")
+        waits, refusal = "none here has the run's record", "there is no record of the run"
+        self.steer("abort", 3)
+        self.wait_for(lambda: waits in self.output(), unless=refusal)
+        self.cut_power(1)
+        self.wait_for(lambda: waits in self.machines[2].output(), unless=refusal)
+        self.mount()
+        self.allow("no-saves")
+        self.assert_goes_on(unless=refusal)
+        self.assertEqual(self.last("restored"), confirmed)
 
 
 class TheSecondOfTwoDisks(TroubledRun):
