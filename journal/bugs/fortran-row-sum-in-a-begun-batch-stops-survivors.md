@@ -6,6 +6,8 @@
 
 **Cause.** [The earlier fix](fortran-skip-stops-or-strands-survivors.md) covers only a batch with a body. Without one, `gridcast_leave_failure_to_batch()` leaves only a provisional failure to the batch.
 
-**Not fixed.** No fix has been tried.
+**Fix.** The thread's innermost batch that can pass the failure on keeps it. Its end then abandons it for that reason, as the end of a body does.
 
-**Test.** `jobs.ABatchWithNoBody.outlives_one_with_a_sum_along_the_row`, a known issue, beside its control.
+**Cost.** In C and Fortran, beginning and ending a batch each take one more lock. That was not timed.
+
+**Test.** `jobs.ABatchWithNoBody.outlives_one_with_a_sum_along_the_row`.

@@ -1,6 +1,6 @@
 """A death between Fortran's begin_batch() and end_batch(), where calls have no `outcome`."""
 from fortran_harness import PROGRAMS, FortranTest
-from harness import known_issue, main, unsanitized
+from harness import main, unsanitized
 
 
 @unsanitized
@@ -16,12 +16,6 @@ class ABatchWithNoBody(FortranTest):
         self.check("world")
 
     # journal/bugs/fortran-row-sum-in-a-begun-batch-stops-survivors.md
-    @known_issue(
-        "lost job or node",
-        trigger="Between Fortran's `begin_batch()` and `end_batch()`, a call on another communicator has no "
-                "`outcome`. A rank dies.",
-        effect="That call stops every survivor, and the job is lost.",
-        way_round="Give it an `outcome`, or use `batch()` with a subroutine.")
     def test_outlives_one_with_a_sum_along_the_row(self) -> None:
         self.check("row")
 

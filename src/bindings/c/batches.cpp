@@ -1,4 +1,5 @@
 #include "boundary.hpp"
+#include "fortran_access.hpp"
 
 namespace gridcast::c {
 namespace {
@@ -7,7 +8,9 @@ static_assert(GRIDCAST_BATCH == int(Collective::batch));
 
 gridcast_status end_by(Outcome (Batch::*end)(), const gridcast_comm* comm) {
   return guarded([&] {
-    Outcome outcome = (take_batch(comm).*end)();
+    const std::optional<Outcome> caught = take_caught_failure(comm);
+    Outcome outcome = caught ? client::FortranAccess::abandon_for(take_batch(comm), *caught)
+                             : (take_batch(comm).*end)();
     note_batch_ended(comm, outcome);
     return outcome;
   });

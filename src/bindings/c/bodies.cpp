@@ -6,9 +6,14 @@
 // 2. Every batch that was begun on the way there is abandoned.
 // 3. It does not pass an open request, whose buffers may lie in the frames between, nor leave a
 //    parallel region. It gets as far as it may, and goes on at a later wait or failure.
+//
+// A batch with no body has nothing to leave. It keeps a failure that no body catches for its end.
 #include "bodies.hpp"
 
+#include <algorithm>
 #include <atomic>
+#include <mutex>
+#include <thread>
 #include <utility>
 
 #include "boundary.hpp"
@@ -34,6 +39,38 @@ using client::FortranAccess;
 
 // It has no destructor, since a thread's exit handlers may still make calls.
 thread_local Body* innermost = nullptr;
+
+// The batches with no body, oldest first. Any thread may end one.
+struct Begun {
+  const gridcast_comm* comm = nullptr;
+  std::thread::id thread;
+  std::optional<Outcome> caught;
+};
+std::mutex begun_mutex;
+
+std::vector<Begun>& all_begun() {
+  static auto* const all = new std::vector<Begun>();
+  return *all;
+}
+
+void keep(std::optional<Outcome>& caught, const Outcome& failure) {
+  if (failure.peek() == Error::membership_changed || !caught) caught = failure;
+}
+
+// Not one around a running body, which would compute on with what it did not get.
+bool keep_in_begun_batch(const Outcome& failure) {
+  const std::scoped_lock lock(begun_mutex);
+  const auto catcher = std::find_if(all_begun().rbegin(), all_begun().rend(), [&](const Begun& it) {
+    if (it.thread != std::this_thread::get_id() || !is_live(it.comm)) return false;
+    if (innermost != nullptr && std::ranges::count(innermost->begun, it.comm) == 0) return false;
+    const std::optional<Batch>& batch = batch_of(it.comm);
+    return batch && FortranAccess::can_pass_on(*batch, failure);
+  });
+  if (catcher == all_begun().rend()) return false;
+  failure.error();
+  keep(catcher->caught, failure);
+  return true;
+}
 
 std::shared_ptr<Body> pop() {
   Body* const body = std::exchange(innermost, innermost->outer.get());
@@ -68,6 +105,7 @@ Body* catcher_of(const Outcome& failure) {
 }
 
 void drop_batch(const gridcast_comm* comm) {
+  take_caught_failure(comm);
   if (is_live(comm)) batch_of(comm).reset();
 }
 
@@ -91,6 +129,18 @@ BodyHold::~BodyHold() {
 
 void note_batch_begun(const gridcast_comm* comm) noexcept {
   if (innermost != nullptr) innermost->begun.push_back(comm);
+  const std::scoped_lock lock(begun_mutex);
+  std::erase_if(all_begun(), [&](const Begun& it) { return it.comm == comm || !is_live(it.comm); });
+  all_begun().push_back({comm, std::this_thread::get_id()});
+}
+
+std::optional<Outcome> take_caught_failure(const gridcast_comm* comm) {
+  const std::scoped_lock lock(begun_mutex);
+  const auto found = std::ranges::find(all_begun(), comm, &Begun::comm);
+  if (found == all_begun().end()) return std::nullopt;
+  std::optional<Outcome> caught = std::move(found->caught);
+  all_begun().erase(found);
+  return caught;
 }
 
 void note_batch_ended(const gridcast_comm* comm, const Outcome& outcome) {
@@ -121,12 +171,11 @@ int gridcast_leave_failure_to_batch() {
   const std::optional<gridcast::Outcome>& failure = last_outcome();
   if (!failure) return 0;
   Body* const catcher = catcher_of(*failure);
-  if (catcher == nullptr) return failure->provisional() ? 1 : 0;
+  if (catcher == nullptr) return failure->provisional() || keep_in_begun_batch(*failure) ? 1 : 0;
   // A look makes it count as told, which a batch's own failure is only by that batch's end.
   const gridcast::Batch* const batch = open_batch(*catcher);
   if (batch == nullptr || !FortranAccess::is_failed_by(*batch, *failure)) failure->error();
-  if (failure->peek() == gridcast::Error::membership_changed || !catcher->caught)
-    catcher->caught = failure;
+  keep(catcher->caught, *failure);
   return 1;
 }
 
@@ -152,7 +201,7 @@ gridcast_status gridcast_end_body() {
   return guarded([&] {
     required(innermost, "the body");
     const std::shared_ptr<Body> body = pop();
-    for (const gridcast_comm* comm : body->begun) note_batch_begun(comm);
+    if (innermost != nullptr) std::ranges::copy(body->begun, std::back_inserter(innermost->begun));
     if (auto ended = std::exchange(body->ended, {})) return std::move(*ended);
     const std::optional<gridcast::Outcome> caught = std::exchange(body->caught, {});
     return caught ? FortranAccess::abandon_for(take_batch(body->comm), *caught)

@@ -23,6 +23,8 @@ class BodyHold {
 };
 
 void note_batch_begun(const gridcast_comm* comm) noexcept;
+// Of a call with no `outcome` on another communicator, if the batch that is to end has no body.
+std::optional<Outcome> take_caught_failure(const gridcast_comm* comm);
 void note_batch_ended(const gridcast_comm* comm, const Outcome& outcome);
 
 }  // namespace gridcast::c
