@@ -14,6 +14,7 @@ std::shared_ptr<PendingCall> get_back_in_step(const CommHandle& handle,
     auto barrier = std::make_shared<PendingCall>();
     barrier->session = handle.session;
     barrier->status = handle.status;
+    barrier->is_hidden = true;
     session.issue(*barrier, {.signature = 1, .deadline = handle.deadline});
     auto outcome =
         session.await(*barrier, is_for_request ? std::optional(kPatience) : std::nullopt);
@@ -21,7 +22,6 @@ std::shared_ptr<PendingCall> get_back_in_step(const CommHandle& handle,
       session.counters();  // However slow the node is, this hears of a number that had failed.
       outcome = session.await(*barrier, Duration());
     }
-    if (outcome && outcome->unchecked) outcome->unchecked->dismiss();
     if (outcome && outcome->error == Error::membership_changed) {
       untold.add({engine::RankList(outcome->left), engine::RankList(outcome->came)});
     } else {

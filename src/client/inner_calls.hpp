@@ -6,7 +6,8 @@
 //    (engine::failure_if_skipped()). So every rank comes to the batch's end.
 // 2. The ranks have then used up different numbers. So the first inner call after a failed batch is
 //    preceded by barriers, until one succeeds. They and that batch's inner calls bear its number,
-//    and so match no call of another. A rank that comes back has skipped a batch too.
+//    and so match no call of another. A rank that comes back has skipped every batch in
+//    which an inner call was made without it, so its coming fails them all.
 // 3. An inner call matches no call outside a batch. The node moves those, and the barriers, past
 // the
 //    numbers that their rank has skipped (engine/skipped_calls.hpp).

@@ -219,7 +219,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   const bool may_write = report.error == Error::none || !standing_.halted;
   if (may_write && pending.style != CallStyle::copying_request) buffers_.settle(pending);
   // A batch's failure is looked for at its end.
-  if (report.error != Error::none && !report.is_provisional()) watch(report);
+  if (report.error != Error::none && !report.is_provisional() && !pending.is_hidden) watch(report);
   pending.outcome = std::make_shared<OutcomeData>(report);
 }
 

@@ -34,6 +34,7 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   }
   if (issue.subgroup.empty())
     pending->barrier = get_back_in_step(handle, style != CallStyle::blocking);
+  issue.follows_barrier = pending->barrier != nullptr;
   issue.deadline = handle.deadline;
   handle.session->issue(*pending, std::move(issue));
   return Access::request(std::move(pending));

@@ -154,7 +154,8 @@ struct PendingCall {
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;
   std::shared_ptr<const OutcomeData> outcome;
-  bool is_told = false;  // The program has been given that.
+  bool is_told = false;    // The program has been given that.
+  bool is_hidden = false;  // It never will be, since the call is the library's own.
   std::optional<engine::Opened> created;
   std::shared_ptr<PendingCall> barrier;  // See get_back_in_step().
   std::uint64_t upsets_before = 0;       // See Upsets.

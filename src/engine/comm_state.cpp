@@ -55,6 +55,10 @@ void CommState::issue(Slot slot, CollectiveArgs&& call) {
     caller->last_ended_batch = call.sequence;
     if (!call.refusal.empty()) last_troubled_ = std::max(last_troubled_, caller->last_ended_batch);
   }
+  if (const std::optional<OuterBatch>& batch = call.outer_batch) {
+    if (CommState* const outer = keeper_.find(batch->communicator))
+      outer->after_inner_calls_ = std::max(outer->after_inner_calls_, batch->sequence + 1);
+  }
   const Time issued = std::min(call.issued_at, context_.now);
   const Time deadline = call.deadline ? issued + *call.deadline : kNever;
   caller->queue.emplace_back(std::move(call), deadline, issued);
@@ -77,6 +81,7 @@ void CommState::Caller::pass_due_change_on() {
   CollectiveArgs& call = queue.front().call;
   if (!due_change.empty() && (!overlooks_calls_in_batches || call.is_last_of_its_number()))
     call.due_change.add(std::exchange(due_change, {}));
+  if (call.follows_barrier) call.due_change.add(last_told);
   if (!call.due_change.empty()) call.refusal = "a change of members is due";
 }
 
@@ -308,8 +313,9 @@ void CommState::finish(Caller& caller, Finished&& outcome, std::optional<Sequenc
   const Error error = outcome.error;
   outcome.communicator = id();
   outcome.sequence = caller.queue.front().call.sequence - caller.shift;
+  caller.last_told = {outcome.left, outcome.came};
   if (const CollectiveArgs& call = caller.queue.front().call; error != Error::none) {
-    const DueChange told{outcome.left, outcome.came};
+    const DueChange& told = caller.last_told;
     if (!call.due_change.is_told_by(told)) caller.due_change.add(call.due_change);
     if (call.is_unawaited) {
       caller.due_change.add(told);

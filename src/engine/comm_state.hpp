@@ -148,6 +148,7 @@ class CommState {
     bool owes_reason = false;                 // It was shut out, and the log has yet to say so.
     DueChange due_change;                     // Until a call is first in the queue, and takes it.
     bool overlooks_calls_in_batches = false;  // So only a batch's end can tell it.
+    DueChange last_told;                      // By the outcome of its last call.
     SkippedCalls skipped;
     Sequence shift = 0;  // See Renumbering. It holds for the calls of this era:
     Era era = 0;
@@ -216,6 +217,7 @@ class CommState {
   bool may_get_stale_calls_ = false;
   // The last number that failed or was abandoned, or inside which another call failed.
   std::optional<Sequence> last_troubled_;
+  Sequence after_inner_calls_ = 0;  // See CommProgress.
   Time last_report_;
   std::optional<std::pair<Sequence, Rank>> late_caller_;
   KnownPatterns patterns_;

@@ -48,6 +48,7 @@ CommProgress CommState::report(Time surveyed) {
       .is_last = last != nullptr && !busy()};
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
+  progress.after_inner_calls = after_inner_calls_;
   progress.was_named = was_named_;
   if (late_caller_ && late_caller_->first == next_) progress.late_caller = late_caller_->second;
   progress.plans_differ = plans_differ();
@@ -143,6 +144,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   early_bytes_.give_back();
 
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, newcomers);
+  const bool has_newcomer = failure && !failure->came.empty();
   said_inviting_ = false;
   if (is_pending_subgroup()) {
     was_named_ = was_named_ || verdict != nullptr;
@@ -167,7 +169,11 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   if (verdict) {
     for (Caller& caller : callers_) caller.skipped.on_verdict(*verdict);
   }
-  if (failure) return fail(*failure);
+  if (failure) {
+    fail(*failure);
+    while (has_newcomer && verdict && next_ < verdict->after_inner_calls) fail(*failure);
+    return;
+  }
   hand_out_failures();
   if (!verdict || verdict->next != next_ || !verdict->batch || verdict->batch->reached == 0) return;
   if (!batch_) batch_ = std::make_unique<BatchRun>(context_, view_, next_, patterns_);

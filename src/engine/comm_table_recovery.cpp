@@ -30,7 +30,7 @@ bool interrupted_a_bystander(const RecoveryReport& verdicts) {
          std::ranges::count_if(progress, &CommProgress::some_called) > 1;
 }
 
-// A newcomer starts after the collective that its own coming fails. Returns false for a
+// A newcomer starts after the collectives that its own coming fails. Returns false for a
 // communicator that has ended.
 bool catch_up(CommState::Start& start, const membership::Decision& decision,
               const RecoveryReport& verdicts) {
@@ -42,7 +42,8 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
     const auto family = verdicts.families.find(start.split_record->child(0));
     return family != verdicts.families.end() && family->second.children.contains(start.id);
   }
-  start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
+  start.next =
+      std::max(verdict->next + (verdict->all_prepared ? 1 : 0) + 1, verdict->after_inner_calls);
   start.successes =
       verdict->successes + (verdict->all_prepared && !verdict->commits_an_error ? 1 : 0);
   return !verdict->all_prepared || !verdict->is_last;

@@ -166,6 +166,8 @@ void BatchProgress::add(const BatchProgress& other) {
 
 void CommProgress::add(CommProgress other) {
   CommProgress& all = *this;
+  other.after_inner_calls = std::max(all.after_inner_calls, other.after_inner_calls);
+  all.after_inner_calls = other.after_inner_calls;
   if (other.next != all.next) {
     if (other.next > all.next) all = std::move(other);
     all.some_lag = true;

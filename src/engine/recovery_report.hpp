@@ -90,6 +90,9 @@ struct CommProgress {
   Sequence most_untaken = 0;  // No rank has more failures before `next` yet to take.
   // `next` is some rank's batch, outside any other, and a call of that has returned.
   bool is_taken_outside = false;
+  // The first number after every batch in which a rank has made an inner call. A rank that comes
+  // back has skipped those calls, so its coming fails all numbers below this.
+  Sequence after_inner_calls = 0;
 
   void add(CommProgress other);
   void note_outer_batch(const std::optional<OuterBatch>& other);
@@ -119,7 +122,7 @@ struct CommProgress {
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
                     is_deadlocked, batch, waits_for_a_stopped_rank, outer_batches, taken,
-                    most_untaken, callers_after, is_taken_outside, late_caller);
+                    most_untaken, after_inner_calls, callers_after, is_taken_outside, late_caller);
   }
 };
 

@@ -266,6 +266,74 @@ TEST(InnerCalls, OfAFailedBatchThatComeLateFailNoRequestOfTheNext) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+TEST(InnerCalls, ThatMeetASkippersNextCallAreRefused) {
+  for (const bool redoes_batch : {false, true}) {
+    sim::Simulation simulation({.first_map = Map({1, 3})}, [&](sim::Process& process) {
+      Communicator world = process.join();
+      Communicator row = world.split_rows().communicator.value();
+      if (const Batch dropped = world.begin_batch(); world.rank() != 1) {
+        process.sleep(100ms);
+        const Outcome skipped = row.barrier();
+        EXPECT_EQ(skipped.error(), Error::refused);
+        EXPECT_THAT(skipped.culprits(), testing::ElementsAre(1));
+      }
+      const auto go_on = [&] { EXPECT_TRUE(compare(row, Style::blocking, 2)); };
+      if (!redoes_batch) return go_on();
+      EXPECT_TRUE(world.batch(go_on));
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
+// The first row drops some batches, and makes its call of the next without rank 2. That comes back
+// while the second row has yet to begin the first.
+void run_ahead_of_a_return(sim::Process& process, int drops) {
+  Communicator world = process.join();
+  const bool is_new = world.rejoined();
+  Communicator row = (is_new ? world.reopen("rows") : world.split_rows().communicator).value();
+  if (!is_new) {
+    process.sleep(world.rank() < 3 ? 10s : 40s);
+    EXPECT_FALSE(world.barrier());
+    EXPECT_EQ(bool(row.barrier()), world.rank() >= 3);
+    for (int drop = 0; drop < drops; ++drop) const Batch dropped = world.begin_batch();
+  }
+  for (int tries = 0; tries < 5; ++tries) {
+    const auto number = static_cast<std::int64_t>(world.next_sequence());
+    Batch batch = world.begin_batch();
+    const bool is_whole = compare(row, Style::blocking, number) && world.barrier();
+    if (is_whole ? batch.end() : batch.abandon()) return;
+  }
+  ADD_FAILURE() << "no batch succeeded";
+}
+
+TEST(InnerCalls, ThatWereMadeBeforeARankCameBackAreNotMadeByIt) {
+  for (const int drops : {1, 3}) {
+    sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+      run_ahead_of_a_return(process, drops);
+    });
+    simulation.after(1s, [&] { simulation.kill(node_id(2)); });
+    simulation.after(20s, [&] { simulation.restart(node_id(2)); });
+    EXPECT_EQ(simulation.run(), std::nullopt) << drops;
+  }
+}
+
+TEST(InnerCalls, ThatStandBehindABarrierTellOfADeathInIt) {
+  sim::Simulation simulation({.first_map = Map({1, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    EXPECT_FALSE(world.begin_batch().abandon());
+    if (world.rank() == 2) process.sleep(20s);
+    EXPECT_FALSE(world.batch([&] {
+      const Outcome first = row.start({}).wait();
+      EXPECT_EQ(first.error(), Error::membership_changed);
+      EXPECT_THAT(first.left(), testing::ElementsAre(2));
+    }));
+    EXPECT_TRUE(world.batch([&] { EXPECT_TRUE(compare(row, Style::requests, 2)); }));
+  });
+  simulation.after(10s, [&] { simulation.kill(node_id(2)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
 TEST(InnerCalls, MayBeStartedInDifferentOrdersAfterAFailedBatch) {
   simulate({.first_map = Map({1, 2})}, [](Communicator& world) {
     std::array groups{world.duplicate("one").communicator.value(),

@@ -1,7 +1,7 @@
 """A rank comes back into a loop of batches, each of which has a sum along the row."""
 import sys
 
-from harness import PATIENCE, SOURCE, JobTest, known_issue, main, unsanitized
+from harness import PATIENCE, SOURCE, JobTest, main, unsanitized
 
 
 @unsanitized
@@ -17,11 +17,6 @@ class ARankThatReturnsToBatches(JobTest):
         self.ends("late", PATIENCE)
 
     # journal/bugs/newcomer-joins-a-batch-behind-its-row.md
-    @known_issue(
-        "lost job or node",
-        trigger="Without checkpoints, a row's failure unwinds a batch. Its dead rank is back before the rest end that.",
-        effect="The newcomer waits in a call that its row has made without it, and the job hangs.",
-        way_round="Keep checkpoints, or end such a batch with `abandon()`.")
     def test_gets_in_step_if_its_row_has_gone_on_to_the_next(self) -> None:
         self.ends("early", 15)
 
