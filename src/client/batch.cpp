@@ -55,7 +55,7 @@ Batch::Batch(std::shared_ptr<client::CommHandle> handle) : handle_(std::move(han
 Batch::Batch(Batch&&) noexcept = default;
 
 Batch::~Batch() {
-  if (handle_) handle_->session->drop_batch(handle_->status);
+  if (handle_) handle_->session->drop_batch(handle_->status, handle_->deadline);
 }
 
 Outcome Batch::end() { return end_batch(std::exchange(handle_, nullptr), ""); }
@@ -85,7 +85,8 @@ Outcome Batch::abandon_for(const Outcome& failure) {
 }
 
 void Batch::drop_for(const Outcome& failure) {
-  handle_->session->drop_batch(handle_->status, change_in(handle_->identity(), failure));
+  handle_->session->drop_batch(handle_->status, handle_->deadline,
+                               change_in(handle_->identity(), failure));
   handle_.reset();
 }
 

@@ -9,8 +9,8 @@
 //    and so match no call of another. A rank that comes back has skipped every batch in
 //    which an inner call was made without it, so its coming fails them all.
 // 3. An inner call matches no call outside a batch. The node moves those, and the barriers, past
-// the
-//    numbers that their rank has skipped (engine/skipped_calls.hpp).
+//    the numbers that their rank has skipped (engine/skipped_calls.hpp).
+// 4. That may move a dropped batch, whose number 2 and 3 need. So they wait for its outcome.
 #pragma once
 
 #include "client/comm_handle.hpp"

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/upsets.hpp"
+
 namespace gridcast::client {
 
 void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore) {
@@ -41,11 +43,8 @@ void Numbering::begin_batch(CommStatus& status, std::vector<engine::OuterBatch> 
 
 const CommStatus* Numbering::outermost_around(const CommStatus& inner) const {
   const auto found = std::ranges::find_if(open_batches_, [&](const CommStatus* outer) {
-    const CommIdentity& whole = *outer->identity;
     return outer != &inner && outer->batch->thread == std::this_thread::get_id() &&
-           whole.incarnation == inner.identity->incarnation &&
-           (whole.size == whole.homes.size() ||
-            std::ranges::count(inner.identity->ancestors, whole.id) > 0);
+           covers(*outer->identity, *inner.identity);
   });
   return found == open_batches_.end() ? nullptr : *found;
 }

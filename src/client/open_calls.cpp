@@ -92,7 +92,17 @@ void OpenCalls::add_unawaited(std::shared_ptr<CommStatus> status,
   pending.report = {status->identity, end.collective, end.sequence};
   pending.report.shift = status->shift;
   pending.status = std::move(status);
+  if (may_move(end)) pending.dropped_in_doubt_by = std::this_thread::get_id();
   note_upset(pending.report);
+}
+
+bool OpenCalls::has_upset_in_doubt(const CommStatus& inner) const {
+  return std::ranges::any_of(unawaited_, [&](const auto& entry) {
+    const PendingCall& end = entry.second;
+    const CommIdentity& outer = *end.report.identity;
+    return end.dropped_in_doubt_by == std::this_thread::get_id() && end.status.get() != &inner &&
+           standing_.is_current(outer) && covers(outer, *inner.identity);
+  });
 }
 
 void OpenCalls::finish(engine::Finished&& finished) noexcept {
@@ -107,6 +117,11 @@ void OpenCalls::finish(engine::Finished&& finished) noexcept {
     const OutcomeData& report = end.mapped().report;
     CommStatus& status = *end.mapped().status;
     if (report.unchecked) report.unchecked->dismiss();
+    if (end.mapped().dropped_in_doubt_by) {
+      note_upset(report);
+      status.last_upset = report.number();
+      if (status.batch) status.batch->last_upset = status.last_upset;
+    }
     if (report.error == Error::membership_changed) status.change_is_due_at = status.next;
   }
 }

@@ -28,6 +28,9 @@ class OpenCalls {
   void on_admission(const engine::Admitted& welcome);
   // The end of a batch that was abandoned. Its outcome may still tell of a change of members.
   void add_unawaited(std::shared_ptr<CommStatus> status, const engine::CollectiveArgs& end);
+  // Whether this thread has dropped a batch that may have skipped calls there, and that the node
+  // may yet move (engine/skipped_calls.hpp). Its number is then unknown until its outcome.
+  bool has_upset_in_doubt(const CommStatus& inner) const;
   void finish(engine::Finished&& finished) noexcept;
   static void keep_untold_change(const PendingCall& pending);  // It is destroyed. See DueChange.
   void fail_all(Error ending) noexcept;                        // The node has ended.

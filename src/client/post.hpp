@@ -32,7 +32,7 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   } catch (...) {
     refuse(std::invalid_argument("copying the operation threw an exception"));
   }
-  if (issue.subgroup.empty())
+  if (issue.subgroup.empty() && pending->part_of != Collective::restore)
     pending->barrier = get_back_in_step(handle, style != CallStyle::blocking);
   issue.follows_barrier = pending->barrier != nullptr;
   issue.deadline = handle.deadline;

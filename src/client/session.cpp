@@ -259,11 +259,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   Lock lock(mutex_);
   if (!pending.outcome && !standing_.halted && goes_on_by(pending)) names_.give_up_dropped();
   {
-    struct Count {
-      int& calls;
-      ~Count() { --calls; }
-    };
-    const Count count{++standing_.awaited_calls};
+    const Awaiting awaiting{++standing_.awaited_calls};
     const bool is_timed = !pending.outcome && pending.may_be_request() && endpoint_->times_waits();
     if (is_timed && !standing_.ended) request_waits_.begin(*endpoint_, timeout);
     reader_.wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
@@ -298,7 +294,16 @@ void Session::begin_batch(CommStatus& status) {
 
 std::optional<engine::OuterBatch> Session::begin_barriers(CommStatus& status) {
   if (!has_redone_a_batch_ || out_of_reach()) return std::nullopt;
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
+  const auto knows_upsets = [&] {
+    return status.batch || standing_.halted || standing_.leaving ||
+           !calls_.has_upset_in_doubt(status);
+  };
+  if (!knows_upsets()) {
+    if (!numbering_.needs_restore()) names_.give_up_dropped();
+    const Awaiting awaiting{++standing_.awaited_calls};
+    reader_.wait_until(lock, std::nullopt, knows_upsets);
+  }
   const std::optional<engine::OuterBatch> upset = numbering_.upset_of(status);
   if (!upset || status.has_left || status.realigned_in == numbering_.outer_batch(status))
     return std::nullopt;
@@ -317,7 +322,7 @@ void Session::keep_due(CommStatus& status, const engine::DueChange& untold) {
 // Like discard(), it must not wait. But the node holds nothing of the program's for a batch's end,
 // so the incarnation can go on.
 void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
-                         engine::DueChange cause) noexcept {
+                         std::optional<Duration> deadline, engine::DueChange cause) noexcept {
   if (out_of_reach() || endpoint_->abandoned()) return;
   const Lock lock(mutex_);
   if (!status->batch) return;
@@ -331,6 +336,10 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
   end.was_overlooked = end.is_unawaited && status->batch->failure;
   numbering_.number(*status, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
+  if (may_move(end)) {  // Later calls wait for it.
+    end.deadline = deadline;
+    has_redone_a_batch_ = true;
+  }
   calls_.add_unawaited(status, end);
   endpoint_->post(std::move(end));
 }

@@ -78,7 +78,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // For inner_calls.cpp.
   std::optional<engine::OuterBatch> begin_barriers(CommStatus& status);  // If they are due.
   void keep_due(CommStatus& status, const engine::DueChange& untold);
-  void drop_batch(const std::shared_ptr<CommStatus>& status,
+  void drop_batch(const std::shared_ptr<CommStatus>& status, std::optional<Duration> deadline,
                   engine::DueChange cause = {}) noexcept;  // Abandons it.
   // Throws std::invalid_argument if this rank has one open, on any communicator.
   void require_no_batch(std::string_view what);

@@ -19,4 +19,10 @@ struct Standing {
   }
 };
 
+// Takes a thread out of Standing::awaited_calls again.
+struct Awaiting {
+  int& calls;
+  ~Awaiting() { --calls; }
+};
+
 }  // namespace gridcast::client

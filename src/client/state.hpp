@@ -159,6 +159,8 @@ struct PendingCall {
   std::optional<engine::Opened> created;
   std::shared_ptr<PendingCall> barrier;  // See get_back_in_step().
   std::uint64_t upsets_before = 0;       // See Upsets.
+  // Of a batch's end. See OpenCalls::has_upset_in_doubt().
+  std::optional<std::thread::id> dropped_in_doubt_by;
   engine::Era era = 0;
 
   // All of this rank's memory that the node may read or write for the call.

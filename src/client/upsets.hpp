@@ -11,6 +11,19 @@
 
 namespace gridcast::client {
 
+// Whether calls on `inner` are inner calls in a batch of `outer`.
+inline bool covers(const CommIdentity& outer, const CommIdentity& inner) {
+  return outer.incarnation == inner.incarnation &&
+         (outer.size == outer.homes.size() || std::ranges::count(inner.ancestors, outer.id) > 0);
+}
+
+// Whether this batch, outside any other, may stand at a number that its rank has skipped.
+inline bool may_move(const engine::CollectiveArgs& end) {
+  return !end.outer_batch && std::ranges::any_of(end.upsets, [&](const engine::OuterBatch& upset) {
+    return upset.communicator != end.communicator;
+  });
+}
+
 class Upsets {
  public:
   void note(engine::OuterBatch batch, bool has_all_ranks) {

@@ -285,6 +285,10 @@ void CommState::hand_out_failures() {
       const Failure& failure = failures_.at(call.sequence);
       if (!caller.is_amid_batch && SkippedCalls::passes_over(call, failure)) {
         caller.shift_by(1);
+        for (const auto& moved : caller.queue) {
+          if (moved.call.collective == Collective::batch && !moved.call.refusal.empty())
+            last_troubled_ = std::max(last_troubled_.value_or(0), moved.call.sequence);
+        }
       } else {
         hand_out(caller, failure);
       }

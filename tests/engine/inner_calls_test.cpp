@@ -334,6 +334,37 @@ TEST(InnerCalls, ThatStandBehindABarrierTellOfADeathInIt) {
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
+// Rank 0 drops the batch before its inner call. The others drop it after.
+void skip_on_rank_0(Communicator& outer, Communicator& inner) {
+  const Batch dropped = outer.begin_batch();
+  if (outer.rank() == 0) return;
+  EXPECT_FALSE(compare(inner, Style::blocking, 1000));
+}
+
+// Rank 0 comes to the last call before any node can know that it has skipped one of the world's.
+void drop_a_batch_that_moves(sim::Process& process, Style style, bool ends_in_batch) {
+  Communicator world = process.join();
+  Communicator ocean = world.duplicate("ocean").communicator.value();
+  Communicator row = world.split_rows().communicator.value();
+  if (world.rank() != 0) process.sleep(5s);
+  skip_on_rank_0(ocean, world);
+  skip_on_rank_0(world, row);
+  const auto count = [&] { EXPECT_TRUE(compare(row, style, 1)); };
+  if (!ends_in_batch) return count();
+  EXPECT_TRUE(world.batch(count));
+}
+
+TEST(InnerCalls, AfterADroppedBatchThatMovesMatchNoneOfIt) {
+  for (const Style style : {Style::blocking, Style::requests}) {
+    for (const bool ends_in_batch : {true, false}) {
+      sim::Simulation simulation({.first_map = Map({1, 3})}, [&](sim::Process& process) {
+        drop_a_batch_that_moves(process, style, ends_in_batch);
+      });
+      EXPECT_EQ(simulation.run(), std::nullopt) << ends_in_batch;
+    }
+  }
+}
+
 TEST(InnerCalls, MayBeStartedInDifferentOrdersAfterAFailedBatch) {
   simulate({.first_map = Map({1, 2})}, [](Communicator& world) {
     std::array groups{world.duplicate("one").communicator.value(),
