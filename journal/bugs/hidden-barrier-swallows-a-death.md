@@ -1,4 +1,4 @@
-# A hidden barrier takes a request's failure
+# The library's barrier swallows a death
 
 **Found by** an independent check of the core, which saw the log's line, and by one of calls inside batches, under random faults.
 
