@@ -17,7 +17,7 @@ those entries, and a node whose rank has another version than the first dies (`m
 | Give the present list in each handshake | A spare has met its neighbours long before it loads anything. |
 
 **Not covered.** A library that is closed again before the next call, and Python code that no `import` finds, as by `exec` or
-`spec_from_file_location`. Of two members that load two versions at the same moment, one dies as soon as the flood reaches it. That
+`runpy`. Of two members that load two versions at the same moment, one dies as soon as the flood reaches it. That
 runs beside the call's first wave, but the commit does not wait for it.
 
 **Cost.** Each call asks the loader for its count of loads. Each module's name crosses each link about twice, and again if that comes up anew.

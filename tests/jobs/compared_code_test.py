@@ -26,9 +26,9 @@ class ComparedModules(JobTest):
 
     @known_issue("wrong result",
                  trigger="A Python module that is loaded by its path after `join()`, as by `spec_from_file_location`, "
-                         "is edited under a running job.",
+                         "is edited, and only some of the ranks that have it load it again.",
                  effect="Ranks with the old and the new code run as one job.",
-                 way_round="Load it by `import`.")
+                 way_round="Let one rank read the file, and broadcast it.")
     def test_a_module_loaded_by_its_path_gives_no_mixture(self) -> None:
         self.assertNotIn("the sum is 9", self.output_of("path", 7, "the sum is"))
 

@@ -46,6 +46,15 @@ class AModuleLoadedAfterJoin(SharesTest):
         self.replace("plugin.so", self.program("libgain_7.so").read_bytes())
         self.check_newcomer_is_refused(job)
 
+    def test_keeps_a_restarted_rank_out_if_it_was_edited_and_is_loaded_by_its_path(self) -> None:
+        load = ('import importlib.util as util; spec = util.spec_from_file_location("physics", "physics.py"); '
+                'physics = util.module_from_spec(spec); '
+                'GAIN = GAIN or spec.loader.exec_module(physics) or physics.GAIN; ')
+        script = SCRIPT.replace("GAIN = 1", "GAIN = None").replace("share =", load + "share =")
+        job = self.job_of(script, *self.grid, "--restarts", 1)
+        self.replace("physics.py", "GAIN = 700\n")
+        self.check_newcomer_is_refused(job)
+
     def test_may_be_written_again_as_it_was(self) -> None:
         job = self.job_of(IMPORTS, *self.grid, "--restarts", 1)
         self.replace("physics.py", "GAIN = 1\n")

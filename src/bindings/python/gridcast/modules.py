@@ -5,8 +5,9 @@ import os
 import sys
 import time
 import traceback
-from importlib.machinery import PathFinder
+from importlib.machinery import PathFinder, SourceFileLoader
 from pathlib import Path
+from types import CodeType
 from typing import Iterator, Optional, Sequence
 
 from . import _native
@@ -77,11 +78,21 @@ class _Onlooker:
             _note(name, spec.origin, _read(spec.origin))
 
 
+def _get_code(loader: SourceFileLoader, fullname: str) -> Optional[CodeType]:
+    """No finder sees a load by path. The program makes up such a module's name, so it goes by its path."""
+    file = os.fspath(loader.path)
+    if file not in _sources and _is_own(file) and (source := _read(file)) is not None:
+        _native.note_module(os.fsencode(os.path.abspath(file)), source)
+    return _pythons_get_code(loader, fullname)
+
+
+_pythons_get_code = SourceFileLoader.get_code
 _sources: dict[str, Optional[bytes]] = {}
 _unknown: list[str] = []
 for _name, _file in _imported():
     _note(_name, _file, _read_afterwards(_file))
 sys.meta_path.insert(0, _Onlooker)
+SourceFileLoader.get_code = _get_code  # type: ignore
 
 
 @contextlib.contextmanager
