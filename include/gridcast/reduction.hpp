@@ -206,6 +206,10 @@ std::uint64_t checksum_of_table(const Table& table) {
         checksum = mixed(checksum, checksum_of_table(element));
       }
     }
+    // A struct may have members that its begin() and end() leave out. A std::array has none.
+    if constexpr (std::is_class_v<Table> && !requires { std::tuple_size<Table>::value; }) {
+      if constexpr (MadeOfNumbers<Table>) checksum = mixed(checksum, checksum_of_bits(table));
+    }
   } else if constexpr (kIsA<std::tuple, Table> || kIsA<std::pair, Table>) {
     std::apply(
         [&](const auto&... parts) {

@@ -6,6 +6,10 @@
 
 **Cause.** `checksum_of_table()` asks first whether a table is a range, while `copy_of_table()` copies such a struct whole. With Clang it leaves out floats of over 8 bytes.
 
-**Fix.** None yet. A struct of numbers could count by its bits.
+**Fix.** Such a struct counts by its bits too.
 
-**Test.** `jobs.ComparedTables.all_members_of_an_iterable_struct_count`, a known issue.
+**Cost.** The unused slots of a list of fixed capacity must be equal as well.
+
+**Still open** with Clang, for a `long double`, and for the other members of a struct that has padding or floats.
+
+**Test.** `jobs.ComparedTables.all_members_of_an_iterable_struct_count`.

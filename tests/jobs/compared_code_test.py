@@ -49,11 +49,6 @@ class ComparedModules(JobTest):
 
 
 class ComparedTables(JobTest):
-    @known_issue("program's error",
-                 trigger="Ranks' tables differ in a member beside a struct's `begin()` and `end()`, or with Clang in a "
-                         "`long double`.",
-                 effect="The call succeeds with a mixture.",
-                 way_round="Put that value into the signature.")
     def test_all_members_of_an_iterable_struct_count(self) -> None:
         job = self.launch("--grid", "1x2", "--", self.program("iterable_table"))
         job.must_say("[1] got")
