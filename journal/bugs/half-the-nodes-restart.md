@@ -22,7 +22,7 @@ To let a launcher vouch that *any* number of dead members had not voted was thou
 `tools/check-model twins 3` (3.4 million states), `1 2 0 6` (8.9 million) and `reboots 1 2 0 3` found no error, and now demand that either half go on. `casting-vote-is-taken-twice` and `either-half-goes-on` each gave two maps with one number.
 Of 300 schedules from 9,900,000,000, which always kill the lowest node, all ran again.
 
-The history's checker had the old promise built in. It still holds a job without a launcher to it, which is every older schedule. Three tests and the audit's `lowest-half-restarted` expected such a job to be ended, and now expect it to go on.
+The history's checker had the old promise built in. It still holds a job to it, unless it is told of a launcher. Three tests and the audit's `lowest-half-restarted` expected such a job to be ended, and now expect it to go on.
 `with_the_lowest_among_them_are_not_awaited_once_its_launcher_has_gone` asks what one of them did.
 
 **What is left.** The job still stops if the lowest node ends together with its launcher, as in a power cut, or was started by hand.

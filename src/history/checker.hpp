@@ -14,8 +14,8 @@ class Checker {
   void read(std::string_view text);
   // Makes this history answer for another's results too: a run with the same settings and inputs.
   void expect_bits_of(const Checker& other_run) { known_bits_ = other_run.known_bits_; }
-  // Without one to keep the casting vote, exactly half go on only with their lowest member.
-  void expect_no_launcher() { record_.may_have_launcher = false; }
+  // A launcher keeps the casting vote, so exactly half may go on without their lowest member.
+  void expect_launcher() { record_.has_launcher = true; }
 
   // Of the history so far, taken as complete.
   std::vector<Breach> breaches() const;

@@ -20,8 +20,12 @@ void read_file(gridcast::history::Checker& checker, const char* path) {
 }
 
 int check(std::span<char*> paths) {
-  if (paths.empty()) throw std::invalid_argument("name the files that hold the history");
   gridcast::history::Checker checker;
+  if (!paths.empty() && std::string_view(paths.front()) == "--launcher") {
+    checker.expect_launcher();
+    paths = paths.subspan(1);
+  }
+  if (paths.empty()) throw std::invalid_argument("name the files that hold the history");
   for (const char* path : paths) read_file(checker, path);
   if (checker.outcomes().empty()) throw std::invalid_argument("no collective ended in it");
 

@@ -136,10 +136,9 @@ class Walk {
            list_text(*members_), list_text(outcome.left), list_text(outcome.came),
            list_text(outcome.members));
     if (record_.has_spares) return check_majority_with_spares(stayed, outcome.left);
-    const bool half_came_back =
-        2 * stayed.size() == members_->size() && !stayed.empty() &&
-        (stayed.front() == members_->front() || record_.may_have_launcher) &&
-        without(outcome.left, outcome.came).empty();
+    const bool half_came_back = 2 * stayed.size() == members_->size() && !stayed.empty() &&
+                                (stayed.front() == members_->front() || record_.has_launcher) &&
+                                without(outcome.left, outcome.came).empty();
     expect(name_ != "world" || 2 * stayed.size() > members_->size() || half_came_back,
            Promise::one_map, "{} went on, who are no majority of {}", list_text(stayed),
            list_text(*members_));

@@ -96,7 +96,7 @@ struct Record {
   std::optional<std::size_t> spare_processes;
   // By world rank, and by the number at which it opened the world: the process that held the rank.
   std::map<int, std::map<std::uint64_t, int>> holders;
-  bool may_have_launcher = true;
+  bool has_launcher = false;
 };
 
 // The checks that need every rank's lines.

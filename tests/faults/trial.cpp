@@ -130,7 +130,7 @@ void Trial::tell(const std::string& line) {
 
 void Trial::record(const std::string& line) {
   tell(line);
-  if (!setup_.casting_votes) checker_.expect_no_launcher();
+  if (setup_.casting_votes) checker_.expect_launcher();
   checker_.read(line);
   verdict_.fingerprint = sim::scramble(verdict_.fingerprint, std::hash<std::string>()(line));
   if (!line.starts_with("returned")) return;

@@ -108,7 +108,7 @@ TEST(Checker, LetsHalfGoOnOnlyWithTheLowestAndIfAllTheRestCameBack) {
         "called rank=0 life=a comm=world seq=0 call=barrier\n"
         "returned rank=0 life=a comm=world seq=0 error=membership_changed " +
         change);
-    if (!has_launcher) checker.expect_no_launcher();
+    if (has_launcher) checker.expect_launcher();
     return std::ranges::count(checker.breaches(), Promise::one_map, &Breach::promise) > 0;
   };
   EXPECT_FALSE(breaks_one_map("members=0-3 left=2-3 came=2-3"));
