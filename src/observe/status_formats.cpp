@@ -53,17 +53,14 @@ std::string to_do(const Diagnosis& diagnosis, const RunAdvice& advice) {
   }
   if (diagnosis.gone.empty()) return {};
   std::size_t members_gone = 0;
-  bool lowest_is_gone = false;
   for (const auto& [host, nodes] : diagnosis.gone) {
     members_gone +=
         std::ranges::count_if(nodes, [&](NodeId node) { return diagnosis.map.live(node); });
-    lowest_is_gone =
-        lowest_is_gone || (!members.empty() && std::ranges::count(nodes, members.front()) > 0);
   }
   std::string text;
   if (2 * members_gone >= members.size()) {
     // Restarted nodes have no vote, so their return cannot bring a majority back.
-    const bool may_return = 2 * members_gone == members.size() && !lowest_is_gone;
+    const bool may_return = 2 * members_gone == members.size();
     text = fmt::format(
         "{:12}check this machine's network, and ask on another: no majority answers here{}\n",
         "To do", may_return ? ". If the other half has ended, bring it back" : "");

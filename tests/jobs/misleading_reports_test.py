@@ -6,12 +6,6 @@ from harness import GRIDCAST, CannotRun, JobTest, known_issue, main, wait_until
 
 
 class MisleadingReports(JobTest):
-    # journal/bugs/status-gives-the-lower-half-up.md
-    @known_issue(
-        "wrong report",
-        trigger="Exactly half of the nodes end, the lowest among them, and its launcher lives on.",
-        effect="`gridcast status` blames the network, and does not say that they can be brought back.",
-        way_round="Follow the launchers' advice, and rejoin.")
     def test_status_says_to_bring_the_lower_half_back(self) -> None:
         launchers = [self.launch("--grid", "2x1", *self.cluster(at, 2), "--state", f"state-{at}", "--event-log",
                                  f"events-{at}", "--", self.program("says_when_whole")) for at in (0, 1)]
