@@ -1,4 +1,4 @@
-# A job begins afresh in silence if its nodes die in turn (open)
+# A job begins afresh in silence if its nodes die in turn (fixed)
 
 **Found by** an independent check of [the casting vote](half-the-nodes-restart.md).
 
@@ -8,6 +8,13 @@ Had they died at once, it would have been ended with 1 and the reason. A checkpo
 
 Before the casting vote that job was ended with 137. One of three nodes began afresh then too.
 
-**Cause.** A restarted node is admitted while the others compute, so the map lives on though no state does. `CheckpointWitness` guards only a job that makes a new first map.
+**Cause.** A restarted node is admitted while the others compute, so the map lives on though no state does. `CheckpointWitness` guarded only a job that makes a new first map.
 
-**Test.** `jobs.DeathsInTurn.a_job_does_not_begin_afresh_if_both_die` is expected to fail. With one death the job restores. No fix was tried.
+**Fix.** Every restore now reads the machine's note of a confirmed checkpoint as it begins. If it then finds none, it ends the job with 1 and the reason, whichever map admitted the node.
+That replaces the second note, by which a first map asked for a restore. It also covers a state that dies with its copy, as ranks 0 and 3 of 2x2 do. Since the casting vote, that job had started over too.
+
+**Cost.** Under a launcher, a program no longer hears `no_checkpoint` for a state that is lost with its copy. So it cannot start over from its own files within that job.
+
+**What is left.** Ranks without a launcher have no note. Nor has a job all of whose launchers were replaced since its last save or restore.
+
+**Test.** `jobs.DeathsInTurn.*`, and `jobs.FreshStarts.a_job_that_loses_a_state_and_its_copy_with_half_of_its_nodes_fails_with_the_reason`.

@@ -28,6 +28,7 @@ struct CheckpointSettings {
   std::function<void(const std::function<void()>&)> stop = [](const auto& /*tidy_up*/) {};
   Duration time_to_tidy_up{};  // For so long, no other thread is told of a failure.
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
+  std::function<void()> before_restore = [] {};
   // Hears each restore's outcome before the program does.
   std::function<void(Error)> on_restore = [](Error /*outcome*/) {};
   // In a named run it ends the attempt, and does not return.

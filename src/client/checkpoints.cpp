@@ -110,6 +110,7 @@ void Communicator::before_stop(std::function<void()> tidy_up) {
 Outcome Communicator::restore(const RankState& state) {
   const os::StandardArithmetic arithmetic;
   for (;;) {
+    handle_->session->checkpoints().settings.before_restore();
     const bool may_succeed = handle_->session->begin_restore(handle_->identity());
     Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
     const Error error = client::error_of(outcome);

@@ -8,9 +8,11 @@
 namespace gridcast::runtime {
 namespace {
 
-std::string all_were_restarted(std::string_view and_so) {
+std::string why_it_ends(std::string_view event, bool is_on_disk) {
   return fmt::format(
-      "all its nodes had to be restarted, and the checkpoint that it had confirmed {}", and_so);
+      "{}, and the checkpoint that it had confirmed {}", event,
+      is_on_disk ? "is on none of its disks"
+                 : "was only in their memory. One on disk outlives that (see --checkpoints)");
 }
 
 }  // namespace
@@ -19,22 +21,19 @@ CheckpointWitness::CheckpointWitness(const config::Settings& settings)
     : launcher_(settings.keeps_checkpoints ? settings.mailbox : std::filesystem::path()),
       confirmed_(fmt::format("checkpoint-of-{}-{}", config::job_name_from(settings.job_name),
                              settings.stage)),
-      owes_restore_("owes-" + confirmed_),
       was_admitted_(bootstrap::Mailbox::stages(settings.process) + confirmed_),
       is_on_disk_(settings.checkpoints_on_disk),
+      was_confirmed_before_(launcher_.read(confirmed_).has_value()),
       // A job of one rank counts no stages, so only a restart tells its second beginning from the
       // next program.
-      was_confirmed_before_(launcher_.read(confirmed_) && !launcher_.read(was_admitted_)) {}
+      is_next_program_(was_confirmed_before_ && launcher_.read(was_admitted_)) {}
 
 std::optional<std::string> CheckpointWitness::on_admitted(bool by_first_map) const {
-  const bool must_restore = by_first_map && was_confirmed_before_;
-  if (!must_restore || (is_on_disk_ && launcher_.leave(owes_restore_))) {
+  if (!by_first_map || !was_confirmed_before_ || is_next_program_ || is_on_disk_) {
     launcher_.leave(was_admitted_);
     return std::nullopt;
   }
-  std::string why = all_were_restarted(
-      is_on_disk_ ? "must be read from disk. Run the same command again"
-                  : "was only in their memory. One on disk outlives that (see --checkpoints)");
+  std::string why = why_it_ends("all its nodes had to be restarted", is_on_disk_);
   launcher_.order_stop({1, why});
   return why;
 }
@@ -45,13 +44,17 @@ void CheckpointWitness::on_confirmed() noexcept try {
   // The next save tries again.
 }
 
+void CheckpointWitness::before_restore() noexcept try {
+  if (!must_find_one_) must_find_one_ = !is_next_program_ && launcher_.read(confirmed_);
+} catch (const std::bad_alloc&) {
+  must_find_one_ = !is_next_program_ && (was_confirmed_before_ || has_left_note_);
+}
+
 void CheckpointWitness::on_restore(Error outcome) {
   if (outcome == Error::none) {
     on_confirmed();
-    was_confirmed_before_ = false;
-  } else if (outcome == Error::no_checkpoint && was_confirmed_before_ &&
-             launcher_.read(owes_restore_)) {
-    launcher_.order_stop({1, all_were_restarted("is on none of its disks")});
+  } else if (outcome == Error::no_checkpoint && must_find_one_) {
+    launcher_.order_stop({1, why_it_ends("it lost nodes", is_on_disk_)});
     ::_exit(1);
   }
 }

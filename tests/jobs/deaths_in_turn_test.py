@@ -3,14 +3,14 @@ import json
 import os
 import signal
 
-from harness import CannotRun, JobTest, known_issue, main
+from harness import CannotRun, JobTest, main
 
 
 class DeathsInTurn(JobTest):
-    def check_no_fresh_start(self, victims: list[int]) -> None:
-        job = self.launch("--grid", "1x2", "--restarts", 1, "--checkpoints", "memory", "--event-log", "events",
+    def check_no_fresh_start(self, victims: list[int], nodes: int = 2) -> None:
+        job = self.launch("--grid", f"1x{nodes}", "--restarts", 1, "--checkpoints", "memory", "--event-log", "events",
                           "--", self.program("saves_and_computes"))
-        for rank in 0, 1:
+        for rank in range(nodes):
             job.must_say(f"[{rank}] saved")
         events = map(json.loads, (self.folder / "events").read_text().splitlines())
         pids = {event["rank"]: event["pid"] for event in events if event["event"] == "start"}
@@ -22,19 +22,19 @@ class DeathsInTurn(JobTest):
         if job.exit_code() is None:
             raise CannotRun(job.output())
         self.assertEqual(job.output().count("[0] saved"), 1, job.output())
+        if len(victims) == nodes:
+            self.assertIn("the checkpoint that it had confirmed was only in their memory", self.assertEnds(job, 1))
+        else:
+            self.assertIn("restored step 1", self.assertEnds(job))
 
     def test_a_job_restores_if_only_the_lower_of_two_dies(self) -> None:
         self.check_no_fresh_start([0])
 
-    # journal/bugs/deaths-in-turn-begin-a-job-afresh.md
-    @known_issue(
-        "lost data",
-        trigger="With `--restarts`, every node dies between two calls, each after the last is back. "
-                "The checkpoint is only in memory, or its folder is gone.",
-        effect="`restore()` answers as if nothing had ever been saved. The job begins afresh, and exits with 0.",
-        way_round="Exit on `no_checkpoint` if `rejoined()` is true.")
     def test_a_job_does_not_begin_afresh_if_both_die(self) -> None:
         self.check_no_fresh_start([0, 1])
+
+    def test_nor_if_all_of_three_die(self) -> None:
+        self.check_no_fresh_start([0, 1, 2], nodes=3)
 
 
 if __name__ == "__main__":

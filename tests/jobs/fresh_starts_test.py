@@ -21,6 +21,7 @@ class FreshStarts(JobTest):
         saves = [rf"saved rank={rank} life=(\d+) " for rank in victims]
         wait_until(lambda: all(map(found, saves)), "the first save")
         pids = [int(found(save)[0]) for save in saves]
+        confirmed = max(map(int, found(r"saved rank=\d+ .*error=none step=(\d+)")))
         for number in signal.SIGSTOP, signal.SIGKILL:  # So that none votes on another's death.
             for pid in pids:
                 os.kill(pid, number)
@@ -31,6 +32,7 @@ class FreshStarts(JobTest):
         wait_until(lambda: len(found(AFRESH)) > 1 or went_on() or jobs[0].exit_code(0) is not None, "the job's end")
         self.assertEqual(len(found(AFRESH)), 1)
         if went_on():
+            self.assertGreaterEqual(int(found(r"restored step (\d+)")[0]), confirmed)
             return
         for job in jobs:
             self.assertIn("the checkpoint that it had confirmed was only in their memory", self.assertEnds(job, 1))
@@ -38,6 +40,9 @@ class FreshStarts(JobTest):
     def test_a_job_that_loses_half_of_its_nodes_restores_or_fails_with_the_reason(self) -> None:
         # It restores if they are back within the timeout.
         self.check_ended("4x2", [0, 1, 4, 5], "--isolation-timeout", "2s", may_go_on=True)
+
+    def test_a_job_that_loses_a_state_and_its_copy_with_half_of_its_nodes_fails_with_the_reason(self) -> None:
+        self.check_ended("2x2", [0, 3])
 
     def test_a_job_that_loses_over_half_of_its_nodes_fails_with_the_reason(self) -> None:
         self.check_ended("4x2", [0, 1, 4, 5, 6], "--isolation-timeout", "2s")
