@@ -255,6 +255,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A stop at a checkpoint tells another thread that it is evicted](bugs/stop-evicts-another-threads-call.md)
 - [A relay beside cuts drops a named pattern's data](bugs/a-relay-beside-cuts-drops-data.md)
 - [A node was evicted behind an only link that lost three packets in ten](bugs/a-lossy-only-link-evicts-its-node.md)
+- [A job begins afresh in silence if its nodes die in turn (fixed)](bugs/deaths-in-turn-begin-a-job-afresh.md)
 
 ### Communicators
 
@@ -441,6 +442,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [The library's barrier swallows a death](bugs/hidden-barrier-swallows-a-death.md)
 - [A table that can be iterated is compared only in part](bugs/iterable-table-is-compared-in-part.md)
 - [A reload keeps every newcomer out](bugs/reload-keeps-every-newcomer-out.md)
+- [A punctual rank is blamed in place of a late one (open)](bugs/a-punctual-rank-is-blamed-for-a-late-one.md)
 
 ### C, Fortran and Python
 
@@ -707,6 +709,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A stop between two attempts leaves no messenger](bugs/stop-between-attempts-leaves-no-messenger.md)
 - [A junior that is mounted again strands a run](bugs/remounted-junior-strands-a-run.md)
 - [A stop closes a busy writer's file](bugs/stop-closes-a-busy-writers-file.md)
+- [`status` does not say that the lower half can be brought back (fixed)](bugs/status-gives-the-lower-half-up.md)
 
 ### Strangers and keys
 
