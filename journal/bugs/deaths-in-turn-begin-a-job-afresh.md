@@ -1,4 +1,4 @@
-# A job begins afresh in silence if its nodes die in turn (fixed)
+# A job begins afresh in silence if its nodes die in turn (fixed in part)
 
 **Found by** an independent check of [the casting vote](half-the-nodes-restart.md).
 
@@ -11,10 +11,11 @@ Before the casting vote that job was ended with 137. One of three nodes began af
 **Cause.** A restarted node is admitted while the others compute, so the map lives on though no state does. `CheckpointWitness` guarded only a job that makes a new first map.
 
 **Fix.** Every restore now reads the machine's note of a confirmed checkpoint as it begins. If it then finds none, it ends the job with 1 and the reason, whichever map admitted the node.
-That replaces the second note, by which a first map asked for a restore. It also covers a state that dies with its copy, as ranks 0 and 3 of 2x2 do. Since the casting vote, that job had started over too.
+That replaces the second note, by which a first map asked for a restore.
 
-**Cost.** Under a launcher, a program no longer hears `no_checkpoint` for a state that is lost with its copy. So it cannot start over from its own files within that job.
+**A wider rule** first ended the job also if only some states had died with their copies. That broke programs that answer `no_checkpoint` as the manual says, from their own files, so it was narrowed.
 
-**What is left.** Ranks without a launcher have no note. Nor has a job all of whose launchers were replaced since its last save or restore.
+**What is left.** Ranks 0 and 3 of 2x2 keep each other's copies. Their deaths ended the job before the casting vote. Now its program is told of them, and the manual's loop starts over. That test is expected to fail.
+Ranks without a launcher have no note. Nor has a job all of whose launchers were replaced since its last save or restore.
 
 **Test.** `jobs.DeathsInTurn.*`, and `jobs.FreshStarts.a_job_that_loses_a_state_and_its_copy_with_half_of_its_nodes_fails_with_the_reason`.

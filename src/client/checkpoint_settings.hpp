@@ -29,7 +29,8 @@ struct CheckpointSettings {
   Duration time_to_tidy_up{};  // For so long, no other thread is told of a failure.
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
   std::function<void()> before_restore = [] {};
-  // Hears each restore's outcome before the program does.
+  // Hears each restore's outcome before the program does. But a loss of only some ranks' states
+  // cannot pass for a first start, and is the program's to answer.
   std::function<void(Error)> on_restore = [](Error /*outcome*/) {};
   // In a named run it ends the attempt, and does not return.
   std::function<void(std::string_view)> leave_to_next_attempt = [](std::string_view /*why*/) {};

@@ -114,7 +114,9 @@ Outcome Communicator::restore(const RankState& state) {
     const bool may_succeed = handle_->session->begin_restore(handle_->identity());
     Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
     const Error error = client::error_of(outcome);
-    handle_->session->checkpoints().settings.on_restore(error);
+    const bool names_a_loss = error == Error::no_checkpoint && !outcome.culprits().empty() &&
+                              std::ssize(outcome.culprits()) < size();
+    if (!names_a_loss) handle_->session->checkpoints().settings.on_restore(error);
     if (error != Error::restore_needed || !may_succeed) return outcome;
     client::dismiss(outcome);
   }

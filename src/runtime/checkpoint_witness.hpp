@@ -4,7 +4,7 @@
 // machine remembers that, by a note in its launcher's mailbox, and one machine's note is enough to
 // end the job with a failure:
 //
-// - if a restore finds no checkpoint, before the program hears `no_checkpoint`;
+// - if a restore finds no rank's state, before the program hears `no_checkpoint`;
 // - with checkpoints in memory, as a second first map admits a node, so that none of its ranks
 //   runs. tests/model/founders.pml has the rule for first maps.
 #pragma once

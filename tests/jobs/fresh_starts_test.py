@@ -3,7 +3,7 @@ import os
 import re
 import signal
 
-from harness import JobTest, Process, main, wait_until
+from harness import JobTest, known_issue, Process, main, wait_until
 
 AFRESH = r"restored rank=0 .*no_checkpoint"
 
@@ -41,6 +41,12 @@ class FreshStarts(JobTest):
         # It restores if they are back within the timeout.
         self.check_ended("4x2", [0, 1, 4, 5], "--isolation-timeout", "2s", may_go_on=True)
 
+    # journal/bugs/deaths-in-turn-begin-a-job-afresh.md
+    @known_issue(
+        "lost data",
+        trigger="With checkpoints only in memory, some ranks die at once with those that keep their copies.",
+        effect="`restore()` gives `no_checkpoint`. The manual's loop then starts over, and the job exits with 0.",
+        way_round="Keep checkpoints on disk, or exit if `culprits()` are not all ranks.")
     def test_a_job_that_loses_a_state_and_its_copy_with_half_of_its_nodes_fails_with_the_reason(self) -> None:
         self.check_ended("2x2", [0, 3])
 
