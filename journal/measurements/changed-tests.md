@@ -214,3 +214,4 @@ Four independent checks, by models that wrote none of the changes, read what the
 | `owned_operations.cpp` resets a table; the careless program signs its operation | as strict | Their tables did differ between ranks. |
 | Backups beside a replaced host; snapshots at one moment; `first_voters`; `in_any_order()`; planted bugs that moved | as strict | The assertions are the same, or more endings must be outlived. |
 | `KeepTwoCopiesRatherThanOneFromTheirOwnRow` has 2x3 again; marks that went | stricter | The bodies are the same. But the rows on later splits, modules and tables went before all their cases were fixed. |
+| A fifth check read the fixes of finishes, missing folders, Python's stops, relays and the drop-in | as strict, or stricter | Marks went, a sleep became a wait for an event, and the exact list of exports has one more. The mark on busy relays names two cases that its test does not play. |

@@ -16,3 +16,19 @@ Each figure is one run's median timestep, from `gridcast bench --json`. The main
 | There, 100 ms of computing and a save: the longest timestep, with a node killed | 329, 334, 329 ms | 340, 335, 328 ms |
 
 No row is clearly slower. Saves on a mesh or to disk, custom operations and real wires were not timed here, and some fixes do cost time there. Their own entries say how much.
+
+## Again, after the fixes of splits, modules and halves
+
+The method is the same. The main job is of `67de5d29`, and the others of `c984add1`.
+
+| workload | `b901ad5f` | now |
+| --- | --- | --- |
+| The main job | 5.08, 5.06, 5.03 s | 5.04, 5.03, 5.03 s |
+| The sum of 64 MB | 29.8, 27.9, 27.6 ms | 28.7, 29.2, 27.8 ms |
+| **2,000 sums of 8 B** | 133, 131, 135 ms | 139, 159, 156 ms |
+| 32 ranks a node | 31.2, 32.4, 32.3 ms | 30.4, 31.9, 31.8 ms |
+| Eight short sums and a save of 16 MB | 33.2, 32.5, 33.7 ms | 32.7, 32.8, 32.9 ms |
+| **The same with a save of 1 kB** | 2.73, 2.80, 2.96 ms | 3.12, 3.18, 2.94 ms |
+
+Short sums take about a sixth longer, by the medians. That was not traced. Each call now asks the loader whether it has new libraries, and those after a save send two more packets.
+The all-to-all and the death were not timed again.
