@@ -501,6 +501,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A module that is loaded by its path is not compared](bugs/module-loaded-by-path-is-not-compared.md)
 - [A newcomer's edited module kills the survivors](bugs/newcomers-edit-kills-the-survivors.md)
 - [A reloaded module is not compared](bugs/reloaded-module-is-not-compared.md)
+- [A stop meets a Python model on an executor's thread](bugs/a-stop-meets-an-executor.md)
 
 ### The MPI drop-in
 
