@@ -215,3 +215,5 @@ Four independent checks, by models that wrote none of the changes, read what the
 | Backups beside a replaced host; snapshots at one moment; `first_voters`; `in_any_order()`; planted bugs that moved | as strict | The assertions are the same, or more endings must be outlived. |
 | `KeepTwoCopiesRatherThanOneFromTheirOwnRow` has 2x3 again; marks that went | stricter | The bodies are the same. But the rows on later splits, modules and tables went before all their cases were fixed. |
 | A fifth check read the fixes of finishes, missing folders, Python's stops, relays and the drop-in | as strict, or stricter | Marks went, a sleep became a wait for an event, and the exact list of exports has one more. The mark on busy relays names two cases that its test does not play. |
+| A sixth read the last fixes of fresh starts, batches, splits, modules and tables | stricter | Marks went, and cases were added. The history's checker has its old rule by default again, and `FreshStarts` checks the step. No checker of real processes declares a launcher yet. |
+| The new test of a state that dies with its copy is expected to fail | **looser** | It passed under [a rule that was then narrowed](../bugs/deaths-in-turn-begin-a-job-afresh.md). |

@@ -34,3 +34,8 @@ Reading found [a wrong sum](../bugs/skipped-call-matches-one-in-another-batch.md
 It objected to two, both for an exit code of 1 after many deaths. One is as the manual now says. The other, where it expected 137 after faults at the very end, was not traced.
 
 **Not tried.** C, Fortran, the MPI drop-in, security, speed, more than 32 nodes, and the packets' heap under a `ulimit`.
+
+## Again, at `c984add1`
+
+Another independent check ran that load and checker with new seeds: 66 jobs, 470,485 calls, 617 faults and 287 of links, and 172 restores. It found no breach.
+It left out three jobs that stood still because it had given checkpoints to a load that never restores. Three of its own 61 random programs of batches got `mismatch`, which was not traced.
