@@ -292,6 +292,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A newcomer joins a batch behind its row](bugs/newcomer-joins-a-batch-behind-its-row.md)
 - [A skipped call matches one in another communicator's batch](bugs/skipped-call-matches-one-in-another-batch.md)
 - [A dropped batch keeps the number of a skipped call](bugs/dropped-batch-keeps-a-skipped-number.md)
+- [Inner calls keep the number of a batch that moves back](bugs/batch-that-moves-back-keeps-its-number.md)
 
 ### Checkpoints and named runs
 
@@ -443,6 +444,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A table that can be iterated is compared only in part](bugs/iterable-table-is-compared-in-part.md)
 - [A reload keeps every newcomer out](bugs/reload-keeps-every-newcomer-out.md)
 - [A punctual rank is blamed in place of a late one (open)](bugs/a-punctual-rank-is-blamed-for-a-late-one.md)
+- [A rank is killed for loading what the others are about to reload](bugs/first-load-beside-reloads-is-killed.md)
 
 ### C, Fortran and Python
 
