@@ -263,9 +263,11 @@ class Launcher::Parts {
               left_untold_ || (may_end_early && !it.stopped && at != layout_.self);
           return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at) || is_untold);
         });
-    if (job_.cluster.seat && ending_.order)
-      std::ranges::copy(job_.cluster.seat->keeper->silent_with_ranks(true),
-                        std::back_inserter(absent));
+    if (job_.cluster.seat && ending_.order) {
+      const PlaceKeeper& keeper = *job_.cluster.seat->keeper;
+      std::erase_if(absent, [&](const std::string& host) { return keeper.knows_the_end(host); });
+      std::ranges::copy(keeper.silent_with_ranks(true), std::back_inserter(absent));
+    }
     note_absent(absent);
     gossip_log_.tick();
     if (phase_ != Phase::closing || !(gossip_log_.finished() || farewell_is_over())) {

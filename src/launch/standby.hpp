@@ -40,6 +40,9 @@ class PlaceKeeper {
   InputFacts input_of_a_standby() const;  // The first host's, if that stands by.
   // Hosts that had ranks when they were last heard. `only_replaced` leaves out those with a place.
   std::vector<std::string> silent_with_ranks(bool only_replaced) const;
+  // Whether the host has said that it runs no ranks, and its disk has the run's end, or is this
+  // one.
+  bool knows_the_end(const std::string& host) const;
   // Of a named run, among the hosts that have no place.
   std::vector<std::string> may_have_record() const;
   std::vector<DiskReport> disks() const;  // By host.

@@ -58,6 +58,18 @@ std::vector<std::string> PlaceKeeper::silent_with_ranks(bool only_replaced) cons
   return names;
 }
 
+bool PlaceKeeper::knows_the_end(const std::string& host) const {
+  const auto name = std::ranges::find(names_, host);
+  if (name == names_.end()) return false;
+  const Places places(roster_->heard(), nodes_, lost_after_);
+  const auto number = static_cast<HostNumber>(name - names_.begin());
+  const HostStanding& last = places.hosts()[number].standing;
+  const bool shares_this_disk = places.is_alive(number) && last.disk.report.listing.run != 0 &&
+                                last.disk.report.listing.disk == own_.disk.report.listing.disk;
+  return (last.exit_code || !last.has_begun) &&
+         (shares_this_disk || last.disk.report.state() != storage::RunState::open);
+}
+
 std::vector<std::string> PlaceKeeper::missing_hosts(const Places& places) const {
   std::vector<std::string> missing;
   for (HostNumber host = 0; host < names_.size(); ++host) {
