@@ -713,6 +713,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A junior that is mounted again strands a run](bugs/remounted-junior-strands-a-run.md)
 - [A stop closes a busy writer's file](bugs/stop-closes-a-busy-writers-file.md)
 - [`status` does not say that the lower half can be brought back (fixed)](bugs/status-gives-the-lower-half-up.md)
+- [A stop on a standby blamed hosts that had ended](bugs/stop-on-a-standby-blames-hosts-that-have-ended.md)
 
 ### Strangers and keys
 
