@@ -371,6 +371,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A script that its wrapper copies is refused after `exec`](bugs/copied-script-is-refused-after-exec.md)
 - [A later split outlasts a restore if its whole parent has died](bugs/later-split-of-a-parent-that-died-whole.md)
 - [A fresh snapshot passes a launcher's look](bugs/a-fresh-snapshot-passes-a-launchers-look.md)
+- [A folder that comes back during a fresh run can be written to](bugs/a-folder-that-comes-back-is-written-to.md)
 
 ### A rank's process
 
