@@ -4,7 +4,8 @@ SystemExit ends only its own thread, and Python then waits for the others. No th
 or close what another still uses. So they end in this order:
 
 1. The saver stays in save() while the others work off what they have, for at most a third of the time.
-2. Those that may be waiting for it are sent SystemExit: the main thread, and any that joins it. They stand still.
+2. Whatever of the program's may be waiting for it is stopped. The main thread and any that joins it are sent
+   SystemExit, and stand still. A pool's tasks that only a stopped worker could take are cancelled.
 3. The workers that were stopped in save() or another call unwind, and then those do.
 4. Any other gets SystemExit once all only wait for each other, or when the time is up. Some waits cannot be broken,
    so files are flushed.
@@ -67,7 +68,31 @@ def exit_if_due(joins_the_saver: bool = False) -> None:
         if not joins_the_saver and thread != threading.main_thread().ident:
             _workers[thread] = _work_of(thread)  # First, since the saver goes on once all are told.
         _told.add(thread)
-        raise _exit_after(_saver_unwinds if thread in _workers else _others_may_unwind)
+        stop = _exit_after(_saver_unwinds if thread in _workers else _others_may_unwind)
+        _cancel_tasks_behind()
+        raise stop
+
+
+def _cancel_tasks_behind() -> None:
+    """A pool catches this thread's SystemExit, and goes on. It stays open, for the tasks of a `finally`."""
+    pools = {thread: frame.f_locals["work_queue"] for thread, top in sys._current_frames().items()
+             for frame, _ in traceback.walk_stack(top)
+             if frame.f_globals.get("__name__") == "concurrent.futures.thread" and frame.f_code.co_name == "_worker"}
+    tasks = pools.get(threading.get_ident())
+    if tasks is not None and all(thread in _told for thread in pools if pools[thread] is tasks):
+        for task in _queued_in(tasks):
+            task.future.cancel()
+
+
+def _queued_in(tasks: "queue.SimpleQueue[Any]") -> list[Any]:
+    """They are put back, since it is the pool that tells a cancelled task's waiters. None tells it to end."""
+    taken = []
+    with contextlib.suppress(queue.Empty):
+        while True:
+            taken.append(tasks.get_nowait())
+    for task in taken:
+        tasks.put(task)
+    return [task for task in taken if task is not None]
 
 
 def _is_in(frame: FrameType, *functions: str) -> bool:
@@ -189,16 +214,23 @@ def _watch(ended: threading.Event) -> None:
                 file.flush()
 
 
+def _is_asyncios(thread: int) -> bool:
+    """A loop that closes has a thread of its own join its pool, and would wait for ever if that were ended."""
+    work, loops = _work_of(thread), sys.modules.get("asyncio.base_events")
+    return work is not None and loops is not None and work is loops.BaseEventLoop._do_shutdown.__code__
+
+
 def _end_those_that_join(saver: threading.Thread) -> None:
     """They would take its work for done."""
     def join(timeout: Optional[float] = None) -> None:
         type(saver).join(saver, timeout)
-        if not _is_ending(threading.get_ident()):
+        if not _is_ending(threading.get_ident()) and not _is_asyncios(threading.get_ident()):
             exit_if_due(joins_the_saver=True)
 
     vars(saver)["join"] = join
     _interrupt_the_rest({thread for thread, frame in sys._current_frames().items()
-                         if _is_in(frame, "join", "_wait_for_tstate_lock") and frame.f_locals["self"] is saver})
+                         if _is_in(frame, "join", "_wait_for_tstate_lock") and frame.f_locals["self"] is saver
+                         and not _is_asyncios(thread)})
 
 
 def _all_are_idle(watcher: Optional[int]) -> bool:
@@ -238,6 +270,7 @@ def end_other_threads() -> None:
     try:
         _wait_for(lambda: _all_are_idle(watcher.ident), time.monotonic() + seconds * _SHARE_FOR_BACKLOGS, watcher.ident)
         _interrupt_the_rest({main})
+        _cancel_tasks_behind()
     finally:
         _saver_unwinds.set()
     if saver == main and _workers:
