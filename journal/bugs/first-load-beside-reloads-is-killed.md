@@ -5,8 +5,10 @@
 **How it showed.** Rank 0 wrote a module for each step, and all loaded it by its path after a barrier. A rank died, and the job went back. The newcomer was killed for a different build, though all ranks load the same one before each sum.
 With no restart left, the job waited. `b901ad5f` runs that program to its end.
 
-**Cause,** by reading. `ModuleLedger::note_own()` ends a node whose first load differs from the entry. The survivors tell of their reloads only at their next call, which may come later.
+**Cause,** by reading. `ModuleLedger::note_own()` ended a node whose first load differed from the entry. The survivors tell of their reloads only at their next call, which may come later.
 
-**Fix.** None was tried.
+**Fix.** A rank is [judged only once all members have made its call](reloaded-module-is-not-compared.md), by when their reloads are known.
 
-**Test.** `jobs.AGeneratedModule.lets_a_newcomer_in_if_it_changes_at_each_step`, a known issue, beside its control.
+**Limit.** It still dies if it finishes a call with data, as in a team of its own, before any other rank has loaded that version and called.
+
+**Test.** `jobs.AGeneratedModule.lets_a_newcomer_in_if_it_changes_at_each_step`, beside its control.

@@ -6,8 +6,8 @@
 
 **Cause.** No finder sees such a load.
 
-**Fix.** In part. `modules.py` wraps `SourceFileLoader.get_code`, and notes such a module by its path. So a newcomer with an edit is refused (`jobs.AModuleLoadedAfterJoin.*`).
+**Fix.** `modules.py` wraps `SourceFileLoader.get_code`, and notes such a module by its path. So a newcomer with an edit is refused (`jobs.AModuleLoadedAfterJoin.*`).
 
-**Still open** for a second load on one rank, which is [a reload](reloaded-module-is-not-compared.md).
+A second load on one rank is [a reload](reloaded-module-is-not-compared.md).
 
-**Test.** `jobs.ComparedModules.a_module_loaded_by_its_path_gives_no_mixture`, a known issue.
+**Test.** `jobs.ComparedModules.a_module_loaded_by_its_path_gives_no_mixture`.

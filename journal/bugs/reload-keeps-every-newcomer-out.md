@@ -6,6 +6,6 @@
 
 **Cause.** The ledger keeps a name's first version for good.
 
-**Fix.** A rank tells of a reload that changes a module, and the latest reload replaces the entry. It ends no node, since ranks reload one after another.
+**Fix.** A rank tells of a reload that changes a module, and the latest reload replaces the entry. Ranks reload one after another, so they are [compared only in a call](reloaded-module-is-not-compared.md).
 
 **Test.** `jobs.ComparedModules.a_newcomer_may_have_what_all_have_reloaded`.

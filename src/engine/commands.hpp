@@ -137,6 +137,7 @@ struct CollectiveArgs {
   // The call before it was the library's own, so this one tells of a change that failed that.
   bool follows_barrier = false;
   std::uint64_t input_digest = 0;  // If the rank may have to repeat the call. See commit.hpp.
+  LoadedCode code;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -146,7 +147,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
-                    ends_era, is_request, outer_batch, upsets, follows_barrier, input_digest);
+                    ends_era, is_request, outer_batch, upsets, follows_barrier, input_digest, code);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };

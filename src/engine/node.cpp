@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/code_check.hpp"
 #include "engine/comm_table.hpp"
 #include "membership/agreement.hpp"
 
@@ -31,7 +32,7 @@ class Node::Parts {
       : config_(std::move(config)),
         router_(config_.first_map.shape(), config_.node, config_.speed, config_.emulated,
                 config_.forwarding, host),
-        context_{config_, host, router_, now},
+        context_{config_, host, router_, now, &agreement_},
         comms_(context_,
                [this](Direction to, base::Bytes bytes) {
                  agreement_.send_register_news(to, std::move(bytes));
@@ -63,7 +64,6 @@ class Node::Parts {
   void obey(Slot slot, Command&& command);
   void on_ask(Slot slot, NodeRequest ask);
   void leave(Slot slot, std::optional<Era> only_in);
-  void end_if_a_module_differs();
   void watch_stragglers();
   void watch_for_hangs(HangWatch& watch);
   void retire_if_stalls_cost_more(Duration since_save);
@@ -252,17 +252,8 @@ void Node::Parts::take_events() {
       comms_.on_packet(std::move(*packet));
     } else {
       agreement_.on_arrival(*arrival);
-      end_if_a_module_differs();
+      end_if_a_module_differs(context_);
     }
-  }
-}
-
-void Node::Parts::end_if_a_module_differs() {
-  if (const std::optional<std::string>& odd = agreement_.modules().odd_one()) {
-    context_.host.end_node(fmt::format(
-        "it and the job have loaded different builds of `{}`. If that is on purpose, give all of "
-        "the job --programs-differ, or GRIDCAST_PROGRAMS_DIFFER=true",
-        *odd));
   }
 }
 
@@ -278,8 +269,7 @@ void Node::Parts::obey(Slot slot, Command&& command) {
     return agreement_.spread({bulletin->text}, std::nullopt);
   }
   if (const auto* loaded = std::get_if<LoadedModule>(&command)) {
-    agreement_.note_module(*loaded);
-    return end_if_a_module_differs();
+    return agreement_.note_module(slot, *loaded);
   }
   if (const auto* blocked = std::get_if<Blocked>(&command)) {
     return comms_.note_blocked(slot, blocked->subgroup);

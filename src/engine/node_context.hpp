@@ -14,6 +14,10 @@
 #include "engine/straggler_watch.hpp"
 #include "fabric/router.hpp"
 
+namespace gridcast::membership {
+class Agreement;
+}
+
 namespace gridcast::engine {
 
 struct NodeContext {
@@ -22,7 +26,8 @@ struct NodeContext {
   fabric::Router& router;
 
   Time now;
-  Time awake;  // See membership::Neighbours::awake().
+  membership::Agreement* agreement = nullptr;  // For its ledger of modules.
+  Time awake;                                  // See membership::Neighbours::awake().
   Epoch epoch{};
   Era era = 0;
   RankTable ranks = config.ranks_on(config.first_map);  // Of the map that communicators are on.

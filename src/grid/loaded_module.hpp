@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <tuple>
+#include <vector>
 
 namespace gridcast {
 
@@ -14,6 +15,14 @@ struct LoadedModule {
   bool is_reload = false;  // The rank had another version before.
 
   auto fields() { return std::tie(name, digest, time, is_reload); }
+};
+
+// What a rank had loaded when it made a call. It may load more before that call's turn.
+struct LoadedCode {
+  std::int64_t latest_load = 0;  // Its time, or 0. The node has been told of all loads up to it.
+  std::vector<LoadedModule> reloads;  // Each name's latest.
+
+  auto fields() { return std::tie(latest_load, reloads); }
 };
 
 }  // namespace gridcast

@@ -223,8 +223,7 @@ void Agreement::on_message(Direction from, Message message) {
   } else if (const auto* bulletin = std::get_if<Bulletin>(&message)) {
     spread(*bulletin, from);
   } else if (const auto* loaded = std::get_if<ModuleNews>(&message)) {
-    if (auto fresh = modules_.hear(loaded->modules); !fresh.empty())
-      neighbours_.flood(ModuleNews{std::move(fresh)}, from);
+    spread_modules(*loaded, from);
   } else if (const auto* request = std::get_if<JoinRequest>(&message)) {
     if (request->last_map == epoch()) join_requests_.insert(from);
   } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
@@ -248,8 +247,14 @@ void Agreement::spread(const Bulletin& bulletin, std::optional<Direction> from) 
   neighbours_.flood(bulletin, from);
 }
 
-void Agreement::note_module(const LoadedModule& loaded) {
-  if (auto fresh = modules_.note_own(loaded); !fresh.empty() && !ended_)
+void Agreement::spread_modules(const ModuleNews& news, std::optional<Direction> from) {
+  ModuleNews fresh = modules_.hear(news);
+  if (!ended_ && (!fresh.modules.empty() || !fresh.in_calls.empty()))
+    neighbours_.flood(std::move(fresh), from);
+}
+
+void Agreement::note_module(Slot slot, const LoadedModule& loaded) {
+  if (auto fresh = modules_.note_own(slot, loaded); !fresh.empty() && !ended_)
     neighbours_.flood(ModuleNews{std::move(fresh)}, std::nullopt);
 }
 

@@ -75,8 +75,9 @@ class Agreement {
 
   void spread(const Bulletin& bulletin, std::optional<Direction> from);
   std::vector<std::string> bulletins() const;  // In ascending order.
-  void note_module(const LoadedModule& loaded);
-  const ModuleLedger& modules() const { return modules_; }
+  void note_module(Slot slot, const LoadedModule& loaded);
+  void spread_modules(const ModuleNews& news, std::optional<Direction> from);
+  ModuleLedger& modules() { return modules_; }
 
   MemberState member_state() const { return member_state_; }
   bool recovering() const { return wave_.has_value(); }

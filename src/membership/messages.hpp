@@ -194,9 +194,19 @@ struct Stuck {
 };
 
 // See module_ledger.hpp.
+struct ReloadInCall {
+  Epoch epoch{};
+  std::uint64_t communicator = 0;
+  std::uint64_t sequence = 0;
+  LoadedModule reload;
+
+  auto fields() { return std::tie(epoch, communicator, sequence, reload); }
+};
+
 struct ModuleNews {
   std::vector<LoadedModule> modules;
-  auto fields() { return std::tie(modules); }
+  std::vector<ReloadInCall> in_calls;
+  auto fields() { return std::tie(modules, in_calls); }
 };
 
 using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin,

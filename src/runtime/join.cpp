@@ -65,14 +65,18 @@ class RankEndpoint final : public client::Endpoint {
 
   void post(engine::Command&& command) override {
     tell_of_meetings();
-    if (std::holds_alternative<engine::CollectiveArgs>(command)) tell_of_modules();
+    if (auto* const call = std::get_if<engine::CollectiveArgs>(&command); call && modules_) {
+      tell_of_modules();
+      modules_->stamp(*call);
+    }
     node_->post(std::move(command));
   }
   bool holds_meetings() const override { return meetings_.has_value(); }
   bool meet(const client::Meeting& meeting) override {
     if (tell_of_modules()) return false;  // The node must judge them first.
+    if (modules_ && modules_->needs_node(meeting.call)) return false;
     if (meetings_.value().should_tell()) tell_of_meetings();
-    return meetings_.value().meet(meeting);
+    return meetings_.value().meet(meeting, modules_ ? modules_->digest_of_reloads() : 0);
   }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
@@ -149,6 +153,7 @@ class RankEndpoint final : public client::Endpoint {
   std::optional<engine::Notice> noted(std::optional<engine::Notice> notice) {
     if (spare_notes_ && notice) spare_notes_->hear(*notice);
     const auto* const finished = notice ? std::get_if<engine::Finished>(&*notice) : nullptr;
+    if (finished != nullptr && modules_) modules_->on_finished(*finished);
     if (finished != nullptr && finished->error != Error::none && finished->epoch > Epoch{1} &&
         noted_.exchange(finished->epoch) != finished->epoch) {
       try {

@@ -1,5 +1,6 @@
 #include "runtime/module_watch.hpp"
 
+#include <algorithm>
 #include <atomic>
 #include <chrono>
 #include <set>
@@ -27,6 +28,12 @@ std::int64_t wall_time() {
   return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
+constexpr std::uint64_t kCallToCome = 2;
+
+std::uint64_t hash_of_call(engine::CommunicatorId communicator, Sequence sequence) {
+  return base::checksum_of_numbers(communicator, sequence) | 1U;
+}
+
 }  // namespace
 
 std::vector<LoadedModule> ModuleWatch::take_news() noexcept {
@@ -34,7 +41,29 @@ std::vector<LoadedModule> ModuleWatch::take_news() noexcept {
     if (latest_noted != latest_seen_ || os::count_library_loads() != libraries_seen_) look();
   } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the call has its number.
   }
+  if (!news_.empty()) call_to_judge_ = kCallToCome;
   return std::exchange(news_, {});
+}
+
+void ModuleWatch::stamp(engine::CollectiveArgs& call) noexcept {
+  try {
+    call.code = LoadedCode(code_);
+    if (needs_node(call)) call_to_judge_ = hash_of_call(call.communicator, call.sequence);
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): the next call is judged.
+  }
+}
+
+void ModuleWatch::on_finished(const engine::Finished& finished) {
+  if (call_to_judge_ == 0 || finished.error != Error::none) return;
+  std::uint64_t judged = hash_of_call(finished.communicator, finished.sequence);
+  call_to_judge_.compare_exchange_strong(judged, 0);
+}
+
+std::uint64_t ModuleWatch::digest_of_reloads() const {
+  std::uint64_t digest = 0;
+  for (const LoadedModule& reload : code_.reloads)
+    digest ^= base::checksum_of_numbers(base::checksum(reload.name), reload.digest);
+  return digest;
 }
 
 void ModuleWatch::look() {
@@ -43,6 +72,11 @@ void ModuleWatch::look() {
     const bool is_reload = known != digests_.end();
     if (is_reload && known->second == digest) return;
     news_.push_back({name, digest, time, is_reload});
+    code_.latest_load = std::max(code_.latest_load, time);
+    if (is_reload) {
+      std::erase_if(code_.reloads, [&](const LoadedModule& older) { return older.name == name; });
+      code_.reloads.push_back(news_.back());
+    }
     digests_[name] = digest;
   };
   const NotedModule* const latest = latest_noted;

@@ -1,7 +1,7 @@
 """All ranks load a module by its path at each step, and one dies."""
 import sys
 
-from harness import PATIENCE, SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, within
+from harness import PATIENCE, SOURCE, CannotRun, JobTest, main, unsanitized, within
 
 REFUSAL = "different builds"
 
@@ -20,12 +20,6 @@ class AGeneratedModule(JobTest):
     def test_lets_a_newcomer_in_if_it_never_changes(self) -> None:
         self.check(1, 1, 1)
 
-    # journal/bugs/first-load-beside-reloads-is-killed.md
-    @known_issue("lost job or node",
-                 trigger="A Python module is written anew, and all ranks load it. One does so for the first time, "
-                         "as a newcomer does, and calls before the others.",
-                 effect="That rank is killed, though all have the same code.",
-                 way_round="Give `--programs-differ`, or each version its own file.")
     def test_lets_a_newcomer_in_if_it_changes_at_each_step(self) -> None:
         self.check(1, 2, 3)
 

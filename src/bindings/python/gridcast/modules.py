@@ -75,20 +75,27 @@ class _Onlooker:
     def find_spec(name: str, path: Optional[Sequence[str]], target: object = None) -> None:
         spec = PathFinder.find_spec(name, path)
         if spec is not None and spec.origin is not None and _is_own(spec.origin):
-            _note(name, spec.origin, _read(spec.origin))
+            _found.add((name, spec.origin))
+            # The program may only be asking about a module that it has. A reload has a target.
+            if name not in sys.modules or target is not None:
+                _note(name, spec.origin, _read(spec.origin))
 
 
 def _get_code(loader: SourceFileLoader, fullname: str) -> Optional[CodeType]:
     """No finder sees a load by path. The program makes up such a module's name, so it goes by its path."""
     file = os.fspath(loader.path)
-    if file not in _sources and _is_own(file) and (source := _read(file)) is not None:
-        _native.note_module(os.fsencode(os.path.abspath(file)), source)
+    if _is_own(file) and (source := _read(file)) is not None:
+        if (fullname, file) in _found:
+            _note(fullname, file, source)
+        else:
+            _native.note_module(os.fsencode(os.path.abspath(file)), source)
     return _pythons_get_code(loader, fullname)
 
 
 _pythons_get_code = SourceFileLoader.get_code
 _sources: dict[str, Optional[bytes]] = {}
 _unknown: list[str] = []
+_found = set(_imported())  # Names, and the files that `import` has found for them.
 for _name, _file in _imported():
     _note(_name, _file, _read_afterwards(_file))
 sys.meta_path.insert(0, _Onlooker)
