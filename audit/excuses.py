@@ -7,17 +7,19 @@ import collections
 import itertools
 import math
 from collections.abc import Collection, Iterator
-from typing import Any
+from typing import Any, Optional
 
 import machines
 from job import Scenario
-from record import ENDINGS, Record
+from record import ENDINGS, Call, Record
 
 # The launcher logs a fault before the nodes hear of it, or of its end, and a death after they do.
 LAG = 1e9
 LASTING = ("cut", "corrupt", "slow", "flap", "lose", "slow_port")
 
 Fault = tuple[float, float, Collection[int], Collection[frozenset[int]]]  # From, until, nodes, links.
+Absence = tuple[float, float, int]  # From, until, node.
+Ending = tuple[int, Call, float, float]  # Node, call, since, until.
 
 
 def _nodes_of(scenario: Scenario, machine: int) -> range:
@@ -81,20 +83,21 @@ def _kills(record: Record) -> Iterator[tuple[float, int]]:
         yield kill["time"], kill["process"] // record.scenario.ranks_per_node
 
 
-def _ends(record: Record) -> Iterator[tuple[float, float, int, bool]]:
-    """When an incarnation's end was noted, when its node was back, the node, and if it still ran."""
+def _ends(record: Record) -> Iterator[tuple[float, float, int, Optional[Call]]]:
+    """When an incarnation's end was noted, when its node was back, the node, and the call that told
+    it, if it still ran."""
     per_node = record.scenario.ranks_per_node
-    ends = [(event["time_ns"], event["node"], False) for event in record.events
+    ends = [(event["time_ns"], event["node"], None) for event in record.events
             if event["event"] == "end" and (event["signal"] or event.get("code"))]
-    ends += [(time, node, False) for time, node in _kills(record)]
-    ends += [(call.result["time"], call.life[0] // per_node, True)
+    ends += [(time, node, None) for time, node in _kills(record)]
+    ends += [(call.result["time"], call.life[0] // per_node, call)
              for call in _first_endings(record).values()]
-    ends += [(line["time"], line["life"][0] // per_node, False) for line in record.lines["abandons"]]
-    for time, node, was_put_out in ends:
+    ends += [(line["time"], line["life"][0] // per_node, None) for line in record.lines["abandons"]]
+    for time, node, ending in ends:
         back = min((line["time"] for line in record.lines["joined"]
                     if line["life"][0] // per_node == node and line["time"] > time),
                    default=math.inf)
-        yield time, back, node, was_put_out
+        yield time, back, node, ending
 
 
 def absences_of(record):
@@ -103,15 +106,15 @@ def absences_of(record):
         yield _last_success(record, node, time), back, node
 
 
-def _shown_absences(record: Record) -> Iterator[tuple[float, float, int]]:
+def _shown_absences(record: Record) -> Iterator[tuple[Absence, Optional[Call]]]:
     """Likewise, but from the first sign. One that was put out may be the last to hear of it."""
     changes = [call.result["time"] for call in record.returned()
                if call.error in ("membership_changed", "restore_needed")]
-    for time, back, node, was_put_out in _ends(record):
-        if was_put_out:
+    for time, back, node, ending in _ends(record):
+        if ending:
             last = _last_success(record, node, time)
             time = min((change for change in changes if last < change < time), default=time)
-        yield time, back, node
+        yield (time, back, node), ending
 
 
 def _last_success(record, node, before):
@@ -165,7 +168,8 @@ def unasked_endings(record):
         lost_launcher = any(event["event"] in machines.KILLS and 0 <= until - event["time_ns"] <= LAG
                             and node in _nodes_of(record.scenario, event["machine"])
                             for event in record.events)
-        if not (gave_up or lost_launcher or _was_dying(record, node, start, since, until)):
+        was_asked = gave_up or lost_launcher or _was_dying(record, node, start, since, until)
+        if call.error == "isolated" or not was_asked:
             yield node, call, since, until
 
 
@@ -174,32 +178,55 @@ def _nanoseconds(settings: dict[str, Any], name: str, default: str) -> float:
     return float(text[:-2]) * 1e6 if text.endswith("ms") else float(text[:-1]) * 1e9
 
 
+def _time_out_of_reach(scenario: Scenario, ending: Ending, silences: list[Fault],
+                       absences: list[Absence]) -> float:
+    """Two heartbeats in reach begin the count again."""
+    node, call, since, until = ending
+    respite = 2 * _nanoseconds(scenario.settings, "heartbeat", "100ms")
+    is_isolated = call.error == "isolated"
+    faults = silences * (is_isolated or scenario.settings.get("evict-silent") != "false")
+    edges = {time for each in faults + absences for time in each[:2] if since < time < until}
+    longest, length, last = 0.0, 0.0, -math.inf
+    for start, end in itertools.pairwise(sorted({since, until, *edges})):
+        absent = [each for each in absences if each[0] <= start < each[1]]
+        active = [fault for fault in faults if fault[0] <= start < fault[1]]
+        gone = {each[2] for each in absent}
+        away = gone.union(*(fault[2] for fault in active))
+        cuts = {link for fault in active for link in fault[3]}
+        unmapped = {one for began, _, one in absent if began < since}
+        if is_with_a_majority(scenario, node, away, cuts, unmapped):
+            continue
+        # Most of those that run have heard from it throughout, and only wait for paused nodes.
+        if (not is_isolated and is_with_a_majority(scenario, node, (), cuts, away)
+                and is_with_a_majority(scenario, node, gone, cuts, unmapped)):
+            continue
+        counts = not (is_isolated and node in away)  # Its own pauses are no wait.
+        length = length * (start <= last + respite) + (end - start) * counts
+        longest, last = max(longest, length), end
+    return longest
+
+
 def times_out_of_reach(record: Record) -> Iterator[tuple[Any, float, float]]:
     """Each call that put a node out, the longest time for which that had no majority, and the most
-    that the promises have it outlast. Two heartbeats in reach begin the count again."""
-    scenario, endings = record.scenario, list(unasked_endings(record))
+    that the promises have it outlast. One eviction explains another only once it has a cause itself."""
+    scenario = record.scenario
+    unexplained = {ending[1]: ending for ending in unasked_endings(record)}
     silences = list(faults_of(record, only_silence=True))
-    all_absences = list(_shown_absences(record)) if endings else []
+    all_absences = list(_shown_absences(record)) if unexplained else []
     suspicion = _nanoseconds(scenario.settings, "suspicion-timeout", "3s")
-    respite = 2 * _nanoseconds(scenario.settings, "heartbeat", "100ms")
-    for node, call, since, until in endings:
-        is_isolated = call.error == "isolated"
-        faults = silences * (is_isolated or scenario.settings.get("evict-silent") != "false")
-        absences = [each for each in all_absences if each[2] != node]
-        edges = {time for each in faults + absences for time in each[:2] if since < time < until}
-        longest, length, last = 0.0, 0.0, -math.inf
-        for start, end in itertools.pairwise(sorted({since, until, *edges})):
-            absent = [each for each in absences if each[0] <= start < each[1]]
-            active = [fault for fault in faults if fault[0] <= start < fault[1]]
-            away = {each[2] for each in absent}.union(*(fault[2] for fault in active))
-            cuts = {link for fault in active for link in fault[3]}
-            unmapped = {one for began, _, one in absent if began < since}
-            if not is_with_a_majority(scenario, node, away, cuts, unmapped):
-                counts = not (is_isolated and node in away)  # Its own pauses are no wait.
-                length = length * (start <= last + respite) + (end - start) * counts
-                longest, last = max(longest, length), end
-        harmless = max(2 / 3 * suspicion, suspicion - 1e9)
-        yield call, longest, 0.9e9 * scenario.isolation_seconds if is_isolated else harmless
+    harmless = {"evicted": max(2 / 3 * suspicion, suspicion - 1e9),
+                "isolated": 0.9e9 * scenario.isolation_seconds}
+    longest, has_news = {}, True
+    while has_news:
+        has_news = False
+        for call, ending in list(unexplained.items()):
+            absences = [each for each, told_by in all_absences
+                        if each[2] != ending[0] and told_by not in unexplained]
+            longest[call] = _time_out_of_reach(scenario, ending, silences, absences)
+            if longest[call] > harmless[call.error]:
+                del unexplained[call]
+                has_news = True
+    yield from ((call, time, harmless[call.error]) for call, time in longest.items())
 
 
 def excuses_lapse(record):

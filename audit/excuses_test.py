@@ -9,7 +9,7 @@ from typing import Any
 import excuses
 import health_checks
 import ledger.checks
-from job import Scenario
+from job import Scenario, waits_after_an_early_death
 from ledger.record import LedgerRecord
 from ledger.scenarios import QUICK
 from record import Record
@@ -43,6 +43,14 @@ def of_machine(kind: str, machine: int, seconds: float, **more: Any) -> list[Lin
 
 def said(kind: str, at: float, process: int = 10, start: int = 0, **more: Any) -> Line:
     return f"{process}.{start}.jsonl", {"event": kind, "time": at * 1e9, "comm": "world@0", **more}
+
+
+def put_out(node: int, at: float = 60) -> list[Line]:
+    lines = [said("joined", 1, 2 * node), said("open", 1, 2 * node, rank=2 * node)]
+    for seq, (then, error) in enumerate(((10, "none"), (20, "membership_changed"), (at, "evicted"))):
+        lines.append(said("issue", 10, 2 * node, seq=seq, op="barrier"))
+        lines.append(said("return", then, 2 * node, seq=seq, error=error))
+    return lines
 
 
 def is_excused(*lines: Line, error: str = "evicted", **fields: Any) -> bool:
@@ -105,6 +113,17 @@ class AnEviction(unittest.TestCase):
         self.assertTrue(is_excused(*deaths(50, *NEIGHBOURS)))
         self.assertFalse(is_excused(*deaths(80, *NEIGHBOURS)))
 
+    def test_is_excused_only_by_evictions_that_have_a_cause(self) -> None:
+        others = [*NEIGHBOURS, 0, 2, 3, 7]
+        evictions = [line for node in others for line in put_out(node)]
+        self.assertFalse(is_excused(*evictions))
+        in_turn = [event("pause", 11 + 4 * at, nodes=[x], duration_ns=3e9) for at, x in enumerate(others)]
+        self.assertTrue(is_excused(*evictions, *in_turn))
+
+    def test_is_not_excused_by_a_pause_of_the_other_half(self) -> None:
+        self.assertTrue(is_excused(event("pause", 20, nodes=NEIGHBOURS, duration_ns=4e9)))
+        self.assertFalse(is_excused(event("pause", 20, nodes=[*range(8, 16)], duration_ns=4e9)))
+
     def test_is_held_against_the_majority_of_the_last_map(self) -> None:
         self.assertTrue(is_excused(*deaths(20, *range(8, 16))))
         self.assertFalse(is_excused(*deaths(2, *range(9, 16)), *deaths(20, 8)))
@@ -124,6 +143,24 @@ class AnIsolation(unittest.TestCase):
         self.assertTrue(is_excused(*cut(29, 31), error="isolated"))
         self.assertFalse(is_excused(*cut(12, 4), *cut(50, 10), error="isolated"))
         self.assertFalse(is_excused(pause(20, 35), error="isolated"))
+
+    def test_is_not_excused_by_what_evicts_a_node_at_once(self) -> None:
+        for cause in said("abandons", 59, 11), *deaths(59, 5), event("power_off", 59.5, machine=1):
+            self.assertTrue(is_excused(cause), cause)
+            self.assertFalse(is_excused(cause, error="isolated"), cause)
+
+
+class TheTimeToStart(unittest.TestCase):
+    def test_is_granted_only_while_a_process_waits_to_join_after_an_early_death(self) -> None:
+        starts = [{"event": "start", "process": process, "start": 0} for process in (0, 1)]
+        death = starts[1] | {"event": "end", "early": "rank"}
+        with tempfile.TemporaryDirectory() as name:
+            folder = Path(name)
+            self.assertFalse(waits_after_an_early_death(starts, folder))
+            self.assertTrue(waits_after_an_early_death([*starts, death], folder))
+            self.assertFalse(waits_after_an_early_death([*starts, death, death | {"process": 0}], folder))
+            (folder / "0.0.jsonl").write_text('{"event":"joined"}\n')
+            self.assertFalse(waits_after_an_early_death([*starts, death], folder))
 
 
 class ARefusal(unittest.TestCase):

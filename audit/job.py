@@ -276,11 +276,28 @@ def _give_due_commands(pending, events, folder, gridcast):
                                    stdout=answers, stderr=answers)
 
 
+def waits_after_an_early_death(events: list[dict], folder: pathlib.Path) -> bool:
+    """Whether one process has died before it had joined, and another is still in join()."""
+    if not any("early" in event for event in events):
+        return False
+    latest = {event["process"]: event for event in events if event["event"] in ("start", "end")}
+    for process, event in latest.items():
+        if event["event"] == "start":
+            try:
+                with open(folder / f"{process}.{event['start']}.jsonl") as lines:
+                    if not any('"joined"' in line for line in lines):
+                        return True
+            except FileNotFoundError:
+                return True
+    return False
+
+
 def _watch(scenario, launcher, folder, gridcast):
     """Lets the clients stop once the faults are over, and says how the job ended."""
     began, calm_since, asleep = time.monotonic(), None, {}
     signals = sorted([*scenario.signals, *scenario.orders], key=lambda each: each[0])
     commands, given, stopped = sorted(scenario.commands), [], {}
+    held_up = 0.0
     while launcher.poll() is None:
         last_look = time.monotonic()
         time.sleep(0.1)
@@ -303,7 +320,9 @@ def _watch(scenario, launcher, folder, gridcast):
         calm = time.monotonic() - calm_since if calm_since else -1
         if calm > (1 if scenario.faults or scenario.orders else 0) and not scenario.endless:
             (folder / "stop").touch()
-        patience = scenario.patience + START_TIMEOUT * any("early" in event for event in events)
+        if waits_after_an_early_death(events, folder):
+            held_up += time.monotonic() - last_look
+        patience = scenario.patience + min(held_up, START_TIMEOUT)
         if calm > patience or time.monotonic() - began > patience + LAST_FAULT:
             return "stalled" if scenario.stalls else "hung"
     return launcher.returncode

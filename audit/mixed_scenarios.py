@@ -147,10 +147,11 @@ def roving(seed: int) -> Scenario:
     return job
 
 
-def anyone(seed: int) -> Scenario:
+def anyone(seed: int, name: str = "anyone", of_links: tuple[str, ...] = ()) -> Scenario:
     """Each fault has victims of its own, if with those of the last 12 s it leaves a connected majority."""
-    dice = random.Random(f"anyone {seed}")
-    job, weights = _job("anyone", seed, dice, SHAPES[3:], seed % 2 == 1), {**NODES, "pause": 4}
+    dice = random.Random(f"{name} {seed}")
+    job, weights = _job(name, seed, dice, SHAPES[3:], seed % 2 == 1), {**NODES, "pause": 4}
+    weights |= dict.fromkeys(of_links, 2)
     faults, at, struck_at = FaultDice(job, dice), 2.0, dict[int, float]()
     while at < 40:
         faults.victims = dice.sample(faults.nodes, dice.choice((1, 1, 1, 2)))
@@ -290,6 +291,7 @@ DRAWN = (
     *(functools.partial(mixed, name) for name in MIXES),
     roving,
     anyone,
+    functools.partial(anyone, name="anything", of_links=("spoil", "slow", "slow_port", "flap", "reset")),
     spoiled,
     calm,
     halves,

@@ -217,3 +217,13 @@ Four independent checks, by models that wrote none of the changes, read what the
 | A fifth check read the fixes of finishes, missing folders, Python's stops, relays and the drop-in | as strict, or stricter | Marks went, a sleep became a wait for an event, and the exact list of exports has one more. The mark on busy relays names two cases that its test does not play. |
 | A sixth read the last fixes of fresh starts, batches, splits, modules and tables | stricter | Marks went, and cases were added. The history's checker has its old rule by default again, and `FreshStarts` checks the step. No checker of real processes declares a launcher yet. |
 | The new test of a state that dies with its copy is expected to fail | **looser** | It passed under [a rule that was then narrowed](../bugs/deaths-in-turn-begin-a-job-afresh.md). |
+
+## After `26ac4a54`
+
+These are by the model that made the changes. No other row that is "still looser" has changed.
+
+| what was looser | what was added | what is left |
+| --- | --- | --- |
+| A takeover may take 6 s (`b901ad5f`). | `ATakeover.WaitsForNoTimeoutWhicheverHolderIsKilled` allows 0.3 simulated seconds, for each holder of the same grid. | Real processes still get 6 s. |
+| Victims that are drawn at each fault meet no bad links (`ca0584de`). | `mixed-anything-*` adds lossy, damaging, slow, flapping and reset links. | It is not in CI. |
+| The fourth test of `Checkpoints` checks no culprits or values. | It checks both again, and splits its rows. | It is still expected to fail. |

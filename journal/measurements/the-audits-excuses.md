@@ -42,3 +42,16 @@ An earlier independent check, at `bf388af6`, found that all of these passed. Eac
 
 The model that narrowed them held the new rules to 58 real jobs with 858 faults, most of them at a load of 60 to 90 on 32 cores. The rules objected to none.
 One of those, `chaos-3`, breached `no_hang`, whose rule is as before: it was still computing 60 s after its faults. Its timeout is 400 ms, and the host had stopped a node for 3.3 s.
+
+## Narrowed since that check
+
+These verdicts are by the model that made the changes. `audit/excuses_test.py` forges each case.
+
+| excuse | now |
+| --- | --- |
+| An abandoned call; a killed machine or launcher | Neither excuses `isolated`. |
+| Other nodes were absent. | An eviction explains another only once it has a cause itself. |
+| No side had a majority. | Others' pauses do not excuse a node that is with most of those that run. An even cut, or the death of half, **still** excuses any node. |
+| A process died of a signal. | It does not excuse `isolated`. After a strike, or in a corner's job, the death may **still** come 1 s late. |
+| A process gave up in `join()`. | The job gets more time only while a process is in `join()`. A restarted node's ranks may **still** wait there. |
+| A pause or a cut; any ending in `audit/ledger` | **Unchanged.** |

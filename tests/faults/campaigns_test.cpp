@@ -278,6 +278,27 @@ TEST(RealProcesses, KeepEveryPromiseThroughTakeovers) {
   EXPECT_GT(verdict.tally["ranks.taken_over"], 0U);
 }
 
+// The same grid. Only a simulated clock can hold a takeover to much less than a timeout.
+TEST(ATakeover, WaitsForNoTimeoutWhicheverHolderIsKilled) {
+  Map map(Shape{3, 4});
+  map.set_holders(Holders({node_id(5)}));
+  for (const std::size_t victim : {0, 1, 2, 3, 4, 6, 7, 8, 9, 10, 11}) {
+    int taken_over = 0;
+    sim::Simulation simulation({.first_map = map, .ranks_per_node = 2}, [&](sim::Process& process) {
+      Communicator world = process.join();
+      taken_over += world.rejoined() ? 1 : 0;
+      while (world.successes() < 100) {
+        if (world.barrier()) process.sleep(20ms);
+      }
+    });
+    simulation.after(1s, [&] { simulation.kill(node_id(victim)); });
+    int in_time = 0;
+    simulation.after(1300ms, [&] { in_time = taken_over; });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+    EXPECT_EQ(in_time, 2) << "node " << victim;
+  }
+}
+
 TEST(RealProcesses, HaveASpareTakeOverFromAHolderThatIsKilled) {
   Verdict verdict = run({.shape = {3, 3},
                          .ranks_per_node = 2,

@@ -12,10 +12,13 @@ int main() {
     Communicator world = process.join();
     int value = world.rank() + 100;
     const RankState state{{"value", value}};
+    const auto rows = world.rejoined() ? world.reopen("rows") : world.split_rows().communicator;
     if (!world.rejoined() && !world.save(state)) return;
     value = -1;
     process.sleep(2s);
-    std::string errors(name(world.restore(state).error()));
+    const Outcome lost = world.restore(state);
+    if (lost.culprits().size() != 1 || lost.culprits().front() != 0 || value != -1) return;
+    std::string errors(name(lost.error()));
     for (int tries = 0; tries < world.rank(); ++tries) {
       if (world.barrier().error() != Error::restore_needed) return;
     }
@@ -23,6 +26,7 @@ int main() {
     errors.append(" ").append(name(world.start_over(state).error()));
     value = 8;
     errors.append(" ").append(name(world.barrier().error()));
+    if (!world.restore(state) || value != 7) return;
     std::cout << errors << '\n';
   });
   for (const std::size_t node : {0, 4})
