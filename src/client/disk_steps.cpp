@@ -163,7 +163,7 @@ void DiskSteps::write_if_due() {
   if (state_.is_record_confirmed()) return write_parts();
   begin(DiskPhase::claiming,
         [folder = CheckpointFolder(settings_.folder), run = state_.record->run, stamp = polled_,
-         disk = state_.disk] { *disk = folder.claim(run, stamp.attempt).names(); });
+         disk = state_.disk] { *disk = folder.resolved().claim(run, stamp.attempt).names(); });
 }
 
 void DiskSteps::write_parts() noexcept {
@@ -180,10 +180,11 @@ void DiskSteps::write_parts() noexcept {
   state_.has_unwritten_checkpoint = false;
   state_.last_write = os::clock_now();
   state_.writing = polled_;
-  begin(DiskPhase::writing, [folder = CheckpointFolder(settings_.folder), record = *state_.record,
+  begin(DiskPhase::writing, [given = CheckpointFolder(settings_.folder), record = *state_.record,
                              stamp = polled_, own = store_.confirmed.own,
                              copies = store_.confirmed.copies, parts = state_.parts,
                              disk = state_.disk, on_progress = settings_.on_disk_progress] {
+    const CheckpointFolder folder = given.resolved();
     const storage::Listing found = folder.claim(record.run, stamp.attempt);
     *disk = found.names();
     if (found.newest_record == storage::Stamp() || found.newest_record == record.stamp)

@@ -193,7 +193,7 @@ auto DiskSteps::on_disk(Task task) {
   const storage::CheckpointFolder folder(settings_.folder);
   const auto result = std::make_shared<decltype(task(folder))>();
   state_.timed_from = os::clock_now();
-  state_.thread.post([=] { *result = task(folder); });
+  state_.thread.post([=] { *result = task(folder.resolved()); });
   check_thread(Patience::waits);
   state_.thread.require_success();
   return std::move(*result);

@@ -190,7 +190,7 @@ void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet
   record.disk_sets.push_back(disks);
   begin(DiskPhase::recording, [folder = CheckpointFolder(settings_.folder), record,
                                disk = state_.disk->name, gather_votes = gathering_of_votes()] {
-    if (disk != 0) folder.write_record(record, disk);
+    if (disk != 0) folder.resolved().write_record(record, disk);
     gather_votes();
   });
 }
@@ -206,7 +206,7 @@ void DiskSteps::begin_removal() noexcept {
   begin(DiskPhase::idle,
         [folder = CheckpointFolder(settings_.folder), record, self = self_, tell_idle] {
           if (tell_idle) tell_idle();
-          folder.remove_all_before(record, self);
+          folder.resolved().remove_all_before(record, self);
         });
   state_.is_removing = true;
 }

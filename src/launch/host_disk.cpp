@@ -105,7 +105,8 @@ void HostDisk::record_ending(const DiskReport& other) {
     return;
   const storage::RunRecord record{other.listing.run, other.listing.newest_run_record,
                                   named_->command, other.machines};
-  thread_.post([record, folder = CheckpointFolder(folder_)] {
+  thread_.post([record, given = CheckpointFolder(folder_)] {
+    const CheckpointFolder folder = given.resolved();
     folder.write_run_record(record, folder.claim(record.run, record.stamp.attempt).disk);
     folder.set_provisional(record.stamp, false);
   });

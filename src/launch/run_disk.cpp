@@ -155,7 +155,7 @@ void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
                 named = launcher_.job.named, write = std::move(write),
                 has_begun = launcher_.own.began, lists_parts = !launcher_.gossip.offer()] {
     try {
-      if (write) write(folder);
+      if (write) write(folder.resolved());
       if (write) view->report.is_writable = true;
     } catch (const std::runtime_error& error) {
       view->failure = error.what();

@@ -185,6 +185,13 @@ std::uint64_t random_name() {
   return name;
 }
 
+CheckpointFolder CheckpointFolder::resolved() const {
+  std::error_code error;
+  fs::path real = fs::weakly_canonical(path_, error);
+  if (error) throw std::system_error(error, "cannot read " + path_.string());
+  return CheckpointFolder(std::move(real));
+}
+
 fs::path CheckpointFolder::file_of(const Stamp& record) const {
   return path_ / name_of(kRecord, record);
 }

@@ -51,6 +51,9 @@ class CheckpointFolder {
 
   explicit CheckpointFolder(std::filesystem::path path) : path_(std::move(path)) {}
   const std::filesystem::path& path() const { return path_; }
+  // The folder to which the path leads now, wherever its links lead later. Whatever checks a folder
+  // and then changes it does both through one of these. It may block.
+  CheckpointFolder resolved() const;
   std::filesystem::path file_of(const Stamp& record) const;
   std::filesystem::path folder_of(const Stamp& checkpoint) const;
   std::filesystem::path file_of(const PartId& part) const;

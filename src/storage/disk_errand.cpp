@@ -2,7 +2,8 @@
 
 namespace gridcast::storage {
 
-DiskReply run_errand(const DiskErrand& errand, const CheckpointFolder& folder) {
+DiskReply run_errand(const DiskErrand& errand, const CheckpointFolder& given) {
+  const CheckpointFolder folder = given.resolved();
   DiskReply reply{errand.name, DiskReply::State::done};
   Listing& found = reply.listing;
   if (errand.run == 0) {

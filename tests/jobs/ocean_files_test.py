@@ -200,6 +200,20 @@ class OceanFiles(JobTest):
         self.assertEqual({file: file.read_bytes() for file in saved}, saved)
         self.assertIn("starting from step 50", self.assertEnds(self.sail("disk", 50, 17)))
 
+    def test_checkpoints_that_come_back_during_a_claim_are_not_overwritten(self) -> None:
+        self.assertEnds(self.sail("disk", 50, 17))
+        saved = {file: file.read_bytes() for file in self.folder.glob("disk/**/[acr]*") if file.is_file()}
+        (self.folder / "empty").mkdir()
+        (self.folder / "sea").symlink_to("empty")
+        (self.folder / "mounted").symlink_to("disk")
+        job = self.sail("sea", 10**9, 16, 1)
+        while not (self.folder / "empty/disk").exists():  # A claim has checked the folder, and named it.
+            self.assertIsNone(job.exit_code(0))
+        (self.folder / "mounted").replace(self.folder / "sea")
+        self.assertIn(job.exit_code(), (1, 2), job.output())
+        self.assertEqual({file: file.read_bytes() for file in saved}, saved)
+        self.assertIn("starting from step 50", self.assertEnds(self.sail("disk", 50, 17)))
+
     def test_checkpoints_of_version_1_still_open(self):
         shutil.copytree(SOURCE / "tests/jobs/stored/ocean-1", self.folder / "sea")
         output = self.assertEnds(self.sail("sea", 50, 6))
