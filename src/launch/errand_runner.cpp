@@ -14,6 +14,13 @@ constexpr std::size_t kSlowTicks = 40;
 // emptied, and keeps its files from a purge.
 constexpr std::size_t kRepeatTicks = 100;
 
+// Such a disk can only become a voter through rank 0, which must know its name for that.
+bool is_new_to_the_run(const storage::Listing& found, const DiskErrand& errand) {
+  const auto has_it = [&](const storage::DiskSet& set) { return found.names().place_in(set) != 0; };
+  return errand.record && found.newest_record == storage::Stamp() &&
+         std::ranges::none_of(errand.record->disk_sets, has_it);
+}
+
 }  // namespace
 
 void ErrandRunner::begin() {
@@ -75,6 +82,12 @@ void ErrandRunner::begin_task(std::size_t sender, bool is_repeated) {
   thread_.post([=, reply = task_->reply, folder = storage::CheckpointFolder(folder_)] {
     // A script may have emptied the folder for its next program, so only a new errand fills it.
     if (has_succeeded && folder.list().disk == 0) return void(reply->state = State::done);
+    // Rank 0 does not wait for a repeat, so it might confirm a checkpoint without a disk that this
+    // has filled. An empty listing makes its next save send a new errand, and wait for that.
+    if (is_repeated && is_new_to_the_run(folder.list(), errand)) {
+      folder.prove_writable();
+      return void(reply->state = State::done);
+    }
     const DiskReply done = run_errand(errand, folder);
     if (is_repeated) folder.prove_writable();
     *reply = done;

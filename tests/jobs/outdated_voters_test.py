@@ -128,12 +128,17 @@ class AWholeCheckpoint(TroubledRun):
     def test_is_read_from_a_spare_if_a_copy_is_damaged_in_a_run_with_no_name(self) -> None:
         self.damage_one_file("run")
 
-    def test_outlives_a_disk_after_a_retired_machines_was_replaced(self) -> None:
+    def take_a_retired_machines_disk(self, fails_first: bool = False) -> None:
         self.plan(3, "--spares", 1)
         self.under_way()
         self.retire(1)
         self.stop_saving()
+        if fails_first:
+            (self.disk(1) / "run-0000000000000001").touch()  # A folder of two runs fails every errand.
+            self.machines[0].must_say(f"unsaved {self.last('unsaved') + 120}")  # Its launcher has looked by then.
         self.disk(1).rename(self.folder / "old-disk")
+
+    def lose_another_disk_once_the_new_one_has_a_record(self) -> None:
         self.must_go_on()
         within(12, lambda: any(self.disk(1).glob("confirmed-*")))  # Launchers look at their disks every 5 s.
         if self.machines[1].exit_code(0) is not None:
@@ -142,6 +147,14 @@ class AWholeCheckpoint(TroubledRun):
         confirmed = self.cut_power()
         shutil.rmtree(self.disk(2))
         self.assert_resumes(confirmed, unless=r"waiting, because only \d of the run's \d disks")
+
+    def test_outlives_a_disk_after_a_retired_machines_was_replaced(self) -> None:
+        self.take_a_retired_machines_disk()
+        self.lose_another_disk_once_the_new_one_has_a_record()
+
+    def test_outlives_a_disk_after_a_retired_machines_failed_and_was_replaced(self) -> None:
+        self.take_a_retired_machines_disk(fails_first=True)
+        self.lose_another_disk_once_the_new_one_has_a_record()
 
     def test_is_restored_without_the_two_machines_of_spares(self) -> None:
         self.plan(4, "--spares", 2, "--placement", "0:3,1:3,2,3", columns=2)
