@@ -1,12 +1,13 @@
-# A folder that comes back during a fresh run can be written to
+# A folder that comes back during a fresh run can be written to (fixed for links)
 
 **Found by** CI, under sanitizers.
 
-**How it showed.** An old run's folder came back just as a fresh run made its first save. The save was refused, but one of the old files had changed. That happened once more in 24 repeats.
-Whether the old checkpoint still restores was not checked.
+**How it showed.** An old run's folder came back, by a symbolic link, just as a fresh run made its first save. The save was refused, but one of the old files had changed.
 
-**Cause**, as read. The file seems to be `disk/attempts`. A claim checks the folder, syncs it, and only then opens that table by its path.
+**Cause.** A claim checked the folder, synced it, and then wrote by its path. Making room for a checkpoint and removing older ones did the same.
 
-**Fix.** None has been tried. A claim could work through one descriptor of the folder.
+**Fix.** A task that checks the folder resolves its links once, with `CheckpointFolder::resolved()`, and works there.
 
-**Test.** `jobs.OceanFiles.checkpoints_that_come_back_during_a_fresh_run_are_not_overwritten`, which shows it only by chance.
+**What is left**, by reading. A mount or a renaming in that moment still changes what the path means, and can leave the other run unreadable or remove its checkpoint. That needs a descriptor of the folder under every call, which has not been tried. The fix has not been attacked.
+
+**Test.** `jobs.OceanFiles.checkpoints_that_come_back_during_a_claim_are_not_overwritten` failed 33 of 36 times without the fix, and none of 36 with it.
