@@ -372,6 +372,7 @@ One that is marked **open** is so in whole or in part, and is among the [known i
 - [A later split outlasts a restore if its whole parent has died](bugs/later-split-of-a-parent-that-died-whole.md)
 - [A fresh snapshot passes a launcher's look](bugs/a-fresh-snapshot-passes-a-launchers-look.md)
 - [A folder that comes back during a fresh run can be written to](bugs/a-folder-that-comes-back-is-written-to.md)
+- [An idle machine's new disk has a record but no vote](bugs/a-new-disk-has-a-record-but-no-vote.md)
 
 ### A rank's process
 
