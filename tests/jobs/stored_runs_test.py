@@ -1,12 +1,24 @@
-"""The checkpoints and named runs of version 1 go on from what they had confirmed, to the bits of a calm run."""
+"""The checkpoints and named runs of version 1 go on from what they had confirmed, to the bits of a calm run.
 
+STORED_BY names the release that wrote them.
+"""
+
+import os
 import re
 import shutil
 import sys
 
 from harness import GRIDCAST, SOURCE, JobTest, main, unsanitized
 
-STORED = SOURCE / "tests/jobs/stored/b901ad5f"
+RELEASE = os.environ.get("STORED_BY", "b901ad5f")
+STORED = SOURCE / "tests/jobs/stored" / RELEASE
+# The step that each folder has confirmed, as the release that wrote it finds.
+CONFIRMED = {
+    "b901ad5f": {"unnamed": 150, "shared": 150, "takeover": 350, "standby": 350, "at-checkpoint": 125, "stopped": 100},
+    "05d548f0": {"unnamed": 100, "shared": 150, "takeover": 350, "standby": 350, "at-checkpoint": 125, "stopped": 50},
+}[RELEASE]
+# Sealed records show that the test's disks are copies, which make no majority unasked while a disk is missing.
+WITHOUT_A_DISK = () if RELEASE == "b901ad5f" else ("--lost-disks",)
 STOPPED = 143
 
 
@@ -42,17 +54,17 @@ class AStoredOcean(JobTest):
         self.assertIn(news, output)
         self.assertNotIn("starting", output)
 
-    def assert_resumes(self, step: int) -> None:
-        self.assert_goes_on(step, "resume")
+    def assert_resumes(self, step: int, *flags: str) -> None:
+        self.assert_goes_on(step, "resume", *flags)
         self.assert_starts_nothing(0, "run sea has finished")
 
     def test_without_a_name_goes_on_after_a_power_cut(self) -> None:
         self.take("unnamed", 3)
-        self.assert_goes_on(150, "run", "--checkpoints", "disk")
+        self.assert_goes_on(CONFIRMED["unnamed"], "run", "--checkpoints", "disk")
 
     def test_without_a_name_goes_on_though_a_disk_is_lost(self) -> None:
         self.take("unnamed", 3, lost="disk-1")
-        self.assert_goes_on(150, "run", "--checkpoints", "disk")
+        self.assert_goes_on(CONFIRMED["unnamed"], "run", "--checkpoints", "disk", *WITHOUT_A_DISK)
 
     def test_that_was_only_created_begins(self) -> None:
         self.take("created", 3)
@@ -60,37 +72,37 @@ class AStoredOcean(JobTest):
 
     def test_resumes_from_a_shared_folder(self) -> None:
         self.take("shared", 3)
-        self.assert_resumes(150)
+        self.assert_resumes(CONFIRMED["shared"])
 
     def test_resumes_from_a_copy_of_its_shared_folder_on_every_machine(self) -> None:
         self.take("shared", 3)
         self.disks = [shutil.copytree(self.folder / "disk", self.folder / f"disk-{at}").name for at in range(3)]
-        self.assert_resumes(150)
+        self.assert_resumes(CONFIRMED["shared"])
         self.on_all("create", "--from-checkpoint")
         shutil.rmtree(self.folder / "disk-1")  # The copies have become three disks, so one may be lost.
         self.assert_resumes(600)
 
     def test_resumes_after_spares_took_over(self) -> None:
         self.take("takeover", 4, "--spares", 2)
-        self.assert_resumes(350)
+        self.assert_resumes(CONFIRMED["takeover"])
 
     def test_resumes_after_a_standby_took_over(self) -> None:
         self.take("standby", 3, standbys=1)
-        self.assert_resumes(350)
+        self.assert_resumes(CONFIRMED["standby"])
 
     def test_resumes_after_a_stop_at_a_checkpoint(self) -> None:
         self.take("at-checkpoint", 4, "--spares", 2)
-        self.assert_resumes(125)
+        self.assert_resumes(CONFIRMED["at-checkpoint"])
 
     def test_resumes_after_a_stop_at_a_checkpoint_though_a_disk_is_lost(self) -> None:
         self.take("at-checkpoint", 4, "--spares", 2, lost="disk-0")
-        self.assert_resumes(125)
+        self.assert_resumes(CONFIRMED["at-checkpoint"], *WITHOUT_A_DISK)
 
     def test_that_was_stopped_stays_so_until_it_is_created_again(self) -> None:
         self.take("stopped", 3)
         self.assert_starts_nothing(STOPPED, "run sea was stopped for good")
         self.on_all("create", "--from-checkpoint")
-        self.assert_resumes(100)
+        self.assert_resumes(CONFIRMED["stopped"])
 
     def test_that_has_finished_stays_so_and_keeps_its_last_checkpoint(self) -> None:
         self.take("finished", 3)
