@@ -12,7 +12,7 @@ An independent check of the operator's tools gave rank 0 a thousand ones, and th
 
 ## Cause
 
-What rank 0 has read is known only in the launchers' memory (`launch/standard_input.cpp`). The mark `reads-input` is empty, so any input passes for the old one.
+What rank 0 has read is known only in the launchers' memory (`launch/input/standard_input.cpp`). The mark `reads-input` is empty, so any input passes for the old one.
 A machine goes only by its own disk's mark, which a standby never writes, and the first host goes by none (`InputGiver::lacks_marked_input`).
 `open_afresh` compares only as many bytes as the file had at first, and not its size.
 

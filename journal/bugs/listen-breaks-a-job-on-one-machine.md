@@ -21,5 +21,5 @@ only some of the ports, and so does not notice that the others are taken. With a
 **Still open.** Near its limit on open files, a launcher holds only some of the ports that it has picked, so another job can take the rest. No fix was tried.
 `jobs.ListenOnOneMachine.all_its_ports_are_held_for_it_near_the_limit_on_open_files` is expected to fail.
 
-**Since mended.** The limit is for one table of descriptors, so reservations that do not fit go to threads with tables of their own (`launch/port_holder.hpp`).
+**Since mended.** The limit is for one table of descriptors, so reservations that do not fit go to threads with tables of their own (`launch/process/port_holder.hpp`).
 To park them unread in a local socket would count against the same limit for the whole user, and nodes need that to share memory.

@@ -7,7 +7,7 @@
 **Cause.** The input went only to a process that was started as rank 0. Each launcher noted the offset anew, and nothing kept a pipe's
 bytes. Bash gives `/dev/null` to a command with `&`.
 
-**Fix.** The launcher's process owns the input (`launch/standard_input.hpp`). It notes a file's offset once, and keeps what was read of
+**Fix.** The launcher's process owns the input (`launch/input/standard_input.hpp`). It notes a file's offset once, and keeps what was read of
 a pipe. A spare asks for the input in `join()`, once it has rank 0. Machines tell each other a checksum of what rank 0 has read, so one
 with another input refuses. An empty file in a named run's folder remembers through a power cut that there was any. The script passes its input on.
 

@@ -7,7 +7,7 @@ After a power cut, every `resume` exited with 2, found no record of the run, and
 
 ## Cause
 
-Ranks claim a new disk and write their parts and records to it. But a launcher writes the `named-` record only as it enters an attempt, or ends the run (`launch/run_disk.cpp`).
+Ranks claim a new disk and write their parts and records to it. But a launcher writes the `named-` record only as it enters an attempt, or ends the run (`launch/named/run_disk.cpp`).
 By reading, once all disks but one have been replaced, the loss of that one is enough.
 
 ## Fix

@@ -12,7 +12,7 @@ came back, or shared the file with others, emptied it too. So it was with `bench
 
 ## Fix
 
-Both are only appended to (`launch/log_file.hpp`). They are emptied when a new job's processes start, by a
+Both are only appended to (`launch/files/log_file.hpp`). They are emptied when a new job's processes start, by a
 launcher that finds no other's lock on the file.
 
 ## Test

@@ -12,7 +12,7 @@ interrupted the write.
 
 ## Fix
 
-Each file is written from a queue by a thread of its own (`launch/spool.hpp`), and that takes all that a
+Each file is written from a queue by a thread of its own (`launch/files/spool.hpp`), and that takes all that a
 launcher prints. Once 1 MiB is queued, the ranks' pipes are no longer read, so ranks wait. The command waits
 at its end until all is written. After `stop` or a signal it gives up on a reader that takes nothing for 3 s,
 and says so.

@@ -12,7 +12,7 @@ launcher had its own handlers, and between two the signal was fatal for a moment
 
 ## Fix
 
-The handlers belong to the process (`launch/warnings.hpp`). Every machine takes the signal as it takes `gridcast stop --at-checkpoint`,
+The handlers belong to the process (`launch/process/warnings.hpp`). Every machine takes the signal as it takes `gridcast stop --at-checkpoint`,
 and does not pass it on.
 
 ## Test

@@ -12,7 +12,7 @@ The last launcher's folder was kept until the next launcher was made, and a stan
 
 ## Fix
 
-Each folder names its process. `stop` waits for that process, follows it to its next folder, and asks again there (`launch/launcher_process.hpp`).
+Each folder names its process. `stop` waits for that process, follows it to its next folder, and asks again there (`launch/files/launcher_process.hpp`).
 A host that waits for a place lets its last launcher's folder go.
 
 That left a moment between two folders, in which `stop` and `status` found nothing, and a test had been changed to wait it out. Now a folder goes only once the next is whole,

@@ -10,7 +10,7 @@ build for each kind of machine, and never in a named run.
 the system's (`os/program_digest.hpp`). Launchers compare the file in their [identity](other-variables-get-into-a-job.md).
 
 Refusing alone would make each death after a rebuild cost the job. So a launcher holds the executable open, and restarts from that
-once the path leads elsewhere (`launch/held_program.hpp`). A named run's next attempt takes the file as it is then: with the first build
+once the path leads elsewhere (`launch/process/held_program.hpp`). A named run's next attempt takes the file as it is then: with the first build
 held for good, a rebooted machine and a survivor could never agree again.
 
 A machine whose nodes were all refused would have left the run waiting for ever, since only a machine's own nodes told it that the

@@ -10,7 +10,7 @@ Launchers looked each name up once. The replacement could call out but was never
 | --- | --- |
 | Put names in the address file, so that each call looks its name up | Not built. A reset link would wait for the name server, and stay down while that does. Every node beside a dead machine would ask five times a second. |
 | The replacement tells the others its address | Not built. A machine does not know how others reach it: its own name is often a loopback address. |
-| **Launchers look again, and nodes read the launcher's file again** | Chosen (`launch/host_watch.hpp`). Only a machine that is lost or was started again is looked up, once a second and off the launcher's thread. A failed lookup changes nothing. |
+| **Launchers look again, and nodes read the launcher's file again** | Chosen (`launch/cluster/host_watch.hpp`). Only a machine that is lost or was started again is looked up, once a second and off the launcher's thread. A failed lookup changes nothing. |
 
 The first version of the test replaced the machines against the direction in which nodes call, and then the old code kept just enough links.
 

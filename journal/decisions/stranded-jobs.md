@@ -13,7 +13,7 @@ nodes left the other waiting that long. `tests/launch/stranded_test.cpp` has the
 | The launcher counts deaths against the grid | Ends a job that lost its nodes one map at a time, and is well. |
 | It counts them against the maps in the state folders | Those may be stale, or on a full disk. |
 | It tells the survivors to end their incarnations | The documented loop then waits in `rejoin()` for two more minutes. |
-| **It asks the nodes, and ends the job only if all of them need a majority** | Chosen. `launch/majority_check.hpp` has the rule. |
+| **It asks the nodes, and ends the job only if all of them need a majority** | Chosen. `launch/process/majority_check.hpp` has the rule. |
 
 A job of two nodes now ends about 2.5 s after its start. Until some process has ended nothing is asked,
 and after that one node a machine is asked twice a second.

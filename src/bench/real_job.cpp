@@ -10,8 +10,8 @@
 #include "bench/results/core_history.hpp"
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
+#include "launch/files/spool.hpp"
 #include "launch/launcher.hpp"
-#include "launch/spool.hpp"
 #include "os/cores.hpp"
 #include "os/resource_usage.hpp"
 

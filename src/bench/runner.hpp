@@ -3,7 +3,7 @@
 #pragma once
 
 #include "bench/results/result_builder.hpp"
-#include "launch/random_faults.hpp"
+#include "launch/faults/random_faults.hpp"
 #include "observe/survey.hpp"
 
 namespace gridcast::bench {

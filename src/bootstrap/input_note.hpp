@@ -1,5 +1,5 @@
 // How a spare that is given rank 0 gets standard input. Its launcher announces that the job has
-// any, the process asks for it, and this note is the answer (launch/input_giver.hpp).
+// any, the process asks for it, and this note is the answer (launch/input/input_giver.hpp).
 #pragma once
 
 #include "bootstrap/mailbox.hpp"

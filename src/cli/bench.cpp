@@ -10,10 +10,10 @@
 #include "cli/commands.hpp"
 #include "cli/named_run.hpp"
 #include "cli/output_file.hpp"
-#include "launch/capacity.hpp"
+#include "launch/files/log_file.hpp"
 #include "launch/job_host.hpp"
-#include "launch/log_file.hpp"
-#include "launch/named_run.hpp"
+#include "launch/named/named_run.hpp"
+#include "launch/process/capacity.hpp"
 #include "os/cores.hpp"
 #include "os/read_text.hpp"
 

@@ -3,8 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "launch/faults/random_faults.hpp"
 #include "launch/job_spec.hpp"
-#include "launch/random_faults.hpp"
 
 namespace gridcast::cli {
 

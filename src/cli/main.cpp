@@ -7,8 +7,8 @@
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
 #include "config/settings.hpp"
-#include "launch/rerun.hpp"
-#include "launch/spool.hpp"
+#include "launch/cluster/rerun.hpp"
+#include "launch/files/spool.hpp"
 #include "os/standard_streams.hpp"
 
 namespace gridcast::cli {

@@ -9,11 +9,11 @@
 #include "cli/commands.hpp"
 #include "cli/job_options.hpp"
 #include "config/settings.hpp"
-#include "launch/attempt.hpp"
-#include "launch/end_letter.hpp"
-#include "launch/input_mark.hpp"
-#include "launch/rerun.hpp"
-#include "launch/spool.hpp"
+#include "launch/cluster/rerun.hpp"
+#include "launch/files/spool.hpp"
+#include "launch/input/input_mark.hpp"
+#include "launch/named/attempt.hpp"
+#include "launch/named/end_letter.hpp"
 
 namespace gridcast::cli {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "launch/rank_ends.hpp"
+#include "launch/process/rank_ends.hpp"
 
 namespace gridcast::cli {
 
@@ -22,7 +22,7 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
                      const launch::RankEnds& ends, bool has_finished, bool reports);
 int run_attempts(const std::function<int()>& run_one);
 
-// If the run has ended without some machines. See launch/end_letter.hpp.
+// If the run has ended without some machines. See launch/named/end_letter.hpp.
 void tell_those_away_of_end(const launch::NamedRun& named);
 
 }  // namespace gridcast::cli

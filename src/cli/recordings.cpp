@@ -6,7 +6,7 @@
 #include "bootstrap/mailbox.hpp"
 #include "cli/commands.hpp"
 #include "cli/output_file.hpp"
-#include "launch/job_locator.hpp"
+#include "launch/files/job_locator.hpp"
 #include "observe/story.hpp"
 #include "observe/trace.hpp"
 #include "observe/wording.hpp"

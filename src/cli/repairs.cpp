@@ -6,7 +6,7 @@
 #include "bootstrap/mailbox.hpp"
 #include "cli/commands.hpp"
 #include "cli/running_job.hpp"
-#include "launch/job_locator.hpp"
+#include "launch/files/job_locator.hpp"
 #include "observe/wording.hpp"
 
 namespace gridcast::cli {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "bootstrap/attempt_note.hpp"
-#include "launch/job_locator.hpp"
+#include "launch/files/job_locator.hpp"
 
 namespace gridcast::cli {
 

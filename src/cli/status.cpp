@@ -12,12 +12,12 @@
 #include "cli/job_options.hpp"
 #include "cli/running_job.hpp"
 #include "config/quantities.hpp"
-#include "launch/job_locator.hpp"
-#include "launch/launcher_process.hpp"
-#include "launch/retired_nodes.hpp"
-#include "launch/scratch.hpp"
-#include "launch/standby.hpp"
-#include "launch/way_back.hpp"
+#include "launch/cluster/standby.hpp"
+#include "launch/cluster/way_back.hpp"
+#include "launch/files/job_locator.hpp"
+#include "launch/files/launcher_process.hpp"
+#include "launch/files/scratch.hpp"
+#include "launch/process/retired_nodes.hpp"
 #include "observe/status_formats.hpp"
 
 namespace gridcast::cli {

@@ -5,11 +5,11 @@
 #include <algorithm>
 
 #include "config/starters.hpp"
-#include "launch/between_launchers.hpp"
-#include "launch/job_files.hpp"
-#include "launch/rerun.hpp"
-#include "launch/standby.hpp"
-#include "launch/warnings.hpp"
+#include "launch/cluster/rerun.hpp"
+#include "launch/cluster/standby.hpp"
+#include "launch/files/job_files.hpp"
+#include "launch/named/between_launchers.hpp"
+#include "launch/process/warnings.hpp"
 #include "os/unavailable.hpp"
 
 namespace gridcast::launch {

@@ -60,7 +60,7 @@ struct JobSpec {
   // That gains prompt lines, which was not measured and has no journal entry of its own. Off
   // because each takes a pseudo-terminal. Turn it on for a user's program, as `run` does.
   bool terminal_output = false;
-  // Whether the launcher may take over this process's standard streams (launch/spool.hpp).
+  // Whether the launcher may take over this process's standard streams (launch/files/spool.hpp).
   // That gains whole output behind a slow reader, and no speed was measured. Off because the
   // streams belong to whoever embeds a launcher, such as a test. Turn it on in a command, as ours
   // do. See journal/bugs/slow-reader-loses-output.md.

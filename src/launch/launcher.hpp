@@ -9,8 +9,8 @@
 #include "bootstrap/mailbox.hpp"
 #include "grid/movers.hpp"
 #include "grid/placement.hpp"
+#include "launch/faults/random_faults.hpp"
 #include "launch/job_spec.hpp"
-#include "launch/random_faults.hpp"
 #include "observe/wording.hpp"
 
 namespace gridcast::launch {

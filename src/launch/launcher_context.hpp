@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "launch/gossip_log.hpp"
-#include "launch/local_processes.hpp"
+#include "launch/cluster/gossip_log.hpp"
+#include "launch/process/local_processes.hpp"
 
 namespace gridcast::launch {
 

@@ -12,7 +12,7 @@
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
 #include "config/starters.hpp"
-#include "launch/hosts.hpp"
+#include "launch/cluster/hosts.hpp"
 #include "os/first_readings.hpp"
 #include "os/unavailable.hpp"
 

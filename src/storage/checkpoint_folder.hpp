@@ -47,7 +47,7 @@ struct PartId {
 
 class CheckpointFolder {
  public:
-  static constexpr std::string_view kReadsInput = "reads-input";  // See launch/input_mark.hpp.
+  static constexpr std::string_view kReadsInput = "reads-input";  // See launch's input_mark.hpp.
 
   explicit CheckpointFolder(std::filesystem::path path) : path_(std::move(path)) {}
   const std::filesystem::path& path() const { return path_; }

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "config/settings.hpp"
-#include "launch/fault.hpp"
+#include "launch/faults/fault.hpp"
 #include "workload/step.hpp"
 
 namespace gridcast::workload {

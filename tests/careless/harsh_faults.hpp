@@ -2,7 +2,7 @@
 // take the majority away, for a while or for good.
 #pragma once
 
-#include "launch/fault.hpp"
+#include "launch/faults/fault.hpp"
 #include "sim/random.hpp"
 
 namespace gridcast::careless {

@@ -1,4 +1,4 @@
-#include "launch/gossip_log.hpp"
+#include "launch/cluster/gossip_log.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-#include "launch/channel.hpp"
+#include "launch/cluster/channel.hpp"
 
 #include <gtest/gtest.h>
 #include <malloc.h>

@@ -1,11 +1,11 @@
-#include "launch/host_disk.hpp"
+#include "launch/named/host_disk.hpp"
 
 #include <gtest/gtest.h>
 
 #include <fstream>
 #include <thread>
 
-#include "launch/scratch.hpp"
+#include "launch/files/scratch.hpp"
 
 namespace gridcast::launch {
 namespace {

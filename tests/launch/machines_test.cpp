@@ -1,4 +1,4 @@
-#include "launch/hosts.hpp"
+#include "launch/cluster/hosts.hpp"
 #include "shell.hpp"
 
 namespace gridcast::launch {

@@ -1,4 +1,4 @@
-#include "launch/places.hpp"
+#include "launch/cluster/places.hpp"
 
 #include <gmock/gmock.h>
 

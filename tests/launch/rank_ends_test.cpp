@@ -1,4 +1,4 @@
-#include "launch/rank_ends.hpp"
+#include "launch/process/rank_ends.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "launch/seats.hpp"
+#include "launch/named/seats.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 // Jobs that lose their majority for good, and jobs that only seem to.
-#include "launch/majority_check.hpp"
+#include "launch/process/majority_check.hpp"
 #include "shell.hpp"
 
 namespace gridcast::launch {
