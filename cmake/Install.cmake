@@ -14,7 +14,7 @@ gridcast_pkg_config(gridcast "Collectives for meshes and tori"
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/gridcast)
 install(EXPORT gridcast NAMESPACE gridcast:: DESTINATION ${package_dir} FILE gridcastConfig.cmake)
-write_basic_package_version_file(gridcastConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(gridcastConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/gridcastConfigVersion.cmake DESTINATION ${package_dir})
 
 set(CPACK_GENERATOR DEB)

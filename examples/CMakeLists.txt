@@ -2,7 +2,7 @@
 if(CMAKE_SOURCE_DIR STREQUAL CMAKE_CURRENT_SOURCE_DIR)
   cmake_minimum_required(VERSION 3.22)
   project(gridcast_examples C CXX)
-  find_package(gridcast 0.1 REQUIRED)
+  find_package(gridcast 0.2 REQUIRED)
   if(TARGET gridcast::fortran)
     enable_language(Fortran)
   endif()

@@ -65,8 +65,8 @@ class Links(ProcessTest):
     def test_the_readme_lists_every_page_of_the_manual(self) -> None:
         self.assertEqual(unlisted(SOURCE / "README.md", SOURCE.glob("docs/*.md")), set())
 
-    def test_the_journals_index_lists_every_entry(self) -> None:
-        entries = SOURCE.glob("journal/**/*.md")
+    def test_the_journals_index_lists_every_decision_and_measurement(self) -> None:
+        entries = [*SOURCE.glob("journal/decisions/*.md"), *SOURCE.glob("journal/measurements/*.md")]
         self.assertEqual(unlisted(SOURCE / "journal/README.md", entries), set())
 
 

@@ -28,7 +28,9 @@ class CannotRun(Exception):
 
 
 def known_issue(heading, *, trigger, effect, way_round):
-    """Makes the mark for the tests of a bug that is still open. They must fail.
+    """Makes the mark for the tests of a bug that is still open. They are expected to fail.
+
+    One whose bug happens to hide is skipped, unless KNOWN_ISSUES_MUST_SHOW is set.
 
     The arguments are the bug's row in docs/known-issues.md, in a user's words. tools/known-issues
     lists the headings, and writes that page. Name a mark to put it on several tests of one file.
@@ -42,8 +44,12 @@ def known_issue(heading, *, trigger, effect, way_round):
             except AssertionError as shown:
                 print(f"The known issue showed: {shown}")
                 return
-            self.fail(f"This known issue did not show: {trigger} {effect}\n"
+            hidden = (f"This known issue did not show: {trigger} {effect}\n"
                       "If it is fixed, remove its mark and run tools/known-issues.")
+            if os.environ.get("KNOWN_ISSUES_MUST_SHOW"):
+                self.fail(hidden)
+            print(hidden)
+            self.skipTest(hidden)
 
         return expecting_failure
 

@@ -1,4 +1,7 @@
 """docs/known-issues.md lists exactly the bugs whose tests are expected to fail."""
+import os
+from unittest import SkipTest, mock
+
 from harness import SOURCE, CannotRun, JobTest, known_issue, main
 
 TOOL = SOURCE / "tools/known-issues"
@@ -26,12 +29,17 @@ class KnownIssues(JobTest):
         page = self.run_tool_on(f"class A:\n  @{MARK}\n  def test_a(self): pass\n")
         self.assertIn(ROW, page.split("## Delays")[1].split("##")[0])
 
-    def test_the_readme_has_a_short_line_for_each_mark_and_keeps_its_other_sections(self) -> None:
-        mark = MARK.replace("It rains.", "It [rains](sky.md). It pours.")
-        self.run_tool_on(f"@{mark}\ndef a(): pass\n")
+    def test_the_readme_lists_wrong_results_and_counts_the_rest(self) -> None:
+        wrong = MARK.replace("delay", "wrong result").replace("It rains.", "It [snows](sky.md). It blows.")
+        self.run_tool_on(f"@{wrong}\ndef a(): pass\n@{MARK}\ndef b(): pass\n")
         readme = (self.folder / "README.md").read_text()
-        self.assertRegex(readme, r"(?s)^# Before\n.*\n- It rains\. It is late\.\n\n## After\n$")
+        self.assertRegex(readme, r"(?s)^# Before\n.*\n- It snows\. It blows\. It is late\.\n.* 1 other.*\n## After\n$")
         self.assertNotIn("Mended", readme)
+        self.assertNotIn("It rains", readme)
+
+    def test_the_readme_says_so_if_no_wrong_result_is_known(self) -> None:
+        self.run_tool_on(f"@{MARK}\ndef a(): pass\n")
+        self.assertIn("No known bug gives a wrong result", (self.folder / "README.md").read_text())
 
     def test_tests_that_share_a_mark_make_one_row(self):
         page = self.run_tool_on(f"late = {MARK}\n@late\ndef a(): pass\n@late\ndef b(): pass\n")
@@ -54,7 +62,9 @@ class KnownIssues(JobTest):
             known_issue("delay", trigger="", effect="", way_round="")(test)(self)
 
         run_marked(lambda test: test.fail("the bug"))
-        with self.assertRaises(AssertionError):
+        with mock.patch.dict(os.environ, KNOWN_ISSUES_MUST_SHOW="1"), self.assertRaises(AssertionError):
+            run_marked(lambda test: None)
+        with mock.patch.dict(os.environ, KNOWN_ISSUES_MUST_SHOW=""), self.assertRaises(SkipTest):
             run_marked(lambda test: None)
 
         def not_set_up(_):
