@@ -107,7 +107,7 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
   const storage::AttemptId attempt{is_used ? found.newest_claim.number + 1 : 0, run};
   const storage::DiskName disk = folder.claim(run, attempt).disk;
   if (!is_used) folder.write_record({.run = run, .stamp = {attempt}, .disk_sets = {{disk}}}, disk);
-  if (is_used) launch::InputMark::write(named.folder, {.since = attempt.number});
+  if (is_used) launch::InputMark::write(folder.files(), {.since = attempt.number});
   folder.write_run_record({run, stamp_of(attempt, storage::RunState::open), named.command}, disk);
   fmt::print(
       "The run {} is recorded in {}. Now run this command on every machine, with `resume` in place "

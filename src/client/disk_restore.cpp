@@ -180,9 +180,9 @@ Request DiskSteps::survey(Loading& loading) {
   }
   return step("no record", [&] {
     if (mine.listing.newest_record != loading.newest) return Call();
-    throw std::runtime_error(
-        fmt::format("{} {}", CheckpointFolder(settings_.folder).file_of(loading.newest).string(),
-                    loading.flaw));
+    throw std::runtime_error(fmt::format(
+        "{} {}", (settings_.folder / CheckpointFolder::file_of(loading.newest)).string(),
+        loading.flaw));
   });
 }
 
@@ -276,8 +276,9 @@ Request DiskSteps::deliver_parts(Loading& loading) {
         if (!going.empty()) continue;
         going = on_disk([part = loading.part(rank)](const CheckpointFolder& folder) {
           auto [image, flaw] = attempted([&] { return folder.read_part(part); });
-          if (!image) throw std::runtime_error(folder.file_of(part).string() + " " + flaw);
-          return std::move(*image);
+          if (image) return std::move(*image);
+          throw std::runtime_error((folder.path() / CheckpointFolder::file_of(part)).string() +
+                                   " " + flaw);
         });
       }
       std::span<std::byte> coming;
@@ -312,9 +313,10 @@ Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
   if (has_failed(request)) return request;
   request = step("load", [&] {
     if (loading.own.empty()) {
-      throw std::runtime_error(fmt::format(
-          "{} {}. No other disk has it whole. Nothing was changed",
-          CheckpointFolder(settings_.folder).file_of(loading.part(self_)).string(), loading.flaw));
+      throw std::runtime_error(
+          fmt::format("{} {}. No other disk has it whole. Nothing was changed",
+                      (settings_.folder / CheckpointFolder::file_of(loading.part(self_))).string(),
+                      loading.flaw));
     }
     loading.found.clear();
     const base::Bytes own = std::exchange(loading.own, {});
@@ -372,8 +374,9 @@ Request DiskSteps::claim(Loading& loading) {
 
   if (!loading.record) {
     Request marked = step("founding", [&] {
-      on_disk(
-          [attempt](const CheckpointFolder& folder) { return folder.note_founding(attempt), 0; });
+      on_disk([run = next.run, attempt](const CheckpointFolder& folder) {
+        return folder.note_founding(run, attempt), 0;
+      });
       return Call();
     });
     if (has_failed(marked)) return marked;

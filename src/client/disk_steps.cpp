@@ -57,7 +57,7 @@ bool DiskSteps::has_lost_parts(Patience patience) {
   if (state_.late_look) return *state_.late_look;
   const auto are_lost = std::make_shared<bool>();
   begin(DiskPhase::writing,
-        [=, folder = CheckpointFolder(settings_.folder)] { *are_lost = look(folder); });
+        [=, path = settings_.folder] { *are_lost = look(CheckpointFolder(path)); });
   if (!state_.thread.wait(kLongestLook)) {
     state_.late_look = are_lost;
     return false;
@@ -147,8 +147,8 @@ void DiskSteps::give_up_phase() {
 // Only after a poll have all given up. A rank may have been alone in the call that was refused.
 void DiskSteps::remove_abandoned() {
   if (!state_.abandoned) return;
-  begin(DiskPhase::idle, [folder = CheckpointFolder(settings_.folder), stamp = *state_.abandoned] {
-    folder.remove_checkpoint(stamp);
+  begin(DiskPhase::idle, [path = settings_.folder, stamp = *state_.abandoned] {
+    CheckpointFolder(path).remove_checkpoint(stamp);
   });
   state_.abandoned.reset();
 }
@@ -162,8 +162,9 @@ void DiskSteps::write_if_due() {
   state_.has_waited_for_voters = false;
   if (state_.is_record_confirmed()) return write_parts();
   begin(DiskPhase::claiming,
-        [folder = CheckpointFolder(settings_.folder), run = state_.record->run, stamp = polled_,
-         disk = state_.disk] { *disk = folder.resolved().claim(run, stamp.attempt).names(); });
+        [path = settings_.folder, run = state_.record->run, stamp = polled_, disk = state_.disk] {
+          *disk = CheckpointFolder(path).claim(run, stamp.attempt).names();
+        });
 }
 
 void DiskSteps::write_parts() noexcept {
@@ -180,11 +181,11 @@ void DiskSteps::write_parts() noexcept {
   state_.has_unwritten_checkpoint = false;
   state_.last_write = os::clock_now();
   state_.writing = polled_;
-  begin(DiskPhase::writing, [given = CheckpointFolder(settings_.folder), record = *state_.record,
-                             stamp = polled_, own = store_.confirmed.own,
-                             copies = store_.confirmed.copies, parts = state_.parts,
-                             disk = state_.disk, on_progress = settings_.on_disk_progress] {
-    const CheckpointFolder folder = given.resolved();
+  begin(DiskPhase::writing, [path = settings_.folder, record = *state_.record, stamp = polled_,
+                             own = store_.confirmed.own, copies = store_.confirmed.copies,
+                             parts = state_.parts, disk = state_.disk,
+                             on_progress = settings_.on_disk_progress] {
+    const CheckpointFolder folder(path);
     const storage::Listing found = folder.claim(record.run, stamp.attempt);
     *disk = found.names();
     if (found.newest_record == storage::Stamp() || found.newest_record == record.stamp)
@@ -199,8 +200,8 @@ void DiskSteps::write_parts() noexcept {
 void DiskSteps::log_confirmation() const noexcept try {
   const std::optional<storage::Stamp>& checkpoint = state_.record->checkpoint;
   if (self_ != 0 || !checkpoint || !state_.is_complete) return;
-  std::string line =
-      CheckpointFolder(settings_.folder).folder_of(*checkpoint).string() + " is confirmed on disk";
+  std::string line = (settings_.folder / CheckpointFolder::folder_of(*checkpoint)).string() +
+                     " is confirmed on disk";
   if (checkpoint == state_.writing && state_.last_write) {
     const std::chrono::duration<double> age = os::clock_now() - *state_.last_write;
     line += fmt::format(", {:.1f} s after its writing began", age.count());

@@ -190,10 +190,11 @@ Request DiskSteps::step(const char* name, Spell spell) {
 // Returns `task(folder)`, or throws.
 template <class Task>
 auto DiskSteps::on_disk(Task task) {
-  const storage::CheckpointFolder folder(settings_.folder);
-  const auto result = std::make_shared<decltype(task(folder))>();
+  const auto result =
+      std::make_shared<std::invoke_result_t<Task, const storage::CheckpointFolder&>>();
   state_.timed_from = os::clock_now();
-  state_.thread.post([=] { *result = task(folder.resolved()); });
+  state_.thread.post(
+      [=, path = settings_.folder] { *result = task(storage::CheckpointFolder(path)); });
   check_thread(Patience::waits);
   state_.thread.require_success();
   return std::move(*result);

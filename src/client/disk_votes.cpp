@@ -188,9 +188,9 @@ void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet
   record.stamp = stamp;
   std::erase(record.disk_sets, disks);
   record.disk_sets.push_back(disks);
-  begin(DiskPhase::recording, [folder = CheckpointFolder(settings_.folder), record,
-                               disk = state_.disk->name, gather_votes = gathering_of_votes()] {
-    if (disk != 0) folder.resolved().write_record(record, disk);
+  begin(DiskPhase::recording, [path = settings_.folder, record, disk = state_.disk->name,
+                               gather_votes = gathering_of_votes()] {
+    if (disk != 0) CheckpointFolder(path).write_record(record, disk);
     gather_votes();
   });
 }
@@ -203,11 +203,10 @@ void DiskSteps::begin_removal() noexcept {
     last.confirmed = record;
     tell_idle = errand_task(std::move(last), any_will_do, {});
   }
-  begin(DiskPhase::idle,
-        [folder = CheckpointFolder(settings_.folder), record, self = self_, tell_idle] {
-          if (tell_idle) tell_idle();
-          folder.resolved().remove_all_before(record, self);
-        });
+  begin(DiskPhase::idle, [path = settings_.folder, record, self = self_, tell_idle] {
+    if (tell_idle) tell_idle();
+    CheckpointFolder(path).remove_all_before(record, self);
+  });
   state_.is_removing = true;
 }
 

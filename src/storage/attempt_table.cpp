@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "os/descriptor.hpp"
-#include "storage/stored_file.hpp"
 
 namespace gridcast::storage {
 namespace {
@@ -17,6 +16,7 @@ struct Row {
   std::uint64_t next_call = 0;
 };
 
+constexpr std::string_view kTable = "disk/attempts";
 constexpr int kTriesForLock = 100;
 constexpr auto kBetweenTries = std::chrono::milliseconds(10);
 
@@ -51,16 +51,19 @@ void try_to_lock(const os::Descriptor& table) {
 
 }  // namespace
 
+AttemptTable::AttemptTable(const OpenFolder& folder)
+    : folder_(folder), file_(folder.path_of(kTable)) {}
+
 AttemptTable::Newest AttemptTable::read() const {
-  const os::Descriptor table(::open(file_.c_str(), O_RDONLY | O_CLOEXEC));
+  const os::Descriptor table = folder_.open(kTable, O_RDONLY);
   return !table && errno == ENOENT ? Newest() : newest_in(table, file_);
 }
 
 void AttemptTable::note_claim(const AttemptId& attempt) const {
   // A copy of the folder that is made of hard links must not get this claim.
-  if (struct stat status{}; ::stat(file_.c_str(), &status) == 0 && status.st_nlink > 1)
-    ::unlink(file_.c_str());
-  const os::Descriptor table(::open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  if (const auto status = folder_.status(kTable); status && status->st_nlink > 1)
+    folder_.unlink(kTable);
+  const os::Descriptor table = folder_.open(kTable, O_RDWR | O_CREAT);
   const AttemptId before = newest_in(table, file_).claim;
   if (before >= attempt) return;
   try_to_lock(table);
@@ -69,12 +72,12 @@ void AttemptTable::note_claim(const AttemptId& attempt) const {
     require(::pwrite(table.get(), &row, sizeof row, row_of(attempt)) == sizeof row, file_);
   ::flock(table.get(), LOCK_UN);
   require(::fsync(table.get()) == 0, file_);
-  if (before == AttemptId()) sync_folder(file_.parent_path());
+  if (before == AttemptId()) folder_.sync(OpenFolder::Name(kTable).parent_path());
 }
 
 // To close the file sends it to the server. After a power cut the record's own name serves.
 void AttemptTable::note_record(const Stamp& record) const {
-  const os::Descriptor table(::open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  const os::Descriptor table = folder_.open(kTable, O_RDWR | O_CREAT);
   const Newest newest = newest_in(table, file_);
   if (newest.claim != record.attempt || newest.record >= record) return;
   const std::uint64_t next_call = record.call + 1;

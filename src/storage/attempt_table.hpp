@@ -6,8 +6,7 @@
 // row, unless two have one number. The greater nonce then takes it.
 #pragma once
 
-#include <filesystem>
-
+#include "storage/open_folder.hpp"
 #include "storage/record.hpp"
 
 namespace gridcast::storage {
@@ -20,14 +19,15 @@ class AttemptTable {
     Stamp record;  // Only a hint: the table has no checksum.
   };
 
-  explicit AttemptTable(std::filesystem::path file) : file_(std::move(file)) {}
+  explicit AttemptTable(const OpenFolder& folder);
 
   Newest read() const;  // A file that is missing is empty.
   void note_claim(const AttemptId& attempt) const;
   void note_record(const Stamp& record) const;
 
  private:
-  std::filesystem::path file_;
+  const OpenFolder& folder_;
+  std::filesystem::path file_;  // For messages.
 };
 
 }  // namespace gridcast::storage

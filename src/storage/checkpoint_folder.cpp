@@ -18,9 +18,9 @@ namespace gridcast::storage {
 namespace {
 
 namespace fs = std::filesystem;
+using Name = OpenFolder::Name;
 
 constexpr std::string_view kDisk = "disk";
-constexpr std::string_view kTable = "disk/attempts";
 constexpr std::string_view kCopyOf = "copy-of-";
 constexpr std::string_view kFounding = ".founding";
 constexpr std::string_view kRun = "run-";
@@ -75,22 +75,9 @@ std::optional<Stamp> stamp_in(std::string_view name, std::string_view kind) {
   return is_ours ? std::optional(stamp) : std::nullopt;
 }
 
-std::vector<std::string> names_in(const fs::path& folder) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error))
-    names.push_back(entry->path().filename());
-  if (error && error != std::errc::no_such_file_or_directory)
-    throw std::system_error(error, "cannot read " + folder.string());
-  // NFS may give a name twice while the folder changes.
-  std::ranges::sort(names);
-  names.erase(std::ranges::unique(names).begin(), names.end());
-  return names;
-}
-
 // On NFS, one that another machine has just removed is stale.
-std::vector<std::string> names_in_checkpoint(const fs::path& folder) try {
-  return names_in(folder);
+std::vector<std::string> names_in_checkpoint(const OpenFolder& files, const Name& folder) try {
+  return files.names_in(folder);
 } catch (const std::system_error& error) {
   if (error.code().value() != ESTALE) throw;
   return {};
@@ -106,60 +93,63 @@ std::set<DiskName> voters_among(const std::vector<std::string>& names, std::stri
   return voters;
 }
 
+// Passes on that a call of OpenFolder has worked, or throws.
+void require_written(bool has_worked, const OpenFolder& files, const Name& file) {
+  if (has_worked) return;
+  const std::error_code error(errno, std::generic_category());
+  throw std::system_error(error, "cannot write " + files.path_of(file).string());
+}
+
 // Only its name counts, so no damage to its contents can.
-os::Descriptor make_empty_file(const fs::path& file) {
-  return os::Descriptor(os::checked(::open(file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666),
-                                    ("cannot write " + file.string()).c_str()));
+os::Descriptor make_empty_file(const OpenFolder& files, const Name& file) {
+  os::Descriptor made = files.open(file, O_RDONLY | O_CREAT);
+  require_written(static_cast<bool>(made), files, file);
+  return made;
 }
 
 // A folder's sync need not cover a new file in it. Claims are also in the table, and the run's name
 // in its records, but nothing repeats a disk's names.
-void make_name(const fs::path& file) {
-  os::checked(::fsync(make_empty_file(file).get()), ("cannot write " + file.string()).c_str());
+void make_name(const OpenFolder& files, const Name& file) {
+  require_written(::fsync(make_empty_file(files, file).get()) == 0, files, file);
+}
+
+void remove_name(const OpenFolder& files, const Name& file) {
+  require_written(files.unlink(file) || errno == ENOENT, files, file);
 }
 
 // Thousands of ranks may share the file, and one is enough.
-void touch(const fs::path& file) {
-  struct stat status {};
-  if (::stat(file.c_str(), &status) == 0 && status.st_mtime != std::time(nullptr))
-    ::utimensat(AT_FDCWD, file.c_str(), nullptr, 0);
-}
-
-void make_folder(const fs::path& folder) {
-  std::error_code error;
-  fs::create_directories(folder, error);
-  if (error) throw std::system_error(error, "cannot make " + folder.string());
+void touch(const OpenFolder& files, const Name& file) {
+  const std::optional<struct stat> status = files.status(file);
+  if (status && status->st_mtime != std::time(nullptr)) files.touch(file);
 }
 
 // No folder can be renamed onto one that holds anything, so of ranks that race, one gives the name.
-void propose_name(const fs::path& folder, DiskName name) {
-  const fs::path draft = folder.parent_path() / temporary_name({});
-  make_folder(draft);
-  make_name(draft / fmt::format("{:016x}", name));
-  sync_folder(draft);
-  std::error_code error;
-  fs::rename(draft, folder, error);
-  if (error) fs::remove_all(draft, error);
+void propose_name(const OpenFolder& files, const Name& folder, DiskName name) {
+  const Name draft = temporary_name({});
+  files.make_folder(draft);
+  make_name(files, draft / fmt::format("{:016x}", name));
+  files.sync(draft);
+  if (!files.rename(draft, folder)) files.remove_all(draft);
 }
 
 template <class Read>
-auto file_or_its_copy(fs::path file, Read read) {
+auto file_or_its_copy(const OpenFolder& files, Name file, Read read) {
   std::string flaw;
   try {
-    return read(read_stored_file(file));
+    return read(read_stored_file(files, file));
   } catch (const std::runtime_error& error) {
     flaw = error.what();
   }
   try {
-    return read(read_stored_file(file += kCopy));
+    return read(read_stored_file(files, file += kCopy));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}, and its copy {}", flaw, error.what()));
   }
 }
 
 template <class Record>
-Record read_stamped(const fs::path& name, const Stamp& stamp) {
-  return file_or_its_copy(name, [&](const StoredFile& file) {
+Record read_stamped(const OpenFolder& files, std::string_view kind, const Stamp& stamp) {
+  return file_or_its_copy(files, name_of(kind, stamp), [&](const StoredFile& file) {
     const std::optional<Record> record = base::decode<Record>(file.header);
     if (!record || record->stamp != stamp) throw std::runtime_error("is another file");
     return *record;
@@ -170,11 +160,9 @@ Record read_stamped(const fs::path& name, const Stamp& stamp) {
 Stamp after_all_of(const AttemptId& attempt) { return {attempt, UINT64_MAX}; }
 
 // Of all the ranks that share a disk, the one whose renaming succeeds does the work.
-void remove(const fs::path& entry, const Stamp& now) {
-  const fs::path doomed = entry.parent_path() / temporary_name(now);
-  std::error_code error;
-  fs::rename(entry, doomed, error);
-  if (!error) fs::remove_all(doomed, error);
+void remove(const OpenFolder& files, const Name& entry, const Stamp& now) {
+  const Name doomed = temporary_name(now);
+  if (files.rename(entry, doomed)) files.remove_all(doomed);
 }
 
 }  // namespace
@@ -185,23 +173,14 @@ std::uint64_t random_name() {
   return name;
 }
 
-CheckpointFolder CheckpointFolder::resolved() const {
-  std::error_code error;
-  fs::path real = fs::weakly_canonical(path_, error);
-  if (error) throw std::system_error(error, "cannot read " + path_.string());
-  return CheckpointFolder(std::move(real));
+Name CheckpointFolder::file_of(const Stamp& record) { return name_of(kRecord, record); }
+
+Name CheckpointFolder::folder_of(const Stamp& checkpoint) {
+  return name_of(kCheckpoint, checkpoint);
 }
 
-fs::path CheckpointFolder::file_of(const Stamp& record) const {
-  return path_ / name_of(kRecord, record);
-}
-
-fs::path CheckpointFolder::folder_of(const Stamp& checkpoint) const {
-  return path_ / name_of(kCheckpoint, checkpoint);
-}
-
-fs::path CheckpointFolder::file_of(const PartId& part) const {
-  return folder_of(part.checkpoint) / fmt::format("{}{}", kPart, part.rank);
+Name CheckpointFolder::file_of(const PartId& part, bool is_copy) {
+  return folder_of(part.checkpoint) / fmt::format("{}{}{}", kPart, part.rank, is_copy ? kCopy : "");
 }
 
 void Listing::add_to(Votes& votes) const {
@@ -215,16 +194,16 @@ void Listing::add_to(Votes& votes) const {
 
 Listing CheckpointFolder::list() const {
   Listing found;
-  for (const std::string& name : names_in(path_ / kDisk)) {
+  for (const std::string& name : files_.names_in(kDisk)) {
     found.disk = std::max(found.disk, hexadecimal_in(name, ""));
     found.copy_of = std::max(found.copy_of, hexadecimal_in(name, kCopyOf));
     found.merged += hexadecimal_in(name, kCopyOf);
   }
   found.merged -= found.copy_of;
-  for (const std::string& name : names_in(path_)) {
+  for (const std::string& name : files_.names_in()) {
     const std::uint64_t run = hexadecimal_in(name, kRun);
     if (run != 0 && std::exchange(found.run, run) != 0)
-      throw std::runtime_error(path_.string() + " holds the files of two runs");
+      throw std::runtime_error(path().string() + " holds the files of two runs");
     found.newest_claim =
         std::max(found.newest_claim, stamp_in(name, kClaim).value_or(Stamp()).attempt);
     found.newest_record = std::max(found.newest_record, stamp_in(name, kRecord).value_or(Stamp()));
@@ -234,9 +213,9 @@ Listing CheckpointFolder::list() const {
     found.newest_run_record =
         std::max(found.newest_run_record, stamp_in(name, kRunRecord).value_or(Stamp()));
   }
-  const AttemptTable::Newest told = AttemptTable(path_ / kTable).read();
+  const AttemptTable::Newest told = AttemptTable(files_).read();
   found.newest_claim = std::max(found.newest_claim, told.claim);
-  if (told.record > found.newest_record && fs::exists(file_of(told.record)))
+  if (told.record > found.newest_record && files_.has(file_of(told.record)))
     found.newest_record = told.record;
   return found;
 }
@@ -250,7 +229,7 @@ Listing CheckpointFolder::examine() const {
 // It may have been copied into a folder that had a name already, or have taken one of its own
 // since. It has several originals only if their folders were merged.
 std::set<DiskName> CheckpointFolder::originals_by(const DiskRecord& record) const {
-  const auto names = names_in(path_ / kDisk);
+  const auto names = files_.names_in(kDisk);
   for (auto set = record.disk_sets.rbegin(); set != record.disk_sets.rend(); ++set) {
     std::set<DiskName> own = voters_among(names, "", *set);
     std::set<DiskName> former = voters_among(names, kCopyOf, *set);
@@ -268,7 +247,8 @@ CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& foun
   if (found.newest_record == Stamp()) return {};
   StoredFile file;
   try {
-    file = file_or_its_copy(file_of(found.newest_record), [](StoredFile read) { return read; });
+    file = file_or_its_copy(files_, file_of(found.newest_record),
+                            [](StoredFile read) { return read; });
   } catch (const std::runtime_error&) {
     return {};  // Whoever needs the record is told why it cannot be read.
   }
@@ -301,11 +281,11 @@ CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& foun
 DiskName CheckpointFolder::name_for_copy(const Stamp& record, std::uint64_t origin,
                                          const AttemptId& attempt) const {
   const auto agree_on = [&](const std::string& folder, DiskName proposed) {
-    if (names_in(path_ / folder).empty()) propose_name(path_ / folder, proposed);
-    for (const std::string& name : names_in(path_ / folder)) {
+    if (files_.names_in(folder).empty()) propose_name(files_, folder, proposed);
+    for (const std::string& name : files_.names_in(folder)) {
       if (const DiskName agreed = hexadecimal_in(name, ""); agreed != 0) return agreed;
     }
-    throw std::runtime_error("cannot give a name to the copy in " + path_.string());
+    throw std::runtime_error("cannot give a name to the copy in " + path().string());
   };
   const DiskName drawn = agree_on(temporary_name(record, origin), random_name());
   return agree_on(temporary_name(after_all_of(attempt), 1), drawn);
@@ -313,32 +293,32 @@ DiskName CheckpointFolder::name_for_copy(const Stamp& record, std::uint64_t orig
 
 // The folder answers for the original at every step.
 void CheckpointFolder::rename_disk(const std::set<DiskName>& originals, DiskName own) const {
-  const fs::path disk = path_ / kDisk;
+  const Name disk = kDisk;
   std::set kept = {fmt::format("{:016x}", own)};
   for (const DiskName original : originals) kept.insert(copy_mark(original));
-  for (const std::string& name : kept) make_name(disk / name);
-  sync_folder(disk);
+  for (const std::string& name : kept) make_name(files_, disk / name);
+  files_.sync(disk);
   for (const std::string_view kind : {kCopyOf, std::string_view()}) {
-    for (const std::string& name : names_in(disk)) {
-      if (!kept.contains(name) && hexadecimal_in(name, kind) != 0) fs::remove(disk / name);
+    for (const std::string& name : files_.names_in(disk)) {
+      if (!kept.contains(name) && hexadecimal_in(name, kind) != 0) remove_name(files_, disk / name);
     }
   }
-  sync_folder(disk);
+  files_.sync(disk);
 }
 
 DiskRecord CheckpointFolder::read_record(const Stamp& stamp) const {
-  return read_stamped<DiskRecord>(file_of(stamp), stamp);
+  return read_stamped<DiskRecord>(files_, kRecord, stamp);
 }
 
 RunRecord CheckpointFolder::read_run_record(const Stamp& stamp) const {
-  auto record = read_stamped<RunRecord>(path_ / name_of(kRunRecord, stamp), stamp);
+  auto record = read_stamped<RunRecord>(files_, kRunRecord, stamp);
   if (stamp.call > static_cast<std::uint64_t>(RunState::finished))
     throw std::runtime_error("tells of a state that needs a later release");
   return record;
 }
 
 base::Bytes CheckpointFolder::read_part(const PartId& part) const {
-  return file_or_its_copy(file_of(part), [&](StoredFile file) {
+  return file_or_its_copy(files_, file_of(part), [&](StoredFile file) {
     if (base::decode<PartId>(file.header) != part || file.body.empty())
       throw std::runtime_error("is of another rank or checkpoint");
     return std::move(file.body);
@@ -346,12 +326,12 @@ base::Bytes CheckpointFolder::read_part(const PartId& part) const {
 }
 
 bool CheckpointFolder::has_part(const PartId& part, bool is_copy) const {
-  return fs::exists(file_of(part) += is_copy ? kCopy : "");
+  return files_.has(file_of(part, is_copy));
 }
 
 std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) const {
   std::set<std::uint64_t> ranks;
-  for (std::string_view name : names_in_checkpoint(folder_of(checkpoint))) {
+  for (std::string_view name : names_in_checkpoint(files_, folder_of(checkpoint))) {
     if (std::uint64_t rank = 0; take(name, kPart, rank, 10)) ranks.insert(rank);
   }
   return ranks;
@@ -359,7 +339,7 @@ std::set<std::uint64_t> CheckpointFolder::ranks_in(const Stamp& checkpoint) cons
 
 PartList CheckpointFolder::list_parts() const {
   PartList parts;
-  for (const std::string& name : names_in(path_)) {
+  for (const std::string& name : files_.names_in()) {
     try {
       if (const auto stamp = stamp_in(name, kCheckpoint)) parts.add(*stamp, ranks_in(*stamp));
     } catch (const std::system_error&) {
@@ -371,35 +351,39 @@ PartList CheckpointFolder::list_parts() const {
 
 // NFS asks its server when a file is opened, and may answer a mere stat() from its cache.
 std::int64_t CheckpointFolder::time_of_claim(const AttemptId& attempt) const {
-  const os::Descriptor claim(
-      ::open((path_ / name_of(kClaim, {attempt})).c_str(), O_RDONLY | O_CLOEXEC));
+  const os::Descriptor claim = files_.open(name_of(kClaim, {attempt}), O_RDONLY);
   struct stat status {};
   return claim && ::fstat(claim.get(), &status) == 0 ? status.st_mtime : 0;
 }
 
 void CheckpointFolder::make_disk() const {
-  make_folder(path_);
-  for (fs::path above = fs::canonical(path_); above.has_relative_path();) {
+  for (fs::path above = fs::canonical(path()); above.has_relative_path();) {
     above = above.parent_path();
     if (::access(above.c_str(), R_OK | W_OK) != 0) break;  // We made nothing there.
-    sync_folder(above);
+    OpenFolder(above).sync();
   }
-  propose_name(path_ / kDisk, random_name());
+  propose_name(files_, kDisk, random_name());
+}
+
+Listing CheckpointFolder::require_run(std::uint64_t run) const {
+  const Listing found = list();
+  if (found.run != 0 && found.run != run)
+    throw std::runtime_error(path().string() + " now holds another run, which is left as it is");
+  return found;
 }
 
 Listing CheckpointFolder::require_newest(std::uint64_t run, const AttemptId& attempt) const {
-  const Listing found = list();
-  if (found.run != 0 && found.run != run)
-    throw std::runtime_error(path_.string() + " now holds another run, which is left as it is");
+  const Listing found = require_run(run);
   if (found.newest_claim > attempt) {
     throw std::runtime_error(
         fmt::format("a newer job has claimed {} as attempt {}, so this one, attempt {}, must end",
-                    path_.string(), found.newest_claim.number, attempt.number));
+                    path().string(), found.newest_claim.number, attempt.number));
   }
   return found;
 }
 
 Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) const {
+  files_.make();
   const Listing before = require_newest(run, attempt);
   if (before.disk == 0) make_disk();
   Listing examined = before;
@@ -408,59 +392,58 @@ Listing CheckpointFolder::claim(std::uint64_t run, const AttemptId& attempt) con
     if (examined.is_copy)
       rename_disk(copy.originals, name_for_copy(before.newest_record, copy.origin, attempt));
   }
-  if (before.run == 0) make_empty_file(path_ / fmt::format("{}{:016x}", kRun, run));
-  if (const fs::path claim = path_ / name_of(kClaim, {attempt}); !fs::exists(claim))
-    make_empty_file(claim);
-  sync_folder(path_);
-  AttemptTable(path_ / kTable).note_claim(attempt);
+  if (before.run == 0) make_empty_file(files_, fmt::format("{}{:016x}", kRun, run));
+  if (const Name claim = name_of(kClaim, {attempt}); !files_.has(claim))
+    make_empty_file(files_, claim);
+  files_.sync();
+  AttemptTable(files_).note_claim(attempt);
   Listing found = require_newest(run, attempt);
   found.is_copy = examined.is_copy;
   if (found.disk == 0)
-    throw std::runtime_error((path_ / kDisk).string() + " does not hold a disk's name: remove it");
+    throw std::runtime_error(files_.path_of(kDisk).string() +
+                             " does not hold a disk's name: remove it");
   return found;
 }
 
-void CheckpointFolder::note_founding(const AttemptId& attempt) const {
-  make_folder(path_);
-  make_empty_file(path_ / name_of(kTemporary, {attempt}) += kFounding);
-  sync_folder(path_);
+void CheckpointFolder::note_founding(std::uint64_t run, const AttemptId& attempt) const {
+  files_.make();
+  require_run(run);
+  make_empty_file(files_, name_of(kTemporary, {attempt}) += kFounding);
+  files_.sync();
 }
 
 void CheckpointFolder::write_part(const PartId& part, bool is_copy,
                                   std::span<const std::byte> image,
                                   const OnProgress& on_progress) const {
-  fs::path file = file_of(part);
-  if (is_copy) file += kCopy;
-  make_folder(file.parent_path());
-  write_stored_file(file, base::encode(part), image, on_progress);
-  sync_folder(file.parent_path());
-  sync_folder(path_);
+  files_.make_folder(folder_of(part.checkpoint));
+  write_stored_file(files_, file_of(part, is_copy), base::encode(part), image, on_progress);
+  files_.sync(folder_of(part.checkpoint));
+  files_.sync();
 }
 
 void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, const Stamp& stamp,
                                    std::span<const std::byte> header, DiskName disk) const {
   const auto require_right = [&] {
     if (require_newest(run, stamp.attempt).disk != disk)
-      throw std::runtime_error(path_.string() + " was emptied or replaced during a save");
+      throw std::runtime_error(path().string() + " was emptied or replaced during a save");
   };
   for (const std::string_view ending : {std::string_view(), kCopy}) {
     require_right();
-    const fs::path file = path_ / name_of(kind, stamp) += ending;
-    if (fs::exists(file)) continue;  // By a rank that shares the disk.
-    const fs::path draft =
-        path_ / temporary_name(kind == kRecord ? stamp : after_all_of(stamp.attempt));
+    const Name file = name_of(kind, stamp) += ending;
+    if (files_.has(file)) continue;  // By a rank that shares the disk.
+    const Name draft = temporary_name(kind == kRecord ? stamp : after_all_of(stamp.attempt));
     try {
-      write_sealed_file(draft, header);
-      fs::rename(draft, file);
+      write_sealed_file(files_, draft, header);
+      require_written(files_.rename(draft, file), files_, file);
     } catch (const std::system_error&) {
-      ::unlink(draft.c_str());  // It may be tried again for days.
+      files_.unlink(draft);  // It may be tried again for days.
       // Another rank may have written it and tidied up. And NFS may deny a renaming that it has
       // done.
-      if (::access(file.c_str(), F_OK) != 0) throw;
+      if (!files_.status(file)) throw;
     }
   }
-  if (kind == kRecord) AttemptTable(path_ / kTable).note_record(stamp);
-  sync_folder(path_);
+  if (kind == kRecord) AttemptTable(files_).note_record(stamp);
+  files_.sync();
   require_right();
 }
 
@@ -470,43 +453,40 @@ void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) con
 }
 
 void CheckpointFolder::write_record_if_missing(const DiskRecord& record, DiskName disk) const {
-  if (!fs::exists(file_of(record.stamp).concat(kCopy))) write_record(record, disk);
+  if (!files_.has(file_of(record.stamp).concat(kCopy))) write_record(record, disk);
 }
 
 void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) const {
   write_twice(kRunRecord, record.run, record.stamp, base::encode(record), disk);
-  for (const std::string& name : names_in(path_)) {
+  for (const std::string& name : files_.names_in()) {
     for (const std::string_view kind : {kRunRecord, kProvisional}) {
-      if (stamp_in(name, kind).value_or(record.stamp) < record.stamp)
-        ::unlink((path_ / name).c_str());
+      if (stamp_in(name, kind).value_or(record.stamp) < record.stamp) files_.unlink(name);
     }
   }
 }
 
 bool CheckpointFolder::is_provisional(const Stamp& run_record) const {
-  return fs::exists(path_ / name_of(kProvisional, run_record));
+  return files_.has(name_of(kProvisional, run_record));
 }
 
 void CheckpointFolder::set_provisional(const Stamp& run_record, bool is_so) const {
-  const fs::path mark = path_ / name_of(kProvisional, run_record);
-  const fs::path record = path_ / name_of(kRunRecord, run_record);
+  const Name mark = name_of(kProvisional, run_record);
   if (!is_so) {
-    fs::remove(mark);
-  } else if (::access(record.c_str(), F_OK) != 0) {  // Another machine may share the folder.
-    make_name(mark);
+    remove_name(files_, mark);
+  } else if (!files_.status(name_of(kRunRecord, run_record))) {  // Another may share the folder.
+    make_name(files_, mark);
   }
-  sync_folder(path_);
+  files_.sync();
 }
 
 std::uintmax_t CheckpointFolder::room_for_next_checkpoint(const OnProgress& on_progress) const {
   std::uintmax_t largest = 0;
   std::uintmax_t all = 0;
-  for (const std::string& name : names_in(path_)) {
+  for (const std::string& name : files_.names_in()) {
     if (!stamp_in(name, kCheckpoint)) continue;
     std::uintmax_t size = 0;
-    for (const std::string& part : names_in_checkpoint(path_ / name)) {
-      struct stat status {};
-      if (::stat((path_ / name / part).c_str(), &status) == 0) size += status.st_blocks * 512;
+    for (const std::string& part : names_in_checkpoint(files_, name)) {
+      if (const auto status = files_.status(Name(name) / part)) size += status->st_blocks * 512;
       if (on_progress) on_progress();
     }
     largest = std::max(largest, size);
@@ -516,25 +496,26 @@ std::uintmax_t CheckpointFolder::room_for_next_checkpoint(const OnProgress& on_p
 }
 
 void CheckpointFolder::prove_writable() const {
+  files_.make();
   const Listing found = list();
   if (found.disk == 0) make_disk();
-  const fs::path draft = path_ / temporary_name(after_all_of(found.newest_claim));
+  const Name draft = temporary_name(after_all_of(found.newest_claim));
   try {
-    write_stored_file(draft, {}, {});
+    write_stored_file(files_, draft, {}, {});
   } catch (const std::system_error& error) {
-    ::unlink(draft.c_str());
-    throw std::system_error(error.code(), "cannot write in " + path_.string());
+    files_.unlink(draft);
+    throw std::system_error(error.code(), "cannot write in " + path().string());
   }
-  ::unlink(draft.c_str());
+  files_.unlink(draft);
 }
 
 void CheckpointFolder::touch_lasting_files() const {
-  for (const std::string& name : names_in(path_ / kDisk)) touch(path_ / kDisk / name);
-  for (const std::string& name : names_in(path_)) {
+  for (const std::string& name : files_.names_in(kDisk)) touch(files_, Name(kDisk) / name);
+  for (const std::string& name : files_.names_in()) {
     if (name == kDisk || name.starts_with(kReadsInput) || hexadecimal_in(name, kRun) != 0 ||
         stamp_in(name, kClaim) || stamp_in(name, kRunRecord) || stamp_in(name, kRecord) ||
         stamp_in(name, kProvisional)) {
-      touch(path_ / name);
+      touch(files_, name);
     }
   }
 }
@@ -548,11 +529,11 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
     return found.names().place_in(set) == found.disk;
   };
   if (found.copy_of != 0 && std::ranges::all_of(confirmed.disk_sets, has_own_name)) {
-    for (const std::string& name : names_in(path_ / kDisk)) {
-      if (hexadecimal_in(name, kCopyOf) != 0) ::unlink((path_ / kDisk / name).c_str());
+    for (const std::string& name : files_.names_in(kDisk)) {
+      if (hexadecimal_in(name, kCopyOf) != 0) files_.unlink(Name(kDisk) / name);
     }
   }
-  for (const std::string& name : names_in(path_)) {
+  for (const std::string& name : files_.names_in()) {
     for (const std::string_view kind : {kClaim, kRecord, kCheckpoint, kTemporary}) {
       const std::optional<Stamp> stamp = stamp_in(name, kind);
       const Stamp first_kept = kind == kClaim ? Stamp{confirmed.stamp.attempt} : confirmed.stamp;
@@ -560,28 +541,27 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
       if (kind == kCheckpoint) {
         if (stamp == confirmed.checkpoint) continue;
         // Large files are slow to remove, so all ranks help.
-        fs::path part = file_of(PartId{confirmed.run, *stamp, own_rank});
-        ::unlink(part.c_str());
-        ::unlink((part += kCopy).c_str());
+        for (const bool is_copy : {false, true})
+          files_.unlink(file_of(PartId{confirmed.run, *stamp, own_rank}, is_copy));
       }
-      remove(path_ / name, confirmed.stamp);
+      remove(files_, name, confirmed.stamp);
     }
   }
 }
 
 void CheckpointFolder::make_room_for(const Stamp& next, const DiskRecord& confirmed) const {
-  for (const std::string& name : names_in(path_)) {
+  for (const std::string& name : files_.names_in()) {
     const std::optional<Stamp> checkpoint = stamp_in(name, kCheckpoint);
     if (checkpoint && checkpoint == confirmed.checkpoint) continue;
     // A death in a removal leaves the rest of a checkpoint under a temporary name. One with no
     // stamp is of a rank that is naming the disk.
     const std::optional<Stamp> stamp = checkpoint ? checkpoint : stamp_in(name, kTemporary);
-    if (stamp > Stamp() && stamp < next) remove(path_ / name, next);
+    if (stamp > Stamp() && stamp < next) remove(files_, name, next);
   }
 }
 
 void CheckpointFolder::remove_checkpoint(const Stamp& never_recorded) const {
-  remove(path_ / name_of(kCheckpoint, never_recorded), never_recorded);
+  remove(files_, folder_of(never_recorded), never_recorded);
 }
 
 }  // namespace gridcast::storage

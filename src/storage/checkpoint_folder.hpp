@@ -1,6 +1,9 @@
 // One disk's folder of a run, whose names docs/checkpoint-format.md lists. Any number of ranks, of
 // any attempts, may be using it at once, and none takes a lock. client/disk_steps.hpp says in which
 // order they do. All of these may block, and throw std::runtime_error.
+//
+// Each task of a disk's thread makes one for itself. So all that the task checks and changes is in
+// one folder (open_folder.hpp), and the task checks that this holds its run before any change.
 #pragma once
 
 #include <filesystem>
@@ -49,19 +52,20 @@ class CheckpointFolder {
  public:
   static constexpr std::string_view kReadsInput = "reads-input";  // See launch's input_mark.hpp.
 
-  explicit CheckpointFolder(std::filesystem::path path) : path_(std::move(path)) {}
-  const std::filesystem::path& path() const { return path_; }
-  // The folder to which the path leads now, wherever its links lead later. Whatever checks a folder
-  // and then changes it does both through one of these. It may block.
-  CheckpointFolder resolved() const;
-  std::filesystem::path file_of(const Stamp& record) const;
-  std::filesystem::path folder_of(const Stamp& checkpoint) const;
-  std::filesystem::path file_of(const PartId& part) const;
+  explicit CheckpointFolder(std::filesystem::path path) : files_(std::move(path)) {}
+  const std::filesystem::path& path() const { return files_.path(); }
+  const OpenFolder& files() const { return files_; }
+
+  // Within any folder.
+  static OpenFolder::Name file_of(const Stamp& record);
+  static OpenFolder::Name folder_of(const Stamp& checkpoint);
+  static OpenFolder::Name file_of(const PartId& part, bool is_copy = false);
 
   // These change nothing. A folder that does not exist is empty.
   Listing list() const;
   // It also reads the newest record, which shows a copy, and makes up for names that are missing.
   Listing examine() const;
+  Listing require_run(std::uint64_t run) const;  // Like list(), but throws if it holds another.
   // Each tries the file and then its copy. What it throws follows the file's name.
   DiskRecord read_record(const Stamp& stamp) const;
   RunRecord read_run_record(const Stamp& stamp) const;
@@ -81,7 +85,8 @@ class CheckpointFolder {
   // another run. A copy takes a name of its own. The listing is from after the claim.
   Listing claim(std::uint64_t run, const AttemptId& attempt) const;
   // Before the claim of a job that has found no record on any disk.
-  void note_founding(const AttemptId& attempt) const;
+  void note_founding(std::uint64_t run, const AttemptId& attempt) const;
+  // After a claim.
   void write_part(const PartId& part, bool is_copy, std::span<const std::byte> image,
                   const OnProgress& on_progress = {}) const;
   // Throws unless no newer attempt has a claim even afterwards, and this is still that disk.
@@ -117,7 +122,7 @@ class CheckpointFolder {
                    std::span<const std::byte> header, DiskName disk) const;
   Listing require_newest(std::uint64_t run, const AttemptId& attempt) const;
 
-  std::filesystem::path path_;
+  OpenFolder files_;
 };
 
 std::uint64_t random_name();  // Never 0.

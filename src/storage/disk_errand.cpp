@@ -2,8 +2,7 @@
 
 namespace gridcast::storage {
 
-DiskReply run_errand(const DiskErrand& errand, const CheckpointFolder& given) {
-  const CheckpointFolder folder = given.resolved();
+DiskReply run_errand(const DiskErrand& errand, const CheckpointFolder& folder) {
   DiskReply reply{errand.name, DiskReply::State::done};
   Listing& found = reply.listing;
   if (errand.run == 0) {
@@ -13,7 +12,7 @@ DiskReply run_errand(const DiskErrand& errand, const CheckpointFolder& given) {
     reply.last_fruitful = checkpoint.value_or(Stamp()).attempt.number;
     return reply;
   }
-  if (errand.is_founding) folder.note_founding(errand.attempt);
+  if (errand.is_founding) folder.note_founding(errand.run, errand.attempt);
   found = folder.claim(errand.run, errand.attempt);
   if (!errand.record) return reply;
   if (found.newest_record <= errand.record->stamp) folder.write_record(*errand.record, found.disk);

@@ -57,6 +57,6 @@ struct MachinesNote {
 constexpr std::string_view kRepliesNote = "disk-replies";
 
 // It may block, and throw std::runtime_error.
-DiskReply run_errand(const DiskErrand& errand, const CheckpointFolder& given);
+DiskReply run_errand(const DiskErrand& errand, const CheckpointFolder& folder);
 
 }  // namespace gridcast::storage

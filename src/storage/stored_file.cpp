@@ -97,20 +97,22 @@ std::uint64_t birth_in(const struct statx& status) {
   return seconds * 1'000'000'000 + status.stx_btime.tv_nsec;
 }
 
-std::optional<FileOrigin> origin_of(const os::Descriptor& open, const std::filesystem::path& path) {
-  const std::filesystem::path above = std::filesystem::path(path).replace_filename(".");
+std::optional<FileOrigin> origin_of(const os::Descriptor& open, const OpenFolder& within,
+                                    const OpenFolder::Name& name) {
+  const os::Descriptor above = within.open(name.parent_path(), O_PATH);
   struct statx file {};
   struct statx folder {};
-  if (::statx(open.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &file) != 0 ||
-      ::statx(AT_FDCWD, above.c_str(), 0, STATX_BTIME, &folder) != 0) {
+  if (!above || ::statx(open.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &file) != 0 ||
+      ::statx(above.get(), "", AT_EMPTY_PATH, STATX_BTIME, &folder) != 0) {
     return std::nullopt;
   }
   return FileOrigin{file.stx_ino, birth_in(file), birth_in(folder)};
 }
 
-os::Descriptor create(const std::filesystem::path& file) {
-  os::Descriptor out(::open(file.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
-  require_written(out ? 0 : errno, file);
+os::Descriptor create(const OpenFolder& folder, const OpenFolder::Name& name) {
+  os::Descriptor out = folder.open(name, O_WRONLY | O_CREAT | O_TRUNC);
+  const int error = out ? 0 : errno;
+  require_written(error, folder.path_of(name));
   return out;
 }
 
@@ -141,30 +143,26 @@ bool StoredFile::is_copy() const {
          differ(seal->folders_birth, origin.folders_birth);
 }
 
-void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
-                       std::span<const std::byte> body, const OnProgress& on_progress) {
-  fill(create(file), file, header, body, on_progress);
+void write_stored_file(const OpenFolder& folder, const OpenFolder::Name& name,
+                       std::span<const std::byte> header, std::span<const std::byte> body,
+                       const OnProgress& on_progress) {
+  fill(create(folder, name), folder.path_of(name), header, body, on_progress);
 }
 
-void write_sealed_file(const std::filesystem::path& file, std::span<const std::byte> header) {
-  const os::Descriptor out = create(file);
-  const std::optional<FileOrigin> origin = origin_of(out, file);
+void write_sealed_file(const OpenFolder& folder, const OpenFolder::Name& name,
+                       std::span<const std::byte> header) {
+  const std::filesystem::path file = folder.path_of(name);
+  const os::Descriptor out = create(folder, name);
+  const std::optional<FileOrigin> origin = origin_of(out, folder, name);
   require_written(origin ? 0 : errno, file);
   fill(out, file, header, base::encode(origin.value()));
 }
 
-// Some network file systems have no sync for a folder, since their servers make each change to it.
-void sync_folder(const std::filesystem::path& folder) {
-  const os::Descriptor open(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  require_written(open ? 0 : errno, folder);
-  require_written(::fsync(open.get()) == 0 || errno == EINVAL ? 0 : errno, folder);
-}
-
-StoredFile read_stored_file(const std::filesystem::path& file) {
-  const os::Descriptor in(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+StoredFile read_stored_file(const OpenFolder& folder, const OpenFolder::Name& name) {
+  const os::Descriptor in = folder.open(name, O_RDONLY);
   struct stat status {};
   if (!in || ::fstat(in.get(), &status) != 0) fail_to_read();
-  const std::optional<FileOrigin> origin = origin_of(in, file);
+  const std::optional<FileOrigin> origin = origin_of(in, folder, name);
   if (!origin) fail_to_read();
   Envelope envelope;
   read_all(in, std::as_writable_bytes(std::span(&envelope, 1)));

@@ -2,10 +2,10 @@
 // stored such files, so a change needs a new version, and this one must still be read.
 #pragma once
 
-#include <filesystem>
 #include <functional>
 
 #include "base/codec.hpp"
+#include "storage/open_folder.hpp"
 
 namespace gridcast::storage {
 
@@ -32,13 +32,14 @@ using OnProgress = std::function<void()>;
 
 // Returns once the contents are synced. The name is not, until its folder is. Throws
 // std::system_error.
-void write_stored_file(const std::filesystem::path& file, std::span<const std::byte> header,
-                       std::span<const std::byte> body, const OnProgress& on_progress = {});
+void write_stored_file(const OpenFolder& folder, const OpenFolder::Name& name,
+                       std::span<const std::byte> header, std::span<const std::byte> body,
+                       const OnProgress& on_progress = {});
 // Likewise. Its body is a *seal*, which holds its own origin.
-void write_sealed_file(const std::filesystem::path& file, std::span<const std::byte> header);
-void sync_folder(const std::filesystem::path& folder);
+void write_sealed_file(const OpenFolder& folder, const OpenFolder::Name& name,
+                       std::span<const std::byte> header);
 
 // Throws std::runtime_error, whose text follows the file's name: "is damaged".
-StoredFile read_stored_file(const std::filesystem::path& file);
+StoredFile read_stored_file(const OpenFolder& folder, const OpenFolder::Name& name);
 
 }  // namespace gridcast::storage

@@ -15,7 +15,10 @@ namespace {
 namespace fs = std::filesystem;
 
 struct Scratch {
-  Scratch() { fs::create_directories(folder.file_of(storage::PartId()).parent_path()); }
+  Scratch() {
+    folder.files().make();
+    folder.files().make_folder(storage::CheckpointFolder::folder_of({}));
+  }
   ~Scratch() { fs::remove_all(folder.path()); }
   storage::CheckpointFolder folder{fs::temp_directory_path() /
                                    ("fuzz-checkpoint-" + std::to_string(::getpid()))};
@@ -70,8 +73,8 @@ void read_as_newest(const storage::CheckpointFolder& folder, std::span<const std
   const std::optional<Record> record = base::decode<Record>(header);
   if (!record) return;
   const storage::CheckpointFolder own = empty_folder_in(folder);
-  const std::string name = own.file_of(record->stamp).filename();
-  storage::write_stored_file(own.path() / (kIsOfRun ? "named" + name.substr(name.find('-')) : name),
+  const std::string name = storage::CheckpointFolder::file_of(record->stamp);
+  storage::write_stored_file(own.files(), kIsOfRun ? "named" + name.substr(name.find('-')) : name,
                              header, {});
   if constexpr (kIsOfRun) {
     const storage::RunRecord read = own.read_run_record(own.list().newest_run_record);
@@ -86,17 +89,17 @@ void read_as_newest(const storage::CheckpointFolder& folder, std::span<const std
 
 // A fuzzer guesses no checksum, so most files get a right envelope, which some then have damaged.
 void read_file(const storage::CheckpointFolder& folder, Input& input) {
-  const std::array files = {folder.file_of(storage::Stamp()),
-                            folder.path() / "named-0-0000000000000000-0",
-                            folder.file_of(storage::PartId())};
+  const std::array files = {storage::CheckpointFolder::file_of(storage::Stamp()),
+                            fs::path("named-0-0000000000000000-0"),
+                            storage::CheckpointFolder::file_of(storage::PartId())};
   const fs::path& file = files.at(input.take() % files.size());
   const std::size_t offset = input.take();
   const std::span damage = input.bytes(input.take() % 64);
   const std::span header = input.bytes(input.take());
   const std::span body = input.bytes(SIZE_MAX);
-  storage::write_stored_file(file, header, body);
-  std::fstream(file).seekp(static_cast<std::streamoff>(offset)) << text_of(damage);
-  const storage::StoredFile stored = storage::read_stored_file(file);
+  storage::write_stored_file(folder.files(), file, header, body);
+  std::fstream(folder.path() / file).seekp(static_cast<std::streamoff>(offset)) << text_of(damage);
+  const storage::StoredFile stored = storage::read_stored_file(folder.files(), file);
   GRIDCAST_ASSERT(std::ranges::equal(stored.header, header) || offset < 48);
   GRIDCAST_ASSERT(std::ranges::equal(stored.body, body) || offset < 48);
   if (file == files[0]) {

@@ -155,7 +155,7 @@ TEST(ADiskWithOnlyAClaim, LetsNoJobBeginAfreshWhileTheOthersAreAway) {
   job.disk_of_row = {3, 4, 5};
   EXPECT_THAT(job.restored(), HasSubstr("whose other disks are not here"));
   // As if it had been dropped in the run's very first restore.
-  storage::CheckpointFolder(job.disk(3)).note_founding(found.newest_claim);
+  storage::CheckpointFolder(job.disk(3)).note_founding(found.run, found.newest_claim);
   EXPECT_THAT(job.restored(), HasSubstr("whose other disks are not here"));
 }
 

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "client/session.hpp"
 #include "storage/stored_file.hpp"
 
 namespace gridcast {
@@ -24,7 +25,9 @@ fs::path new_folder() {
 // A tree stands for the very disks that it was taken from, as after a power cut, and not for
 // copies.
 void seal_anew(const fs::path& record) try {
-  storage::write_sealed_file(record, storage::read_stored_file(record).header);
+  const storage::OpenFolder folder(record.parent_path());
+  const fs::path name = record.filename();
+  storage::write_sealed_file(folder, name, storage::read_stored_file(folder, name).header);
 } catch (const std::runtime_error&) {
   return;  // A damaged one stays as it is.
 }
@@ -43,6 +46,11 @@ extern "C" int __wrap_fsync(int descriptor) {
   lock.unlock();
   errno = hook ? hook(path, descriptor) : 0;
   return errno == 0 ? 0 : -1;
+}
+
+void wait_for_disk(const Communicator& world) {
+  using namespace std::chrono_literals;
+  EXPECT_TRUE(client::Access::handle(world).session->checkpoints().disk.thread.wait(10min));
 }
 
 DiskJob::DiskJob(const Tree& tree) : root(new_folder()) {

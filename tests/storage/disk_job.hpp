@@ -22,6 +22,8 @@ struct Marked {
   std::vector<int> cells;
 };
 
+void wait_for_disk(const Communicator& world);  // Until this rank's has done all its tasks.
+
 // Each row is a machine, with a disk of its own unless they share one.
 class DiskJob {
  public:

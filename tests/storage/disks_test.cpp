@@ -128,12 +128,14 @@ TEST(Damage, ToAnyByteOfAPartOrARecordIsSeenAndMadeUpByItsCopy) {
   job.save(3);
   for (const fs::path& file : {job.find(0, "checkpoint-") / "rank-1",
                                job.find(0, "confirmed-", ".copy").replace_extension()}) {
+    const storage::OpenFolder folder(file.parent_path());
     for (std::size_t offset = 0; offset < fs::file_size(file); ++offset) {
       flip_a_bit(file, offset);
-      EXPECT_THROW(storage::read_stored_file(file), std::runtime_error) << file << " " << offset;
+      EXPECT_THROW(storage::read_stored_file(folder, file.filename()), std::runtime_error)
+          << file << " " << offset;
       flip_a_bit(file, offset);
     }
-    EXPECT_NO_THROW(storage::read_stored_file(file));
+    EXPECT_NO_THROW(storage::read_stored_file(folder, file.filename()));
     flip_a_bit(file, fs::file_size(file) - 1);
   }
   EXPECT_EQ(job.restored(), "mark 3");

@@ -31,10 +31,6 @@ void save_and_flush(Communicator& world, int mark) {
 
 Outcome restore(Communicator& world) { return world.restore(Marked(world.rank(), 0).state()); }
 
-void wait_for_disk(const Communicator& world) {
-  EXPECT_TRUE(client::Access::handle(world).session->checkpoints().disk.thread.wait(10min));
-}
-
 // All ranks run `before`. Then comes `fault`, these nodes restart, and all ranks run `after`.
 void run_through_restarts(const DiskJob& job, const std::vector<int>& nodes, const Program& before,
                           const std::function<void()>& fault, const Program& after) {

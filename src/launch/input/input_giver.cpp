@@ -20,7 +20,7 @@ InputGiver::InputGiver(const JobSpec& job, const JobLayout& layout,
     : mailbox_(mailbox),
       has_spares_(job.map.holders().has_spares()),
       is_first_host_((layout.pool.empty() ? layout.self : layout.self_in_pool) == 0) {
-  if (job.named) mark_.emplace(job.named->folder);
+  if (job.named) mark_.emplace(job.named);
 }
 
 bool InputGiver::awaits_first_host() const {

@@ -8,12 +8,11 @@
 
 #include "os/descriptor.hpp"
 #include "storage/checkpoint_folder.hpp"
-#include "storage/stored_file.hpp"
 
 namespace gridcast::launch {
 namespace {
 
-namespace fs = std::filesystem;
+using storage::OpenFolder;
 using State = InputFacts::State;
 
 constexpr std::string_view kMark = storage::CheckpointFolder::kReadsInput;
@@ -36,18 +35,17 @@ std::optional<InputFacts> facts_in(const std::string& name) {
   return name == name_of(facts) ? std::optional(facts) : std::nullopt;
 }
 
-std::map<fs::path, InputFacts> marks_in(const fs::path& folder) {
-  std::map<fs::path, InputFacts> marks;
-  if (!is_directory(folder)) return marks;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
-    if (const auto facts = facts_in(entry.path().filename())) marks[entry.path()] = *facts;
+std::map<std::string, InputFacts> marks_in(const OpenFolder& folder) {
+  std::map<std::string, InputFacts> marks;
+  for (const std::string& name : folder.names_in()) {
+    if (const auto facts = facts_in(name)) marks[name] = *facts;
   }
   return marks;
 }
 
 }  // namespace
 
-InputFacts InputMark::read(const fs::path& folder) {
+InputFacts InputMark::read(const OpenFolder& folder) {
   InputFacts most;
   for (const auto& [file, facts] : marks_in(folder)) most.add(facts);
   // A pipe that was never read binds no later launcher. Its mark only takes an `empty` back.
@@ -55,15 +53,15 @@ InputFacts InputMark::read(const fs::path& folder) {
   return binds ? most : InputFacts{most.since};
 }
 
-void InputMark::write(const fs::path& folder, const InputFacts& facts) {
-  const std::map<fs::path, InputFacts> marks = marks_in(folder);
-  const fs::path mark = folder / name_of(facts);
+void InputMark::write(const OpenFolder& folder, const InputFacts& facts) {
+  const std::map<std::string, InputFacts> marks = marks_in(folder);
+  const std::string mark = name_of(facts);
   if (marks.contains(mark)) return;
-  const os::Descriptor made(
-      os::checked(::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666), mark.c_str()));
-  storage::sync_folder(folder);
+  const std::filesystem::path path = folder.path_of(mark);
+  os::checked(folder.open(mark, O_WRONLY | O_CREAT).get(), path.c_str());
+  folder.sync();
   for (const auto& [file, earlier] : marks) {
-    if (facts.tells_more_than(earlier)) remove(file);
+    if (facts.tells_more_than(earlier)) folder.unlink(file);
   }
 }
 
@@ -74,7 +72,11 @@ void InputMark::tend(const InputFacts& known) {
     return;
   tended_for_ = known;
   next_try_ = now + std::chrono::seconds(5);
-  thread_.post([known, folder = folder_] { write(folder, known); });
+  thread_.post([known, path = named_->folder, run = named_->last_run] {
+    const storage::CheckpointFolder folder(path);
+    folder.require_run(run);
+    write(folder.files(), known);
+  });
 }
 
 }  // namespace gridcast::launch

@@ -2,9 +2,10 @@
 // So that outlives a power cut, and no damage to a file's bytes can change it.
 #pragma once
 
-#include <filesystem>
+#include <memory>
 
 #include "launch/input/input_facts.hpp"
+#include "launch/named/named_run.hpp"
 #include "storage/disk_thread.hpp"
 
 namespace gridcast::launch {
@@ -12,15 +13,15 @@ namespace gridcast::launch {
 class InputMark {
  public:
   // Both wait for the disk, and may throw std::system_error.
-  static InputFacts read(const std::filesystem::path& folder);
-  static void write(const std::filesystem::path& folder, const InputFacts& facts);
+  static InputFacts read(const storage::OpenFolder& folder);
+  static void write(const storage::OpenFolder& folder, const InputFacts& facts);
 
-  explicit InputMark(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  explicit InputMark(std::shared_ptr<const NamedRun> named) : named_(std::move(named)) {}
 
   void tend(const InputFacts& known);  // Once a tick. It never waits.
 
  private:
-  std::filesystem::path folder_;
+  std::shared_ptr<const NamedRun> named_;
   InputFacts tended_for_;
   Time next_try_{};
   storage::DiskThread thread_;

@@ -103,6 +103,7 @@ void NamedAttempt::note_start() const {
       named_.has_checkpoint = true;
   }
   named_.has_seen_it_run = true;
+  named_.last_run = offer.run;
   named_.last_attempt = offer.attempt;
   named_.last_change = Time::clock::now();
   const auto absent = launcher_.machines_that([&](const auto&, auto at) { return !founders[at]; });

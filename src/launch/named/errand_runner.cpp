@@ -79,12 +79,13 @@ void ErrandRunner::begin_task(std::size_t sender, bool is_repeated) {
   task_ = {sender, ticks_, errand.name,
            std::make_shared<DiskReply>(DiskReply{errand.name, State::failed})};
   // Whatever it throws leaves the errand failed.
-  thread_.post([=, reply = task_->reply, folder = storage::CheckpointFolder(folder_)] {
+  thread_.post([=, reply = task_->reply, path = folder_] {
+    const storage::CheckpointFolder folder(path);
     // A script may have emptied the folder for its next program, so only a new errand fills it.
     if (has_succeeded && folder.list().disk == 0) return void(reply->state = State::done);
     // Rank 0 does not wait for a repeat, so it might confirm a checkpoint without a disk that this
     // has filled. An empty listing makes its next save send a new errand, and wait for that.
-    if (is_repeated && is_new_to_the_run(folder.list(), errand)) {
+    if (is_repeated && is_new_to_the_run(folder.require_run(errand.run), errand)) {
       folder.prove_writable();
       return void(reply->state = State::done);
     }

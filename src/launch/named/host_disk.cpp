@@ -24,12 +24,12 @@ constexpr int kSlackWithoutCounts = 2;
 constexpr int kIdleTimesInATimeout = 120;
 
 dev_t device_that_counts_a_write_in(const CheckpointFolder& folder) {
-  struct stat status {};
-  if (!exists(folder.path())) folder.prove_writable();
-  ::stat(folder.path().c_str(), &status);
-  const std::optional<std::uint64_t> before = os::writes_completed(status.st_dev);
+  if (!folder.files().has({})) folder.prove_writable();
+  const std::optional<struct stat> status = folder.files().status({});
+  const dev_t device = status ? status->st_dev : 0;
+  const std::optional<std::uint64_t> before = os::writes_completed(device);
   folder.prove_writable();
-  return os::writes_completed(status.st_dev) == before ? 0 : status.st_dev;
+  return os::writes_completed(device) == before ? 0 : device;
 }
 
 }  // namespace
@@ -60,14 +60,15 @@ const DiskCondition& HostDisk::look(bool is_wanted) {
   idle_counts_ = 0;
   next_ = std::make_shared<Finding>(Finding{{.fitness = Fitness::unfit}, known_.room_needed});
   // Whatever it throws leaves the disk unfit.
-  thread_.post([found = next_, folder = CheckpointFolder(folder_), named = named_, is_wanted] {
+  thread_.post([found = next_, path = folder_, named = named_, is_wanted] {
+    const CheckpointFolder folder(path);
     RunDisk::View view;
     read_into(view, folder, named.get(), !is_wanted);
     found->condition.report = view.report;
     if (named && (is_wanted || view.report.listing.run != 0)) {
       found->device = device_that_counts_a_write_in(folder);
       // That takes long to work out, but others that share the folder may have used the room.
-      const auto is_short = [&] { return space(folder.path()).available < found->room_needed; };
+      const auto is_short = [&] { return folder.files().available_bytes() < found->room_needed; };
       if (!found->room_needed || is_short())
         found->room_needed = folder.room_for_next_checkpoint([&] { ++*named->disk_progress; });
       if (is_short()) return;
@@ -105,8 +106,8 @@ void HostDisk::record_ending(const DiskReport& other) {
     return;
   const storage::RunRecord record{other.listing.run, other.listing.newest_run_record,
                                   named_->command, other.machines};
-  thread_.post([record, given = CheckpointFolder(folder_)] {
-    const CheckpointFolder folder = given.resolved();
+  thread_.post([record, path = folder_] {
+    const CheckpointFolder folder(path);
     folder.write_run_record(record, folder.claim(record.run, record.stamp.attempt).disk);
     folder.set_provisional(record.stamp, false);
   });

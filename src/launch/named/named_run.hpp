@@ -80,6 +80,7 @@ struct NamedRun {
   bool has_seen_it_run = false;
   bool was_refused_for_no_record = false;
 
+  std::uint64_t last_run = 0;       // Of `last_attempt`.
   storage::AttemptId last_attempt;  // In which this machine started ranks,
   bool has_failed = false;          // and whether a rank failed in it, or aborted.
   bool has_lacked_input = false;    // In its last attempt, rank 0 went to a machine without that.

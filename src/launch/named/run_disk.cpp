@@ -50,7 +50,7 @@ void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedR
   DiskReport& report = view.report;
   report.listing = folder.examine();
   if (lists_parts) report.parts = folder.list_parts();
-  if (named != nullptr) report.input = InputMark::read(folder.path());
+  if (named != nullptr) report.input = InputMark::read(folder.files());
   report.is_read = true;
   const auto try_to = [&](std::string_view kind, const storage::Stamp& stamp, auto read) {
     try {
@@ -151,17 +151,20 @@ bool RunDisk::is_idle() {
 void RunDisk::post(std::function<void(const CheckpointFolder&)> write) {
   next_ = std::make_shared<View>();
   next_->report.is_writable = !write && view_.report.is_writable;
-  thread_.post([view = next_, folder = CheckpointFolder(launcher_.job.named->folder),
-                named = launcher_.job.named, write = std::move(write),
-                has_begun = launcher_.own.began, lists_parts = !launcher_.gossip.offer()] {
+  thread_.post([view = next_, path = launcher_.job.named->folder, named = launcher_.job.named,
+                write = std::move(write),
+                run = launcher_.own.began ? launcher_.job.named->last_run : 0,
+                lists_parts = !launcher_.gossip.offer()] {
+    const CheckpointFolder folder(path);
     try {
-      if (write) write(folder.resolved());
+      if (write) write(folder);
       if (write) view->report.is_writable = true;
     } catch (const std::runtime_error& error) {
       view->failure = error.what();
     }
     try {
-      if (has_begun) folder.touch_lasting_files();  // The machine may have only spares.
+      // The machine may have only spares.
+      if (run != 0 && folder.list().run == run) folder.touch_lasting_files();
       read_into(*view, folder, named.get(), lists_parts);
       // A rank may have replaced the record, and its parts, between the listing and the reading.
       while ((lists_parts || !view->damage.empty()) &&
@@ -183,7 +186,7 @@ void RunDisk::read() { post(nullptr); }
 void RunDisk::prove_writable() {
   post([has_failed = launcher_.job.named->has_failed](const CheckpointFolder& folder) {
     folder.prove_writable();
-    if (has_failed && space(folder.path()).available < folder.room_for_next_checkpoint())
+    if (has_failed && folder.files().available_bytes() < folder.room_for_next_checkpoint())
       throw std::runtime_error(folder.path().string() + " has no room for the next checkpoint");
   });
 }
