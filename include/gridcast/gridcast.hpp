@@ -51,7 +51,7 @@ class [[nodiscard]] GRIDCAST_API Outcome {
   // For membership_changed and restore_needed. A rank that was restarted is in both.
   const std::vector<Rank>& left() const;
   const std::vector<Rank>& came() const;
-  // For mismatch, deadline_missed, refused and no_checkpoint.
+  // For mismatch, deadline_missed, refused, no_checkpoint and state_lost.
   const std::vector<Rank>& culprits() const;
   // For refused: what was wrong with the call of the first of culprits(). For mismatch: what
   // differed, with the values of the two most common calls. For deadline_missed: a rank for which
@@ -339,29 +339,52 @@ class GRIDCAST_API Communicator {
   //
   // Makes every rank's state the job's checkpoint. Ranks' states may differ in any way, and from
   // one save to the next. After a failure the last checkpoint stands. But a save that moves ranks
-  // is confirmed, and then gives `restore_needed` with those in left(): see docs/spares.md.
+  // is confirmed, and then gives `restore_needed` with those in left(): see docs/spares.md. One at
+  // which the job stops is on disk, and gives `stopped`, as every later call does.
   Outcome save(const RankState& state);
   // Likewise, but the state is read before this returns, and may then change. It is `refused`
   // unless there is a checkpoint already, in which this rank's state had the same size.
   Request start_save(const RankState& state);
   // Writes the newest checkpoint into `state`, which must have the parts that were saved, and ends
   // `restore_needed`. It waits until every rank has a holder, and outlasts further deaths. A
-  // failure leaves the state as it was. If it outlasts a death of which no call has told, the next
-  // call gives `restore_needed`.
+  // failure leaves the state as it was. On a rank that holds a checkpoint and has not been given
+  // `restore_needed`, it is an ordinary call, which a death fails with `restore_needed`.
   Outcome restore(const RankState& state);
   // For an interpreter, whose call stack does not show where its program is. In its first calls
   // after a checkpoint the main thread asks `find`, which gives the same number in every process,
   // or 0. See "The end of the loop" in docs/checkpoints.md.
   void find_places_by(std::uint64_t (*find)());
-  // After restore() has given `no_checkpoint`: ends `restore_needed` with a state that all ranks
-  // have made afresh, and saves that.
+  // After restore() has given `no_checkpoint` or `state_lost`: ends `restore_needed` with a state
+  // that all ranks have made afresh, and saves that.
   Outcome start_over(const RankState& state);
   // In a job with checkpoints on disk, returns once the newest is confirmed there. A save does not
   // wait for that. With checkpoints in memory, this only waits for all ranks.
   Outcome flush();
-  // If the job stops at a checkpoint, save() leaves the job, calls this, and then exit(75), which
-  // destroys no local variable. So this is the place to flush their files. It may throw instead.
+  // The last collective, for when this rank's results are written and closed. It flushes, and
+  // leaves the job. A death before its commit gives `restore_needed`, and one after it changes
+  // nothing, not even the launcher's exit code. Later calls give `evicted`.
+  Outcome finish();
+  // Whether the job has stopped at a checkpoint. Any thread may ask, on any communicator.
+  bool stopped() const;
+  // The save at which the job stops calls this, just before it gives `stopped`.
   void before_stop(std::function<void()> tidy_up);
+  // Runs a program to its end through any deaths. It restores `state()`, or on a first start calls
+  // `begin()` and saves what that made. Then it calls `work()`, which goes on from the state,
+  // writes the results and returns its first failure, and then finish(). After `restore_needed` it
+  // does all that again. It returns any other failure, such as `state_lost`, `stopped` or `moved`.
+  Outcome survive(const std::function<RankState()>& state, const std::function<void()>& begin,
+                  const std::function<Outcome()>& work) {
+    for (;;) {
+      Outcome outcome = restore(state());
+      if (outcome.error() == Error::no_checkpoint) {
+        begin();
+        outcome = start_over(state());
+      }
+      if (outcome) outcome = work();
+      if (outcome) outcome = finish();
+      if (outcome.error() != Error::restore_needed) return outcome;
+    }
+  }
 
   // Later calls from this rank propose `deadline_missed` if still open after this long.
   void set_deadline(std::optional<std::chrono::nanoseconds> deadline);

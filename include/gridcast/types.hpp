@@ -41,6 +41,7 @@ enum class Collective : std::uint8_t {
   save,
   restore,  // Also Communicator::start_over().
   batch,    // Its end.
+  finish,
 };
 
 // So many elements, to or from one rank.
@@ -93,8 +94,10 @@ enum class Error : std::uint8_t {
   isolated,         // Likewise, but the node left by itself: it was too long without a majority.
   refused,          // The call of Outcome::culprits() was wrong by itself: see Outcome::reason().
   restore_needed,   // Some rank has lost its state. All calls fail until Communicator::restore().
-  no_checkpoint,    // Nobody holds the saved state of Outcome::culprits(), or none was saved.
+  no_checkpoint,    // No rank, disk or launcher knows of a checkpoint, so this is a first start.
   moved,            // In a save, this process's rank went to another node. The process should end.
+  state_lost,       // A checkpoint was confirmed, but nobody holds that of Outcome::culprits().
+  stopped,          // The job has stopped at a checkpoint on disk. The process should end.
 };
 
 // `evicted`, `isolated` and `moved` end the node's incarnation. All its calls then fail alike,

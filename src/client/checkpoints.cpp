@@ -101,6 +101,14 @@ Outcome Communicator::flush() {
   return client::CheckpointSteps(*handle_, {}, Collective::save).flush();
 }
 
+Outcome Communicator::finish() {
+  Outcome outcome = flush();
+  if (!client::failed(outcome)) leave();
+  return outcome;
+}
+
+bool Communicator::stopped() const { return handle_->session->has_stopped(); }
+
 void Communicator::before_stop(std::function<void()> tidy_up) {
   handle_->session->before_stop(std::move(tidy_up));
 }

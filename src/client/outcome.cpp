@@ -56,8 +56,10 @@ std::string explain(const client::OutcomeData& report) {
                            named(report.left));
       return "failed: a rank has lost its state, so all must restore() on the world";
     case Error::no_checkpoint:
-      if (std::ssize(report.culprits) == report.identity->size)
-        return "failed: no rank holds a checkpoint";
+      return "failed: no rank holds a checkpoint";
+    case Error::stopped:
+      return "has stopped the job at a checkpoint: the same command resumes it";
+    case Error::state_lost:
       return fmt::format("failed: the checkpoint of {} was lost together with its copy",
                          named(report.culprits));
     case Error::moved:

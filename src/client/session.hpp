@@ -104,6 +104,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // Calls fail once any rank has left for a stop. A thread that was told so might end the process
   // under the one that tidies up. So this one holds the others' failures back, or lets them go.
   void hold_other_threads(bool holds);
+  bool has_stopped() const { return is_stopping_; }
   void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world.
   bool begin_restore(const CommIdentity& communicator);
@@ -160,7 +161,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool never_leaves_ = false;
   std::atomic<bool> has_redone_a_batch_ = false;  // Until then, calls spare themselves a lock.
   std::function<void()> tidy_up_;
-  bool is_stopping_ = false;
+  std::atomic<bool> is_stopping_ = false;
   std::thread::id holding_thread_;
   Time holds_until_{};
   WaitList held_threads_;

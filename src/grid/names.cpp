@@ -12,18 +12,18 @@ std::string_view look_up(const std::array<std::string_view, N>& names, Enum valu
 }  // namespace
 
 std::string_view name(Error error) {
-  constexpr std::array<std::string_view, 11> kNames = {
+  constexpr std::array<std::string_view, 13> kNames = {
       "none",    "membership_changed", "root_gone", "mismatch",       "deadline_missed",
       "evicted", "isolated",           "refused",   "restore_needed", "no_checkpoint",
-      "moved"};
+      "moved",   "state_lost",         "stopped"};
   return look_up(kNames, error);
 }
 
 std::string_view name(Collective collective) {
-  constexpr std::array<std::string_view, 17> kNames = {
+  constexpr std::array<std::string_view, 18> kNames = {
       "broadcast",      "scatter",   "gather", "allgather", "reduce", "allreduce",
       "reduce_scatter", "barrier",   "halo",   "split",     "leave",  "exchange",
-      "alltoall",       "alltoallv", "save",   "restore",   "batch"};
+      "alltoall",       "alltoallv", "save",   "restore",   "batch",  "finish"};
   return look_up(kNames, collective);
 }
 

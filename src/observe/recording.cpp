@@ -36,8 +36,8 @@ bool makes_sense(const Recording& recording) {
     return static_cast<std::size_t>(moment.kind) < kEventNames.size();
   };
   const auto known_call = [&](const RecordedCall& call) {
-    return call.slot < recording.ranks_per_node && call.collective <= Collective::batch &&
-           call.outcome.error <= Error::moved;
+    return call.slot < recording.ranks_per_node && call.collective <= Collective::finish &&
+           call.outcome.error <= Error::stopped;
   };
   const auto known_link = [&](const Burst& burst) {
     return index(burst.direction) < kDirections.size() &&
