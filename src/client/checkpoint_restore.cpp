@@ -12,7 +12,7 @@ Outcome CheckpointSteps::find_checkpoint() {
   if (failed(outcome)) return outcome;
   if (disk_->is_open()) {
     outcome = survey();
-    if (error_of(outcome) != Error::no_checkpoint) return outcome;
+    if (!finds_no_state(error_of(outcome))) return outcome;
   }
   outcome = disk_->load(&state_).wait();
   // Launchers have seated the ranks at the disks, but some have died or moved since. Only another
@@ -48,6 +48,7 @@ Outcome CheckpointSteps::survey() {
   Outcome outcome = request.wait();
   if (failed(outcome)) return outcome;
   const std::size_t most_claims = holdings_.back().size;
+  const bool was_confirmed = holdings_.back().knows_of_checkpoint != 0;
   holdings_.pop_back();
   if (group > 1 && !spread_over_groups(group)) {
     request = survey_in_groups(1, held);
@@ -58,11 +59,12 @@ Outcome CheckpointSteps::survey() {
   const auto is_lost = [](const Holding& holding) { return holding.size == 0; };
   if (std::ranges::none_of(holdings_, is_lost)) return compare_names(most_claims).value_or(outcome);
   if (session_.is_restoring()) store_.claims_to_compare = most_claims;
-  return no_checkpoint(Access::pending(request).report);
+  return no_state(Access::pending(request).report, was_confirmed);
 }
 
 // For groups of several, two more entries have the greatest size, and the greatest complement of
-// one. The very last has the most claims on names that any rank has.
+// one. The very last is of the whole job: the most claims on names that any rank has, and
+// whether any rank or launcher knows of a checkpoint.
 Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held) {
   return step("survey", [&](PendingCall& /*pending*/) {
     image();
@@ -88,7 +90,8 @@ Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held
       own.is_leaving = session_.serves_newcomers() ? 1 : 0;
       own.has_saved_by_request = store_.has_saved_by_request ? 1 : 0;
     }
-    held.push_back({.size = session_.with_names(std::mem_fn(&Names::claims)).size()});
+    held.push_back({.size = session_.with_names(std::mem_fn(&Names::claims)).size(),
+                    .knows_of_checkpoint = store_.has_had_checkpoint() ? 1U : 0U});
     return maximum(std::as_bytes(std::span(held)), std::as_writable_bytes(std::span(holdings_)));
   });
 }
@@ -126,9 +129,9 @@ bool CheckpointSteps::spread_over_groups(Rank group) {
 }
 
 // The others have this outcome too, so with no memory for it the rank dies.
-Outcome CheckpointSteps::no_checkpoint(const OutcomeData& survey) const noexcept {
+Outcome CheckpointSteps::no_state(const OutcomeData& survey, bool was_confirmed) const noexcept {
   const auto report = std::make_shared<OutcomeData>(survey);
-  report->error = Error::no_checkpoint;
+  report->error = was_confirmed ? Error::state_lost : Error::no_checkpoint;
   report->algorithm.clear();
   for (Rank rank = 0; rank < ranks_; ++rank) {
     if (holdings_[rank].size == 0) report->culprits.push_back(rank);

@@ -28,10 +28,9 @@ struct CheckpointSettings {
   std::function<void(const std::function<void()>&)> stop = [](const auto& /*tidy_up*/) {};
   Duration time_to_tidy_up{};  // For so long, no other thread is told of a failure.
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
-  std::function<void()> before_restore = [] {};
-  // Hears each restore's outcome before the program does. But a loss of only some ranks' states
-  // cannot pass for a first start, and is the program's to answer.
-  std::function<void(Error)> on_restore = [](Error /*outcome*/) {};
+  // Whether the launcher knows of a confirmed checkpoint. A restore that succeeds tells it of one.
+  std::function<bool()> launcher_knows_of_one = [] { return false; };
+  std::function<void()> on_restored = [] {};
   // In a named run it ends the attempt, and does not return.
   std::function<void(std::string_view)> leave_to_next_attempt = [](std::string_view /*why*/) {};
 

@@ -20,7 +20,8 @@ struct Holding {
   std::uint32_t copy_on = 0;    // 1 + the rank that has its copy.
   std::uint32_t escrow_on = 0;  // Likewise.
   std::uint32_t second_on = 0;  // Likewise.
-  std::uint32_t unused = 0;     // All bytes are sent and hashed, so none may be padding.
+  // Only in the survey's last entry. All bytes are sent and hashed, so none may be padding.
+  std::uint32_t knows_of_checkpoint = 0;
 
   using Place = std::uint32_t Holding::*;
 
@@ -121,7 +122,7 @@ class CheckpointSteps {
   std::vector<Holding::Place> safe_places();
   std::vector<ThirdCopy> stand_ins_beside(const std::vector<bool>& sends, Holding::Place place);
   Outcome remake();
-  Outcome no_checkpoint(const OutcomeData& survey) const noexcept;
+  Outcome no_state(const OutcomeData& survey, bool was_confirmed) const noexcept;
 
   // Each node, as rank 0 has it. Damage that changes no partner may still matter without the
   // movers.

@@ -62,6 +62,7 @@ void CheckpointStore::catch_up(int incarnation) {
   era_of_request.reset();
   if (incarnation <= incarnation_) return;
   incarnation_ = incarnation;
+  has_forgotten_one_ = has_forgotten_one_ || !confirmed.own.list().empty();
   confirmed = {};
   sizes.clear();
   disk.forget();

@@ -55,6 +55,10 @@ class CheckpointStore {
   void note_request(std::weak_ptr<PendingCall> request) { request_ = std::move(request); }
   void note_map_of_save(GridDamage damage) { saved_under_ = std::move(damage); }
   bool has_open_request() const;
+  // Whether this process or its launcher knows that one was confirmed, held or not.
+  bool has_had_checkpoint() const {
+    return has_forgotten_one_ || !confirmed.own.list().empty() || settings.launcher_knows_of_one();
+  }
   // With none open: the share that is the draft once this has caught up.
   CheckpointShare& unused() { return is_draft_confirmed_ ? confirmed : draft; }
   // Gives the draft its memory now, if there is any to be had, so that no save touches fresh pages.
@@ -96,6 +100,7 @@ class CheckpointStore {
   void follow_map_of_request(const engine::NewEra& era) noexcept;
 
   int incarnation_ = 0;
+  bool has_forgotten_one_ = false;
   GridDamage saved_under_;  // Any thread may write it, just before the draft is confirmed.
   std::atomic<bool> is_draft_confirmed_ = false;
   std::weak_ptr<PendingCall> request_;

@@ -118,13 +118,10 @@ void Communicator::before_stop(std::function<void()> tidy_up) {
 Outcome Communicator::restore(const RankState& state) {
   const os::StandardArithmetic arithmetic;
   for (;;) {
-    handle_->session->checkpoints().settings.before_restore();
     const bool may_succeed = handle_->session->begin_restore(handle_->identity());
     Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
     const Error error = client::error_of(outcome);
-    const bool names_a_loss = error == Error::no_checkpoint && !outcome.culprits().empty() &&
-                              std::ssize(outcome.culprits()) < size();
-    if (!names_a_loss) handle_->session->checkpoints().settings.on_restore(error);
+    if (error == Error::none) handle_->session->checkpoints().settings.on_restored();
     if (error != Error::restore_needed || !may_succeed) return outcome;
     client::dismiss(outcome);
   }

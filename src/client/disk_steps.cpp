@@ -259,7 +259,7 @@ Request DiskSteps::refuse_to_replace() {
 void DiskSteps::end_restore(const Outcome& outcome) {
   const Error error = error_of(outcome);
   if (error == Error::refused) state_.may_replace = false;
-  if (error == Error::none || error == Error::no_checkpoint) state_.may_replace = true;
+  if (error == Error::none || finds_no_state(error)) state_.may_replace = true;
   if (error == Error::none && has_opened_ && !state_.is_complete)
     dismiss(DiskSteps(world_, Collective::save).flush().wait());
 }

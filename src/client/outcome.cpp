@@ -60,8 +60,9 @@ std::string explain(const client::OutcomeData& report) {
     case Error::stopped:
       return "has stopped the job at a checkpoint: the same command resumes it";
     case Error::state_lost:
-      return fmt::format("failed: the checkpoint of {} was lost together with its copy",
-                         named(report.culprits));
+      return fmt::format(
+          "failed: the checkpoint of {} was lost together with its copy, and is on no disk",
+          named(report.culprits));
     case Error::moved:
       return "has no outcome here: this rank has moved to another node, so this process should end";
     case Error::evicted:

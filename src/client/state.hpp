@@ -197,6 +197,10 @@ struct Access {
 // How the library reads an outcome. Outcome's own methods would count as telling the program.
 inline Error error_of(const Outcome& outcome) { return Access::report(outcome).error; }
 inline bool failed(const Outcome& outcome) { return error_of(outcome) != Error::none; }
+// Of a restore, which start_over() may then follow.
+inline bool finds_no_state(Error error) {
+  return error == Error::no_checkpoint || error == Error::state_lost;
+}
 // For one that goes no further, and so must not be logged as one that the program overlooked.
 inline void dismiss(const Outcome& outcome) {
   if (const auto& unchecked = Access::report(outcome).unchecked) unchecked->dismiss();

@@ -47,8 +47,8 @@ client::IdleDisks idle_disks_of(const config::Settings& settings) {
 
 client::CheckpointSettings checkpoint_settings_of(const config::Settings& settings) {
   const auto witness = std::make_shared<CheckpointWitness>(settings);
-  const auto before_restore = std::bind_front(&CheckpointWitness::before_restore, witness);
-  const auto on_restore = std::bind_front(&CheckpointWitness::on_restore, witness);
+  const auto knows_of_one = std::bind_front(&CheckpointWitness::knows_of_one, witness);
+  const auto on_restored = std::bind_front(&CheckpointWitness::on_confirmed, witness);
   const Mailbox launcher(settings.mailbox);
   const auto named = bootstrap::AttemptNote::read(launcher).value_or(bootstrap::AttemptNote());
   if (!settings.checkpoints_on_disk) {
@@ -59,7 +59,8 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
     }
     if (settings.stop_signal != 0)
       throw std::invalid_argument("stop-signal: only a job with checkpoints on `disk` can stop so");
-    return {.racks = settings.racks, .before_restore = before_restore, .on_restore = on_restore};
+    return {
+        .racks = settings.racks, .launcher_knows_of_one = knows_of_one, .on_restored = on_restored};
   }
   if (settings.checkpoint_folder.empty())
     throw std::invalid_argument("checkpoints: `disk` needs the setting `checkpoint-folder`");
@@ -93,8 +94,8 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
           .time_to_tidy_up = std::max(settings.grace_period * 3 / 4,
                                       settings.grace_period - std::chrono::seconds(3)),
           .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },
-          .before_restore = before_restore,
-          .on_restore = on_restore,
+          .launcher_knows_of_one = knows_of_one,
+          .on_restored = on_restored,
           .leave_to_next_attempt =
               [folder = named.run != 0 ? settings.mailbox : ""](std::string_view why) {
                 bootstrap::AttemptNote::leave_to_the_next(

@@ -1,21 +1,10 @@
 #include "runtime/checkpoint_witness.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include "config/addresses.hpp"
 
 namespace gridcast::runtime {
-namespace {
-
-std::string why_it_ends(std::string_view event, bool is_on_disk) {
-  return fmt::format(
-      "{}, and the checkpoint that it had confirmed {}", event,
-      is_on_disk ? "is on none of its disks"
-                 : "was only in their memory. One on disk outlives that (see --checkpoints)");
-}
-
-}  // namespace
 
 CheckpointWitness::CheckpointWitness(const config::Settings& settings)
     : launcher_(settings.keeps_checkpoints ? settings.mailbox : std::filesystem::path()),
@@ -33,7 +22,9 @@ std::optional<std::string> CheckpointWitness::on_admitted(bool by_first_map) con
     launcher_.leave(was_admitted_);
     return std::nullopt;
   }
-  std::string why = why_it_ends("all its nodes had to be restarted", is_on_disk_);
+  std::string why =
+      "all its nodes had to be restarted, and the checkpoint that it had confirmed was only in "
+      "their memory. One on disk outlives that (see --checkpoints)";
   launcher_.order_stop({1, why});
   return why;
 }
@@ -44,19 +35,8 @@ void CheckpointWitness::on_confirmed() noexcept try {
   // The next save tries again.
 }
 
-void CheckpointWitness::before_restore() noexcept try {
-  if (!must_find_one_) must_find_one_ = !is_next_program_ && launcher_.read(confirmed_);
-} catch (const std::bad_alloc&) {
-  must_find_one_ = !is_next_program_ && (was_confirmed_before_ || has_left_note_);
-}
-
-void CheckpointWitness::on_restore(Error outcome) {
-  if (outcome == Error::none) {
-    on_confirmed();
-  } else if (outcome == Error::no_checkpoint && must_find_one_) {
-    launcher_.order_stop({1, why_it_ends("it lost nodes", is_on_disk_)});
-    ::_exit(1);
-  }
+bool CheckpointWitness::knows_of_one() const {
+  return !is_next_program_ && launcher_.read(confirmed_);
 }
 
 }  // namespace gridcast::runtime

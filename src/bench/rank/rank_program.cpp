@@ -113,7 +113,8 @@ class Stay {
   Outcome restore_or_start_over() {
     Communicator& all = world().communicator();
     Outcome outcome = all.restore(state_->parts());
-    while (outcome.error() == Error::no_checkpoint) {
+    // A benchmark has no state worth keeping, so it goes on after a loss, and says so.
+    while (outcome.error() == Error::no_checkpoint || outcome.error() == Error::state_lost) {
       if (rank_ == 0 && number_ > 0)
         send({.notices = {"the job began again, since " + outcome.message()}});
       state_->advance_to(0, rank_);
