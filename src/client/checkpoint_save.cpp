@@ -24,18 +24,6 @@ void CheckpointSteps::pack_if_threads_run_on() try {
   why_not_packed_ = std::current_exception();
 }
 
-// For a save that directly follows the restore after a death, and otherwise 0. See UntoldDeath.
-std::uint32_t CheckpointSteps::changes_since_a_death() {
-  if (session_.out_of_reach() || !session_.has_only_restored()) return 0;
-  try {
-    const StateImage now(state_, memory_);
-    now.require_fit(store_.confirmed.own.bytes());
-    return now.changes_since(store_.confirmed.own.bytes());
-  } catch (const std::exception&) {
-    return 1;  // It has other parts now.
-  }
-}
-
 Outcome CheckpointSteps::save() {
   if (whole_ == Collective::restore && is_world() && store_.claims_to_compare > 0) {
     if (std::optional<Outcome> failure = compare_names(store_.claims_to_compare)) return *failure;
@@ -66,8 +54,8 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
   constexpr std::size_t kStop = std::size_t{1} << (kPetitionShift - 1);
   std::size_t word = 0;
   base::Bytes damage;
-  std::array<std::uint32_t, 5> own{};
-  std::array<std::uint32_t, 5> any{};
+  std::array<std::uint32_t, 3> own{};
+  std::array<std::uint32_t, 3> any{};
   Outcome outcome =
       step("agenda", [&](PendingCall& /*pending*/) {
         if (image().size() >= kStop) throw std::bad_alloc();
@@ -79,12 +67,11 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
         damage = damage_to_tell();
         own = {word != sizes_[self_] || petition.wish != Wish::stay,
                !store_.confirmed.escrow.list().empty() && !disk_ && each_has_one_partner(),
-               static_cast<std::uint32_t>(damage.size()), changes_, ~changes_};
+               static_cast<std::uint32_t>(damage.size())};
         word |= std::size_t{petition.packed()} << kPetitionShift;
         return maximum(std::as_bytes(std::span(own)), std::as_writable_bytes(std::span(any)));
       }).wait();
-  const auto [has_news, has_stand_ins, damage_size, most_changes, inverse_changes] = any;
-  if (!failed(outcome) && most_changes != ~inverse_changes) session_.note_different_changes();
+  const auto [has_news, has_stand_ins, damage_size] = any;
   // New partners may give a rank two copies, which cannot come in pieces.
   agenda.has_stand_ins = has_stand_ins != 0 && damage_size == 0;
   if (!failed(outcome) && damage_size != 0)
@@ -171,7 +158,6 @@ Request CheckpointSteps::start_save_of_any_size() {
 }
 
 Request CheckpointSteps::start_save() {
-  if (changes_ != 0) session_.note_different_changes();  // It has no step in which to compare them.
   if (disk_) {
     if (Request request = disk_->advance(); failed(request.wait())) return request;
     disk_->send_copies_if_due();

@@ -52,7 +52,6 @@ class CheckpointSteps {
         saves_(saves),
         self_(handle.identity().rank),
         ranks_(handle.identity().size) {
-    if (is_world() && saves != Saves::nothing) changes_ = changes_since_a_death();
     if (is_world() && saves != Saves::nothing) pack_if_threads_run_on();
     if (is_world() && !session_.out_of_reach()) store_.catch_up(handle.identity().incarnation);
     if (is_world() && store_.settings.uses_disks()) disk_.emplace(handle, whole);
@@ -71,7 +70,6 @@ class CheckpointSteps {
   void check_call();
   const StateImage& image();
   void pack_if_threads_run_on();
-  std::uint32_t changes_since_a_death();
   static Call maximum(std::span<const std::byte> own, std::span<std::byte> all);
   Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
   std::vector<PeerCount> copies_to_keep(const std::vector<std::size_t>& sizes);
@@ -157,7 +155,6 @@ class CheckpointSteps {
   // If either of these is set, `state_` may be gone by now.
   std::optional<Images> packed_;  // It is empty once the draft has it.
   std::exception_ptr why_not_packed_;
-  std::uint32_t changes_ = 0;
   Pattern pattern_;
   std::vector<std::size_t> sizes_;
   std::vector<Holding> holdings_;

@@ -114,7 +114,7 @@ void Communicator::before_stop(std::function<void()> tidy_up) {
 }
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have
-// one outcome only if none returns those. untold_death.hpp sees to it that the program still hears.
+// one outcome only if none returns those.
 Outcome Communicator::restore(const RankState& state) {
   const os::StandardArithmetic arithmetic;
   for (;;) {

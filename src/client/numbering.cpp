@@ -7,7 +7,6 @@
 namespace gridcast::client {
 
 void Numbering::number(CommStatus& status, engine::CollectiveArgs& call, bool is_step_of_restore) {
-  untold_.mark(call);
   call.outer_batch = status.batch ? status.batch->outer : outer_batch(status);
   if (call.outer_batch && call.collective != Collective::leave)
     call.signature ^= mark_of(*call.outer_batch);
@@ -80,22 +79,19 @@ Sequence Numbering::next_number(CommStatus status, bool is_world) const {
 
 void Numbering::forget_eras() {
   restored_ = restoring_ = 0;
-  untold_ = {};
   latest_.tell();
 }
 
-bool Numbering::begin_restore(const engine::NewEra& era, bool holds_checkpoint) {
-  if (era.number == restoring_) return true;
-  if (holds_checkpoint && *latest_.known == restored_ && !untold_.hide(era)) return false;
-  untold_.on_new_era();
-  EraNews{era.number, latest_.known}.tell();
-  restoring_ = era.number;
-  next_step_ = engine::first_number_of(era.number);
+bool Numbering::begin_restore(engine::Era era, bool holds_checkpoint) {
+  if (era == restoring_) return true;
+  if (holds_checkpoint && *latest_.known == restored_) return false;
+  EraNews{era, latest_.known}.tell();
+  restoring_ = era;
+  next_step_ = engine::first_number_of(era);
   return true;
 }
 
-void Numbering::finish_restore(CommStatus& world, bool has_changed_state) {
-  untold_.on_restored(has_changed_state);
+void Numbering::finish_restore(CommStatus& world) {
   if (restored_ == restoring_) return;
   world.era = restored_ = restoring_;
   world.next = next_step_;

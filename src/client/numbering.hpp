@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/state.hpp"
-#include "client/untold_death.hpp"
 
 namespace gridcast::client {
 
@@ -34,10 +33,10 @@ class Numbering {
   bool is_restoring() const { return restoring_ != restored_; }
   bool needs_restore() const { return latest_.era != restored_; }
   // From here until the restore has succeeded, only its own steps bear the new era. Returns false
-  // if the restore is to fail instead, like any other call.
-  bool begin_restore(const engine::NewEra& era, bool holds_checkpoint);
-  UntoldDeath& untold_death() { return untold_; }
-  void finish_restore(CommStatus& world, bool has_changed_state);
+  // if the restore is to fail instead, like any other call. It does on a rank that holds a
+  // checkpoint and has not been told, since it may be going back to where no newcomer comes.
+  bool begin_restore(engine::Era era, bool holds_checkpoint);
+  void finish_restore(CommStatus& world);
 
  private:
   const CommStatus* outermost_around(const CommStatus& inner) const;
@@ -46,7 +45,6 @@ class Numbering {
 
   std::vector<CommStatus*> open_batches_;
   EraNews latest_{0, std::make_shared<std::atomic<engine::Era>>(0)};
-  UntoldDeath untold_;
   engine::Era restored_ = 0;
   engine::Era restoring_ = 0;
   Sequence next_step_ = 0;  // Of the world, while those two differ.

@@ -242,7 +242,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   call.communicator = pending.status->identity->id;
   const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;
   numbering_.number(*pending.status, call, is_restoring);
-  call.ends_era = call.ends_era || splits_alone;
+  call.ends_era = splits_alone;
   pending.report.sequence = call.sequence;
   if (call.era == pending.status->era) pending.report.shift = pending.status->shift;
   pending.report.place = call.place;
@@ -507,17 +507,7 @@ bool Session::begin_restore(const CommIdentity& communicator) {
   const Lock lock(mutex_);
   if (!latest_era_ || !world_ || world_->identity.get() != &communicator || world_->batch)
     return false;
-  return numbering_.begin_restore(*latest_era_, !checkpoints_.sizes.empty());
-}
-
-bool Session::has_only_restored() {
-  const Lock lock(mutex_);
-  return numbering_.untold_death().has_only_restored();
-}
-
-void Session::note_different_changes() {
-  const Lock lock(mutex_);
-  numbering_.untold_death().on_different_changes();
+  return numbering_.begin_restore(latest_era_->number, !checkpoints_.sizes.empty());
 }
 
 bool Session::is_restoring() {
@@ -528,16 +518,13 @@ bool Session::is_restoring() {
 bool Session::finish_restore(CommStatus& world, const StateImage* state, bool meets_leavers) {
   const Lock lock(mutex_);
   if (serves_newcomers()) {
-    numbering_.finish_restore(world, false);
+    numbering_.finish_restore(world);
     return true;
   }
   if (!standing_.ended && !endpoint_->may_lend_buffers()) halt();
   if (standing_.halted) return false;
-  const std::span<const std::byte> saved = checkpoints_.confirmed.own.bytes();
-  const bool is_as_saved =
-      state != nullptr && numbering_.untold_death().is_hidden() && state->changes_since(saved) == 0;
-  if (state != nullptr) state->unpack(saved);
-  if (&world == world_.get()) numbering_.finish_restore(world, !is_as_saved);
+  if (state != nullptr) state->unpack(checkpoints_.confirmed.own.bytes());
+  if (&world == world_.get()) numbering_.finish_restore(world);
   last_calls_.begin();
   last_calls_.set_meets_leavers(meets_leavers);
   return true;

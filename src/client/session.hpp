@@ -108,9 +108,6 @@ class Session : public std::enable_shared_from_this<Session> {
   void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world.
   bool begin_restore(const CommIdentity& communicator);
-  // See UntoldDeath.
-  bool has_only_restored();
-  void note_different_changes();
   bool is_restoring();  // In a new era, a restore has begun but none has succeeded.
   // Writes the checkpoint into `state`, if there is one, and only then lets other calls through.
   // Returns false if exit() may have destroyed it. `meets_leavers` is whether any rank that took

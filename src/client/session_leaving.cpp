@@ -123,7 +123,7 @@ void Session::offer_to_leave(Lock& lock) {
     if (!reader_.wait_until(lock, std::nullopt, [&] { return latest_era_->number != era; })) return;
     era = latest_era_->number;
     if (!latest_era_->has_every_rank) continue;
-    numbering_.begin_restore(*latest_era_, /*holds_checkpoint=*/false);
+    numbering_.begin_restore(era, /*holds_checkpoint=*/false);
     in_the_programs_place([&] { may_offer = serve_newcomers(world, last_calls_); });
   }
 }

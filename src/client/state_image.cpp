@@ -136,16 +136,4 @@ void StateImage::unpack(std::span<const std::byte> image) const {
   }
 }
 
-std::uint32_t StateImage::changes_since(std::span<const std::byte> image) const {
-  std::size_t next = image.size() - bytes_of_parts();
-  std::string changed;
-  for (const RankState::Part& part : state_.parts) {
-    const auto saved = image.subspan(next, part.bytes.size());
-    if (!memory_.has_real_bytes() || !std::ranges::equal(part.bytes, saved))
-      changed.append(bare_name(part.name)).push_back('\0');
-    next += part.bytes.size();
-  }
-  return changed.empty() ? 0 : static_cast<std::uint32_t>(base::checksum(changed)) | 1U;
-}
-
 }  // namespace gridcast::client

@@ -22,10 +22,8 @@ class StateImage {
   // Throws std::invalid_argument, naming the first part that is not as it was saved. `image`
   // may be any bytes.
   void require_fit(std::span<const std::byte> image) const;
-  // These two take one that fits.
+  // This takes one that fits.
   void unpack(std::span<const std::byte> image) const;
-  // A checksum of which parts differ, or 0 if none does.
-  std::uint32_t changes_since(std::span<const std::byte> image) const;
 
  private:
   void begin_with(base::Bytes contents);

@@ -152,7 +152,7 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   note_judged(verdicts);
   if (map.holders().home_held_by(context_.config.node)) {
     const bool is_newcomer = comms_.empty();
-    if (ends_era || is_newcomer) tell_ranks_of_era(context_, era, map, was_asked_for);
+    if (ends_era || is_newcomer) tell_ranks_of_era(context_, era, map);
     is_newcomer ? admit(decision, map, verdicts) : settle(verdicts);
     if (!is_newcomer && !ends_era) move_to(map, newcomers, verdicts);
   }

@@ -240,11 +240,9 @@ struct NewEra {
   std::vector<NodeId> dead;                     // These two are of the era's first map.
   std::vector<Link> cuts;
   bool has_every_rank = false;
-  bool was_asked_for = false;  // By a call that `ends_era`.
 
   auto fields() {
-    return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, has_every_rank,
-                    was_asked_for);
+    return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, has_every_rank);
   }
 };
 

@@ -8,8 +8,7 @@
 //   CollectiveArgs::era  the era of the rank's last successful restore. The steps of a restore
 //                        bear the era in which it began.
 //   ...::ends_era        this call is never begun. Its node asks for a decision that begins the
-//   next
-//                        era, so that all ranks restore (client/untold_death.hpp).
+//                        next era, so that all ranks restore.
 //
 // Invariants, which tests/model/checkpoints.pml checks:
 //

@@ -24,7 +24,7 @@ std::string why_calls_wait(const NodeContext& context, const Map& map) {
                      idle == 0 ? "" : ". The spares take the other lost ranks only then");
 }
 
-void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map, bool was_asked_for) {
+void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map) {
   const NodeConfig& config = context.config;
   if (!config.keeps_checkpoints) return;
   NewEra news{
@@ -35,7 +35,6 @@ void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map, bool
     news.planned_machines.push_back(
         static_cast<std::uint16_t>(config.placement.machine(node_id(node))));
   }
-  news.was_asked_for = was_asked_for;
   news.ports = static_cast<std::uint8_t>(ports_of(config.forwarding));
   news.has_every_rank = awaited_homes(config, map).empty();
   for (Slot slot = 0; slot < config.ranks_per_node; ++slot) context.host.notify(slot, news);

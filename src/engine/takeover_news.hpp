@@ -18,6 +18,6 @@ std::vector<NodeId> awaited_homes(const NodeConfig& config, const Map& map);
 std::string why_calls_wait(const NodeContext& context, const Map& map);
 
 // `map` is the era's first. See era.hpp.
-void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map, bool was_asked_for);
+void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map);
 
 }  // namespace gridcast::engine
