@@ -350,10 +350,6 @@ class GRIDCAST_API Communicator {
   // failure leaves the state as it was. On a rank that holds a checkpoint and has not been given
   // `restore_needed`, it is an ordinary call, which a death fails with `restore_needed`.
   Outcome restore(const RankState& state);
-  // For an interpreter, whose call stack does not show where its program is. In its first calls
-  // after a checkpoint the main thread asks `find`, which gives the same number in every process,
-  // or 0. See "The end of the loop" in docs/checkpoints.md.
-  void find_places_by(std::uint64_t (*find)());
   // After restore() has given `no_checkpoint` or `state_lost`: ends `restore_needed` with a state
   // that all ranks have made afresh, and saves that.
   Outcome start_over(const RankState& state);
@@ -361,8 +357,9 @@ class GRIDCAST_API Communicator {
   // wait for that. With checkpoints in memory, this only waits for all ranks.
   Outcome flush();
   // The last collective, for when this rank's results are written and closed. It flushes, and
-  // leaves the job. A death before its commit gives `restore_needed`, and one after it changes
-  // nothing, not even the launcher's exit code. Later calls give `evicted`.
+  // leaves the job. A death before its commit fails it like any call, and one after it changes
+  // nothing, not even the launcher's exit code. Later calls give `evicted`. It needs no
+  // checkpoints.
   Outcome finish();
   // Whether the job has stopped at a checkpoint. Any thread may ask, on any communicator.
   bool stopped() const;

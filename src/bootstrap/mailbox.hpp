@@ -85,7 +85,7 @@ class Mailbox {
   // A launcher cannot watch over a library whose notes or admin replies differ from those it knows.
   // So a library looks for this note. Raise the number with any change to these formats, or to
   // what launchers tell each other: they hear only those that have the same.
-  static constexpr std::string_view kLauncherVersion = "launcher-version-11";  // Before kState.
+  static constexpr std::string_view kLauncherVersion = "launcher-version-12";  // Before kState.
   // What a library that does not look for that note leaves in place of kJoined.
   static constexpr std::string_view kEarlierLibraryJoined = "joined";
 
@@ -142,6 +142,10 @@ class Mailbox {
   static std::string outsider(Rank rank) { return "outsider-" + std::to_string(rank); }
   // The rank has finished leaving, and has not called join() since. It may be saving its results.
   static std::string left(Rank rank) { return "left-" + std::to_string(rank); }
+  // The process has seen its job end by finish(), or by a stop at a checkpoint, and has not got
+  // into another since. Both are numbers, so that a full disk has room for them.
+  static std::string saw_finish(Rank rank) { return "saw-finish-" + std::to_string(rank); }
+  static std::string saw_stop(Rank rank) { return "saw-stop-" + std::to_string(rank); }
   // In a job with spares, all these notes go by the process's number. This number is its rank,
   static std::string given_rank(int process) { return "given-rank-" + std::to_string(process); }
   // and this says that a map has left it out. Its node is restarted as a spare once it has ended.

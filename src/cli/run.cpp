@@ -76,6 +76,7 @@ class Run : public launch::LauncherObserver {
   }
 
   bool has_finished() const override {
+    if (ends_.saw_finish()) return ends_.failures().empty();
     return std::cmp_equal(ends_.finished(), options_.job.ranks().size());
   }
 
@@ -117,6 +118,7 @@ class Run : public launch::LauncherObserver {
 
   void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     log_.ended(process, exit);
+    if (exit.saw_finish) ends_.note_finish();
     if (exit.lost_its_rank) {
       if (exit.wish == Wish::retire && options_.job.ranks().process(process.number).slot == 0) {
         return say(fmt::format("node {0} has retired. `gridcast restart {0}` brings it back",
@@ -196,7 +198,7 @@ class Run : public launch::LauncherObserver {
     const std::string story = story_of(process, how);
     launcher_.publish(ends_.failed(process, exit, story));
     if (exit.restarting) return say(story + ", and is being restarted");
-    if (options_.job.fail_fast && !follows_another) launcher_.stop();
+    if (options_.job.fail_fast && !follows_another && !exit.saw_finish) launcher_.stop();
   }
 
   bool emulated() const {
@@ -262,8 +264,10 @@ class Run : public launch::LauncherObserver {
     // Spares have then made good whatever was lost.
     const RankTable ranks = options_.job.ranks();
     if (ranks.holders().has_spares() && has_finished() && !is_out_of_spares) return 0;
+    if (ends_.saw_finish() && has_finished()) return 0;
     const bool is_lost_by_deaths =
-        is_out_of_spares || (!ending.stranded.empty() && !ending.had_finished);
+        !ends_.saw_finish() &&
+        (is_out_of_spares || (!ending.stranded.empty() && !ending.had_finished));
     if (const auto deaths = ends_.deaths(); is_lost_by_deaths && !deaths.empty()) {
       return fail(deaths.front().code, "first, " + deaths.front().story);
     }

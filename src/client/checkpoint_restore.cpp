@@ -24,6 +24,7 @@ Outcome CheckpointSteps::find_checkpoint() {
 
 Outcome CheckpointSteps::restore() {
   if (is_world()) store_.claims_to_compare = 0;
+  if (is_world()) store_.flush_beside_leavers.reset();
   Outcome outcome = find_checkpoint();
   for (const auto& [kept, kept_on] : {std::pair(&CheckpointShare::copies, &Holding::copy_on),
                                       std::pair(&CheckpointShare::seconds, &Holding::second_on),
@@ -36,7 +37,17 @@ Outcome CheckpointSteps::restore() {
   if (!failed(outcome)) outcome = remake();
   if (disk_ && !failed(outcome)) store_.may_lack_room_for_forms = true;
   if (disk_) disk_->end_restore(outcome);
+  const auto is_leaving = [](const Holding& it) { return it.is_leaving != 0; };
+  if (!failed(outcome) && std::ranges::any_of(holdings_, is_leaving)) flush_beside_leavers();
   return outcome;
+}
+
+// They cannot know whether the others will ask for it. No save can follow, so one serves for all.
+void CheckpointSteps::flush_beside_leavers() {
+  const Outcome flushed = CheckpointSteps(handle_, {}, Collective::save).flush();
+  dismiss(flushed);
+  store_.flush_beside_leavers = flushed;
+  session_.forget_failures();
 }
 
 // In memory, a node's ranks have had the same outcomes, and so hold the same nodes' images. One
@@ -275,10 +286,7 @@ Outcome CheckpointSteps::remake() {
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
   if (!stands_in) store_.confirmed.escrow = {};
   store_.sizes = std::move(sizes_);
-  const auto is_leaving = [](const Holding& it) { return it.is_leaving != 0; };
-  if (session_.finish_restore(*handle_.status, &image(),
-                              std::ranges::any_of(holdings_, is_leaving)))
-    return outcome;
+  if (session_.finish_restore(*handle_.status, &image())) return outcome;
   return Access::outcome(evicted_outcome(Access::pending(request).report));
 }
 

@@ -131,7 +131,31 @@ Outcome CheckpointSteps::stop(Outcome saved) try {
   throw;
 }
 
+Outcome CheckpointSteps::finish() {
+  if (disk_) {
+    if (Outcome flushed = flush(); failed(flushed)) return flushed;
+  }
+  return end_job(JobEnd::finished);
+}
+
+// A barrier, and so one outcome for all. The rank then leaves, even with calls open: to wait for
+// those could hang, since their other members may have meant to call later.
+Outcome CheckpointSteps::end_job(JobEnd end) {
+  if (disk_) store_.disk.finish_removal();
+  Outcome outcome =
+      post_step(handle_, whole_, "end", [&](PendingCall& pending) {
+        session_.require_no_batch("a job cannot finish");
+        if (!is_world())
+          throw std::invalid_argument("finish() ends the whole job: call it on the world");
+        pending.ends_job = end;
+        return Call();
+      }).wait();
+  if (!failed(outcome)) session_.leave();
+  return outcome;
+}
+
 Outcome CheckpointSteps::flush() {
+  if (is_world() && store_.flush_beside_leavers) return *store_.flush_beside_leavers;
   Outcome outcome = step("flush", [](PendingCall& /*pending*/) { return Call(); }).wait();
   return disk_ && !failed(outcome) ? disk_->flush().wait() : outcome;
 }

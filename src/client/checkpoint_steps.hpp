@@ -61,6 +61,7 @@ class CheckpointSteps {
   Request start_save();
   Outcome restore();
   Outcome flush();
+  Outcome finish();
 
  private:
   Request start_save_of_any_size();
@@ -109,6 +110,7 @@ class CheckpointSteps {
   Call copy_with_second_partners(PendingCall& pending, const std::vector<std::size_t>& sizes);
   Outcome remake_second_copies();
   Outcome stop(Outcome saved);
+  Outcome end_job(JobEnd end);
   Outcome find_checkpoint();
   Outcome survey();
   Request survey_in_groups(Rank group, std::vector<Holding>& held);
@@ -120,6 +122,7 @@ class CheckpointSteps {
   std::vector<Holding::Place> safe_places();
   std::vector<ThirdCopy> stand_ins_beside(const std::vector<bool>& sends, Holding::Place place);
   Outcome remake();
+  void flush_beside_leavers();
   Outcome no_state(const OutcomeData& survey, bool was_confirmed) const noexcept;
 
   // Each node, as rank 0 has it. Damage that changes no partner may still matter without the

@@ -90,6 +90,7 @@ class CheckpointStore {
   Images outgoing;                 // A rank with two partners sends its image twice from here.
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
   bool has_saved_by_request = false;
+  std::optional<Outcome> flush_beside_leavers;  // Of the last restore. See session_leaving.cpp.
   std::shared_ptr<const engine::NewEra> era_of_request;  // Until this has caught up with it.
   bool may_lack_room_for_forms =
       false;  // With disks, from a restore to the next save. Alike on all.

@@ -15,6 +15,9 @@
 //                               partners that lack them. Its success is the restore's, and only
 //                               then are the program's buffers written.
 //
+//   finish   end     barrier    after a flush. Its success ends the job (engine/comm_table.hpp).
+//                               A save at which the job stops ends with these too.
+//
 // A stand-in spares the newcomer's port a second image, which halves a restore. It keeps its copy
 // until the next save is confirmed. That save goes in pieces, so that it need not hold a sixth
 // image.
@@ -92,19 +95,12 @@ Request Communicator::start_save(const RankState& state) {
   return client::CheckpointSteps(*handle_, state, Collective::save, Saves::by_request).start_save();
 }
 
-void Communicator::find_places_by(std::uint64_t (*find)()) {
-  handle_->session->find_places_by(find);
-}
-
 Outcome Communicator::flush() {
-  handle_->session->note_flush(handle_->status);
   return client::CheckpointSteps(*handle_, {}, Collective::save).flush();
 }
 
 Outcome Communicator::finish() {
-  Outcome outcome = flush();
-  if (!client::failed(outcome)) leave();
-  return outcome;
+  return client::CheckpointSteps(*handle_, {}, Collective::finish).finish();
 }
 
 bool Communicator::stopped() const { return handle_->session->has_stopped(); }

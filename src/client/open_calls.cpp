@@ -220,7 +220,10 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
     if (report.sequence >= status.first_barrier) status.in_step_since = status.realigned_for;
     if (status.change_is_due_at <= report.sequence) status.change_is_due_at.reset();
     if (pending.notes_success_in) *pending.notes_success_in = true;
-    if (pending.digest_of_inputs) *pending.digest_of_inputs = finished.digest_of_inputs;
+    if (pending.ends_job) {
+      endings_.note(report.identity->incarnation, *pending.ends_job);
+      endpoint_.note_end_of_job(*pending.ends_job);
+    }
     pending.created = std::move(finished.created);
   }
   if (report.error == Error::none && pending.buffers.has_summed_only_doubtful_inputs()) {

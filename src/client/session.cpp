@@ -1,7 +1,6 @@
 #include "client/session.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <exception>
 #include <utility>
@@ -27,12 +26,13 @@ void Session::leave() noexcept {
     if (!has_joined_) return;
     // exit() destroys no local variable, so a failure that one holds is logged now.
     calls_.log_unchecked_failures();
-    if ((!calls_.empty() && !is_stopping_) || has_left_) return;
+    const bool is_end_of_job = is_stopping_ || endings_.end_of_job().has_value();
+    if ((!calls_.empty() && !is_end_of_job) || has_left_) return;
     fail_open_batches();
     standing_.leaving = true;
-    const bool is_outsider = endings_.is_over(standing_.incarnation);
+    const bool is_outsider = !is_end_of_job && endings_.is_over(standing_.incarnation);
     endpoint_->note_leaving(is_outsider);
-    if (last_calls_.has_only_succeeded() && numbering_.open_batches().empty() && !is_stopping_ &&
+    if (has_only_succeeded_ && numbering_.open_batches().empty() && !is_end_of_job &&
         !is_outsider && !standing_.ended && world_) {
       offer_to_leave(lock);
     }
@@ -89,14 +89,14 @@ void Session::halt() {
 
 void Session::on_notice(engine::Notice&& notice) noexcept {
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
-    if (finished->error != Error::none && !standing_.leaving) last_calls_.note_failure();
+    if (finished->error != Error::none && !standing_.leaving) has_only_succeeded_ = false;
     if (!standing_.halted) calls_.finish(std::move(*finished));
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     world_ = names_.admit(*admitted);
     calls_.on_admission(*admitted);
     admitted_ = std::move(*admitted);
     numbering_.forget_eras();
-    last_calls_.note_failure();  // That of the last incarnation, if there was one.
+    has_only_succeeded_ = false;
   } else if (auto* era = std::get_if<engine::NewEra>(&notice)) {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
     numbering_.note_era(latest_era_->number);
@@ -216,15 +216,10 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   call.part_of = pending.part_of;
   call.is_request = pending.may_be_request() && endpoint_->times_waits();
   call.confirms_checkpoint = pending.notes_success_in != nullptr;
+  call.ends_job = pending.ends_job.has_value();
   pending.report = {pending.status->identity, call.part_of.value_or(call.collective), 0, call.root};
   if (ProcessMutex::interrupted()) return;
   const bool is_programs = !serves_newcomers();
-  // A worker's stack does not show for whom it works.
-  const bool has_place = last_calls_.needs_place_of(pending, call) && is_programs &&
-                         image_memory().has_real_bytes() && ::gettid() == ::getpid();
-  const std::uint64_t place = has_place ? find_place_.load()() : 0;
-  if (has_place && last_calls_.meets_leavers())
-    ask_leavers_for(pending.status, wish_for(pending, call, place));
   Lock lock(mutex_);
   // Other threads run on during exit(), but the node takes no call after the rank's last.
   reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving || !is_programs; });
@@ -246,8 +241,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   pending.report.sequence = call.sequence;
   if (call.era == pending.status->era) pending.report.shift = pending.status->shift;
   pending.report.place = call.place;
-  if (!standing_.leaving && !call.part_of) last_calls_.note(pending, call, place);
-  if (!standing_.leaving && call.confirms_checkpoint) last_calls_.begin();
+  if (!standing_.leaving && call.confirms_checkpoint) has_only_succeeded_ = true;
   pending.era = call.era;
   if (!calls_.add(pending) || standing_.halted) return;
   calls_.send(pending, std::move(call));
@@ -515,7 +509,7 @@ bool Session::is_restoring() {
   return numbering_.is_restoring();
 }
 
-bool Session::finish_restore(CommStatus& world, const StateImage* state, bool meets_leavers) {
+bool Session::finish_restore(CommStatus& world, const StateImage* state) {
   const Lock lock(mutex_);
   if (serves_newcomers()) {
     numbering_.finish_restore(world);
@@ -525,8 +519,7 @@ bool Session::finish_restore(CommStatus& world, const StateImage* state, bool me
   if (standing_.halted) return false;
   if (state != nullptr) state->unpack(checkpoints_.confirmed.own.bytes());
   if (&world == world_.get()) numbering_.finish_restore(world);
-  last_calls_.begin();
-  last_calls_.set_meets_leavers(meets_leavers);
+  has_only_succeeded_ = true;
   return true;
 }
 

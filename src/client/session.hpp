@@ -7,7 +7,6 @@
 
 #include "client/checkpoint_store.hpp"
 #include "client/comm_handle.hpp"
-#include "client/last_calls.hpp"
 #include "client/names.hpp"
 #include "client/notice_reader.hpp"
 #include "client/numbering.hpp"
@@ -16,7 +15,6 @@
 #include "client/request_waits.hpp"
 #include "client/state.hpp"
 #include "client/state_image.hpp"
-#include "os/call_stack.hpp"
 #include "os/library_thread.hpp"
 
 namespace gridcast::client {
@@ -110,13 +108,11 @@ class Session : public std::enable_shared_from_this<Session> {
   bool begin_restore(const CommIdentity& communicator);
   bool is_restoring();  // In a new era, a restore has begun but none has succeeded.
   // Writes the checkpoint into `state`, if there is one, and only then lets other calls through.
-  // Returns false if exit() may have destroyed it. `meets_leavers` is whether any rank that took
-  // part has made its last call.
-  bool finish_restore(CommStatus& world, const StateImage* state, bool meets_leavers = false);
-  void note_flush(const std::shared_ptr<CommStatus>& status);
+  // Returns false if exit() may have destroyed it.
+  bool finish_restore(CommStatus& world, const StateImage* state);
+  void forget_failures();  // Those of calls that the program did not make.
   // Whether this thread makes the calls of a rank that has offered to leave. It has no state.
   bool serves_newcomers() const { return serving_thread_.load() == std::this_thread::get_id(); }
-  void find_places_by(std::uint64_t (*find)()) { find_place_ = find; }
 
  private:
   using Lock = ProcessMutex::Lock;
@@ -127,9 +123,6 @@ class Session : public std::enable_shared_from_this<Session> {
   void retire(Lock& lock, const CommIdentity& communicator);
   void fail_open_batches();
   void offer_to_leave(Lock& lock);
-  void ask_leavers_for(const std::shared_ptr<CommStatus>& status, const LastCalls::Kept& call);
-  LastCalls::Kept wish_for(PendingCall& pending, const engine::CollectiveArgs& call,
-                           std::uint64_t place);
   void halt();
   void on_notice(engine::Notice&& notice) noexcept;
   void give_up_on_leader();
@@ -145,8 +138,6 @@ class Session : public std::enable_shared_from_this<Session> {
   Standing standing_;
   Endings endings_;
   Numbering numbering_;
-  LastCalls last_calls_;
-  std::atomic<std::uint64_t (*)()> find_place_ = os::portable_checksum_of_call_stack;
   std::atomic<std::thread::id> serving_thread_;
   NoticeReader reader_{*endpoint_, standing_,
                        [this](engine::Notice&& notice) { on_notice(std::move(notice)); }};
@@ -168,6 +159,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::weak_ptr<CommHandle> world_handle_;
   bool has_joined_ = false;
   bool has_left_ = false;
+  bool has_only_succeeded_ = false;  // Since a checkpoint. See session_leaving.cpp.
   std::string refusal_;
   std::optional<engine::Admitted> admitted_;
   std::shared_ptr<const engine::NewEra> latest_era_;

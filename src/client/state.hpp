@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/call_buffers.hpp"
+#include "client/job_end.hpp"
 #include "client/process_mutex.hpp"
 
 namespace gridcast::client {
@@ -149,7 +150,7 @@ struct PendingCall {
   // Of a step of a save or a restore. The flag belongs to the session.
   std::optional<Collective> part_of;
   std::atomic<bool>* notes_success_in = nullptr;
-  std::shared_ptr<std::uint64_t> digest_of_inputs;  // If LastCalls keeps the call.
+  std::optional<JobEnd> ends_job;  // If it succeeds.
 
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;

@@ -6,7 +6,6 @@
 #include <set>
 #include <stdexcept>
 
-#include "base/checksum.hpp"
 #include "client/part_form.hpp"
 
 namespace gridcast::client {

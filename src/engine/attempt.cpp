@@ -159,8 +159,7 @@ bool Attempt::advance_call() {
 
 Finished Attempt::outcome() const {
   if (error_ != Error::mismatch) {
-    return {
-        .error = error_, .algorithm = algorithm(), .digest_of_inputs = commit_.digest_of_inputs()};
+    return {.error = error_, .algorithm = algorithm()};
   }
   const CensusFindings& findings = census_->findings().value();
   return {.error = error_, .culprits = findings.culprits, .reason = findings.reason};

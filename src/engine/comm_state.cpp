@@ -222,6 +222,7 @@ void CommState::succeed() {
   if (outcome.error == Error::none) {
     ++successes_;
     ++context_.successes;
+    if (first_call().issue->ends_job) keeper_.on_end_of_job();
     if (first_call().issue->confirms_checkpoint) {
       note_checkpoint(context_, map());
       const GridDamage damage{map().dead_nodes(), map().cuts()};

@@ -43,6 +43,7 @@ class CommState {
     // Opens this node's communicators of a new family, and says which is each slot's.
     virtual std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) = 0;
     virtual void on_outcome(const CommState& comm, Collective collective, Error error) = 0;
+    virtual void on_end_of_job() = 0;  // A call that `ends_job` has succeeded.
     virtual Register& job_register() = 0;
     virtual CommState* find(CommunicatorId id) = 0;
     // A pending subgroup has ended so.

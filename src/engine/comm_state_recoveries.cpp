@@ -46,6 +46,8 @@ CommProgress CommState::report(Time surveyed) {
                                : last != nullptr && last->commit().prepared(),
       .commits_an_error = inquest_ || (last != nullptr && last->error() != Error::none),
       .is_last = last != nullptr && !busy()};
+  progress.is_prepared_to_end_job =
+      last != nullptr && last->commit().prepared() && first_call().issue->ends_job;
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
   progress.after_inner_calls = after_inner_calls_;

@@ -20,6 +20,8 @@
 // 4. In a job with spares or checkpoints, a rank that leaves is never replaced. If its `leave`
 //    meets another call, its node stays and reports that to a recovery. That decision is the last:
 //    whoever installs it takes no rank, and never votes again. tests/model/leaving.pml checks this.
+// 5. Once a call that `ends_job` has succeeded, no process is told that it has a rank. A node that
+//    a map gives ranks only leaves for them. So no program runs again after finish() or a stop.
 //
 // A recovery is freeze(), report(), merge() towards the leader, judge() there, and install(). From
 // the first to the last, no call advances and the register is silent.
@@ -105,6 +107,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
 
   std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) override;
   void on_outcome(const CommState& comm, Collective collective, Error error) override;
+  void on_end_of_job() override { has_ended_job_ = true; }
   Register& job_register() override { return register_; }
   void keep_failure(CommunicatorId id, const Failure& failure) override;
 
@@ -164,6 +167,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   bool has_held_ranks_ = false;
   std::optional<Era> asked_era_;  // See era.hpp.
   bool has_early_leaver_ = false;
+  bool has_ended_job_ = false;  // See invariant 5.
   bool asks_to_end_ = false;
   std::optional<NodeId> staller_;  // That a verdict of this era has named,
   Time staller_named_at_;          // and when.

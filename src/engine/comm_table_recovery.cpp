@@ -30,6 +30,12 @@ bool interrupted_a_bystander(const RecoveryReport& verdicts) {
          std::ranges::count_if(progress, &CommProgress::some_called) > 1;
 }
 
+// Whether a call that `ends_job` has succeeded, by this verdict at the latest.
+bool has_ended_job(const RecoveryReport& verdicts) {
+  const CommProgress* const world = verdict_on(verdicts, CommunicatorId::world);
+  return verdicts.has_ended_job || (world && world->all_prepared && world->is_prepared_to_end_job);
+}
+
 // A newcomer starts after the collectives that its own coming fails. Returns false for a
 // communicator that has ended.
 bool catch_up(CommState::Start& start, const membership::Decision& decision,
@@ -63,7 +69,8 @@ base::Bytes CommTable::report(const base::Bytes& below) {
                           .families = register_.families(),
                           .era = context_.era,
                           .unheld_homes = static_cast<std::uint32_t>(context_.unheld_homes),
-                          .asked_era = asked_era_};
+                          .asked_era = asked_era_,
+                          .has_ended_job = has_ended_job_};
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     recovery.communicators[comm->id()] = comm->report(survey_.came);
@@ -262,7 +269,8 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
   const Shape& shape = map.shape();
   const bool job_was_running = decision.epoch != Epoch{1};
   context_.came_back = job_was_running;
-  has_held_ranks_ = true;
+  has_ended_job_ = has_ended_job(verdicts);
+  has_held_ranks_ = !has_ended_job_;
   std::vector<Admitted> welcomes(slots, {shape.rows,
                                          shape.columns,
                                          shape.wrap,
@@ -286,7 +294,10 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
       }
     }
   }
-  for (Slot slot = 0; slot < slots; ++slot) context_.host.notify(slot, std::move(welcomes[slot]));
+  for (Slot slot = 0; slot < slots; ++slot) {
+    has_ended_job_ ? give_up_all(slot, std::nullopt)
+                   : context_.host.notify(slot, std::move(welcomes[slot]));
+  }
 }
 
 void CommTable::evict(Error why) {

@@ -120,8 +120,9 @@ struct CollectiveArgs {
   Messages sends;
   Messages receives;
   Era era = 0;
-  std::optional<Collective> part_of;  // The save or restore of which this is a step.
+  std::optional<Collective> part_of;  // The save, restore or finish of which this is a step.
   bool confirms_checkpoint = false;
+  bool ends_job = false;  // Once it has succeeded, every rank only leaves. See comm_table.hpp.
   // Set in a batch, whose calls and end all bear one sequence number.
   std::optional<BatchPlace> place;
   // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
@@ -136,7 +137,6 @@ struct CollectiveArgs {
   std::vector<OuterBatch> upsets;
   // The call before it was the library's own, so this one tells of a change that failed that.
   bool follows_barrier = false;
-  std::uint64_t input_digest = 0;  // If the rank may have to repeat the call. See commit.hpp.
   LoadedCode code;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
@@ -147,7 +147,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
-                    ends_era, is_request, outer_batch, upsets, follows_barrier, input_digest, code);
+                    ends_era, is_request, outer_batch, upsets, follows_barrier, ends_job, code);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
@@ -293,11 +293,10 @@ struct Finished {
   std::string reason;
   Epoch epoch{};  // The node's latest map. Only a real driver fills it in.
   std::optional<Renumbering> shift;
-  std::uint64_t digest_of_inputs = 0;  // The exclusive or of all members' `input_digest`.
 
   auto fields() {
     return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created, reason,
-                    epoch, shift, digest_of_inputs);
+                    epoch, shift);
   }
 };
 

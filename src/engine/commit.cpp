@@ -33,10 +33,7 @@ Commit::Commit(const Waves& waves, Listener& listener, std::span<const LocalCall
       listener_(listener),
       needs_register_((makes_communicators(*calls.front().issue) && waves.at_call_root()) ||
                       calls.front().issue->collective == Collective::leave),
-      differ_(engine::calls_differ(calls)) {
-  for (const LocalCall& call : calls) digest_ ^= call.issue->input_digest;
-  rounds_of_calls_.add_own_digest(digest_);
-}
+      differ_(engine::calls_differ(calls)) {}
 
 // The register needs the call root, and a batch compares its calls along the tree.
 void Commit::use_rounds_if_any(const CollectiveArgs& call) {
@@ -65,14 +62,6 @@ void Commit::on_packet(const fabric::Packet& packet) {
       return on_called_in_round(packet);
     case Opcode::prepared_in_round:
       return rounds_of_prepared_.on_heard(waves_, packet.source);
-    case Opcode::inputs_in_round:
-      return rounds_of_calls_.on_digest(waves_, packet.source, digest_in(packet.label));
-    case Opcode::inputs_below:
-      digest_ ^= digest_in(packet.label);
-      break;
-    case Opcode::inputs_of_all:
-      digest_ = digest_in(packet.label);
-      break;
     case Opcode::root_holds:
       return on_root_holds();
     case Opcode::result_is_held:
@@ -128,7 +117,6 @@ void Commit::advance_call() {
   if (!uses_call_tree_ || said_called_ || !all_called()) return;
   said_called_ = true;
   const std::uint32_t amount = (channels_hash_ ^ channels_hash_below_) | (differ_ ? kDiffer : 0);
-  if (digest_ != 0) waves_.send_up(call_tree(), Opcode::inputs_below, upper_half(digest_), digest_);
   const bool is_root = !waves_.send_up(call_tree(), Opcode::called, plan_hash_, amount);
   if (is_root && !differ_ && amount != 0) on_plans_differ("some nodes");
 }
@@ -173,8 +161,6 @@ void Commit::on_matched(std::uint32_t generation) {
   waves_.announce(EventKind::matched);
   listener_.on_matched();
   if (uses_rounds_) return;
-  if (digest_ != 0)
-    waves_.send_down(call_tree(), Opcode::inputs_of_all, upper_half(digest_), digest_);
   waves_.send_down(call_tree(), Opcode::matched, generation);
 }
 

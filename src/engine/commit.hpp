@@ -20,9 +20,6 @@
 // since the call of another member may be of a kind that has no rounds. `result_is_held` spreads
 // from the root itself.
 //
-// Ranks may give a digest of their input (client/last_calls.hpp). The first two waves then gather
-// and spread the exclusive or of all, so a node that is matched has it. Nothing here depends on it.
-//
 // Invariants:
 //
 // 1. A node is prepared only if all members made the same call and the same plan, and it holds its
@@ -92,9 +89,6 @@ class Commit {
   bool committed() const { return committed_; }
   // The call root's when it matched the calls. By then it had heard of every member's last split.
   std::uint32_t generation() const { return generation_; }
-  std::uint64_t digest_of_inputs() const {
-    return uses_rounds_ ? rounds_of_calls_.digest_before() : digest_;
-  }
 
  private:
   const plan::Branch& call_tree() const { return waves_.view.calls; }
@@ -121,7 +115,6 @@ class Commit {
   const Waves& waves_;
   Listener& listener_;
 
-  std::uint64_t digest_ = 0;  // Of this subtree's inputs, and then of all.
   std::uint32_t plan_hash_ = 0;
   std::uint32_t channels_hash_ = 0;
   std::uint32_t channels_hash_below_ = 0;  // Of the subtrees that have called.

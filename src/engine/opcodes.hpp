@@ -44,11 +44,6 @@ enum class Opcode : std::uint32_t {
   // To the partners of a round (see rounds.hpp). The first carries what `called` does.
   called_in_round,
   prepared_in_round,
-  // Just ahead of `called`, `called_in_round` and `matched`: the digest of the inputs that those
-  // speak for, unless it is 0. `tag` and `amount` are its upper and lower halves.
-  inputs_below,
-  inputs_in_round,
-  inputs_of_all,
 };
 
 inline constexpr std::uint32_t kOpcodeBits = 0xff;
@@ -62,11 +57,6 @@ inline Opcode opcode_of(const fabric::Packet& packet) { return opcode_of(packet.
 inline bool is_on_channel(Opcode opcode) { return opcode <= Opcode::resend; }
 inline bool tells_of_a_call(Opcode opcode) {
   return opcode == Opcode::called || opcode == Opcode::called_in_round;
-}
-
-inline std::uint32_t upper_half(std::uint64_t digest) { return digest >> 32U; }
-inline std::uint64_t digest_in(const fabric::Label& label) {
-  return std::uint64_t{label.tag} << 32U | label.amount;
 }
 
 inline fabric::Label label_of(CommunicatorId owner, Sequence sequence, std::uint64_t check) {

@@ -253,6 +253,7 @@ void RecoveryReport::add(RecoveryReport other) {
   std::tie(era, unheld_homes) =
       std::max(std::pair(era, unheld_homes), std::pair(other.era, other.unheld_homes));
   asked_era = std::max(asked_era, other.asked_era);
+  has_ended_job = has_ended_job || other.has_ended_job;
   staller = std::max(staller, other.staller);
   early_leavers = united(early_leavers, other.early_leavers);
   for (const auto& [batch, ranks] : other.skippers)

@@ -59,7 +59,8 @@ struct CommProgress {
   bool some_have_not_called = false;
   bool all_prepared = false;
   bool commits_an_error = false;  // See Attempt::error().
-  bool is_last = false;           // `next` is the communicator's `leave`.
+  bool is_prepared_to_end_job = false;
+  bool is_last = false;  // `next` is the communicator's `leave`.
   bool plans_differ = false;
   // If a deadline has passed: how long before a report half of it had gone.
   std::optional<Duration> missed_deadline;
@@ -118,7 +119,7 @@ struct CommProgress {
 
   auto fields() {
     return std::tie(next, successes, some_lag, some_begun, some_have_not_called, all_prepared,
-                    commits_an_error, is_last, missed_deadline, overdue,
+                    commits_an_error, is_last, is_prepared_to_end_job, missed_deadline, overdue,
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
                     is_deadlocked, batch, waits_for_a_stopped_rank, outer_batches, taken,
@@ -156,6 +157,7 @@ struct RecoveryReport {
   std::optional<Era> asked_era;  // A call has asked for this one to begin.
   // World ranks whose leaving has met another call. Any makes this map the last (comm_table.hpp).
   RankList early_leavers;
+  bool has_ended_job = false;     // A call that `ends_job` has succeeded on some node.
   std::optional<NodeId> staller;  // The highest node that asks to end itself. Only that one may.
   // World ranks that have ended a batch in which they may have skipped calls.
   std::map<OuterBatch, RankList> skippers;
@@ -169,8 +171,8 @@ struct RecoveryReport {
 
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, pending_subgroups,
-                    spent_subgroups, era, unheld_homes, asked_era, early_leavers, staller,
-                    skippers);
+                    spent_subgroups, era, unheld_homes, asked_era, early_leavers, has_ended_job,
+                    staller, skippers);
   }
 };
 

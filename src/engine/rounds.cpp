@@ -1,7 +1,6 @@
 #include "engine/rounds.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 namespace gridcast::engine {
 
@@ -25,16 +24,6 @@ void Rounds::on_heard(const Waves& waves, NodeId partner, std::uint32_t hash) {
   }
 }
 
-void Rounds::on_digest(const Waves& waves, NodeId partner, std::uint64_t digest) {
-  if (const std::optional<std::size_t> round = round_of(waves, partner))
-    digests_.at(*round + 1) ^= digest;
-}
-
-std::uint64_t Rounds::digest_before(std::size_t round) const {
-  return std::accumulate(digests_.begin(), digests_.begin() + round + 1, std::uint64_t{0},
-                         std::bit_xor());
-}
-
 void Rounds::pass_on(const Waves& waves, Opcode opcode, NodeId source) {
   const std::optional<std::size_t> heard_in = round_of(waves, source);
   for (const auto& group :
@@ -49,14 +38,8 @@ std::optional<std::uint32_t> Rounds::advance(const Waves& waves, std::uint32_t t
   for (std::size_t round = 0; const plan::Partners& group : waves.view.rounds.value()) {
     if (round == told_) {
       ++told_;
-      const std::uint64_t digest = digest_before(round);
-      for (const plan::Partner& partner : group) {
-        if (digest != 0) {
-          waves.send(Route(partner.link),
-                     labelled(waves.label, Opcode::inputs_in_round, upper_half(digest), digest));
-        }
+      for (const plan::Partner& partner : group)
         waves.send(Route(partner.link), labelled(waves.label, opcode_, tag, hash | flags));
-      }
     }
     if (heard_.at(round) != group.size()) return std::nullopt;
     hash ^= hashes_[round++];

@@ -28,12 +28,6 @@ class Rounds {
   std::optional<std::uint32_t> advance(const Waves& waves, std::uint32_t tag = 0,
                                        std::uint32_t hash = 0, std::uint32_t flags = 0);
 
-  // The digests of inputs (see commit.hpp) go along likewise. The node's own comes before any
-  // advance, and that of all members is known once it is through.
-  void add_own_digest(std::uint64_t digest) { digests_.front() ^= digest; }
-  void on_digest(const Waves& waves, NodeId partner, std::uint64_t digest);
-  std::uint64_t digest_before(std::size_t round = kMost) const;
-
   // For word from one member to all: each passes it on in the rounds after that of its source.
   static void pass_on(const Waves& waves, Opcode opcode, NodeId source);
 
@@ -44,7 +38,6 @@ class Rounds {
   std::uint8_t told_ = 0;
   std::array<std::uint8_t, kMost> heard_{};
   std::array<std::uint32_t, kMost> hashes_{};
-  std::array<std::uint64_t, kMost + 1> digests_{};  // The node's own, and then each round's.
 };
 
 }  // namespace gridcast::engine

@@ -98,6 +98,14 @@ class RankEndpoint final : public client::Endpoint {
     if (is_outsider) std::filesystem::rename(membership_note_, outsiders_note_, ignored);
     std::filesystem::remove(membership_note_, ignored);
   }
+  void note_end_of_job(client::JobEnd end) noexcept override {
+    using bootstrap::Mailbox;
+    if (spare_notes_) spare_notes_->note_leaving();
+    if (end == client::JobEnd::finished)
+      return launcher_.leave_number(Mailbox::saw_finish(rank_), 1);
+    launcher_.leave_number(Mailbox::saw_stop(rank_), 1);
+    launcher_.order_stop(bootstrap::StopOrder::at_checkpoint());
+  }
   void note_change(std::span<const Rank> left, std::span<const Rank> came,
                    std::span<const Rank> roster) noexcept override try {
     if (spare_notes_) return;  // Only `--fail-fast` needs the note, and it takes no spares.
@@ -264,7 +272,8 @@ Communicator open_world(const JoinOptions& options) {
     launcher.take(bootstrap::Mailbox::in_join(settings.process));
     if (stage) stage->note_joined();
     launcher.leave(bootstrap::Mailbox::member(settings.process));
-    launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
+    launcher.take(bootstrap::Mailbox::outsider(settings.process));      // Of an earlier join().
+    launcher.remove(bootstrap::Mailbox::saw_finish(settings.process));  // Likewise.
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
     if (spare_notes) take_input_or_abort(launcher, settings.process, world.rank());
     return world;

@@ -326,24 +326,9 @@ struct BorrowedState {
   RankState state;
 };
 
-std::uint64_t place_in_script() try {
-  constexpr std::uint64_t kPrime = 0x100000001b3;  // As in FNV-1a.
-  const py::gil_scoped_acquire gil;
-  std::uint64_t place = 1;
-  auto frame = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(PyEval_GetFrame()));
-  for (; frame && !frame.is_none(); frame = frame.attr("f_back")) {
-    place = (place ^ frame.attr("f_code").attr("co_firstlineno").cast<std::int64_t>()) * kPrime;
-    place = (place ^ frame.attr("f_lineno").cast<std::int64_t>()) * kPrime;
-  }
-  return place;
-} catch (const std::exception&) {
-  return 0;
-}
-
 auto with_state(Outcome (Communicator::*method)(const RankState&)) {
   return [method](Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
     const BorrowedState held(arrays, refusal);
-    world.find_places_by(place_in_script);
     return run_or_abandon(world, [&] { return (world.*method)(held.state); });
   };
 }

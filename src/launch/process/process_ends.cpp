@@ -93,8 +93,16 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   slot.child.reset();
   --running_;
   any_ended_ = true;
-  exit.expected = slot.doomed;
   const bootstrap::Mailbox mailbox(scratch_.folder());
+  const auto take_number = [&](const std::string& note) {
+    const bool is_there = mailbox.read_number(note).has_value();
+    mailbox.remove(note);
+    return is_there;
+  };
+  // The launcher may hear of its end before it hears of the stop.
+  exit.expected = take_number(bootstrap::Mailbox::saw_stop(slot.process.number)) || slot.doomed;
+  exit.saw_finish = take_number(bootstrap::Mailbox::saw_finish(slot.process.number));
+  finishing_ = finishing_ || exit.saw_finish;
   exit.had_a_call_open = mailbox.take(bootstrap::Mailbox::dying(slot.process.number)).has_value();
   const bool clean = exit.code == 0 && exit.signal == 0 && !exit.had_a_call_open;
   if (const auto map = mailbox.take(bootstrap::Mailbox::told_of(slot.process.number))) {

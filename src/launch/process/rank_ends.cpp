@@ -21,6 +21,12 @@ std::vector<RankFailure> in_order(std::vector<RankFailure> all) {
   return all;
 }
 
+// A wrapper that does not `exec` its program passes a signal on as a code, as a shell does.
+bool is_death_by_signal(const Exit& exit) {
+  return exit.status() >= Exit{.signal = 1}.status() &&
+         exit.status() <= Exit{.signal = SIGRTMAX}.status();
+}
+
 }  // namespace
 
 void RankEnds::started(Rank rank) {
@@ -42,23 +48,26 @@ std::string RankEnds::failed(const ProcessInfo& process, const Exit& exit, std::
   if (success != succeeded_.end() && success->second == process.number) succeeded_.erase(success);
   // A rank that never got in was told of no map, however late it fails, and has caused none.
   const Epoch earliest = exit.never_got_in ? latest_epoch_ : epoch_at_start_[process.rank];
-  return base::to_printable(Line(RankFailure{.epoch = std::max(exit.told_of, earliest),
-                                             .stamp = ++clock_,
-                                             .rank = process.rank,
-                                             .node = process.node,
-                                             .code = exit.status(),
-                                             .restarting = exit.restarting,
-                                             .story = std::move(story)}));
+  return base::to_printable(
+      Line(RankFailure{.epoch = std::max(exit.told_of, earliest),
+                       .stamp = ++clock_,
+                       .rank = process.rank,
+                       .node = process.node,
+                       .code = exit.status(),
+                       .restarting = exit.restarting,
+                       .is_own_verdict = exit.saw_finish && !is_death_by_signal(exit),
+                       .story = std::move(story)}));
 }
 
 std::string RankEnds::successes() {
-  if (succeeded_.empty()) return "";
+  if (succeeded_.empty() && !has_finish_to_publish_) return "";
   std::vector<Rank> ranks;
   for (const auto& [rank, process] : std::exchange(succeeded_, {})) ranks.push_back(rank);
   return base::to_printable(Line(Successes{++clock_,
                                            std::move(ranks),
                                            {missed_.begin(), missed_.end()},
-                                           std::exchange(own_if_missed_, {})}));
+                                           std::exchange(own_if_missed_, {}),
+                                           std::exchange(has_finish_to_publish_, false)}));
 }
 
 std::optional<RankFailure> RankEnds::hear(std::size_t machine, std::string_view line) {
@@ -69,6 +78,7 @@ std::optional<RankFailure> RankEnds::hear(std::size_t machine, std::string_view 
     for (const Rank rank : successes->ranks) {
       finished_[rank] = std::max(finished_[rank], successes->stamp);
     }
+    saw_finish_ = saw_finish_ || successes->saw_finish;
     missed_.insert(successes->missed.begin(), successes->missed.end());
     for (const RankFailure& it : successes->if_missed)
       if_missed_.emplace_back(it).stamp = successes->stamp;
@@ -91,6 +101,7 @@ std::vector<RankFailure> RankEnds::failures() const {
     return missed_.contains(it.rank) && std::ranges::none_of(deaths_, is_known);
   });
   std::erase_if(left, [this](const RankFailure& it) {
+    if (saw_finish_) return !it.is_own_verdict;
     const auto finished = finished_.find(it.rank);
     return it.restarting || it.rank == ProcessInfo::kNoRank ||
            (finished != finished_.end() && finished->second > it.stamp);

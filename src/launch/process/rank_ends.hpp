@@ -5,6 +5,9 @@
 //   later map failed later.
 // - Otherwise ends go by a logical clock (Lamport, "Time, clocks, and the ordering of events in a
 //   distributed system", 1978), and last by rank.
+// - Once any process has seen finish() succeed, the job has finished, whoever dies. Only a code
+// that
+//   such a process then exits with by itself is a failure, as when its script's next command fails.
 #pragma once
 
 #include <set>
@@ -21,17 +24,21 @@ struct RankFailure {
   NodeId node{};
   int code = 0;
   bool restarting = false;  // Then it is no failure of the job, unless it is never admitted again.
+  bool is_own_verdict = false;  // It chose that code after its finish() had succeeded.
   std::string story;
   std::size_t machine = 0;  // Filled in by the hearer.
-  auto fields() { return std::tie(epoch, stamp, rank, node, code, restarting, story); }
+  auto fields() {
+    return std::tie(epoch, stamp, rank, node, code, restarting, is_own_verdict, story);
+  }
 };
 
 class RankEnds {
  public:
   void started(Rank rank);
+  void note_finish() { has_finish_to_publish_ = true; }  // A process here saw it succeed.
   // `story` is told if the exit fails once it is missed, and some rank that finished had missed it.
   void succeeded(const ProcessInfo& process, const Exit& exit, std::string story);
-  // These two give lines to publish. The second is empty if no rank here has exited with 0.
+  // These two give lines to publish. The second is empty if there is nothing to tell.
   std::string failed(const ProcessInfo& process, const Exit& exit, std::string story);
   std::string successes();
 
@@ -42,10 +49,13 @@ class RankEnds {
   // with 0.
   std::vector<RankFailure> deaths() const;
   std::vector<RankFailure> failures() const;
+  bool saw_finish() const { return saw_finish_; }
   bool any_finished() const { return !finished_.empty(); }
   std::size_t finished() const { return finished_.size(); }
   // Whether it has finished, or a rank that finished had missed it.
-  bool is_done_with(Rank rank) const { return finished_.contains(rank) || missed_.contains(rank); }
+  bool is_done_with(Rank rank) const {
+    return saw_finish_ || finished_.contains(rank) || missed_.contains(rank);
+  }
 
  private:
   struct Successes {
@@ -53,12 +63,15 @@ class RankEnds {
     std::vector<Rank> ranks;
     std::vector<Rank> missed;
     std::vector<RankFailure> if_missed;
-    auto fields() { return std::tie(stamp, ranks, missed, if_missed); }
+    bool saw_finish = false;
+    auto fields() { return std::tie(stamp, ranks, missed, if_missed, saw_finish); }
   };
   using Line = std::variant<RankFailure, Successes>;
 
   std::uint64_t clock_ = 0;
   Epoch latest_epoch_{};
+  bool has_finish_to_publish_ = false;
+  bool saw_finish_ = false;
   std::map<Rank, Epoch> epoch_at_start_;
   std::map<Rank, ProcessNumber> succeeded_;  // On this machine, and not published yet.
   std::map<Rank, std::uint64_t> finished_;   // The stamp of each rank's last exit with 0.
