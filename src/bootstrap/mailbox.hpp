@@ -21,7 +21,7 @@ struct StopOrder {
   enum class Kind : std::uint8_t {
     failure,
     stop,           // For good, as by `gridcast stop`.
-    at_checkpoint,  // From ranks that have confirmed it, have left the job, and are all exiting.
+    at_checkpoint,  // From ranks that have confirmed it, and all get `stopped`.
     for_now,        // Among launchers of a named run that have no ranks. It can be resumed.
     out_of_spares,  // It only follows from deaths, so the first of those gives the code.
     mishap,         // It ends a named run's attempt as a failure does, but is not the program's.

@@ -6,6 +6,14 @@ namespace {
 
 constexpr std::size_t kPiecesWithStandIns = 4;
 
+// The others have this outcome too, so with no memory for it the rank dies.
+Outcome stopped_outcome(const OutcomeData& end) noexcept {
+  const auto report = std::make_shared<OutcomeData>(end);
+  report->error = Error::stopped;
+  report->algorithm.clear();
+  return Access::outcome(report);
+}
+
 }  // namespace
 
 // While this thread waits, another's exception may destroy the state. So it is read before any
@@ -109,39 +117,28 @@ Outcome CheckpointSteps::copy_in_pieces(std::size_t count) {
 
 // The checkpoint is confirmed, so the save has succeeded even if the flush fails. The next call
 // then tells of a death, and the next save or flush of a bad disk. A later save tries again.
-Outcome CheckpointSteps::stop(Outcome saved) try {
-  session_.hold_other_threads(true);
+Outcome CheckpointSteps::stop(Outcome saved) {
   // The program's deadline is for a save that waits for no disk. This has `disk-timeout`.
   const std::optional<Duration> deadline = std::exchange(handle_.deadline, std::nullopt);
-  Outcome flushed = flush();
+  Outcome outcome = flush_and_end(JobEnd::stopped);
   handle_.deadline = deadline;
-  dismiss(flushed);
-  if (!failed(flushed)) {
-    store_.disk.finish_removal();
-    arithmetic_.reset();
-    session_.hold_other_threads(true);  // Anew, since the grace period begins only now.
-    session_.stop_at_checkpoint();
-  } else if (error_of(flushed) == Error::refused) {
-    store_.disk.untold_refusal = std::move(flushed);
+  if (failed(outcome)) {
+    dismiss(outcome);
+    if (error_of(outcome) == Error::refused) store_.disk.untold_refusal = std::move(outcome);
+    return saved;
   }
-  session_.hold_other_threads(false);
-  return saved;
-} catch (...) {
-  session_.hold_other_threads(false);  // The program unwinds, and may wait for its threads.
-  throw;
+  arithmetic_.reset();
+  session_.tidy_up();
+  return stopped_outcome(Access::report(outcome));
 }
 
-Outcome CheckpointSteps::finish() {
+// The end is a barrier, and so one outcome for all. The rank then leaves, even with calls open: to
+// wait for those could hang, since their other members may have meant to call later.
+Outcome CheckpointSteps::flush_and_end(JobEnd end) {
   if (disk_) {
     if (Outcome flushed = flush(); failed(flushed)) return flushed;
+    store_.disk.finish_removal();
   }
-  return end_job(JobEnd::finished);
-}
-
-// A barrier, and so one outcome for all. The rank then leaves, even with calls open: to wait for
-// those could hang, since their other members may have meant to call later.
-Outcome CheckpointSteps::end_job(JobEnd end) {
-  if (disk_) store_.disk.finish_removal();
   Outcome outcome =
       post_step(handle_, whole_, "end", [&](PendingCall& pending) {
         session_.require_no_batch("a job cannot finish");

@@ -22,11 +22,8 @@ struct CheckpointSettings {
   storage::AttemptId attempt;
   IdleDisks idle;
   storage::OnProgress on_disk_progress;  // It is called on the disk's thread.
-  // If any rank is asked in a blocking save, all flush it, leave the job and call `stop`. That
-  // tells the launcher, lets the program tidy up, and exits.
+  // If any rank is asked in a blocking save, all flush it, leave the job and get `stopped`.
   std::function<bool()> is_asked_to_stop = [] { return false; };
-  std::function<void(const std::function<void()>&)> stop = [](const auto& /*tidy_up*/) {};
-  Duration time_to_tidy_up{};  // For so long, no other thread is told of a failure.
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};
   // Whether the launcher knows of a confirmed checkpoint. A restore that succeeds tells it of one.
   std::function<bool()> launcher_knows_of_one = [] { return false; };

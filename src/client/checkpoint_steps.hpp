@@ -61,7 +61,7 @@ class CheckpointSteps {
   Request start_save();
   Outcome restore();
   Outcome flush();
-  Outcome finish();
+  Outcome flush_and_end(JobEnd end);
 
  private:
   Request start_save_of_any_size();
@@ -110,7 +110,6 @@ class CheckpointSteps {
   Call copy_with_second_partners(PendingCall& pending, const std::vector<std::size_t>& sizes);
   Outcome remake_second_copies();
   Outcome stop(Outcome saved);
-  Outcome end_job(JobEnd end);
   Outcome find_checkpoint();
   Outcome survey();
   Request survey_in_groups(Rank group, std::vector<Holding>& held);

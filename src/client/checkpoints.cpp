@@ -100,7 +100,8 @@ Outcome Communicator::flush() {
 }
 
 Outcome Communicator::finish() {
-  return client::CheckpointSteps(*handle_, {}, Collective::finish).finish();
+  return client::CheckpointSteps(*handle_, {}, Collective::finish)
+      .flush_and_end(client::JobEnd::finished);
 }
 
 bool Communicator::stopped() const { return handle_->session->has_stopped(); }

@@ -184,6 +184,9 @@ void OpenCalls::conclude_calls_in_line(engine::CommunicatorId communicator) noex
 void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexcept {
   OutcomeData& report = pending.report;
   CommStatus& status = *pending.status;
+  // Calls that were open at a stop fail in several ways, as the ranks leave.
+  if (finished.error != Error::none && endings_.end_of_job() == JobEnd::stopped)
+    finished = {.error = Error::stopped};
   if (finished.shift) {
     // Request::sequence() reads it without the lock.
     if (report.shift != finished.shift->of_this) report.shift = finished.shift->of_this;

@@ -58,7 +58,7 @@ std::string explain(const client::OutcomeData& report) {
     case Error::no_checkpoint:
       return "failed: no rank holds a checkpoint";
     case Error::stopped:
-      return "has stopped the job at a checkpoint: the same command resumes it";
+      return "failed: the job has stopped at a checkpoint, and the same command resumes it";
     case Error::state_lost:
       return fmt::format(
           "failed: the checkpoint of {} was lost together with its copy, and is on no disk",

@@ -26,7 +26,7 @@ void Session::leave() noexcept {
     if (!has_joined_) return;
     // exit() destroys no local variable, so a failure that one holds is logged now.
     calls_.log_unchecked_failures();
-    const bool is_end_of_job = is_stopping_ || endings_.end_of_job().has_value();
+    const bool is_end_of_job = endings_.end_of_job().has_value();
     if ((!calls_.empty() && !is_end_of_job) || has_left_) return;
     fail_open_batches();
     standing_.leaving = true;
@@ -75,7 +75,7 @@ void Session::halt_if_a_call_is_open() {
   if (ProcessMutex::interrupted()) return halt();
   const Lock lock(mutex_);
   if (serving_thread_.load() != std::thread::id()) return;  // Its buffers are the library's own.
-  if (is_stopping_ && has_left_) {
+  if (endings_.end_of_job() && has_left_) {
     standing_.halted = true;  // The node has ended, so this is no death.
   } else if (!calls_.all_outlive_exit() || buffers_.has_output_to_write()) {
     halt();
@@ -268,11 +268,6 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
                          pending.outcome->error == Error::none;
   if (has_saved && !pending.is_told) names_.on_saved();
   pending.is_told = pending.outcome != nullptr;
-  const auto is_held = [&] {
-    return holds_until_ != Time() && holding_thread_ != std::this_thread::get_id() &&
-           pending.outcome && pending.outcome->error != Error::none;
-  };
-  while (is_held() && held_threads_.wait_until(lock, holds_until_)) continue;
   return pending.outcome;
 }
 
@@ -475,25 +470,19 @@ void Session::before_stop(std::function<void()> tidy_up) {
   std::swap(tidy_up_, tidy_up);
 }
 
-void Session::hold_other_threads(bool holds) {
-  const Duration longest = checkpoints_.settings.time_to_tidy_up;
-  const Lock lock(mutex_);
-  holding_thread_ = std::this_thread::get_id();
-  holds_until_ = holds ? Time::clock::now() + longest : Time();
-  held_threads_.notify_all();
-}
-
-// The program is inside save(), so its requests' buffers still exist. To wait for those first could
-// hang, since their other members may have meant to call after the save.
-void Session::stop_at_checkpoint() {
+void Session::tidy_up() {
   std::function<void()> tidy_up;
   {
     const Lock lock(mutex_);
-    is_stopping_ = true;
     std::swap(tidy_up_, tidy_up);
   }
-  leave();
-  checkpoints_.settings.stop(tidy_up);
+  if (tidy_up) tidy_up();
+}
+
+bool Session::has_stopped() {
+  std::optional<Lock> lock;
+  if (!out_of_reach()) lock.emplace(mutex_);
+  return endings_.end_of_job() == JobEnd::stopped;
 }
 
 bool Session::begin_restore(const CommIdentity& communicator) {

@@ -99,11 +99,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<const engine::NewEra> latest_era();  // Null if the job keeps no checkpoints.
   void require_unheld(std::span<const std::byte> bytes);
   void before_stop(std::function<void()> tidy_up);
-  // Calls fail once any rank has left for a stop. A thread that was told so might end the process
-  // under the one that tidies up. So this one holds the others' failures back, or lets them go.
-  void hold_other_threads(bool holds);
-  bool has_stopped() const { return is_stopping_; }
-  void stop_at_checkpoint();  // Leaves, even with calls open, and ends the program.
+  void tidy_up();  // Runs what that was given.
+  bool has_stopped();
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world.
   bool begin_restore(const CommIdentity& communicator);
   bool is_restoring();  // In a new era, a restore has begun but none has succeeded.
@@ -149,10 +146,6 @@ class Session : public std::enable_shared_from_this<Session> {
   bool never_leaves_ = false;
   std::atomic<bool> has_redone_a_batch_ = false;  // Until then, calls spare themselves a lock.
   std::function<void()> tidy_up_;
-  std::atomic<bool> is_stopping_ = false;
-  std::thread::id holding_thread_;
-  Time holds_until_{};
-  WaitList held_threads_;
 
   // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.
   std::shared_ptr<CommStatus> world_;

@@ -84,15 +84,6 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
               [folder = settings.mailbox] {
                 return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);
               },
-          .stop =
-              [folder = settings.mailbox](const std::function<void()>& tidy_up) {
-                const auto order = bootstrap::StopOrder::at_checkpoint();
-                Mailbox(folder).order_stop(order);
-                if (tidy_up) tidy_up();
-                std::exit(order.code);
-              },
-          .time_to_tidy_up = std::max(settings.grace_period * 3 / 4,
-                                      settings.grace_period - std::chrono::seconds(3)),
           .log_info = [log = config::Log(settings)](std::string_view line) { log.info(line); },
           .launcher_knows_of_one = knows_of_one,
           .on_restored = on_restored,
