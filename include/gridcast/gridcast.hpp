@@ -40,6 +40,7 @@ struct OutcomeData;
 // looks at some copy of it: as a bool, with error() or message(), or by printing it.
 class [[nodiscard]] GRIDCAST_API Outcome {
  public:
+  Outcome();  // A success, of no call.
   explicit operator bool() const { return error() == Error::none; }
   Error error() const;
   // For a wrapper that only passes the error on: error(), but it does not count as a look.
@@ -356,19 +357,20 @@ class GRIDCAST_API Communicator {
   // In a job with checkpoints on disk, returns once the newest is confirmed there. A save does not
   // wait for that. With checkpoints in memory, this only waits for all ranks.
   Outcome flush();
-  // The last collective, for when this rank's results are written and closed. It flushes, and
-  // leaves the job. A death before its commit fails it like any call, and one after it changes
-  // nothing, not even the launcher's exit code. Later calls give `evicted`. It needs no
-  // checkpoints.
+  // The last collective, for when this rank's results are written and closed. It flushes standard
+  // output and any checkpoint, and leaves the job. A death before its commit fails it like any
+  // call. One after it changes nothing, not even the launcher's exit code. Later calls give
+  // `evicted`.
   Outcome finish();
   // Whether the job has stopped at a checkpoint. Any thread may ask, on any communicator.
   bool stopped() const;
   // The save at which the job stops calls this, just before it gives `stopped`.
   void before_stop(std::function<void()> tidy_up);
   // Runs a program to its end through any deaths. It restores `state()`, or on a first start calls
-  // `begin()` and saves what that made. Then it calls `work()`, which goes on from the state,
-  // writes the results and returns its first failure, and then finish(). After `restore_needed` it
-  // does all that again. It returns any other failure, such as `state_lost`, `stopped` or `moved`.
+  // `begin()`, which makes no collective, and saves what that made. Then it calls `work()`, which
+  // goes on from the state, writes the results and returns its first failure, and then finish().
+  // After `restore_needed` it does all that again. It returns any other failure, such as
+  // `state_lost`, `stopped` or `moved`.
   Outcome survive(const std::function<RankState()>& state, const std::function<void()>& begin,
                   const std::function<Outcome()>& work) {
     for (;;) {

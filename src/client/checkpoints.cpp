@@ -35,6 +35,9 @@
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 // disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
 // second_copies.cpp has what is added where some ranks have two partners.
+#include <cstdio>
+#include <iostream>
+
 #include "client/checkpoint_steps.hpp"
 
 namespace gridcast {
@@ -100,6 +103,8 @@ Outcome Communicator::flush() {
 }
 
 Outcome Communicator::finish() {
+  std::cout.flush();
+  std::fflush(stdout);
   return client::CheckpointSteps(*handle_, {}, Collective::finish)
       .flush_and_end(client::JobEnd::finished);
 }

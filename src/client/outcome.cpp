@@ -73,7 +73,25 @@ std::string explain(const client::OutcomeData& report) {
   return "has no outcome here: this node was too long without a majority; rejoin() or exit";
 }
 
+// It takes no memory from the heap, and outlasts exit().
+const client::OutcomeData& success_of_no_call() {
+  static const union Lasting {
+    Lasting() : parts() {
+      parts.report.members = {client::MemberList(), &parts.members};
+      parts.report.collective = Collective::barrier;
+    }
+    ~Lasting() {}  // NOLINT(modernize-use-equals-default): that would be deleted.
+    struct {
+      std::vector<Rank> members;
+      client::OutcomeData report;
+    } parts;
+  } lasting;
+  return lasting.parts.report;
+}
+
 }  // namespace
+
+Outcome::Outcome() : report_(std::shared_ptr<void>(), &success_of_no_call()) {}
 
 Error Outcome::error() const {
   report_->note_look();
@@ -105,7 +123,7 @@ std::string client::describe(const OutcomeData& report) {
 
 std::string Outcome::message() const {
   report_->note_look();
-  return client::describe(*report_);
+  return report_->identity ? client::describe(*report_) : "no call has failed";
 }
 
 std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
