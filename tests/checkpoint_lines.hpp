@@ -19,6 +19,9 @@ struct CheckpointLines {
   Outcome restored(int step, const RankState& state, const Outcome& outcome) const {
     return line("restored", step, outcome, digest(state));
   }
+  Outcome finished(int step, const Outcome& outcome) const {
+    return line("finished", step, outcome, "");
+  }
   Outcome computed(const Communicator& comm, int step, const Outcome& outcome) const {
     std::string word = comm.name();
     std::erase(word, ' ');

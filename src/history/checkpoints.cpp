@@ -13,7 +13,8 @@ void CheckpointHistory::read(const HistoryLine& line) {
     auto& states = kind == "offered" ? offered_ : restored_;
     states[{line.number("step"), line.number("rank")}].emplace(line.word("state"));
   }
-  if (kind == "computed" || kind == "saved" || kind == "restored") note_call(line);
+  if (kind == "computed" || kind == "saved" || kind == "restored" || kind == "finished")
+    note_call(line);
 }
 
 void CheckpointHistory::note_call(const HistoryLine& line) {
@@ -28,13 +29,15 @@ void CheckpointHistory::note_call(const HistoryLine& line) {
   const std::string life = fmt::format("{} {}", line.word("rank"), line.word("life"));
   const bool has_succeeded = call.error == "none";
   if (has_succeeded && (call.kind == "restored" || line.find("afresh"))) must_restore_.erase(life);
-  if (has_succeeded && call.kind == "computed" && must_restore_.contains(life))
+  if (has_succeeded && (call.kind == "computed" || call.kind == "finished") &&
+      must_restore_.contains(life))
     breach(Promise::spares, "it succeeded after `restore_needed`, with no restore");
   if (call.error == "restore_needed") must_restore_.insert(life);
 
   // Ranks may make different calls, and different numbers of them, while all fail so.
   if (call.error == "restore_needed") call.kind.clear();
-  if (line.find("moved")) call = {"saved", "none"};
+  if (line.find("moved") || (call.kind == "saved" && call.error == "stopped"))
+    call = {"saved", "none"};
   if (call.error == "none") call.step = line.number("step");
   const Call& first = calls_.try_emplace(name, call).first->second;
   if (first.error != call.error || first.kind != call.kind) {
@@ -54,14 +57,19 @@ std::vector<Breach> CheckpointHistory::breaches() const {
                                       place.second, place.first)});
   }
   std::optional<std::uint64_t> newest;
+  bool has_finished = false;
   for (const auto& [name, call] : calls_) {
+    if (name.first != "world") continue;
+    const auto breach = [&, number = name.second](std::string_view what) {
+      all.push_back({Promise::spares, fmt::format("world {} {}", number, what)});
+    };
+    if (has_finished) breach("came after finish()");
+    if (call.error == "no_checkpoint" && newest) breach("took a lost state for a first start");
     if (call.error != "none") continue;
+    if (call.kind == "finished") has_finished = true;
     if (call.kind == "saved") newest = call.step;
-    if (call.kind != "restored" || newest == call.step) continue;
-    all.push_back(
-        {Promise::spares, fmt::format("world {} restored step {}, which is not the newest "
-                                      "checkpoint",
-                                      name.second, call.step)});
+    if (call.kind == "restored" && newest != call.step)
+      breach(fmt::format("restored step {}, which is not the newest checkpoint", call.step));
   }
   return all;
 }

@@ -42,6 +42,7 @@ struct Witness {
   std::map<Sequence, int> confirmed;  // The step, by the number of the call that saved or gave it.
   std::map<Sequence, int> restored;
   std::map<Rank, std::vector<double>> results;
+  bool has_finished = false;
 };
 
 // Only a job that makes no requests relies on stand-ins.
@@ -105,8 +106,7 @@ class Trial {
     const bool is_aimed_at_a_move = event.kind == EventKind::moved && random_.percent(40);
     if (is_aimed_at_a_move) node = random_.pick(setup_.first_map.live_nodes());
     if (!is_aimed_at_a_move && (event.kind != trigger_ || --countdown_ != 0)) return;
-    // A rank that dies once others have finished cannot be restored.
-    if (faults_left_ == 0 || furthest_step_ >= kSteps - 2) return;
+    if (faults_left_ == 0) return;
     const Shape& shape = setup_.first_map.shape();
     const std::vector<NodeId> all = setup_.first_map.live_nodes();
     const auto away = std::ranges::count_if(all, [&](NodeId other) {
@@ -155,13 +155,14 @@ class Trial {
   }
 
   void restart(NodeId node) {
-    if (witness_.results.empty()) simulation_.restart(node);
+    if (!witness_.has_finished) simulation_.restart(node);
   }
 
   Outcome noted(const Communicator& comm, const Outcome& outcome) {
     const Error error = outcome.error();
     if (needs_rejoin(error)) return outcome;
-    EXPECT_TRUE(outcome || error == Error::restore_needed || error == Error::no_checkpoint)
+    EXPECT_TRUE(outcome || error == Error::restore_needed || error == Error::no_checkpoint ||
+                error == Error::state_lost)
         << outcome;
     EXPECT_EQ(std::ssize(outcome.members()), comm.size());
     const std::tuple call(comm.name(), comm.world_rank(0), outcome.sequence());
@@ -230,7 +231,7 @@ class Trial {
       });
     }
     if (outcome) outcome = sum_over(world, model);
-    furthest_step_ = std::max(furthest_step_, ++model.step);
+    ++model.step;
     return outcome;
   }
 
@@ -273,7 +274,8 @@ class Trial {
       EXPECT_EQ(first->second, model.step);
       if (is_new) note_whole();
     }
-    if (outcome.error() != Error::no_checkpoint) return outcome;
+    if (outcome.error() != Error::no_checkpoint && outcome.error() != Error::state_lost)
+      return outcome;
     EXPECT_TRUE(may_be_lost(outcome.sequence())) << outcome;
     model = Model(world.rank());
     witness_.saved[{0, world.rank()}] = model.field;
@@ -301,7 +303,10 @@ class Trial {
       }
       process.sleep(random_.up_to(500ms));
     }
-    return outcome;
+    if (!outcome) return outcome;
+    witness_.results[world.rank()] = model.field;
+    expect_no_conflict(world);
+    return noted(world, lines(world, model).finished(model.step, world.finish()));
   }
 
   void play(sim::Process& process) try {
@@ -309,6 +314,7 @@ class Trial {
     Model model(world.rank());
     Parts parts;
     for (;;) {
+      witness_.results.erase(world.rank());  // As a program does that empties its file.
       const Outcome outcome = compute(process, world, parts, model);
       if (outcome) break;
       if (needs_rejoin(outcome.error())) {
@@ -317,8 +323,7 @@ class Trial {
         ASSERT_EQ(outcome.error(), Error::restore_needed) << outcome;
       }
     }
-    witness_.results[world.rank()] = model.field;
-    expect_no_conflict(world);
+    witness_.has_finished = true;
   } catch (const JoinError&) {
     if (process.id().slot == 0)
       simulation_.after(0s, [this, node = process.id().node] { restart(node); });
@@ -333,7 +338,6 @@ class Trial {
   bool is_damaged_ = false;
   Time last_fault_;
   Time last_began_;  // A save or a restore, on any rank.
-  int furthest_step_ = 0;
   EventKind trigger_{};
   int countdown_ = 0;
   std::size_t moves_ = 0;

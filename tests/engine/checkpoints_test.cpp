@@ -74,7 +74,7 @@ TEST(Checkpoints, ARankAndItsCopyBothLostFailAllAlikeUntilTheJobStartsOver) {
   after_restarting({0, 4}, [](Communicator& world, int& value) {
     EXPECT_EQ(world.barrier().error(), Error::restore_needed);
     const Outcome lost = world.restore({{"value", value}});
-    EXPECT_EQ(lost.error(), Error::no_checkpoint);
+    EXPECT_EQ(lost.error(), Error::state_lost);
     EXPECT_THAT(lost.culprits(), ElementsAre(0));
     EXPECT_EQ(value, -1);
     for (int tries = 0; tries < world.rank(); ++tries)
@@ -96,7 +96,7 @@ TEST(Checkpoints, NextSequenceSaysWhereAllRanksGoOnWhileARestoreIsNeeded) {
       EXPECT_EQ(world.barrier().error(), Error::restore_needed);
     before_restore.insert({world.next_sequence(), rows.next_sequence()});
     const Outcome lost = world.restore({{"value", value}});
-    EXPECT_EQ(lost.error(), Error::no_checkpoint);
+    EXPECT_EQ(lost.error(), Error::state_lost);
     EXPECT_THAT(before_restore, ElementsAre(lost.sequence()));
     EXPECT_EQ(world.next_sequence(), lost.sequence() + 1);
     EXPECT_TRUE(world.start_over({{"value", value}}));

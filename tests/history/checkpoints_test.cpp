@@ -56,6 +56,13 @@ TEST(CheckpointHistory, ShowsEachBrokenPromise) {
   EXPECT_THAT(breaches_with("b comm=pair seq=100 error=none step=2",
                             "b comm=pair seq=100 error=none step=3"),
               HasSubstr("mixes steps 2 and 3"));
+  EXPECT_THAT(breaches_with("seq=5 error=restore_needed", "seq=5 error=stopped"),
+              HasSubstr("not the newest"));
+  EXPECT_THAT(breaches_with("seq=5 error=restore_needed", "seq=5 error=no_checkpoint"),
+              HasSubstr("took a lost state for a first start"));
+  EXPECT_THAT(breaches_with("saved rank=0 life=a seq=5 error=restore_needed",
+                            "finished rank=0 life=a seq=5 error=none"),
+              HasSubstr("came after finish()"));
 }
 
 }  // namespace

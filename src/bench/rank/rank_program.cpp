@@ -15,6 +15,8 @@ namespace {
 
 constexpr auto kSignOfLife = std::chrono::seconds(10);
 
+struct Stopped {};  // At a checkpoint.
+
 // One call of a part, on this rank.
 struct Turn {
   std::int32_t index = 0;  // Among the part's cues.
@@ -103,7 +105,10 @@ class Stay {
     for (number_ = state_->next();; number_ = state_->next()) {
       lap_ = next_lap_;
       try {
-        return play_the_rest();
+        play_the_rest();
+        return throw_unless_usual(world().communicator().finish());
+      } catch (const Stopped&) {
+        return;
       } catch (const RestoreNeeded&) {
         go_back();
       }
@@ -158,17 +163,15 @@ class Stay {
     judge_and_report(read_gauges(state_->size()));
   }
 
-  // If the job stops at this checkpoint, the save does not return, but the part is done.
+  // If the job stops at this checkpoint, the part is done all the same.
   void save(const std::function<void()>& report_part) {
-    Communicator& all = world().communicator();
     const Time start = environment_.now();
-    all.before_stop([&] {
-      totals_.saving = environment_.now() - start;
-      report_part();
-    });
-    const Outcome outcome = all.save(state_->parts());
-    all.before_stop(nullptr);
+    const Outcome outcome = world().communicator().save(state_->parts());
     totals_.saving = environment_.now() - start;
+    if (outcome.error() == Error::stopped) {
+      report_part();
+      throw Stopped();
+    }
     throw_unless_usual(outcome);
     world().go_on_from_checkpoint();
   }
