@@ -59,7 +59,7 @@ Outcome make(Next call, Communicator& world, const RankState& state) {
   return call == Next::restore ? world.restore(state) : world.barrier();
 }
 
-TEST(GoingBack, ADeathThatARestoreOutlastsIsToldBeforeAnyResult) {
+TEST(GoingBack, ADeathJustBeforeItIsToldBeforeAnyResult) {
   for (const Next next : {Next::sum, Next::save, Next::start_save, Next::flush, Next::batch,
                           Next::split, Next::restore}) {
     with_a_death_in_each_of(1, [&](Communicator& world, sim::Process& process) {
@@ -93,51 +93,61 @@ TEST(GoingBack, RanksThatBeginEachTrialWithARestoreDoNotTakeTurnsToHideADeath) {
   });
 }
 
-TEST(GoingBack, ARestoreThatHadNothingToUndoLetsASaveFollow) {
+TEST(GoingBack, ADeathFailsEvenARestoreThatHasNothingToUndo) {
   with_a_death_in_each_of(1, [](Communicator& world, sim::Process& process) {
     int step = 0;
     const RankState state{{"step", step}};
     EXPECT_TRUE(world.rejoined() || world.save(state));
     process.sleep(1s);
+    if (!world.rejoined()) {
+      EXPECT_EQ(world.restore(state).error(), Error::restore_needed);
+    }
     EXPECT_TRUE(world.restore(state));
     ++step;
     EXPECT_TRUE(world.save(state));
     EXPECT_TRUE(world.flush());
-    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+    EXPECT_TRUE(world.barrier());
   });
 }
 
-// Whether the newcomer's last call succeeds. The dead rank gave 1, and no input of theirs shows in
-// the result.
-bool serves_newcomer(Shape shape, std::size_t victim, Op op, double input, const char* quantity) {
-  std::optional<bool> is_served;
+// What a newcomer's last call gives. The dead rank gave 1, and died after that call.
+struct LastSum {
+  std::optional<Error> error;
+  double result = 0;
+};
+
+LastSum last_sum(Shape shape, std::size_t victim, Op op, double input, bool finishes) {
+  LastSum newcomers;
   sim::Setup setup{.first_map = Map(shape), .keeps_checkpoints = true};
   setup.forwarding = Forwarding::port;
   sim::Simulation simulation(setup, [&](sim::Process& process) {
     Communicator world = process.join();
-    int step = 0;
-    loop(world, {{"step", step}}, [&] { return world.flush(); });
     const bool is_victim = world.rank() == static_cast<Rank>(victim);
-    std::array own{world.rejoined() ? input : is_victim ? 1 : 1e30};
-    Call call = Communicator::typed(Collective::allreduce, own, own, 0, {}, op);
-    call.signature = world.rejoined() ? quantity : "heat";
-    const bool has_succeeded = bool(world.start(call).wait());
-    if (world.rejoined()) is_served = has_succeeded;
-    if (is_victim) process.sleep(2s);
+    int step = 0;
+    loop(world, {{"step", step}}, [&] {
+      if (Outcome flushed = world.flush(); !flushed) return flushed;
+      std::array own{world.rejoined() ? input : is_victim ? 1 : 0};
+      const Error error = world.allreduce(own, own, op).error();
+      if (world.rejoined()) newcomers = {error, own[0]};
+      if (is_victim) process.sleep(2s);
+      return finishes ? world.finish() : Outcome();
+    });
   });
   simulation.after(1s, [&] { simulation.restart(node_id(victim)); });
   EXPECT_EQ(simulation.run(), std::nullopt);
-  return is_served.value();
+  return newcomers;
 }
 
 // The first two grids commit by rounds, and the last by its trees.
-TEST(LastCalls, AreRepeatedOnlyForTheVeryInputThatTheDeadRankGave) {
+TEST(ALastSum, IsMadeAnewByAllBeforeFinishAndNeverRepeatedByRanksThatHaveLeft) {
   for (const Shape shape : {Shape{2, 2}, Shape{2, 3}, Shape{5, 6}}) {
     for (const std::size_t victim : {0, 3}) {
-      for (const Op op : {Op::max, Op::sum}) {
-        EXPECT_TRUE(serves_newcomer(shape, victim, op, 1, "heat"));
-        EXPECT_FALSE(serves_newcomer(shape, victim, op, 2, "heat"));
-        EXPECT_FALSE(serves_newcomer(shape, victim, op, 1, "salt"));
+      for (const auto& [op, input] : {std::pair(Op::max, 1), std::pair(Op::sum, 1),
+                                      std::pair(Op::max, 2), std::pair(Op::sum, 2)}) {
+        EXPECT_EQ(last_sum(shape, victim, op, input, false).error, Error::mismatch);
+        const LastSum again = last_sum(shape, victim, op, input, true);
+        EXPECT_EQ(again.error, Error::none);
+        EXPECT_EQ(again.result, input);
       }
     }
   }

@@ -58,12 +58,13 @@ TEST(Checkpoints, EveryCallFailsUntilARestoreHoweverOftenEachRankRetries) {
   });
 }
 
-// The parameter says whether a call has told the ranks of a death before they restore.
+// The parameter says whether a barrier tells the ranks of a death, or a restore that they make
+// unasked. A newcomer's restore needs no telling.
 class CheckpointsAfterADeath : public testing::TestWithParam<bool> {
  protected:
-  static void perhaps_hear_of_it(Communicator& world) {
-    if (!GetParam()) return;
-    EXPECT_EQ(world.barrier().error(), Error::restore_needed);
+  static void hear_of_it(Communicator& world, bool is_newcomer) {
+    if (!GetParam() && is_newcomer) return;
+    EXPECT_EQ((GetParam() ? world.barrier() : world.restore({})).error(), Error::restore_needed);
   }
 };
 
@@ -106,7 +107,7 @@ TEST(Checkpoints, NextSequenceSaysWhereAllRanksGoOnWhileARestoreIsNeeded) {
 
 TEST_P(CheckpointsAfterADeath, ARestoreIntoOtherPartsIsRefusedOnAllAndWritesNothing) {
   after_restarting({4}, [](Communicator& world, int& value) {
-    perhaps_hear_of_it(world);
+    hear_of_it(world, world.rejoined());
     const Outcome wrong = world.restore({{world.rank() == 4 ? "other" : "value", value}});
     EXPECT_THAT(wrong.culprits(), ElementsAre(4));
     EXPECT_EQ(wrong.reason(),
@@ -230,6 +231,7 @@ TEST_P(CheckpointsAfterADeath, AnyNodeMayDieAfterARestoreWithAStandInOrAfterTheN
       int finished = 0;
       sim::Simulation simulation(keeping_checkpoints(), [&](sim::Process& process) {
         Communicator world = process.join();
+        bool is_newcomer = world.rejoined();
         const auto sleep_until = [&](Duration age) {
           process.sleep(sim::kStart + age - process.now());
         };
@@ -239,14 +241,14 @@ TEST_P(CheckpointsAfterADeath, AnyNodeMayDieAfterARestoreWithAStandInOrAfterTheN
         EXPECT_TRUE(world.rejoined() || world.save(state()));
         if (process.now() < sim::kStart + 2s) {
           sleep_until(2s);
-          perhaps_hear_of_it(world);
+          hear_of_it(world, std::exchange(is_newcomer, false));
           EXPECT_TRUE(world.restore(state()));
           field = field_of(world.rank(), last_size);
           ++saves;
           EXPECT_TRUE(!saves_again || world.save(state()));
         }
         sleep_until(4s);
-        perhaps_hear_of_it(world);
+        hear_of_it(world, std::exchange(is_newcomer, false));
         field.assign(last_size + world.rank(), 0);
         EXPECT_TRUE(world.restore(state()));
         EXPECT_EQ(field, field_of(world.rank(), last_size));
@@ -278,6 +280,7 @@ TEST_P(CheckpointsAfterADeath, EachOfANodesRanksGetsItsOwnPartsBackWhetherOrNotT
       int restores = 0;
       sim::Simulation simulation(setup, [&](sim::Process& process) {
         Communicator world = process.join();
+        bool is_newcomer = world.rejoined();
         std::vector<std::vector<int>> fields = fields_of(world.rank());
         RankState state;
         for (std::vector<int>& field : fields)
@@ -286,7 +289,7 @@ TEST_P(CheckpointsAfterADeath, EachOfANodesRanksGetsItsOwnPartsBackWhetherOrNotT
         for (const Time then : {sim::kStart + 2s, sim::kStart + 4s}) {
           if (process.now() > then) continue;
           process.sleep(then - process.now());
-          perhaps_hear_of_it(world);
+          hear_of_it(world, std::exchange(is_newcomer, false));
           for (std::vector<int>& field : fields) std::ranges::fill(field, -1);
           EXPECT_TRUE(world.restore(state));
           EXPECT_EQ(fields, fields_of(world.rank()));
