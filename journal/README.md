@@ -132,6 +132,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [What the fixes since `b901ad5f` cost](measurements/cost-of-the-fixes.md)
 - [Figures from the benchmark](measurements/figures-measured.md)
 - [The main job at full size](measurements/full-size.md)
+- [Where the main job's time goes](measurements/where-the-time-goes.md)
 - [Growth, and running for days](measurements/growth.md)
 - [Why a survivor's memory grows through many deaths](measurements/memory-through-deaths.md)
 - [The target on real processes](measurements/target.md)
