@@ -153,17 +153,31 @@ inline std::uint64_t mixed(std::uint64_t checksum, std::uint64_t word) {
   return checksum ^ (checksum >> 29);
 }
 
-// Padding may hold anything. A value whose padding the compiler cannot find is left out.
-template <class Value>
-std::uint64_t checksum_of_bits([[maybe_unused]] const Value& value) {
+// Padding may hold anything, and Clang cannot clear it. But it can tell that there is none: only
+// then is a bit_cast to signed bytes a constant expression.
 #if __has_builtin(__builtin_clear_padding)
-  constexpr bool kIsComparable = true;
+template <class Value>
+concept HasComparableBits = true;
 #else
-  constexpr bool kIsComparable = std::has_unique_object_representations_v<Value> ||
-                                 (std::is_arithmetic_v<Value> && sizeof(Value) <= 8);
+template <class Value>
+concept HasComparableBits = std::has_unique_object_representations_v<Value> || requires {
+  typename std::bool_constant<(
+      static_cast<void>(std::bit_cast<std::array<signed char, sizeof(Value)>>(
+          std::bit_cast<Value>(std::array<char, sizeof(Value)>{}))),
+      true)>;
+};
 #endif
+
+// These two set `refusal` if they meet a value that cannot be compared.
+template <class Value>
+std::uint64_t checksum_of_bits([[maybe_unused]] const Value& value,
+                               [[maybe_unused]] std::string& refusal) {
   std::uint64_t checksum = 0;
-  if constexpr (kIsComparable) {
+  if constexpr (!HasComparableBits<Value>) {
+    refusal =
+        "this compiler cannot compare a table that has a long double, or a struct with padding: "
+        "give custom() a signature";
+  } else {
     union Copy {  // As in combine_each().
       Copy() {}   // NOLINT(modernize-use-equals-default): that would be deleted.
       Value value;
@@ -196,32 +210,33 @@ template <template <class...> class Template, class... Arguments>
 constexpr bool kIsA<Template, Template<Arguments...>> = true;
 
 template <class Table>
-std::uint64_t checksum_of_table(const Table& table) {
+std::uint64_t checksum_of_table(const Table& table, std::string& refusal) {
   std::uint64_t checksum = 0;
   if constexpr (std::ranges::range<const Table>) {
     for (const std::ranges::range_value_t<const Table>& element : table) {
       if constexpr (requires { typename Table::hasher; }) {  // Its order means nothing.
-        checksum += mixed(0, checksum_of_table(element));
+        checksum += mixed(0, checksum_of_table(element, refusal));
       } else {
-        checksum = mixed(checksum, checksum_of_table(element));
+        checksum = mixed(checksum, checksum_of_table(element, refusal));
       }
     }
     // A struct may have members that its begin() and end() leave out. A std::array has none.
     if constexpr (std::is_class_v<Table> && !requires { std::tuple_size<Table>::value; }) {
-      if constexpr (MadeOfNumbers<Table>) checksum = mixed(checksum, checksum_of_bits(table));
+      if constexpr (MadeOfNumbers<Table>)
+        checksum = mixed(checksum, checksum_of_bits(table, refusal));
     }
   } else if constexpr (kIsA<std::tuple, Table> || kIsA<std::pair, Table>) {
     std::apply(
         [&](const auto&... parts) {
-          ((checksum = mixed(checksum, checksum_of_table(parts))), ...);
+          ((checksum = mixed(checksum, checksum_of_table(parts, refusal))), ...);
         },
         table);
   } else if constexpr (kIsA<std::optional, Table>) {
-    if (table) checksum = mixed(1, checksum_of_table(*table));
+    if (table) checksum = mixed(1, checksum_of_table(*table, refusal));
   } else if constexpr (kCapturesNothing<Table>) {
-    checksum = checksum_of_table(identify(table));
+    checksum = checksum_of_table(identify(table), refusal);
   } else if constexpr (std::is_trivially_copyable_v<Table>) {  // with_table() rejects the rest.
-    checksum = checksum_of_bits(table);
+    checksum = checksum_of_bits(table, refusal);
   }
   return checksum;
 }
@@ -349,7 +364,7 @@ requires(!std::convertible_to<const Table&, std::string> ||
     made.combine = client::with_table<T>(operation, copy);
     if (!made.signature.empty()) return;
     made.signature = client::identify(operation) + client::kWithTable +
-                     std::to_string(client::checksum_of_table(*copy));
+                     std::to_string(client::checksum_of_table(*copy, made.refusal));
   });
   if (client::kCapturesNothing<Operation>) made.combine = std::move(made.combine).borrowing();
   return made;

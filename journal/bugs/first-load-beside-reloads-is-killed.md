@@ -12,3 +12,5 @@ With no restart left, the job waited. `b901ad5f` runs that program to its end.
 **Limit.** It still dies if it finishes a call with data, as in a team of its own, before any other rank has loaded that version and called.
 
 **Test.** `jobs.AGeneratedModule.lets_a_newcomer_in_if_it_changes_at_each_step`, beside its control.
+
+**Since then** the ledger of modules has gone, with its tests: [code is compared once](../decisions/code-is-compared-once.md).

@@ -24,3 +24,5 @@ runs beside the call's first wave, but the commit does not wait for it.
 Ranks that load different code under one name on purpose now need `--programs-differ`.
 
 **Tests.** `jobs.AModuleLoadedAfterJoin.*`, and `jobs.AfterARebuild.a_module_that_is_imported_late_gets_into_the_next_attempt_only`.
+
+**Since then** the ledger of modules has gone, with its tests: [code is compared once](../decisions/code-is-compared-once.md).

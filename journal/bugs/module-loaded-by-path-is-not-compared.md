@@ -11,3 +11,5 @@
 A second load on one rank is [a reload](reloaded-module-is-not-compared.md).
 
 **Test.** `jobs.ComparedModules.a_module_loaded_by_its_path_gives_no_mixture`.
+
+**Since then** the ledger of modules has gone, with its tests: [code is compared once](../decisions/code-is-compared-once.md).

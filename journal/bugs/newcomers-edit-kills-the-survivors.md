@@ -11,3 +11,5 @@
 **Still open** where the survivors have made no call since their load, and either it is a library, which is dated at the next call, or the newcomer's clock is behind by more than the time between the loads.
 
 **Test.** `jobs.ComparedModules.a_newcomer_with_an_edit_kills_no_survivor`.
+
+**Since then** the ledger of modules has gone, with its tests: [code is compared once](../decisions/code-is-compared-once.md).

@@ -9,3 +9,5 @@
 **Fix.** A rank tells of a reload that changes a module, and the latest reload replaces the entry. Ranks reload one after another, so they are [compared only in a call](reloaded-module-is-not-compared.md).
 
 **Test.** `jobs.ComparedModules.a_newcomer_may_have_what_all_have_reloaded`.
+
+**Since then** the ledger of modules has gone, with its tests: [code is compared once](../decisions/code-is-compared-once.md).

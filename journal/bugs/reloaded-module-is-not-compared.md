@@ -21,3 +21,5 @@ The same rule covers [a second load by path](module-loaded-by-path-is-not-compar
 **Cost.** A program that reloads on some ranks on purpose needs `--programs-differ`. Calls and `ModuleNews` have a new field. A node keeps an entry for each reloaded module and communicator until the next map. The time was not measured.
 
 **Tests.** `jobs.ComparedModules.a_reload_on_one_rank_gives_no_mixture`, and `jobs.AReload.*`.
+
+**Since then** the ledger of modules has gone, with its tests: [code is compared once](../decisions/code-is-compared-once.md).

@@ -17,6 +17,9 @@ using Contents = std::vector<std::pair<std::string, std::size_t>>;
 constexpr std::size_t kLengthBytes = sizeof(std::size_t);
 // Each part has at least this, so that its type and shape can change while the image's size stays.
 constexpr std::size_t kRoomForAForm = 48;
+// Python puts this part before the program's. Other languages and earlier releases do not, so
+// either the image or the state may lack it.
+constexpr std::string_view kModules = "gridcast:modules";
 constexpr const char* kNoSense = "the checkpoint makes no sense";
 
 Contents contents_of(const RankState& state) {
@@ -28,16 +31,29 @@ Contents contents_of(const RankState& state) {
   return contents;
 }
 
+std::size_t length_of_contents(std::span<const std::byte> image, ImageMemory& memory) {
+  std::size_t length = 0;
+  memory.copy(image.first(kLengthBytes), reinterpret_cast<std::byte*>(&length));
+  return length;
+}
+
 Contents contents_of(std::span<const std::byte> image, ImageMemory& memory) {
   if (image.size() >= kLengthBytes) {
-    std::size_t length = 0;
-    memory.copy(image.first(kLengthBytes), reinterpret_cast<std::byte*>(&length));
+    const std::size_t length = length_of_contents(image, memory);
     base::Bytes encoded(std::min(length, image.size() - kLengthBytes));
     memory.copy(image.subspan(kLengthBytes, encoded.size()), encoded.data());
     std::optional<Contents> saved = base::decode<Contents>(encoded);
     if (saved && length == base::encode(*saved).size()) return std::move(*saved);
   }
   throw std::invalid_argument(kNoSense);
+}
+
+// Returns the size of what it has removed.
+std::size_t remove_modules(Contents& contents) {
+  if (contents.empty() || bare_name(contents.front().first) != kModules) return 0;
+  const std::size_t size = contents.front().second;
+  contents.erase(contents.begin());
+  return size;
 }
 
 bool has_name_and_size(const Contents::value_type& given, const Contents::value_type& saved) {
@@ -106,8 +122,12 @@ void StateImage::pack(std::span<std::byte> piece, std::size_t offset) const {
 }
 
 void StateImage::require_fit(std::span<const std::byte> image) const {
-  const Contents saved = contents_of(image, memory_);
-  const Contents given = contents_of(state_);
+  Contents saved = contents_of(image, memory_);
+  Contents given = contents_of(state_);
+  const std::size_t bytes_after_list =
+      image.size() - kLengthBytes - length_of_contents(image, memory_);
+  const std::size_t saved_modules = remove_modules(saved);
+  const std::size_t programs_bytes = bytes_of_parts() - remove_modules(given);
   const auto [mine, its] = std::ranges::mismatch(given, saved, has_name_and_size);
   if (mine != given.end() || its != saved.end()) {
     throw std::invalid_argument(fmt::format("the state has {} where the checkpoint has {}",
@@ -121,15 +141,21 @@ void StateImage::require_fit(std::span<const std::byte> image) const {
                       bare_name(name), traits->first, traits->second));
     }
   }
-  if (image.size() != kLengthBytes + base::encode(saved).size() + bytes_of_parts())
+  if (saved_modules > bytes_after_list || bytes_after_list - saved_modules != programs_bytes)
     throw std::invalid_argument(kNoSense);
 }
 
 std::size_t StateImage::bytes_of_parts() const { return size_ - kLengthBytes - contents_.size(); }
 
 void StateImage::unpack(std::span<const std::byte> image) const {
-  std::size_t next = image.size() - bytes_of_parts();
-  for (const RankState::Part& part : state_.parts) {
+  std::span<const RankState::Part> parts = state_.parts;
+  if (!parts.empty() && parts.front().name == kModules &&
+      image.size() != kLengthBytes + length_of_contents(image, memory_) + bytes_of_parts()) {
+    parts = parts.subspan(1);
+  }
+  std::size_t next = image.size();
+  for (const RankState::Part& part : parts) next -= part.bytes.size();
+  for (const RankState::Part& part : parts) {
     memory_.copy(image.subspan(next, part.bytes.size()), part.bytes.data());
     next += part.bytes.size();
   }

@@ -28,7 +28,6 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
              .label = fence ? fence->label
                             : label_of(view.id, sequence, fingerprint(*calls.front().issue)),
              .is_silent = !calls.front().issue->is_last_of_its_number()},
-      code_check_(waves_, calls),
       commit_(waves_, *this, calls),
       lease_(waves_, calls.front().issue->op == Op::custom || view.stalls_in == sequence),
       started_at_(context.now),
@@ -166,7 +165,6 @@ Finished Attempt::outcome() const {
 }
 
 void Attempt::on_matched() {
-  code_check_.on_matched();
   if (transfer_) transfer_->on_matched();
 }
 

@@ -16,7 +16,6 @@
 #pragma once
 
 #include "engine/census.hpp"
-#include "engine/code_check.hpp"
 #include "engine/commit.hpp"
 #include "engine/link_lease.hpp"
 #include "engine/transfer.hpp"
@@ -84,7 +83,6 @@ class Attempt final : Commit::Listener {
   LocalView& view_;
   Resumption* resumption_;
   Waves waves_;
-  CodeCheck code_check_;
   Commit commit_;
   LinkLease lease_;
   std::optional<Transfer> transfer_;

@@ -10,7 +10,6 @@
 #include "base/codec.hpp"
 #include "base/time.hpp"
 #include "engine/era.hpp"
-#include "grid/loaded_module.hpp"
 #include "grid/movers.hpp"
 #include "grid/rank_table.hpp"
 
@@ -137,7 +136,6 @@ struct CollectiveArgs {
   std::vector<OuterBatch> upsets;
   // The call before it was the library's own, so this one tells of a change that failed that.
   bool follows_barrier = false;
-  LoadedCode code;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -147,7 +145,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
-                    ends_era, is_request, outer_batch, upsets, follows_barrier, ends_job, code);
+                    ends_era, is_request, outer_batch, upsets, follows_barrier, ends_job);
   }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
@@ -210,7 +208,7 @@ struct RequestWait {
 };
 
 using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
-                             OfferToLeave, RequestWait, LoadedModule>;
+                             OfferToLeave, RequestWait>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

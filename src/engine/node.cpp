@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "engine/code_check.hpp"
 #include "engine/comm_table.hpp"
 #include "membership/agreement.hpp"
 
@@ -32,7 +31,7 @@ class Node::Parts {
       : config_(std::move(config)),
         router_(config_.first_map.shape(), config_.node, config_.speed, config_.emulated,
                 config_.forwarding, host),
-        context_{config_, host, router_, now, &agreement_},
+        context_{config_, host, router_, now},
         comms_(context_,
                [this](Direction to, base::Bytes bytes) {
                  agreement_.send_register_news(to, std::move(bytes));
@@ -252,7 +251,6 @@ void Node::Parts::take_events() {
       comms_.on_packet(std::move(*packet));
     } else {
       agreement_.on_arrival(*arrival);
-      end_if_a_module_differs(context_);
     }
   }
 }
@@ -267,9 +265,6 @@ void Node::Parts::obey(Slot slot, Command&& command) {
   if (const auto* bulletin = std::get_if<BulletinPost>(&command)) {
     static_assert(BulletinPost::kLongest == membership::Bulletin::kLongest);
     return agreement_.spread({bulletin->text}, std::nullopt);
-  }
-  if (const auto* loaded = std::get_if<LoadedModule>(&command)) {
-    return agreement_.note_module(slot, *loaded);
   }
   if (const auto* blocked = std::get_if<Blocked>(&command)) {
     return comms_.note_blocked(slot, blocked->subgroup);

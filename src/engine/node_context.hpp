@@ -14,10 +14,6 @@
 #include "engine/straggler_watch.hpp"
 #include "fabric/router.hpp"
 
-namespace gridcast::membership {
-class Agreement;
-}
-
 namespace gridcast::engine {
 
 struct NodeContext {
@@ -26,8 +22,7 @@ struct NodeContext {
   fabric::Router& router;
 
   Time now;
-  membership::Agreement* agreement = nullptr;  // For its ledger of modules.
-  Time awake;                                  // See membership::Neighbours::awake().
+  Time awake;  // See membership::Neighbours::awake().
   Epoch epoch{};
   Era era = 0;
   RankTable ranks = config.ranks_on(config.first_map);  // Of the map that communicators are on.

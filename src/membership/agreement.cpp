@@ -175,8 +175,6 @@ Time Agreement::answer_roll() {
 }
 
 void Agreement::on_link_news(const LinkWatch::News& news) {
-  if (auto modules = modules_.all(); news.up && !modules.empty())
-    neighbours_.send(news.link, ModuleNews{std::move(modules)});
   const NodeId neighbour = *map_.shape().neighbour(self_, news.link);
   if (news.fell) {
     event_sink_.observe({EventKind::link_down, epoch(), index(neighbour), 0,
@@ -222,8 +220,6 @@ void Agreement::on_message(Direction from, Message message) {
     if (!last_ && wave_) lead();
   } else if (const auto* bulletin = std::get_if<Bulletin>(&message)) {
     spread(*bulletin, from);
-  } else if (const auto* loaded = std::get_if<ModuleNews>(&message)) {
-    spread_modules(*loaded, from);
   } else if (const auto* request = std::get_if<JoinRequest>(&message)) {
     if (request->last_map == epoch()) join_requests_.insert(from);
   } else if (const auto* answers = std::get_if<RollAnswers>(&message)) {
@@ -245,17 +241,6 @@ void Agreement::spread(const Bulletin& bulletin, std::optional<Direction> from) 
   std::erase_if(bulletins_, [&](const auto& kept) { return kept.second <= now; });
   if (ended_ || !bulletins_.try_emplace(bulletin.text, now + Bulletin::kKeptFor).second) return;
   neighbours_.flood(bulletin, from);
-}
-
-void Agreement::spread_modules(const ModuleNews& news, std::optional<Direction> from) {
-  ModuleNews fresh = modules_.hear(news);
-  if (!ended_ && (!fresh.modules.empty() || !fresh.in_calls.empty()))
-    neighbours_.flood(std::move(fresh), from);
-}
-
-void Agreement::note_module(Slot slot, const LoadedModule& loaded) {
-  if (auto fresh = modules_.note_own(slot, loaded); !fresh.empty() && !ended_)
-    neighbours_.flood(ModuleNews{std::move(fresh)}, std::nullopt);
 }
 
 std::vector<std::string> Agreement::bulletins() const {

@@ -22,7 +22,6 @@
 
 #include "grid/casting_votes.hpp"
 #include "grid/event.hpp"
-#include "membership/module_ledger.hpp"
 #include "membership/neighbours.hpp"
 #include "membership/open_collectives.hpp"
 #include "membership/planning_debt.hpp"
@@ -75,9 +74,6 @@ class Agreement {
 
   void spread(const Bulletin& bulletin, std::optional<Direction> from);
   std::vector<std::string> bulletins() const;  // In ascending order.
-  void note_module(Slot slot, const LoadedModule& loaded);
-  void spread_modules(const ModuleNews& news, std::optional<Direction> from);
-  ModuleLedger& modules() { return modules_; }
 
   MemberState member_state() const { return member_state_; }
   bool recovering() const { return wave_.has_value(); }
@@ -188,7 +184,6 @@ class Agreement {
   std::map<NodeId, Time> left_out_at_;
   std::array<Epoch, kDirections.size()> left_out_by_{};
   std::map<std::string, Time> bulletins_;  // With when each is forgotten, on the awake clock.
-  ModuleLedger modules_;
   bool ended_ = false;
   bool first_map_is_impossible_ = false;
 

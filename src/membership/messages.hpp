@@ -5,7 +5,6 @@
 #include <variant>
 
 #include "base/codec.hpp"
-#include "grid/loaded_module.hpp"
 #include "grid/map.hpp"
 
 namespace gridcast::membership {
@@ -193,24 +192,8 @@ struct Stuck {
   auto fields() { return std::tie(nodes, communicators); }
 };
 
-// See module_ledger.hpp.
-struct ReloadInCall {
-  Epoch epoch{};
-  std::uint64_t communicator = 0;
-  std::uint64_t sequence = 0;
-  LoadedModule reload;
-
-  auto fields() { return std::tie(epoch, communicator, sequence, reload); }
-};
-
-struct ModuleNews {
-  std::vector<LoadedModule> modules;
-  std::vector<ReloadInCall> in_calls;
-  auto fields() { return std::tie(modules, in_calls); }
-};
-
 using Message = std::variant<WaveMessage, Decision, JoinRequest, RollAnswers, Obituary, Bulletin,
-                             RegisterNews, Stranded, Waiting, Stuck, ModuleNews>;
+                             RegisterNews, Stranded, Waiting, Stuck>;
 
 // Whether every node and link that these name exists. `any` is any map of the job, for its shape
 // and spares.

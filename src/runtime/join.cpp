@@ -10,6 +10,7 @@
 #include "client/endpoint.hpp"
 #include "config/log.hpp"
 #include "config/starters.hpp"
+#include "gridcast/compared_run.hpp"
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
 #include "os/machine.hpp"
@@ -18,7 +19,6 @@
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
 #include "runtime/meetings.hpp"
-#include "runtime/module_watch.hpp"
 #include "runtime/node_client.hpp"
 #include "runtime/prefault.hpp"
 #include "runtime/sleeper.hpp"
@@ -56,7 +56,6 @@ class RankEndpoint final : public client::Endpoint {
         warn_(warn_of_unchecked_failures(job.settings)) {
     const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
-    if (!job.build.empty()) modules_.emplace();
     if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
     if (auto room = node_->meeting_room()) meetings_.emplace(std::move(room));
@@ -65,18 +64,12 @@ class RankEndpoint final : public client::Endpoint {
 
   void post(engine::Command&& command) override {
     tell_of_meetings();
-    if (auto* const call = std::get_if<engine::CollectiveArgs>(&command); call && modules_) {
-      tell_of_modules();
-      modules_->stamp(*call);
-    }
     node_->post(std::move(command));
   }
   bool holds_meetings() const override { return meetings_.has_value(); }
   bool meet(const client::Meeting& meeting) override {
-    if (tell_of_modules()) return false;  // The node must judge them first.
-    if (modules_ && modules_->needs_node(meeting.call)) return false;
     if (meetings_.value().should_tell()) tell_of_meetings();
-    return meetings_.value().meet(meeting, modules_ ? modules_->digest_of_reloads() : 0);
+    return meetings_.value().meet(meeting);
   }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
@@ -144,14 +137,6 @@ class RankEndpoint final : public client::Endpoint {
     for (const engine::Met& met : meetings_->take_news()) node_->post(met);
   }
 
-  // Returns whether there were any to tell of.
-  bool tell_of_modules() noexcept {
-    if (!modules_) return false;
-    std::vector<LoadedModule> news = modules_->take_news();
-    for (LoadedModule& loaded : news) node_->post(std::move(loaded));
-    return !news.empty();
-  }
-
   std::optional<engine::Notice> receive_by(Time latest) {
     node_->help_until(latest);
     return noted(inbox_.take(latest));
@@ -161,7 +146,6 @@ class RankEndpoint final : public client::Endpoint {
   std::optional<engine::Notice> noted(std::optional<engine::Notice> notice) {
     if (spare_notes_ && notice) spare_notes_->hear(*notice);
     const auto* const finished = notice ? std::get_if<engine::Finished>(&*notice) : nullptr;
-    if (finished != nullptr && modules_) modules_->on_finished(*finished);
     if (finished != nullptr && finished->error != Error::none && finished->epoch > Epoch{1} &&
         noted_.exchange(finished->epoch) != finished->epoch) {
       try {
@@ -188,7 +172,6 @@ class RankEndpoint final : public client::Endpoint {
   Inbox inbox_;
   std::unique_ptr<NodeClient> node_;
   std::optional<Meetings> meetings_;
-  std::optional<ModuleWatch> modules_;  // Unless the job's builds may differ.
   std::unique_ptr<ExitHalt> exit_halt_;
 };
 
@@ -327,6 +310,16 @@ gridcast::Preview gridcast::preview(const JoinOptions& options) try {
     preview.placement.push_back(settings.placement.machine(node_id(node)));
   }
   return preview;
+} catch (const std::exception& error) {
+  throw JoinError(error.what());
+}
+
+std::optional<std::uint64_t> gridcast::compared_run(const JoinOptions& options) try {
+  const os::StandardArithmetic arithmetic;
+  const config::Settings settings = config::read_settings(options.settings, options.defaults);
+  if (settings.programs_differ) return std::nullopt;
+  const config::RunId launched = bootstrap::Mailbox(settings.mailbox).run();
+  return static_cast<std::uint64_t>(launched == config::RunId::none ? settings.rejoin : launched);
 } catch (const std::exception& error) {
   throw JoinError(error.what());
 }

@@ -122,7 +122,7 @@ std::optional<std::size_t> Meetings::table_for(const client::Meeting& meeting) {
   return std::nullopt;
 }
 
-bool Meetings::meet(const client::Meeting& meeting, std::uint64_t digest_of_reloads) noexcept {
+bool Meetings::meet(const client::Meeting& meeting) noexcept {
   const engine::CollectiveArgs& call = meeting.call;
   if (call.count * call.element > Side::longest_input(meeting.ranks)) return false;
   const std::optional<std::size_t> number = table_for(meeting);
@@ -135,7 +135,7 @@ bool Meetings::meet(const client::Meeting& meeting, std::uint64_t digest_of_relo
     decide(own, arrived, arrived + 1);
     return false;
   }
-  const std::uint64_t fingerprint = engine::fingerprint(call) ^ digest_of_reloads;
+  const std::uint64_t fingerprint = engine::fingerprint(call);
   own.fingerprint = fingerprint;
   fabric::copy_bytes(meeting.input, own.bytes());
   decide(own, arrived, arrived);

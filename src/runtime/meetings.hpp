@@ -100,7 +100,7 @@ class Meetings {
 
   // See client::Endpoint. A signal handler that throws out of it ends the rank, which could
   // otherwise miss a call that the others count.
-  bool meet(const client::Meeting& meeting, std::uint64_t digest_of_reloads = 0) noexcept;
+  bool meet(const client::Meeting& meeting) noexcept;
   // What the node must be told before any other command.
   bool has_news() const { return untold_ > 0; }
   std::vector<engine::Met> take_news();

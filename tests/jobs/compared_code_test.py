@@ -1,4 +1,4 @@
-"""Where the comparison of modules and tables lets a mixture through, or ends the wrong ranks."""
+"""After join(), only a newcomer's modules are compared, with those of the rank that it replaces. So are tables."""
 
 import sys
 
@@ -9,28 +9,22 @@ REFUSAL = "different builds"
 
 @unsanitized
 class ComparedModules(JobTest):
-    def output_of(self, case: str, gain: int, last_word: str) -> str:
+    def output_of(self, case: str, gain: int) -> str:
         self.built("python")
         (self.folder / "physics.py").write_text("GAIN = 1\n")
-        job = self.launch("--grid", "3x1", *(("--restarts", 1, "--checkpoints", "memory") * (last_word == "finished")),
+        job = self.launch("--grid", "3x1", "--restarts", 1, "--checkpoints", "memory",
                           "--", sys.executable, SOURCE / "tests/jobs/python/loads_its_physics.py", case, gain)
-        wait_until(lambda: last_word in job.output() or REFUSAL in job.output(), "a result or a refusal")
+        wait_until(lambda: "finished" in job.output() or REFUSAL in job.output(), "a result or a refusal")
         return job.output()
 
-    def test_a_reload_on_one_rank_gives_no_mixture(self) -> None:
-        self.assertNotIn("the sum is 9", self.output_of("one reloads", 7, "the sum is"))
-
-    def test_a_module_loaded_by_its_path_gives_no_mixture(self) -> None:
-        self.assertNotIn("the sum is 9", self.output_of("path", 7, "the sum is"))
-
     def test_a_newcomer_with_an_edit_kills_no_survivor(self) -> None:
-        self.assertNotRegex(self.output_of("survivors compute", 7, "finished"), "rank [02] ends, because it and")
+        self.assertNotIn(REFUSAL, self.output_of("survivors compute", 7))
 
     def test_a_newcomer_with_no_edit_may_call_first(self) -> None:
-        self.assertNotIn(REFUSAL, self.output_of("survivors compute", 1, "finished"))
+        self.assertNotIn(REFUSAL, self.output_of("survivors compute", 1))
 
     def test_a_newcomer_may_have_what_all_have_reloaded(self) -> None:
-        self.assertNotIn(REFUSAL, self.output_of("all reload", 7, "finished"))
+        self.assertNotIn(REFUSAL, self.output_of("all reload", 7))
 
     def test_a_wrapper_may_copy_the_script_and_exec_it(self) -> None:
         self.built("python")
@@ -40,37 +34,66 @@ class ComparedModules(JobTest):
 
 
 @unsanitized
-class AReload(JobTest):
-    def job_of(self, case: str, grid: str = "2x2", ranks_per_node: int = 1) -> Process:
+class AReloadOnOneRank(JobTest):
+    def check(self, grid: str, ranks_per_node: int) -> None:
         self.built("python")
         (self.folder / "physics.py").write_text("GAIN = 1\n")
-        return self.launch("--grid", grid, "--ranks-per-node", ranks_per_node, "--",
-                           sys.executable, SOURCE / "tests/jobs/python/reloads_its_physics.py", case)
+        self.assertEnds(self.launch("--grid", grid, "--ranks-per-node", ranks_per_node, "--fail-fast", "--",
+                                    sys.executable, SOURCE / "tests/jobs/python/reloads_its_physics.py"))
 
-    def assert_is_refused(self, job: Process) -> None:
-        wait_until(lambda: "the sum is" in job.output() or REFUSAL in job.output(), "a result or a refusal")
-        self.assertNotIn("the sum is", job.output())
+    def test_is_its_input(self) -> None:
+        self.check("2x2", 1)
 
-    def test_on_one_rank_is_refused_within_a_node(self) -> None:
-        self.assert_is_refused(self.job_of("one", "1x1", 4))
+    def test_is_its_input_within_a_node(self) -> None:
+        self.check("1x1", 4)
 
-    def test_on_one_rank_is_refused_in_a_batch(self) -> None:
-        self.assert_is_refused(self.job_of("one before a batch"))
 
-    def test_may_be_made_in_turn(self) -> None:
-        self.assertEnds(self.job_of("in turn"))
+@unsanitized
+class ANewcomer(JobTest):
+    def job_of(self, case: str, checkpoints: tuple[str, ...] = ("--checkpoints", "memory")) -> Process:
+        self.built("python")
+        if case != "upgrade":
+            (self.folder / "physics.py").write_text("GAIN = 1\n")
+        job = self.launch("--grid", "3x1", "--restarts", 1 + (case == "two deaths"), *checkpoints, "--",
+                          sys.executable, SOURCE / "tests/jobs/python/is_replaced.py", case)
+        wait_until(lambda: "finished" in job.output() or REFUSAL in job.output(), "a result or a refusal")
+        return job
 
-    def test_may_be_made_team_by_team(self) -> None:
-        self.assertEnds(self.job_of("teams", "2x1", 2))
+    def assert_is_refused(self, case: str) -> None:
+        output = self.job_of(case).output()
+        self.assertRegex(output, rf"\[1\] .*{REFUSAL} of `physics`")
+        self.assertNotIn("step 4", output)
 
-    def test_may_overtake_an_open_request(self) -> None:
-        self.assertEnds(self.job_of("request"))
+    def test_is_refused_if_it_loads_an_edit_long_after_its_restore(self) -> None:
+        self.assert_is_refused("late")
 
-    def test_may_be_of_a_module_that_only_one_rank_has(self) -> None:
-        self.assertEnds(self.job_of("alone"))
+    def test_is_refused_though_all_saves_were_requests(self) -> None:
+        self.assert_is_refused("requests")
 
-    def test_is_not_made_by_asking_the_finders(self) -> None:
-        self.assertEnds(self.job_of("asks"))
+    def test_is_refused_though_the_last_newcomer_saved_without_the_module(self) -> None:
+        self.assert_is_refused("two deaths")
+
+    def test_is_refused_though_only_its_rank_imports_before_join(self) -> None:
+        self.assert_is_refused("before join")
+
+    def test_is_refused_though_find_spec_has_seen_both_versions(self) -> None:
+        self.assert_is_refused("asks")
+
+    def test_is_refused_though_another_rank_has_reloaded_its_version(self) -> None:
+        self.assert_is_refused("rank 0 reloads")
+
+    def test_may_have_what_only_its_rank_had_reloaded(self) -> None:
+        job = self.job_of("rank 0 reloads and dies")
+        self.assertEnds(job)
+        self.assertIn("step 4: the sum is 9.", job.output())
+
+    def test_is_not_bound_by_the_checkpoint_of_an_earlier_run(self) -> None:
+        on_disk = ("--checkpoints", "disk", "--checkpoint-folder", "disk")
+        (self.folder / "died").touch()
+        self.assertEnds(self.job_of("no death", on_disk))
+        job = self.job_of("upgrade", on_disk)
+        self.assertEnds(job)
+        self.assertIn("the upgraded sum is 21.", job.output())
 
 
 class ComparedTables(JobTest):

@@ -1,5 +1,6 @@
 """Custom operations are exact, and are told apart, whichever compiler has built them."""
 import shutil
+import unittest
 from pathlib import Path
 
 from harness import BUILD, SOURCE, JobTest, main, unsanitized
@@ -23,6 +24,15 @@ class CompiledOperations(JobTest):
         output = self.assertEnds(self.launch("--grid", "2x2", "--", self.program("namesake_operations"), *libraries))
         for form in "struct", "lambda", "function", "wrapped":
             self.assertEqual(output.count(f"{form}: 10 mismatch\n"), 4, output)
+
+    @unittest.skipUnless(shutil.which("clang++-16"), "it needs Clang")
+    def test_a_table_that_clang_cannot_compare_is_refused_unless_it_has_a_signature(self) -> None:
+        program = self.compile("clang++-16", "tables", SOURCE / "tests/jobs/programs/tables_under_clang.cpp",
+                               f"-L{BUILD}", "-lgridcast", f"-Wl,-rpath,{BUILD}")
+        output = self.assertEnds(self.launch("--grid", "1x2", "--", program))
+        for line in ("equal floats: none", "other floats: mismatch", "padding: refused", "long doubles: refused",
+                     "signed: none"):
+            self.assertEqual(output.count(line), 2, output)
 
     def test_padded_structs_that_hold_arrays_get_the_values_of_a_plain_loop(self) -> None:
         source = SOURCE / "tests/jobs/programs/padded_structs.cpp"

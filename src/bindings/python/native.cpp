@@ -13,8 +13,8 @@
 #include <thread>
 
 #include "../c/fortran_access.hpp"
+#include "gridcast/compared_run.hpp"
 #include "gridcast/gridcast.hpp"
-#include "gridcast/note_module.hpp"
 #include "gridcast/within_node.hpp"
 
 namespace gridcast::python {
@@ -488,7 +488,9 @@ PYBIND11_MODULE(_native, module) {
   py::register_exception<StopExit>(module, "StopExit", PyExc_SystemExit);
   module.def("has_stopped", [] { return has_stopped.load(); });
   module.def("exit_as_stopped", [] { Py_AtExit([] { std::exit(EX_TEMPFAIL); }); });
-  module.def("note_module", note_module);
+  module.def("compared_run", [](const std::map<std::string, std::string>& settings) {
+    return compared_run({.settings = settings});
+  });
   module.def("abort", &gridcast::abort);
   module.def("join", join_or_resume);
 }

@@ -1,7 +1,6 @@
 """usage: loads_its_physics.py CASE GAIN. The job rewrites physics.py with that gain, where it had 1."""
 import contextlib
 import importlib
-import importlib.util
 import signal
 import sys
 import time
@@ -25,22 +24,6 @@ def wait_for(*files: str) -> None:
 
 def by_import() -> ModuleType:
     return importlib.import_module("physics")
-
-
-def by_path() -> ModuleType:
-    spec = importlib.util.spec_from_file_location("physics", "physics.py")
-    module = sys.modules["physics"] = importlib.util.module_from_spec(spec)
-    spec.loader.exec_module(module)
-    return module
-
-
-def rank_1_loads_after_the_edit(before: Callable[[], ModuleType], after: Callable[[], ModuleType]) -> None:
-    physics = before()
-    world.barrier()
-    if world.rank == 1:
-        edit()
-        physics = after()
-    print(f"the sum is {world.allreduce(physics.GAIN)}", flush=True)
 
 
 def all_reload(step: int) -> None:
@@ -68,7 +51,6 @@ def survivors_compute(step: int) -> None:
             Path("died").touch()
             signal.raise_signal(signal.SIGKILL)
         wait_for("called")
-        time.sleep(2)  # The newcomer's entry spreads meanwhile.
 
 
 def take_steps(take: Callable[[int], None]) -> None:
@@ -95,7 +77,4 @@ def take_steps(take: Callable[[int], None]) -> None:
 sys.dont_write_bytecode = True
 sys.path.insert(0, ".")
 with gridcast.join() as world:
-    {"path": lambda: rank_1_loads_after_the_edit(by_path, by_path),
-     "one reloads": lambda: rank_1_loads_after_the_edit(by_import, lambda: importlib.reload(by_import())),
-     "all reload": lambda: take_steps(all_reload),
-     "survivors compute": lambda: take_steps(survivors_compute)}[sys.argv[1]]()
+    take_steps({"all reload": all_reload, "survivors compute": survivors_compute}[sys.argv[1]])

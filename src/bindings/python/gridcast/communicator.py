@@ -6,7 +6,7 @@ import sys
 import weakref
 from typing import Any, Callable, Iterable
 
-from . import _native, arrays, modules, standard_input, states, stopping
+from . import _native, arrays, held_modules, modules, standard_input, states, stopping
 from .batches import Batch
 from .calls import Call, int32, split_name
 from .failures import Failure, successful
@@ -27,6 +27,7 @@ def join(**settings):
         with modules.as_imported() as imported:
             # A signal's handler can raise after any call, but not inside one that runs no Python.
             _untaken_world.update(zip([key], map(_native.join, [{"modules": imported, **given}])))
+    held_modules.begin(_native.compared_run(given))
     standard_input.look_again()
     world = Communicator(_untaken_world[key])
     del _untaken_world[key]
@@ -302,7 +303,12 @@ class Communicator:
     @_of_checkpoints
     def restore(self, state: states.State) -> Any:
         """Writes the newest checkpoint into the arrays, and ends RestoreNeeded."""
-        return successful(self._handle().restore(*states.spelled(state, is_written=True)))
+        parts, refusal = states.spelled(state, is_written=True)
+        held = bytearray(held_modules.SIZE)
+        outcome = successful(self._handle().restore([(held_modules.PART, held), *parts], refusal))
+        if self.rejoined:
+            held_modules.take_over(held)
+        return outcome
 
     @_of_checkpoints
     def start_over(self, state: states.State) -> Any:

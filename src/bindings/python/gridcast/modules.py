@@ -8,9 +8,9 @@ import traceback
 from importlib.machinery import PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType
-from typing import Iterator, Optional, Sequence
+from typing import Iterator, Optional
 
-from . import _native
+from . import _native, held_modules
 
 _OTHERS = tuple(os.path.dirname(file) + os.sep for file in (os.__file__, __file__))
 
@@ -65,40 +65,30 @@ def _read_afterwards(file: str) -> Optional[bytes]:
 def _note(name: str, file: str, source: Optional[bytes]) -> None:
     _sources[file] = source
     if source is not None:
-        _native.note_module(os.fsencode(name), source)
+        held_modules.note(name, source)
 
 
-class _Onlooker:
-    """A finder that finds nothing, but reads each file that is about to be imported."""
-
-    @staticmethod
-    def find_spec(name: str, path: Optional[Sequence[str]], target: object = None) -> None:
-        spec = PathFinder.find_spec(name, path)
-        if spec is not None and spec.origin is not None and _is_own(spec.origin):
-            _found.add((name, spec.origin))
-            # The program may only be asking about a module that it has. A reload has a target.
-            if name not in sys.modules or target is not None:
-                _note(name, spec.origin, _read(spec.origin))
+def _would_import(name: str, file: str) -> bool:
+    package = name.rpartition(".")[0]
+    folders = inspect.getattr_static(sys.modules.get(package), "__path__", []) if package else None
+    spec = PathFinder.find_spec(name, folders)
+    return spec is not None and spec.origin is not None and os.path.abspath(spec.origin) == os.path.abspath(file)
 
 
 def _get_code(loader: SourceFileLoader, fullname: str) -> Optional[CodeType]:
-    """No finder sees a load by path. The program makes up such a module's name, so it goes by its path."""
+    """A module goes by its name, since folders may differ between machines. One whose name the program has made up
+    goes by its path."""
     file = os.fspath(loader.path)
-    if _is_own(file) and (source := _read(file)) is not None:
-        if (fullname, file) in _found:
-            _note(fullname, file, source)
-        else:
-            _native.note_module(os.fsencode(os.path.abspath(file)), source)
+    if _is_own(file):
+        _note(fullname if fullname and _would_import(fullname, file) else os.path.abspath(file), file, _read(file))
     return _pythons_get_code(loader, fullname)
 
 
 _pythons_get_code = SourceFileLoader.get_code
 _sources: dict[str, Optional[bytes]] = {}
 _unknown: list[str] = []
-_found = set(_imported())  # Names, and the files that `import` has found for them.
 for _name, _file in _imported():
     _note(_name, _file, _read_afterwards(_file))
-sys.meta_path.insert(0, _Onlooker)
 SourceFileLoader.get_code = _get_code  # type: ignore
 
 

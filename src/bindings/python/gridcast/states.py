@@ -2,7 +2,7 @@
 from collections.abc import Mapping
 from typing import Any
 
-from . import arrays
+from . import arrays, held_modules
 from .calls import Call
 
 State = Mapping[str, Any]
@@ -13,7 +13,8 @@ def spelled(state: State, is_written: bool) -> tuple[list[tuple[bytes, Any]], st
     try:
         if not isinstance(state, Mapping) or not all(isinstance(name, str) for name in state):
             raise TypeError("a state is a dict of arrays, by name")
-        return [_part(name, part, is_written) for name, part in state.items()], ""
+        parts = [_part(name, part, is_written) for name, part in state.items()]
+        return parts if is_written else [*held_modules.parts_to_save(), *parts], ""
     except Exception as error:
         call = Call("save")
         call.refuse(error)

@@ -1,0 +1,13 @@
+// For a binding whose language loads code by itself. It is there for Python's alone, and is no part
+// of the API.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast {
+
+// The run within which a newcomer must have the code of the rank that it replaces. It is 0 for a
+// founder that was started by hand, and empty if programs may differ. Throws JoinError.
+GRIDCAST_API std::optional<std::uint64_t> compared_run(const JoinOptions& options);
+
+}  // namespace gridcast
