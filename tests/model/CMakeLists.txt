@@ -47,6 +47,24 @@ if(SPIN)
   add_test(NAME model.AnAttemptHasOneFirstMapThoughItLacksANode
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model founders)
   add_test(NAME model.AMoveCostsNoMajority COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model movers)
+  add_test(NAME model.ALoneDeathIsReplayedAtAnyMomentOfTwoTimesteps
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replay 3 6 1)
+  add_test(NAME model.TwoDeathsAreReplayedUnlessOneTookTheOthersRecord
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replay 4 3 2)
+  add_test(NAME model.AReplayMixesNoTwoLivesThroughThreeFaults
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replay 3 3 3)
+  foreach(case order losses late changes saves leaves borrows)
+    add_test(NAME model.TwoMessagesKeepTheirRules.${case}
+             COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model messages ${case} 2)
+  endforeach()
+  foreach(case saves leaves)
+    add_test(NAME model.AMessageKeepsItsRulesAsMembersChange.${case}
+             COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model messages ${case}+changes 1)
+  endforeach()
+  foreach(model replay messages)
+    add_test(NAME model.FindsEachPlantedBug.${model}
+             COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
+  endforeach()
   get_directory_property(models TESTS)
   set_tests_properties(${models} PROPERTIES COST 60)  # They are long, so they start first.
 endif()
