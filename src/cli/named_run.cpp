@@ -140,6 +140,10 @@ int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
     const bootstrap::StopOrder end = owes ? named.end_without_a_save() : *order;
     return say(end.code, "has ended for now, because " + end.why);
   }
+  if (named.is_paused) {
+    const bootstrap::StopOrder end = bootstrap::StopOrder::at_checkpoint();
+    return say(end.code, "has ended for now, because " + end.why);
+  }
   if (!ending.never_came.empty()) return say(1, "was given up, because " + ending.never_came);
   if (has_finished || named.unrecorded_finish) return kTryAgain;  // To record that.
   const std::vector<launch::RankFailure> deaths = ends.deaths();

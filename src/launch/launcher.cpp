@@ -182,7 +182,8 @@ class Launcher::Parts {
   // A machine that shares this one's folder reads the end there.
   void write_end_letter() const {
     const DiskReport& disk = own_.named.disk;
-    if (job_.named->state == storage::RunState::open || disk.state() != job_.named->state) return;
+    const bool is_pause = job_.named->state == storage::RunState::open;
+    if ((is_pause && !job_.named->is_paused) || disk.state() != job_.named->state) return;
     const config::Digest secret = launchers_secret(job_, files_);
     EndLetter letter{job_.named->folder,
                      disk.listing.newest_run_record,
@@ -193,7 +194,7 @@ class Launcher::Parts {
       const AttemptStatus& other = context_.statuses()[at].named;
       if (at == layout_.self) continue;
       if (other.disk.listing.disk == disk.listing.disk) return;
-      if (!other.has_ended)
+      if (is_pause ? disk.paused.contains(job_.named->lives_heard[at]) : !other.has_ended)
         letter.ports[layout_.machines[at].host] = layout_.machines[at].address.port;
     }
     if (!letter.ports.empty()) job_.named->letter = std::move(letter);

@@ -28,6 +28,7 @@ constexpr std::string_view kClaim = "attempt-";
 constexpr std::string_view kRecord = "confirmed-";
 constexpr std::string_view kRunRecord = "named-";
 constexpr std::string_view kProvisional = "provisional-";
+constexpr std::string_view kPause = "paused-";
 constexpr std::string_view kCheckpoint = "checkpoint-";
 constexpr std::string_view kTemporary = "temporary-";
 constexpr std::string_view kPart = "rank-";
@@ -70,8 +71,10 @@ std::optional<Stamp> stamp_in(std::string_view name, std::string_view kind) {
     return std::nullopt;
   }
   const bool is_record = kind == kRecord || kind == kRunRecord;
-  const bool is_ours = kind == kTemporary ? rest == kFounding || hexadecimal_in(rest, ".") != 0
-                                          : rest.empty() || (is_record && rest == kCopy);
+  const bool has_number = hexadecimal_in(rest, ".") != 0;
+  bool is_ours = rest.empty() || (is_record && rest == kCopy);
+  if (kind == kTemporary) is_ours = has_number || rest == kFounding;
+  if (kind == kPause) is_ours = has_number;
   return is_ours ? std::optional(stamp) : std::nullopt;
 }
 
@@ -459,10 +462,33 @@ void CheckpointFolder::write_record_if_missing(const DiskRecord& record, DiskNam
 void CheckpointFolder::write_run_record(const RunRecord& record, DiskName disk) const {
   write_twice(kRunRecord, record.run, record.stamp, base::encode(record), disk);
   for (const std::string& name : files_.names_in()) {
-    for (const std::string_view kind : {kRunRecord, kProvisional}) {
+    for (const std::string_view kind : {kRunRecord, kProvisional, kPause}) {
       if (stamp_in(name, kind).value_or(record.stamp) < record.stamp) files_.unlink(name);
     }
   }
+}
+
+// Each life is a name of its own, so that the lists of launchers that share the folder add up.
+void CheckpointFolder::write_pause(std::uint64_t run, const AttemptId& attempt,
+                                   const std::set<std::uint64_t>& lives) const {
+  claim(run, attempt);
+  for (const std::uint64_t life : lives) {
+    const Name mark = fmt::format("{}.{:016x}", name_of(kPause, {attempt}), life);
+    if (!files_.has(mark)) make_name(files_, mark);
+  }
+  files_.sync();
+  require_newest(run, attempt);
+}
+
+PausedLives CheckpointFolder::read_pause() const {
+  PausedLives lives;
+  for (const std::string_view name : files_.names_in()) {
+    const std::optional<Stamp> stamp = stamp_in(name, kPause);
+    if (!stamp) continue;
+    std::uint64_t& attempt = lives[hexadecimal_in(name.substr(name.find('.')), ".")];
+    attempt = std::max(attempt, stamp->attempt.number);
+  }
+  return lives;
 }
 
 bool CheckpointFolder::is_provisional(const Stamp& run_record) const {

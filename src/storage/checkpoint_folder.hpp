@@ -7,6 +7,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <set>
 
 #include "base/codec.hpp"
@@ -48,6 +49,10 @@ struct PartId {
   auto fields() { return std::tie(run, checkpoint, rank); }
 };
 
+// The lives that a stop at a checkpoint has ended, each with the number of the attempt that
+// stopped. See launch/named/run_pause.hpp.
+using PausedLives = std::map<std::uint64_t, std::uint64_t>;
+
 class CheckpointFolder {
  public:
   static constexpr std::string_view kReadsInput = "reads-input";  // See launch's input_mark.hpp.
@@ -72,6 +77,7 @@ class CheckpointFolder {
   base::Bytes read_part(const PartId& part) const;
   bool has_part(const PartId& part, bool is_copy) const;  // By its name alone.
   bool is_provisional(const Stamp& run_record) const;
+  PausedLives read_pause() const;
   std::set<std::uint64_t> ranks_in(const Stamp& checkpoint) const;
   PartList list_parts() const;  // A checkpoint whose folder cannot be read has none.
   // When it was last touched, by the file system's clock, or 0. That changes while its job lives.
@@ -92,8 +98,12 @@ class CheckpointFolder {
   // Throws unless no newer attempt has a claim even afterwards, and this is still that disk.
   void write_record(const DiskRecord& record, DiskName disk) const;
   void write_record_if_missing(const DiskRecord& record, DiskName disk) const;
-  // Likewise. It then removes the older ones.
+  // Likewise. It then removes the older ones, and older attempts' pauses.
   void write_run_record(const RunRecord& record, DiskName disk) const;
+  // Claims the folder, and adds these to what others have written. It throws as write_record()
+  // does.
+  void write_pause(std::uint64_t run, const AttemptId& attempt,
+                   const std::set<std::uint64_t>& lives) const;
   // A finish is provisional from before it is written until most disks are known to have it.
   void set_provisional(const Stamp& run_record, bool is_so) const;
   // Makes the folder and its name if need be, and throws unless a file can be written there.

@@ -34,6 +34,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model meetings 3)
   add_test(NAME model.TwoAttemptsNeverUndoEachOtherAsTheirDisksChange
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model disks 2 2 1)
+  add_test(NAME model.NoResumeThatAStopHadHeardOfBeginsTheNextAttempt
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model pauses 2 1 1)
   add_test(NAME model.ADiskThatIsPutBackFromABackupTakesNoRunBack
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model backups 1)
   add_test(NAME model.ASnapshotAloneTakesNoRunBack

@@ -1,5 +1,5 @@
-// Attempts of one run on its disks: src/client/disk_steps.hpp, src/launch/named/attempt_gathering.hpp
-// and run_ending.hpp.
+// Attempts of one run on its disks: src/client/disk_steps.hpp, src/launch/named/attempt_gathering.hpp,
+// run_ending.hpp and run_pause.hpp.
 //
 // Attempts run all at once, and each reaches only some of the disks, which may be other ones for
 // each save. That stands for cuts, for lost disks and for empty new ones. Each step touches one
@@ -19,6 +19,11 @@
 // 5. Only an attempt that has restored a checkpoint replaces it.
 // 6. A disk joins the voters only once it has a record, and its parts unless it is idle. A flush
 //    leaves no disk in use without them.
+// 7. With PAUSES, an attempt may stop at a checkpoint. The next to begin then has a `resume` that
+//    the stopped one had not heard of.
+#ifndef PAUSES
+#define PAUSES 0
+#endif
 #define DISKS 4
 #define HAS(set, disk) (((set) >> (disk)) & 1)
 #define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3))
@@ -67,10 +72,11 @@ bool begins_empty, had_one_voter;
 #define HAS_ENDED(named) ((named) % 2)
 
 byte claim[DISKS], parts[DISKS], named[DISKS], copies, snapshots;
+byte paused[DISKS];  // The attempt that has listed there the lives that it had heard of.
 byte started, powerless;  // A bit for each attempt.
 Record record[DISKS];
 // Only the checks read these.
-byte written_to[ATTEMPTS + 1], confirmed, newest_begun, began_from, ended_by, lost;
+byte written_to[ATTEMPTS + 1], confirmed, newest_begun, began_from, ended_by, paused_by, lost;
 byte beside_idle;  // A bit for each checkpoint that was written while disk 2 was idle.
 #define WAS_IDLE (HAS(beside_idle, own.checkpoint) << 2)
 
@@ -96,6 +102,7 @@ inline claim_and_list() {
   atomic {
     require_newest();
     if :: record[disk].stamp > own.stamp -> COPY(own, record[disk]) :: else fi;
+    raise(newest_pause, paused[disk]);
     raise(newest_named, named[disk])
   }
 }
@@ -142,8 +149,16 @@ inline write_part() {
 }
 
 inline write_named(has_ended) {
-  raise(named[disk], 2 * self + has_ended);
+  atomic {
+    raise(named[disk], 2 * self + has_ended);
+    if :: paused[disk] < self -> paused[disk] = 0 :: else fi
+  };
   require_newest()  // after the run's record
+}
+
+inline write_pause() {
+  raise(paused[disk], self);
+  require_newest()  // after the pause
 }
 
 proctype backup() {
@@ -163,17 +178,23 @@ proctype backup() {
 }
 
 proctype attempt(byte self) provided (!HAS(powerless, _pid)) {
-  byte reach, idle, disk, newest_named;
+  byte reach, idle, disk, newest_named, newest_pause;
+  bool is_listed;  // All its lives were heard of by whichever attempt has stopped before.
   bool was_superseded, was_refused, has_idle;
   Record own;
-  atomic { started = started | (BACKUPS > 0) << self; select(reach : 0 .. 5) }
+  atomic {
+    started = started | (BACKUPS > 0) << self; select(reach : 0 .. 5);
+    if :: PAUSES -> is_listed = true :: skip fi
+  }
   EACH_DISK(claim_and_list());
   atomic {
     if
-    :: own.stamp > 0 && MAY_BEGIN(HERE, own.sets) && !HAS_ENDED(newest_named) && !IS_MISLED
+    :: own.stamp > 0 && MAY_BEGIN(HERE, own.sets) && !HAS_ENDED(newest_named) && !IS_MISLED &&
+       !(is_listed && newest_pause != 0)
     :: else -> goto end
     fi;
     assert(own.stamp > 0 && (ended_by == 0 || ended_by > self));
+    assert(!is_listed || paused_by == 0 || paused_by > self || newest_begun > paused_by);
     assert(own.checkpoint >= confirmed || newest_begun > self);
     if :: self > newest_begun -> newest_begun = self; began_from = own.checkpoint :: else fi;
     own.stamp = STAMP(0);
@@ -182,7 +203,7 @@ proctype attempt(byte self) provided (!HAS(powerless, _pid)) {
     :: !HAS_PARTS && reach == 1 -> own.last = 5; had_one_voter = BACKUPS > 0  // Partners share disk 3.
     :: else
     fi;
-    newest_named = 0
+    newest_named = 0; newest_pause = 0; is_listed = 0
   }
   EACH_DISK(write_named(0));
 
@@ -209,13 +230,14 @@ record_it:
     EACH_DISK(write_part());
     atomic { own.checkpoint = self; own.last = reach }
     goto record_it
+  :: PAUSES -> EACH_DISK(write_pause()); raise(paused_by, self)
   :: idle = 0; EACH_DISK(write_named(1));
     atomic { assert(newest_begun == self); ended_by = self }
   fi;
 end:
   atomic {
     reach = 0; disk = 0; newest_named = 0; was_superseded = 0; was_refused = 0;
-    idle = 0; has_idle = 0;
+    idle = 0; has_idle = 0; newest_pause = 0; is_listed = 0;
     own.stamp = 0; own.checkpoint = 0; own.sets = 0; own.last = 0
   }
 }

@@ -61,7 +61,7 @@ PlaceKeeper::PlaceKeeper(const JobSpec& job, const JobLayout& layout)
   isolation_timeout_ = settings.timeouts.isolation;
   const std::string variables = launchers_variables(layout, key_);
   stop_signal_ = settings.stop_signal;
-  own_ = {.life = storage::random_name(),
+  own_ = {.life = job.named ? job.named->life : storage::random_name(),
           .identity = identity_of(job, layout, variables),
           .words = checksum_of_words(job, settings, key_),
           .disk = disk_.look(false),
@@ -126,10 +126,6 @@ Places PlaceKeeper::look() {
   roster_->stand(own_);
   Places places(roster_->heard(), nodes_, lost_after_);
   own_.latest_tenure = places.latest_tenure();
-  for (HostNumber host = 0; host < names_.size(); ++host) {
-    const HostStanding& other = places.hosts()[host].standing;
-    if (places.is_alive(host) && !other.exit_code) lives_seen_at_work_[host] = other.life;
-  }
   return places;
 }
 
@@ -145,7 +141,11 @@ std::optional<int> PlaceKeeper::wait_for_place() {
     const Places before = look();
     if (const std::optional<int> code = end_of_named_run(before)) return code;
     if (const std::optional<int> code = before.exit_code_of(own_.run)) return code;
-    if (has_missed_a_stop_at_checkpoint(before)) return bootstrap::StopOrder::kSaved;
+    if (is_paused(before)) {
+      const bootstrap::StopOrder end = bootstrap::StopOrder::at_checkpoint();
+      say(fmt::format("run {} has ended for now, because {}", job_.named->command.name, end.why));
+      return end.code;
+    }
     if (const auto failure = before.failure_to_found(has_seen_it_run())) {
       say("this machine ends with those that have the places: " + failure->why);
       return failure->code;
@@ -193,6 +193,8 @@ void PlaceKeeper::follow_run(const Places& places) {
   if (job_.named) {
     own_.run = places.largest_run();
     own_.attempt = places.attempt_of(own_.run);
+    job_.named->newest_attempt_followed =
+        std::max(job_.named->newest_attempt_followed, own_.run == RunId::none ? 0 : own_.attempt);
     if (own_.run != RunId::none) job_.named->lost_disks = false;
     if (const std::uint64_t run = places.named_run_of(own_.run); run != 0) {
       const std::uint64_t on_disk = own_.disk.report.listing.run;

@@ -45,7 +45,8 @@ class PlaceKeeper {
   bool knows_the_end(const std::string& host) const;
   // Of a named run, among the hosts that have no place.
   std::vector<std::string> may_have_record() const;
-  std::vector<DiskReport> disks() const;  // By host.
+  std::set<std::uint64_t> lives_heard() const;  // The last of each host.
+  std::vector<DiskReport> disks() const;        // By host.
 
  private:
   // A condition that must hold at so many looks in a row, since hosts hear of a change one by one.
@@ -66,7 +67,7 @@ class PlaceKeeper {
   bool has_seen_it_run() const { return job_.named && job_.named->has_seen_it_run; }
   Places look();
   std::optional<int> wait_for_place();
-  bool has_missed_a_stop_at_checkpoint(const Places& places) const;
+  bool is_paused(const Places& places) const;
   bool expects_launchers(const Places& places) const;
   std::optional<int> answer_stop_signal(const Places& places);
   std::optional<int> end_of_named_run(const Places& places);
@@ -97,7 +98,6 @@ class PlaceKeeper {
   int looks_unheeded_ = 0;  // Since it was asked to stop, with no launcher in reach.
   bool has_had_stop_signal_ = false;
   HostStanding own_;
-  std::map<HostNumber, std::uint64_t> lives_seen_at_work_;
   std::vector<HostNumber> holders_;  // By place: the last that it had.
   std::map<std::pair<RunId, std::size_t>, std::uint64_t> tenures_;  // The latest of each place.
   Settled<std::vector<HostNumber>> founders_;

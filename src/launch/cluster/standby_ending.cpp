@@ -6,23 +6,27 @@
 #include "launch/cluster/standby.hpp"
 #include "launch/named/between_launchers.hpp"
 #include "launch/named/end_letter.hpp"
-#include "launch/named/run_disk.hpp"
+#include "launch/named/run_pause.hpp"
 #include "launch/process/warnings.hpp"
 
 namespace gridcast::launch {
 
 using namespace std::chrono_literals;
 
-// An attempt that only saves may be over before this host has come to stand by for it. But the end
-// of a command that it never saw at work is no reason to end this one.
-bool PlaceKeeper::has_missed_a_stop_at_checkpoint(const Places& places) const {
-  return job_.named && places.largest_run() == RunId::none &&
-         std::ranges::any_of(lives_seen_at_work_, [&](const auto& seen) {
-           const HeardHost& host = places.hosts()[seen.first];
-           return host.standing.life == seen.second && host.silent_for < 30s &&
-                  host.standing.has_begun &&
-                  host.standing.exit_code == bootstrap::StopOrder::kSaved;
-         });
+// It stays while the attempt's launchers do, since `gridcast stop` may be watching only this host.
+bool PlaceKeeper::is_paused(const Places& places) const {
+  if (!job_.named) return false;
+  NamedRun& named = *job_.named;
+  if (places.largest_run() != RunId::none) return named.is_paused;
+  for (const HeardHost& host : places.hosts()) find_pause(named, host.standing.disk.report);
+  return find_pause(named, named.heard_end.value_or(DiskReport()));
+}
+
+std::set<std::uint64_t> PlaceKeeper::lives_heard() const {
+  std::set<std::uint64_t> lives;
+  for (const HeardHost& host : roster_->heard()) lives.insert(host.standing.life);
+  lives.erase(0);
+  return lives;
 }
 
 // Between two attempts, a host that is asked to stop waits for launchers to take that up, or it
@@ -110,7 +114,8 @@ void PlaceKeeper::write_end_letter() {
   const Places places = look();
   const DiskReport& disk = own_.disk.report;
   NamedRun& named = *job_.named;
-  if (named.state == storage::RunState::open || disk.state() != named.state ||
+  const bool is_pause = named.state == storage::RunState::open;
+  if ((is_pause && !named.is_paused) || disk.state() != named.state ||
       places.shares_its_disk(self_))
     return;
   EndLetter letter{named.folder,
@@ -120,9 +125,9 @@ void PlaceKeeper::write_end_letter() {
                    Roster::news_of_end(disk)};
   for (HostNumber host = 0; host < names_.size(); ++host) {
     const HostStanding& other = places.hosts()[host].standing;
-    const bool knows =
-        other.exit_code || (other.disk.report.listing.newest_run_record == letter.end &&
-                            !other.disk.report.is_provisional);
+    const bool has_end = other.disk.report.listing.newest_run_record == letter.end &&
+                         !other.disk.report.is_provisional;
+    const bool knows = other.exit_code || (is_pause ? !disk.paused.contains(other.life) : has_end);
     if (!knows) letter.ports[names_[host]] = rosters_port_;
   }
   if (!letter.ports.empty()) named.letter = std::move(letter);

@@ -44,7 +44,8 @@ NamedAttempt::NamedAttempt(const LauncherContext& launcher)
 
 AttemptState NamedAttempt::state() const {
   if (ending_) return AttemptState::ending;
-  if (launcher_.own.stopped || !why_given_up_.empty()) return AttemptState::leaving;
+  if (launcher_.own.stopped || !why_given_up_.empty() || named_.is_paused)
+    return AttemptState::leaving;
   if (launcher_.own.began) return AttemptState::running;
   return launcher_.gossip.offer() ? AttemptState::claiming : AttemptState::seeking;
 }
@@ -105,6 +106,7 @@ void NamedAttempt::note_start() const {
   named_.has_seen_it_run = true;
   named_.last_run = offer.run;
   named_.last_attempt = offer.attempt;
+  named_.newest_attempt_followed = offer.attempt.number;
   named_.last_change = Time::clock::now();
   const auto absent = launcher_.machines_that([&](const auto&, auto at) { return !founders[at]; });
   const std::string which = fmt::format("attempt {} of run {}", note.number, note.name);
@@ -161,6 +163,7 @@ void NamedAttempt::record_finish() {
 void NamedAttempt::watch() {
   const LauncherStatus& own = launcher_.own;
   if (launcher_.gossip.heard_end()) named_.heard_end = launcher_.gossip.heard_end();
+  pause_.listen();
   if (is_stop(own.order)) end_run(RunState::stopped);
   if (named_.unrecorded_finish) {
     record_finish();
@@ -180,6 +183,7 @@ void NamedAttempt::watch() {
 Gathering::Verdict NamedAttempt::gather() {
   ++ticks_;
   watch();
+  if (state() == AttemptState::seeking) find_pause(launcher_, disk_);
   Gathering::Verdict verdict;
   if (state() == AttemptState::ending || state() == AttemptState::leaving) {
     if (!is_recording_end(false)) verdict.outcome = Outcome::given_up;
@@ -228,7 +232,11 @@ void NamedAttempt::supervise(bool has_finished) {
   ++ticks_;
   named_.owes_a_save = named_.has_had_stop_signal;
   if (has_finished) end_run(RunState::finished);
-  if (!ending_) look_at_disk();
+  // This machine may have slept through the stop. Its ranks then get the time that the others had.
+  if (!launcher_.own.stopped && find_pause(launcher_, disk_))
+    launcher_.mailbox.order_stop(StopOrder::at_checkpoint());
+  if (!ending_) pause_.tick();
+  if (!ending_ && !pause_.is_recording()) look_at_disk();
   watch();
 }
 

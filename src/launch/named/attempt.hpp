@@ -4,6 +4,7 @@
 #include "launch/named/attempt_gathering.hpp"
 #include "launch/named/attempt_watch.hpp"
 #include "launch/named/run_ending.hpp"
+#include "launch/named/run_pause.hpp"
 #include "launch/named/spoilers.hpp"
 
 namespace gridcast::launch {
@@ -23,7 +24,7 @@ class NamedAttempt {
   const std::string& why_given_up() const { return why_given_up_; }
   // While it is, or has yet to begin, the launcher must not end by itself.
   bool is_recording_end(bool has_finished) const {
-    return ending_ ? !ending_->is_over() : has_finished;
+    return ending_ ? !ending_->is_over() : has_finished || pause_.is_recording();
   }
   // As the launcher ends: keeps for the next one what it was asked too late. A stop at a checkpoint
   // is kept so only where it was asked for. The others go by NamedRun::record_at_request.
@@ -49,6 +50,7 @@ class NamedAttempt {
   AttemptGathering gathering_{launcher_, disk_};
   AttemptWatch watch_{launcher_};
   SpoilerWatch spoilers_{launcher_};
+  RunPause pause_{launcher_, disk_};
   std::optional<RunEnding> ending_;
   std::string why_given_up_;
   std::string waits_because_;

@@ -6,6 +6,7 @@
 #include "launch/named/end_letter.hpp"
 #include "launch/named/founders.hpp"
 #include "launch/named/meant_run.hpp"
+#include "launch/named/run_pause.hpp"
 #include "launch/named/spoilers.hpp"
 
 namespace gridcast::launch {
@@ -412,6 +413,7 @@ Gathering::Verdict AttemptGathering::claim() {
     if (claimed.back() && describes_better(status.named.disk, described))
       described = status.named.disk;
   }
+  if (!launcher_.gossip.came_back() && find_pause(launcher_, disk_)) return waiting;
   if (!own_.is_won && !disk_.lack_of_majority(claimed, offer.lost_disks, /*is_live=*/false).empty())
     return waiting;
   if (!own_.is_won && (described.command != own_.command || described.state() != RunState::open))

@@ -13,7 +13,8 @@
 // 3. A launcher enters an attempt that names it as a founder, or that is running and admits others.
 // 4. *Claiming.* Each syncs the claim on its disk, and then reports that disk afresh. The attempt
 //    is *won* once those reports are a majority by the newest record among them, and the newest
-//    record of the run among them is still open and has this command.
+//    record of the run among them is still open and has this command. A launcher that
+//    they show to be paused leaves instead (run_pause.hpp).
 // 5. If the run has moved, or has no checkpoint yet, the founders wait for all their claims, and
 //    make their disks its voters (storage/voter_change.hpp).
 // 6. Each writes the run's record again as this attempt's, and starts its ranks.

@@ -1,5 +1,6 @@
-// How a machine that was away at a named run's end hears of it. By itself it cannot tell that from
-// a power cut of all the others, and they have exited. So each leaves a small *messenger* behind.
+// How a machine that was away at a named run's end, or at a pause, hears of it. By itself it cannot
+// tell that from a power cut of all the others, and they have exited. So each leaves a small
+// *messenger* behind.
 //
 // The one message is the sender's DiskReport, on a call to the port on which that machine waits.
 // A messenger only calls, so it keeps no later command from its port.

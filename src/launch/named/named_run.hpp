@@ -27,6 +27,7 @@ struct DiskReport {
   InputFacts input;                        // By its mark.
   bool is_watched = false;      // It shows all that this process has seen there since it had ranks.
   bool is_provisional = false;  // It has a finish, of which it does not know that most disks do.
+  storage::PausedLives paused;
 
   storage::SeenDisk seen(std::string owner) const {
     return {.owner = std::move(owner),
@@ -44,7 +45,7 @@ struct DiskReport {
   bool operator==(const DiskReport&) const = default;
   auto fields() {
     return std::tie(is_read, listing, input, has_record, last_fruitful, command, machines,
-                    is_writable, brief, parts, is_watched, is_provisional);
+                    is_writable, brief, parts, is_watched, is_provisional, paused);
   }
 };
 
@@ -99,6 +100,12 @@ struct NamedRun {
   bool records_the_end = false;         // It has not merely found that recorded.
   std::optional<EndLetter> letter;      // To the machines that were away at the end.
   std::optional<DiskReport> heard_end;  // From such a letter.
+  // These four are for run_pause.hpp.
+  std::uint64_t life = storage::random_name();       // This process's.
+  std::map<std::size_t, std::uint64_t> lives_heard;  // The last of each machine.
+  std::uint64_t newest_attempt_followed =
+      0;  // The number of one in which it had ranks, or stood by.
+  bool is_paused = false;
   // These two are for spoilers.hpp. The first is by machine, and the second of this one.
   std::map<std::string, int> strikes;
   std::optional<Time> spoilt_at;
@@ -113,7 +120,7 @@ struct NamedRun {
   // The stop signal asks for a save. This is how a machine ends that finds no attempt to ask.
   bootstrap::StopOrder end_without_a_save() const {
     using bootstrap::StopOrder;
-    if (owes_a_save) {
+    if (owes_a_save && !is_paused) {
       return StopOrder::for_now(
           StopOrder::kUnavailable,
           "it had its stop signal, but lost its attempt before that had saved");
@@ -131,6 +138,7 @@ enum class InputSupply : std::uint8_t { will_do, lacking, refused };
 // Part of a LauncherStatus.
 struct AttemptStatus {
   std::uint64_t command = 0;  // A checksum of the one that this launcher was given.
+  std::uint64_t life = 0;     // As in NamedRun.
   std::uint64_t early_failures = 0;
   DiskReport disk;
   std::string lack_of_disks;          // As the leader, which alone can tell.
@@ -150,7 +158,7 @@ struct AttemptStatus {
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
-    return std::tie(command, cannot_start, spoilers, early_failures, disk, lack_of_disks,
+    return std::tie(command, life, cannot_start, spoilers, early_failures, disk, lack_of_disks,
                     has_claimed, is_won, records_written, health, disk_stalls, is_ending, has_ended,
                     is_end_recorded, input, had_no_input, own_input);
   }

@@ -51,6 +51,7 @@ void read_into(RunDisk::View& view, const CheckpointFolder& folder, const NamedR
   report.listing = folder.examine();
   if (lists_parts) report.parts = folder.list_parts();
   if (named != nullptr) report.input = InputMark::read(folder.files());
+  if (named != nullptr) report.paused = folder.read_pause();
   report.is_read = true;
   const auto try_to = [&](std::string_view kind, const storage::Stamp& stamp, auto read) {
     try {
@@ -205,6 +206,13 @@ void RunDisk::record(std::uint64_t run, const storage::AttemptId& attempt,
     const storage::DiskName disk = folder.claim(run, attempt).disk;
     if (is_provisional) folder.set_provisional(record.stamp, true);
     folder.write_run_record(record, disk);
+  });
+}
+
+void RunDisk::record_pause(const std::set<std::uint64_t>& lives) {
+  const NamedRun& named = *launcher_.job.named;
+  post([lives, run = named.last_run, attempt = named.last_attempt](const CheckpointFolder& folder) {
+    folder.write_pause(run, attempt, lives);
   });
 }
 

@@ -52,7 +52,8 @@ class RunDisk {
   void claim(std::uint64_t run, const storage::AttemptId& attempt);
   void record(std::uint64_t run, const storage::AttemptId& attempt, storage::RunState state);
   void record(const storage::DiskRecord& record);
-  void confirm_finish();  // The one in view().
+  void record_pause(const std::set<std::uint64_t>& lives);  // Of this launcher's attempt.
+  void confirm_finish();                                    // The one in view().
 
   // Whether these machines' disks may speak for the run, by this disk's record and whatever parts
   // they have. It gives why not, or nothing.
