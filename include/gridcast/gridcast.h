@@ -280,8 +280,7 @@ GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gr
                                                    const char* reason, gridcast_request** request);
 /* For the Fortran module, whose two buffers may be the compiler's copies of one variable. So a
  * failure leaves the output as it was, unless it is a broadcast's. With a `refusal` it refuses, and
- * with a `request` it only starts. Among the `flags`, 1 declines the copies, and 2 says that an
- * exact sum's input is either empty or of unknown length. */
+ * with a `request` it only starts. `flags` is 1 to decline the copies, or 0. */
 GRIDCAST_NODISCARD gridcast_status gridcast_issue_packed(gridcast_comm* comm,
                                                          const gridcast_call* call, int flags,
                                                          const char* refusal,

@@ -4,14 +4,23 @@
 
 **How it showed.** With gfortran, one rank added a zero, and another `a(0:*)`, through an assumed-rank argument. The sum succeeded without the latter. `b901ad5f` refused it.
 
-**Cause.** Such an array looks like an empty expression, and is taken for one if any rank has an input of known length (`gridcast/doubtful_input.hpp`).
-
-**Not fixed.** To refuse it again would also refuse a rank without cells that passes an expression, which is a correct program.
+**Cause.** Such an array looks like an empty expression, and was taken for one if any rank had an input of known length.
 `-fdump-tree-original` of gfortran 12.2 shows that `a(0:*)` and an empty `h**2` get the same descriptor: bounds 0 and -1, stride 1, offset 0, span 8 and the same type.
-Only the address differs, and either may be on the heap. So an assumed-rank argument cannot tell them apart.
+So an assumed-rank argument cannot tell them apart, and to refuse both would refuse a correct rank without cells.
 
-**Test.** `jobs.AnArrayWithoutALength.is_not_left_out_of_an_exact_sum`.
+**What failed first.** Forms of fixed rank beside the form of assumed rank are ambiguous in one generic, as long as `op` has one type.
 
-**The attempt.** A form for each rank would take an expression without a doubt, so that the form of assumed rank could refuse all that is doubtful. In a small module, gfortran 12.2
-rejects both in one generic as ambiguous. With only the former, a caller's own assumed-rank argument no longer compiles, and correct programs pass those.
-What is left is to refuse the expression again, and give it a function of its own. That breaks programs that follow the manual.
+**Fix.** `gridcast_exact` has a type of its own, which selects forms of ranks 0 to 7. The compiler rejects an assumed-size array there, and `size()` is true.
+The count of sure inputs in a sum's highest digit is gone. An assumed-rank argument no longer compiles.
+
+**Wrong guess: the new dummy should be declared like the others.** That would have added a wrong sum. A pointer to `cells%salt`, with values 1, 2 and 3 beside depths of 100, summed to:
+
+| the dummy `x(:)` | gfortran 12 | gfortran 13 to 16 |
+| --- | --- | --- |
+| plain, or `target` | 103 | 103 |
+| `target, contiguous` | 6 | 103 |
+| `contiguous` (chosen) | 6 | 6 |
+
+So the compiler packs the values, and an exact sum now takes strided sections too.
+
+**Tests.** `jobs.FortranArrayWithoutALength.*` and `jobs.FortranRankWithoutCells.*`.

@@ -6,7 +6,6 @@
 #include "base/exact_sum.hpp"
 #include "engine/roles.hpp"
 #include "fabric/payload.hpp"
-#include "gridcast/doubtful_input.hpp"
 
 namespace gridcast::client {
 namespace {
@@ -31,19 +30,10 @@ constexpr std::size_t kAlignment = 64;
 
 std::size_t aligned(std::size_t size) { return (size + kAlignment - 1) / kAlignment * kAlignment; }
 
-// A rank's highest digit is only a sign. So there is room above it to count the inputs that are not
-// doubtful.
-constexpr std::int64_t kSureInput = std::int64_t{1} << 40;
-
-std::int64_t sure_inputs(const base::ExactSum& sum) {
-  return (sum.digits.back() + kSureInput / 2) / kSureInput;
-}
-
 void round_into(std::span<std::byte> totals, std::span<const std::byte> exact_sums) {
   for (std::size_t at = 0; at < totals.size() / sizeof(double); ++at) {
     base::ExactSum sum;
     std::memcpy(&sum, &exact_sums[at * sizeof sum], sizeof sum);
-    sum.digits.back() -= sure_inputs(sum) * kSureInput;
     const double total = sum.rounded();
     std::memcpy(&totals[at * sizeof total], &total, sizeof total);
   }
@@ -137,21 +127,13 @@ CallBuffers CallBuffers::summed_exactly(std::span<const std::byte> input,
   buffers.scratch_ = at_least(2 * size, {});
   std::byte* const start = buffers.scratch_.bytes.get();
   for (std::size_t at = 0; at < totals; ++at) {
-    auto sum = base::ExactSum::of(input.subspan(at * run, run));
-    if (input.data() != doubtful_input().data()) sum.digits.back() += kSureInput;
+    const auto sum = base::ExactSum::of(input.subspan(at * run, run));
     std::memcpy(start + at * sizeof sum, &sum, sizeof sum);
   }
   buffers.node_input_ = {start, size};
   buffers.node_output_ = {start + size, size};
   buffers.holds_exact_sums_ = true;
   return buffers;
-}
-
-bool CallBuffers::has_summed_only_doubtful_inputs() const {
-  if (!holds_exact_sums_ || input_.data() != doubtful_input().data()) return false;
-  base::ExactSum sum;
-  std::memcpy(&sum, node_output_.data(), sizeof sum);
-  return sure_inputs(sum) == 0;
 }
 
 CallBuffers CallBuffers::filled_lazily(std::span<std::byte> input, std::span<std::byte> output,

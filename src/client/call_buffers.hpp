@@ -53,7 +53,6 @@ class CallBuffers {
 
   // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.
   ScratchBuffer settle(bool success, Endpoint& endpoint);
-  bool has_summed_only_doubtful_inputs() const;  // After a success. See doubtful_input.hpp.
 
  private:
   std::span<const std::byte> input_;

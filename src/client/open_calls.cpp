@@ -229,13 +229,6 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
     }
     pending.created = std::move(finished.created);
   }
-  if (report.error == Error::none && pending.buffers.has_summed_only_doubtful_inputs()) {
-    report.error = Error::refused;
-    report.culprits = *status.members;
-    report.reason =
-        "an assumed-size array has no length: pass a section, such as a(1:n). A part or expression "
-        "that is empty on all ranks can look like one: pass a(1:0)";
-  }
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.
   const bool may_write = report.error == Error::none || !standing_.halted;
   if (may_write && pending.style != CallStyle::copying_request) buffers_.settle(pending);

@@ -5,18 +5,18 @@ from harness import Process, known_issue, main, unsanitized
 
 # journal/bugs/fortran-rank-without-cells-is-refused.md
 @unsanitized
-class ARankWithoutCells(FortranTest):
+class FortranRankWithoutCells(FortranTest):
     def test_takes_part_in_an_exact_sum(self) -> None:
         self.check("rank_without_cells", "sum")
+
+    def test_takes_part_in_an_exact_sum_of_any_kind_of_argument(self) -> None:
+        self.check("awkward_exact_sums")
 
     def test_takes_part_in_an_exchange(self) -> None:
         self.check("rank_without_cells", "exchange")
 
     def test_takes_part_in_an_alltoallv(self) -> None:
         self.check("rank_without_cells", "alltoallv")
-
-    def test_is_not_confused_with_ranks_that_sum_an_assumed_size_array(self) -> None:
-        self.check("rank_without_cells", "assumed")
 
 
 @unsanitized

@@ -2,7 +2,6 @@
 
 #include "boundary.hpp"
 #include "fortran_access.hpp"
-#include "gridcast/doubtful_input.hpp"
 #include "operation.hpp"
 
 namespace gridcast::c {
@@ -242,7 +241,8 @@ gridcast_status gridcast_issue_packed(gridcast_comm* comm, const gridcast_call* 
       if (refusal != nullptr) result.refusal = *refusal != '\0' ? refusal : "no reason was given";
     });
     packed.zero_copy = (flags & 1) != 0;
-    if ((flags & 2) != 0) packed.input = client::doubtful_input();
+    // A program that was linked with an earlier module still asks for a guess.
+    if (flags > 1) packed.refusal = "an exact sum's input has no length: compile the program again";
     const bool has_two_buffers = packed.collective != Collective::broadcast;
     return request ? start(unwrap(comm), std::move(packed), request, has_two_buffers)
                    : remember(client::FortranAccess::run(unwrap(comm), packed, has_two_buffers));

@@ -30,8 +30,14 @@ module gridcast
     gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
   public :: gridcast_state, gridcast_save, gridcast_restore, gridcast_restore_needed, &
     gridcast_no_checkpoint, gridcast_moved
-  public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max, &
-    gridcast_exact
+  public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
+
+  ! gfortran gives an assumed-rank dummy the same descriptor for an empty expression and for a(0:*).
+  ! No other argument of an exact sum tells which it is. So this type selects exact_sum.inc.in.
+  type :: exact_op
+    integer, private :: number = exact
+  end type
+  type(exact_op), parameter, public :: gridcast_exact = exact_op()
 
   ! The last index of a halo's buffers.
   integer, parameter, public :: gridcast_east = 1, gridcast_south = 2, gridcast_west = 3, &
@@ -53,8 +59,11 @@ module gridcast
     type(c_ticket), private :: ticket
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
-    procedure :: barrier, start, batch, begin_batch, end_batch, abandon_batch
+    procedure :: barrier, batch, begin_batch, end_batch, abandon_batch
     include "names_of_collectives.inc"
+    include "names_of_exact_sum.inc"
+    procedure, private, non_overridable :: start_any, start_exact_sum
+    generic :: start => start_any, start_exact_sum
     procedure :: split, split_rows, split_columns, duplicate, leave
     procedure :: save => save_state, start_save, restore, start_over, flush => flush_checkpoint
     procedure :: set_deadline, set_zero_copy, rejoin, rejoined, reopen, next_sequence, successes
@@ -147,6 +156,7 @@ contains
   end subroutine
 
   include "collectives.inc"
+  include "exact_sum.inc"
 
   ! Makes one batch of the calls in `body`, a subroutine without arguments. If one that has no
   ! `outcome` fails, the rest of the body is skipped, however deep it is. See docs/batches.md.
@@ -183,8 +193,8 @@ contains
   ! request uses them where they lie, so they must not be local to a routine that might return first.
   ! It is off for that risk. Turn it on for long calls, or where memory is short: in C++ a sum of 16
   ! MiB over loopback TCP took 20.4 ms against 26.8. See journal/decisions/endings.md.
-  subroutine start(comm, collective, request, input, output, op, root, counts, outcome, zero_copy, &
-    pattern, receive_counts)
+  subroutine start_any(comm, collective, request, input, output, op, root, counts, outcome, &
+    zero_copy, pattern, receive_counts)
     class(gridcast_comm), intent(in) :: comm
     integer, intent(in) :: collective
     type(gridcast_request), intent(out) :: request
@@ -200,6 +210,18 @@ contains
     call issue(held(comm), what, outcome, input, output, counts, request%handle, zero_copy, &
       pattern, receive_counts)
     request%ticket = ticket_for(request%handle)
+  end subroutine
+
+  subroutine start_exact_sum(comm, collective, request, input, output, op, outcome, zero_copy)
+    class(gridcast_comm), intent(in) :: comm
+    integer, intent(in) :: collective
+    type(gridcast_request), intent(out) :: request
+    type(c_buffer), target, intent(in), optional :: input, output
+    type(exact_op), intent(in) :: op
+    type(gridcast_outcome), intent(out), optional :: outcome
+    logical, intent(in), optional :: zero_copy
+    call start_any(comm, collective, request, input, output, op%number, outcome=outcome, &
+      zero_copy=zero_copy)
   end subroutine
 
   impure elemental subroutine require_closed(request)

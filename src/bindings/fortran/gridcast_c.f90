@@ -16,7 +16,7 @@ module gridcast_c
       gridcast_alltoallv, gridcast_save, gridcast_restore, gridcast_batch
   end enum
   enum, bind(c)
-    enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max, gridcast_exact = 5
+    enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max, exact = 5
   end enum
   enum, bind(c)
     enumerator :: raw_bytes = 0, i32, i64, f32 = 5, f64, c64, c128

@@ -9,7 +9,7 @@ module gridcast_calls
   private
   public :: issue
 
-  integer(c_int), parameter :: uncopied = 1, input_may_be_empty = 2  ! See gridcast_issue_packed().
+  integer(c_int), parameter :: uncopied = 1  ! See gridcast_issue_packed().
 
 contains
 
@@ -49,14 +49,11 @@ contains
         else if (what%collective == gridcast_alltoallv .and. present(counts) .and. present(receive_counts)) then
           call drop_if_unused(from, all(counts == 0))
           call drop_if_unused(to, all(receive_counts == 0))
-        else if (is_exact_sum(what) .and. may_be_empty(from)) then
-          from = emptied(from)
-          flags = input_may_be_empty
         end if
         call attach(what, from, to, flaw)
       end if
     end if
-    if (present(zero_copy)) flags = flags + merge(uncopied, 0, zero_copy)
+    if (present(zero_copy)) flags = merge(uncopied, 0, zero_copy)
     if (allocated(flaw)) then
       status = c_issue(comm, what, flags, flaw//c_null_char, request)
     else
@@ -120,17 +117,12 @@ contains
   subroutine drop_if_unused(buffer, is_unused)
     type(c_buffer), intent(inout) :: buffer
     logical, intent(in) :: is_unused
-    if (is_unused .and. may_be_empty(buffer)) buffer = emptied(buffer)
+    if (is_unused .and. buffer%flaw == assumed_size .and. buffer%bytes == 0) buffer = emptied(buffer)
   end subroutine
 
   logical function is_exact_sum(what)
     type(c_call), intent(in) :: what
-    is_exact_sum = what%collective == gridcast_allreduce .and. what%op == gridcast_exact
-  end function
-
-  logical function may_be_empty(buffer)
-    type(c_buffer), intent(in) :: buffer
-    may_be_empty = buffer%flaw == assumed_size .and. buffer%bytes == 0
+    is_exact_sum = what%collective == gridcast_allreduce .and. what%op == exact
   end function
 
   subroutine attach(what, input, output, flaw)

@@ -14,20 +14,24 @@ foreach(rare "integer 16" "logical 16" "real 10" "real 16" "complex 10" "complex
   endif()
 endforeach()
 
-set(templates collectives described request_buffer)
+set(templates collectives described exact_sum request_buffer)
 foreach(template ${templates})
   file(READ ${template}.inc.in template_of_${template})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${template}.inc.in)
 endforeach()
 
+set(bound_in_collectives broadcast scatter gather allgather reduce reduce_in_place allreduce
+                         allreduce_in_place reduce_scatter halo exchange alltoall alltoallv)
+set(bound_in_exact_sum allreduce allreduce_in_place)
+
 macro(fill_in template)
   string(CONFIGURE "${template_of_${template}}" text @ONLY)
   string(APPEND text_of_${template} "${text}")
-  if(${template} STREQUAL "collectives")
-    foreach(generic broadcast scatter gather allgather reduce reduce_in_place allreduce
-                    allreduce_in_place reduce_scatter halo exchange alltoall alltoallv)
-      string(APPEND names_of_collectives "procedure, private, non_overridable :: ${generic}_${name}\n"
-                                         "generic :: ${generic} => ${generic}_${name}\n")
+  if(DEFINED bound_in_${template})
+    foreach(generic ${bound_in_${template}})
+      set(specific ${generic}_${name})
+      string(APPEND names_of_${template} "procedure, private, non_overridable :: ${specific}\n"
+                                         "generic :: ${generic} => ${specific}\n")
     endforeach()
   else()
     string(APPEND names_of_${template} "module procedure :: ${template}_${name}\n")
@@ -75,6 +79,17 @@ foreach(row ${types})
     string(REPEAT ", :" ${rank} further)
     set(shape "(:${further})")
   endforeach()
+endforeach()
+
+set(output "real(8), ${any_rank}, target, intent(inout)")
+set(packed "")
+set(shape "")
+foreach(rank RANGE 7)
+  set(name exact_rank${rank})
+  fill_in(exact_sum)
+  set(packed ", contiguous")
+  string(REPEAT ", :" ${rank} further)
+  set(shape "(:${further})")
 endforeach()
 
 # What gridcast_bytes() gives. Without `target`, gfortran takes it that the bytes are only read.

@@ -1,4 +1,4 @@
-! usage: rank_without_cells sum|exchange|alltoallv|assumed.
+! usage: rank_without_cells sum|exchange|alltoallv.
 ! Rank 0 has two cells and rank 1 none. Each passes an expression of its own.
 program rank_without_cells
   use gridcast
@@ -20,10 +20,6 @@ program rank_without_cells
   else if (name == "alltoallv") then
     call world%alltoallv(2*heat, [0, size(heat)], theirs, [size(theirs), 0], outcome)
     if (outcome%ok() .and. any(theirs /= 6)) error stop "a wrong alltoallv"
-  else if (name == "assumed") then
-    call sum_without_a_length([1d0, 2d0])
-    if (outcome%status /= gridcast_refused .or. squares /= 7) error stop "FAILED: expected a refusal"
-    call world%barrier(outcome)
   else
     call world%exchange(gridcast_pattern("all", [other], [size(heat)], [other], [size(theirs)]), &
                         2*heat, theirs, outcome)
@@ -31,15 +27,4 @@ program rank_without_cells
   end if
   if (.not. outcome%ok()) error stop "FAILED: expected a success, not "//outcome%message
   print "(a)", "passed"
-contains
-  subroutine sum_without_a_length(values)
-    real(8), intent(in) :: values(0:*)
-    call sum_any_rank(values)
-  end subroutine
-
-  subroutine sum_any_rank(values)
-    real(8), intent(in) :: values(..)
-    squares = 7
-    call world%allreduce(values, squares, gridcast_exact, outcome)
-  end subroutine
 end program
