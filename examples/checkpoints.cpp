@@ -25,18 +25,18 @@ struct Model {
 int main() {
   gridcast::Communicator world = gridcast::join();
   Model model(world.rank());
-  for (;;) {
-    gridcast::Outcome outcome = world.restore(model.state());
-    if (outcome.error() == Error::no_checkpoint) {
-      model = Model(world.rank());
-      outcome = world.start_over(model.state());
-    }
+  const auto state = [&] { return model.state(); };
+  const auto begin = [&] { model = Model(world.rank()); };
+  const auto work = [&] {
+    gridcast::Outcome outcome;
     while (outcome && model.step < 100) {
       outcome = model.timestep(world);
       if (outcome && model.step % 10 == 0) outcome = world.save(model.state());
     }
-    if (outcome) break;
-    if (outcome.error() != Error::restore_needed) return std::cerr << outcome << '\n', 1;
-  }
-  if (world.rank() == 0) std::cout << "the height is " << model.height.front() << '\n';
+    if (outcome && world.rank() == 0) std::cout << "the height is " << model.height[0] << std::endl;
+    return outcome;
+  };
+  const gridcast::Outcome end = world.survive(state, begin, work);
+  if (end || end.error() == Error::stopped || end.error() == Error::moved) return 0;
+  return std::cerr << end << '\n', 1;
 }

@@ -8,10 +8,18 @@ module ring_model
   integer, parameter :: cells = 720, steps = 100
   type(gridcast_comm) :: world
   type(gridcast_pattern) :: edges
+  type(gridcast_state) :: state
+  integer :: first, last  ! This rank's cells.
   integer, target :: step
   real(8), allocatable, target :: heat(:)
 
 contains
+
+  subroutine begin()
+    integer :: cell
+    step = 0
+    heat(:) = [(mod(cell, 17), cell=first, last)]
+  end subroutine
 
   ! In a batch, a call that fails skips the rest of this subroutine.
   subroutine timestep()
@@ -25,15 +33,24 @@ contains
     heat(:) = heat + total/2**20
     step = step + 1
   end subroutine
+
+  ! Goes on from the state, to the result or to the first failure.
+  subroutine work(outcome)
+    type(gridcast_outcome), intent(out) :: outcome
+    real(8) :: squares
+    do while (outcome%ok() .and. step < steps)
+      call world%batch(timestep, outcome)
+      if (outcome%ok() .and. mod(step, 10) == 0) call world%save(state, outcome)
+    end do
+    if (outcome%ok()) call world%allreduce(heat**2, squares, gridcast_exact, outcome)
+    if (outcome%ok() .and. world%rank() == 0) print "('the squares sum to ', f0.12)", squares
+  end subroutine
 end module
 
 program ring
   use ring_model
   implicit none
-  type(gridcast_state) :: state
-  type(gridcast_outcome) :: outcome
-  real(8) :: squares
-  integer :: east, west, first, last, cell
+  integer :: east, west
 
   call gridcast_join(world)
   east = modulo(world%rank() + 1, world%size())
@@ -45,23 +62,6 @@ program ring
   call state%add("step", gridcast_buffer(step))
   call state%add("heat", gridcast_buffer(heat))
 
-  do
-    call world%restore(state, outcome)
-    if (outcome%status == gridcast_no_checkpoint) then
-      step = 0
-      heat(:) = [(mod(cell, 17), cell=first, last)]
-      call world%start_over(state, outcome)
-    end if
-    do while (outcome%ok() .and. step < steps)
-      call world%batch(timestep, outcome)
-      if (outcome%ok() .and. mod(step, 10) == 0) call world%save(state, outcome)
-    end do
-    if (outcome%ok()) call world%allreduce(heat**2, squares, gridcast_exact, outcome)
-    if (outcome%ok()) exit
-    if (outcome%status == gridcast_moved) stop  ! This rank goes on in another process.
-    if (outcome%status /= gridcast_restore_needed) error stop outcome%message
-  end do
-
-  if (world%rank() == 0) print "('the squares sum to ', f0.12)", squares
+  call world%survive(state, begin, work)
   call world%free()
 end program

@@ -3,18 +3,13 @@
 #
 #   PYTHONPATH=build/python gridcast run --grid 3x4 --spares column --checkpoints memory \
 #       -- /usr/bin/python3 examples/ring.py
-import sys
+import contextlib
 
 import numpy
 
 import gridcast
 
 CELLS, STEPS = 720, 100
-
-
-def first_state(world: gridcast.Communicator) -> dict[str, numpy.ndarray]:
-    mine = numpy.array_split(numpy.arange(CELLS), world.size)[world.rank]
-    return {"step": numpy.array(0), "heat": mine % 17.0}
 
 
 def timestep(world: gridcast.Communicator, step: numpy.ndarray, heat: numpy.ndarray) -> None:
@@ -29,28 +24,26 @@ def timestep(world: gridcast.Communicator, step: numpy.ndarray, heat: numpy.ndar
     step += 1
 
 
-def go_on_from_the_checkpoint(world: gridcast.Communicator) -> float:
-    state = first_state(world)
-    try:
-        world.restore(state)
-    except gridcast.NoCheckpoint:
-        world.start_over(state)
-    while state["step"] < STEPS:
-        with world.batch():
-            timestep(world, **state)
-        if state["step"] % 10 == 0:
-            world.save(state)
-    return world.allreduce(state["heat"] ** 2, op="exact")
+def main(world: gridcast.Communicator) -> None:
+    cells = numpy.array_split(numpy.arange(CELLS), world.size)[world.rank]
+    state = {"step": numpy.array(0), "heat": numpy.empty(cells.size)}
+
+    def begin() -> None:
+        state.update(step=numpy.array(0), heat=cells % 17.0)
+
+    def work() -> None:
+        while state["step"] < STEPS:
+            with world.batch():
+                timestep(world, **state)
+            if state["step"] % 10 == 0:
+                world.save(state)
+        squares = world.allreduce(state["heat"] ** 2, op="exact")
+        if world.rank == 0:
+            print(f"the squares sum to {squares:.12f}")
+
+    with contextlib.suppress(gridcast.Moved):  # This rank then goes on in another process.
+        world.survive(state, begin, work)
 
 
-with gridcast.join() as world:
-    while True:
-        try:
-            squares = go_on_from_the_checkpoint(world)
-            break
-        except gridcast.RestoreNeeded:
-            pass  # A node has died.
-        except gridcast.Moved:
-            sys.exit()  # This rank goes on in another process.
-    if world.rank == 0:
-        print(f"the squares sum to {squares:.12f}")
+with gridcast.join() as joined:
+    main(joined)

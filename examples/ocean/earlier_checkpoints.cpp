@@ -206,16 +206,25 @@ void take_up(int step, const std::vector<Cell>& cells, const Area& tile, State& 
   gridcast::abort(code);
 }
 
-gridcast::Outcome restore_version_2(gridcast::Communicator& world, const Tiling& tiling,
-                                    State& state, const gridcast::Outcome& refusal) {
-  if (side_of(tiling) == 0) return refusal;
-  gridcast::Outcome restored = world.restore({{"step", state.step}, {"cells", state.cells}});
+}  // namespace
+
+bool converts_version_2(gridcast::Communicator& world, const Tiling& tiling, State& state,
+                        gridcast::Outcome& end) {
+  using gridcast::Error;
+  if (end.error() != Error::refused || end.collective() != gridcast::Collective::restore ||
+      side_of(tiling) == 0) {
+    return false;
+  }
+  const gridcast::Outcome restored = world.restore({{"step", state.step}, {"cells", state.cells}});
+  if (restored.error() == Error::refused) return false;
   if (restored) state.basin.coast = Coast::islands;
-  return restored.error() == gridcast::Error::refused ? refusal : restored;
+  end = restored ? world.save(state.parts()) : restored;
+  return end || end.error() == Error::restore_needed;
 }
 
 void load_version_1(gridcast::Communicator& world, const Tiling& tiling, const Options& options,
                     State& state) {
+  world.set_deadline(std::nullopt);  // Every rank has a holder, and may take long to read.
   const TileFiles files(options.folder, world.rank(), tiling);
   const auto [steps, objection] = files.survey(options.steps);
   const std::array<int, 2> mine = objection.empty() ? steps : std::array{kObjection, kObjection};
@@ -229,6 +238,7 @@ void load_version_1(gridcast::Communicator& world, const Tiling& tiling, const O
   const auto [step, lacking] = starting_point(all);
   if (first == all.end() && lacking.empty()) {
     if (step > 0) take_up(step, files.load(step), tiling.tiles()[world.rank()], state);
+    world.barrier().error();  // The wait for slow readers. The next call tells of any failure.
     return;
   }
   const std::string why = first == all.end()
@@ -238,20 +248,6 @@ void load_version_1(gridcast::Communicator& world, const Tiling& tiling, const O
   if (world.rank() == speaker) stop(2, why);
   world.barrier().error();  // The speaker's abort ends this wait.
   gridcast::abort(2);
-}
-
-}  // namespace
-
-gridcast::Outcome try_earlier_versions(gridcast::Communicator& world, const Tiling& tiling,
-                                       const Options& options, State& state,
-                                       const gridcast::Outcome& failure) {
-  if (failure.error() == gridcast::Error::refused)
-    return restore_version_2(world, tiling, state, failure);
-  if (failure.error() == gridcast::Error::no_checkpoint) {
-    world.set_deadline(std::nullopt);  // Every rank has a holder, and may take long to read.
-    load_version_1(world, tiling, options, state);
-  }
-  return failure;
 }
 
 }  // namespace ocean

@@ -8,10 +8,9 @@
 // `--checkpoints memory`. If a rank has no holder for WAIT seconds the job ends, and the same
 // command takes it up again.
 //
-// model.cpp has the timestep. The lines here that end with a plus are all that it has beyond a
-// model that survives nothing, and two of those only open earlier versions' checkpoints.
+// model.cpp has the timestep. A model that survives nothing has none of the lines that end with a
+// plus, and calls work() in place of survive(). Three of them only open earlier versions' files.
 #include <iostream>
-#include <set>
 
 #include "digest.hpp"
 #include "earlier_checkpoints.hpp"
@@ -47,17 +46,11 @@ void show(const std::vector<Cell>& cells, const Tiling& tiling, const State& sta
   if (!std::cout) throw std::runtime_error("cannot write to standard output");
 }
 
-// Runs until the last step or the first failure, and returns the outcome of its last call.
-gridcast::Outcome sail(gridcast::Communicator& world, const Options& options) try {
-  const Tiling tiling(world, options.basin_for(extent_of(world)));
-  State state(tiling, world.rank());
+// Goes on from the state to the last step and its picture, or to the first failure.
+gridcast::Outcome sail(gridcast::Communicator& world, const Options& options, const Tiling& tiling,
+                       State& state) try {
   auto& [step, cells, basin] = state;
-  const gridcast::RankState parts{{"step", step}, {"cells", cells}, {"basin", basin}};         // +
-  world.set_deadline(std::chrono::seconds(options.wait));                                      // +
-  gridcast::Outcome found = world.restore(parts);                                              // +
-  if (!found) found = try_earlier_versions(world, tiling, options, state, found);              // +
   world.set_deadline(std::nullopt);                                                            // +
-  require(found.error() == Error::no_checkpoint ? world.start_over(parts) : found);            // +
   if (basin.size != tiling.basin()) give_up(kBadInput, "the checkpoint is of another basin");  // +
   if (step > options.steps) give_up(kBadInput, "the checkpoint is past the last step");        // +
   // Such a coast is from an earlier version's files, which may be removed after the start.
@@ -69,24 +62,37 @@ gridcast::Outcome sail(gridcast::Communicator& world, const Options& options) tr
     model.advance();
     if (step % 100 == 0 && step < options.steps)
       show(model.gather(), tiling, state, options.folder);
-    if (step % 25 == 0) require(world.save(parts));  // +
+    if (step % 25 == 0) require(world.save(state.parts()));  // +
   }
   show(model.gather(), tiling, state, options.folder);
-  require(world.flush());  // +
-  return world.barrier();
+  return {};
 } catch (const Interrupted& interrupted) {
   return interrupted.outcome;
+}
+
+gridcast::Outcome voyage(gridcast::Communicator& world, const Options& options) {
+  const Tiling tiling(world, options.basin_for(extent_of(world)));
+  State state(tiling, world.rank());
+  // A restore waits only so long for a rank that is away.
+  const std::chrono::seconds wait(options.wait);                               // +
+  const auto parts = [&] { return world.set_deadline(wait), state.parts(); };  // +
+  const auto begin = [&] { load_version_1(world, tiling, options, state); };   // +
+  const auto work = [&] { return sail(world, options, tiling, state); };
+  for (;;) {
+    gridcast::Outcome end = world.survive(parts, begin, work);    // +
+    if (converts_version_2(world, tiling, state, end)) continue;  // +
+    return end;
+  }
 }
 
 void run(const Options& options) {
   gridcast::JoinOptions joining;
   joining.defaults = {{"checkpoints", "disk"}, {"checkpoint-folder", options.folder}};  // +
   gridcast::Communicator world = gridcast::join(joining);
-  gridcast::Outcome end = sail(world, options);
-  const std::set mendable = {Error::restore_needed, Error::evicted, Error::isolated};  // +
-  for (; mendable.contains(end.error()); end = sail(world, options))                   // +
-    if (gridcast::needs_rejoin(end.error())) world = world.rejoin();                   // +
-  if (!end && end.error() != Error::moved)
+  gridcast::Outcome end = voyage(world, options);
+  while (end.error() == Error::evicted || end.error() == Error::isolated)  // +
+    end = voyage(world = world.rejoin(), options);                         // +
+  if (!end && end.error() != Error::moved && end.error() != Error::stopped)
     give_up(end.error() == Error::refused ? kBadInput : kFailed, end.message());
 }
 

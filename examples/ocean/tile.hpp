@@ -27,6 +27,7 @@ using Field = std::vector<double>;
 struct State {
   // Before the first step.
   State(const Tiling& tiling, gridcast::Rank rank);
+  gridcast::RankState parts() { return {{"step", step}, {"cells", cells}, {"basin", basin}}; }  // +
 
   int step = 0;
   std::vector<Cell> cells;  // They lie as a Field's numbers do.

@@ -51,9 +51,13 @@ typedef enum gridcast_status {
   GRIDCAST_REFUSED = 11,
   /* Outcomes in a job that keeps checkpoints. See gridcast_restore. */
   GRIDCAST_RESTORE_NEEDED = 12,
-  GRIDCAST_NO_CHECKPOINT = 13,
+  GRIDCAST_NO_CHECKPOINT = 13, /* This is a first start. */
   /* In a save, this process's rank went to another node. All its calls fail so: let it end. */
-  GRIDCAST_MOVED = 14
+  GRIDCAST_MOVED = 14,
+  /* A checkpoint was confirmed, but nobody holds the state of the `culprits` any more. */
+  GRIDCAST_STATE_LOST = 15,
+  /* In a save, the job has stopped at a checkpoint on disk. All calls fail so: let it end. */
+  GRIDCAST_STOPPED = 16
 } gridcast_status;
 
 typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
@@ -70,9 +74,10 @@ typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
   GRIDCAST_EXCHANGE = 11,
   GRIDCAST_ALLTOALL = 12,
   GRIDCAST_ALLTOALLV = 13,
-  GRIDCAST_SAVE = 14, /* These three are only in outcomes. */
+  GRIDCAST_SAVE = 14, /* These four are only in outcomes. */
   GRIDCAST_RESTORE = 15,
-  GRIDCAST_BATCH = 16
+  GRIDCAST_BATCH = 16,
+  GRIDCAST_FINISH = 17
 } gridcast_collective;
 
 typedef enum gridcast_type GRIDCAST_ANY_NUMBER {
@@ -333,13 +338,29 @@ GRIDCAST_NODISCARD gridcast_status gridcast_start_save(gridcast_comm* world,
  * GRIDCAST_RESTORE_NEEDED. A failure leaves the state as it was. */
 GRIDCAST_NODISCARD gridcast_status gridcast_restore(gridcast_comm* world,
                                                     const gridcast_state_part* state, size_t parts);
-/* After GRIDCAST_NO_CHECKPOINT: ends GRIDCAST_RESTORE_NEEDED with a state that all ranks have made
- * afresh, and saves that. */
+/* After GRIDCAST_NO_CHECKPOINT or GRIDCAST_STATE_LOST: ends GRIDCAST_RESTORE_NEEDED with a state
+ * that all ranks have made afresh, and saves that. */
 GRIDCAST_NODISCARD gridcast_status gridcast_start_over(gridcast_comm* world,
                                                        const gridcast_state_part* state,
                                                        size_t parts);
 /* With checkpoints on disk, returns once the newest is confirmed there. A save does not wait. */
 GRIDCAST_NODISCARD gridcast_status gridcast_flush(gridcast_comm* world);
+/* The last collective, for when this rank's results are written and closed. It flushes, and leaves
+ * the job. A death before its commit gives GRIDCAST_RESTORE_NEEDED, and one after it changes
+ * nothing. `world` must still be freed. */
+GRIDCAST_NODISCARD gridcast_status gridcast_finish(gridcast_comm* world);
+/* Whether the job has stopped at a checkpoint. Any thread may ask, of any communicator. */
+int gridcast_stopped(const gridcast_comm* comm);
+/* Runs a program to its end through any deaths. It restores the state, or on a first start calls
+ * `begin`, which makes the state by no collective, and saves that. Then it calls `work`, which goes
+ * on from the state, writes the results and returns its first failure, and then gridcast_finish().
+ * After GRIDCAST_RESTORE_NEEDED it does all that again, and it returns any other failure. It reads
+ * `state` anew each time, so both functions may point a part elsewhere. */
+GRIDCAST_NODISCARD gridcast_status gridcast_survive(gridcast_comm* world,
+                                                    const gridcast_state_part* state, size_t parts,
+                                                    void (*begin)(void* context),
+                                                    gridcast_status (*work)(void* context),
+                                                    void* context);
 /* For the Fortran module, whose names go on beyond a zero byte with a type and a shape. `what` is 0
  * to save, 1 to restore and 2 to start over. With a `request` it starts a save. */
 GRIDCAST_NODISCARD gridcast_status gridcast_issue_with_forms(gridcast_comm* world, int what,

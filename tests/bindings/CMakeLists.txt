@@ -15,7 +15,8 @@ endforeach()
 if(TARGET ocean)
   set(ocean_main ${PROJECT_SOURCE_DIR}/examples/ocean/main.cpp)
   add_custom_command(OUTPUT mortal_ocean.cpp DEPENDS ${ocean_main} VERBATIM
-                     COMMAND grep -v "// +$" ${ocean_main} > mortal_ocean.cpp)
+                     COMMAND sed -e "s/world.survive(.*/work();/" -e "\\|// +$|d" ${ocean_main}
+                             > mortal_ocean.cpp)
   add_executable(mortal_ocean mortal_ocean.cpp)
   target_link_libraries(mortal_ocean PRIVATE ocean)
 endif()

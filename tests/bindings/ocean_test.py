@@ -31,7 +31,7 @@ class Ocean(ProcessTest):
             self.assertEqual((self.folder / grid / "sea.png").read_bytes(), picture)
 
     def test_surviving_takes_at_most_15_lines_and_changes_no_bit(self) -> None:
-        lines = (SOURCE / "examples/ocean/main.cpp").read_text().splitlines()
+        lines = [line for file in (SOURCE / "examples/ocean").iterdir() for line in file.read_text().splitlines()]
         self.assertLessEqual(sum(line.endswith("// +") for line in lines), 15)
         without_them = self.built("tests/mortal_ocean")
         self.check_same_ending(self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--", without_them, "rough", 30, 16), steps=30)

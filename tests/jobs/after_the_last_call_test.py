@@ -1,21 +1,16 @@
-"""A rank dies after the job's last call, while the others are leaving."""
+"""A rank dies after the job's last call with data, while the others are finishing."""
 
 import os
 import re
 import signal
 import sys
 
-from harness import JobTest, known_issue, main, unsanitized, wait_until
+from harness import JobTest, main, unsanitized, wait_until
 
 SCRIPT = """
 import os, pathlib, sys, time, gridcast, numpy
-with gridcast.join() as world:
-    state = {"cell": numpy.array(world.rank)}
-    try:
-        world.restore(state)
-    except gridcast.NoCheckpoint:
-        world.start_over(state)
-    if "greets" in sys.argv:
+def work():
+    if sys.argv[1]:
         print("counts", world.allreduce(1), "ranks", flush=True)
     if state["cell"] < 100:
         state["cell"] += 100
@@ -25,6 +20,11 @@ with gridcast.join() as world:
     while pathlib.Path(f"hold-{world.rank}").exists():
         time.sleep(0.01)
     print("has the result", total, flush=True)
+    if sys.argv[1] == "unfinished":
+        sys.exit()
+with gridcast.join() as world:
+    state = {"cell": numpy.array(world.rank)}
+    world.survive(state, lambda: None, work)
 """
 
 
@@ -53,19 +53,21 @@ class ADeathAfterTheLastCall(JobTest):
                 os.kill(int(self.processes_of_rank_1()[life]), signal.SIGKILL)
         (self.folder / "hold-1").unlink()
 
-    def assert_each_rank_has_the_result_once(self) -> None:
+    def assert_each_rank_has_the_result(self) -> None:
+        """Those that had written it before the death write it again."""
         results = re.findall(r"\[(\d+)\] has the result (\d+)", self.assertEnds(self.job))
-        self.assertCountEqual(results, [(str(rank), results[0][1]) for rank in range(self.size)])
+        self.assertEqual(set(results), {(str(rank), results[0][1]) for rank in range(self.size)})
+        self.assertEqual(results.count(("1", results[0][1])), 1)
 
     def test_is_made_good_as_often_as_there_are_spares(self) -> None:
         self.start()
         self.kill_rank_1(3)
-        self.assert_each_rank_has_the_result_once()
+        self.assert_each_rank_has_the_result()
 
     def test_is_made_good_with_checkpoints_on_disk(self) -> None:
         self.start("--checkpoints", "disk", "--checkpoint-folder", "disk")
         self.kill_rank_1(2)
-        self.assert_each_rank_has_the_result_once()
+        self.assert_each_rank_has_the_result()
 
     def test_is_made_good_on_nodes_of_two_ranks(self) -> None:
         self.start("--checkpoints", "memory", "--ranks-per-node", 2, ranks=10)
@@ -77,10 +79,14 @@ class ADeathAfterTheLastCall(JobTest):
     def test_is_made_good_in_python(self) -> None:
         self.start(python=True)
         self.kill_rank_1(2)
-        self.assert_each_rank_has_the_result_once()
+        self.assert_each_rank_has_the_result()
 
     def check_that_no_other_call_meets_the_last(self, python: bool) -> None:
         self.start(mode="greets", python=python)
+        self.kill_rank_1()
+        self.assert_each_rank_has_the_result()
+        self.assertEqual(set(re.findall(r"counts (\d+) ranks", self.job.output())), {"5"})
+        self.start(mode="unfinished", python=python)
         self.kill_rank_1()
         self.assertNotIn(self.job.exit_code(), (0, None), self.job.output())
         self.assertEqual(set(re.findall(r"counts (\d+) ranks", self.job.output())), {"5"})
@@ -93,21 +99,15 @@ class ADeathAfterTheLastCall(JobTest):
         self.check_that_no_other_call_meets_the_last(python=True)
 
     def test_with_no_spare_left_lets_the_others_end(self) -> None:
-        self.start()
+        self.start(mode="leaves")
         self.kill_rank_1(4)
         self.assertEnds(self.job, 128 + signal.SIGKILL)
 
     # journal/bugs/death-after-the-last-call-fails-the-job.md
-    @known_issue(
-        "lost job or node",
-        trigger="A rank dies after the job's last call, and the program has taken timesteps since its last save.",
-        effect="The job fails, though a spare is free.",
-        way_round="Save after the last timestep.",
-    )
     def test_is_made_good_long_after_the_last_save(self) -> None:
         self.start(mode="unsaved")
         self.kill_rank_1()
-        self.assert_each_rank_has_the_result_once()
+        self.assert_each_rank_has_the_result()
 
 
 if __name__ == "__main__":

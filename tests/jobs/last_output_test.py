@@ -1,7 +1,7 @@
 """After a stop at a checkpoint or a move, no timestep is done again. So each rank must get to close its files."""
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized
 
 
 class OutputAtAStop(JobTest):
@@ -34,11 +34,6 @@ class OutputAtAStop(JobTest):
         self.check(self.program("stops_with_a_diary"), "tidies")
 
     # journal/bugs/stop-destroys-no-local-stream.md
-    @known_issue(
-        "lost data",
-        trigger="A C++ program stops at a checkpoint with output in the buffer of a local `std::ofstream`.",
-        effect="That output is never written, since `exit()` destroys no local variable.",
-        way_round="Flush it in `before_stop()`, or make it `static`.")
     def test_a_local_stream_is_flushed_unasked(self) -> None:
         self.check(self.program("stops_with_a_diary"), "local")
 

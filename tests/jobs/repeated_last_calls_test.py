@@ -1,16 +1,8 @@
-"""A rank dies after the job's last call, and the ranks that are leaving serve its newcomer."""
+"""A rank dies after the job's last call, which no rank repeats for its newcomer unless all go back."""
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, Process, known_issue, main, unsanitized
-
-# journal/bugs/repeated-last-call-gives-another-result.md
-looks_the_same = known_issue(
-    "wrong result",
-    trigger="A rank dies after the last `allreduce`. After a restore, that very line reduces another quantity, "
-            "of which the newcomer has the very bytes that the dead rank had of the first.",
-    effect="It gets the result that the dead rank got, which is of the old quantity.",
-    way_round="Let only the saved state decide what is reduced after the last save, or give each its own line.")
+from harness import SOURCE, CannotRun, JobTest, Process, main, unsanitized
 
 
 @unsanitized
@@ -52,13 +44,17 @@ class RepeatedLastCalls(JobTest):
     def test_give_no_maximum_of_another_quantity(self) -> None:
         self.check_totals("finds_a_maximum", heat="1000")
 
-    @looks_the_same
     def test_do_not_mix_two_sums_that_look_the_same(self) -> None:
         self.check_totals("sums_one_beside_land", heat="3000")
 
-    def test_serve_a_newcomer_that_gives_what_the_dead_rank_gave(self) -> None:
-        output = self.assertEnds(self.finished(0, "reports"))
+    def test_are_made_again_by_all_if_the_program_finishes(self) -> None:
+        output = self.assertEnds(self.finished(0, "reports", "finish"))
         self.assertEqual(output.count("[0] has 1000 and [1. 1. 1. 1.]"), 2, output)
+
+    def test_fail_the_job_if_the_program_does_not_finish(self) -> None:
+        job = self.finished(0, "reports")
+        self.assertNotEqual(job.exit_code(), 0)
+        self.assertEqual(job.output().count("[0] has 1000"), 1, job.output())
 
     def test_serve_a_program_that_leaves_with_its_rows_in_hand(self) -> None:
         self.assertEnds(self.finished(0, "has_rows", "leave"))

@@ -18,7 +18,7 @@ class AStoppedExecutor(JobTest):
     def test_lets_the_event_loops_thread_tidy_up(self) -> None:
         self.assertEqual(self.stop("asyncio").count("has tidied up"), 2)
 
-    def test_starts_no_task_behind_the_model(self) -> None:
+    def test_lets_no_task_behind_the_model_finish_the_job(self) -> None:
         self.assertNotIn("has finished", self.stop("queued"))
 
     def test_runs_a_task_that_the_models_finally_submits(self) -> None:

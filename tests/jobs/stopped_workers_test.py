@@ -1,4 +1,4 @@
-"""A Python worker that is stopped at a checkpoint does not pass for one that has done its work."""
+"""A Python worker that is stopped at a checkpoint can be told from one that has done its work."""
 import signal
 import sys
 
@@ -17,6 +17,7 @@ class TheMainThreadGivesNoResult(JobTest):
         if job.exit_code() != 75:
             raise CannotRun(job.output())
         self.assertNotIn("the final result", job.output())
+        self.assertNotIn("Traceback", job.output())
 
     def test_if_it_joins_the_worker(self) -> None:
         self.check("join")

@@ -27,13 +27,10 @@ class TidyingAtAStop(JobTest):
     def test_pythons_finally_can_make_tuples(self) -> None:
         self.check_python("stops", 75)
 
-    def test_outlasts_a_thread_that_returns_when_evicted(self) -> None:
+    def test_outlasts_a_thread_that_would_exit_for_any_other_failure(self) -> None:
         self.check(self.program("stops_beside_a_caller"), "returns")
 
-    def test_outlasts_a_thread_that_exits_when_evicted(self) -> None:
-        self.check(self.program("stops_beside_a_caller"), "exits")
-
-    def test_outlasts_a_thread_that_rejoins_when_evicted(self) -> None:
+    def test_outlasts_a_thread_that_rejoins(self) -> None:
         self.check(self.program("stops_beside_a_caller"), "rejoins")
 
 

@@ -72,7 +72,7 @@ class AStoppedWorkerUnwindsFirst(JobTest):
     def test_as_does_a_worker_in_a_call_if_the_main_thread_saves(self) -> None:
         self.check("slow caller beside main", "worker worker owner")
 
-    def test_and_the_exit_awaits_another_thread_whose_join_was_interrupted(self) -> None:
+    def test_and_the_exit_awaits_another_thread(self) -> None:
         self.check("other", "worker owner other")
 
 

@@ -6,7 +6,8 @@ namespace gridcast::c {
 namespace {
 
 static_assert(GRIDCAST_SAVE == int(Collective::save) &&
-              GRIDCAST_RESTORE == int(Collective::restore));
+              GRIDCAST_RESTORE == int(Collective::restore) &&
+              GRIDCAST_FINISH == int(Collective::finish));
 
 // A state that is wrong is marked as refused, since its call must take its number all the same.
 RankState translated(const gridcast_state_part* parts, std::size_t count,
@@ -85,4 +86,26 @@ gridcast_status gridcast_issue_with_forms(gridcast_comm* world, int what,
 
 gridcast_status gridcast_flush(gridcast_comm* world) {
   return guarded([&] { return unwrap(world).flush(); });
+}
+
+gridcast_status gridcast_finish(gridcast_comm* world) {
+  return guarded([&] { return unwrap(world).finish(); });
+}
+
+gridcast_status gridcast_survive(gridcast_comm* world, const gridcast_state_part* state,
+                                 size_t parts, void (*begin)(void*), gridcast_status (*work)(void*),
+                                 void* context) {
+  if (begin == nullptr || work == nullptr)
+    return remember(GRIDCAST_INVALID_ARGUMENT, "`begin` or `work` is NULL");
+  for (;;) {
+    gridcast_status status = gridcast_restore(world, state, parts);
+    if (status == GRIDCAST_NO_CHECKPOINT) {
+      count_as_checked(status);
+      begin(context);
+      status = gridcast_start_over(world, state, parts);
+    }
+    if (status == GRIDCAST_OK) status = work(context);
+    if (status == GRIDCAST_OK) status = gridcast_finish(world);
+    if (status != GRIDCAST_RESTORE_NEEDED) return status;
+  }
 }

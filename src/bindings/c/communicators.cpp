@@ -108,6 +108,7 @@ gridcast_status gridcast_rejoin(gridcast_comm* comm, gridcast_comm** world) {
 }
 
 int gridcast_rejoined(const gridcast_comm* comm) { return unwrap(comm).rejoined(); }
+int gridcast_stopped(const gridcast_comm* comm) { return unwrap(comm).stopped(); }
 
 gridcast_status gridcast_leave(gridcast_comm* comm) {
   return guarded([&] { unwrap(comm).leave(); });

@@ -49,6 +49,8 @@ gridcast_status status_of(Error error) {
   if (error == Error::restore_needed) return GRIDCAST_RESTORE_NEEDED;
   if (error == Error::no_checkpoint) return GRIDCAST_NO_CHECKPOINT;
   if (error == Error::moved) return GRIDCAST_MOVED;
+  if (error == Error::state_lost) return GRIDCAST_STATE_LOST;
+  if (error == Error::stopped) return GRIDCAST_STOPPED;
   return gridcast_status(error);
 }
 

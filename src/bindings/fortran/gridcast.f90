@@ -11,6 +11,7 @@
 ! The blocking collectives are in collectives.inc.in. journal/decisions/typed-fortran.md says why
 ! each type has its own.
 module gridcast
+  use, intrinsic :: iso_fortran_env, only: output_unit
   use gridcast_bodies
   use gridcast_buffers
   use gridcast_c
@@ -29,7 +30,7 @@ module gridcast
     gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
     gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
   public :: gridcast_state, gridcast_save, gridcast_restore, gridcast_restore_needed, &
-    gridcast_no_checkpoint, gridcast_moved
+    gridcast_no_checkpoint, gridcast_moved, gridcast_state_lost, gridcast_stopped, gridcast_finish
   public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
   ! gfortran gives an assumed-rank dummy the same descriptor for an empty expression and for a(0:*).
@@ -66,8 +67,18 @@ module gridcast
     generic :: start => start_any, start_exact_sum
     procedure :: split, split_rows, split_columns, duplicate, leave
     procedure :: save => save_state, start_save, restore, start_over, flush => flush_checkpoint
+    procedure :: finish, stopped, survive
     procedure :: set_deadline, set_zero_copy, rejoin, rejoined, reopen, next_sequence, successes
   end type
+
+  abstract interface
+    subroutine beginning()
+    end subroutine
+    subroutine working(outcome)
+      import
+      type(gridcast_outcome), intent(out) :: outcome
+    end subroutine
+  end interface
 
 contains
 
@@ -285,6 +296,49 @@ contains
     class(gridcast_comm), intent(in) :: comm
     type(gridcast_outcome), intent(out), optional :: outcome
     call report(c_flush(held(comm)), outcome)
+  end subroutine
+
+  ! The last collective, for when this rank's results are written and closed. It leaves the job.
+  subroutine finish(comm, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_outcome), intent(out), optional :: outcome
+    integer :: ignored  ! The program may have closed that unit.
+    flush (output_unit, iostat=ignored)
+    call report(c_finish(held(comm)), outcome)
+  end subroutine
+
+  logical function stopped(comm)
+    class(gridcast_comm), intent(in) :: comm
+    stopped = c_stopped(opened(comm)) /= 0
+  end function
+
+  ! Runs a program to its end through any deaths. It restores the state, or on a first start calls
+  ! `begin`, which makes the state by no collective, and saves that. Then it calls `work`, which
+  ! goes on from the state, writes the results and gives its first failure, and then finish(). After
+  ! gridcast_restore_needed it does all that again.
+  subroutine survive(comm, state, begin, work, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_state), target :: state
+    procedure(beginning) :: begin
+    procedure(working) :: work
+    type(gridcast_outcome), intent(out), optional :: outcome
+    type(gridcast_outcome) :: last
+    do
+      call comm%restore(state, last)
+      if (last%status == gridcast_no_checkpoint) then
+        call begin()
+        call comm%start_over(state, last)
+      end if
+      if (last%ok()) call work(last)
+      if (last%ok()) call comm%finish(last)
+      if (last%status /= gridcast_restore_needed) exit
+    end do
+    if (present(outcome)) then
+      outcome = last
+    else if (.not. last%ok()) then
+      if (.not. allocated(last%message)) last%message = "the work of survive() has failed"
+      call stop_for(last%status, last%message)
+    end if
   end subroutine
 
   subroutine start_save(comm, state, request, outcome)

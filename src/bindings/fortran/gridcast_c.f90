@@ -7,13 +7,14 @@ module gridcast_c
     enumerator :: gridcast_ok = 0, gridcast_membership_changed, gridcast_root_gone, &
       gridcast_mismatch, gridcast_deadline_missed, gridcast_evicted, gridcast_isolated, &
       gridcast_pending, gridcast_invalid_argument, gridcast_join_failed, gridcast_system_error, &
-      gridcast_refused, gridcast_restore_needed, gridcast_no_checkpoint, gridcast_moved
+      gridcast_refused, gridcast_restore_needed, gridcast_no_checkpoint, gridcast_moved, &
+      gridcast_state_lost, gridcast_stopped
   end enum
   enum, bind(c)
     enumerator :: gridcast_broadcast = 0, gridcast_scatter, gridcast_gather, gridcast_allgather, &
       gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
       gridcast_halo, gridcast_split, gridcast_exchange = 11, gridcast_alltoall, &
-      gridcast_alltoallv, gridcast_save, gridcast_restore, gridcast_batch
+      gridcast_alltoallv, gridcast_save, gridcast_restore, gridcast_batch, gridcast_finish
   end enum
   enum, bind(c)
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max, exact = 5
@@ -102,6 +103,8 @@ module gridcast_c
   procedure(of_comm), bind(c, name="gridcast_rank") :: c_rank
   procedure(of_comm), bind(c, name="gridcast_size") :: c_size
   procedure(of_comm), bind(c, name="gridcast_rejoined") :: c_rejoined
+  procedure(of_comm), bind(c, name="gridcast_stopped") :: c_stopped
+  procedure(of_comm), bind(c, name="gridcast_finish") :: c_finish
   procedure(of_comm), bind(c, name="gridcast_leave") :: c_leave
   procedure(of_comm), bind(c, name="gridcast_begin_batch") :: c_begin_batch
   procedure(of_comm), bind(c, name="gridcast_end_batch") :: c_end_batch

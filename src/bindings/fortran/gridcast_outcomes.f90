@@ -34,7 +34,7 @@ contains
       end if
     end if
     call c_f_pointer(c_last_outcome(), last)
-    if (.not. present(outcome)) call stop_with(text_at(last%message))
+    if (.not. present(outcome)) call stop_for(status, text_at(last%message))
     outcome%status = status
     outcome%collective = last%collective
     outcome%sequence = last%sequence
@@ -46,6 +46,15 @@ contains
     outcome%message = text_at(last%message)
     outcome%reason = text_at(last%reason)
     outcome%provisional = last%provisional /= 0
+  end subroutine
+
+  ! For a failure that the program has given no `outcome` for.
+  subroutine stop_for(status, message)
+    integer, intent(in) :: status
+    character(*), intent(in) :: message
+    if (status == gridcast_stopped) stop 75, quiet=.true.
+    if (status == gridcast_moved) stop 0, quiet=.true.  ! The rank goes on in another process.
+    call stop_with(message)
   end subroutine
 
   subroutine stop_with(message)

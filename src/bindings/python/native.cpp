@@ -5,10 +5,8 @@
 #include <pybind11/chrono.h>
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
-#include <sysexits.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <future>
 #include <thread>
 
@@ -184,7 +182,7 @@ Outcome run(Communicator& communicator, Collective collective, const py::object&
 
 void define_words(py::module_& module) {
   py::enum_<Collective> collectives(module, "Collective");
-  for (int i = 0; i <= int(Collective::batch); ++i) {
+  for (int i = 0; i <= int(Collective::finish); ++i) {
     collectives.value(std::string(name(Collective(i))).c_str(), Collective(i));
   }
   py::enum_<Op>(module, "Op")
@@ -333,6 +331,12 @@ auto with_state(Outcome (Communicator::*method)(const RankState&)) {
   };
 }
 
+auto without_state(Outcome (Communicator::*method)()) {
+  return [method](Communicator& world) {
+    return run_or_abandon(world, [&] { return (world.*method)(); });
+  };
+}
+
 Held start_save(Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
   const BorrowedState read(arrays, refusal);
   Held held{{py::bytes(), PyBUF_SIMPLE}, {py::bytes(), PyBUF_SIMPLE}, nullptr};
@@ -362,10 +366,6 @@ struct SpareExit : py::builtin_exception {
   void set_error() const override { PyErr_SetNone(PyExc_SystemExit); }
 };
 
-// For a stop at a checkpoint. stopping.py goes on from there.
-struct StopExit : std::exception {};
-std::atomic<bool> has_stopped = false;
-
 // An interrupted join() goes on, and holds the rank's sockets. So the next one takes it up.
 Communicator join_or_resume(const std::map<std::string, std::string>& settings) {
   struct Joining {
@@ -387,12 +387,7 @@ Communicator join_or_resume(const std::map<std::string, std::string>& settings) 
     }
     joining.reset(new Joining{::getpid(), settings, {}});
     joining->world = begin_joining([settings] {
-      Communicator world = join({.settings = settings, .if_not_needed = [] { throw SpareExit(); }});
-      world.before_stop([] {
-        has_stopped = true;
-        throw StopExit();
-      });
-      return world;
+      return join({.settings = settings, .if_not_needed = [] { throw SpareExit(); }});
     });
     await(joining->world);
   } catch (const py::error_already_set&) {
@@ -455,8 +450,9 @@ void define_communicator(py::module_& module) {
       .def("start_save", start_save)
       .def("restore", with_state(&Communicator::restore))
       .def("start_over", with_state(&Communicator::start_over))
-      .def("flush",
-           [](Communicator& world) { return run_or_abandon(world, [&] { return world.flush(); }); })
+      .def("flush", without_state(&Communicator::flush))
+      .def("finish", without_state(&Communicator::finish))
+      .def("stopped", &Communicator::stopped)
       .def("set_deadline", &Communicator::set_deadline)
       .def("abandon", &Communicator::abandon, WithoutGil())
       .def("rejoin", rejoin)
@@ -485,9 +481,6 @@ PYBIND11_MODULE(_native, module) {
       .def(
           "test", [](Held& it) { return it.request->test(); }, WithoutGil());
   py::register_exception<JoinError>(module, "JoinError");
-  py::register_exception<StopExit>(module, "StopExit", PyExc_SystemExit);
-  module.def("has_stopped", [] { return has_stopped.load(); });
-  module.def("exit_as_stopped", [] { Py_AtExit([] { std::exit(EX_TEMPFAIL); }); });
   module.def("compared_run", [](const std::map<std::string, std::string>& settings) {
     return compared_run({.settings = settings});
   });

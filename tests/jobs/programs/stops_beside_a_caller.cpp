@@ -1,6 +1,7 @@
 // stops_beside_a_caller CASE: it is stopped at a checkpoint while a second thread makes calls.
-// If that one is told `evicted`, it `exits`, `rejoins` or just `returns`.
+// That one `returns` or `rejoins` once it is told `stopped`. Any other failure has it exit at once.
 #include <csignal>
+#include <cstdio>
 #include <fstream>
 #include <future>
 #include <gridcast/gridcast.hpp>
@@ -16,15 +17,20 @@ int main(int /*count*/, char** words) {
   std::ofstream diary("diary-" + std::to_string(world.rank()));
   diary << "step 1\n";
   const auto caller = std::async(std::launch::async, [&]() noexcept {
-    while (!gridcast::needs_rejoin(other.barrier().error())) continue;
-    if (which == "exits") std::exit(1);
-    if (which == "rejoins") other = other.rejoin();
+    gridcast::Outcome outcome = other.barrier();
+    while (outcome) outcome = other.barrier();
+    if (outcome.error() != gridcast::Error::stopped || !other.stopped()) std::_Exit(1);
+    try {
+      if (which == "rejoins") other = other.rejoin();
+    } catch (const gridcast::JoinError& error) {
+      std::puts(error.what());
+    }
+    if (other.barrier().error() != gridcast::Error::stopped) std::_Exit(1);
   });
   world.before_stop([&] {
     caller.wait_for(std::chrono::seconds(5));  // It stands for output that takes time.
     diary.flush();
   });
   (void)std::raise(SIGUSR1);
-  const gridcast::Outcome saved = world.save(state);
-  std::exit(saved ? 3 : 2);
+  std::exit(world.save(state).error() == gridcast::Error::stopped ? 0 : 2);
 }

@@ -23,5 +23,5 @@ int main(int /*count*/, char** words) {
   std::optional<gridcast::Request> open;
   if (which == "requests" && world.rank() > 0) open = (world.rank() < 4 ? one : other).start({});
   (void)std::raise(SIGUSR1);
-  return world.save(state) ? 3 : 2;
+  return world.save(state).error() == gridcast::Error::stopped ? 0 : 2;
 }

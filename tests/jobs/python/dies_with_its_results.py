@@ -1,5 +1,6 @@
-"""usage: dies_with_its_results.py VICTIM ENDING [leave]. The manual's loop, which saves after its last timestep.
-Then comes the ENDING, a function below. The victim dies once, when all ranks are through that."""
+"""usage: dies_with_its_results.py VICTIM ENDING [leave|finish]. A loop that saves after its last timestep.
+Then comes the ENDING, a function below. The victim dies once, when all ranks are through that.
+Only with `finish` is that inside the loop."""
 import os
 import signal
 import sys
@@ -72,17 +73,24 @@ def run() -> None:
     globals()[sys.argv[2]](due)
 
 
-with gridcast.join() as world:
-    while True:
-        try:
-            run()
-            break
-        except gridcast.RestoreNeeded:
-            pass
+def die_once() -> None:
     Path(f"through-{world.rank}").touch()
     if world.rank == int(sys.argv[1]) and not world.rejoined:
         while len(list(Path().glob("through-*"))) < world.size:
             time.sleep(0.01)
         os.kill(os.getpid(), signal.SIGKILL)
+
+
+with gridcast.join() as world:
+    while True:
+        try:
+            run()
+            if "finish" in sys.argv:
+                die_once()
+                world.finish()
+            break
+        except gridcast.RestoreNeeded:
+            pass
+    die_once()
     if "leave" in sys.argv:
         world.leave()

@@ -46,6 +46,6 @@ try:
     else:
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
             pool.submit(model)
-            pool.submit(print, "has finished", flush=True)
+            pool.submit(lambda: (world.finish(), print("has finished", flush=True)))
 finally:
     print("has tidied up", flush=True)

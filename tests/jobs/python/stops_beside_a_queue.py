@@ -1,8 +1,7 @@
 """stops_beside_a_queue.py model|writer BEHAVIOUR: a model hands lines to a writer, and is stopped at a checkpoint.
 
-The first word says which of them is the main thread. With `tells`, the model ends the writer in a `finally`.
-A writer that `lags` is still busy at the stop, and writes only in its `finally`. One that `sleeps` never wakes.
-One that is `late` has not begun at the stop, and is told to end. One that is `busy` is late, but waits for nobody.
+The first word says which of them is the main thread. The model ends the writer in a `finally`, unless that `polls`,
+`calls` or is `forgotten`. A writer that `lags` is still busy at the stop. One that is `late` has not begun by then.
 """
 import queue
 import signal
@@ -14,70 +13,54 @@ import numpy
 
 import gridcast
 
+behaviour = sys.argv[2].split()
 world = gridcast.join()
-lines: queue.Queue[str] = queue.Queue()
-is_stopped = threading.Event()
+lines = queue.SimpleQueue[str]() if "simple" in behaviour else queue.Queue[str]()
+
+
+def lag_behind_the_stop() -> None:
+    while not world.stopped:
+        time.sleep(0.02)
+    time.sleep(1)  # Its work on the text, which an early end of the process overtakes.
 
 
 def writer() -> None:
-    with open(f"diary-{world.rank}", "w") as diary:
-        if sys.argv[2] == "late":
-            is_stopped.wait()
-            time.sleep(3)
-        if sys.argv[2] == "busy":
-            while not gridcast._native.has_stopped():
-                time.sleep(0.1)
-            time.sleep(3)
-        for line in iter(lines.get, ""):
-            print(line, file=diary)
-            lines.task_done()
-            if sys.argv[2] == "sleeps":
-                queue.SimpleQueue().get()
-
-
-def lagging_writer() -> None:
     text = ""
-    diary = open(f"diary-{world.rank}", "w")
     try:
+        if "late" in behaviour:
+            lag_behind_the_stop()
         for line in iter(lines.get, ""):
-            lines.task_done()
-            time.sleep(3)
+            if "lags" in behaviour:
+                lag_behind_the_stop()
             text += line
-            if sys.argv[2] == "lags and sleeps":
-                queue.SimpleQueue().get()
-            while sys.argv[2] == "lags and polls":
-                time.sleep(0.1)
-            if sys.argv[2] == "lags and iterates":
-                for more in iter(queue.SimpleQueue().get, ""):
-                    text += "another line"
-                    text += more
-            if sys.argv[2] == "lags and calls":
-                is_stopped.wait()
+            if "polls" in behaviour and world.stopped:
+                break
+            if "calls" in behaviour:
                 world.barrier()
+                text += "went on"
     finally:
-        with diary:
+        with open(f"diary-{world.rank}", "w") as diary:
             print(text, file=diary)
 
 
 def model() -> None:
     state = {"step": numpy.array(0)}
+
+    def work() -> None:
+        if state["step"] == 0:
+            state["step"] += 1
+            lines.put("step 1")
+            signal.raise_signal(signal.SIGUSR1)
+            world.save(state)
+        print("has resumed", flush=True)
+
     try:
-        world.restore(state)
-    except gridcast.NoCheckpoint:
-        world.start_over(state)
-    lines.put("step 1")
-    if sys.argv[2] not in ("late", "busy"):
-        lines.join()
-    signal.raise_signal(signal.SIGUSR1)
-    try:
-        world.save(state)
+        world.survive(state, lambda: None, work)
     finally:
-        is_stopped.set()
-        if sys.argv[2] in ("tells", "late"):
+        if not {"polls", "calls", "forgotten"} & set(behaviour):
             lines.put("")
-    lines.put("")
 
 
 main, other = (model, writer) if sys.argv[1] == "model" else (writer, model)
-threading.Thread(target=lagging_writer if "lags" in sys.argv[2] else other).start()
+threading.Thread(target=other).start()
 main()

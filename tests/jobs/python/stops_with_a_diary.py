@@ -21,6 +21,8 @@ with gridcast.join() as world, open(f"diary-{world.rank}", "w") as diary:
         saver = threading.Thread(target=world.save, args=[state])
         saver.start()
         saver.join()
+        if world.stopped:
+            sys.exit()
     else:
         world.save(state)
     print("went on", file=diary)

@@ -1,10 +1,10 @@
-"""unwinds_in_order.py HOW: the owner of a diary waits for a worker that is stopped. Each signs it in a `finally`."""
+"""unwinds_in_order.py HOW: the owner of a diary waits for workers that are stopped. Each signs it in a `finally`."""
 import concurrent.futures
 import signal
 import sys
 import threading
 import time
-from typing import TextIO
+from typing import Callable, TextIO
 
 import numpy
 
@@ -17,25 +17,40 @@ owner_has_signed = threading.Event()
 owners_lock = threading.Lock()
 
 
+def started(work: Callable[..., None], *arguments: object) -> threading.Thread:
+    thread = threading.Thread(target=work, args=arguments, daemon=how.endswith("daemon"))
+    thread.start()
+    return thread
+
+
+def sign(diary: TextIO, name: str) -> None:
+    owner_has_signed.wait(0.5)  # Its work on the text, which an early end of the owner overtakes.
+    print(f"{name}\n", end="", file=diary, flush=True)
+
+
+def await_the_stop() -> None:
+    while not world.stopped:
+        time.sleep(0.02)
+
+
 def writer(diary: TextIO) -> None:
-    while not gridcast._native.has_stopped():
-        time.sleep(0.1)
-    owner_has_signed.wait(4)  # Its work on the text, which an early end of the owner overtakes.
-    print("writer", file=diary, flush=True)
+    await_the_stop()
+    sign(diary, "writer")
 
 
 def model(diary: TextIO) -> None:
-    state = {"step": numpy.array(0)}
-    if how.startswith("backlog"):
-        threading.Thread(target=writer, args=[diary], daemon=how.endswith("daemon")).start()
+    backlog = started(writer, diary) if how.startswith("backlog") else None
     try:
         signal.raise_signal(signal.SIGUSR1)
-        world.save(state)
+        world.save({"step": numpy.array(0)})
     finally:
+        if backlog:
+            backlog.join()
         if how == "locks":
             owners_lock.acquire()
-        owner_has_signed.wait(None if how == "waits" else 2)
-        print("worker\n", end="", file=diary, flush=True)
+        if how == "waits":
+            owner_has_signed.wait()
+        sign(diary, "worker")
 
 
 def caller(diary: TextIO, has_ended: threading.Event) -> None:
@@ -45,8 +60,7 @@ def caller(diary: TextIO, has_ended: threading.Event) -> None:
     finally:
         has_ended.set()
         if "slow" in how:
-            owner_has_signed.wait(4)
-            print("worker\n", end="", file=diary, flush=True)
+            sign(diary, "worker")
 
 
 def other() -> None:
@@ -58,34 +72,38 @@ def other() -> None:
 
 def owner() -> None:
     with open(f"diary-{world.rank}", "a") as diary, concurrent.futures.ThreadPoolExecutor() as pool:
-        awaited = threading.Thread(target=model, args=[diary])
+        workers = []
         owners_lock.acquire()
         try:
             has_ended = threading.Event()
             if "caller" in how:
-                threading.Thread(target=caller, args=[diary, has_ended]).start()
+                workers.append(started(caller, diary, has_ended))
             if "main" in how:
                 model(diary)
             if how == "pool":
                 pool.submit(model, diary).result()
-            awaited.start()
-            if how == "caller":
-                has_ended.wait()
-                print("finished", file=diary)
+            workers.append(started(model, diary))
+            if how == "other":
+                started(other)
             while how == "call":
                 aside.barrier()
-            if how == "other":
-                awaited = threading.Thread(target=other)
-                awaited.start()
-            while awaited.is_alive():
-                awaited.join(0.1)
-            print("finished", file=diary)
+            if how == "caller":
+                has_ended.wait()
+            elif how in ("waits", "locks"):
+                await_the_stop()
+            else:
+                while workers[-1].is_alive():
+                    workers[-1].join(0.1)
+            if not world.stopped:
+                print("finished", file=diary)
         finally:
+            for worker in [] if how in ("waits", "locks") else workers:
+                worker.join()
             print("owner", file=diary, flush=True)
             owner_has_signed.set()
             owners_lock.release()
-            while how in ("waits", "locks") and awaited in threading.enumerate():
-                time.sleep(0.1)
+            for worker in workers:
+                worker.join()
 
 
 try:
@@ -93,7 +111,7 @@ try:
 except gridcast.NoCheckpoint:
     world.start_over({"step": numpy.array(0)})
 if how == "third":
-    threading.Thread(target=owner).start()
+    started(owner)
     owner_has_signed.wait()
 else:
     owner()

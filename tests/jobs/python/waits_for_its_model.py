@@ -32,7 +32,7 @@ def model_that_tells(has_ended: threading.Event) -> None:
 
 with gridcast.join() as world, concurrent.futures.ThreadPoolExecutor() as pool:
     if sys.argv[1] == "future":
-        concurrent.futures.wait([pool.submit(model)])
+        pool.submit(model).result()
     elif sys.argv[1] == "event":
         event = threading.Event()
         pool.submit(model_that_tells, event)
@@ -44,4 +44,5 @@ with gridcast.join() as world, concurrent.futures.ThreadPoolExecutor() as pool:
             worker.join()
         while worker.is_alive():
             time.sleep(0.1)
-    print(f"the final result is {state['step']}", flush=True)
+    if sys.argv[1] == "future" or not world.stopped:
+        print(f"the final result is {state['step']}", flush=True)

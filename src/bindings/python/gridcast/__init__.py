@@ -12,12 +12,12 @@ from ._native import Grid, JoinError, Outcome
 from .batches import Batch
 from .communicator import EAST, NORTH, SOUTH, WEST, Communicator, Request, abort, join
 from .failures import (DeadlineMissed, Evicted, Failure, Isolated, MembershipChanged, Mismatch,
-                       Moved, NoCheckpoint, Refused, RestoreNeeded, RootGone)
+                       Moved, NoCheckpoint, Refused, RestoreNeeded, RootGone, StateLost, Stopped)
 from .patterns import Pattern
 
 __all__ = [
     "join", "abort", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
     "JoinError", "Failure", "MembershipChanged", "RootGone", "Mismatch", "DeadlineMissed",
     "Refused", "Evicted", "Isolated", "Pattern", "RestoreNeeded", "NoCheckpoint", "Moved",
-    "Batch",
+    "Batch", "StateLost", "Stopped",
 ]

@@ -2,7 +2,7 @@
 from typing import Any
 
 from ._native import BatchScope
-from .failures import Failure, successful
+from .failures import OUTCOMES, successful
 
 
 class Batch(BatchScope):
@@ -11,4 +11,4 @@ class Batch(BatchScope):
     """
 
     def __init__(self, communicator: Any) -> None:
-        super().__init__(communicator, successful, Failure)
+        super().__init__(communicator, successful, OUTCOMES)

@@ -4,15 +4,16 @@ import inspect
 import os
 import sys
 import weakref
-from typing import Any, Callable, Iterable
+from typing import Any, Callable, Iterable, TypeVar, Union
 
-from . import _native, arrays, held_modules, modules, standard_input, states, stopping
+from . import _native, arrays, held_modules, modules, standard_input, states
 from .batches import Batch
 from .calls import Call, int32, split_name
-from .failures import Failure, successful
+from .failures import OUTCOMES, NoCheckpoint, RestoreNeeded, Stopped, successful
 from .patterns import Pattern
 
 EAST, SOUTH, WEST, NORTH = range(4)
+Result = TypeVar("Result")
 
 _untaken_world: dict[object, Any] = {}  # For the next join(), if the last was interrupted at its very end.
 
@@ -70,7 +71,7 @@ class Request:
             self._lost_with = None
             outcome = poll()
             return None if outcome is None else successful(self._call.finish(outcome))
-        except Failure:
+        except OUTCOMES:
             raise
         except BaseException:
             self._lost_with = self._communicator()
@@ -94,7 +95,7 @@ def _in_step(issue):
     def method(self, *arguments, **named):
         try:
             return issue(self, *arguments, **named)
-        except Failure:
+        except OUTCOMES:
             raise
         except BaseException:
             try:
@@ -165,7 +166,7 @@ def _of_checkpoints(issue: Callable[..., Any]) -> Callable[..., Any]:
             call = Call("barrier")
             call.refuse(error)
         name, native = issue.__name__, self._handle()
-        if name == "flush":
+        if name in ("flush", "finish"):
             return self._issue(call, wait=True)
         if name == "save" and named.get("wait") is False:
             return Request(native.start_save([], call.refusal), call, native)
@@ -199,6 +200,7 @@ class Communicator:
     name = _getter("name", '"world", "world/rows", ...')
     grid = _getter("grid", "The shape of the whole job.")
     rejoined = _getter("rejoined", "Whether this rank came into a job that was already running.")
+    stopped = _getter("stopped", "Whether the job has stopped at a checkpoint.")
     next_sequence = _getter("next_sequence", "The number of this rank's next call.")
     successes = _getter("successes", "How many collectives have succeeded.")
 
@@ -293,11 +295,7 @@ class Communicator:
         """
         arguments = states.spelled(state, is_written=False)
         if wait:
-            try:
-                return successful(self._handle().save(*arguments))
-            except _native.StopExit:
-                stopping.end_other_threads()
-                raise SystemExit(os.EX_TEMPFAIL) from None
+            return successful(self._handle().save(*arguments))
         return Request(self._handle().start_save(*arguments), Call("save"), self._handle())
 
     @_of_checkpoints
@@ -312,7 +310,7 @@ class Communicator:
 
     @_of_checkpoints
     def start_over(self, state: states.State) -> Any:
-        """After NoCheckpoint: ends RestoreNeeded with a state that all ranks have made afresh."""
+        """After NoCheckpoint or StateLost: ends RestoreNeeded with a state that all have made afresh."""
         return successful(self._handle().start_over(*states.spelled(state, is_written=False)))
 
     def batch(self) -> Batch:
@@ -326,6 +324,47 @@ class Communicator:
     def flush(self) -> Any:
         """With checkpoints on disk, returns once the newest is confirmed there."""
         return successful(self._handle().flush())
+
+    @_of_checkpoints
+    def finish(self) -> Any:
+        """The last collective, for when this rank's results are written and closed. It leaves the job.
+
+        A death before its commit raises RestoreNeeded, and one after it changes nothing.
+        """
+        if sys.stdout is not None and not getattr(sys.stdout, "closed", False):
+            sys.stdout.flush()
+        return successful(self._handle().finish())
+
+    def survive(self, state: Union[states.State, Callable[[], states.State]],
+                begin: Callable[[], object], work: Callable[[], Result]) -> Result:
+        """Runs a program to its end through any deaths, and returns what work() does.
+
+        It restores the state, or on a first start calls begin(), which makes the state by no
+        collective, and saves that. Then it calls work(), which goes on from the state and writes the
+        results, and then finish(). After RestoreNeeded it does all that again. `state` is a dict of
+        arrays, or a function that gives one, and is read anew each time.
+        """
+        def parts() -> states.State:
+            return state() if callable(state) else state
+
+        while True:
+            try:
+                self.restore(parts())
+                is_first_start = False
+            except NoCheckpoint:
+                is_first_start = True
+            except RestoreNeeded:
+                continue
+            if is_first_start:
+                begin()  # No call succeeds between a death and start_over(), so this is not retried.
+            try:
+                if is_first_start:
+                    self.start_over(parts())
+                result = work()
+                self.finish()
+                return result
+            except RestoreNeeded:
+                continue
 
     def reopen(self, name):
         """This rank's part of the latest split of a path, such as "rows/halo", or else None."""
@@ -358,7 +397,7 @@ class Communicator:
 
     def __exit__(self, kind, error, traceback):
         ends_well = error is None or isinstance(error, SystemExit) and error.code in (None, 0)
-        if ends_well or self._native is None:
+        if ends_well or isinstance(error, Stopped) or self._native is None:
             return self.close()
         # A copy of its own, since other threads may be using the first.
         last, self._native = self._native.copy(), None

@@ -1,5 +1,9 @@
 """Failed outcomes, as exceptions."""
-from . import stopping
+import os
+import threading
+from typing import Any
+
+from ._native import Outcome
 
 
 class Failure(Exception):
@@ -35,7 +39,11 @@ class RestoreNeeded(Failure):
 
 
 class NoCheckpoint(Failure):
-    """Nobody holds the saved state of outcome.culprits. See Communicator.start_over()."""
+    """Nothing was ever saved, so this is a first start. See Communicator.start_over()."""
+
+
+class StateLost(Failure):
+    """A checkpoint was confirmed, but nobody holds the state of outcome.culprits any more."""
 
 
 class Evicted(Failure):
@@ -50,6 +58,28 @@ class Moved(Evicted):
     """In a save, this process's rank went to another node. The process should end."""
 
 
+class Stopped(SystemExit):
+    """The job has stopped at a checkpoint on disk, and every later call raises this too.
+
+    It is no Failure, so that a loop which retries those lets it end the thread, as sys.exit(75) would.
+    """
+
+    def __init__(self, outcome: Outcome) -> None:
+        super().__init__(os.EX_TEMPFAIL)
+        self.outcome = outcome
+
+
+def _print_unless_stopped(uncaught: Any, usual_hook: Any = threading.excepthook) -> None:
+    """A thread ends in silence by SystemExit itself, but not by a subclass."""
+    if uncaught.exc_type is not Stopped:
+        usual_hook(uncaught)
+
+
+threading.excepthook = _print_unless_stopped
+
+# What a call raises when it has had an outcome.
+OUTCOMES = Failure, Stopped
+
 _BY_ERROR = {
     "membership_changed": MembershipChanged,
     "root_gone": RootGone,
@@ -61,6 +91,8 @@ _BY_ERROR = {
     "evicted": Evicted,
     "isolated": Isolated,
     "moved": Moved,
+    "state_lost": StateLost,
+    "stopped": Stopped,
 }
 
 
@@ -68,5 +100,4 @@ def successful(outcome):
     """Returns the outcome if it is a success, and raises it if not."""
     if outcome:
         return outcome
-    stopping.exit_if_due()
     raise _BY_ERROR[outcome.error](outcome)
