@@ -21,7 +21,7 @@ It also stranded a shared folder that one of two machines had once lacked, whose
 Take two histories. In the first, the power fails at time T, and disk B is lost. In the second, A has a snapshot at T, the run goes on, the power fails, A is rolled back, and B is unmounted.
 A job that then begins finds the same bits on every disk, and no process remembers anything. So it goes on in both, and loses work, or waits in both.
 
-With a third disk that has been stale since T, the two are still the same. To wait there would mean that no run ever begins without one of its machines, so that case stays open (`jobs.ASnapshot`).
+With a third disk that has been stale since T, the two are still the same. To wait there would mean that no run ever begins without one of its machines, so that case is [a limit](../decisions/a-disk-remembers.md) (`jobs.ASnapshot`).
 
 | considered | why not |
 | --- | --- |
@@ -29,4 +29,4 @@ With a third disk that has been stale since T, the two are still the same. To wa
 | The files' times of change | They show the hard links that the tests use, and no real snapshot. |
 | The file system's id | A rollback keeps it. |
 
-A launcher looks at its disk every 5 s, and as each attempt ends. So it misses a snapshot that is newer than its last look, and is put back before the next.
+A launcher at first knew of records only by its looks, every 5 s, and so [missed a newer snapshot](a-fresh-snapshot-passes-a-launchers-look.md).

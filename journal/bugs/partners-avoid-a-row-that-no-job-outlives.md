@@ -20,4 +20,4 @@ But row 0 is half of the grid and has its lowest node, so no job in memory outli
 **Cost.** The copies pile up again, as they must: four states can outlive row 0 only on rank 4. So `need_five_states_a_rank_with_three_spares` is expected to fail. No choice of partners passes both tests.
 
 **What is left.** With disks, if that half is a machine, its copies still [go to the other's disk alone](states-pile-up-on-one-rank.md). To keep them in memory too would refuse every save of a run whose memory is limited as the manual asks, with no fault at all.
-The job has its checkpoint on disk, as when that machine dies at once. `jobs.TwoMachinesWithDisksAndSparesOnOne` is expected to fail.
+The job has its checkpoint on disk, as when that machine dies at once. That is [a limit](../decisions/a-disk-remembers.md#the-machine-with-half-of-the-nodes).

@@ -134,6 +134,9 @@ class Mailbox {
   static std::string join_of(int process_group, std::size_t ranks_per_node) {
     return std::to_string(process_group) + ' ' + std::to_string(ranks_per_node);
   }
+  // The stamp of the last record that the process has synced. See launch/named/noted_records.hpp.
+  static std::string record(Rank process) { return "record-" + std::to_string(process); }
+  static constexpr std::size_t kRoomForRecord = 64;
   // The rank exits with a call open, which is a death whatever its exit code.
   static std::string dying(Rank rank) { return "dying-" + std::to_string(rank); }
   // The rank has joined, and not begun to leave. So even a death that runs none of our code shows.

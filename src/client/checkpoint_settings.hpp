@@ -22,6 +22,8 @@ struct CheckpointSettings {
   storage::AttemptId attempt;
   IdleDisks idle;
   storage::OnProgress on_disk_progress;  // It is called on the disk's thread.
+  // So is this, once a record is synced on the rank's disk, and before that is confirmed.
+  std::function<void(const storage::Stamp&)> on_record = [](const storage::Stamp& /*record*/) {};
   // If any rank is asked in a blocking save, all flush it, leave the job and get `stopped`.
   std::function<bool()> is_asked_to_stop = [] { return false; };
   std::function<void(std::string_view)> log_info = [](std::string_view /*line*/) {};

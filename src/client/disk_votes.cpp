@@ -188,11 +188,13 @@ void DiskSteps::begin_record(const storage::Stamp& stamp, const storage::DiskSet
   record.stamp = stamp;
   std::erase(record.disk_sets, disks);
   record.disk_sets.push_back(disks);
-  begin(DiskPhase::recording, [path = settings_.folder, record, disk = state_.disk->name,
-                               gather_votes = gathering_of_votes()] {
-    if (disk != 0) CheckpointFolder(path).write_record(record, disk);
-    gather_votes();
-  });
+  begin(DiskPhase::recording,
+        [path = settings_.folder, record, disk = state_.disk->name, on_record = settings_.on_record,
+         gather_votes = gathering_of_votes()] {
+          if (disk != 0) CheckpointFolder(path).write_record(record, disk);
+          if (disk != 0) on_record(record.stamp);
+          gather_votes();
+        });
 }
 
 void DiskSteps::begin_removal() noexcept {

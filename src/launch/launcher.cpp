@@ -17,6 +17,7 @@
 #include "launch/named/attempt.hpp"
 #include "launch/named/errand_runner.hpp"
 #include "launch/named/founders.hpp"
+#include "launch/named/noted_records.hpp"
 #include "launch/process/capacity.hpp"
 #include "launch/process/retired_nodes.hpp"
 #include "launch/process/signals.hpp"
@@ -485,6 +486,7 @@ class Launcher::Parts {
   Mailbox mailbox_{scratch_->folder()};
   config::SettingTexts files_;
   asio::io_context io_;
+  NotedRecords noted_records_{job_, layout_, scratch_->folder()};  // It outlasts the ranks.
   LocalProcesses share_;
   GossipLog gossip_log_;
   LauncherStatus own_;

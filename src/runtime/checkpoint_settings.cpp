@@ -80,6 +80,11 @@ client::CheckpointSettings checkpoint_settings_of(const config::Settings& settin
                 const auto now = Time::clock::now().time_since_epoch().count();
                 Mailbox(folder).rewrite(Mailbox::kDiskProgress, std::to_string(now), 0);
               },
+          .on_record =
+              [folder = named.run != 0 ? settings.mailbox : "",
+               note = Mailbox::record(settings.process)](const storage::Stamp& record) {
+                Mailbox(folder).rewrite(note, base::to_printable(record), Mailbox::kRoomForRecord);
+              },
           .is_asked_to_stop =
               [folder = settings.mailbox] {
                 return has_had_stop_signal || Mailbox(folder).read(Mailbox::kStopAtCheckpoint);

@@ -175,25 +175,21 @@ class TwoRowsWithSparesInOne(SavingJob):
 
 
 class TwoMachinesWithDisksAndSparesOnOne(SavingJob):
-    # journal/bugs/partners-avoid-a-row-that-no-job-outlives.md
-    @known_issue(
-        "lost data",
-        trigger="With disks, a machine has half of the nodes, with node 0 and most ranks, and they die one by one.",
-        effect="The job goes back to its checkpoint on disk, as it would if they died at once.",
-        way_round="Give both machines as many spares.",
-    )
-    def test_outlive_the_first_in_turn_in_memory(self) -> None:
+    """The limit of docs/checkpoints.md: the first machine's states outlive it only on disk."""
+
+    def restore_after_the_first_dies_in_turn(self, keeps_parts: bool) -> str:
         flags = "--grid", "2x4", "--spares", 3, "--checkpoint-folder", "disk"
         self.job, other = [self.start(*flags, *self.cluster(at, 2), "--event-log", f"events-{at}", kept="disk")
                            for at in range(2)]
         self.await_save()
+        self.job.must_say("is confirmed on disk")
         (self.folder / "no-restores").touch()
         self.send(signal.SIGSTOP, 0)
         self.await_map(7, on=4)
         self.send(signal.SIGSTOP, 1, 2, 3)
         self.await_map(4, on=4)
         self.send(signal.SIGKILL, 0, 1, 2, 3)
-        for checkpoint in self.folder.glob("disk/checkpoint-*"):  # So only memory can serve the restore.
+        for checkpoint in [] if keeps_parts else self.folder.glob("disk/checkpoint-*"):
             shutil.rmtree(checkpoint, ignore_errors=True)
         (self.folder / "no-saves").touch()  # So no move leads to another restore.
         (self.folder / "no-restores").unlink()
@@ -202,7 +198,13 @@ class TwoMachinesWithDisksAndSparesOnOne(SavingJob):
             return re.findall(r"restore gave (\w+)\n", self.job.output() + other.output())
 
         wait_until(lambda: len(restores()) > 1, "the restore")
-        self.assertEqual(restores()[1], "none")
+        return restores()[1]
+
+    def test_outlive_the_first_in_turn_by_the_checkpoint_on_disk(self) -> None:
+        self.assertEqual(self.restore_after_the_first_dies_in_turn(keeps_parts=True), "none")
+
+    def test_are_refused_their_restore_if_that_has_gone_too(self) -> None:
+        self.assertEqual(self.restore_after_the_first_dies_in_turn(keeps_parts=False), "refused")
 
 
 class MostRanksOnOneSide(SavingJob):

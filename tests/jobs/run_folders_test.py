@@ -7,7 +7,7 @@ import shutil
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from harness import GRIDCAST, PATIENCE, known_issue, main, wait_until, within
+from harness import GRIDCAST, PATIENCE, main, wait_until, within
 from named_runs_test import NamedRunTest
 
 
@@ -83,13 +83,8 @@ class ACopiedFolder(FoldersTest):
 class ASnapshot(FoldersTest):
     """Hard links stand in for it: the very files come back into the very folder."""
 
-    @known_issue(
-        "lost data",
-        trigger="One disk is rolled back to a snapshot, another is stale, and the newest is away.",
-        effect="The run goes back to the snapshot's checkpoint.",
-        way_round="Give a machine that has lost its disk an empty folder.",
-    )
-    def test_of_one_disk_does_not_take_the_run_back(self) -> None:
+    def lose_the_first_disk_while_another_is_stale(self) -> tuple[Path, int]:
+        """Gives a snapshot from when that became stale, and its step. The newest disk stays away."""
         self.machines, self.shared, self.flags = 3, False, ("--grid", "3x2", "--spares", "3,5")
         self.command("create", 0).must_say("is recorded")
         self.resume()
@@ -98,12 +93,30 @@ class ASnapshot(FoldersTest):
         snapshot = shutil.copytree(self.disk(0), self.folder / "snapshot", copy_function=os.link)
         self.resume([0, 1])
         self.wait_for_flushes()
+        step = self.restored_on(0)
         self.cut_power()
         for entry in list(self.disk(0).iterdir()):
             entry.rename(self.folder / f"gone-{entry.name}")
+        return snapshot, step
+
+    def restored_on(self, machine: int) -> int:
+        news = re.compile(r"\] restored (\d+)\b.*\n")
+        wait_until(lambda: news.search(self.running[machine].output()), "the restore")
+        return int(news.findall(self.running[machine].output())[0])
+
+    def test_beside_a_stale_disk_takes_the_run_back_to_its_own_checkpoint_as_the_limits_say(self) -> None:
+        snapshot, step = self.lose_the_first_disk_while_another_is_stale()
         shutil.copytree(snapshot, self.disk(0), copy_function=os.link, dirs_exist_ok=True)
         self.resume([0, 2])
-        self.assert_waits_for_disks(0)
+        self.assertEqual(self.restored_on(0), step)
+        self.wait_for_flushes()
+
+    def test_that_is_not_put_back_leaves_the_run_waiting_for_its_newest_disk(self) -> None:
+        self.lose_the_first_disk_while_another_is_stale()
+        self.resume([0, 2])
+        self.assert_waits_for_disks(2)
+        self.resume([1])
+        self.assert_goes_on()
 
 
 class AFolderThatCannotBeListed(FoldersTest):

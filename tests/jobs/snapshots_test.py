@@ -5,7 +5,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from harness import known_issue, main
+from harness import main
 from troubled_run import TroubledRun
 
 
@@ -56,12 +56,6 @@ class ASnapshotOfTheFirstOfTwoDisks(TroubledRun):
         self.put_it_back_while_the_other_is_unmounted("resume", has_power=True)
 
     # journal/bugs/a-fresh-snapshot-passes-a-launchers-look.md
-    @known_issue(
-        "lost data",
-        trigger="Under a live run on two machines, the first disk goes back by under 5 s, and the second is unmounted.",
-        effect="If the attempt ends before it saves again, the next restores the snapshot's checkpoint.",
-        way_round="End `resume` before you roll a disk back.",
-    )
     def test_does_not_take_a_run_back_if_it_is_newer_than_the_launchers_last_look(self) -> None:
         self.plan(2)
         self.under_way()

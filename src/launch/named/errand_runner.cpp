@@ -102,6 +102,7 @@ void ErrandRunner::finish_task() {
       launcher_.own.replies[task_->sender] = {task_->errand, State::slow};
     return;
   }
+  if (launcher_.job.named) launcher_.job.named->note_record(task_->reply->listing.newest_record);
   // Ranks may share the folder. What they change is no news, which would go to every machine.
   const auto gist = [](const DiskReply& it) {
     return std::tuple(it.errand, it.state, it.listing.names());

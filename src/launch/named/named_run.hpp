@@ -25,7 +25,7 @@ struct DiskReport {
   storage::DiskRecord brief;  // That record without its disks, which every launcher would repeat.
   std::optional<storage::PartList> parts;  // Listed only until ranks start.
   InputFacts input;                        // By its mark.
-  bool is_watched = false;      // It shows all that this process has seen there since it had ranks.
+  bool is_watched = false;      // It shows all that was written there since this process had ranks.
   bool is_provisional = false;  // It has a finish, of which it does not know that most disks do.
   storage::PausedLives paused;
 
@@ -70,8 +70,9 @@ struct NamedRun {
   // It rises whenever this machine is seen to get something done there. See HostDisk::hangs().
   std::shared_ptr<std::atomic<std::uint64_t>> disk_progress =
       std::make_shared<std::atomic<std::uint64_t>>();
-  storage::Stamp newest_record_seen;  // In that folder.
-  std::filesystem::path verdicts;     // Where to note how the run has ended, if anywhere.
+  storage::Stamp newest_record_seen;  // In that folder. See noted_records.hpp for these two.
+  storage::AttemptId has_missed_records_of;
+  std::filesystem::path verdicts;  // Where to note how the run has ended, if anywhere.
   Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.
   std::uint64_t most_fruitless_attempts = 10;
   bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.
@@ -117,6 +118,9 @@ struct NamedRun {
   bool has_had_stop_signal = false;
   bool owes_a_save = false;  // An attempt has run since that signal, and has not saved.
 
+  void note_record(const storage::Stamp& stamp) {
+    newest_record_seen = std::max(newest_record_seen, stamp);
+  }
   // The stop signal asks for a save. This is how a machine ends that finds no attempt to ask.
   bootstrap::StopOrder end_without_a_save() const {
     using bootstrap::StopOrder;

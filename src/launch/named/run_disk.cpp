@@ -142,8 +142,8 @@ bool RunDisk::is_idle() {
   view_ = std::move(*std::exchange(next_, nullptr));
   NamedRun& named = *launcher_.job.named;
   const storage::Listing& listing = view_.report.listing;
-  named.newest_record_seen = std::max(named.newest_record_seen, listing.newest_record);
-  view_.report.is_watched = named.last_attempt.number != 0 &&
+  named.note_record(listing.newest_record);
+  view_.report.is_watched = named.last_attempt > named.has_missed_records_of &&
                             listing.newest_claim >= named.last_attempt &&
                             listing.newest_record == named.newest_record_seen;
   return true;
