@@ -95,7 +95,7 @@ int main(int argc, char** argv) {
     fill_field();
     status = note_outcome("restored", gridcast_restore(world, state, 2));
     note_digest("field", field, kField);
-    if (status == GRIDCAST_NO_CHECKPOINT)
+    if (status == GRIDCAST_NO_CHECKPOINT || status == GRIDCAST_STATE_LOST)
       status = note_outcome("saved", gridcast_start_over(world, state, 2));
     for (int stops = 0; status == GRIDCAST_OK && !stops;) {
       status = timestep(argv[1]);

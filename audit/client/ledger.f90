@@ -116,7 +116,7 @@ program client
     call world%restore(state, outcome)
     call note_outcome("restored", outcome)
     call note_digest("field", field)
-    if (outcome%status == gridcast_no_checkpoint) then
+    if (any(outcome%status == [gridcast_no_checkpoint, gridcast_state_lost])) then
       call world%start_over(state, outcome)
       call note_outcome("saved", outcome)
     end if

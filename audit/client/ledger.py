@@ -13,7 +13,7 @@ import gridcast
 import numpy as np
 
 LENGTHS = (1, 100, 300, 9000, 150_000)
-RESTORE_NEEDED, NO_CHECKPOINT = 12, 13
+RESTORE_NEEDED, NO_CHECKPOINT, STATE_LOST = 12, 13, 15
 STATUSES = {  # As in C.
     "Mismatch": 3,
     "Evicted": 5,
@@ -22,6 +22,7 @@ STATUSES = {  # As in C.
     "RestoreNeeded": RESTORE_NEEDED,
     "NoCheckpoint": NO_CHECKPOINT,
     "Moved": 14,
+    "StateLost": STATE_LOST,
 }
 
 world = gridcast.join()
@@ -83,7 +84,7 @@ def restore_and_go_on() -> int:
     fill_field()
     status, stops = note_outcome("restored", lambda: world.restore(state)), False
     note_digest("field", field)
-    if status == NO_CHECKPOINT:
+    if status in (NO_CHECKPOINT, STATE_LOST):
         status = note_outcome("saved", lambda: world.start_over(state))
     while not status and not stops and not (status := note_outcome("stepped", timestep)):
         head[0], stops = head[0] + 1, rows[0, 3]

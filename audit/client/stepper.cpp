@@ -59,7 +59,7 @@ class Stepper {
     if (world_.rejoined()) note("probe", world_, world_.barrier());
     for (;;) {
       Error error = restore();
-      if (error == Error::no_checkpoint) {
+      if (error == Error::no_checkpoint || error == Error::state_lost) {
         begin_afresh();
         error = save("start_over");
       }
@@ -67,6 +67,7 @@ class Stepper {
       for (stops_ = false; error == Error::none && !stops_;) error = step_and_save();
       for (int turn = 0; turn < kLastSaves && error == Error::none; ++turn) error = save("save");
       if (error == Error::none) error = flush();
+      if (error == Error::none) error = finish_job();
       if (error != Error::restore_needed) return error;
     }
   }
@@ -153,6 +154,11 @@ class Stepper {
     AuditLine line(file_, "flushed");
     describe(line("save", head_.save), world_, outcome);
     return outcome.error();
+  }
+
+  Error finish_job() {
+    AuditLine(file_, "finishing")("pid", ::getpid());
+    return note("finished", world_, world_.finish());
   }
 
   Error find_rows() {
@@ -307,7 +313,7 @@ int take_part(const StepperOptions& options, const std::string& process) {
       const Error error = options.number("state_words") != 0 ? stepper.run_with_checkpoints()
                                                              : stepper.run_without_checkpoints();
       AuditLine(file, "ended")("error", name(error))("pid", ::getpid());
-      if (error == Error::none) return 0;
+      if (error == Error::none || error == Error::stopped) return 0;
       if (!gridcast::needs_rejoin(error)) gridcast::abort(3);
       if (options.number("has_spares") != 0) return 1;
     }

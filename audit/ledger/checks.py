@@ -12,8 +12,9 @@ from .record import Entry, Head, LedgerRecord
 
 Breaches = Iterator[str]
 LENGTHS = (1, 100, 300, 9000, 150_000)
-MISMATCH, REFUSED, RESTORE_NEEDED, NO_CHECKPOINT = 3, 11, 12, 13
-ENDINGS = (5, 6, 14)  # Evicted, isolated and moved.
+MISMATCH, REFUSED, RESTORE_NEEDED = 3, 11, 12
+NO_STATE = (13, 15)  # No checkpoint, and a state that is lost.
+ENDINGS = (5, 6, 14, 16)  # Evicted, isolated, moved and stopped.
 
 
 @functools.lru_cache(maxsize=256)
@@ -77,7 +78,7 @@ def one_outcome(record: LedgerRecord) -> Breaches:
                 yield f"{entry} gave {status}, and {other} {other.numbers[0]}"
             if status == REFUSED and _blames_a_bad_disk(record, entry):
                 continue
-            if status not in (0, RESTORE_NEEDED, NO_CHECKPOINT, MISMATCH * (entry.time > end)):
+            if status not in (0, RESTORE_NEEDED, *NO_STATE, MISMATCH * (entry.time > end)):
                 yield f"{entry} gave {status}"
 
 
@@ -128,7 +129,7 @@ def nothing_confirmed_is_lost(record: LedgerRecord) -> Breaches:
         if not descends(new.head, old.head):
             yield f"{new} does not go on from {old}"
     # A rank that was frozen writes its line late, so the first rank's time counts.
-    restores = (x for x in reversed(record.entries["restored"]) if x.numbers[0] in (0, NO_CHECKPOINT))
+    restores = (x for x in reversed(record.entries["restored"]) if x.numbers[0] in (0, *NO_STATE))
     for entry in {(x.attempt, x.numbers, x.head): x for x in restores}.values():
         for old in [each for each in firsts if each.time < entry.time][-1:]:
             if not descends(entry.head, old.head):

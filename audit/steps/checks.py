@@ -11,7 +11,8 @@ from .model import Model
 Breaches = Iterator[str]
 ENDINGS = ("evicted", "isolated", "moved")
 SPOILED = {1: "refused", 2: "mismatch", 3: "refused"}  # By client/stepper.cpp's Spoiling.
-OUTCOMES = ("call", "vote", "batch", "split", "probe", "saved", "restore", "flushed")
+OUTCOMES = ("call", "vote", "batch", "split", "probe", "saved", "restore", "flushed", "finished")
+NO_STATE = ("no_checkpoint", "state_lost")
 
 
 def _groups(lines: Iterable[Line], key: Callable[[Line], Hashable]) -> Iterable[list[Line]]:
@@ -125,7 +126,7 @@ def only_due_errors(record: StepRecord) -> Breaches:
     due = {"none", "evicted", "isolated"}
     due |= {"restore_needed"} if scenario.state_words else {"membership_changed", "root_gone"}
     for line in record.of(*OUTCOMES):
-        more = {"restore": ("no_checkpoint",), "saved": ("moved",) * (line.get("kind") == "save")}
+        more = {"restore": NO_STATE, "saved": ("moved", "stopped") * (line.get("kind") == "save")}
         also = SPOILED.values() if line.get("batch", -1) >= 0 else more.get(line["event"], ())
         if line["error"] not in due and line["error"] not in also:
             yield f"{where(line)} gave {line['error']} {line['reason']}"
@@ -193,10 +194,11 @@ def nothing_confirmed_is_lost(record: StepRecord) -> Breaches:
     moving = {line["save"] for line in saves if line["error"] == "moved"}
     confirmed = [line for line in saves if line["error"] == "none" or line["save"] in moving]
     on_disk = _good(record.lines["flushed"]) * (record.scenario.settings.get("checkpoints") == "disk")
+    on_disk += [line for line in saves if line["error"] == "stopped"]
     for attempt, ending in enumerate(record.endings):
         if ending == 75:
             on_disk += [line for line in record.lines["saving"] if line["attempt"] == attempt][-1:]
-    ended = (x for x in record.lines["restore"] if x["error"] in ("none", "no_checkpoint"))
+    ended = (x for x in record.lines["restore"] if x["error"] in ("none", *NO_STATE))
     restores = list(_groups(ended, lambda line: (line["attempt"], line["seq"])))
     begun = {line["save"]: line["time"] for line in reversed(record.lines["saving"])}
     for restore in restores:
@@ -219,9 +221,25 @@ def nothing_confirmed_is_lost(record: StepRecord) -> Breaches:
         )
         if got < newest and not lost_before and not _could_lose_memory(record, restore, since):
             yield f"{where(first)} gave {first['error']}, {got}, though {newest} was confirmed"
-        failed = [x for x in saves if x["save"] == got and x["error"] not in ("none", *ENDINGS)]
+        failed = [x for x in saves if x["save"] == got and x["error"] not in ("none", "stopped", *ENDINGS)]
         if any(not line["left"] for line in failed) and got not in moving:
             yield f"{where(first)} gave {got}, whose save had failed"
+
+
+def a_loss_is_no_first_start(record: StepRecord) -> Breaches:
+    """After a confirmed save, a restore that finds no state says `state_lost`."""
+    saves = _good(record.lines["saved"])
+    for line in (line for line in record.lines["restore"] if line["error"] == "no_checkpoint"):
+        if any(save["attempt"] == line["attempt"] and save["seq"] < line["seq"] for save in saves):
+            yield f"{where(line)} gave no_checkpoint after a save"
+
+
+def nothing_follows_the_end(record: StepRecord) -> Breaches:
+    """Once finish() has succeeded or a save has given `stopped`, no rank restores."""
+    ends = _good(record.lines["finished"]) + [x for x in record.lines["saved"] if x["error"] == "stopped"]
+    for line in (line for line in record.lines["restore"] if line["error"] not in ENDINGS):
+        if any(end["attempt"] == line["attempt"] and end["seq"] < line["seq"] for end in ends):
+            yield f"{where(line)} came after the job's end"
 
 
 def never_begins_afresh(record: StepRecord) -> Breaches:
@@ -281,6 +299,9 @@ def no_hang(record: StepRecord) -> Breaches:
         if failed or (event.get("signal") not in (None, 0, SIGKILL) and not idle):
             yield f"a process crashed: {event}"
     finished = {line["me"] for line in _good(record.lines["ended"])}
+    # A death after the commit of finish() changes nothing.
+    killed = {event["pid"] for event in record.events if event.get("signal") == SIGKILL}
+    finished |= {line["me"] for line in record.lines["finishing"] if finished and line["pid"] in killed}
     if len(finished) < len(scenario.homes) * scenario.ranks_per_node:
         yield f"only {len(finished)} ranks reached the end"
 
@@ -304,6 +325,8 @@ CHECKS = (
     nobody_runs_ahead,
     restored_as_saved,
     nothing_confirmed_is_lost,
+    a_loss_is_no_first_start,
+    nothing_follows_the_end,
     never_begins_afresh,
     numbers_go_forward,
     retired_nodes_stay_out,
