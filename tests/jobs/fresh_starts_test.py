@@ -3,9 +3,11 @@ import os
 import re
 import signal
 
-from harness import JobTest, known_issue, Process, main, wait_until
+from harness import JobTest, Process, main, wait_until
 
 AFRESH = r"restored rank=0 .*no_checkpoint"
+# The launcher's, if all nodes were restarted, and that of `state_lost`.
+REASONS = "the checkpoint that it had confirmed was only in their memory|was lost together with its copy"
 
 
 class FreshStarts(JobTest):
@@ -35,18 +37,13 @@ class FreshStarts(JobTest):
             self.assertGreaterEqual(int(found(r"restored step (\d+)")[0]), confirmed)
             return
         for job in jobs:
-            self.assertIn("the checkpoint that it had confirmed was only in their memory", self.assertEnds(job, 1))
+            self.assertRegex(self.assertEnds(job, 1), REASONS)
 
     def test_a_job_that_loses_half_of_its_nodes_restores_or_fails_with_the_reason(self) -> None:
         # It restores if they are back within the timeout.
         self.check_ended("4x2", [0, 1, 4, 5], "--isolation-timeout", "2s", may_go_on=True)
 
     # journal/bugs/deaths-in-turn-begin-a-job-afresh.md
-    @known_issue(
-        "lost data",
-        trigger="With checkpoints only in memory, some ranks die at once with those that keep their copies.",
-        effect="`restore()` gives `no_checkpoint`. The manual's loop then starts over, and the job exits with 0.",
-        way_round="Keep checkpoints on disk, or exit if `culprits()` are not all ranks.")
     def test_a_job_that_loses_a_state_and_its_copy_with_half_of_its_nodes_fails_with_the_reason(self) -> None:
         self.check_ended("2x2", [0, 3])
 
@@ -71,7 +68,7 @@ class FreshStarts(JobTest):
 
     def test_a_job_whose_disks_are_empty_by_then_fails_with_the_reason(self) -> None:
         output = self.assertEnds(self.twice("rm -rf sea"), 1)
-        self.assertIn("the checkpoint that it had confirmed is on none of its disks", output)
+        self.assertIn("was lost together with its copy, and is on no disk", output)
         self.assertEqual(output.count("run 1"), 2, output)
 
     def test_each_program_of_a_script_may_begin_afresh(self) -> None:

@@ -1,7 +1,7 @@
-"""Going back from a place that the newcomer does not pass, though the call stack is that of the first restore."""
+"""Going back from a place that the newcomer does not pass."""
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized, wait_until
+from harness import SOURCE, CannotRun, JobTest, main, unsanitized, wait_until
 
 
 @unsanitized
@@ -38,12 +38,6 @@ class GoingBackElsewhere(JobTest):
         self.check("saves", victim=1)
 
     # journal/bugs/two-places-pass-for-one.md
-    @known_issue(
-        "wrong result",
-        trigger="As a rank dies, a program restores unasked, though its state is just as it was saved. All ranks then "
-                "change the same parts, the survivors for a reason outside the state, and save before any other call.",
-        effect="The checkpoint lacks that change on the newcomer.",
-        way_round="Make any other call before that save.")
     def test_tells_of_a_death_if_all_ranks_then_change_the_same_part(self) -> None:
         self.check("mixes", victim=1)
 

@@ -27,11 +27,11 @@ class GoingBack(JobTest):
         wait_until(lambda: job.output().count("unstable") >= 4 or job.popen.poll() is not None, "the last step")
         (self.folder / "go").touch()
         self.assertEqual(self.assertEnds(job).count("timestep 0.5, sum 20\n"), 4)
-        if "one-place" in command:  # Each rank's first call after the restore fails, and no other.
+        if "one-place" in command:  # Each survivor's restore fails, once, and no other call.
             self.assertCountEqual(re.findall(r"rank (\d) is sent back from step (\d+)", job.output()),
-                                  [(rank, "1") for rank in "0123"])
+                                  [(rank, "9") for rank in "023"])
 
-    def test_outlasts_a_death_if_the_program_restores_at_one_place(self) -> None:
+    def test_outlives_a_death_if_the_program_restores_at_one_place(self) -> None:
         self.outlives_a_death(self.program("goes_back"), 1, "one-place")
 
     @unsanitized

@@ -21,8 +21,6 @@ int main(int count, char** arguments) {
   const gridcast::RankState state{{"step", step}, {"timestep", timestep}, {"height", height}};
   for (;;) {
     gridcast::Outcome outcome = world.restore(state);
-    if (has_one_place && outcome.error() == gridcast::Error::restore_needed)
-      return std::cerr << outcome << '\n', 1;
     if (outcome && has_one_place) timestep /= 2;
     if (outcome.error() == gridcast::Error::no_checkpoint) outcome = world.start_over(state);
     while (outcome && step < 10) {

@@ -48,8 +48,6 @@ while True:
         model[TIMESTEP] /= 2
         if is_stable():
             break
-    except gridcast.RestoreNeeded as failure:
-        if has_one_place and failure.outcome.collective == "restore":
-            raise
+    except gridcast.RestoreNeeded:
         print(f"rank {world.rank} is sent back from step {model[STEP]:g}", flush=True)
 print(f"timestep {model[TIMESTEP]:g}, sum {total[0]:g}")

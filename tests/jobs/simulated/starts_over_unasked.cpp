@@ -1,5 +1,6 @@
-// A rank and its copy are lost. All restore before any call has told them, hear of the death from
-// further calls, and start over. Each prints the errors of these steps, and of its next call.
+// A rank and its copy are lost. All restore before any call has told them, and again if that fails.
+// They hear of the death from further calls too, and start over. Each prints the errors of these
+// steps, and of its next call.
 #include <iostream>
 
 #include "sim/simulation.hpp"
@@ -16,6 +17,7 @@ int main() {
     if (!world.rejoined() && !world.save(state)) return;
     value = -1;
     process.sleep(2s);
+    if (!world.rejoined() && world.restore(state).error() != Error::restore_needed) return;
     const Outcome lost = world.restore(state);
     if (lost.culprits().size() != 1 || lost.culprits().front() != 0 || value != -1) return;
     std::string errors(name(lost.error()));
