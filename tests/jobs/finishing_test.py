@@ -1,0 +1,60 @@
+"""Deaths around the commit of finish(), and what the launcher then makes of the job."""
+import shutil
+
+from harness import GRIDCAST, JobTest, main
+
+# In memory, the program's sixth collective is finish().
+PREPARED, COMMITTED = "kill:prepared:6", "kill:committed:6"
+WITH_SPARES = "--grid", "2x3", "--spares", 2
+WITH_RESTARTS = "--grid", "2x2", "--restarts", 2
+
+
+class Finishing(JobTest):
+    def finishes(self, flags: tuple[object, ...], victim: object, fate: str, machines: int = 1) -> int:
+        """Returns how many processes were given a rank."""
+        for marker in self.folder.glob("struck-*"):
+            shutil.rmtree(marker)
+        jobs = [self.launch(*flags, "--checkpoints", "memory", *(self.cluster(at, machines) if machines > 1 else ()),
+                            "--", self.program("finishes"), victim, fate) for at in range(machines)]
+        output = "".join(self.assertEnds(job) for job in jobs)
+        self.assertIn("SIGKILL", output)
+        self.assertEqual([file.read_text() for file in self.folder.glob("result-*")], 4 * ["10"], output)
+        return output.count("has a rank")
+
+    def test_a_death_before_the_commit_is_made_good(self) -> None:
+        for flags in WITH_SPARES, WITH_RESTARTS:
+            self.assertEqual(self.finishes(flags, 1, "kill:started:6"), 5)
+
+    def test_a_death_in_the_commit_loses_no_result(self) -> None:
+        for flags in WITH_SPARES, WITH_RESTARTS:
+            self.finishes(flags, 0, PREPARED)
+
+    def test_a_death_after_the_commit_gives_no_process_a_rank(self) -> None:
+        for flags in WITH_SPARES, WITH_RESTARTS, ("--grid", "2x2"):
+            self.assertEqual(self.finishes(flags, 1, COMMITTED), 4)
+
+    def test_all_ranks_may_die_once_they_have_left(self) -> None:
+        self.assertEqual(self.finishes(WITH_RESTARTS, "all", "dies"), 4)
+
+    def test_a_machine_whose_only_rank_died_in_the_commit_hears_of_the_finish(self) -> None:
+        self.assertEqual(self.finishes(("--grid", "2x2"), 3, COMMITTED, machines=4), 4)
+
+    def test_a_named_run_has_finished_though_a_rank_then_dies(self) -> None:
+        run = "--grid", "2x2", "--checkpoint-folder", "sea", "--", self.program("finishes"), 1, "dies"
+        self.assertEnds(self.spawn(GRIDCAST, "create", "sea", *run))
+        output = self.assertEnds(self.spawn(GRIDCAST, "resume", "sea", *run))
+        self.assertIn("run sea has finished", output)
+        self.assertEqual(output.count("has a rank"), 4, output)
+
+    def test_a_code_that_a_rank_chooses_afterwards_still_fails_the_job(self) -> None:
+        self.assertEnds(self.launch(*WITH_SPARES, "--checkpoints", "memory", "--",
+                                    self.program("finishes"), 1, "fails"), 3)
+
+    def test_a_scripts_next_program_is_another_job(self) -> None:
+        job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--isolation-timeout", "2s", "--", "sh", "-c",
+                          '"$0" none none && exec "$0" all kill:started:5', self.program("finishes"))
+        self.assertEqual(self.assertEnds(job, 137).count("has a rank"), 8)
+
+
+if __name__ == "__main__":
+    main()
