@@ -40,9 +40,10 @@ class Finishing(JobTest):
         self.assertEqual(self.finishes(("--grid", "2x2"), 3, COMMITTED, machines=4), 4)
 
     def test_a_named_run_has_finished_though_a_rank_then_dies(self) -> None:
-        run = "--grid", "2x2", "--checkpoint-folder", "sea", "--", self.program("finishes"), 1, "dies"
-        self.assertEnds(self.spawn(GRIDCAST, "create", "sea", *run))
-        output = self.assertEnds(self.spawn(GRIDCAST, "resume", "sea", *run))
+        run = ("--job-name", "sea", "--checkpoint-folder", "sea", "--grid", "2x2", "--",
+               self.program("finishes"), 1, "dies")
+        self.assertEnds(self.spawn(GRIDCAST, "create", *run))
+        output = self.assertEnds(self.spawn(GRIDCAST, "resume", *run))
         self.assertIn("run sea has finished", output)
         self.assertEqual(output.count("has a rank"), 4, output)
 

@@ -67,7 +67,7 @@ class FreshStarts(JobTest):
         self.assertEqual(self.assertEnds(self.twice("true")).count("run 2"), 2)
 
     def test_a_job_whose_disks_are_empty_by_then_fails_with_the_reason(self) -> None:
-        output = self.assertEnds(self.twice("rm -rf sea"), 1)
+        output = self.assertEnds(self.twice("rm -rf sea"), 3)  # The script's own code.
         self.assertIn("was lost together with its copy, and is on no disk", output)
         self.assertEqual(output.count("run 1"), 2, output)
 

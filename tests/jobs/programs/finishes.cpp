@@ -16,7 +16,7 @@ int main(int /*count*/, char** arguments) {
   const bool is_victim = (victim == process || victim == "all") &&
                          std::filesystem::create_directory("struck-" + process);
   gridcast::JoinOptions options;
-  if (is_victim && fate.starts_with("kill:")) options.settings["strike"] = fate;
+  if (is_victim && fate.find(':') != std::string::npos) options.settings["strike"] = fate;
   gridcast::Communicator world = gridcast::join(options);
   std::cout << "has a rank" << std::endl;
   const std::string file = "result-" + std::to_string(world.rank());
