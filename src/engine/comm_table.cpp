@@ -287,6 +287,7 @@ void CommTable::on_outcome(const CommState& comm, Collective collective, Error e
   just_finished_ = true;
   if (collective == Collective::leave && error == Error::none && comm.id() == CommunicatorId::world)
     ending_ = Ending::all_left;
+  if (has_ended_job_) return;  // All will leave, but some may have yet to hear why.
   // The others may never call on the world again, and would repeat this failure for ever.
   const auto is_member = [&](Slot leaver) { return comm.opened().contains(leaver); };
   if (error != Error::mismatch || std::ranges::none_of(leavers_, is_member)) return;

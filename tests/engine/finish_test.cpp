@@ -95,6 +95,24 @@ TEST(Finish, EveryResultIsWrittenWhereverADeathFallsAtTheEnd) {
   }
 }
 
+// The request meets its other member's leaving, which must not cut the job short: the commit may
+// have yet to reach distant ranks.
+TEST(Finish, SucceedsOnAllThoughARequestIsStillOpen) {
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    sim::Setup setup{
+        .first_map = Map({8, 8}), .keeps_checkpoints = true, .seed = seed, .delay = 2ms};
+    setup.warn = [](std::string_view text) { ADD_FAILURE() << text; };
+    simulate(setup, [&](Communicator& world) {
+      Communicator pair = world.split("pair", world.rank() / 2).communicator.value();
+      std::optional<Request> open;
+      if (pair.rank() == Rank(seed % 2)) open = pair.start({});
+      const Outcome end = world.finish();
+      EXPECT_TRUE(end) << end << " with seed " << seed;
+      EXPECT_FALSE(open && open->wait());
+    });
+  }
+}
+
 TEST(Finish, NeedsNoCheckpointsAndTellsOfADeathLikeAnyCall) {
   int finishers = 0;
   sim::Simulation simulation({.first_map = Map({2, 2})}, [&](sim::Process& process) {
