@@ -25,6 +25,7 @@ using gridcast::Error;
 
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
+constexpr int kStopped = 75;  // As a launcher gives, for a job that has none.
 
 // It aborts, since a rank that only failed would be restarted.
 [[noreturn]] void give_up(int code, const std::string& why) {
@@ -85,7 +86,7 @@ gridcast::Outcome voyage(gridcast::Communicator& world, const Options& options) 
   }
 }
 
-void run(const Options& options) {
+int run(const Options& options) {
   gridcast::JoinOptions joining;
   joining.defaults = {{"checkpoints", "disk"}, {"checkpoint-folder", options.folder}};  // +
   gridcast::Communicator world = gridcast::join(joining);
@@ -94,13 +95,14 @@ void run(const Options& options) {
     end = voyage(world = world.rejoin(), options);                         // +
   if (!end && end.error() != Error::moved && end.error() != Error::stopped)
     give_up(end.error() == Error::refused ? kBadInput : kFailed, end.message());
+  return world.stopped() ? kStopped : 0;
 }
 
 }  // namespace
 }  // namespace ocean
 
 int main(int argc, char** argv) try {
-  ocean::run(ocean::parse(std::span(argv, argc)));
+  return ocean::run(ocean::parse(std::span(argv, argc)));
 } catch (const std::exception& error) {
   std::cerr << "ocean_model: " << error.what() << '\n';
   return ocean::kFailed;
