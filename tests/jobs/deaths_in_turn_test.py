@@ -23,7 +23,7 @@ class DeathsInTurn(JobTest):
             raise CannotRun(job.output())
         self.assertEqual(job.output().count("[0] saved"), 1, job.output())
         if len(victims) == nodes:
-            self.assertIn("the checkpoint that it had confirmed was only in their memory", self.assertEnds(job, 1))
+            self.assertEqual(self.assertEnds(job, 1).count("was lost together with its copy"), nodes, job.output())
         else:
             self.assertIn("restored step 1", self.assertEnds(job))
 

@@ -322,7 +322,9 @@ TEST(Deaths, NeverSendAJobBackPastItsLastFlush) {
         Marked model(world.rank(), 0);
         Outcome outcome = world.restore(model.state());
         mark = model.cells.front() / 1000;
-        if (outcome.error() == Error::no_checkpoint) outcome = world.start_over(model.state());
+        // A state may be lost before the first flush.
+        if (outcome.error() == Error::no_checkpoint || outcome.error() == Error::state_lost)
+          outcome = world.start_over(model.state());
         ASSERT_TRUE(outcome || outcome.error() == Error::restore_needed) << outcome;
         if (!outcome) continue;
         EXPECT_EQ(model.cells, Marked(world.rank(), mark).cells);

@@ -4,7 +4,7 @@
 //   no-saves   It takes steps, but does not save.
 //   abort      Rank 1 removes the file, and calls abort() with the number in it.
 //   no-join    A process that starts waits before join().
-//   no-exit    A rank that has finished, or has had SIGTERM, waits before it exits.
+//   no-exit    A rank waits before finish(), or before it exits for SIGTERM.
 //   bytes      The state has a field of the size in it. It must be there from the start.
 #include <unistd.h>
 
@@ -48,7 +48,10 @@ gridcast::Outcome take_steps(gridcast::Communicator& world) {
     if (outcome) std::cout << (saves ? "confirmed " : "unsaved ") << step << std::endl;
     ::usleep(50'000);
   }
-  return outcome;
+  if (!outcome) return outcome;
+  std::cout << "has made its last call" << std::endl;
+  wait_while("no-exit");
+  return world.finish();
 }
 
 }  // namespace
@@ -63,8 +66,7 @@ int main() {
   gridcast::Communicator world = gridcast::join();
   gridcast::Outcome outcome = take_steps(world);
   while (outcome.error() == gridcast::Error::restore_needed) outcome = take_steps(world);
-  if (outcome.error() == gridcast::Error::moved) return 0;
+  if (outcome.error() == gridcast::Error::moved || outcome.error() == gridcast::Error::stopped)
+    return 0;
   if (!outcome) return std::cerr << outcome << '\n', 1;
-  std::cout << "has made its last call" << std::endl;
-  wait_while("no-exit");
 }
