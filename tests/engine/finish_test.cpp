@@ -54,7 +54,7 @@ class JobThatFinishes {
     const auto work = [&] {
       ++works_;
       std::array<int, 1> sum{};
-      const Outcome summed = world.allreduce(mine, sum, Op::sum);
+      Outcome summed = world.allreduce(mine, sum, Op::sum);
       is_ending_ = true;
       if (summed) results_[world.rank()] = sum[0];
       return summed;

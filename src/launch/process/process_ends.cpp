@@ -18,6 +18,18 @@ constexpr Duration kLongestLagOfAStrike = std::chrono::seconds(2);
 // A wrapper that does not `exec` its program passes the signal on as an exit code.
 bool was_killed(const Exit& exit) { return exit.status() == Exit{.signal = SIGKILL}.status(); }
 
+// The launcher may hear of a process's end before it hears of the stop that led to it.
+void take_notes_of_the_jobs_end(const bootstrap::Mailbox& mailbox, ProcessNumber process,
+                                Exit& exit) {
+  const auto take = [&](const std::string& note) {
+    const bool is_there = mailbox.read_number(note).has_value();
+    mailbox.remove(note);
+    return is_there;
+  };
+  if (take(bootstrap::Mailbox::saw_stop(process))) exit.expected = true;
+  exit.saw_finish = take(bootstrap::Mailbox::saw_finish(process));
+}
+
 }  // namespace
 
 // Another launcher that has ranks of this node may strike first, and the library then kills these.
@@ -94,14 +106,8 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   --running_;
   any_ended_ = true;
   const bootstrap::Mailbox mailbox(scratch_.folder());
-  const auto take_number = [&](const std::string& note) {
-    const bool is_there = mailbox.read_number(note).has_value();
-    mailbox.remove(note);
-    return is_there;
-  };
-  // The launcher may hear of its end before it hears of the stop.
-  exit.expected = take_number(bootstrap::Mailbox::saw_stop(slot.process.number)) || slot.doomed;
-  exit.saw_finish = take_number(bootstrap::Mailbox::saw_finish(slot.process.number));
+  exit.expected = slot.doomed;
+  take_notes_of_the_jobs_end(mailbox, slot.process.number, exit);
   finishing_ = finishing_ || exit.saw_finish;
   exit.had_a_call_open = mailbox.take(bootstrap::Mailbox::dying(slot.process.number)).has_value();
   const bool clean = exit.code == 0 && exit.signal == 0 && !exit.had_a_call_open;
