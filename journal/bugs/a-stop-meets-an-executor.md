@@ -20,3 +20,5 @@ A pool catches its task's `SystemExit`, and goes on.
 **Cost.** A model that queues its output behind itself, in a pool of one thread, must submit it in a `finally`. The fix reads private names of `asyncio` and `concurrent.futures`.
 
 **Tests.** `jobs.AStoppedExecutor.*`.
+
+**Since then** that fix has been deleted. [A stop is an outcome](../decisions/surviving-in-other-languages.md) of the calling thread alone.

@@ -20,3 +20,5 @@ Workers that are stopped in other calls are waited for too, even if the main thr
 **Cost.** Up to half a second. A worker whose `finally` needs a bare lock of the main thread's waits until that time is over, and has only the rest of the grace period, 3 s by default.
 
 **Tests.** `jobs.AStoppedWorkerWritesItsDiary.to_a_file_that_the_main_thread_has_opened`, beside its control, and `jobs.AStoppedWorkerUnwindsFirst`.
+
+**Since then** that fix has been deleted. [A stop is an outcome](../decisions/surviving-in-other-languages.md) of the calling thread alone.

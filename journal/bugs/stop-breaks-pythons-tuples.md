@@ -9,3 +9,5 @@ An independent check of the clients found it.
 **Fix.** The list is made, sifted and emptied by iterators of C alone, so no other thread runs meanwhile.
 
 **Test.** `TidyingAtAStop.pythons_finally_can_make_tuples`.
+
+**Since then** that fix has been deleted. [A stop is an outcome](../decisions/surviving-in-other-languages.md) of the calling thread alone.

@@ -13,3 +13,5 @@
 **Limit.** A longer backlog is written only if the writer is no daemon and opens its own file, or if the file's owner waits for it in a `finally`.
 
 **Tests.** The two of `jobs.AStoppedWorkerUnwindsFirst` with a backlog.
+
+**Since then** that fix has been deleted. [A stop is an outcome](../decisions/surviving-in-other-languages.md) of the calling thread alone.

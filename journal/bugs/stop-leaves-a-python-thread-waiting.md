@@ -27,3 +27,5 @@ Now it goes on only before the worker unwinds (`writes_its_backlog_on_a_busy_mai
 One case is open: a main thread that waits for the worker's `finally` before it writes (`writes_its_backlog_on_the_main_thread`). Nothing tells that from one that waits there to write the final result, and a wrong result is worse.
 Both are `event.wait()` and then a `print()`, where the worker sets the event in a `finally`. This test needs that wait to return, and `TheMainThreadGivesNoResult.if_it_waits_for_the_workers_finally` needs it not to.
 To go on while some queue has items would not do, since those may be the partial results. A program says which it means by writing its backlog in a `finally`, which runs [after the worker's](main-thread-closes-a-stopped-workers-file.md).
+
+**Since then** that fix has been deleted. [A stop is an outcome](../decisions/surviving-in-other-languages.md) of the calling thread alone.

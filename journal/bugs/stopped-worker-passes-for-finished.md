@@ -14,3 +14,5 @@ A second worker, which was stopped in another call, still passed for finished. I
 **Cost.** A main thread that polls delays the stop by a third of the time to tidy up, which the worker then lacks. One that writes only after the worker's end [loses those lines](stop-leaves-a-python-thread-waiting.md).
 
 **Test.** `jobs.TheMainThreadGivesNoResult.if_it_polls_the_worker` and the two after it, beside their control.
+
+**Since then** that fix has been deleted. [A stop is an outcome](../decisions/surviving-in-other-languages.md) of the calling thread alone.

@@ -12,3 +12,5 @@ A timed join of any other thread was spoilt in the same way. So the exit now wai
 **Limit.** A second `join()` of that other thread, in the main thread's `finally`, still returns at once, as it does after Ctrl-C.
 
 **Tests.** `jobs.AStoppedWorkerWritesItsDiary.if_the_main_thread_joins_it_with_a_timeout`, beside its control, and `jobs.AStoppedWorkerUnwindsFirst.and_the_exit_awaits_*`.
+
+**Since then** that fix has been deleted. [A stop is an outcome](../decisions/surviving-in-other-languages.md) of the calling thread alone.
