@@ -8,6 +8,10 @@ module survivor
     subroutine raise(signal) bind(c)
       integer, value :: signal
     end subroutine
+    integer function mkdir(name, mode) bind(c)
+      character :: name(*)
+      integer, value :: mode
+    end function
   end interface
   type(gridcast_comm) :: world
   type(gridcast_state) :: state
@@ -18,10 +22,8 @@ contains
 
   subroutine die_at(moment)
     character(*), intent(in) :: moment
-    integer :: unit, failure
     if (event /= moment .or. world%rank() /= 0) return
-    open (newunit=unit, file="has-died", status="new", iostat=failure)
-    if (failure == 0) call raise(sigkill)
+    if (mkdir("has-died"//char(0), int(o"700")) == 0) call raise(sigkill)
   end subroutine
 
   subroutine begin()
