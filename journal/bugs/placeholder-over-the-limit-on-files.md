@@ -11,3 +11,5 @@ An independent check of the launcher found it by reading.
 **Cost.** That spare is refused if it becomes rank 0, since it may have asked for the size. The real file, open at its end, was rejected: a spare of another rank would get its data through `/dev/stdin`.
 
 **Test.** `jobs.WhatASpareIsGiven.may_be_larger_than_the_limit_on_written_files`.
+
+**Since then** a spare has [a copy of the file](../decisions/a-spare-has-a-copy-of-the-input.md), and no placeholder.

@@ -13,3 +13,5 @@ One that has opened it anew and read zeros before that is refused, whatever its 
 **Cost.** A spare that becomes another rank has been told the input's size, where that rank's first holder was told 0. No answer suits both, since the size is asked before there is a rank.
 
 **Tests.** `jobs.AFileAsInput`.
+
+**Since then** a spare has [a copy of the file](../decisions/a-spare-has-a-copy-of-the-input.md), and no placeholder.

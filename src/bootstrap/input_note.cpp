@@ -19,10 +19,12 @@ constexpr std::string_view kRequest = "wants-input";
 // It goes when the process is restarted, and is empty if there is nothing to do.
 std::string answer_to(int process) { return Mailbox::stages(process) + "input"; }
 
+std::string copy_for(int process) { return Mailbox::stages(process) + "input-copy"; }
+
 // The program may have copied descriptor 0, or opened it anew as /dev/stdin.
-std::vector<int> descriptors_of(const std::string& placeholder) {
+std::vector<int> descriptors_of(const std::string& copy) {
   struct stat wanted {};
-  os::checked(::stat(placeholder.c_str(), &wanted), placeholder.c_str());
+  os::checked(::stat(copy.c_str(), &wanted), copy.c_str());
   std::vector<int> found;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int number = std::stoi(entry.path().filename());
@@ -34,16 +36,10 @@ std::vector<int> descriptors_of(const std::string& placeholder) {
   return found;
 }
 
-// Other ranks have no input. Returns whether it had a size and was read, so that the launcher must
-// say what that gave.
-bool empty_the_placeholder() {
-  const std::string name = fmt::format("/memfd:{} (deleted)", InputNote::kPlaceholder);
+bool is_a_copy(const char* path) {
   std::error_code ignored;
-  struct stat status {};
-  if (std::filesystem::read_symlink("/proc/self/fd/0", ignored) != name ||
-      ::fstat(STDIN_FILENO, &status) != 0 || status.st_size == 0)
-    return false;
-  return status.st_atime != 0 || ::truncate("/proc/self/fd/0", 0) != 0;
+  return std::filesystem::read_symlink(path, ignored) ==
+         fmt::format("/memfd:{} (deleted)", InputNote::kCopy);
 }
 
 }  // namespace
@@ -52,6 +48,11 @@ bool InputNote::announce(const Mailbox& mailbox) { return mailbox.leave(kAnnounc
 
 void InputNote::leave_as_given(const Mailbox& mailbox, int process) {
   mailbox.leave(answer_to(process));
+}
+
+void InputNote::leave_as_copied(const Mailbox& mailbox, int process) {
+  if (!mailbox.leave(copy_for(process)))
+    throw std::system_error(errno, std::generic_category(), "cannot note a spare's input");
 }
 
 std::optional<InputNote::Request> InputNote::take_request(const Mailbox& mailbox) {
@@ -67,10 +68,23 @@ os::Descriptor unreadable_input() {
   return os::Descriptor(os::checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
 }
 
+// It is emptied first, so that no reader can slip in behind the check.
+std::string empty_the_copy(const std::string& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) == 0 && status.st_size == 0) return "";
+  if (::truncate(path.c_str(), 0) == 0 && ::stat(path.c_str(), &status) == 0 &&
+      status.st_atime == 0)
+    return "";
+  return "gridcast: a spare has read standard input before it had a rank, and found what only rank "
+         "0 has. Read it after join()\n";
+}
+
 std::string take_standard_input(const Mailbox& launcher, const InputNote::Request& request) try {
   const int process = request.process;
-  if (!request.is_rank_0 && !empty_the_placeholder()) return "";
-  if (!launcher.read(kAnnouncement)) return "";
+  // Only the launcher can reach a copy that a wrapper or the program has put aside.
+  if (!request.is_rank_0 && is_a_copy("/proc/self/fd/0")) return empty_the_copy("/proc/self/fd/0");
+  if (!launcher.read(copy_for(process)) && !(request.is_rank_0 && launcher.read(kAnnouncement)))
+    return "";
   // Again and again, since a full disk may lose either note.
   while (!launcher.read(answer_to(process))) {
     launcher.leave(kRequest, base::to_printable(request));
@@ -78,8 +92,8 @@ std::string take_standard_input(const Mailbox& launcher, const InputNote::Reques
   }
   const auto note = base::from_printable<InputNote>(launcher.read(answer_to(process)).value_or(""));
   if (!note) return "";
-  if (!note->refusal.empty()) return note->refusal;
-  const std::vector<int> readers = descriptors_of(note->placeholder);
+  if (note->copy.empty()) return note->refusal;
+  const std::vector<int> readers = descriptors_of(note->copy);
   if (readers.empty()) return "";  // A script has given the program another input.
   const char* path = note->input.c_str();
   const os::Descriptor input =

@@ -85,14 +85,20 @@ class AFileAsInput(OtherInputs):
     def test_reaches_a_spare_that_has_asked_for_its_size(self) -> None:
         self.check_spare("size = os.fstat(0).st_size", "sys.stdin.read(size)")
 
-    def after_losing_rank_1(self, *words: object) -> Process:
-        job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--", *words, stdin=self.file())
+    def after_losing_rank_1(self, *words: object, given: int | None = None) -> Process:
+        job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--", *words,
+                          stdin=given or self.file())
         self.must_go_on(job)
         self.kill(1, job)
         return job
 
-    def test_does_not_stop_another_ranks_spare_that_has_read_early(self) -> None:
-        self.assert_go_on(self.after_losing_rank_1("./model", "early"), sums={1003})
+    def test_does_not_stop_another_ranks_spare_that_has_read_early_if_it_is_a_pipe(self) -> None:
+        out, into = self.open_pipe(b"1000\n")
+        os.close(into)
+        self.assert_go_on(self.after_losing_rank_1("./model", "early", given=out), sums={1003})
+
+    def test_does_not_stop_another_ranks_spare_whose_wrapper_has_put_it_aside(self) -> None:
+        self.assert_go_on(self.after_losing_rank_1("sh", "-c", "exec ./model < /dev/null"), sums={3})
 
     def test_stops_another_ranks_spare_that_has_read_early_by_name(self) -> None:
         job = self.after_losing_rank_1("sh", "-c", "exec ./model early < /dev/stdin")

@@ -13,6 +13,11 @@ namespace {
 using bootstrap::InputNote;
 using State = InputFacts::State;
 
+NoInput read_early() {
+  return NoInput(
+      "it has gone to a spare, which read that before it had a rank. Read it after join()");
+}
+
 }  // namespace
 
 InputGiver::InputGiver(const JobSpec& job, const JobLayout& layout,
@@ -87,36 +92,29 @@ InputGiver::Start InputGiver::for_start(const ProcessInfo& process) try {
   const bool has_none =
       input_.learn().state == State::empty || (input_.is_empty() && !awaits_first_host());
   if (process.rank != ProcessInfo::kNoRank || has_none) return {};
-  const Files& files = files_[process.number] = {placeholders_.make(input_.file_size())};
-  return {os::Descriptor(os::checked(::dup(files.placeholder.file.get()), "dup"))};
+  const Files& files = files_[process.number] = {{input_.file_size(), input_.first_offset()}};
+  if (files.copy.has_bytes()) InputNote::leave_as_copied(mailbox_, process.number);
+  return {os::Descriptor(os::checked(::dup(files.copy.file().get()), "dup"))};
 } catch (const NoInput& refusal) {
   return {.refusal = refusal.what()};
 }
 
 InputNote InputGiver::answer(const InputNote::Request& request) try {
   Files& files = files_[request.process];
-  const auto path_of = transport::WindowTable::path_of;
-  const std::string placeholder =
-      files.placeholder.file ? path_of(files.placeholder.file) : "/dev/null";
-  const bool has_read_zeros = placeholders_.may_have_given_zeros(files.placeholder);
-  if (!request.is_rank_0) {
-    if (!has_read_zeros) return {placeholder, "/dev/null"};
-    return {.refusal =
-                "gridcast: a spare has read standard input before it had a rank, and found what no "
-                "rank has. Read it after join()\n"};
-  }
+  const SpareInput& copy = files.copy;
+  if (!request.is_rank_0) return {.refusal = bootstrap::empty_the_copy(copy.path())};
   const State known = input_.learn().state;
   const bool has_missed_some = known == State::unknown || known >= State::unread ||
                                (known != State::empty && input_.has_bytes());
-  if (has_read_zeros || (files.placeholder.was_read() && has_missed_some)) {
-    throw NoInput(
-        "it has gone to a spare, which read that before it had a rank. Read it after join()");
-  }
-  if (files.placeholder.lacks_its_size)
+  const bool is_the_input = copy.is_whole() && known != State::empty && input_.has_bytes();
+  if (!is_the_input && copy.was_read() && (has_missed_some || copy.has_bytes())) throw read_early();
+  if (copy.lacks_its_size())
     throw NoInput("it has gone to a spare, which could not be told its size. Raise `ulimit -f`");
   files.input = open_afresh();
-  return {.placeholder = placeholder,
-          .input = files.input ? path_of(files.input) : "",
+  if (is_the_input && files.input) return {};
+  if (is_the_input && copy.was_read()) throw read_early();  // This machine's is another.
+  return {.copy = copy.path(),
+          .input = files.input ? transport::WindowTable::path_of(files.input) : "",
           .offset = input_.first_offset()};
 } catch (const NoInput& refusal) {
   return {.refusal = refusal.what()};
@@ -134,7 +132,7 @@ InputFacts InputGiver::tick(const InputFacts& heard) {
       known.state == State::may_come || known.state >= State::unread || awaits_first_host();
   if (has_spares_ && !has_announced_input_ && (may_have_any || !input_.is_empty()))
     has_announced_input_ = InputNote::announce(mailbox_);
-  if (!has_announced_input_) return known;
+  if (!has_spares_) return known;
   if (const auto request = InputNote::take_request(mailbox_))
     answer(*request).leave(mailbox_, request->process);
   return known;

@@ -1,7 +1,7 @@
 // Gives standard input to whichever of a launcher's processes is rank 0.
 //
-// One that starts as rank 0 starts with it. A spare starts with a placeholder, and asks for the
-// input in join() if it is given rank 0 (bootstrap/input_note.hpp). If what it has read by then is
+// One that starts as rank 0 starts with it. A spare starts with a copy (spare_input.hpp), and
+// asks in join() what it is to have (bootstrap/input_note.hpp). If what it has read by then is
 // not what its rank would have read, it must not go on.
 //
 // Only the first host can say that the input is empty. Until it has, a rank 0 on another machine
@@ -12,7 +12,7 @@
 
 #include "bootstrap/input_note.hpp"
 #include "launch/input/input_mark.hpp"
-#include "launch/input/input_placeholders.hpp"
+#include "launch/input/spare_input.hpp"
 #include "launch/input/standard_input.hpp"
 #include "launch/launcher.hpp"
 #include "launch/layout.hpp"
@@ -41,7 +41,7 @@ class InputGiver {
 
  private:
   struct Files {
-    InputPlaceholders::Placeholder placeholder;
+    SpareInput copy;
     os::Descriptor input = {};
   };
 
@@ -61,7 +61,6 @@ class InputGiver {
   os::Descriptor silence_;     // and this is the other end of what it was given.
   bool has_waited_in_vain_ = false;
   bool has_announced_input_ = false;
-  InputPlaceholders placeholders_;
   std::map<ProcessNumber, Files> files_;
 };
 
