@@ -86,6 +86,7 @@ std::function<DiskReplies()> DiskSteps::errand_task(storage::DiskErrand errand,
                                                     std::set<std::uint64_t> expected) {
   errand.name = storage::random_name();
   errand.machines = state_.idle_machines;
+  errand.is_awaited = !expected.empty();
   state_.errand = errand;
   state_.live_at_errand = live_machines();
   // It ends in time to say what is lacking, before this rank's own disk is blamed.

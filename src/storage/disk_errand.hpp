@@ -22,9 +22,14 @@ struct DiskErrand {
   bool is_founding = false;
   std::optional<DiskRecord> record = {};     // To write.
   std::optional<DiskRecord> confirmed = {};  // What is older is to be removed.
+  // Rank 0 waits for the replies before it chooses voters. Only such an errand gives its first
+  // record to a disk that is new to the run.
+  bool is_awaited = false;
 
   bool operator==(const DiskErrand& other) const { return name == other.name; }
-  auto fields() { return std::tie(name, machines, run, attempt, is_founding, record, confirmed); }
+  auto fields() {
+    return std::tie(name, machines, run, attempt, is_founding, record, confirmed, is_awaited);
+  }
 };
 
 struct DiskReply {

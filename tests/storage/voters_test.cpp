@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "disk_job.hpp"
-#include "storage/checkpoint_folder.hpp"
+#include "storage/disk_errand.hpp"
 
 namespace gridcast {
 namespace {
@@ -135,6 +135,19 @@ TEST(AFileSystem, ThatCannotSyncAFolderKeepsCheckpoints) {
   });
   job.save(1);
   EXPECT_EQ(job.restored(), "mark 1");
+}
+
+TEST(AnIdleMachinesNewDisk, GetsItsFirstRecordOnlyByAnErrandThatRank0WaitsFor) {
+  const DiskJob job;
+  job.save(1);
+  const storage::CheckpointFolder voter(job.disk(0));
+  const storage::DiskRecord record = voter.read_record(voter.list().newest_record);
+  storage::DiskErrand errand{.run = record.run, .attempt = record.stamp.attempt, .record = record};
+  const storage::CheckpointFolder idle(job.disk(3));
+  EXPECT_EQ(run_errand(errand, idle).listing, storage::Listing());
+  EXPECT_EQ(idle.list().newest_record, storage::Stamp());
+  errand.is_awaited = true;
+  EXPECT_EQ(run_errand(errand, idle).listing.newest_record, record.stamp);
 }
 
 TEST(AClaim, CountsThoughNoListingShowsIt) {

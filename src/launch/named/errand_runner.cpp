@@ -14,13 +14,6 @@ constexpr std::size_t kSlowTicks = 40;
 // emptied, and keeps its files from a purge.
 constexpr std::size_t kRepeatTicks = 100;
 
-// Such a disk can only become a voter through rank 0, which must know its name for that.
-bool is_new_to_the_run(const storage::Listing& found, const DiskErrand& errand) {
-  const auto has_it = [&](const storage::DiskSet& set) { return found.names().place_in(set) != 0; };
-  return errand.record && found.newest_record == storage::Stamp() &&
-         std::ranges::none_of(errand.record->disk_sets, has_it);
-}
-
 }  // namespace
 
 void ErrandRunner::begin() {
@@ -74,7 +67,8 @@ void ErrandRunner::pass_on() {
 }
 
 void ErrandRunner::begin_task(std::size_t sender, bool is_repeated) {
-  const DiskErrand& errand = *errand_of(sender);
+  DiskErrand errand = *errand_of(sender);
+  if (is_repeated) errand.is_awaited = false;
   const bool has_succeeded = is_repeated && launcher_.own.replies[sender].state == State::done;
   task_ = {sender, ticks_, errand.name,
            std::make_shared<DiskReply>(DiskReply{errand.name, State::failed})};
@@ -83,12 +77,6 @@ void ErrandRunner::begin_task(std::size_t sender, bool is_repeated) {
     const storage::CheckpointFolder folder(path);
     // A script may have emptied the folder for its next program, so only a new errand fills it.
     if (has_succeeded && folder.list().disk == 0) return void(reply->state = State::done);
-    // Rank 0 does not wait for a repeat, so it might confirm a checkpoint without a disk that this
-    // has filled. An empty listing makes its next save send a new errand, and wait for that.
-    if (is_repeated && is_new_to_the_run(folder.require_run(errand.run), errand)) {
-      folder.prove_writable();
-      return void(reply->state = State::done);
-    }
     const DiskReply done = run_errand(errand, folder);
     if (is_repeated) folder.prove_writable();
     *reply = done;
