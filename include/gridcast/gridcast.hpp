@@ -330,10 +330,10 @@ class GRIDCAST_API Communicator {
   // here, and is the new communicator's call 0. They all give the same name and ranks, or they wait
   // for each other until this communicator's deadline. With none, that is a `mismatch`, unless
   // other threads might yet make the missing calls. To use that name for those ranks again is
-  // `refused`, or fails as it did before. It fails with `membership_changed` if one of them is
-  // absent, or has left or come since a caller's last outcome here. Throws std::invalid_argument
-  // for ranks that lack the caller, and on the world itself: only a split tells all nodes to expect
-  // other communicators, so use a duplicate.
+  // `refused` until the next restore, or fails as it did before. It fails with `membership_changed`
+  // if one of them is absent, or has left or come since a caller's last outcome here. Throws
+  // std::invalid_argument for ranks that lack the caller, and on the world itself: only a split
+  // tells all nodes to expect other communicators, so use a duplicate.
   Split subgroup(std::string_view name, std::span<const Rank> ranks);
 
   // Collectives of the world, in a job with the setting `checkpoints`: see docs/checkpoints.md.
@@ -408,6 +408,10 @@ class GRIDCAST_API Communicator {
   // Destroying a communicator changes no name. But a rank that goes on to a call or a wait without
   // it has given it up: the others' calls on it fail with `mismatch`, and only the rank's next
   // incarnation can reopen it. That rank's next successful split closes it.
+  //
+  // With checkpoints, only a save closes what was given up or left, and a restore gives it back.
+  // But a restore closes every name whose teams have changed since its checkpoint. Calls on those
+  // communicators are `refused`. So after each restore, reopen() a name, or else make it again.
   std::optional<Communicator> reopen(std::string_view name);
   // Closes this communicator now, for all its members, and waits for none. Calls on it then throw
   // std::invalid_argument on this rank. Its descendants stay open.

@@ -6,7 +6,6 @@
 
 **Cause.** Only the parent's ranks know that the teams have changed since the save.
 
-**Fix.** None yet. If every split that no survivor knows were to lapse, `reopen()` would no longer find unchanged ones that lost all their members.
-All nodes list every split (`engine/register.hpp`), so they could note the change instead.
+**Fix.** All nodes list every split, so [they now note the change](../decisions/a-restore-closes-changed-names.md).
 
 **Test.** `jobs.SplitsAcrossARestore.go_back_if_the_whole_parent_has_died`.

@@ -23,7 +23,6 @@ Outcome CheckpointSteps::find_checkpoint() {
 }
 
 Outcome CheckpointSteps::restore() {
-  if (is_world()) store_.claims_to_compare = 0;
   if (is_world()) store_.flush_beside_leavers.reset();
   Outcome outcome = find_checkpoint();
   for (const auto& [kept, kept_on] : {std::pair(&CheckpointShare::copies, &Holding::copy_on),
@@ -58,7 +57,7 @@ Outcome CheckpointSteps::survey() {
   Request request = survey_in_groups(group, held);
   Outcome outcome = request.wait();
   if (failed(outcome)) return outcome;
-  const std::size_t most_claims = holdings_.back().size;
+  store_.confirmed.save = holdings_.back().size;
   const bool was_confirmed = holdings_.back().knows_of_checkpoint != 0;
   holdings_.pop_back();
   if (group > 1 && !spread_over_groups(group)) {
@@ -68,14 +67,13 @@ Outcome CheckpointSteps::survey() {
     holdings_.pop_back();
   }
   const auto is_lost = [](const Holding& holding) { return holding.size == 0; };
-  if (std::ranges::none_of(holdings_, is_lost)) return compare_names(most_claims).value_or(outcome);
-  if (session_.is_restoring()) store_.claims_to_compare = most_claims;
+  if (std::ranges::none_of(holdings_, is_lost)) return outcome;
   return no_state(Access::pending(request).report, was_confirmed);
 }
 
 // For groups of several, two more entries have the greatest size, and the greatest complement of
-// one. The very last is of the whole job: the most claims on names that any rank has, and
-// whether any rank or launcher knows of a checkpoint.
+// one. The very last is of the whole job: which save made the checkpoint, on which all that know it
+// agree, and whether any rank or launcher knows of a checkpoint.
 Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held) {
   return step("survey", [&](PendingCall& /*pending*/) {
     image();
@@ -101,28 +99,10 @@ Request CheckpointSteps::survey_in_groups(Rank group, std::vector<Holding>& held
       own.is_leaving = session_.serves_newcomers() ? 1 : 0;
       own.has_saved_by_request = store_.has_saved_by_request ? 1 : 0;
     }
-    held.push_back({.size = session_.with_names(std::mem_fn(&Names::claims)).size(),
+    held.push_back({.size = store_.confirmed.save,
                     .knows_of_checkpoint = store_.has_had_checkpoint() ? 1U : 0U});
     return maximum(std::as_bytes(std::span(held)), std::as_writable_bytes(std::span(holdings_)));
   });
-}
-
-// Returns a failure, if any. The others act on the result too, so a rank that cannot dies.
-std::optional<Outcome> CheckpointSteps::compare_names(std::size_t most_claims) {
-  std::vector<std::uint64_t> own;
-  std::vector<std::uint64_t> all;
-  const auto spell = [&](PendingCall& /*pending*/) {
-    own = session_.with_names(std::mem_fn(&Names::claims));
-    own.resize(most_claims);
-    all.resize(most_claims * ranks_);
-    return Communicator::typed(Collective::allgather, own, all);
-  };
-  if (most_claims > 0) {
-    if (Outcome outcome = step("names", spell).wait(); failed(outcome)) return outcome;
-  }
-  session_.with_names([&](Names& names) noexcept { names.settle(all); });
-  store_.claims_to_compare = 0;
-  return std::nullopt;
 }
 
 // Gives each rank its entry, or returns false if sizes differ.
@@ -255,7 +235,8 @@ Outcome CheckpointSteps::remake() {
   const std::span<const std::byte> own = store_.confirmed.own.bytes();
   std::vector<bool> receives;
   bool stands_in = false;
-  Request request = step("remake", [&](PendingCall& /*pending*/) {
+  Request request = step("remake", [&](PendingCall& pending) {
+    pending.goes_back_to = std::max(store_.confirmed.save, engine::Moment::kBeginning);
     if (!session_.serves_newcomers()) image().require_fit(own);
     receives.resize(ranks_);
     for (const Holding& holding : holdings_) sizes_.push_back(holding.size);

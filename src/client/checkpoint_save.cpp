@@ -33,9 +33,6 @@ void CheckpointSteps::pack_if_threads_run_on() try {
 }
 
 Outcome CheckpointSteps::save() {
-  if (whole_ == Collective::restore && is_world() && store_.claims_to_compare > 0) {
-    if (std::optional<Outcome> failure = compare_names(store_.claims_to_compare)) return *failure;
-  }
   if (disk_) {
     if (Outcome outcome = disk_->advance().wait(); failed(outcome)) return outcome;
   }

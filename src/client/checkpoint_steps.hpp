@@ -114,7 +114,6 @@ class CheckpointSteps {
   Outcome survey();
   Request survey_in_groups(Rank group, std::vector<Holding>& held);
   bool spread_over_groups(Rank group);
-  std::optional<Outcome> compare_names(std::size_t most_claims);
   Outcome fetch(Images CheckpointShare::*kept, Holding::Place place);
   bool each_has_one_partner();
   bool may_rely_on_stand_ins();

@@ -36,9 +36,10 @@ class Images {
 // A rank's share of one checkpoint.
 struct CheckpointShare {
   Images own;
-  Images copies;   // Of the ranks whose partner it is.
-  Images seconds;  // Of those whose second partner it is.
-  Images escrow;   // What it keeps as a stand-in: after a restore, or while ranks move.
+  Images copies;      // Of the ranks whose partner it is.
+  Images seconds;     // Of those whose second partner it is.
+  Images escrow;      // What it keeps as a stand-in: after a restore, or while ranks move.
+  Sequence save = 0;  // That made it, as in an engine::Moment, or 0 if this rank does not know.
 };
 
 using engine::GridDamage;
@@ -94,8 +95,6 @@ class CheckpointStore {
   std::shared_ptr<const engine::NewEra> era_of_request;  // Until this has caught up with it.
   bool may_lack_room_for_forms =
       false;  // With disks, from a restore to the next save. Alike on all.
-  std::size_t claims_to_compare =
-      0;  // A restore that finds no checkpoint leaves that to start_over().
 
  private:
   void follow_map_of_request(const engine::NewEra& era) noexcept;

@@ -8,7 +8,6 @@
 //                               A request makes only this step.
 //
 //   restore  survey  allreduce  who still holds what: by node, and if sizes differ again by rank
-//            names   allgather  if any rank has split: which splits stand (names.hpp)
 //            fetch   exchange   copies go to the ranks that have lost their own, if any have.
 //                               Meanwhile those that have lost their copy send one to a stand-in.
 //            remake  exchange   unless every image has a safe copy by now, images go to the present

@@ -326,6 +326,8 @@ Request DiskSteps::read_parts(Loading& loading, const RankState& wanted) {
   });
   if (has_failed(request)) return request;
   store_.confirmed = std::exchange(store_.draft, {});
+  const auto save = state_.saves.find(loading.part(self_).checkpoint);
+  store_.confirmed.save = save != state_.saves.end() ? save->second : 0;
   store_.sizes.clear();
   state_.has_unwritten_checkpoint = true;  // A disk may lack its copies.
   return request;

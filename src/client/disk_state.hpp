@@ -1,6 +1,7 @@
 // Where one rank stands in writing checkpoints to disk. See disk_steps.hpp.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "gridcast/gridcast.hpp"
@@ -38,6 +39,9 @@ struct DiskWork {
   DiskPhase phase = DiskPhase::idle;
   storage::Stamp writing;
 
+  // Which save made the checkpoints that it has last begun to write. No file says so, since names
+  // last only as long as an attempt. See CheckpointShare::save.
+  std::map<storage::Stamp, Sequence> saves;
   std::optional<storage::Stamp> abandoned;  // Its parts are to be removed.
   bool has_unwritten_checkpoint = false;
   // It has restored or written the record's checkpoint, and no restore has been refused since.

@@ -181,6 +181,9 @@ void DiskSteps::write_parts() noexcept {
   state_.has_unwritten_checkpoint = false;
   state_.last_write = os::clock_now();
   state_.writing = polled_;
+  std::erase_if(state_.saves,
+                [&](const auto& it) { return it.first != state_.record->checkpoint; });
+  state_.saves[polled_] = store_.confirmed.save;
   begin(DiskPhase::writing, [path = settings_.folder, record = *state_.record, stamp = polled_,
                              own = store_.confirmed.own, copies = store_.confirmed.copies,
                              parts = state_.parts, disk = state_.disk,

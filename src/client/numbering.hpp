@@ -30,7 +30,6 @@ class Numbering {
   void note_era(engine::Era era) { latest_.era = era; }
   const EraNews& news() const { return latest_; }
   engine::Era restored() const { return restored_; }
-  bool is_restoring() const { return restoring_ != restored_; }
   bool needs_restore() const { return latest_.era != restored_; }
   // From here until the restore has succeeded, only its own steps bear the new era. Returns false
   // if the restore is to fail instead, like any other call. It does on a rank that holds a

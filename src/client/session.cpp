@@ -105,6 +105,8 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     checkpoints_.note_map_of_save(std::move(*damage));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
+  } else if (auto* restored = std::get_if<engine::NamesRestored>(&notice)) {
+    names_.on_restored(std::move(*restored));
   } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {
     give_up_on_leader();
   } else {
@@ -208,7 +210,8 @@ ScratchBuffer Session::share(std::size_t size, ScratchBuffer spare) {
 // A call that can only fail, and the restore after it, do not show that a rank does without what it
 // has dropped. The failure may have unwound that.
 bool Session::goes_on_by(const PendingCall& pending) const {
-  const bool only_restores = pending.part_of == Collective::restore && !pending.notes_success_in;
+  const bool only_restores = pending.part_of == Collective::restore && !pending.notes_success_in &&
+                             names_.moment().save != 0;
   return !only_restores && !numbering_.needs_restore() && !standing_.leaving;
 }
 
@@ -228,16 +231,15 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
     pending.buffers = {};  // exit() may have destroyed them, so they are not zeroed either.
   }
   const bool splits = call.collective == Collective::split;
-  const bool splits_alone = splits && names_.lapses_by_split(*pending.status->identity, call.name);
   names_.on_call(*pending.status, splits || !call.subgroup.empty());
   if (goes_on_by(pending)) names_.give_up_dropped();
-  if (call.part_of == Collective::save) names_.close_given_up();
-  if (call.confirms_checkpoint) names_.on_last_step_of_save();
   buffers_.hold(pending, call);
   call.communicator = pending.status->identity->id;
   const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;
   numbering_.number(*pending.status, call, is_restoring);
-  call.ends_era = splits_alone;
+  call.goes_back_to = pending.goes_back_to;
+  names_.date(call);
+  if (call.confirms_checkpoint) checkpoints_.draft.save = call.moment.save;
   pending.report.sequence = call.sequence;
   if (call.era == pending.status->era) pending.report.shift = pending.status->shift;
   pending.report.place = call.place;
@@ -264,9 +266,6 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
       pending.status->next > pending.report.sequence + 1 || pending.report.place;
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
-  const bool has_saved = pending.notes_success_in != nullptr && pending.outcome &&
-                         pending.outcome->error == Error::none;
-  if (has_saved && !pending.is_told) names_.on_saved();
   pending.is_told = pending.outcome != nullptr;
   return pending.outcome;
 }
@@ -491,11 +490,6 @@ bool Session::begin_restore(const CommIdentity& communicator) {
   if (!latest_era_ || !world_ || world_->identity.get() != &communicator || world_->batch)
     return false;
   return numbering_.begin_restore(latest_era_->number, !checkpoints_.sizes.empty());
-}
-
-bool Session::is_restoring() {
-  const Lock lock(mutex_);
-  return numbering_.is_restoring();
 }
 
 bool Session::finish_restore(CommStatus& world, const StateImage* state) {

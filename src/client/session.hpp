@@ -103,7 +103,6 @@ class Session : public std::enable_shared_from_this<Session> {
   bool has_stopped();
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world.
   bool begin_restore(const CommIdentity& communicator);
-  bool is_restoring();  // In a new era, a restore has begun but none has succeeded.
   // Writes the checkpoint into `state`, if there is one, and only then lets other calls through.
   // Returns false if exit() may have destroyed it.
   bool finish_restore(CommStatus& world, const StateImage* state);

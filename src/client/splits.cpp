@@ -1,9 +1,7 @@
 // The calls that make communicators, find them again by name, and let go of them.
 #include <algorithm>
-#include <map>
 #include <set>
 
-#include "base/checksum.hpp"
 #include "client/post.hpp"
 #include "engine/split_record.hpp"
 
@@ -33,33 +31,6 @@ Outcome success_without_a_call(const client::CommStatus& parent) noexcept {
       .identity = parent.identity, .collective = Collective::split, .members = parent.members}));
 }
 
-std::uint64_t digest_of(const std::vector<Rank>& roster) {
-  return base::checksum(std::as_bytes(std::span(roster)));
-}
-
-// Of all the teams that a split has made, whichever colours and keys gave them. See
-// client/names.hpp.
-std::uint64_t digest_of_teams(const PendingCall& split, SplitBy by) {
-  const client::CommIdentity& parent = *split.status->identity;
-  const auto choice_of = [&](Rank rank) -> engine::SplitChoice {
-    if (by == SplitBy::colour) return split.choices[rank + 1];
-    if (by == SplitBy::nothing) return {};
-    const Position place = parent.position(rank);
-    return {by == SplitBy::rows ? place.row : place.column};
-  };
-  std::map<int, std::vector<Rank>> teams;
-  for (Rank rank = 0; rank < parent.size; ++rank) {
-    if (const int colour = choice_of(rank).colour; colour >= 0) teams[colour].push_back(rank);
-  }
-  std::uint64_t digest = 0;
-  for (auto& [colour, team] : teams) {
-    std::ranges::stable_sort(team, {}, [&](Rank rank) { return choice_of(rank).key; });
-    for (Rank& rank : team) rank = parent.world_rank(rank);
-    digest ^= digest_of(team);
-  }
-  return digest;
-}
-
 Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
                engine::SplitChoice choice = {}, bool outlives_exit = false) {
   const auto prepare = [&](PendingCall& pending) {
@@ -85,8 +56,7 @@ Split split_by(CommHandle& handle, SplitBy by, std::string_view name,
   // The split has succeeded everywhere. A rank that threw here would be out of step, so it dies.
   const auto adopt = [&](Names& names) noexcept {
     return names.on_split(handle, engine::path_below(handle.identity().name, name),
-                          created ? Names::open(*created, handle.identity()) : nullptr,
-                          digest_of_teams(Access::pending(request), by));
+                          created ? Names::open(*created, handle.identity()) : nullptr);
   };
   return {std::move(outcome), communicator_of(handle.session->with_names(adopt))};
 }
@@ -154,8 +124,10 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
     members.push_back(static_cast<Rank>(roster.size()));
     roster.push_back(world_rank(rank));
   }
-  const auto family = engine::SplitRecord::subgroup(
-      parent.ancestors, parent.id, engine::path_below(parent.name, name), engine::RankList(roster));
+  const engine::Moment moment = handle_->session->with_names(std::mem_fn(&Names::moment));
+  const auto family = engine::SplitRecord::subgroup(parent.ancestors, parent.id,
+                                                    engine::path_below(parent.name, name),
+                                                    engine::RankList(roster), moment.restore);
   const engine::Opened opened{.id = family.child(0),
                               .ancestors = family.ancestors,
                               .path = family.path,
@@ -166,13 +138,13 @@ Split Communicator::subgroup(std::string_view name, std::span<const Rank> ranks,
   child->deadline = handle_->deadline;
   // Made here, since a refusal could not tell the node which communicator it is for.
   engine::CollectiveArgs first{
-      .name = std::string(name), .subgroup = opened.roster, .parent = parent.id};
+      .name = std::string(name), .subgroup = opened.roster, .parent = parent.id, .moment = moment};
   Request request = post(*child, {}, [&](PendingCall&) { return std::move(first); });
   Outcome outcome = wait(request);
   // A failure opens nothing, and a rank that has come back may yet reopen() one that it had before.
   if (client::failed(outcome)) return {std::move(outcome)};
   const auto adopt = [&](Names& names) {
-    return names.on_split(*handle_, opened.path, child->status, digest_of(roster));
+    return names.on_split(*handle_, opened.path, child->status);
   };
   return {std::move(outcome), communicator_of(handle_->session->with_names(adopt))};
 } catch (const std::bad_alloc&) {
@@ -191,7 +163,7 @@ void Communicator::leave() {
   session.with_names([&](Names& names) {
     if (handle_->status->batch)
       throw std::invalid_argument("a communicator cannot be closed inside its batch");
-    names.close(*handle_->status);
+    names.leave(*handle_->status);
   });
 }
 

@@ -151,6 +151,7 @@ struct PendingCall {
   std::optional<Collective> part_of;
   std::atomic<bool>* notes_success_in = nullptr;
   std::optional<JobEnd> ends_job;  // If it succeeds.
+  Sequence goes_back_to = 0;       // See engine::CollectiveArgs.
 
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;

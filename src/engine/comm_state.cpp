@@ -17,7 +17,7 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
       view_(view_on(map, start.id, start.roster)),
       next_(start.next),
       successes_(start.successes),
-      owes_closing_(start.is_newcomer) {
+      owes_closing_(start.is_newcomer || context.config.keeps_checkpoints) {
   const RankMap& rank_map = *view_.rank_map;
   for (const Rank rank : rank_map.ranks_on(view_.self)) {
     const Slot slot = rank_map.table.slot(rank_map.world_ranks[rank]);
@@ -150,7 +150,7 @@ bool CommState::advance() {
 bool CommState::may_begin() {
   const auto is_ready = [this](const Caller& caller) {
     return !caller.queue.empty() && !caller.queue.front().expired_in_queue &&
-           !caller.queue.front().call.ends_era && !caller.is_held_back() &&
+           !caller.is_held_back() &&
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
   if (!std::ranges::all_of(callers_, is_ready)) return false;
@@ -223,6 +223,7 @@ void CommState::succeed() {
     ++successes_;
     ++context_.successes;
     if (first_call().issue->ends_job) keeper_.on_end_of_job();
+    if (first_call().issue->settles_names()) keeper_.on_checkpoint(*first_call().issue);
     if (first_call().issue->confirms_checkpoint) {
       note_checkpoint(context_, map());
       const GridDamage damage{map().dead_nodes(), map().cuts()};

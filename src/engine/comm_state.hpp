@@ -45,6 +45,8 @@ class CommState {
     virtual void on_outcome(const CommState& comm, Collective collective, Error error) = 0;
     virtual void on_end_of_job() = 0;  // A call that `ends_job` has succeeded.
     virtual Register& job_register() = 0;
+    // The last step of a save or a restore has succeeded, and the ranks are about to hear that.
+    virtual void on_checkpoint(const CollectiveArgs& step) = 0;
     virtual CommState* find(CommunicatorId id) = 0;
     // A pending subgroup has ended so.
     virtual void keep_failure(CommunicatorId id, const Failure& failure) = 0;
@@ -75,6 +77,10 @@ class CommState {
   void take_up_again(Slot slot);  // Only just before end_era(), which drops the open `leave`.
   // Likewise, for a rank that has come back and has no name by which to reopen this.
   void shut_out(Slot slot);
+  bool is_given_up_by(Slot slot);
+  Sequence issued_by(Slot slot);                    // The number of the rank's next call.
+  bool has_call_from_number(Sequence first) const;  // Whether one that late is next in turn.
+  std::string path() const;
   // The register no longer lists it.
   void on_closed();
   void on_packet(fabric::Packet&& packet);
@@ -182,7 +188,6 @@ class CommState {
   // The one whose commit is the number's, if it has begun.
   const Attempt* last_attempt() const;
   bool plans_differ() const;
-  std::string path() const;
   bool is_register_ready();
   bool waits_for_a_stopped_rank() const;
   void tell_neighbours_in_tree(Opcode opcode);
@@ -228,7 +233,7 @@ class CommState {
   bool was_named_ = false;      // By a decision, as a pending subgroup.
   bool said_inviting_ = false;  // Under this map.
   bool ended_ = false;
-  bool owes_closing_;  // It came with the admission, so its ranks here may never reopen it.
+  bool owes_closing_;  // An admission or a restore may give it to ranks that never reopen it.
 };
 
 }  // namespace gridcast::engine

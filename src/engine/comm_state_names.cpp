@@ -15,6 +15,7 @@ std::optional<SplitRecord> CommState::split_record() const {
 
 SplitRecord CommState::dated(SplitRecord split_record) const {
   split_record.generation = attempt_->commit().generation();
+  split_record.last_save = first_call().issue->moment.save;
   return split_record;
 }
 
@@ -81,8 +82,22 @@ void CommState::shut_out(Slot slot) {
   give_up(slot);
 }
 
+Sequence CommState::issued_by(Slot slot) {
+  const Caller* const caller = caller_in(slot);
+  return caller != nullptr ? caller->issued : next_;
+}
+
+bool CommState::has_call_from_number(Sequence first) const {
+  return next_ >= first && std::ranges::any_of(callers_, &Caller::has_own_call);
+}
+
+bool CommState::is_given_up_by(Slot slot) {
+  const Caller* const caller = caller_in(slot);
+  return caller != nullptr && caller->has_given_up;
+}
+
 void CommState::on_closed() {
-  if (!split_record_ || !std::exchange(owes_closing_, false)) return;
+  if (!split_record_ || is_pending_subgroup() || !std::exchange(owes_closing_, false)) return;
   for (const Caller& caller : callers_) {
     if (!caller.has_given_up) context_.host.notify(caller.slot, Closing{id()});
   }
@@ -98,9 +113,11 @@ void CommState::tell_neighbours_in_tree(Opcode opcode) {
 }
 
 // A communicator begins only once all nodes list it, and ends only once this one no longer does.
+// A save or a restore ends only once they have all heard what this node's ranks had dropped.
 bool CommState::is_register_ready() {
   Register& known = keeper_.job_register();
   if (!busy()) return !known.lists(id());
+  if (first_call().issue->settles_names()) return known.has_been_heard();
   if (!announced_) {
     announced_ = known.open(is_pending_subgroup() ? dated(*split_record_) : record_of_split());
   }

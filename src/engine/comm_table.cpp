@@ -14,7 +14,7 @@ constexpr Duration kBetweenLooks = std::chrono::milliseconds(500);
 CommTable::CommTable(NodeContext& context, Register::Send send_register_news)
     : context_(context),
       register_(context.config.first_map.shape(), context.config.ranks_per_node, context.generation,
-                std::move(send_register_news)) {
+                std::move(send_register_news), context.config.keeps_checkpoints) {
   context_.router.pass_only(fabric::Label{});
   if (context_.ranks.holders().has_spares()) share_grid();
 }
@@ -61,12 +61,12 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
   CommState* comm = find(call.communicator);
   if (!comm)
     return context_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
-  if (call.ends_era) asked_era_ = context_.era + 1;
   activate(*comm);
   comm->issue(slot, std::move(call));
 }
 
 std::optional<Failure> CommTable::failure_at_once(Slot slot, const CollectiveArgs& call) {
+  if (call.era == context_.era && is_taken_back(slot, call)) return closed_by_a_restore();
   if (call.era == context_.era || comms_.empty()) return open_subgroup(slot, call);
   CommState* const comm = call.subgroup.empty() ? find(call.communicator) : nullptr;
   return comm ? comm->stale_failure(slot, call) : Failure{Error::restore_needed};
@@ -86,8 +86,9 @@ std::optional<Failure> CommTable::open_subgroup(Slot slot, const CollectiveArgs&
     return subgroups_.answer_to(id, slot).value_or(name_is_spent(roster.size()));
   if (is_new_here) {
     const Opened above = parent->opened().at(slot);
-    const auto split_record = std::make_shared<SplitRecord>(SplitRecord::subgroup(
-        above.ancestors, above.id, path_below(above.path, call.name), call.subgroup));
+    const auto split_record = std::make_shared<SplitRecord>(
+        SplitRecord::subgroup(above.ancestors, above.id, path_below(above.path, call.name),
+                              call.subgroup, call.moment.restore));
     comm = &open({id, call.subgroup, split_record}, parent->map());
     replay_for_unborn();
   }
@@ -188,28 +189,8 @@ void CommTable::keep_failure(CommunicatorId id, const Failure& failure) {
   subgroups_.note_failure(id, failure);
 }
 
-void CommTable::on_register_news(Direction from, const base::Bytes& bytes) {
-  if (frozen_since_) return;
-  const std::optional<CommunicatorId> closed = register_.on_news(from, bytes);
-  if (CommState* comm = closed ? find(*closed) : nullptr) {
-    activate(*comm);
-    comm->on_closed();
-  }
-}
-
 void CommTable::note_met(Slot slot, const Met& met) {
   if (CommState* comm = find(met.communicator)) comm->note_met(slot, met.next);
-}
-
-void CommTable::give_up(Slot slot, const GiveUp& word) {
-  CommState* comm = find(word.communicator);
-  if (!comm) return;
-  activate(*comm);
-  comm->give_up(slot);
-  if (!word.closes) return;
-  comm->on_closed();
-  // At once, so that the news goes ahead of the rank's next call.
-  frozen_since_ ? closed_while_frozen_.push_back(comm->id()) : register_.close(comm->id());
 }
 
 // It closes nothing, since the others may go on without this rank.
@@ -250,6 +231,7 @@ CommTable::Needs CommTable::advance() {
   for (std::size_t i = 0; i < active_.size(); ++i) {
     CommState* const comm = active_[i];
     context_.host.keep_in_touch();
+    has_more = close_if_deserted(*comm) || has_more;
     has_more = comm->advance() || has_more;
     decision_due = std::min(decision_due, comm->decision_due());
     busy = busy || comm->busy();
@@ -264,8 +246,7 @@ CommTable::Needs CommTable::advance() {
   }
   decision_due = std::max(decision_due, cool_down_ends_);
   needs.wake_at = std::min(needs.wake_at, decision_due);
-  needs.decision = decision_due <= context_.now || has_early_leaver_ || asks_to_end_ ||
-                   asked_era_ > context_.era;
+  needs.decision = decision_due <= context_.now || has_early_leaver_ || asks_to_end_;
   if (std::ranges::any_of(active_, &CommState::has_ended)) drop_ended();
   // One that has just finished a call may have a `leave` to begin.
   std::erase_if(active_, [&](const CommState* comm) {

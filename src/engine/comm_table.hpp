@@ -9,7 +9,8 @@
 //   Admitted  a map has admitted the node. It opens every communicator of its ranks that is listed
 //             or that a survivor holds, and tells each rank of those that have a name for it.
 //             The others it gives up for them.
-//   Closing   one of those has been closed since, so the rank closes it if it has not reopened it
+//   Closing   one of those has been closed since, so the rank closes it if it has not reopened it.
+//             With checkpoints, the ranks hear so of every communicator (comm_table_names.cpp)
 //
 // Invariants:
 //
@@ -109,6 +110,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void on_outcome(const CommState& comm, Collective collective, Error error) override;
   void on_end_of_job() override { has_ended_job_ = true; }
   Register& job_register() override { return register_; }
+  void on_checkpoint(const CollectiveArgs& step) override;
   void keep_failure(CommunicatorId id, const Failure& failure) override;
 
   bool needs_every_rank() const;
@@ -118,6 +120,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void activate(CommState& comm);
   std::optional<Failure> failure_at_once(Slot slot, const CollectiveArgs& call);
   std::optional<Failure> open_subgroup(Slot slot, const CollectiveArgs& call);
+  bool is_taken_back(Slot slot, const CollectiveArgs& call);
+  bool close_if_deserted(const CommState& comm);
+  void tell_of_closings();
   void open_pending_subgroups(const RecoveryReport& verdicts);
   bool must_decline(CommunicatorId invitation) const;
   Rank world_rank(Slot slot) const;
@@ -148,7 +153,6 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
   SubgroupLedger subgroups_;
   Register register_;
-  std::vector<CommunicatorId> closed_while_frozen_;
   // Under this map: subgroups that others wait for, and that this node does not have open.
   std::set<CommunicatorId> invitations_;
   std::set<Slot> leavers_;
@@ -165,7 +169,6 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Time cool_down_ends_;
   bool just_finished_ = false;
   bool has_held_ranks_ = false;
-  std::optional<Era> asked_era_;  // See era.hpp.
   bool has_early_leaver_ = false;
   bool has_ended_job_ = false;  // See invariant 5.
   bool asks_to_end_ = false;

@@ -61,15 +61,16 @@ void CommTable::freeze() {
   if (!frozen_since_) frozen_since_ = context_.awake;
   survey_.came = context_.now;
   for_unborn_.clear();
+  register_.freeze();
 }
 
 base::Bytes CommTable::report(const base::Bytes& below) {
   survey_.answered = context_.now;
   RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared,
                           .families = register_.families(),
+                          .name_history = register_.history(),
                           .era = context_.era,
                           .unheld_homes = static_cast<std::uint32_t>(context_.unheld_homes),
-                          .asked_era = asked_era_,
                           .has_ended_job = has_ended_job_};
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
@@ -136,10 +137,8 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   tell_of_takeovers(context_, decision, map);
   const auto& newcomers = map.holders().has_spares() ? decision.takers : decision.admitted;
   const std::size_t unheld_homes = awaited_homes(context_.config, map).size();
-  const bool was_asked_for = verdicts.asked_era > verdicts.era;
-  const bool ends_era =
-      context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
-      (!newcomers.empty() || unheld_homes > verdicts.unheld_homes || was_asked_for);
+  const bool ends_era = context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
+                        (!newcomers.empty() || unheld_homes > verdicts.unheld_homes);
   const Era era = verdicts.era + (ends_era ? 1 : 0);
   asks_to_end_ = false;
   if (verdicts.staller)
@@ -166,9 +165,8 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   context_.era = era;
   if (ends_era) end_era(map);
   frozen_since_.reset();
-  register_.move_to(map, tree_of_all_nodes(map), verdicts.families);
+  register_.move_to(map, tree_of_all_nodes(map), verdicts.families, verdicts.name_history);
   drop_ended();
-  for (const CommunicatorId id : std::exchange(closed_while_frozen_, {})) register_.close(id);
   for (const auto& comm : comms_) {
     if (!register_.lists(comm->id())) comm->on_closed();
   }
@@ -225,7 +223,6 @@ void CommTable::end_era(const Map& map) {
   }
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
-    if (comm->is_pending_subgroup()) subgroups_.forget(comm->id());
     comm->end_era(map);
   }
 }
@@ -304,14 +301,13 @@ void CommTable::evict(Error why) {
   why_out_ = why;
   asks_to_end_ = false;
   context_.era = 0;
-  asked_era_.reset();
   for (const auto& comm : comms_) comm->evict(why);
   active_.clear();
   by_id_.clear();
   comms_.clear();
   for_unborn_.clear();
   invitations_.clear();
-  closed_while_frozen_.clear();
+  register_.forget_unsent_news();
   subgroups_ = {};
   blocked_.clear();
   suspects_deadlock_ = false;

@@ -2,6 +2,7 @@
 // ranks are other processes.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
@@ -89,6 +90,16 @@ struct PeerMessage {
 };
 using Messages = std::vector<PeerMessage>;
 
+// Where a rank is among its saves and restores. Each is known by the number of its last step on the
+// world, plus 1, so that 0 stands for none. See register.hpp.
+struct Moment {
+  static constexpr Sequence kBeginning = 1;  // No save of this attempt is earlier.
+
+  Sequence save = 0;     // The last save that the rank has called for, or a restore since.
+  Sequence restore = 0;  // The last that has succeeded.
+  auto fields() { return std::tie(save, restore); }
+};
+
 class InputCopy;
 
 // One rank's call, already checked. The input and the output never overlap.
@@ -121,7 +132,9 @@ struct CollectiveArgs {
   Era era = 0;
   std::optional<Collective> part_of;  // The save, restore or finish of which this is a step.
   bool confirms_checkpoint = false;
-  bool ends_job = false;  // Once it has succeeded, every rank only leaves. See comm_table.hpp.
+  bool ends_job = false;      // Once it has succeeded, every rank only leaves. See comm_table.hpp.
+  Sequence goes_back_to = 0;  // Of a restore's last step: the save that it gives, as in a Moment.
+  Moment moment;
   // Set in a batch, whose calls and end all bear one sequence number.
   std::optional<BatchPlace> place;
   // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
@@ -130,7 +143,6 @@ struct CollectiveArgs {
   bool is_unawaited = false;    // The program will not be given its outcome.
   bool was_overlooked = false;  // Nor did it look when an earlier call of this batch failed.
   DueChange due_change;         // The node adds what it knows of.
-  bool ends_era = false;        // See era.hpp.
   std::optional<OuterBatch> outer_batch;
   // Batches up to these may have failed and made the rank skip calls on this communicator.
   std::vector<OuterBatch> upsets;
@@ -144,9 +156,11 @@ struct CollectiveArgs {
     return std::tie(communicator, sequence, collective, type, element, op, combine, signature,
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
-                    confirms_checkpoint, loan, place, is_unawaited, was_overlooked, due_change,
-                    ends_era, is_request, outer_batch, upsets, follows_barrier, ends_job);
+                    confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
+                    was_overlooked, due_change, is_request, outer_batch, upsets, follows_barrier,
+                    ends_job);
   }
+  bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
 };
 
@@ -154,7 +168,9 @@ struct CollectiveArgs {
 struct GiveUp {
   CommunicatorId communicator{};
   bool closes = false;  // It then loses its name too, for all its members.
-  auto fields() { return std::tie(communicator, closes); }
+  // If set, the next restore may give it back. So the node only notes that, and when it was.
+  std::optional<Moment> until_restore;
+  auto fields() { return std::tie(communicator, closes, until_restore); }
 };
 
 // NodeRequest::leave is answered by Left, NodeRequest::rejoin by Admitted or Refused, and
@@ -298,11 +314,19 @@ struct Finished {
   }
 };
 
-// A communicator that the rank was admitted to has been closed. It ends only once all have given it
-// up, and the rank may have no handle with which to do so.
+// A communicator of the rank's has been closed. It ends only once all have given it up, and the
+// rank may have no handle with which to do so.
 struct Closing {
   CommunicatorId communicator{};
   auto fields() { return std::tie(communicator); }
+};
+
+// It comes just before the success of a restore, and after the Closing of all that this closes. The
+// rank has its part of every other split again.
+struct NamesRestored {
+  Sequence restore = 0;                            // As in a Moment.
+  std::map<std::string, CommunicatorId> left_out;  // The paths and parents of those that gave none.
+  auto fields() { return std::tie(restore, left_out); }
 };
 
 struct NodeCounters {
@@ -369,6 +393,6 @@ struct GridDamage {
 };
 
 using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left,
-                            LeaderIsSilent, NewEra, GridDamage>;
+                            LeaderIsSilent, NewEra, GridDamage, NamesRestored>;
 
 }  // namespace gridcast::engine

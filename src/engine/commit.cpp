@@ -32,6 +32,7 @@ Commit::Commit(const Waves& waves, Listener& listener, std::span<const LocalCall
     : waves_(waves),
       listener_(listener),
       needs_register_((makes_communicators(*calls.front().issue) && waves.at_call_root()) ||
+                      calls.front().issue->settles_names() ||
                       calls.front().issue->collective == Collective::leave),
       differ_(engine::calls_differ(calls)) {}
 

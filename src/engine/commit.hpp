@@ -72,7 +72,8 @@ class Commit {
   }
 
   // The call root of a call that makes communicators is not prepared until all nodes have heard of
-  // them (see register.hpp). Nor is any node for a `leave`, while it lists the communicator.
+  // them (see register.hpp). Nor is any node for a `leave`, while it lists the communicator, or
+  // for the end of a save or a restore, while its own news is still spreading.
   bool awaits_register() const { return needs_register_ && matched_ && delivered_; }
   void on_registered() { needs_register_ = false; }
 

@@ -7,8 +7,6 @@
 //   NewEra               the node tells its ranks, before any call fails because of it
 //   CollectiveArgs::era  the era of the rank's last successful restore. The steps of a restore
 //                        bear the era in which it began.
-//   ...::ends_era        this call is never begun. Its node asks for a decision that begins the
-//                        next era, so that all ranks restore.
 //
 // Invariants, which tests/model/checkpoints.pml checks:
 //

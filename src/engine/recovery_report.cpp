@@ -252,7 +252,6 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
 void RecoveryReport::add(RecoveryReport other) {
   std::tie(era, unheld_homes) =
       std::max(std::pair(era, unheld_homes), std::pair(other.era, other.unheld_homes));
-  asked_era = std::max(asked_era, other.asked_era);
   has_ended_job = has_ended_job || other.has_ended_job;
   staller = std::max(staller, other.staller);
   early_leavers = united(early_leavers, other.early_leavers);
@@ -261,6 +260,7 @@ void RecoveryReport::add(RecoveryReport other) {
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);
   intersect(families, other.families);
+  name_history.add(other.name_history);
   spent_subgroups.merge(other.spent_subgroups);
   communicators.merge(other.communicators);
   for (auto& [id, progress] : other.communicators) {
@@ -281,7 +281,10 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
   });
   for (const auto& [id, split_record] : split_records) {
     // This verdict commits it, though its call root may have died before all nodes had heard.
-    if (maker_of(split_record, *this)) families.try_emplace(id, Family::of(split_record));
+    if (!maker_of(split_record, *this) || families.contains(id)) continue;
+    const Sequence change = change_by(split_record, families, name_history);
+    families.emplace(id, Family::of(split_record));
+    stamp_name(families, split_record, change);
   }
   settle_names(families);
   find_deadlocks(*this);
@@ -305,6 +308,13 @@ Failure name_is_spent(std::size_t size) {
   return {.error = Error::refused,
           .culprits = RankList(all),
           .reason = "this subgroup was opened before; give a new one another name"};
+}
+
+Failure closed_by_a_restore() {
+  return {.error = Error::refused,
+          .reason =
+              "a restore has closed this communicator, since the teams of its name have changed "
+              "since the checkpoint. After each restore, reopen() it, or else make it again"};
 }
 
 namespace {

@@ -146,6 +146,7 @@ struct RecoveryReport {
   // By their first child. A node that is prepared for a split reports as if it had succeeded.
   std::map<CommunicatorId, SplitRecord> split_records;
   Families families;  // See register.hpp.
+  NameHistory name_history;
   // Only a verdict has these, which are taken out of the above. See subgroup_ledger.hpp.
   std::map<CommunicatorId, SplitRecord> pending_subgroups;
   // Those to which some node was invited that will never open them again, with how each ended.
@@ -154,7 +155,6 @@ struct RecoveryReport {
   // Before the decision. A node that is joining knows neither, so all go by the verdict's.
   Era era = 0;
   std::uint32_t unheld_homes = 0;
-  std::optional<Era> asked_era;  // A call has asked for this one to begin.
   // World ranks whose leaving has met another call. Any makes this map the last (comm_table.hpp).
   RankList early_leavers;
   bool has_ended_job = false;     // A call that `ends_job` has succeeded on some node.
@@ -170,14 +170,15 @@ struct RecoveryReport {
   void conclude(bool admits_anyone, Duration survey);
 
   auto fields() {
-    return std::tie(grid_is_shared, communicators, split_records, families, pending_subgroups,
-                    spent_subgroups, era, unheld_homes, asked_era, early_leavers, has_ended_job,
-                    staller, skippers);
+    return std::tie(grid_is_shared, communicators, split_records, families, name_history,
+                    pending_subgroups, spent_subgroups, era, unheld_homes, early_leavers,
+                    has_ended_job, staller, skippers);
   }
 };
 
 // For all of a subgroup's ranks, of which it has this many.
 Failure name_is_spent(std::size_t size);
+Failure closed_by_a_restore();
 
 // A refusal, a mismatch or a missed deadline, if the verdict shows one.
 std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members);

@@ -1,89 +1,15 @@
 #include "engine/register.hpp"
 
 #include <algorithm>
-#include <set>
+#include <ranges>
+#include <utility>
 
 namespace gridcast::engine {
-namespace {
 
-bool is_vacant(const Family& family) {
-  return std::ranges::all_of(
-      family.children, [](const auto& child) { return child.second == Family::State::vacant; });
-}
+using State = Family::State;
 
-// Splits that ran at once, on different threads, may have one generation.
-bool is_later(const Family* one, const Family* other) {
-  return std::pair(one->split_record.generation, one->split_record.child(0)) >
-         std::pair(other->split_record.generation, other->split_record.child(0));
-}
-
-std::set<Rank> set_of(const RankList& list) {
-  const std::vector<Rank> ranks = list.expand();
-  return {ranks.begin(), ranks.end()};
-}
-
-void supersede(Family& family, const std::set<Rank>& ranks) {
-  if (ranks.empty()) return;
-  std::set<Rank> all = set_of(family.superseded);
-  for (const Rank rank : family.split_record.divided.expand()) {
-    if (ranks.contains(rank)) all.insert(rank);
-  }
-  family.superseded = RankList({all.begin(), all.end()});
-}
-
-}  // namespace
-
-Family Family::of(const SplitRecord& split_record) {
-  Family family{split_record};
-  // A split that gives no rank a communicator takes its name too, so it needs an entry to end.
-  for (std::size_t i = 0; i < std::max<std::size_t>(split_record.rosters.size(), 1); ++i) {
-    family.children[split_record.child(i)] = State::vacant;
-  }
-  return family;
-}
-
-void intersect(Families& families, const Families& others) {
-  std::erase_if(families, [&](const auto& entry) { return !others.contains(entry.first); });
-  for (auto& [id, family] : families) {
-    const auto& theirs = others.at(id).children;
-    std::erase_if(family.children, [&](const auto& own) { return !theirs.contains(own.first); });
-    for (auto& [child, state] : family.children) state = std::max(state, theirs.at(child));
-    if (family.superseded != others.at(id).superseded)
-      supersede(family, set_of(others.at(id).superseded));
-  }
-}
-
-void settle_names(Families& families) {
-  std::map<std::string_view, std::vector<Family*>> by_path;
-  for (auto& [id, family] : families) by_path[family.split_record.path].push_back(&family);
-  for (auto& [path, namesakes] : by_path) {
-    std::ranges::sort(namesakes, is_later);
-    std::set<Rank> taken;
-    for (std::size_t i = 1; i < namesakes.size(); ++i) {
-      taken.merge(set_of(namesakes[i - 1]->split_record.divided));
-      supersede(*namesakes[i], taken);
-    }
-  }
-  for (auto& [id, family] : families) {
-    const std::set<Rank> superseded = set_of(family.superseded);
-    const SplitRecord& split_record = family.split_record;
-    for (std::size_t i = 0; i < split_record.rosters.size() && !superseded.empty(); ++i) {
-      if (std::ranges::all_of(split_record.rosters[i].expand(),
-                              [&](Rank rank) { return superseded.contains(rank); })) {
-        family.children.erase(split_record.child(i));
-      }
-    }
-  }
-}
-
-bool has_name(const Families& families, const SplitRecord& split_record, CommunicatorId child,
-              Rank rank) {
-  const auto family = families.find(split_record.child(0));
-  return family != families.end() && family->second.children.contains(child) &&
-         !std::ranges::binary_search(family->second.superseded.expand(), rank);
-}
-
-void Register::move_to(const Map& map, const plan::Branch& tree, const Families& families) {
+void Register::move_to(const Map& map, const plan::Branch& tree, const Families& families,
+                       const NameHistory& history) {
   map_ = map;
   // Every live node is in that tree, so each route is one hop.
   tree_links_.clear();
@@ -92,9 +18,13 @@ void Register::move_to(const Map& map, const plan::Branch& tree, const Families&
   echoes_.clear();
   families_.clear();
   family_of_.clear();
+  unlisted_.clear();
+  history_ = history;
   for (const auto& [id, family] : families) {
-    if (is_vacant(enter(family))) erase(family.split_record.child(0));
+    if (enter(family).are_all(State::vacant)) erase(family.split_record.child(0));
   }
+  is_frozen_ = false;
+  for (const News& news : std::exchange(unsent_, {})) tell(news);
 }
 
 const Family& Register::enter(Family family) {
@@ -119,13 +49,14 @@ void Register::unlist(CommunicatorId id) {
   const CommunicatorId family_id = family_of_.extract(id).mapped();
   Family& family = families_.at(family_id);
   family.children.erase(id);
-  if (!is_vacant(family)) return;
-  std::set<Rank> divided;
+  unlisted_.push_back(id);
+  if (!family.are_all(State::vacant)) return;
+  const SplitRecord& split_record = family.split_record;
   for (auto& [other_id, other] : families_) {
-    if (other.split_record.path != family.split_record.path || !is_later(&family, &other)) continue;
-    if (divided.empty()) divided = set_of(family.split_record.divided);
-    supersede(other, divided);
+    if (other.split_record.path == split_record.path && is_later(&family, &other))
+      supersede(other, split_record.divided);
   }
+  if (keeps_checkpoints_) history_.note_closed(split_record.path);
   erase(family_id);
 }
 
@@ -135,46 +66,140 @@ void Register::erase(CommunicatorId family) {
 }
 
 CommunicatorId Register::open(const SplitRecord& split_record) {
-  hear(std::nullopt, Opening{split_record});
+  tell(Opening{split_record, change_by(split_record, families_, history_)});
   return split_record.child(0);
 }
 
 // No rank will ever close a family that has no members.
 void Register::on_committed(CommunicatorId family) {
-  if (lists(family) && is_vacant(families_.at(family))) close(family);
+  if (lists(family) && families_.at(family).are_all(State::vacant)) close(family);
 }
 
-std::optional<CommunicatorId> Register::on_news(Direction from, const base::Bytes& bytes) {
+void Register::close_with_siblings(CommunicatorId id) {
+  const auto siblings = families_.at(family_of_.at(id)).children;
+  for (const CommunicatorId sibling : siblings | std::views::keys) close(sibling);
+}
+
+const Family::Drop* Register::drop_of(CommunicatorId id) const {
+  const auto family = family_of_.find(id);
+  if (family == family_of_.end()) return nullptr;
+  const auto& drops = families_.at(family->second).drops;
+  const auto drop = drops.find(id);
+  const bool holds = drop != drops.end() && drop->second.moment.restore == history_.applied.restore;
+  return holds ? &drop->second : nullptr;
+}
+
+std::vector<CommunicatorId> Register::dropped_before(Sequence save) const {
+  std::vector<CommunicatorId> dropped;
+  for (const Family& family : families_ | std::views::values) {
+    for (const auto& [child, drop] : family.drops) {
+      if (drop_of(child) != nullptr && drop.moment.save < save &&
+          family.children.at(child) != State::dropped) {
+        dropped.push_back(child);
+      }
+    }
+  }
+  return dropped;
+}
+
+// Most saves change nothing here, and so cost no message. One that a recovery commits is applied at
+// once for the ranks' sake, and again to the verdict's families, unless some survivor had done so.
+void Register::on_checkpoint(const Checkpoint& checkpoint) {
+  if (checkpoint.goes_back_to == 0 && dropped_before(checkpoint.step).empty()) return;
+  if (is_frozen_) apply(checkpoint);
+  tell(checkpoint);
+}
+
+bool Register::has_been_heard() const {
+  return std::ranges::all_of(echoes_,
+                             [](const auto& echo) { return echo.second.back.has_value(); });
+}
+
+void Register::tell(const News& news) {
+  if (is_frozen_) return unsent_.push_back(news);
+  hear(std::nullopt, news);
+}
+
+void Register::on_news(Direction from, const base::Bytes& bytes) {
   const std::optional<News> news = base::decode<News>(bytes);
-  if (!news || std::ranges::count(tree_links_, from) == 0) return std::nullopt;
+  if (!news || std::ranges::count(tree_links_, from) == 0) return;
   const auto* const opening = std::get_if<Opening>(&*news);
   const int world_size = RankTable(map_, ranks_per_node_).size();
   if (opening == nullptr || opening->split_record.is_within(world_size)) hear(from, *news);
-  const auto* const ending = std::get_if<Ending>(&*news);
-  return ending != nullptr ? std::optional(ending->id) : std::nullopt;
 }
 
+bool Register::apply(const Opening& opening) {
+  enter(Family::of(opening.split_record));
+  stamp_name(families_, opening.split_record, opening.change);
+  return true;
+}
+
+bool Register::apply(const Ending& ending) {
+  if (!lists(ending.id)) return false;
+  unlist(ending.id);
+  return true;
+}
+
+bool Register::apply(const Dropping& dropping) {
+  return lists(dropping.id) && dropping.drop.moment.restore == history_.applied.restore &&
+         families_.at(family_of_.at(dropping.id)).add_drop(dropping.id, dropping.drop);
+}
+
+bool Register::apply(const Checkpoint& checkpoint) {
+  if (checkpoint.step <= history_.applied.save) return false;
+  const bool goes_back = checkpoint.goes_back_to != 0;
+  const Sequence save = goes_back ? checkpoint.goes_back_to : checkpoint.step;
+  for (const CommunicatorId id : dropped_before(save))
+    families_.at(family_of_.at(id)).children.at(id) = State::dropped;
+  history_.applied.save = checkpoint.step;
+  if (goes_back) {
+    history_.applied.restore = checkpoint.step;
+    names_taken_back_.clear();
+    for (const Family& family : families_ | std::views::values) {
+      if (family.changed_at >= save) names_taken_back_.insert(family.split_record.path);
+    }
+  }
+  std::vector<CommunicatorId> closing;
+  for (const Family& family : families_ | std::views::values) {
+    if (family.are_all(State::dropped) ||
+        (goes_back && names_taken_back_.contains(family.split_record.path))) {
+      std::ranges::copy(family.children | std::views::keys, std::back_inserter(closing));
+    }
+  }
+  for (const CommunicatorId id : closing) apply(Ending{id});
+  return true;
+}
+
+bool Register::apply(const Noted& noted) {
+  count_answer(noted.subject);
+  return false;
+}
+
+// Several nodes may begin to spread one drop. Each then waits only for those that it reached first.
 void Register::hear(std::optional<Direction> from, const News& news) {
-  if (const auto* const noted = std::get_if<Noted>(&news)) return count_answer(noted->family);
-  const auto* const ending = std::get_if<Ending>(&news);
-  if (ending != nullptr && !lists(ending->id)) return;
+  std::optional<Subject> subject;
+  if (const auto* const opening = std::get_if<Opening>(&news))
+    subject = {opening->split_record.child(0), 0};
+  if (const auto* const dropping = std::get_if<Dropping>(&news))
+    subject = {dropping->id, dropping->drop.moment.save + 1};
+  if (!std::visit([this](const auto& it) { return apply(it); }, news)) {
+    if (subject && from) send_(*from, base::encode(News(Noted{*subject})));
+    return;
+  }
   const base::Bytes bytes = base::encode(news);
   for (const Direction link : tree_links_) {
     if (link != from) send_(link, bytes);
   }
-  if (ending != nullptr) return unlist(ending->id);
-  const SplitRecord& split_record = std::get<Opening>(news).split_record;
-  const CommunicatorId family = split_record.child(0);
-  enter(Family::of(split_record));
-  echoes_[family] = {from, tree_links_.size() + (from ? 0 : 1)};
-  count_answer(family);  // This node's own.
+  if (!subject) return;
+  echoes_[*subject] = {from, tree_links_.size() + (from ? 0 : 1)};
+  count_answer(*subject);  // This node's own.
 }
 
-void Register::count_answer(CommunicatorId family) {
-  const auto echo = echoes_.find(family);
+void Register::count_answer(const Subject& subject) {
+  const auto echo = echoes_.find(subject);
   if (echo == echoes_.end() || --echo->second.awaited > 0) return;
   if (const std::optional<Direction> back = echo->second.back) {
-    send_(*back, base::encode(News(Noted{family})));
+    send_(*back, base::encode(News(Noted{subject})));
   }
   echoes_.erase(echo);
 }

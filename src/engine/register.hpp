@@ -5,120 +5,150 @@
 // divided: also for one that was absent, or got no communicator. It does so rank by rank, since
 // every row may have a "world/rows/halo" of its own.
 //
+// With checkpoints, a split that gives some rank another team than the name last gave it, or that
+// uses a closed name again, *stamps* the name with the last save that had been called for. A
+// restore closes every name whose stamp is the save that it gives, or a later one. A handle's end
+// is only noted, as a *drop*, which a restore takes back. A save closes a split once each of its
+// communicators has been dropped, so a restore gives all of a split's ranks their parts, or none.
+//
 // News spreads along a tree of all live nodes, and only between recoveries:
 //
-//   Opening  from the call root of a split or a subgroup, to all
-//   Noted    back, once all beyond a link have it. Only then is that call root prepared.
-//   Ending   from any node where a rank closes a communicator, to all. Each passes it on once.
+//   Opening     from the call root of a split or a subgroup, to all
+//   Dropping    from any node where a rank drops a communicator, to all. Each passes it on once.
+//   Noted       back, once all beyond a link have either. Only then is that call root prepared, or
+//               that node for a save or a restore.
+//   Ending      from any node where a rank closes a communicator, to all, likewise once
+//   Checkpoint  from any node where a save or a restore succeeds, likewise
 //
 // Invariants:
 //
-// 1. Before any rank has a new communicator, all live nodes list it.
+// 1. Before any rank has a new communicator, all live nodes list it, and have its name's stamp.
 // 2. A node unlists a family only after its split has committed, and first notes in the older
 //    families of that name which ranks it took it from. So a name never goes back to an older one.
-// 3. A recovery keeps what *all* survivors list, and every such note. It drops the splits that it
-//    aborts, adds those that it commits, and gives all nodes the result. So the families of a
-//    verdict have all committed, and what is closed needs no record.
+// 3. A recovery keeps what *all* survivors list, and every note, drop and stamp. It drops the
+// splits
+//    that it aborts, adds those that it commits, and gives all nodes the result. So the families of
+//    a verdict have all committed.
 // 4. Only splits and closing change the list. A handle's end, a death and a return do not.
 // 5. While a communicator is listed, the node of each live member holds it (see comm_table.hpp).
+// 6. Every node applies a save or a restore after all that the ranks did before it, and before all
+//    that they do once it has succeeded. So all close the same names.
+//
+// tests/model/names.pml checks what programs then find.
 #pragma once
 
 #include <functional>
+#include <set>
 
-#include "engine/split_record.hpp"
+#include "engine/families.hpp"
 #include "plan/commit_trees.hpp"
 
 namespace gridcast::engine {
 
-// The communicators of one split that have not been closed.
-struct Family {
-  // Two survivors' entries merge to the higher.
-  enum class State : std::uint8_t {
-    vacant,  // It only keeps places for absent ranks, and does so while a sibling is open.
-    open,
-  };
-
-  // With all its communicators vacant.
-  static Family of(const SplitRecord& split_record);
-
-  SplitRecord split_record;
-  std::map<CommunicatorId, State> children;
-  RankList superseded;  // The world ranks for which a later split has taken the name, ascending.
-
-  auto fields() { return std::tie(split_record, children, superseded); }
-};
-
-using Families = std::map<CommunicatorId, Family>;  // By their first child.
-
-// Leaves what both have.
-void intersect(Families& families, const Families& others);
-// For families that have all committed: each takes its name from the older ones. A communicator
-// that is left with a name for none of its ranks is unlisted.
-void settle_names(Families& families);
-// Of those that are settled: whether a communicator of this split has its name for a world rank.
-bool has_name(const Families& families, const SplitRecord& split_record, CommunicatorId child,
-              Rank rank);
-
 class Register {
  public:
   using Send = std::function<void(Direction, base::Bytes)>;
+  // The last step of a save, of a restore or of start_over(). Both numbers are as in a Moment.
+  struct Checkpoint {
+    Sequence step = 0;
+    Sequence goes_back_to = 0;  // 0 for a save.
+    auto fields() { return std::tie(step, goes_back_to); }
+  };
 
   // It keeps `generation` above that of every family that it has entered.
-  Register(const Shape& shape, Slot ranks_per_node, std::uint32_t& generation, Send send)
+  Register(const Shape& shape, Slot ranks_per_node, std::uint32_t& generation, Send send,
+           bool keeps_checkpoints = false)
       : map_(shape),
         ranks_per_node_(ranks_per_node),
+        keeps_checkpoints_(keeps_checkpoints),
         generation_(generation),
         send_(std::move(send)) {}
 
+  // From here until move_to(), this node's own news waits.
+  void freeze() { is_frozen_ = true; }
+  void forget_unsent_news() { unsent_.clear(); }
   // `tree` is this node's place in the world's call tree.
-  void move_to(const Map& map, const plan::Branch& tree, const Families& families);
-  // Returns the communicator that the news has closed, if any.
-  std::optional<CommunicatorId> on_news(Direction from, const base::Bytes& bytes);
+  void move_to(const Map& map, const plan::Branch& tree, const Families& families,
+               const NameHistory& history);
+  void on_news(Direction from, const base::Bytes& bytes);
 
   // For a call root. The first returns the family, which the others take.
   CommunicatorId open(const SplitRecord& split_record);
-  bool is_known_to_all(CommunicatorId family) const { return !echoes_.contains(family); }
+  bool is_known_to_all(CommunicatorId family) const { return !echoes_.contains({family, 0}); }
   void on_committed(CommunicatorId family);
-  // Tells all nodes, unless that has been done.
-  void close(CommunicatorId id) { hear(std::nullopt, Ending{id}); }
+
+  // Each of these tells all nodes, unless that has been done.
+  void close(CommunicatorId id) { tell(Ending{id}); }
+  void close_with_siblings(CommunicatorId id);  // It must be listed.
+  void note_drop(CommunicatorId id, const Family::Drop& drop) { tell(Dropping{id, drop}); }
+  void on_checkpoint(const Checkpoint& checkpoint);
+  bool has_been_heard() const;  // All nodes have every opening and drop that began here.
 
   const Families& families() const { return families_; }
+  const NameHistory& history() const { return history_; }
   bool lists(CommunicatorId id) const { return family_of_.contains(id); }
+  const Family::Drop* drop_of(CommunicatorId id) const;  // Since the last restore, or null.
+  // The paths that the last restore has closed for their stamps.
+  const std::set<std::string>& names_taken_back() const { return names_taken_back_; }
+  // The communicators that have been closed since this was last asked.
+  std::vector<CommunicatorId> take_unlisted() { return std::exchange(unlisted_, {}); }
 
  private:
+  using Subject = std::pair<CommunicatorId, Sequence>;  // Tells one piece of news from another.
+
   struct Opening {
     SplitRecord split_record;
-    auto fields() { return std::tie(split_record); }
+    Sequence change = 0;  // See change_by().
+    auto fields() { return std::tie(split_record, change); }
   };
   struct Noted {
-    CommunicatorId family{};
-    auto fields() { return std::tie(family); }
+    Subject subject;
+    auto fields() { return std::tie(subject); }
   };
   struct Ending {
     CommunicatorId id{};
     auto fields() { return std::tie(id); }
   };
-  using News = std::variant<Opening, Noted, Ending>;
+  struct Dropping {
+    CommunicatorId id{};
+    Family::Drop drop;
+    auto fields() { return std::tie(id, drop); }
+  };
+  using News = std::variant<Opening, Noted, Ending, Dropping, Checkpoint>;
 
   struct Echo {
     std::optional<Direction> back;  // None where the news began.
     std::size_t awaited = 0;
   };
 
+  void tell(const News& news);
   void hear(std::optional<Direction> from, const News& news);
-  void count_answer(CommunicatorId family);
+  // Each returns whether the news must be passed on.
+  bool apply(const Opening& opening);
+  bool apply(const Noted& noted);
+  bool apply(const Ending& ending);
+  bool apply(const Dropping& dropping);
+  bool apply(const Checkpoint& checkpoint);
+  void count_answer(const Subject& subject);
+  std::vector<CommunicatorId> dropped_before(Sequence save) const;  // And not yet for good.
   const Family& enter(Family family);
   void unlist(CommunicatorId id);
   void erase(CommunicatorId family);
 
   Map map_;
   Slot ranks_per_node_;
+  bool keeps_checkpoints_;
+  bool is_frozen_ = false;
   std::uint32_t& generation_;
   Send send_;
   std::vector<Direction> tree_links_;
   Families families_;
+  NameHistory history_;
   std::map<CommunicatorId, CommunicatorId> family_of_;
-  std::map<CommunicatorId, Echo> echoes_;  // By family.
+  std::map<Subject, Echo> echoes_;
+  std::vector<News> unsent_;
+  std::vector<CommunicatorId> unlisted_;
+  std::set<std::string> names_taken_back_;
 };
 
 }  // namespace gridcast::engine

@@ -49,10 +49,11 @@ std::string path_below(std::string_view parent, std::string_view name) {
 }
 
 SplitRecord SplitRecord::subgroup(std::vector<CommunicatorId> parents_ancestors,
-                                  CommunicatorId parent, std::string path, const RankList& roster) {
+                                  CommunicatorId parent, std::string path, const RankList& roster,
+                                  Sequence last_restore) {
   const std::vector<Rank> ranks = roster.expand();
   const std::uint64_t hash = base::checksum_of_numbers(
-      base::checksum(path), base::checksum(std::as_bytes(std::span(ranks))));
+      base::checksum(path), base::checksum(std::as_bytes(std::span(ranks))), last_restore);
   parents_ancestors.push_back(parent);
   return {std::move(parents_ancestors), kSubgroupMark | hash, std::move(path), roster, {roster}};
 }

@@ -6,9 +6,10 @@
 namespace gridcast::engine {
 
 struct SplitRecord {
-  // A communicator that its own members opened.
+  // A communicator that its own members opened. Its id differs after each restore, so that a step
+  // that is done again can open it again.
   static SplitRecord subgroup(std::vector<CommunicatorId> parents_ancestors, CommunicatorId parent,
-                              std::string path, const RankList& roster);
+                              std::string path, const RankList& roster, Sequence last_restore);
   bool is_subgroup() const;
 
   std::vector<CommunicatorId> ancestors;  // From the world down to the parent.
@@ -19,11 +20,14 @@ struct SplitRecord {
   // A logical clock: of two communicators that a rank is in, the one that it opened later has the
   // higher.
   std::uint32_t generation = 0;
+  Sequence last_save = 0;  // That had been called for. See Moment.
 
   bool is_within(int world_size) const;  // Ask of one from the wire.
   CommunicatorId parent() const { return ancestors.back(); }
   CommunicatorId child(std::size_t roster) const;
-  auto fields() { return std::tie(ancestors, sequence, path, divided, rosters, generation); }
+  auto fields() {
+    return std::tie(ancestors, sequence, path, divided, rosters, generation, last_save);
+  }
 };
 
 constexpr std::string_view kWorldPath = "world";

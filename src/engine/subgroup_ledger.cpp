@@ -12,10 +12,6 @@ bool SubgroupLedger::note_call(CommunicatorId id, Slot slot) {
   return true;
 }
 
-void SubgroupLedger::forget(CommunicatorId id) {
-  for (auto& [slot, called] : called_) std::erase(called, id);
-}
-
 std::optional<Failure> SubgroupLedger::failure_of(CommunicatorId id) const {
   const auto kept = failures_.find(id);
   return kept == failures_.end() ? std::nullopt : std::optional(kept->second);

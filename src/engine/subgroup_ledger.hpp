@@ -20,10 +20,10 @@
 //    rank, its node asks for a decision. This fails those that wait, rank by rank, for a circle.
 //    The word of step 1 may never reach that node. So a blocked rank's node also asks for a
 //    decision if none has named the rank's own subgroup, and step 3 then tells all its members.
-// 7. Its id comes of its parent, name and ranks, and its splits' ids of that and their numbers. So
-// it
-//    must not open again while any descendant is open, even if all its members have restarted.
-//    Each descendant's record names it, and a node that is admitted counts those names as spent.
+// 7. Its id comes of its parent, name, ranks and the last restore, and its splits' ids of that and
+//    their numbers. So it must not open again while any descendant is open, even if all its members
+//    have restarted. Each descendant's record names it, and a node that is admitted counts those
+//    names as spent.
 #pragma once
 
 #include <set>
@@ -43,8 +43,6 @@ class SubgroupLedger {
   }
   // It or a descendant was open at the admission, so it was opened before these ranks were there.
   void note_admission(CommunicatorId id) { admitted_to_.insert(id); }
-  // It was pending when an era ended, so every node forgets it, and it may be called for again.
-  void forget(CommunicatorId id);
 
   std::optional<Failure> failure_of(CommunicatorId id) const;
   std::optional<Failure> answer_to(CommunicatorId id, Slot slot) const;

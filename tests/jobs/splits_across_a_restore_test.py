@@ -2,7 +2,7 @@
 import re
 import sys
 
-from harness import SOURCE, CannotRun, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, JobTest, main, unsanitized
 
 
 # journal/bugs/some-later-splits-outlast-a-restore.md
@@ -41,15 +41,9 @@ class SplitsAcrossARestore(JobTest):
         self.assertEqual(self.totals("idles_in_the_second", 3), calm)
 
     # journal/bugs/later-split-of-a-parent-that-died-whole.md
-    @known_issue(
-        "wrong result",
-        trigger="A name is split anew into other teams after a save. All ranks of its parent then die at once.",
-        effect="`reopen()` gives the later split, so the job ends with other bits.",
-        way_round="Split again after every restore, with no `reopen()`.")
     def test_go_back_if_the_whole_parent_has_died(self) -> None:
         totals = self.totals("within_one_node", 3)
-        if len(totals) != 8:
-            raise CannotRun(f"only these ranks ended: {totals}")
+        self.assertEqual(len(totals), 8, totals)
         self.assertEqual(totals["0"], str(2 * 11 + 2 * 1))
 
 

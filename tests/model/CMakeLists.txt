@@ -22,6 +22,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model checkpoints 2)
   add_test(NAME model.KeepsTheCheckpointThroughAMoveAndADeath
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model moves 1)
+  add_test(NAME model.ARestoreGivesEachStepItsOwnTeams
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model names 1)
   add_test(NAME model.ReplacesNoFinishedRankThroughSixDeaths
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model leaving 6)
   add_test(NAME model.EachPlaceEndsWithOneHostThroughCutsAndReboots

@@ -21,7 +21,8 @@
 #define wanted(r) (mate(r) + 1)
 #define is_with(r, first) (!by_subgroups || r == first || r == mate(first))
 #define begins_phase (step == 0 || pairing[step] != pairing[step - 1])
-#define never_regroups (pairing[STEPS - 1] == 1)
+// To open a subgroup again that was discarded is to use a closed name, which counts as a change.
+#define is_steady (pairing[STEPS - 1] == 1 && !lets_go && !(discards && by_subgroups))
 
 // The program.
 byte pairing[STEPS + 1];
@@ -128,8 +129,7 @@ inline go_back_to(checkpoint, its_step) {
     fi;
     dropped_at[r] = 0;
     has_given_up[r] = false;
-    assert(handle[r] != REFUSED || !never_regroups);
-    assert(handle[r] == NONE || team[r] != NONE || !never_regroups || lets_go);
+    assert(handle[r] == NONE || team[r] != NONE || !is_steady);
     if
     :: !keeps || handle[r] == REFUSED -> handle[r] = NONE
     :: else

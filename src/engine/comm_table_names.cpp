@@ -1,0 +1,73 @@
+// The part of CommTable that lies between the ranks' names and the register (register.hpp).
+#include "engine/comm_table.hpp"
+
+namespace gridcast::engine {
+
+void CommTable::on_register_news(Direction from, const base::Bytes& bytes) {
+  if (frozen_since_) return;
+  register_.on_news(from, bytes);
+  tell_of_closings();
+}
+
+void CommTable::tell_of_closings() {
+  for (const CommunicatorId id : register_.take_unlisted()) {
+    CommState* const comm = find(id);
+    if (comm == nullptr) continue;
+    activate(*comm);
+    comm->on_closed();
+  }
+}
+
+// The register hears at once, so that its news goes ahead of the rank's next call.
+void CommTable::give_up(Slot slot, const GiveUp& word) {
+  CommState* comm = find(word.communicator);
+  if (!comm) return;
+  if (word.until_restore)
+    return register_.note_drop(comm->id(), {*word.until_restore, comm->issued_by(slot)});
+  activate(*comm);
+  comm->give_up(slot);
+  if (!word.closes) return;
+  comm->on_closed();
+  register_.close(comm->id());
+  tell_of_closings();
+}
+
+// A call would wait for ever for a member that has dropped its part until the next restore. That
+// member gives it up for good once it is closed, and the call then fails with `mismatch`.
+bool CommTable::close_if_deserted(const CommState& comm) {
+  if (comm.id() == CommunicatorId::world || !context_.config.keeps_checkpoints) return false;
+  const Family::Drop* const drop = register_.drop_of(comm.id());
+  if (drop == nullptr || !comm.has_call_from_number(drop->next)) return false;
+  register_.close_with_siblings(comm.id());
+  tell_of_closings();
+  return true;
+}
+
+void CommTable::on_checkpoint(const CollectiveArgs& step) {
+  register_.on_checkpoint({step.moment.save, step.goes_back_to});
+  tell_of_closings();
+  if (step.goes_back_to == 0) return;
+  const Slot slots = context_.config.ranks_per_node;
+  for (const auto& comm : comms_) {
+    if (!register_.names_taken_back().contains(comm->path())) continue;
+    activate(*comm);
+    for (Slot slot = 0; slot < slots; ++slot) comm->give_up(slot);
+  }
+  Families standing = register_.families();
+  settle_names(standing);
+  for (Slot slot = 0; slot < slots; ++slot) {
+    context_.host.notify(
+        slot, NamesRestored{step.moment.save, splits_without(standing, world_rank(slot))});
+  }
+}
+
+// A rank makes no call on what it has given up itself.
+bool CommTable::is_taken_back(Slot slot, const CollectiveArgs& call) {
+  const CommunicatorId id = call.subgroup.empty() ? call.communicator : call.parent;
+  if (id == CommunicatorId::world || comms_.empty() || !context_.config.keeps_checkpoints)
+    return false;
+  CommState* const comm = find(id);
+  return comm == nullptr || comm->is_given_up_by(slot);
+}
+
+}  // namespace gridcast::engine

@@ -1,0 +1,44 @@
+"""Whichever checkpoint a restore gives, the steps after it run with the teams that they first had."""
+
+from harness import JobTest, main
+
+MEMORY = ["--checkpoints", "memory"]
+# Only the first save and a flush reach the disk.
+LAGGING_DISK = ["--checkpoints", "disk", "--checkpoint-folder", "saved", "--disk-interval", "1000s"]
+RANK_0_AND_ITS_PARTNER = [0, 5]
+
+
+# journal/decisions/a-restore-closes-changed-names.md
+class RanksThatPairUpAnew(JobTest):
+    def outlive(self, victims: list[int], settings: list[str], how: str, saves: str, flush: int = 0) -> str:
+        job = self.launch("--grid", "2x5", "--spares", "column", *settings, "--",
+                          self.program("pairs_up_anew"), how, saves, flush, *victims)
+        self.assertEqual(job.exit_code(), 0, job.output())
+        output: str = job.output()
+        return output
+
+    def test_split_again_after_a_restore_from_a_disk_that_lags(self) -> None:
+        self.assertIn("restored step 2", self.outlive(RANK_0_AND_ITS_PARTNER, LAGGING_DISK, "split", "23456", 2))
+
+    def test_make_subgroups_again_after_a_restore_from_a_disk_that_lags(self) -> None:
+        self.assertIn("restored step 2", self.outlive(RANK_0_AND_ITS_PARTNER, LAGGING_DISK, "subgroup", "23456", 2))
+
+    def test_reopen_the_teams_that_the_checkpoint_on_disk_had(self) -> None:
+        output = self.outlive(RANK_0_AND_ITS_PARTNER, LAGGING_DISK, "split", "23456", 4)
+        self.assertRegex(output, r"(?s)restored step 4.*reopened")
+
+    def test_split_again_after_starting_over(self) -> None:
+        self.assertIn("starts over", self.outlive(RANK_0_AND_ITS_PARTNER, MEMORY, "split", "23456"))
+
+    def test_make_subgroups_again_that_are_newer_than_the_checkpoint(self) -> None:
+        self.assertIn("restored step 2", self.outlive([0], MEMORY, "subgroup", "2"))
+
+    def test_reopen_the_subgroups_of_steps_that_are_done_again(self) -> None:
+        self.assertIn("restored step 2", self.outlive([0], MEMORY, "named", "2"))
+
+    def test_make_the_subgroups_of_steps_that_are_done_again(self) -> None:
+        self.assertIn("restored step 2", self.outlive([0], MEMORY, "remade", "2"))
+
+
+if __name__ == "__main__":
+    main()
