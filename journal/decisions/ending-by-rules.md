@@ -46,3 +46,6 @@ The launcher of a stop is told before any thread can hear `stopped`, since that 
 
 `engine.Finish.*` kills a node at each event of a job's end. `tests/jobs/finishing_test.py` does so on real processes. The simulator's checkpoint schedules used to spare
 the last two timesteps, and now strike to the very end.
+
+Of about 480 further schedules, one failed: seed 254 with stand-ins. A spare was paused for 9 s just as it was given two ranks. It woke after the job had finished, emptied their results as every process of the test did, and only then got `evicted`.
+No library can keep such a process from its files, so that is a limit in the manual, and the test's paused processes no longer empty theirs.

@@ -314,7 +314,9 @@ class Trial {
     Model model(world.rank());
     Parts parts;
     for (;;) {
-      witness_.results.erase(world.rank());  // As a program does that empties its file.
+      // As a program does that empties its file. One that wakes from a pause may have been given
+      // its rank long ago, and nothing can keep it from its files.
+      if (!struck_.contains(process.id().node)) witness_.results.erase(world.rank());
       const Outcome outcome = compute(process, world, parts, model);
       if (outcome) break;
       if (needs_rejoin(outcome.error())) {
