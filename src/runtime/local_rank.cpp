@@ -13,6 +13,7 @@
 #include "os/forks.hpp"
 #include "os/library_thread.hpp"
 #include "os/poller.hpp"
+#include "os/touched_buffers.hpp"
 #include "runtime/leader_line.hpp"
 #include "runtime/meetings.hpp"
 #include "runtime/node_client.hpp"
@@ -363,6 +364,7 @@ class LocalRank final : public NodeClient {
 
 std::unique_ptr<NodeClient> attach_to_node(bootstrap::JobConfig job, Inbox& inbox) {
   LeaderLine leader = call_leader(job);
+  os::report_protected_buffers("gridcast: " + job.settings.who() + " ends, because ");
   return std::make_unique<LocalRank>(std::move(job.settings), std::move(leader), inbox);
 }
 

@@ -5,6 +5,7 @@
 #include "base/working_set.hpp"
 #include "engine/local_view.hpp"
 #include "os/library_thread.hpp"
+#include "os/touched_buffers.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -137,6 +138,7 @@ bool Meetings::meet(const client::Meeting& meeting) noexcept {
   }
   const std::uint64_t fingerprint = engine::fingerprint(call);
   own.fingerprint = fingerprint;
+  const os::TouchedBuffers touched(meeting.input, meeting.output);
   fabric::copy_bytes(meeting.input, own.bytes());
   decide(own, arrived, arrived);
   if (!all_arrive(side, arrived, spinner_)) {

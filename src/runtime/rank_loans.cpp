@@ -6,6 +6,7 @@
 #include "engine/roles.hpp"
 #include "os/blocked_signals.hpp"
 #include "os/library_thread.hpp"
+#include "os/touched_buffers.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -44,6 +45,8 @@ client::ScratchBuffer RankLoans::share(std::size_t size, client::ScratchBuffer s
 void RankLoans::open(engine::CollectiveArgs& call, client::Loan loan) {
   Open& open = calls_.emplace(std::pair(call.communicator, call.sequence), Open{})->second;
   open.if_taken_back = {call.communicator, call.sequence, Error::evicted};
+  open.input = loan.input;
+  open.output = loan.output;
   if (loan.input.empty() && loan.output.empty()) {
     call.input = call.output = 0;
   } else if (loan.shared) {
@@ -61,6 +64,7 @@ void RankLoans::open(engine::CollectiveArgs& call, client::Loan loan) {
 }
 
 void RankLoans::copy_in(engine::CollectiveArgs& call, const client::Loan& loan, Open& open) {
+  const os::TouchedBuffers touched(loan.input, loan.output);
   if (call.input_copy != nullptr) call.input_copy->before_access(call.input, loan.input.size());
   const std::size_t input_room = (loan.input.size() + kApart - 1) / kApart * kApart;
   const std::shared_ptr<SharedBlock> block = heap_.allocate(input_room + loan.output.size());
@@ -71,7 +75,6 @@ void RankLoans::copy_in(engine::CollectiveArgs& call, const client::Loan& loan, 
   call.output = block->offset + (result.empty() ? 0 : input_room);
   open.room = block;
   open.result = result;
-  open.output = loan.output.data();
 }
 
 // A call that begins afresh gets a new stage.
@@ -90,7 +93,10 @@ void RankLoans::close(const engine::Finished& finished) {
   const auto found = calls_.lower_bound(number);
   if (found == calls_.end() || found->first != number) return;
   const Open& open = found->second;
-  if (finished.error == Error::none) fabric::copy_bytes(open.result, open.output);
+  if (finished.error == Error::none) {
+    const os::TouchedBuffers touched(open.input, open.output);
+    fabric::copy_bytes(open.result, open.output.data());
+  }
   loans_.erase(open.loan);
   stages_.erase(open.loan);
   calls_.erase(found);
@@ -113,6 +119,8 @@ bool RankLoans::make_moves() {
     seat_.at_work_on = stage.id;
     const bool is_open = stage.sheet->id == stage.id;
     if (is_open && stage.mover.has_work()) {
+      const Open& open = *loans_.at(next->first);
+      const os::TouchedBuffers touched(open.input, open.output);
       const os::StandardArithmetic arithmetic;
       stage.mover.work();
       has_worked = true;

@@ -41,9 +41,10 @@ class RankLoans {
     engine::Finished if_taken_back;
     std::uint64_t loan = 0;
     Mover::Call moves;
+    std::span<const std::byte> input;  // The program's own, as is the output.
+    std::span<std::byte> output;
     std::shared_ptr<const void> room;  // In the heap. The node may use it until it has finished.
-    std::span<const std::byte> result;
-    std::byte* output = nullptr;  // Where a success copies that.
+    std::span<const std::byte> result;  // A success copies it to the output.
   };
   struct Stage {
     StageId id = 0;

@@ -36,7 +36,7 @@ class LocalRankMemory(JobTest):
         output = self.assertEnds(self.launch(*PAIRS, "--", self.program("local_rank_memory"), "tracer"))
         self.assertNotIn("WRONG", output)
 
-    def check_protection(self, mode):
+    def check_protection(self, mode: str, reason: str) -> None:
         # Short buffers are copied whole, and long ones pass through a window.
         for size in os.sysconf("SC_PAGESIZE"), 64 << 10:
             (self.folder / "go").unlink(missing_ok=True)
@@ -49,27 +49,17 @@ class LocalRankMemory(JobTest):
             self.assertTrue(job.all_say(range(2, 8), "ended"), job.output())
             self.assertNotIn("WRONG", job.output())
             self.assertEnds(job[1], -signal.SIGSEGV)
-        return job[1].output()
-
-    # journal/bugs/protected-buffer-gets-no-message.md
-    @known_issue(
-        "wrong report",
-        trigger="A rank that does not lead its node passes an unreadable input, or a read-only output.",
-        effect="It dies of SIGSEGV, with no message that names the buffer. No result is wrong.",
-        way_round="Find the call with a debugger.")
-    def test_that_is_protected_is_named_as_its_rank_dies(self) -> None:
-        try:
-            said = [self.check_protection(mode) for mode in ("no-reading", "no-writing")]
-        except AssertionError as failure:
-            raise CannotRun from failure
-        for output in said:
-            self.assertIn("cannot be", output)
+            self.assertRegex(job[1].output(), f"rank 1 .*ends, because {reason}")
 
     def test_is_not_read_where_the_program_may_not(self):
-        self.check_protection("no-reading")
+        self.check_protection("no-reading", "its input cannot be read")
 
     def test_is_not_written_where_the_program_may_not(self):
-        self.check_protection("no-writing")
+        self.check_protection("no-writing", "its output cannot be written")
+
+    def test_that_is_protected_is_left_to_the_programs_own_handler(self) -> None:
+        job = self.launch(*PAIRS, "--", self.program("local_rank_memory"), "mends-faults")
+        self.assertNotIn("cannot be", self.assertEnds(job))
 
 
 class LostPartner(JobTest):

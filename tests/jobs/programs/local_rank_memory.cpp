@@ -6,6 +6,7 @@
 //   main-ends                        The main thread ends, and another makes a sum.
 //   tracer                           Says whether the library chooses who may trace the process.
 //   no-reading, no-writing BYTES     Rank 1 sums a buffer of which so many bytes are protected so.
+//   mends-faults                     All sum into a read-only page, which their own handler opens.
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -99,6 +100,18 @@ int sum_protected(bool protects_input, std::size_t page) {
   return 0;
 }
 
+int sum_and_mend_the_fault() {
+  static const std::span<long> output = field_at_fixed_address();
+  std::signal(SIGSEGV, [](int /*number*/) {
+    ::mprotect(output.data(), output.size_bytes(), PROT_READ | PROT_WRITE);
+  });
+  gridcast::Communicator world = gridcast::join();
+  ::mprotect(output.data(), output.size_bytes(), PROT_READ);
+  const std::vector<long> input(output.size(), 1);
+  const bool summed = static_cast<bool>(world.allreduce(input, output, gridcast::Op::sum));
+  return summed && std::ranges::count(output, world.size()) == std::ssize(output) ? 0 : 1;
+}
+
 [[noreturn]] void sum_after_main_ends() {
   std::thread([world = gridcast::join()]() mutable {
     while (state_of(std::to_string(::getpid())) != 'Z') std::this_thread::sleep_for(1ms);
@@ -123,6 +136,7 @@ int main(int /*argc*/, char** argv) {
   if (mode == "successor") return be_successor(argv[2]);
   if (mode == "main-ends") sum_after_main_ends();
   if (mode.starts_with("no-")) return sum_protected(mode == "no-reading", std::stoul(argv[2]));
+  if (mode == "mends-faults") return sum_and_mend_the_fault();
   if (mode == "tracer") return gridcast::join().barrier() ? 0 : 1;
   return exec_in_broadcast(mode == "exec-as-root" ? 1 : 2);
 }
