@@ -6,6 +6,8 @@
 #include <random>
 #include <set>
 
+#include "played_faults.hpp"
+
 namespace gridcast {
 namespace {
 
@@ -29,6 +31,19 @@ int most_copies(const std::vector<Rank>& partners) {
   return std::ranges::max(copies);
 }
 
+played::Job job_of(const RankTable& ranks, const Placement& machines) {
+  played::Job job{Map(ranks.shape()), machines};
+  job.map.set_holders(ranks.holders());
+  return job;
+}
+
+// On a mesh, one loss can take most ranks. The rest must then keep all their copies.
+bool needs_two_copies(const RankTable& ranks, const Placement& machines) {
+  if (ranks.shape().wrap) return false;
+  const played::Job job = job_of(ranks, machines);
+  return !played::one_copy_each_is_safe(job.holders(), job.in_any_order());
+}
+
 TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHaveMoved) {
   std::mt19937 random(1);
   for (const Shape shape : {Shape{4, 5}, {5, 6, false}, {8, 9}, {7, 7, false}, {64, 65}}) {
@@ -39,8 +54,8 @@ TEST(Partners, AreInAnotherRowColumnAndMachineAndKeepOneCopyEachWhereverRanksHav
            {std::pair(0, 1), {1, 1}, {3, 1}, {300, 1}, {0, 4}, {3, 4}}) {
         const RankTable ranks = after_takeovers(shape, takeovers, random);
         const std::vector<Rank> partners = choose_partners(ranks, placement, ports);
-        // Part of a mesh may have to keep more. single_faults_test.cpp checks that it must.
-        EXPECT_LE(most_copies(partners), shape.wrap ? 1 : 2) << shape.describe();
+        EXPECT_EQ(most_copies(partners), needs_two_copies(ranks, placement) ? 2 : 1)
+            << shape.describe() << " after " << takeovers;
         FailureDomains on_disk(placement);
         on_disk.has_disks = true;
         EXPECT_EQ(most_copies(choose_partners(ranks, on_disk, ports)), most_copies(partners))
@@ -102,7 +117,15 @@ TEST(Partners, ForDisksLeaveEvenAMachineWithMostOfTheNodes) {
   domains.has_disks = true;
   std::vector<Rank> writers = choose_partners(ranks, domains);
   EXPECT_EQ(most_copies(writers), 1);
+  // No job outlives that machine, and copies in memory must be safe from all that it does outlive.
+  const played::Job job = job_of(ranks, domains.machines);
+  const played::Endings endings = job.in_any_order();
+  const std::vector<played::Nodes> holders = job.holders();
+  EXPECT_TRUE(played::outlives((1U << 12U) - 1, endings));
+  for (Rank rank = 0; rank < ranks.size(); ++rank)
+    EXPECT_TRUE(played::outlives(holders[rank] | holders[writers[rank]], endings)) << rank;
   for (const auto [of, writer] : choose_disk_copies(ranks, domains)) writers[of] = writer;
+  EXPECT_EQ(most_copies(writers), 4);
   for (Rank rank = 0; rank < ranks.size(); ++rank) EXPECT_NE(rank < 12, writers[rank] < 12);
 }
 

@@ -43,12 +43,12 @@ class SavingJob(JobTest):
         wait_until(lambda: len(restores()) > restore, "the restore")
         self.assertEqual(restores()[restore], "none")
 
-    def need_five_states(self, spares: str, *flags: str, grid: str = "2x4") -> None:
+    def need_five_states(self, spares: str, *flags: str, grid: str = "2x4", more_copies: int = 0) -> None:
         state, all_else = 12 << 20, 48 << 20
         self.begin("--grid", grid, "--spares", spares, *flags, state=state)
         statuses = "".join(Path(f"/proc/{pid}/status").read_text() for pid in self.pids.values())
         peak = max(map(int, re.findall(r"VmHWM:\s+(\d+) kB", statuses))) << 10
-        self.assertLessEqual(peak, 5 * state + all_else, f"that is {peak / state:.1f} times its state")
+        self.assertLessEqual(peak, (5 + 2 * more_copies) * state + all_else, f"that is {peak / state:.1f} times its state")
 
 
 class AMeshOfFourRows(SavingJob):
@@ -172,6 +172,10 @@ class TwoRowsWithSparesInOne(SavingJob):
     @copies_pile_up
     def test_need_five_states_a_rank_with_three_spares(self) -> None:
         self.need_five_states("3")
+
+    @unsanitized
+    def test_need_only_two_more_for_each_copy_that_the_second_rows_one_rank_must_keep(self) -> None:
+        self.need_five_states("3", more_copies=3)
 
 
 class TwoMachinesWithDisksAndSparesOnOne(SavingJob):
