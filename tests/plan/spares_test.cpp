@@ -221,6 +221,14 @@ void compare_with_and_without_spares(Forwarding forwarding, Collective collectiv
     sent.push_back(spared.verdict.traffic.nodes[index(with.members[member])].sent);
     due.push_back(plain.verdict.traffic.nodes[member].sent);
   }
+  // A takeover may change no bit, so with spares a sum is shared out by another rule. By that rule,
+  // the grid without the column must give each node the very same bytes.
+  if (collective == Collective::allreduce) {
+    without.spares.emplace();
+    const Proof alike = prove(without, rooted_at_first_home(without, collective, elements));
+    for (std::size_t at = 0; at < sent.size(); ++at)
+      ASSERT_EQ(sent[at], alike.verdict.traffic.nodes[at].sent) << "member " << at;
+  }
   // Without routers, a sum's rings leave other nodes a share less to pass on.
   if (forwarding == Forwarding::port && collective == Collective::allreduce) {
     std::ranges::sort(sent);
