@@ -268,14 +268,22 @@ TEST(RealProcesses, KeepEveryPromiseOverTcpWithTwoRanksANode) {
                              .mix = {.seed = 2}});
 }
 
-TEST(RealProcesses, KeepEveryPromiseThroughTakeovers) {
+void expect_takeovers(std::map<std::string, std::string> settings) {
   Verdict verdict = run({.shape = {3, 4},
                          .ranks_per_node = 2,
+                         .settings = std::move(settings),
                          .mix = {.seed = 2, .mean_gap = 300ms, .kinds = kOutages},
                          .faults = 16,
                          .spares = Holders({node_id(5)})});
   EXPECT_THAT(verdict.complaints, IsEmpty());
   EXPECT_GT(verdict.tally["ranks.taken_over"], 0U);
+}
+
+TEST(RealProcesses, KeepEveryPromiseThroughTakeovers) { expect_takeovers({}); }
+
+// A takeover has 6 s, so that a loaded host passes. Here that is a tenth of the timeout.
+TEST(RealProcesses, WaitForNoTimeoutInATakeover) {
+  expect_takeovers({{"suspicion-timeout", "60s"}});
 }
 
 // The same grid. Only a simulated clock can hold a takeover to much less than a timeout.
