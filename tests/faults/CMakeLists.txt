@@ -2,8 +2,8 @@ add_library(random_client STATIC client.cpp drawn_pattern.cpp recorder.cpp scrip
             values.cpp)
 target_link_libraries(random_client PUBLIC gridcast_sim gridcast_history)
 
-add_library(fault_schedules STATIC alibis.cpp blight.cpp bottlenecks.cpp cpu_limit.cpp damage.cpp excuses.cpp
-            half_restarts.cpp placements.cpp relapses.cpp saboteur.cpp schedule.cpp trial.cpp)
+add_library(fault_schedules STATIC alibis.cpp ballots.cpp blight.cpp bottlenecks.cpp cpu_limit.cpp damage.cpp
+            excuses.cpp half_restarts.cpp placements.cpp relapses.cpp saboteur.cpp schedule.cpp trial.cpp)
 target_link_libraries(fault_schedules PUBLIC random_client gridcast_plan gridcast_runtime)
 
 add_executable(fault-schedules schedules_main.cpp)

@@ -114,6 +114,7 @@ Trial::Trial(const sim::Setup& setup, const ClientScript& script, std::ostream* 
       damage_(setup.first_map),
       excuses_(setup.first_map, time_to_settle(setup.timeouts)),
       alibis_(setup.first_map),
+      ballots_(setup_.casting_votes.get()),
       bottlenecks_(setup.speed),
       simulation_(setup_, [this](sim::Process& process) { Rank(*this, process).run(); }) {
   simulation_.observe([this](NodeId node, const Event& event) { observe(node, event); });
@@ -175,6 +176,7 @@ void Trial::observe(NodeId node, const Event& event) {
     excuses_.observe(node, event, status ? status->dead : std::vector<NodeId>(), simulation_.now());
   }
   alibis_.observe(node, event);
+  count_votes(node, event);
   if (status) {
     alibis_.judge(status->rates);
     if (!status->moves.empty()) verdict_.tally["runs.with_a_takeover"] = 1;
@@ -196,6 +198,17 @@ void Trial::observe(NodeId node, const Event& event) {
   if (event.kind == EventKind::installed) recovering_.erase(node);
   if (event.kind == EventKind::leaving && !std::exchange(agreed_to_stop_, true) && has_spares())
     check_links_of_spares();
+}
+
+void Trial::count_votes(NodeId node, const Event& event) {
+  ballots_.observe(node, event);
+  if (event.kind != EventKind::decided) return;
+  const std::optional<engine::Status> status = simulation_.status(node);
+  if (!status) return;  // The leader has died, and tells nobody.
+  Map last = setup_.first_map;
+  for (const NodeId dead : status->dead) last.set_live(dead, false);
+  if (const auto complaint = ballots_.complaint(event, last.live_nodes()))
+    verdict_.complaints.push_back(*complaint);
 }
 
 // They have no rank to report their conflicts.
@@ -293,6 +306,7 @@ void Trial::restart(NodeId node) {
   striking("restart", std::to_string(index(node)));
   dead_.erase(node);
   in_job_.erase(node);
+  ballots_.note_death(node);
   simulation_.restart(node);
   damage_.set_away(node, false);
   reassess();

@@ -5,6 +5,7 @@
 #include <iosfwd>
 
 #include "alibis.hpp"
+#include "ballots.hpp"
 #include "bottlenecks.hpp"
 #include "client.hpp"
 #include "damage.hpp"
@@ -87,6 +88,7 @@ class Trial {
   bool has_spares() const { return setup_.first_map.holders().has_spares(); }
   void ended_for_good(NodeId node);
   void restart_as_spare(NodeId node, bool came_too_late_to_vote);
+  void count_votes(NodeId node, const Event& event);
   void check_links_of_spares();
   void repair_if_spares_ran_out();
   bool may_stop() const;
@@ -104,6 +106,7 @@ class Trial {
   Damage damage_;
   Excuses excuses_;
   Alibis alibis_;
+  Ballots ballots_;
   Bottlenecks bottlenecks_;
   std::set<Link> unbearable_links_;  // They damage more than kBearableCorruption.
   Verdict verdict_;

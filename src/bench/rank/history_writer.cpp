@@ -21,8 +21,9 @@ std::string HistoryWriter::line(std::string_view kind, const workload::RankGroup
   return fmt::format("{} {} comm={} {}", kind, who_, name, fields);
 }
 
-void HistoryWriter::joined_with_spares(ProcessNumber process) {
-  if (write_) write_(fmt::format("joined {} process={}\n", who_, process));
+void HistoryWriter::joined_with_spares(ProcessId process, const RankTable& ranks) {
+  spares_ = fmt::format(" spares={}", ranks.holders().spares().size() * ranks.per_node());
+  if (write_) write_(fmt::format("joined {} process={}\n", who_, ranks.number(process)));
 }
 
 void HistoryWriter::opened(const workload::RankGroup& group, const Communicator& communicator) {
@@ -30,9 +31,9 @@ void HistoryWriter::opened(const workload::RankGroup& group, const Communicator&
   std::vector<Rank> roster = group.all_but({});
   for (Rank& rank : roster) rank = communicator.world_rank(rank);
   write_(line("opened", group,
-              fmt::format("roster={} members={} next={} successes={}\n", list_text(roster),
+              fmt::format("roster={} members={} next={} successes={}{}\n", list_text(roster),
                           list_text(communicator.members()), communicator.next_sequence(),
-                          communicator.successes())));
+                          communicator.successes(), spares_)));
 }
 
 void HistoryWriter::called(const workload::RankGroup& group, Sequence sequence, const Call& call,

@@ -16,7 +16,7 @@ class HistoryWriter {
   // `life` is new for each admission. Without `write`, nothing is kept.
   HistoryWriter(Rank world_rank, Epoch life, Write write);
 
-  void joined_with_spares(ProcessNumber process);
+  void joined_with_spares(ProcessId process, const RankTable& ranks);
   void opened(const workload::RankGroup& group, const Communicator& communicator);
   void called(const workload::RankGroup& group, Sequence sequence, const Call& call,
               std::optional<std::size_t> place_in_batch = {});
@@ -33,6 +33,7 @@ class HistoryWriter {
                    const std::string& fields) const;
 
   std::string who_;
+  std::string spares_;  // The field, in a job that has some.
   Write write_;
   std::vector<std::string> held_;
 };

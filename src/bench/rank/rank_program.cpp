@@ -70,7 +70,7 @@ class Stay {
         rank_(world.rank()),
         history_writer_(rank_, gauges.admitted(world.statistics()), history_writer()) {
     if (const RankTable ranks = environment.ranks(); ranks.holders().has_spares())
-      history_writer_.joined_with_spares(ranks.number(environment.process()));
+      history_writer_.joined_with_spares(environment.process(), ranks);
     add_team(workload::Over::all, std::move(world));
   }
 
