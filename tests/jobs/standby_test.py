@@ -6,6 +6,8 @@ import sys
 
 from harness import BUILD, CannotRun, JobTest, known_issue, main, within
 
+LINKS = [f"GRIDCAST_TRANSPORT={os.environ['LINKS']}"] if "LINKS" in os.environ else []
+
 
 class Standby(JobTest):
     def test_a_stranger_wakes_no_rank(self):
@@ -13,12 +15,15 @@ class Standby(JobTest):
 
 
 class DropIn(JobTest):
+    """CMake runs each test twice, with LINKS=tcp the second time, since machines are linked by that."""
+
     def scene(self, name, *wrapper, drop_in=True, ranks=4):
         return self.mpirun(*wrapper, self.built("tests/scenes_openmpi"), name, drop_in=drop_in, ranks=ranks)
 
     def mpirun(self, *command, drop_in=True, ranks=4):
         variables = ["GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes", "GRIDCAST_BANDWIDTH=1Gbit/s"]
         if drop_in:
+            variables += LINKS
             variables.append(f"LD_PRELOAD={self.built('libgridcast_openmpi.so')}")
         job = self.spawn("mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
                          "--mca", "mpi_yield_when_idle", 1, "-n", ranks, "env", *variables, *command)
@@ -153,7 +158,7 @@ class DropIn(JobTest):
 
     def late_poller_over_tcp(self, *variables):
         job = self.spawn("mpirun.mpich", "-n", 4, "env", "UCX_TLS=tcp,self", "UCX_NET_DEVICES=lo",
-                         "MPIR_CVAR_NOLOCAL=1", "GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes",
+                         "MPIR_CVAR_NOLOCAL=1", "GRIDCAST_GRID=2x2", "GRIDCAST_PLACEMENT=nodes", *LINKS,
                          f"LD_PRELOAD={BUILD}/libgridcast_mpich.so", *variables, self.built("tests/scenes_mpich"),
                          "late_poller_in_finalize")
         self.addCleanup(lambda: (job.popen.terminate(), job.exit_code(30)))
