@@ -11,6 +11,7 @@ import life_checks
 import long_checks
 import model
 import spare_checks
+from job import START_TIMEOUT
 from record import ENDINGS, Record
 
 OUTCOME_FIELDS = ("error", "members", "left", "came", "culprits", "algorithm", "reason")
@@ -336,16 +337,20 @@ def claims_hold(record):
             yield f"rank {line['life'][0]}: {line['what']}: got {line['got']}, not {line['due']}"
 
 
-def _named_an_early_death(record: Record, end: dict[str, int]) -> bool:
+def named_an_early_death(record: Record, end: dict[str, int]) -> bool:
     """Whether a kill before a join made this process give up, and it named one that was missing."""
     names = []
+    began = next((each["time_ns"] for each in record.events if each["event"] == "start"
+                  and (each["process"], each["start"]) == (end["process"], end["start"])), end["time_ns"])
+    has_waited = end["time_ns"] - began > (START_TIMEOUT - 1) * 1e9  # A start is logged a moment late.
     for death in (each for each in record.events if "early" in each):
         if death["early"] == "founder" and end["start"] == int(end["node"] == death["node"]):
             names.append(f"node {death['node']} was replaced before the run had begun")
             gone = {str(each["node"]) for each in record.events if each["event"] == "end"
                     and each["time_ns"] < end["time_ns"] and each["node"] != end["node"]}
-            names.append(f"the first map still lacks [^:]*node ({'|'.join(gone)}) at")
-        if (death["node"], death["start"]) == (end["node"], end["start"]):
+            if has_waited:
+                names.append(f"the first map still lacks [^:]*node ({'|'.join(gone)}) at")
+        if has_waited and (death["node"], death["start"]) == (end["node"], end["start"]):
             names.append(rf"waited in vain for .*\b{death['process']}\b")
     return any(re.search(name, line["message"]) for name in names for line in record.lines["refused"]
                if end["code"] == 1 and line["life"] == (end["process"], end["start"], 0))
@@ -366,7 +371,7 @@ def no_hang(record):
             killed = killed or (event.get("signal") == 11
                                 and event.get("rank", -1) == record.scenario.segfaults)
             killed = killed or (event.get("pid"), event.get("code")) in ordered
-            killed = killed or _named_an_early_death(record, event)
+            killed = killed or named_an_early_death(record, event)
             if not killed and (event.get("code") or event.get("signal")):
                 yield f"a process of node {event['node']} crashed: {event}"
     if record.ending == record.scenario.exit_code:

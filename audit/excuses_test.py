@@ -2,10 +2,12 @@
 
 import json
 import tempfile
+import types
 import unittest
 from pathlib import Path
 from typing import Any
 
+import checks
 import excuses
 import health_checks
 import ledger.checks
@@ -150,17 +152,55 @@ class AnIsolation(unittest.TestCase):
             self.assertFalse(is_excused(cause, error="isolated"), cause)
 
 
+def start_of(process: int, start: int = 0) -> dict[str, Any]:
+    """With two ranks a node."""
+    return {"event": "start", "time_ns": 0, "process": process, "node": process // 2, "start": start}
+
+
+def early_death(process: int, of: str) -> dict[str, Any]:
+    return start_of(process) | {"event": "end", "signal": 9, "early": of}
+
+
 class TheTimeToStart(unittest.TestCase):
-    def test_is_granted_only_while_a_process_waits_to_join_after_an_early_death(self) -> None:
-        starts = [{"event": "start", "process": process, "start": 0} for process in (0, 1)]
-        death = starts[1] | {"event": "end", "early": "rank"}
+    def is_granted(self, *events: dict[str, Any], joined: tuple[int, ...] = ()) -> bool:
         with tempfile.TemporaryDirectory() as name:
-            folder = Path(name)
-            self.assertFalse(waits_after_an_early_death(starts, folder))
-            self.assertTrue(waits_after_an_early_death([*starts, death], folder))
-            self.assertFalse(waits_after_an_early_death([*starts, death, death | {"process": 0}], folder))
-            (folder / "0.0.jsonl").write_text('{"event":"joined"}\n')
-            self.assertFalse(waits_after_an_early_death([*starts, death], folder))
+            for process in joined:
+                Path(name, f"{process}.0.jsonl").write_text('{"event":"joined"}\n')
+            return waits_after_an_early_death([*map(start_of, range(4)), *events], Path(name))
+
+    def test_is_granted_only_while_a_dead_ranks_own_node_waits_for_it(self) -> None:
+        death = early_death(1, "rank")
+        self.assertFalse(self.is_granted())
+        self.assertTrue(self.is_granted(death, joined=(2, 3)))
+        self.assertFalse(self.is_granted(death, early_death(0, "rank")))
+        self.assertFalse(self.is_granted(death, joined=(0,)))
+        self.assertFalse(self.is_granted(death, start_of(0, 1), start_of(1, 1), joined=(2, 3)))
+
+    def test_is_granted_for_a_dead_founder_only_until_the_run_has_begun(self) -> None:
+        deaths = early_death(0, "founder"), early_death(1, "founder")
+        self.assertTrue(self.is_granted(*deaths))
+        self.assertFalse(self.is_granted(*deaths, joined=(2,)))
+
+
+class GivingUp(unittest.TestCase):
+    def is_excused(self, death: dict[str, Any], seconds: float, message: str) -> bool:
+        """Process 0 exits with 1."""
+        end = start_of(0) | {"event": "end", "time_ns": seconds * 1e9, "code": 1}
+        record = types.SimpleNamespace(events=[start_of(0), death, end],
+                                       lines={"refused": [{"life": (0, 0, 0), "message": message}]})
+        return checks.named_an_early_death(record, end)
+
+    def test_on_a_missing_process_needs_its_name_and_the_whole_timeout(self) -> None:
+        for death, message in ((early_death(1, "rank"), "node 0 waited in vain for rank 1"),
+                               (early_death(2, "founder"), "the first map still lacks node 1 at (0,1)")):
+            self.assertTrue(self.is_excused(death, 120, message))
+            self.assertFalse(self.is_excused(death, 100, message))
+            self.assertFalse(self.is_excused(death, 120, message.replace(" 1", " 3")))
+
+    def test_at_once_needs_a_founder_that_was_replaced(self) -> None:
+        message = "node 1 was replaced before the run had begun"
+        self.assertTrue(self.is_excused(early_death(2, "founder"), 1, message))
+        self.assertFalse(self.is_excused(early_death(2, "rank"), 1, message))
 
 
 class ARefusal(unittest.TestCase):

@@ -276,20 +276,26 @@ def _give_due_commands(pending, events, folder, gridcast):
                                    stdout=answers, stderr=answers)
 
 
+def _has_joined(folder: pathlib.Path, start: dict) -> bool:
+    try:
+        with open(folder / f"{start['process']}.{start['start']}.jsonl") as lines:
+            return any('"joined"' in line for line in lines)
+    except FileNotFoundError:
+        return False
+
+
 def waits_after_an_early_death(events: list[dict], folder: pathlib.Path) -> bool:
-    """Whether one process has died before it had joined, and another is still in join()."""
-    if not any("early" in event for event in events):
+    """Whether a process is in join(), and cannot tell one that died before it had joined from a late one.
+    That is a rank of the same start of that node, or after a founder's death anyone, until one has joined."""
+    deaths = [event for event in events if "early" in event]
+    if not deaths:
         return False
     latest = {event["process"]: event for event in events if event["event"] in ("start", "end")}
-    for process, event in latest.items():
-        if event["event"] == "start":
-            try:
-                with open(folder / f"{process}.{event['start']}.jsonl") as lines:
-                    if not any('"joined"' in line for line in lines):
-                        return True
-            except FileNotFoundError:
-                return True
-    return False
+    waiting = [event for event in latest.values() if event["event"] == "start" and not _has_joined(folder, event)]
+    if any((death["node"], death["start"]) == (one["node"], one["start"]) for death in deaths for one in waiting):
+        return True
+    has_begun = any(_has_joined(folder, event) for event in events if event["event"] == "start")
+    return bool(waiting) and not has_begun and any(death["early"] == "founder" for death in deaths)
 
 
 def _watch(scenario, launcher, folder, gridcast):
