@@ -21,6 +21,7 @@
 //    leaves no disk in use without them.
 // 7. With PAUSES, an attempt may stop at a checkpoint. The next to begin then has a `resume` that
 //    the stopped one had not heard of.
+// 8. Every attempt that keeps its power comes to an end.
 #ifndef PAUSES
 #define PAUSES 0
 #endif
@@ -73,7 +74,7 @@ bool begins_empty, had_one_voter;
 
 byte claim[DISKS], parts[DISKS], named[DISKS], copies, snapshots;
 byte paused[DISKS];  // The attempt that has listed there the lives that it had heard of.
-byte started, powerless;  // A bit for each attempt.
+byte started, powerless, ended;  // A bit for each attempt.
 Record record[DISKS];
 // Only the checks read these.
 byte written_to[ATTEMPTS + 1], confirmed, newest_begun, began_from, ended_by, paused_by, lost;
@@ -236,6 +237,7 @@ record_it:
   fi;
 end:
   atomic {
+    ended = ended | (BACKUPS > 0) << self;
     reach = 0; disk = 0; newest_named = 0; was_superseded = 0; was_refused = 0;
     idle = 0; has_idle = 0; newest_pause = 0; is_listed = 0;
     own.stamp = 0; own.checkpoint = 0; own.sets = 0; own.last = 0
@@ -253,4 +255,6 @@ init {
     for (n : 1 .. ATTEMPTS) { run attempt(n) }
     if :: BACKUPS -> run backup() :: else fi
   }
+  // Spin's own check of end states would object to the attempts that have lost their power.
+  if :: BACKUPS -> timeout; assert((ended | powerless) == (2 << ATTEMPTS) - 2) :: else fi
 }
