@@ -185,9 +185,9 @@ class TheTimeToStart(unittest.TestCase):
 class GivingUp(unittest.TestCase):
     def is_excused(self, death: dict[str, Any], seconds: float, message: str) -> bool:
         """Process 0 exits with 1."""
-        end = start_of(0) | {"event": "end", "time_ns": seconds * 1e9, "code": 1}
-        record = types.SimpleNamespace(events=[start_of(0), death, end],
-                                       lines={"refused": [{"life": (0, 0, 0), "message": message}]})
+        end: dict[str, Any] = start_of(0) | {"event": "end", "time_ns": seconds * 1e9, "code": 1}
+        record: Any = types.SimpleNamespace(events=[start_of(0), death, end],
+                                            lines={"refused": [{"life": (0, 0, 0), "message": message}]})
         return checks.named_an_early_death(record, end)
 
     def test_on_a_missing_process_needs_its_name_and_the_whole_timeout(self) -> None:

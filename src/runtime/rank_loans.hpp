@@ -43,7 +43,7 @@ class RankLoans {
     Mover::Call moves;
     std::span<const std::byte> input;  // The program's own, as is the output.
     std::span<std::byte> output;
-    std::shared_ptr<const void> room;  // In the heap. The node may use it until it has finished.
+    std::shared_ptr<const void> room;   // In the heap. The node may use it until it has finished.
     std::span<const std::byte> result;  // A success copies it to the output.
   };
   struct Stage {

@@ -111,12 +111,13 @@ inline bool outlives(Nodes keepers, const Endings& endings) {
   return std::ranges::all_of(endings, [&](Nodes left) { return (left & keepers) != 0; });
 }
 
-inline bool has_a_safe_partner(Nodes own, const std::vector<Nodes>& holders, const Endings& endings) {
+inline bool has_a_safe_partner(Nodes own, const std::vector<Nodes>& holders,
+                               const Endings& endings) {
   return std::ranges::any_of(holders, [&](Nodes other) { return outlives(own | other, endings); });
 }
 
 inline bool all_can_be_safe(const std::vector<Nodes>& senders, const std::vector<Nodes>& holders,
-                     const Endings& endings) {
+                            const Endings& endings) {
   return std::ranges::all_of(senders,
                              [&](Nodes own) { return has_a_safe_partner(own, holders, endings); });
 }

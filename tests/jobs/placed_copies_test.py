@@ -48,7 +48,8 @@ class SavingJob(JobTest):
         self.begin("--grid", grid, "--spares", spares, *flags, state=state)
         statuses = "".join(Path(f"/proc/{pid}/status").read_text() for pid in self.pids.values())
         peak = max(map(int, re.findall(r"VmHWM:\s+(\d+) kB", statuses))) << 10
-        self.assertLessEqual(peak, (5 + 2 * more_copies) * state + all_else, f"that is {peak / state:.1f} times its state")
+        states = 5 + 2 * more_copies
+        self.assertLessEqual(peak, states * state + all_else, f"that is {peak / state:.1f} times its state")
 
 
 class AMeshOfFourRows(SavingJob):
