@@ -6,46 +6,64 @@ import signal
 from harness import JobTest, Process, main, wait_until
 
 AFRESH = r"restored rank=0 .*no_checkpoint"
-# The launcher's, if all nodes were restarted, and that of `state_lost`.
-REASONS = "the checkpoint that it had confirmed was only in their memory|was lost together with its copy"
+ALL_RESTARTED = "the checkpoint that it had confirmed was only in their memory"
+HALF = [0, 1, 4, 5]  # Of 4x2.
+# A rank's later lives wait while the file `held` exists.
+HOLD = 'mkdir "lived-$GRIDCAST_RANK" 2>/dev/null || while [ -e held ]; do sleep 0.05; done; exec "$@"'
 
 
 class FreshStarts(JobTest):
-    def check_ended(self, grid: str, victims: list[int], *flags: object, machines: int = 1,
-                    may_go_on: bool = False) -> None:
-        jobs = [self.launch("--grid", grid, "--restarts", 3, "--checkpoints", "memory", *flags,
-                            *(self.cluster(at, machines) if machines > 1 else ()), "--",
-                            self.program("saves_and_restores"), 10**9, 10) for at in range(machines)]
+    def found(self, pattern: str) -> list[str]:
+        return re.findall(pattern, "".join(job.output() for job in self.launchers))
 
-        def found(pattern: str) -> list[str]:
-            return re.findall(pattern, "".join(job.output() for job in jobs))
-
-        saves = [rf"saved rank={rank} life=(\d+) " for rank in victims]
-        wait_until(lambda: all(map(found, saves)), "the first save")
-        pids = [int(found(save)[0]) for save in saves]
-        confirmed = max(map(int, found(r"saved rank=\d+ .*error=none step=(\d+)")))
+    def lose(self, grid: str, victims: list[int], *flags: object, machines: int = 1) -> int:
+        """Gives a step that was confirmed before."""
+        self.launchers = [self.launch("--grid", grid, "--restarts", 3, "--checkpoints", "memory", *flags,
+                                      *(self.cluster(at, machines) if machines > 1 else ()), "--",
+                                      "sh", "-c", HOLD, "sh", self.program("saves_and_restores"), 10**9, 10)
+                          for at in range(machines)]
+        saves = [rf"saved rank={rank} life=(\d+) .*error=none" for rank in victims]
+        wait_until(lambda: all(map(self.found, saves)), "the first save")
+        pids = [int(self.found(save)[0]) for save in saves]
+        confirmed = max(map(int, self.found(r"saved rank=\d+ .*error=none step=(\d+)")))
         for number in signal.SIGSTOP, signal.SIGKILL:  # So that none votes on another's death.
             for pid in pids:
                 os.kill(pid, number)
+        return confirmed
 
-        def went_on() -> bool:
-            return may_go_on and bool(found("restored step"))
+    def await_outcome(self) -> None:
+        wait_until(lambda: len(self.found(AFRESH)) > 1 or self.found("restored step")
+                   or self.launchers[0].exit_code(0) is not None, "the job to go on or end")
+        self.assertEqual(len(self.found(AFRESH)), 1)
 
-        wait_until(lambda: len(found(AFRESH)) > 1 or went_on() or jobs[0].exit_code(0) is not None, "the job's end")
-        self.assertEqual(len(found(AFRESH)), 1)
-        if went_on():
-            self.assertGreaterEqual(int(found(r"restored step (\d+)")[0]), confirmed)
-            return
-        for job in jobs:
-            self.assertRegex(self.assertEnds(job, 1), REASONS)
+    def assert_fails(self, reason: str) -> None:
+        self.await_outcome()
+        self.assertEqual(self.found("restored step"), [])
+        for job in self.launchers:
+            self.assertIn(reason, self.assertEnds(job, 1))
 
-    def test_a_job_that_loses_half_of_its_nodes_restores_or_fails_with_the_reason(self) -> None:
-        # It restores if they are back within the timeout.
-        self.check_ended("4x2", [0, 1, 4, 5], "--isolation-timeout", "2s", may_go_on=True)
+    def check_ended(self, grid: str, victims: list[int], *flags: object, machines: int = 1) -> None:
+        self.lose(grid, victims, *flags, machines=machines)
+        self.assert_fails(ALL_RESTARTED)
+
+    def test_a_job_that_loses_half_of_its_nodes_restores_if_they_are_back_in_time(self) -> None:
+        confirmed = self.lose("4x2", HALF)
+        self.await_outcome()
+        steps = self.found(r"restored step (\d+)")
+        self.assertTrue(steps, self.launchers[0].output()[-2000:])
+        self.assertGreaterEqual(int(steps[0]), confirmed)
+
+    def test_a_job_that_loses_half_of_its_nodes_fails_with_the_reason_if_they_are_late(self) -> None:
+        (self.folder / "held").touch()
+        self.lose("4x2", HALF, "--isolation-timeout", "2s")
+        self.launchers[0].must_say("isolated: ")
+        (self.folder / "held").unlink()
+        self.assert_fails(ALL_RESTARTED)
 
     # journal/bugs/deaths-in-turn-begin-a-job-afresh.md
     def test_a_job_that_loses_a_state_and_its_copy_with_half_of_its_nodes_fails_with_the_reason(self) -> None:
-        self.check_ended("2x2", [0, 3])
+        self.lose("2x2", [0, 3])
+        self.assert_fails("was lost together with its copy")
 
     def test_a_job_that_loses_over_half_of_its_nodes_fails_with_the_reason(self) -> None:
         self.check_ended("4x2", [0, 1, 4, 5, 6], "--isolation-timeout", "2s")
