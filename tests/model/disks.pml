@@ -170,8 +170,9 @@ proctype backup() {
     COPY(old, record[disk]); old_claim = claim[disk]; old_parts = parts[disk]; old_named = named[disk]
   }
   atomic {
-    // No other disk knows what an only voter has confirmed, so its backup cannot be told from a move.
-    !(disk == 3 && had_one_voter) ->
+    // No other disk knows what an only voter has confirmed, so a backup that lacks its newest record
+    // or its ending cannot be told from a move.
+    !(disk == 3 && had_one_voter && (old.stamp != record[3].stamp || old_named != named[3])) ->
     powerless = started; lost = 1 << disk;
     COPY(record[disk], old); claim[disk] = old_claim; parts[disk] = old_parts; named[disk] = old_named;
     if :: BACKUPS == 3 -> snapshots = lost :: else -> copies = lost fi
@@ -255,6 +256,8 @@ init {
     for (n : 1 .. ATTEMPTS) { run attempt(n) }
     if :: BACKUPS -> run backup() :: else fi
   }
+#if BACKUPS
   // Spin's own check of end states would object to the attempts that have lost their power.
-  if :: BACKUPS -> timeout; assert((ended | powerless) == (2 << ATTEMPTS) - 2) :: else fi
+  timeout -> assert((ended | powerless) == (2 << ATTEMPTS) - 2)
+#endif
 }
