@@ -89,7 +89,11 @@ void Checker::opened(const HistoryLine& line) {
          "it was given a communicator of which it is no member");
   owner.places[std::string(line.word("comm"))] = {rank, start.next, start.next, start.next};
   shared.starts.insert(start);
-  if (line.word("comm") == "world") record_.holders[rank][start.next] = owner.process;
+  if (line.word("comm") == "world") {
+    record_.holders[rank][start.next] = owner.process;
+    record_.arrivals[rank].push_back(
+        {start.next, std::string(line.word("life")), std::string(line.find("after").value_or(""))});
+  }
   if (line.find("spares")) record_.spare_processes = line.number("spares");
 }
 

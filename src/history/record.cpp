@@ -137,11 +137,27 @@ class Walk {
            list_text(outcome.members));
     if (record_.has_spares) return check_majority_with_spares(stayed, outcome.left);
     const bool half_came_back = 2 * stayed.size() == members_->size() && !stayed.empty() &&
-                                (stayed.front() == members_->front() || record_.has_launcher) &&
+                                (stayed.front() == members_->front() || record_.has_launcher ||
+                                 has_kept_its_process(members_->front())) &&
                                 without(outcome.left, outcome.came).empty();
     expect(name_ != "world" || 2 * stayed.size() > members_->size() || half_came_back,
            Promise::one_map, "{} went on, who are no majority of {}", list_text(stayed),
            list_text(*members_));
+  }
+
+  // Whether this change admits the very process that held the rank until it. Without a launcher,
+  // the lowest member's process keeps the casting vote, and so has it still after a rejoin().
+  bool has_kept_its_process(int rank) const {
+    const auto found = record_.arrivals.find(rank);
+    if (found == record_.arrivals.end()) return false;
+    const WorldLife* holder = nullptr;
+    for (const WorldLife& arrival : found->second) {
+      if (arrival.next <= sequence_ && (holder == nullptr || arrival.next >= holder->next))
+        holder = &arrival;
+    }
+    return holder != nullptr && std::ranges::any_of(found->second, [&](const WorldLife& arrival) {
+             return arrival.next == sequence_ + 1 && arrival.after == holder->life;
+           });
   }
 
   // Idle spares vote too, and write nothing, so all count as having voted. Exactly half may go on,

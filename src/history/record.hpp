@@ -85,6 +85,12 @@ struct HistoryCommunicator {
   std::map<std::uint64_t, HistoryCollective> collectives;
 };
 
+struct WorldLife {
+  std::uint64_t next = 0;  // The number at which it opened the world.
+  std::string life;
+  std::string after;  // The life from which it came by rejoin(), if any.
+};
+
 struct Record {
   std::map<std::string, HistoryCommunicator, std::less<>> communicators;
   // By process, which without spares is the world rank: how many faults might each have put it out
@@ -96,6 +102,7 @@ struct Record {
   std::optional<std::size_t> spare_processes;
   // By world rank, and by the number at which it opened the world: the process that held the rank.
   std::map<int, std::map<std::uint64_t, int>> holders;
+  std::map<int, std::vector<WorldLife>> arrivals;  // By world rank.
   bool has_launcher = false;
 };
 

@@ -89,12 +89,14 @@ std::vector<Rank> ranks_of_subgroup(const ClientStep& step, const Channel& of, b
 class Life {
  public:
   Life(const ClientScript& script, ClientEnvironment& surroundings, const Communicator& world,
-       int rejoins)
+       int rejoins, const std::string& former_life)
       : script_(script),
         surroundings_(surroundings),
-        recorder_(surroundings, world.rank(), rejoins) {
+        recorder_(surroundings, world.rank(), rejoins, former_life) {
     channels_[0] = recorder_.opened(world);
   }
+
+  const std::string& word() const { return recorder_.life(); }
 
   // Returns whether the job is over. A rank that came back skips all that was decided without it.
   bool run() {
@@ -281,9 +283,11 @@ class Life {
 
 ClientEnding run_client(const ClientScript& script, ClientEnvironment& surroundings) {
   int rejoins = 0;
+  std::string former_life;
   try {
     for (std::optional<Communicator> world = surroundings.join();; world = world->rejoin()) {
-      Life life(script, surroundings, *world, rejoins++);
+      Life life(script, surroundings, *world, rejoins++, former_life);
+      former_life = life.word();
       if (life.run()) world.reset();
       life.end();
       if (!world) return ClientEnding::left;

@@ -259,5 +259,33 @@ TEST(FoundBug, ALinkThatIsBusyWithPaddingIsNotTakenForDead) {
   }
 }
 
+// The lower half gives up on the paused half, and rejoins. Its first node's process still has the
+// casting vote, which it has never used.
+TEST(FoundBug, APausedHalfGoesOnOnceTheLowestNodeHasGivenUpAndRejoined) {
+  for (const int columns : {1, 2}) {
+    Scenario scenario({2, columns});
+    scenario.at(EventKind::committed, [&](NodeId) {
+      for (int node = columns; node < 2 * columns; ++node) scenario.pause(node_id(node), 40s);
+    });
+    scenario.play();
+    EXPECT_EQ(scenario.reached(EventKind::isolated).count(0), 1U);
+    EXPECT_EQ(std::ssize(scenario.reached(EventKind::admitted, 40s)), columns);
+    EXPECT_EQ(std::ssize(scenario.last_members()), 2 * columns);
+  }
+}
+
+// The vote is lost with that process, though nobody has used it.
+TEST(FoundBug, APausedHalfDoesNotGoOnIfTheLowestNodeHasGivenUpAndRestarted) {
+  Scenario scenario({2, 1});
+  scenario.at(EventKind::committed, [&](NodeId) { scenario.pause(node_id(1), 40s); });
+  scenario.at(EventKind::isolated, [&](NodeId node) {
+    scenario.later(1s, [&, node] { scenario.kill(node, Death::kill); });
+    scenario.later(2s, [&, node] { scenario.restart(node); });
+  });
+  scenario.play();
+  EXPECT_TRUE(scenario.reached(EventKind::admitted, 1s).empty());
+  EXPECT_EQ(scenario.reached(EventKind::isolated), (std::multiset{0, 1}));
+}
+
 }  // namespace
 }  // namespace gridcast::faults

@@ -29,10 +29,12 @@ Recorder::Flight::Flight(const Channel& channel, const Recipe& recipe, bool in_p
       sequence(channel.sequence()),
       specimen(recipe, channel.communicator, in_place, places) {}
 
-Recorder::Recorder(ClientEnvironment& surroundings, Rank world_rank, int rejoins)
+Recorder::Recorder(ClientEnvironment& surroundings, Rank world_rank, int rejoins,
+                   std::string former_life)
     : surroundings_(surroundings),
-      identity_(
-          fmt::format("rank={} life={:x}.{}", world_rank, nanoseconds(surroundings), rejoins)),
+      former_life_(std::move(former_life)),
+      life_(fmt::format("{:x}.{}", nanoseconds(surroundings), rejoins)),
+      identity_(fmt::format("rank={} life={}", world_rank, life_)),
       random_(sim::scramble(world_rank, nanoseconds(surroundings))) {
   if (const auto process = surroundings.process())
     write("joined", fmt::format("process={}", *process));
@@ -51,14 +53,15 @@ Channel Recorder::opened(Communicator communicator) {
   std::string name = communicator.name().substr(communicator.name().rfind('/') + 1);
   if (name == "world") places_ = ranks_by_place(communicator);
   if (name != "world") name += fmt::format("@{}", roster.front());
-  std::string spares;
+  std::string more;
   if (name == "world" && surroundings_.process()) {
-    spares = fmt::format(" spares={}",
-                         places_.size() * communicator.grid().ranks_per_node - roster.size());
+    more = fmt::format(" spares={}",
+                       places_.size() * communicator.grid().ranks_per_node - roster.size());
   }
+  if (name == "world" && !former_life_.empty()) more += " after=" + former_life_;
   write("opened", fmt::format("comm={} roster={} members={} next={} successes={}{}", name,
                               list_text(roster), list_text(communicator.members()),
-                              communicator.next_sequence(), communicator.successes(), spares));
+                              communicator.next_sequence(), communicator.successes(), more));
   std::vector<Rank> members = communicator.members();
   return {std::move(communicator), std::move(name), std::move(members)};
 }

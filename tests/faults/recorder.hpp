@@ -24,8 +24,9 @@ struct Channel {
 
 class Recorder {
  public:
-  Recorder(ClientEnvironment& surroundings, Rank world_rank, int rejoins);
+  Recorder(ClientEnvironment& surroundings, Rank world_rank, int rejoins, std::string former_life);
 
+  const std::string& life() const { return life_; }
   bool evicted() const { return evicted_; }
   sim::Random& random() { return random_; }
   void write(std::string_view kind, std::string_view fields = "");
@@ -56,6 +57,8 @@ class Recorder {
   void touched(const Flight& flight, std::string_view when);
 
   ClientEnvironment& surroundings_;
+  std::string former_life_;  // From which this one came by rejoin(), if any.
+  std::string life_;
   std::string identity_;
   sim::Random random_;
   RanksByPlace places_;

@@ -120,6 +120,25 @@ TEST(Checker, LetsHalfGoOnOnlyWithTheLowestAndIfAllTheRestCameBack) {
   EXPECT_TRUE(breaks_one_map("members=1-3 left=0-1 came=1", true));
 }
 
+TEST(Checker, LetsTheOtherHalfGoOnOnlyIfTheLowestMembersOwnProcessCameBack) {
+  const auto breaks_one_map = [](const std::string& lives) {
+    const Checker checker = checked(
+        "opened rank=0 life=a comm=world roster=0-3 members=0-3 next=0 successes=0\n"
+        "opened rank=1 life=a comm=world roster=0-3 members=0-3 next=0 successes=0\n"
+        "opened rank=2 life=a comm=world roster=0-3 members=0-3 next=0 successes=0\n"
+        "called rank=2 life=a comm=world seq=0 call=barrier\n"
+        "returned rank=2 life=a comm=world seq=0 error=membership_changed members=0-3 left=0-1 "
+        "came=0-1\nopened comm=world roster=0-3 members=0-3 successes=0 life=b " +
+        lives);
+    return std::ranges::count(checker.breaches(), Promise::one_map, &Breach::promise) > 0;
+  };
+  EXPECT_FALSE(breaks_one_map("rank=0 next=1 after=a"));
+  EXPECT_TRUE(breaks_one_map("rank=0 next=1"));
+  EXPECT_TRUE(breaks_one_map("rank=0 next=1 after=twin"));
+  EXPECT_TRUE(breaks_one_map("rank=0 next=2 after=a"));
+  EXPECT_TRUE(breaks_one_map("rank=1 next=1 after=a"));
+}
+
 // Process 2 is a spare, and takes over rank 1.
 TEST(Checker, HoldsAJobWithSparesToItsPromise) {
   const std::string takeover = R"(
