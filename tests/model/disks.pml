@@ -258,6 +258,6 @@ init {
   }
 #if BACKUPS
   // Spin's own check of end states would object to the attempts that have lost their power.
-  timeout -> assert((ended | powerless) == (2 << ATTEMPTS) - 2)
+  do :: atomic { timeout -> assert((ended | powerless) == (2 << ATTEMPTS) - 2) } od
 #endif
 }
