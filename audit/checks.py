@@ -340,10 +340,10 @@ def claims_hold(record):
 def named_an_early_death(record: Record, end: dict[str, int]) -> bool:
     """Whether a kill before a join made this process give up, and it named one that was missing."""
     names = []
-    began = next((each["time_ns"] for each in record.events if each["event"] == "start"
-                  and (each["process"], each["start"]) == (end["process"], end["start"])), end["time_ns"])
-    has_waited = end["time_ns"] - began > (START_TIMEOUT - 1) * 1e9  # A start is logged a moment late.
-    for death in (each for each in record.events if "early" in each):
+    for death in (each for each in record.events if "early" in each):  # Only by_hand.py logs such.
+        began = next(each["time_ns"] for each in record.events if each["event"] == "start"
+                     and (each["process"], each["start"]) == (end["process"], end["start"]))
+        has_waited = end["time_ns"] - began > (START_TIMEOUT - 1) * 1e9  # A start is logged a moment late.
         if death["early"] == "founder" and end["start"] == int(end["node"] == death["node"]):
             names.append(f"node {death['node']} was replaced before the run had begun")
             gone = {str(each["node"]) for each in record.events if each["event"] == "end"

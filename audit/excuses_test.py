@@ -197,6 +197,11 @@ class GivingUp(unittest.TestCase):
             self.assertFalse(self.is_excused(death, 100, message))
             self.assertFalse(self.is_excused(death, 120, message.replace(" 1", " 3")))
 
+    def test_is_never_excused_under_a_launcher(self) -> None:
+        end: dict[str, Any] = {"event": "end", "time_ns": 0, "node": 0, "start": 0, "code": 1}
+        record: Any = types.SimpleNamespace(events=[end | {"event": "start"}, end], lines={"refused": []})
+        self.assertFalse(checks.named_an_early_death(record, end))
+
     def test_at_once_needs_a_founder_that_was_replaced(self) -> None:
         message = "node 1 was replaced before the run had begun"
         self.assertTrue(self.is_excused(early_death(2, "founder"), 1, message))
