@@ -8,6 +8,6 @@
 
 **Fix.** A named run's launchers compare `digest_of_scripts()` as part of the build. As among nodes, a script that only one machine has does not count.
 
-**Still open.** A launcher does not see libraries, imported modules, or a program that a script starts. If an upgrade of those misses a machine, attempts still fail in `join()`.
+**Still open.** A launcher does not see libraries, imported modules, or a program that a script starts. If an upgrade of those misses a machine, attempts still fail in `join()`, until the run is given up (`jobs.ARunBehindAScript.waits_for_a_machine_that_missed_the_upgrade_of_a_library`).
 
 **Test.** `jobs.ARunBehindAScript.waits_for_a_machine_that_missed_its_upgrade`.

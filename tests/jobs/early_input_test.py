@@ -26,7 +26,7 @@ given = b""
 with contextlib.suppress(OSError):
     given = {way} or b""
 print("found", given.hex() or "nothing", flush=True)
-GAIN = 1 + int(given or 0)"""
+GAIN = 1 + int(given.strip(bytes(1)) or 0)"""
 
 
 @unsanitized

@@ -4,7 +4,7 @@ import signal
 from unittest import mock
 
 import requeueing_test
-from harness import GRIDCAST, main, wait_until
+from harness import GRIDCAST, known_issue, main, unsanitized, wait_until
 from machine_room import send
 from steered_run import LACKS_MACHINES, SAVED, SteeredRun
 from troubled_run import TroubledRun
@@ -50,6 +50,31 @@ class ARunBehindAScript(TroubledRun):
         self.wait_for(lambda: "waiting, because this machine and" in self.output(), unless="was given up.*")
         self.install_script(2, 2)
         self.assert_goes_on(unless="was given up.*")
+
+    def install_library(self, gain: int, *machines: int) -> None:
+        self.install_script(1, *machines)
+        for at in machines:
+            (self.folder / f"home-{at}/start.sh").write_text('LD_PRELOAD=./physics.so exec "$2"\n')
+            (self.folder / f"home-{at}/physics.so").write_bytes(self.program(f"libgain_{gain}.so").read_bytes())
+
+    # journal/bugs/missed-upgrade-of-a-script-ends-a-run.md
+    @unsanitized
+    @known_issue(
+        "stranded run",
+        trigger="One machine of a named run misses the upgrade of a library or a Python module.",
+        effect="Each attempt fails in `join()`, until the run is given up.",
+        way_round="Upgrade that machine, or leave it out, and resume.",
+    )
+    def test_waits_for_a_machine_that_missed_the_upgrade_of_a_library(self) -> None:
+        self.plan(3, "--attempts", 2, "--may-differ", "PWD", "--", "sh", "start.sh")
+        self.install_library(1, 0, 1, 2)
+        self.under_way()
+        self.cut_power()
+        self.install_library(7, 0, 1)
+        self.start_all()
+        wait_until(lambda: "waiting, because this machine and" in self.output() or "was given up" in self.output(),
+                   "the run's fate")
+        self.assertNotIn("was given up", self.output())
 
 
 class TheFinishOfANamedRun(TroubledRun):
