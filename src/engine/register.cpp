@@ -93,8 +93,9 @@ std::vector<CommunicatorId> Register::dropped_before(Sequence save) const {
   std::vector<CommunicatorId> dropped;
   for (const Family& family : families_ | std::views::values) {
     for (const auto& [child, drop] : family.drops) {
-      if (drop_of(child) != nullptr && drop.moment.save < save &&
-          family.children.at(child) != State::dropped) {
+      const auto listed = family.children.find(child);
+      if (listed != family.children.end() && listed->second != State::dropped &&
+          drop.moment.restore == history_.applied.restore && drop.moment.save < save) {
         dropped.push_back(child);
       }
     }
