@@ -23,4 +23,16 @@ The count of sure inputs in a sum's highest digit is gone. An assumed-rank argum
 
 So the compiler packs the values, and an exact sum now takes strided sections too.
 
+**A second wrong guess: that `contiguous` is enough.** An independent check gave it `associate (row => field(2, :))`, and the same section through `select rank`. gfortran 12 takes both names for contiguous,
+and packs neither. The sum was 103, and one in place overwrote the other row. `05d548f0` had refused them.
+
+| the dummy, for callers and inside | a strided name | a pointer to a part |
+| --- | --- | --- |
+| `contiguous`, and likewise | 103 | 6 |
+| plain, and likewise | 6 | 103 |
+| `contiguous`, but plain inside | 6 | 6, but 103 through `select rank` |
+| `contiguous`, but of assumed rank inside (chosen) | `refused` | 6, but `refused` through `select rank` |
+
+So the sums are external procedures, whose interfaces differ from their bodies. One fault stays gfortran's own: after `associate (a => view%salts)`, even `a(2)` is a depth, in 12 and in 16.
+
 **Tests.** `jobs.FortranArrayWithoutALength.*` and `jobs.FortranRankWithoutCells.*`.

@@ -24,12 +24,15 @@ endif()
 include(specifics.cmake)
 
 add_library(gridcast_fortran STATIC gridcast.f90 gridcast_bodies.f90 gridcast_buffers.f90
-            gridcast_c.f90 gridcast_calls.f90 gridcast_outcomes.f90 gridcast_patterns.f90
-            gridcast_states.f90 batch_bodies.c layout.c openmp_locks.c tickets.c)
+            gridcast_c.f90 gridcast_calls.f90 gridcast_exact_sums.f90 gridcast_outcomes.f90
+            gridcast_patterns.f90 gridcast_states.f90 batch_bodies.c layout.c openmp_locks.c
+            tickets.c)
 add_library(gridcast::fortran ALIAS gridcast_fortran)
 set_property(SOURCE layout.c PROPERTY COMPILE_DEFINITIONS
   GRIDCAST_DESCRIPTOR_HEADER="${GRIDCAST_DESCRIPTOR_HEADER}"
   GRIDCAST_IS_FLANG=$<Fortran_COMPILER_ID:LLVMFlang>)
+# Its procedures differ from their interfaces on purpose.
+set_property(SOURCE gridcast_exact_sums.f90 PROPERTY COMPILE_OPTIONS -w)
 set_target_properties(gridcast_fortran PROPERTIES
   EXPORT_NAME fortran
   POSITION_INDEPENDENT_CODE ON

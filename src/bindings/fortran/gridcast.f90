@@ -33,11 +33,6 @@ module gridcast
     gridcast_no_checkpoint, gridcast_moved, gridcast_state_lost, gridcast_stopped, gridcast_finish
   public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
-  ! gfortran gives an assumed-rank dummy the same descriptor for an empty expression and for a(0:*).
-  ! No other argument of an exact sum tells which it is. So this type selects exact_sum.inc.in.
-  type :: exact_op
-    integer, private :: number = exact
-  end type
   type(exact_op), parameter, public :: gridcast_exact = exact_op()
 
   ! The last index of a halo's buffers.
@@ -70,6 +65,10 @@ module gridcast
     procedure :: finish, stopped, survive
     procedure :: set_deadline, set_zero_copy, rejoin, rejoined, reopen, next_sequence, successes
   end type
+
+  interface
+    include "exact_sum.inc"
+  end interface
 
   abstract interface
     subroutine beginning()
@@ -167,7 +166,6 @@ contains
   end subroutine
 
   include "collectives.inc"
-  include "exact_sum.inc"
 
   ! Makes one batch of the calls in `body`, a subroutine without arguments. If one that has no
   ! `outcome` fails, the rest of the body is skipped, however deep it is. See docs/batches.md.

@@ -5,7 +5,7 @@ module gridcast_buffers
   implicit none
   private
   public :: described, emptied, gridcast_buffer, gridcast_bytes, flawless, strided, assumed_size, &
-    unallocated
+    unallocated, of_known_length
 
   ! Both are mirrored in layout.c, as far as that needs them.
   enum, bind(c)
@@ -57,6 +57,13 @@ contains
   type(c_buffer) function described_bytes(buffer)
     type(c_buffer), target, intent(in) :: buffer
     described_bytes = buffer
+  end function
+
+  ! For an array that is known not to be of assumed size, whatever its descriptor may suggest.
+  type(c_buffer) function of_known_length(array) result(buffer)
+    real(8), target, intent(in) :: array(..)
+    buffer = c_buffer(element_size=storage_size(array, c_size_t)/8, type=f64)
+    call locate(array, logical(is_contiguous(array), c_bool), buffer)
   end function
 
   ! No elements, of the same type.

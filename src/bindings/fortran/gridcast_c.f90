@@ -19,6 +19,11 @@ module gridcast_c
   enum, bind(c)
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max, exact = 5
   end enum
+  ! gfortran gives an assumed-rank dummy the same descriptor for an empty expression and for a(0:*).
+  ! No other argument of an exact sum tells which it is. So this type selects exact_sum.inc.in.
+  type :: exact_op
+    integer :: number = exact
+  end type
   enum, bind(c)
     enumerator :: raw_bytes = 0, i32, i64, f32 = 5, f64, c64, c128
   end enum

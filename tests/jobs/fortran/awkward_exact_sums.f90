@@ -13,8 +13,8 @@ program awkward_exact_sums
   type(gridcast_request) :: request
   type(cell), allocatable, target :: cells(:)
   type(views) :: view
-  real(8), allocatable, target :: salt(:), field(:, :)
-  real(8), target :: total, totals(2)
+  real(8), allocatable, target :: salt(:), below(:), field(:, :)
+  real(8), target :: total, totals(2), columns(2, 2)
   integer :: n, i
 
   call gridcast_join(world)
@@ -42,6 +42,26 @@ program awkward_exact_sums
   call judge("a pointer to a part")
   call sum_pointer(view%salts)
   call judge("a dummy pointer to a part")
+  allocate (below(-n:-1), source=salt)
+  call world%allreduce(below, total, gridcast_exact, outcome)
+  call judge("an array that ends at -1")
+  below = pack(field, field < 100)
+  call world%allreduce(below, total, gridcast_exact, outcome)
+  call judge("an array that pack() has made")
+  associate (row => field(2, :))
+    call world%allreduce(row, total, gridcast_exact, outcome)
+    call judge_unless_refused("a name for a strided section")
+    call world%allreduce((row), total, gridcast_exact, outcome)
+    call judge("that name in parentheses")
+  end associate
+  call sum_any_rank(field(2, :))
+  call judge_unless_refused("a strided section of a selected rank")
+  columns = reshape([100, 1, 100, 2], [2, 2])
+  associate (row => columns(2, :))
+    call world%allreduce_in_place(row, gridcast_exact, outcome)
+  end associate
+  total = sum(columns) - 200
+  call judge_unless_refused("a name for a strided section, in place")
   call world%start(gridcast_allreduce, request, gridcast_buffer(salt), gridcast_buffer(total), &
     gridcast_exact)
   call request%wait(outcome)
@@ -62,6 +82,23 @@ contains
   subroutine sum_pointer(salts)
     real(8), pointer :: salts(:)
     call world%allreduce(salts, total, gridcast_exact, outcome)
+  end subroutine
+
+  subroutine sum_any_rank(values)
+    real(8), intent(in) :: values(..)
+    select rank (values)
+    rank (1)
+      call world%allreduce(values, total, gridcast_exact, outcome)
+    rank default
+      call world%allreduce(0d0, total, gridcast_exact, outcome)
+    end select
+  end subroutine
+
+  ! gfortran 12 does not pack these.
+  subroutine judge_unless_refused(what)
+    character(*), intent(in) :: what
+    if (outcome%status /= gridcast_refused) call judge(what)
+    total = 0
   end subroutine
 
   subroutine judge(what)
