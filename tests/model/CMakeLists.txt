@@ -30,6 +30,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model places 3)
   add_test(NAME model.ABatchHasOneOutcomeThroughAStrayRankAndAFault
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model batch 1)
+  add_test(NAME model.CallsOnOtherCommunicatorsShareTheirBatchsOutcome
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model inner-calls 2 1)
   add_test(NAME model.RoundsCommitOnlyWhatAllHoldAndLeaveAMismatchToTheTree
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model rounds 2)
   add_test(NAME model.AMeetingHoldsForAllOfANodesRanksOrForNone
