@@ -278,7 +278,7 @@ class Stepper {
   void finish(Step& step, StepCall& call, const Outcome& outcome) {
     AuditLine line(file_, "call");
     describe(line("index", call.line().index), comm_of(call.line()), outcome);
-    line("batch", call.line().comm == "rows" ? -1 : step.batch)("output", call.output());
+    line("batch", step.batch)("output", call.output());
     line("intact", call.is_intact())("zeroed", call.is_zeroed())("total", call.total());
     line("algorithm", outcome.algorithm());
     step.given.emplace_back(&call, call.output());

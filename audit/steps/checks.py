@@ -94,7 +94,7 @@ def nothing_partial(record: StepRecord) -> Breaches:
 
 def batch_is_one_collective(record: StepRecord) -> Breaches:
     for lines in record.lives.values():
-        failure = None
+        failures: dict[str, str] = {}  # Only one communicator's requests complete in order.
         for line in lines:
             inside = line["event"] == "call" and line["batch"] >= 0
             if line["event"] == "call" and line["error"] == "none":
@@ -103,9 +103,13 @@ def batch_is_one_collective(record: StepRecord) -> Breaches:
             if (inside or line["event"] == "batch") and line["error"] not in ENDINGS:
                 if line["seq"] != line["batch"] and line["error"] != "restore_needed":
                     yield f"{where(line)} has another number than its batch, {line['batch']}"
-                if failure not in (None, line["error"]):
-                    yield f"{where(line)} gave {line['error']} after {failure} in the same batch"
-                failure = line["error"] if inside and line["error"] != "none" else None
+                for comm, failure in failures.items():
+                    if failure != line["error"] and (not inside or comm == line["comm"]):
+                        yield f"{where(line)} gave {line['error']} after {failure} in the same batch"
+                if not inside:
+                    failures = {}
+                elif line["error"] != "none":
+                    failures[line["comm"]] = line["error"]
 
 
 def spoiled_batches_fail(record: StepRecord) -> Breaches:

@@ -299,12 +299,15 @@ GRIDCAST_NODISCARD gridcast_status gridcast_test(gridcast_request** request);
  * open, that is logged and ends the node's incarnation, so later calls give GRIDCAST_EVICTED. */
 void gridcast_request_free(gridcast_request** request);
 
-/* All calls on `comm` between these two are one collective, with one number and one commit: see
+/* All calls of this thread, and all on `comm`, between these two are one collective: see
  * docs/batches.md. Each returns as soon as this rank holds its result, which counts only if the end
  * gives GRIDCAST_OK. After a failure the rest fail at once, so never repeat one inside: end the
  * batch, and redo it from its starting state. Freeing `comm`, or exiting, abandons it. */
 GRIDCAST_NODISCARD gridcast_status gridcast_begin_batch(gridcast_comm* comm);
 GRIDCAST_NODISCARD gridcast_status gridcast_end_batch(gridcast_comm* comm);
+/* Until the end of the batch on `comm`, any thread's calls on `other` are part of it too. */
+GRIDCAST_NODISCARD gridcast_status gridcast_claim_for_batch(gridcast_comm* comm,
+                                                            gridcast_comm* other);
 /* In place of the end: fails it on all ranks, with GRIDCAST_REFUSED unless it has failed already.
  */
 GRIDCAST_NODISCARD gridcast_status gridcast_abandon_batch(gridcast_comm* comm);

@@ -97,12 +97,18 @@ class [[nodiscard]] GRIDCAST_API Request {
   std::shared_ptr<client::PendingCall> pending_;
 };
 
+class Communicator;
+
 // A batch that is open on this rank. Prefer Communicator::batch(), which cannot leave one open.
 class [[nodiscard]] GRIDCAST_API Batch {
  public:
   Batch(Batch&&) noexcept;
   // If it is still open, this abandons it and waits for nobody.
   ~Batch();
+
+  // Until its end, calls on `other` are part of this batch, whichever thread makes them. Throws
+  // std::invalid_argument if another open batch has that communicator.
+  void claim(const Communicator& other);
 
   // These two give the batch's one outcome, and throw std::invalid_argument if it has ended.
   Outcome end();
@@ -113,7 +119,7 @@ class [[nodiscard]] GRIDCAST_API Batch {
   // For the failure of a call that was made while this was open, on any communicator.
   friend struct client::FortranAccess;
   bool is_failed_by(const Outcome& failure) const;  // That call is one of this batch's.
-  bool can_pass_on(const Outcome& failure) const;   // To all, and with none left waiting.
+  bool can_pass_on(const Outcome& failure) const;   // To all of this batch's ranks.
   Outcome abandon_for(const Outcome& failure);
   void drop_for(const Outcome& failure);  // Likewise, but as the destructor does.
 
@@ -277,14 +283,17 @@ class GRIDCAST_API Communicator {
   }
   Outcome barrier() { return run(Call{}); }
 
-  // Makes all the calls that `body` makes on this communicator one collective, with one number and
-  // one commit. Each returns as soon as this rank holds its result, which is provisional. After a
-  // failure the rest fail at once, so never repeat one inside: redo the batch from its starting
-  // state. An exception abandons it. A split, a save or a restore inside is refused. See
-  // docs/batches.md.
-  Outcome batch(std::invocable auto&& body) {
+  // Makes all the calls that `body` makes one collective, with one number and one outcome. Each
+  // returns as soon as this rank holds its result, which is provisional. After a failure the rest
+  // fail at once, so never repeat one inside: redo the batch from its starting state. An exception
+  // abandons it. A split, a save or a restore inside is refused, and so is a call on a communicator
+  // that has other ranks. See docs/batches.md.
+  Outcome batch(std::invocable auto&& body) { return batch({}, body); }
+  // Likewise, with other threads' calls on the `claimed` communicators.
+  Outcome batch(const std::vector<Communicator>& claimed, std::invocable auto&& body) {
     static_assert(std::is_void_v<decltype(body())>, "a batch's only result is its outcome");
     Batch open = begin_batch();
+    for (const Communicator& other : claimed) open.claim(other);
     body();
     return open.end();
   }

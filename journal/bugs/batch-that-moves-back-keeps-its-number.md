@@ -8,6 +8,6 @@ The steps `5 ocean:world:0 world:ocean:0 ocean:row:` of the test's program hang 
 
 **Cause,** by reading. The others' batch is given the failure that they are owed, and moves back by one as it ends (`CommState::finish()`). Its inner calls have by then borne the number of the next batch.
 
-**Fix.** None was tried.
+**Fix.** [No number moves any more](../decisions/inner-calls.md).
 
-**Test.** `jobs.ABatchThatMovesBack.sums_are_right_after_a_death`, a known issue, beside two controls.
+**Test.** `jobs.SkipsAroundADeath.sums_are_right_after_a_death`, beside two controls.

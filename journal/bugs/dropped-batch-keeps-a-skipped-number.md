@@ -13,4 +13,4 @@ Having the node translate the number was weighed. But the node cannot know it ei
 
 **Cost.** That call, even a `start()`, waits for the batch's members, under the batch's deadline and not its own.
 
-**Test.** `jobs.AfterAMovedBatch.*` and `InnerCalls.AfterADroppedBatchThatMovesMatchNoneOfIt`.
+**Test.** `jobs.AfterAMovedBatch.*` and `InnerCalls.AfterTwoDroppedBatchesMatchNoneOfThem`.

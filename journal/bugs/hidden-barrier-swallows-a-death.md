@@ -9,4 +9,4 @@ A row's sum gave 2 for 3, where `b901ad5f` gives `membership_changed`.
 
 **Fix.** The node makes a change that fails such a barrier due in the call behind it. The barrier's own failure is never logged.
 
-**Test.** `InnerCalls.ThatStandBehindABarrierTellOfADeathInIt` and `jobs.ARowsRequestInABatch.tells_of_a_death_after_a_failed_batch`. The log's line has no test.
+**Test.** `InnerCalls.InABatchThatIsRedoneTellOfADeath` and `jobs.ARowsRequestInABatch.tells_of_a_death_after_a_failed_batch`. The log's line has no test.

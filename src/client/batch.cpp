@@ -1,4 +1,4 @@
-// A batch's beginning and end. The calls between them are ordinary ones, to which Numbering gives
+// A batch's beginning and end. The calls between them are ordinary ones, to which OpenBatches gives
 // the batch's number and a place.
 #include <algorithm>
 
@@ -28,6 +28,11 @@ engine::DueChange change_in(const CommIdentity& communicator, const Outcome& fai
           renumbered(failure.came(), other, communicator)};
 }
 
+bool is_of(const client::Outermost& batch, const Outcome& failure) {
+  const client::OutcomeData& report = Access::report(failure);
+  return report.identity == batch.status->identity && report.sequence == batch.sequence;
+}
+
 Outcome end_batch(const std::shared_ptr<client::CommHandle>& handle, std::string_view refusal,
                   const Outcome* cause = nullptr) {
   if (!handle) throw std::invalid_argument("this batch has ended already");
@@ -46,8 +51,7 @@ Outcome end_batch(const std::shared_ptr<client::CommHandle>& handle, std::string
 }  // namespace
 
 Batch Communicator::begin_batch() {
-  client::get_back_in_step(*handle_);
-  handle_->session->begin_batch(*handle_->status);
+  handle_->session->begin_batch(handle_->status);
   return Batch(handle_);
 }
 
@@ -55,7 +59,15 @@ Batch::Batch(std::shared_ptr<client::CommHandle> handle) : handle_(std::move(han
 Batch::Batch(Batch&&) noexcept = default;
 
 Batch::~Batch() {
-  if (handle_) handle_->session->drop_batch(handle_->status, handle_->deadline);
+  if (handle_) handle_->session->drop_batch(handle_->status);
+}
+
+void Batch::claim(const Communicator& other) {
+  if (!handle_) throw std::invalid_argument("this batch has ended already");
+  const client::CommHandle& claimed = Access::handle(other);
+  if (claimed.session != handle_->session)
+    throw std::invalid_argument(claimed.identity().name + " is of another job than this batch");
+  handle_->session->claim_for_batch(*handle_->status, *claimed.status);
 }
 
 Outcome Batch::end() { return end_batch(std::exchange(handle_, nullptr), ""); }
@@ -65,19 +77,14 @@ Outcome Batch::abandon() {
 
 bool Batch::is_failed_by(const Outcome& failure) const {
   const client::CommStatus status = handle_->session->snapshot(*handle_->status);
-  return Access::report(failure).identity == status.identity && status.batch &&
-         Access::report(failure).sequence == status.batch->sequence;
+  return status.batch && !status.batch->inner && is_of(*status.batch->outermost, failure);
 }
 
-// Only the ranks that have the failure skip the rest. Others would wait for them for ever, in any
-// call that is neither this batch's nor an inner one, unless the failure ends such calls too.
 bool Batch::can_pass_on(const Outcome& failure) const {
-  const Error error = client::error_of(failure);
-  if (error == Error::restore_needed || needs_rejoin(error)) return true;
-  if (error == Error::membership_changed && change_in(handle_->identity(), failure).empty())
-    return false;
-  const auto has_all_ranks = [](const CommIdentity& it) { return it.size == it.homes.size(); };
-  return has_all_ranks(handle_->identity()) || has_all_ranks(*Access::report(failure).identity);
+  const client::CommStatus status = handle_->session->snapshot(*handle_->status);
+  return client::error_of(failure) != Error::membership_changed ||
+         !change_in(handle_->identity(), failure).empty() ||
+         (status.batch && is_of(*status.batch->outermost, failure));
 }
 
 Outcome Batch::abandon_for(const Outcome& failure) {
@@ -85,8 +92,7 @@ Outcome Batch::abandon_for(const Outcome& failure) {
 }
 
 void Batch::drop_for(const Outcome& failure) {
-  handle_->session->drop_batch(handle_->status, handle_->deadline,
-                               change_in(handle_->identity(), failure));
+  handle_->session->drop_batch(handle_->status, change_in(handle_->identity(), failure));
   handle_.reset();
 }
 

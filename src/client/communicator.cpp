@@ -127,7 +127,6 @@ Request Communicator::start_out_of_turn(const Call& call) {
 
 std::optional<Outcome> try_within_node(Communicator& communicator, const Call& call) {
   const CommHandle& handle = Access::handle(communicator);
-  client::get_back_in_step(handle);  // The call may go on as a request, but its caller waits.
   auto met = handle.deadline ? nullptr : handle.session->meet(*handle.status, call);
   return met ? std::optional(Access::outcome(std::move(met))) : std::nullopt;
 }

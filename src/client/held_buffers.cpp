@@ -14,7 +14,7 @@ std::invalid_argument overlap_with(const PendingCall& holder) {
   return std::invalid_argument(
       fmt::format("a buffer overlaps the output of the request of collective {} of {}: wait "
                   "for that first",
-                  holder.report.number(), holder.report.identity->name));
+                  holder.report.sequence, holder.report.identity->name));
 }
 
 }  // namespace

@@ -184,15 +184,10 @@ std::shared_ptr<CommStatus> Names::admit(const engine::Admitted& welcome) {
       .incarnation = standing_.incarnation,
       .grid = {welcome.rows, welcome.columns, welcome.wrap, welcome.ranks_per_node},
       .homes = welcome.ranks()};
-  const auto admit_to = [&](const engine::Opened& opened) {
-    std::shared_ptr<CommStatus> status = open(opened, world);
-    if (welcome.job_was_running) status->last_upset = opened.next - 1;
-    return status;
-  };
   for (const engine::Opened& opened : std::span(welcome.communicators).subspan(1)) {
-    by_path_[opened.path] = {.status = admit_to(opened), .is_unopened = true};
+    by_path_[opened.path] = {.status = open(opened, world), .is_unopened = true};
   }
-  return admit_to(welcome.communicators.front());
+  return open(welcome.communicators.front(), world);
 }
 
 void Names::forget() {

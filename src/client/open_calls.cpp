@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "client/open_batches.hpp"
 #include "engine/recovery_report.hpp"
 
 namespace gridcast::client {
@@ -20,7 +21,7 @@ MemberList changed(const std::vector<Rank>& members, const OutcomeData& change) 
 
 void note_failed_batch(CommStatus& status, OutcomeData& report, const engine::Finished& finished) {
   status.last_failed_batch = report.sequence;
-  if (!status.batch || status.batch->sequence != report.sequence) return;
+  if (!status.batch || status.batch->inner || status.batch->sequence != report.sequence) return;
   OpenBatch& batch = *status.batch;
   if (!batch.failure) {
     batch.failure = std::make_shared<engine::Finished>(finished);
@@ -30,11 +31,6 @@ void note_failed_batch(CommStatus& status, OutcomeData& report, const engine::Fi
 }
 
 }  // namespace
-
-OpenCalls::Key OpenCalls::key_of(const PendingCall& pending) {
-  const OutcomeData& report = pending.report;
-  return {report.identity->id, report.sequence, report.place.value_or(0)};
-}
 
 PendingCall* OpenCalls::first_of(engine::CommunicatorId communicator) const {
   const auto first = calls_.lower_bound({communicator, 0, 0});
@@ -54,7 +50,7 @@ bool OpenCalls::add(PendingCall& pending) {
     conclude(pending, *batch->failure);
     return false;
   }
-  if (calls_.try_emplace(key_of(pending), &pending).second) return true;
+  if (calls_.try_emplace(pending.key, &pending).second) return true;
   // Another thread is opening this very subgroup.
   const engine::Failure spent = engine::name_is_spent(communicator.size);
   conclude(pending, {.error = spent.error, .culprits = spent.culprits, .reason = spent.reason});
@@ -62,47 +58,14 @@ bool OpenCalls::add(PendingCall& pending) {
 }
 
 void OpenCalls::send(PendingCall& pending, engine::CollectiveArgs&& call) {
-  pending.upsets_before = upsets_.count();
-  if (!call.place && call.subgroup.empty()) call.upsets = upsets_.for_call_on(*pending.status);
-  call.due_change.add(std::exchange(pending.status->due_change, {}));
+  if (!pending.outer) call.due_change.add(std::exchange(pending.status->due_change, {}));
   if (call.refusal.empty())
     endpoint_.lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies()});
   endpoint_.post(std::move(call));
 }
 
-void OpenCalls::on_admission(const engine::Admitted& welcome) {
-  upsets_ = {};
-  if (!welcome.job_was_running) return;
-  const std::size_t all = welcome.communicators.front().roster.expand().size();
-  for (const engine::Opened& opened : welcome.communicators) {
-    if (opened.next > 0)
-      upsets_.note({opened.id, opened.next - 1}, opened.roster.expand().size() == all);
-  }
-}
-
-void OpenCalls::note_upset(const OutcomeData& batch) {
-  const CommIdentity& communicator = *batch.identity;
-  if (standing_.is_current(communicator))
-    upsets_.note({communicator.id, batch.number()}, communicator.size == communicator.homes.size());
-}
-
-void OpenCalls::add_unawaited(std::shared_ptr<CommStatus> status,
-                              const engine::CollectiveArgs& end) {
-  PendingCall& pending = unawaited_[{end.communicator, end.sequence}];
-  pending.report = {status->identity, end.collective, end.sequence};
-  pending.report.shift = status->shift;
-  pending.status = std::move(status);
-  if (may_move(end)) pending.dropped_in_doubt_by = std::this_thread::get_id();
-  note_upset(pending.report);
-}
-
-bool OpenCalls::has_upset_in_doubt(const CommStatus& inner) const {
-  return std::ranges::any_of(unawaited_, [&](const auto& entry) {
-    const PendingCall& end = entry.second;
-    const CommIdentity& outer = *end.report.identity;
-    return end.dropped_in_doubt_by == std::this_thread::get_id() && end.status.get() != &inner &&
-           standing_.is_current(outer) && covers(outer, *inner.identity);
-  });
+void OpenCalls::add_unawaited(PendingCall&& end) {
+  unawaited_.try_emplace({std::get<0>(end.key), std::get<1>(end.key)}, std::move(end));
 }
 
 void OpenCalls::finish(engine::Finished&& finished) noexcept {
@@ -117,12 +80,8 @@ void OpenCalls::finish(engine::Finished&& finished) noexcept {
     const OutcomeData& report = end.mapped().report;
     CommStatus& status = *end.mapped().status;
     if (report.unchecked) report.unchecked->dismiss();
-    if (end.mapped().dropped_in_doubt_by) {
-      note_upset(report);
-      status.last_upset = report.number();
-      if (status.batch) status.batch->last_upset = status.last_upset;
-    }
-    if (report.error == Error::membership_changed) status.change_is_due_at = status.next;
+    if (report.error == Error::membership_changed && !report.is_inner)
+      status.change_is_due_at = status.next;
   }
 }
 
@@ -142,7 +101,7 @@ void OpenCalls::fail_all(Error ending) noexcept {
   }
 }
 
-void OpenCalls::forget(const PendingCall& pending) { calls_.erase(key_of(pending)); }
+void OpenCalls::forget(const PendingCall& pending) { calls_.erase(pending.key); }
 
 bool OpenCalls::all_outlive_exit() const {
   return std::ranges::all_of(calls_, [](const auto& open) { return open.second->outlives_exit; });
@@ -161,10 +120,10 @@ void OpenCalls::log_unchecked_failures() {
 // The outcomes of earlier calls may still be on their way, or held back for a custom operation.
 void OpenCalls::fail_in_order(PendingCall& pending, Error ending) {
   const CommIdentity& communicator = *pending.status->identity;
-  const Key number = key_of(pending);
-  const PendingCall* const first = first_of(communicator.id);
+  const Key number = pending.key;
+  const PendingCall* const first = first_of(std::get<0>(number));
   const bool is_behind =
-      standing_.is_current(communicator) && first != nullptr && key_of(*first) < number;
+      standing_.is_current(communicator) && first != nullptr && first->key < number;
   if (is_behind && calls_.try_emplace(number, &pending).second) {
     pending.due = ending;
   } else {
@@ -183,33 +142,25 @@ void OpenCalls::conclude_calls_in_line(engine::CommunicatorId communicator) noex
 
 void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexcept {
   OutcomeData& report = pending.report;
-  CommStatus& status = *pending.status;
+  CommStatus& status = pending.numbered_by();
   // Calls that were open at a stop fail in several ways, as the ranks leave.
   if (finished.error != Error::none && endings_.end_of_job() == JobEnd::stopped)
     finished = {.error = Error::stopped};
-  if (finished.shift) {
-    // Request::sequence() reads it without the lock.
-    if (report.shift != finished.shift->of_this) report.shift = finished.shift->of_this;
-    status.shift = finished.shift->of_later;
-  }
-  if (finished.error != Error::none && report.place) {
-    note_failed_batch(status, report, finished);
-    note_upset(report);
-  }
-  if (finished.error != Error::none && (report.place || !finished.came.empty()))
-    status.last_upset = std::max(status.last_upset.value_or(0), report.number());
+  if (finished.error != Error::none && report.place) note_failed_batch(status, report, finished);
   report.error = finished.error;
   report.left = finished.left.expand();
   report.came = finished.came.expand();
   report.culprits = finished.culprits.expand();
   report.algorithm = std::move(finished.algorithm);
   report.reason = std::move(finished.reason);
-  report.members = status.members;
+  const bool has_inner_result = pending.outer && report.error == Error::none;
+  report.members =
+      has_inner_result ? members_inside(*pending.outer, *pending.status) : status.members;
   if (report.error == Error::membership_changed) {
-    MemberList& after = status.members_after[report.number()];
+    MemberList& after = status.members_after[report.sequence];
     if (!after) {
       after = status.members = changed(*status.members, report);
-      endpoint_.note_change(report.left, report.came, report.identity->roster);
+      endpoint_.note_change(report.left, report.came, status.identity->roster);
     }
     report.members = after;
   }
@@ -219,8 +170,6 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   if (report.error == Error::none && !report.is_provisional()) {
     ++status.successes;
     status.members_after.clear();
-    status.upsets_passed = pending.upsets_before;
-    if (report.sequence >= status.first_barrier) status.in_step_since = status.realigned_for;
     if (status.change_is_due_at <= report.sequence) status.change_is_due_at.reset();
     if (pending.notes_success_in) *pending.notes_success_in = true;
     if (pending.ends_job) {
@@ -233,8 +182,10 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   const bool may_write = report.error == Error::none || !standing_.halted;
   if (may_write && pending.style != CallStyle::copying_request) buffers_.settle(pending);
   // A batch's failure is looked for at its end.
-  if (report.error != Error::none && !report.is_provisional() && !pending.is_hidden) watch(report);
-  pending.outcome = std::make_shared<OutcomeData>(report);
+  if (report.error != Error::none && !report.is_provisional()) watch(report);
+  auto outcome = std::make_shared<OutcomeData>(report);
+  if (finished.error != Error::none) outcome->identity = status.identity;  // It names its ranks.
+  pending.outcome = std::move(outcome);
 }
 
 void OpenCalls::watch(OutcomeData& failure) {

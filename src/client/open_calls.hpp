@@ -8,7 +8,6 @@
 
 #include "client/endings.hpp"
 #include "client/held_buffers.hpp"
-#include "client/upsets.hpp"
 
 namespace gridcast::client {
 
@@ -25,18 +24,13 @@ class OpenCalls {
   // For a call that has its number. Returns false if it fails without the node.
   bool add(PendingCall& pending);
   void send(PendingCall& pending, engine::CollectiveArgs&& call);  // One that add() has taken.
-  void on_admission(const engine::Admitted& welcome);
   // The end of a batch that was abandoned. Its outcome may still tell of a change of members.
-  void add_unawaited(std::shared_ptr<CommStatus> status, const engine::CollectiveArgs& end);
-  // Whether this thread has dropped a batch that may have skipped calls there, and that the node
-  // may yet move (engine/skipped_calls.hpp). Its number is then unknown until its outcome.
-  bool has_upset_in_doubt(const CommStatus& inner) const;
+  void add_unawaited(PendingCall&& end);
   void finish(engine::Finished&& finished) noexcept;
   static void keep_untold_change(const PendingCall& pending);  // It is destroyed. See DueChange.
   void fail_all(Error ending) noexcept;                        // The node has ended.
   void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.
 
-  const Upsets& upsets() const { return upsets_; }
   bool empty() const { return calls_.empty(); }
   bool has_unawaited() const { return !unawaited_.empty(); }
   bool all_outlive_exit() const;
@@ -45,16 +39,14 @@ class OpenCalls {
   void log_unchecked_failures();
 
  private:
-  using Key = std::tuple<engine::CommunicatorId, Sequence, engine::BatchPlace>;
+  using Key = decltype(PendingCall::key);
 
-  static Key key_of(const PendingCall& pending);
   PendingCall* first_of(engine::CommunicatorId communicator) const;
   void fail_in_order(PendingCall& pending, Error ending);
   void conclude_calls_in_line(engine::CommunicatorId communicator) noexcept;
   // An outcome cannot be had twice, so if memory runs out here the rank dies.
   void conclude(PendingCall& pending, engine::Finished finished) noexcept;
   void watch(OutcomeData& failure);
-  void note_upset(const OutcomeData& batch);
 
   Endpoint& endpoint_;
   const Standing& standing_;
@@ -63,7 +55,6 @@ class OpenCalls {
   const EraNews& news_;
   std::map<Key, PendingCall*> calls_;
   std::map<std::pair<engine::CommunicatorId, Sequence>, PendingCall> unawaited_;
-  Upsets upsets_;
   std::vector<std::weak_ptr<UncheckedFailure>> unchecked_;
 };
 

@@ -103,7 +103,7 @@ Error Outcome::peek() const {
   return report_->error;
 }
 
-Sequence Outcome::sequence() const { return report_->number(); }
+Sequence Outcome::sequence() const { return report_->sequence; }
 Collective Outcome::collective() const { return report_->collective; }
 const std::vector<Rank>& Outcome::members() const { return *report_->members; }
 const std::vector<Rank>& Outcome::left() const { return report_->left; }
@@ -116,7 +116,7 @@ const std::string& Outcome::algorithm() const { return report_->algorithm; }
 std::string client::describe(const OutcomeData& report) {
   const CommIdentity& communicator = *report.identity;
   const bool is_world = communicator.id == engine::CommunicatorId::world;
-  return fmt::format("collective {} ({}{}){} {}", report.number(), name(report.collective),
+  return fmt::format("collective {} ({}{}){} {}", report.sequence, name(report.collective),
                      report.is_provisional() ? " in a batch" : "",
                      is_world ? "" : " of " + communicator.name, explain(report));
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/checked_call.hpp"
-#include "client/inner_calls.hpp"
 #include "client/session.hpp"
 
 namespace gridcast::client {
@@ -32,9 +31,6 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   } catch (...) {
     refuse(std::invalid_argument("copying the operation threw an exception"));
   }
-  if (issue.subgroup.empty() && pending->part_of != Collective::restore)
-    pending->barrier = get_back_in_step(handle, style != CallStyle::blocking);
-  issue.follows_barrier = pending->barrier != nullptr;
   issue.deadline = handle.deadline;
   handle.session->issue(*pending, std::move(issue));
   return Access::request(std::move(pending));

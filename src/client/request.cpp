@@ -34,7 +34,7 @@ std::optional<Outcome> Request::wait_for(std::chrono::nanoseconds timeout) {
 
 void Request::abandon() { pending_->session->abandon(*pending_); }
 
-Sequence Request::sequence() const { return pending_->report.number(); }
+Sequence Request::sequence() const { return pending_->report.sequence; }
 
 Request client::Access::request(std::shared_ptr<PendingCall> pending) {
   Request request;

@@ -32,7 +32,7 @@ void Session::leave() noexcept {
     standing_.leaving = true;
     const bool is_outsider = !is_end_of_job && endings_.is_over(standing_.incarnation);
     endpoint_->note_leaving(is_outsider);
-    if (has_only_succeeded_ && numbering_.open_batches().empty() && !is_end_of_job &&
+    if (has_only_succeeded_ && numbering_.batches().all().empty() && !is_end_of_job &&
         !is_outsider && !standing_.ended && world_) {
       offer_to_leave(lock);
     }
@@ -47,16 +47,19 @@ void Session::leave() noexcept {
 
 // The node does that for a rank that leaves, but it knows of a batch only from its first call.
 void Session::fail_open_batches() {
-  if (numbering_.open_batches().empty()) return;
+  if (numbering_.batches().all().empty()) return;
   endpoint_->warn("this rank leaves with a batch open, which fails: its results do not count");
-  for (const CommStatus* const status : numbering_.open_batches()) {
+  for (const auto& status : numbering_.batches().all()) {
     const OpenBatch& batch = status->batch.value();
-    if (batch.calls > 0 || standing_.leaving || !standing_.is_current(*status->identity)) continue;
+    if (batch.calls > 0 || batch.inner || standing_.leaving ||
+        !standing_.is_current(*status->identity)) {
+      continue;
+    }
     endpoint_->post(engine::CollectiveArgs{.communicator = status->identity->id,
                                            .sequence = batch.sequence,
                                            .collective = Collective::batch,
                                            .refusal = "the rank left with the batch open",
-                                           .era = batch.era,
+                                           .era = batch.outermost->era,
                                            .place = 0});
   }
 }
@@ -93,7 +96,6 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     if (!standing_.halted) calls_.finish(std::move(*finished));
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     world_ = names_.admit(*admitted);
-    calls_.on_admission(*admitted);
     admitted_ = std::move(*admitted);
     numbering_.forget_eras();
     has_only_succeeded_ = false;
@@ -177,6 +179,8 @@ CommStatus Session::snapshot(const CommStatus& status) {
   const Lock lock(mutex_);
   CommStatus copy = status;
   copy.next = numbering_.next_number(status, &status == world_.get());
+  if (const auto outer = numbering_.batches().around(status))
+    copy.members = members_inside(*outer, status);
   return copy;
 }
 
@@ -234,17 +238,12 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   names_.on_call(*pending.status, splits || !call.subgroup.empty());
   if (goes_on_by(pending)) names_.give_up_dropped();
   buffers_.hold(pending, call);
-  call.communicator = pending.status->identity->id;
   const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;
-  numbering_.number(*pending.status, call, is_restoring);
+  numbering_.number(pending, call, is_restoring);
   call.goes_back_to = pending.goes_back_to;
   names_.date(call);
   if (call.confirms_checkpoint) checkpoints_.draft.save = call.moment.save;
-  pending.report.sequence = call.sequence;
-  if (call.era == pending.status->era) pending.report.shift = pending.status->shift;
-  pending.report.place = call.place;
   if (!standing_.leaving && call.confirms_checkpoint) has_only_succeeded_ = true;
-  pending.era = call.era;
   if (!calls_.add(pending) || standing_.halted) return;
   calls_.send(pending, std::move(call));
 }
@@ -270,71 +269,44 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   return pending.outcome;
 }
 
-void Session::begin_batch(CommStatus& status) {
+void Session::begin_batch(const std::shared_ptr<CommStatus>& status) {
   if (ProcessMutex::interrupted()) return;
   const Lock lock(mutex_);
-  status.require_open();
-  if (status.batch)
-    throw std::invalid_argument(status.identity->name + " has a batch open already");
-  numbering_.begin_batch(status, calls_.upsets().for_call_on(status));
-  if (status.last_upset) has_redone_a_batch_ = true;
+  status->require_open();
+  if (status->batch)
+    throw std::invalid_argument(status->identity->name + " has a batch open already");
+  numbering_.begin_batch(status);
 }
 
-std::optional<engine::OuterBatch> Session::begin_barriers(CommStatus& status) {
-  if (!has_redone_a_batch_ || out_of_reach()) return std::nullopt;
-  Lock lock(mutex_);
-  const auto knows_upsets = [&] {
-    return status.batch || standing_.halted || standing_.leaving ||
-           !calls_.has_upset_in_doubt(status);
-  };
-  if (!knows_upsets()) {
-    if (!numbering_.needs_restore()) names_.give_up_dropped();
-    const Awaiting awaiting{++standing_.awaited_calls};
-    reader_.wait_until(lock, std::nullopt, knows_upsets);
-  }
-  const std::optional<engine::OuterBatch> upset = numbering_.upset_of(status);
-  if (!upset || status.has_left || status.realigned_in == numbering_.outer_batch(status))
-    return std::nullopt;
-  status.realigned_for = upset;
-  status.first_barrier = status.next;
-  return status.realigned_in = numbering_.outer_batch(status);
-}
-
-void Session::keep_due(CommStatus& status, const engine::DueChange& untold) {
-  if (out_of_reach()) return;
+void Session::claim_for_batch(CommStatus& by, const CommStatus& other) {
+  if (ProcessMutex::interrupted()) return;
   const Lock lock(mutex_);
-  status.due_change.add(untold);
-  if (!untold.empty()) status.change_is_due_at = status.next;
+  numbering_.batches().claim(by, other);
 }
 
 // Like discard(), it must not wait. But the node holds nothing of the program's for a batch's end,
 // so the incarnation can go on.
 void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
-                         std::optional<Duration> deadline, engine::DueChange cause) noexcept {
+                         engine::DueChange cause) noexcept {
   if (out_of_reach() || endpoint_->abandoned()) return;
   const Lock lock(mutex_);
   if (!status->batch) return;
   engine::CollectiveArgs end{
-      .communicator = status->identity->id,
       .collective = Collective::batch,
       .refusal = std::string(kBatchWasAbandoned),
       .is_unawaited = !status->batch->failure || !*status->batch->failure_is_seen};
   end.due_change = std::move(cause);
-  status->last_upset = status->batch->sequence + status->shift;
   end.was_overlooked = end.is_unawaited && status->batch->failure;
-  numbering_.number(*status, end, /*is_step_of_restore=*/false);
+  PendingCall pending{.status = status, .report = {status->identity, Collective::batch}};
+  numbering_.number(pending, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
-  if (may_move(end)) {  // Later calls wait for it.
-    end.deadline = deadline;
-    has_redone_a_batch_ = true;
-  }
-  calls_.add_unawaited(status, end);
+  calls_.add_unawaited(std::move(pending));
   endpoint_->post(std::move(end));
 }
 
 void Session::require_no_batch(std::string_view what) {
   const Lock lock(mutex_);
-  if (!numbering_.open_batches().empty())
+  if (!numbering_.batches().all().empty())
     throw std::invalid_argument(fmt::format("{} inside a batch: end that first", what));
 }
 
@@ -376,7 +348,7 @@ void Session::discard(PendingCall& pending) noexcept {
       endpoint_->warn(fmt::format(
           "rank {} destroyed the open request of collective {} ({}) of {}, which {}: wait for a "
           "request first, or abandon() it",
-          communicator.world_rank(communicator.rank), pending.report.number(),
+          communicator.world_rank(communicator.rank), pending.report.sequence,
           name(pending.report.collective), communicator.name, consequence));
     };
     const bool is_unwritten = pending.has_output_to_write();
@@ -393,13 +365,12 @@ void Session::discard(PendingCall& pending) noexcept {
     if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffers.
   }
   if (!pending.outcome) calls_.forget(pending);
-  if (pending.barrier && !pending.barrier->outcome) calls_.forget(*pending.barrier);
 }
 
 // Its era or its batch is over. So its outcome is decided, and needs no other rank.
 bool Session::is_decided(const PendingCall& pending) const {
   return (latest_era_ && pending.era < latest_era_->number) ||
-         pending.report.sequence == pending.status->last_failed_batch;
+         pending.report.sequence == pending.numbered_by().last_failed_batch;
 }
 
 // Returns whether the call was open. One without an outcome is of the present incarnation, since
@@ -487,7 +458,8 @@ bool Session::has_stopped() {
 bool Session::begin_restore(const CommIdentity& communicator) {
   if (ProcessMutex::interrupted()) return false;
   const Lock lock(mutex_);
-  if (!latest_era_ || !world_ || world_->identity.get() != &communicator || world_->batch)
+  if (!latest_era_ || !world_ || world_->identity.get() != &communicator ||
+      numbering_.batches().around(*world_))
     return false;
   return numbering_.begin_restore(latest_era_->number, !checkpoints_.sizes.empty());
 }

@@ -72,11 +72,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void issue(PendingCall& pending, engine::CollectiveArgs&& call);
   // With no timeout, it always returns a report.
   std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
-  void begin_batch(CommStatus& status);
-  // For inner_calls.cpp.
-  std::optional<engine::OuterBatch> begin_barriers(CommStatus& status);  // If they are due.
-  void keep_due(CommStatus& status, const engine::DueChange& untold);
-  void drop_batch(const std::shared_ptr<CommStatus>& status, std::optional<Duration> deadline,
+  void begin_batch(const std::shared_ptr<CommStatus>& status);
+  void claim_for_batch(CommStatus& by, const CommStatus& other);
+  void drop_batch(const std::shared_ptr<CommStatus>& status,
                   engine::DueChange cause = {}) noexcept;  // Abandons it.
   // Throws std::invalid_argument if this rank has one open, on any communicator.
   void require_no_batch(std::string_view what);
@@ -143,7 +141,6 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Heir heir_;
   bool never_leaves_ = false;
-  std::atomic<bool> has_redone_a_batch_ = false;  // Until then, calls spare themselves a lock.
   std::function<void()> tidy_up_;
 
   // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.

@@ -37,19 +37,17 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
   if (!checked) return nullptr;
   const auto outcome = std::make_shared<OutcomeData>();
   const Lock lock(mutex_);
-  if (!calls_.empty() || calls_.has_unawaited() || status.batch || status.change_is_due_at ||
+  if (!calls_.empty() || calls_.has_unawaited() || status.change_is_due_at ||
       buffers_.holds_any_output() || standing_.leaving || standing_.halted ||
       !standing_.is_current(communicator) || endings_.is_over(communicator.incarnation) ||
-      numbering_.upset_of(status) || !endpoint_->may_lend_buffers()) {
+      numbering_.batches().around(status) || !endpoint_->may_lend_buffers()) {
     return nullptr;
   }
   names_.on_call(status);
   names_.give_up_dropped();
   engine::CollectiveArgs& issue = checked->issue;
   issue.communicator = communicator.id;
-  issue.sequence = status.next + status.shift;
-  if (const auto outer = numbering_.outer_batch(status))
-    issue.signature ^= Numbering::mark_of(*outer);
+  issue.sequence = status.next;
   if (!endpoint_->meet({issue, checked->input, checked->output, communicator.incarnation,
                         communicator.rank, static_cast<std::size_t>(communicator.size)})) {
     return nullptr;
@@ -59,8 +57,7 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
               .sequence = status.next++,
               .root = issue.root,
               .members = status.members,
-              .algorithm = checked->issue.count > 0 ? "shared-memory" : "",
-              .shift = status.shift};
+              .algorithm = checked->issue.count > 0 ? "shared-memory" : ""};
   ++status.successes;
   return outcome;
 } catch (const std::bad_alloc&) {

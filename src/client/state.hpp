@@ -36,13 +36,23 @@ using MemberList = std::shared_ptr<const std::vector<Rank>>;
 
 inline constexpr std::string_view kBatchWasAbandoned = "the rank abandoned the batch";
 
-struct OpenBatch {
+struct CommStatus;
+
+// A batch that is inside no other. Calls may outlive it. See open_batches.hpp.
+struct Outermost {
+  std::shared_ptr<CommStatus> status;
   engine::Era era = 0;
   Sequence sequence = 0;
-  std::thread::id thread;
-  std::optional<engine::OuterBatch> outer;
-  std::optional<Sequence> last_upset;      // See CommStatus. As it was when this began.
-  std::vector<engine::OuterBatch> upsets;  // Likewise. See Upsets.
+  std::map<engine::CommunicatorId, Sequence> inner_calls;  // So many have been made on each.
+  bool has_lost_a_batch = false;                           // One inside it was abandoned.
+};
+
+struct OpenBatch {
+  std::shared_ptr<Outermost> outermost;  // Itself, unless it is an inner call.
+  Sequence sequence = 0;
+  std::optional<engine::CommunicatorId> inner;  // See engine::OuterBatch.
+  std::thread::id thread = std::this_thread::get_id();
+  std::vector<engine::CommunicatorId> claimed;
   engine::BatchPlace calls = 0;
   std::shared_ptr<const engine::Finished> failure;     // Once any of its calls has failed.
   std::shared_ptr<std::atomic<bool>> failure_is_seen;  // Likewise. By the program.
@@ -54,20 +64,10 @@ struct CommStatus {
   MemberList members;
   Sequence next = 0;
   std::uint64_t successes = 0;
-  engine::Era era = 0;              // To which `next` belongs.
-  Sequence shift = 0;               // See engine::Renumbering. Only the upsets below include it.
-  std::uint64_t upsets_passed = 0;  // See Upsets.
-  int handles = 0;                  // See names.hpp.
+  engine::Era era = 0;  // To which `next` belongs.
+  int handles = 0;      // See names.hpp.
   std::optional<OpenBatch> batch;
   std::optional<Sequence> last_failed_batch;
-  // See inner_calls.hpp. The last number here that was a failed batch, or that a rank's return
-  // failed. And the last such number of another communicator since which this one has got in step.
-  std::optional<Sequence> last_upset;
-  std::optional<engine::OuterBatch> in_step_since;
-  // Of the last try at that: the batch in which it was made, its upset, and where it began.
-  std::optional<engine::OuterBatch> realigned_in;
-  std::optional<engine::OuterBatch> realigned_for;
-  Sequence first_barrier = 0;
   engine::DueChange due_change;  // Of dropped requests. The next call takes it to the node.
   // The node may hold a change that is due, until a call from this number on has succeeded.
   std::optional<Sequence> change_is_due_at;
@@ -109,14 +109,13 @@ struct OutcomeData {
   std::optional<engine::BatchPlace> place;      // In a batch.
   std::shared_ptr<std::atomic<bool>> batchs_failure_is_seen;
   EraNews news;
-  Sequence shift = 0;
+  bool is_inner = false;  // Its number is then its batch's.
 
-  Sequence number() const { return sequence + shift; }  // As all ranks know it.
   void note_look() const {
     if (unchecked) unchecked->dismiss();
     if (batchs_failure_is_seen) *batchs_failure_is_seen = true;
   }
-  bool is_provisional() const { return place && collective != Collective::batch; }
+  bool is_provisional() const { return is_inner || (place && collective != Collective::batch); }
 };
 
 std::string describe(const OutcomeData& report);
@@ -156,14 +155,15 @@ struct PendingCall {
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;
   std::shared_ptr<const OutcomeData> outcome;
-  bool is_told = false;    // The program has been given that.
-  bool is_hidden = false;  // It never will be, since the call is the library's own.
+  bool is_told = false;  // The program has been given that.
   std::optional<engine::Opened> created;
-  std::shared_ptr<PendingCall> barrier;  // See get_back_in_step().
-  std::uint64_t upsets_before = 0;       // See Upsets.
-  // Of a batch's end. See OpenCalls::has_upset_in_doubt().
-  std::optional<std::thread::id> dropped_in_doubt_by;
+  // How the node knows it.
+  std::tuple<engine::CommunicatorId, Sequence, engine::BatchPlace> key;
+  std::shared_ptr<const Outermost> outer;  // Of an inner call.
   engine::Era era = 0;
+
+  // Whose number it bears, and whose failure it shares.
+  CommStatus& numbered_by() const { return outer ? *outer->status : *status; }
 
   // All of this rank's memory that the node may read or write for the call.
   std::span<const std::byte> node_input() const {

@@ -164,6 +164,13 @@ Finished Attempt::outcome() const {
   return {.error = error_, .culprits = findings.culprits, .reason = findings.reason};
 }
 
+Failure Attempt::failure(const LocalCall& call) const {
+  if (error_ == Error::root_gone)
+    return {.error = error_, .culprits = RankList({call.issue->root})};
+  const Finished own = outcome();
+  return {.error = own.error, .culprits = own.culprits, .reason = own.reason};
+}
+
 void Attempt::on_matched() {
   if (transfer_) transfer_->on_matched();
 }

@@ -18,6 +18,7 @@
 #include "engine/census.hpp"
 #include "engine/commit.hpp"
 #include "engine/link_lease.hpp"
+#include "engine/recovery_report.hpp"
 #include "engine/transfer.hpp"
 
 namespace gridcast::engine {
@@ -62,6 +63,7 @@ class Attempt final : Commit::Listener {
   // other, so that all fail alike even if their calls differ, and the commit then gives this error.
   Error error() const { return error_; }
   Finished outcome() const;
+  Failure failure(const LocalCall& call) const;  // That error, as a batch's.
   // Of an exchange that has no error. Otherwise null.
   const std::shared_ptr<const plan::Trades>& trades() const { return trades_; }
   Time started_at() const { return started_at_; }

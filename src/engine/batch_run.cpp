@@ -238,13 +238,9 @@ const Attempt* BatchRun::last() const {
 }
 
 Failure BatchRun::failure_of_last() const {
-  const Finished outcome = last()->outcome();
-  if (outcome.error == Error::root_gone)
-    return {.error = outcome.error, .culprits = RankList({calls_.front().issue->root})};
-  if (outcome.error == Error::none) return {};
-  return {.error = outcome.error,
-          .culprits = outcome.culprits,
-          .reason = in_batch_at(place_, outcome.reason)};
+  Failure failure = last()->failure(calls_.front());
+  if (failure.error == Error::mismatch) failure.reason = in_batch_at(place_, failure.reason);
+  return failure;
 }
 
 // A fence hears only from nodes with its own check, so all that it can find is that plans differ.

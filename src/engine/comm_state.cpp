@@ -25,8 +25,6 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
     if (!start.is_newcomer) continue;
     // It is in step with the others only once it has had an outcome.
     last_changes_[rank_map.world_ranks[rank]] = next_;
-    // The number that its coming has failed may be a batch, all of which it has skipped.
-    last_troubled_ = callers_.back().last_ended_batch = next_ - 1;
   }
 }
 
@@ -44,35 +42,14 @@ CommState::Caller* CommState::caller_in(Slot slot) {
 void CommState::issue(Slot slot, CollectiveArgs&& call) {
   Caller* caller = caller_in(slot);
   GRIDCAST_ASSERT(caller && !caller->has_given_up);
-  if (std::exchange(caller->era, call.era) != call.era) {
-    caller->shift = 0;
-    caller->skipped = {};
-  }
-  call.sequence += caller->shift;
   GRIDCAST_ASSERT(call.sequence == caller->issued);
   if (call.is_last_of_its_number()) ++caller->issued;
-  if (call.collective == Collective::batch) {
-    caller->last_ended_batch = call.sequence;
-    if (!call.refusal.empty()) last_troubled_ = std::max(last_troubled_, caller->last_ended_batch);
-  }
-  if (const std::optional<OuterBatch>& batch = call.outer_batch) {
-    if (CommState* const outer = keeper_.find(batch->communicator))
-      outer->after_inner_calls_ = std::max(outer->after_inner_calls_, batch->sequence + 1);
-  }
+  if (abandons(call)) last_abandoned_ = std::max(last_abandoned_.value_or(0), call.sequence);
   const Time issued = std::min(call.issued_at, context_.now);
   const Time deadline = call.deadline ? issued + *call.deadline : kNever;
   caller->queue.emplace_back(std::move(call), deadline, issued);
   if (caller->queue.size() == 1) caller->pass_due_change_on();
   hand_out_failures();
-}
-
-void CommState::Caller::shift_by(int step) {
-  shift += step;
-  issued += step;
-  for (Queued& waiting : queue) {
-    waiting.call.sequence += step;
-    if (waiting.call.collective == Collective::batch) last_ended_batch = waiting.call.sequence;
-  }
 }
 
 // Only as a call becomes the first, since one that has begun must not change.
@@ -81,7 +58,6 @@ void CommState::Caller::pass_due_change_on() {
   CollectiveArgs& call = queue.front().call;
   if (!due_change.empty() && (!overlooks_calls_in_batches || call.is_last_of_its_number()))
     call.due_change.add(std::exchange(due_change, {}));
-  if (call.follows_barrier) call.due_change.add(last_told);
   if (!call.due_change.empty()) call.refusal = "a change of members is due";
 }
 
@@ -98,6 +74,7 @@ void CommState::note_met(Slot slot, Sequence next) {
 }
 
 void CommState::give_up(Slot slot) {
+  if (inside_) return;  // Its batch fails instead.
   if (Caller* caller = caller_in(slot)) caller->has_given_up = true;
   hand_out_failures();
 }
@@ -123,6 +100,7 @@ void CommState::on_packet(fabric::Packet&& packet) {
 }
 
 bool CommState::advance() {
+  if (stands_still()) return false;
   if (is_pending_subgroup()) {
     if (!untold_.empty()) return false;
     if (!idle() && !std::exchange(said_inviting_, true)) tell_neighbours_in_tree(Opcode::inviting);
@@ -150,12 +128,12 @@ bool CommState::advance() {
 bool CommState::may_begin() {
   const auto is_ready = [this](const Caller& caller) {
     return !caller.queue.empty() && !caller.queue.front().expired_in_queue &&
-           !caller.is_held_back() &&
+           !(caller.queue.front().call.is_last_of_its_number() && has_inner_calls()) &&
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
   if (!std::ranges::all_of(callers_, is_ready)) return false;
   for (Caller& caller : callers_)
-    patterns_.refuse_if_changed(caller.rank, caller.queue.front().call);
+    patterns_->refuse_if_changed(caller.rank, caller.queue.front().call);
   return true;
 }
 
@@ -165,10 +143,10 @@ bool CommState::try_to_start() {
   announced_.reset();
   if (std::ranges::any_of(calls,
                           [](const LocalCall& call) { return call.issue->place.has_value(); })) {
-    batch_ = std::make_unique<BatchRun>(context_, view_, next_, patterns_);
+    batch_ = std::make_unique<BatchRun>(context_, view_, next_, *patterns_);
   } else {
     attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr,
-                     patterns_.trades_of(*calls.front().issue));
+                     patterns_->trades_of(*calls.front().issue));
   }
   early_bytes_.give_back();
   for (fabric::Packet& packet : std::exchange(early_, {})) on_packet(std::move(packet));
@@ -209,10 +187,11 @@ void CommState::succeed() {
   const Attempt* const attempt = last_attempt();
   GRIDCAST_ASSERT(attempt != nullptr && attempt->commit().prepared());
   if (batch_ && attempt->error() != Error::none) return fail(batch_->failure_of_last());
+  if (inside_ && attempt->error() != Error::none) return fail(attempt->failure(first_call()));
   const Collective collective = first_call().issue->collective;
   const Finished outcome = attempt->outcome();
-  if (batch_) patterns_.on_batch_agreed();
-  if (attempt->trades()) patterns_.on_success(first_calls(), attempt->trades());
+  if (batch_) patterns_->on_batch_agreed();
+  if (attempt->trades()) patterns_->on_success(first_calls(), attempt->trades());
   std::map<Slot, Opened> children;
   if (collective == Collective::split) {
     children = keeper_.adopt(offspring().value(), view_.rank_map->map);
@@ -234,11 +213,11 @@ void CommState::succeed() {
     context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(outcome.error));
   }
   ++next_;
+  end_inner_calls({});
   // A restore's steps prove nothing, since a rank's other calls go on bearing the old era.
   may_get_stale_calls_ = may_get_stale_calls_ && first_call().issue->part_of == Collective::restore;
   ended_ = collective == Collective::leave;
   for (Caller& caller : callers_) {
-    caller.skipped.on_success();
     Finished own = outcome;
     if (const auto child = children.find(caller.slot); child != children.end()) {
       own.created = std::move(child->second);
@@ -251,6 +230,10 @@ void CommState::succeed() {
 // NOLINTNEXTLINE(performance-unnecessary-value-param): end_work() may destroy the original.
 void CommState::fail(Failure failure) {
   end_work();
+  if (inside_) {
+    if (!inside_->failure) inside_->failure = std::move(failure);
+    return;
+  }
   ++context_.failures;
   context_.announce(EventKind::failed, id(), next_, static_cast<std::uint32_t>(failure.error));
   // A subgroup whose first call fails never came to be.
@@ -260,10 +243,10 @@ void CommState::fail(Failure failure) {
     for (const Rank rank : changed.expand())
       last_changes_[view_.rank_map->world_ranks[rank]] = next_;
   }
-  if (failure.error == Error::membership_changed) patterns_.on_change_of_members();
+  if (failure.error == Error::membership_changed) patterns_->on_change_of_members();
   failures_.add(next_, failure);
-  last_troubled_ = std::max(last_troubled_.value_or(0), next_);
   ++next_;
+  end_inner_calls(failure);
   hand_out_failures();
   ended_ = ends;
 }
@@ -278,67 +261,40 @@ void CommState::hand_out_failures() {
         caller.queue.emplace_back(CollectiveArgs{id(), caller.issued++, Collective::leave}, kNever,
                                   Time());
       }
-      const CollectiveArgs& call = caller.queue.front().call;
-      if (const auto owed = caller.skipped.take_owed(call)) {
-        hand_out(caller, owed->failure, owed->sequence);
-        continue;
-      }
-      if (call.sequence == next_ || caller.is_held_back()) break;
-      const Failure& failure = failures_.at(call.sequence);
-      if (!caller.is_amid_batch && SkippedCalls::passes_over(call, failure)) {
-        caller.shift_by(1);
-        for (const auto& moved : caller.queue) {
-          if (moved.call.collective == Collective::batch && !moved.call.refusal.empty())
-            last_troubled_ = std::max(last_troubled_.value_or(0), moved.call.sequence);
-        }
-      } else {
-        hand_out(caller, failure);
-      }
+      if (caller.first_number() == next_) break;
+      hand_out(caller, failures_.at(caller.first_number()));
     }
     all_issued = std::min(all_issued, caller.first_number());
   }
   if (!may_get_stale_calls_) failures_.forget_before(all_issued);
 }
 
-void CommState::hand_out(Caller& caller, const Failure& failure, std::optional<Sequence> earlier) {
-  caller.skipped.on_failure(caller.queue.front().call, earlier.value_or(caller.first_number()),
-                            failure);
-  finish(caller,
-         {.error = failure.error,
-          .left = failure.left,
-          .came = failure.came,
-          .culprits = failure.culprits,
-          .reason = failure.reason},
-         earlier);
+void CommState::hand_out(Caller& caller, const Failure& failure) {
+  finish(caller, {.error = failure.error,
+                  .left = failure.left,
+                  .came = failure.came,
+                  .culprits = failure.culprits,
+                  .reason = failure.reason});
 }
 
-// With an `earlier` number, the call bears that one and leaves its own to the next.
-void CommState::finish(Caller& caller, Finished&& outcome, std::optional<Sequence> earlier) {
+void CommState::finish(Caller& caller, Finished&& outcome) {
   const Collective collective = caller.queue.front().call.collective;
   const bool is_last = caller.queue.front().call.is_last_of_its_number();
   const Error error = outcome.error;
   outcome.communicator = id();
-  outcome.sequence = caller.queue.front().call.sequence - caller.shift;
-  caller.last_told = {outcome.left, outcome.came};
+  outcome.sequence = caller.queue.front().call.sequence;
   if (const CollectiveArgs& call = caller.queue.front().call; error != Error::none) {
-    const DueChange& told = caller.last_told;
+    const DueChange told{outcome.left, outcome.came};
     if (!call.due_change.is_told_by(told)) caller.due_change.add(call.due_change);
     if (call.is_unawaited) {
       caller.due_change.add(told);
       caller.overlooks_calls_in_batches = call.was_overlooked;
     }
-    if (const std::optional<OuterBatch>& batch = call.outer_batch) {
-      if (CommState* const outer = keeper_.find(batch->communicator))
-        outer->last_troubled_ = std::max(outer->last_troubled_.value_or(0), batch->sequence);
-    }
   }
   const LongWork work(context_.host);
   work.let_go_of(caller.queue.front().call.sends);
   work.let_go_of(caller.queue.front().call.receives);
-  caller.is_amid_batch = !is_last && error == Error::none && !caller.queue.front().call.outer_batch;
   caller.queue.pop_front();
-  if (earlier && is_last) caller.shift_by(-1);
-  outcome.shift = {earlier ? *earlier - outcome.sequence : caller.shift, caller.shift};
   caller.last_answered = context_.now;
   caller.pass_due_change_on();
   if (!caller.queue.empty())
@@ -375,7 +331,8 @@ bool CommState::is_at_rest() const {
 
 void CommState::list_open_calls(std::vector<HangWatch::OpenCall>& calls) const {
   // The node of a rank that has yet to open a subgroup does not know of it.
-  const CommunicatorId known = is_pending_subgroup() ? CommunicatorId::world : id();
+  const CommunicatorId own = inside_ ? inside_->batch.inner : id();
+  const CommunicatorId known = is_pending_subgroup() ? CommunicatorId::world : own;
   for (const Caller& caller : callers_) {
     if (caller.has_own_call())
       calls.push_back({caller.slot, known, caller.queue.back().call.is_request});
@@ -395,6 +352,7 @@ bool CommState::waits_for_a_stopped_rank() const {
 }
 
 Time CommState::decision_due() const {
+  if (stands_still()) return inside_.value().failure && !ended_ ? context_.now : kNever;
   const bool holds_links = context_.router.lent_to() == static_cast<std::uint64_t>(id());
   if (holds_links && waits_for_a_stopped_rank()) return context_.now;
   if (!untold_.empty() ||
@@ -403,27 +361,10 @@ Time CommState::decision_due() const {
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (caller.queue.empty()) continue;
-    first = std::min({first, caller.queue.front().deadline, when_to_look_for_skippers(caller)});
+    first = std::min(
+        {first, caller.queue.front().deadline, when_to_look_for_skippers(caller.queue.front())});
   }
   return first;
-}
-
-// Only a recovery can tell a rank that has skipped a call from one that is slow. Both the inner
-// call and the batch's end ask for one, since either's node may be alone in knowing of the trouble.
-Time CommState::when_to_look_for_skippers(const Caller& caller) const {
-  constexpr Duration kFirstLook = std::chrono::milliseconds(300);
-  constexpr Duration kLongestGap = std::chrono::seconds(10);
-  const Queued& waiting = caller.queue.front();
-  const CollectiveArgs& call = waiting.call;
-  bool may_be_stuck = context_.grid_is_shared && call.collective == Collective::batch &&
-                      last_troubled_ >= call.sequence;
-  if (const std::optional<OuterBatch>& batch = call.outer_batch) {
-    const CommState* const outer = keeper_.find(batch->communicator);
-    may_be_stuck = may_be_stuck || (outer != nullptr && outer->last_troubled_ >= batch->sequence);
-  }
-  if (!may_be_stuck && !caller.is_held_back()) return kNever;
-  const Time looked = std::max(waiting.issued, last_report_);
-  return looked + std::clamp(looked - waiting.issued, kFirstLook, kLongestGap);
 }
 
 Status::Open CommState::status() const {

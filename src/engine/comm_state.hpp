@@ -9,6 +9,8 @@
 //   move_to()   ends the attempt. It fails the number if the members have changed, or if the
 //               verdict names a failure. Otherwise the number goes on in a new attempt.
 //
+// A batch's calls on other communicators each have a CommState of their own (inner_calls.hpp).
+//
 // Its own message follows the call tree, and belongs to no attempt:
 //
 //   inviting   one step: the sender waits for this subgroup (see subgroup_ledger.hpp)
@@ -30,7 +32,6 @@
 #include "engine/batch_run.hpp"
 #include "engine/inquest.hpp"
 #include "engine/missed_failures.hpp"
-#include "engine/skipped_calls.hpp"
 
 namespace gridcast::engine {
 
@@ -47,7 +48,7 @@ class CommState {
     virtual Register& job_register() = 0;
     // The last step of a save or a restore has succeeded, and the ranks are about to hear that.
     virtual void on_checkpoint(const CollectiveArgs& step) = 0;
-    virtual CommState* find(CommunicatorId id) = 0;
+    virtual void activate(CommState& comm) = 0;
     // A pending subgroup has ended so.
     virtual void keep_failure(CommunicatorId id, const Failure& failure) = 0;
   };
@@ -62,12 +63,26 @@ class CommState {
   };
 
   CommState(NodeContext& context, Owner& keeper, const Start& start, const Map& map);
+  // For the inner calls on `called` of a batch that is undecided.
+  CommState(const CommState& called, CommState& outer, const OuterBatch& batch);
 
   CommunicatorId id() const { return view_.id; }
   std::optional<SplitRecord> split_record() const;
   const Map& map() const { return view_.rank_map->map; }
   const plan::Branch& call_tree() const { return view_.calls; }
   std::map<Slot, Opened> opened() const;
+
+  // See inner_calls.hpp. The first four are asked of an inner one.
+  const OuterBatch* outer_batch() const { return inside_ ? &inside_->batch : nullptr; }
+  bool is_in_turn() const {
+    return !inside_ ||
+           (inside_->outer != nullptr && inside_->outer->is_at(inside_->batch.sequence));
+  }
+  bool may_await_a_member() const;
+  bool end_with_batch();  // If that is over, which it returns. Its links must be free.
+  bool is_at(Sequence sequence) const { return next_ == sequence; }
+  std::optional<Failure> failure_of_batch(Sequence sequence) const;  // If it is decided.
+  void forget_patterns_of(CommunicatorId inner) { inner_patterns_.erase(inner); }
 
   void issue(Slot slot, CollectiveArgs&& call);
   void note_met(Slot slot, Sequence next);  // See Met.
@@ -89,10 +104,11 @@ class CommState {
 
   bool busy() const;
   bool awaits_plan() const {
-    return !inquest_ && (batch_ ? batch_->awaits_plan() : attempt_ && attempt_->awaits_plan());
+    return !inquest_ && !stands_still() &&
+           (batch_ ? batch_->awaits_plan() : attempt_ && attempt_->awaits_plan());
   }
   Time wake_at() const {
-    if (inquest_) return kNever;
+    if (inquest_ || stands_still()) return kNever;
     return batch_ ? batch_->wake_at() : attempt_ ? attempt_->wake_at() : kNever;
   }
   // No rank here has a call of its own queued. So no deadline can pass, and advance() has nothing
@@ -118,15 +134,14 @@ class CommState {
   CommProgress report(Time surveyed);
   // The survey that showed it may never end, and the next may be too slow to show it again.
   void remember_late_caller(const CommProgress& subtree);
-  void report_skippers(RecoveryReport& recovery) const;
   std::optional<SplitRecord> offspring() const;  // Of a split that is prepared.
   void settle(const CommProgress* verdict);
-  void move_to(const Map& map, const std::vector<NodeId>& newcomers, const RecoveryReport& verdicts,
-               const CommProgress* verdict, const Failure* spent);
+  void move_to(const Map& map, const std::vector<NodeId>& newcomers, const CommProgress* verdict,
+               const Failure* spent);
   // In place of move_to(), for a decision that has begun an era (see era.hpp).
   void end_era(const Map& map);
   // What a call of an earlier era gets.
-  Failure stale_failure(Slot slot, const CollectiveArgs& call);
+  Failure stale_failure(Sequence sequence) const;
   void evict(Error why);
 
   Status::Open status() const;
@@ -150,33 +165,39 @@ class CommState {
     std::deque<Queued> queue;
     Sequence issued = 0;
     Time last_answered;
-    std::optional<Sequence> last_ended_batch;
     bool has_given_up = false;
     bool owes_reason = false;                 // It was shut out, and the log has yet to say so.
     DueChange due_change;                     // Until a call is first in the queue, and takes it.
     bool overlooks_calls_in_batches = false;  // So only a batch's end can tell it.
-    DueChange last_told;                      // By the outcome of its last call.
-    SkippedCalls skipped;
-    Sequence shift = 0;  // See Renumbering. It holds for the calls of this era:
-    Era era = 0;
-    // A call of its batch outside any other has returned, so that batch cannot move.
-    bool is_amid_batch = false;
 
     Sequence first_number() const { return queue.empty() ? issued : queue.front().call.sequence; }
-    bool is_held_back() const { return !queue.empty() && skipped.holds_back(queue.front().call); }
-    void shift_by(int step);
     void pass_due_change_on();
     bool has_own_call() const {
       return !queue.empty() && queue.front().call.collective != Collective::leave;
     }
   };
 
+  struct Inside {
+    OuterBatch batch;
+    CommState* outer = nullptr;  // Null once the batch is decided.
+    std::string path;
+    std::optional<Failure> failure;  // Its own, and then the batch's.
+  };
+
+  static bool abandons(const CollectiveArgs& call) {
+    return !call.refusal.empty() && (call.place || call.outer_batch);
+  }
+  bool stands_still() const { return inside_ && (inside_->failure || !is_in_turn()); }
+  bool has_inner_calls() const;                  // Of `next_`, and without their results.
+  void end_inner_calls(const Failure& failure);  // Of all numbers below `next_`.
+  void report_for_inner_calls(CommProgress& progress) const;
+  Time when_to_look_for_skippers(const Queued& waiting) const;
+
   LocalView view_on(const Map& map, CommunicatorId id, const RankList& roster) const;
   Caller* caller_in(Slot slot);
   LocalCall first_call() const;
   std::vector<LocalCall> first_calls() const;
   bool may_begin();
-  Time when_to_look_for_skippers(const Caller& caller) const;
   bool try_to_start();
   bool advance_batch();
   void hand_out_result();  // Of a call of the batch that is not its last.
@@ -199,8 +220,8 @@ class CommState {
   void fail(Failure failure);
   void end_work();
   void hand_out_failures();
-  void hand_out(Caller& caller, const Failure& failure, std::optional<Sequence> earlier = {});
-  void finish(Caller& caller, Finished&& outcome, std::optional<Sequence> earlier = {});
+  void hand_out(Caller& caller, const Failure& failure);
+  void finish(Caller& caller, Finished&& outcome);
 
   NodeContext& context_;
   Owner& keeper_;
@@ -221,12 +242,10 @@ class CommState {
   MissedFailures failures_;
   // No call has succeeded in this era, so a rank may yet ask for the failures of earlier ones.
   bool may_get_stale_calls_ = false;
-  // The last number that failed or was abandoned, or inside which another call failed.
-  std::optional<Sequence> last_troubled_;
-  Sequence after_inner_calls_ = 0;  // See CommProgress.
+  std::optional<Sequence> last_abandoned_;  // By any rank, as far as this node knows.
   Time last_report_;
   std::optional<std::pair<Sequence, Rank>> late_caller_;
-  KnownPatterns patterns_;
+  std::shared_ptr<KnownPatterns> patterns_ = std::make_shared<KnownPatterns>();
   // By world rank: the last number that failed because it left or came.
   std::map<Rank, Sequence> last_changes_;
   std::set<Rank> untold_;
@@ -234,6 +253,10 @@ class CommState {
   bool said_inviting_ = false;  // Under this map.
   bool ended_ = false;
   bool owes_closing_;  // An admission or a restore may give it to ranks that never reopen it.
+  std::optional<Inside> inside_;   // Of an inner one.
+  std::vector<CommState*> inner_;  // Those of its batches that are undecided.
+  // Theirs last from batch to batch, until one fails.
+  std::map<CommunicatorId, std::shared_ptr<KnownPatterns>> inner_patterns_;
 };
 
 }  // namespace gridcast::engine

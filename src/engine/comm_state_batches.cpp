@@ -38,7 +38,6 @@ CommProgress CommState::evidence_at(BatchPlace place) const {
   const BatchHistory::Entry* const passed = batch_ ? batch_->passed(place) : nullptr;
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
-    evidence.is_taken_outside |= caller.is_amid_batch && caller.first_number() == next_;
     if (passed != nullptr) {
       callers[passed->fingerprint].push_back(caller.rank);
       evidence.forms[passed->fingerprint] = passed->form;

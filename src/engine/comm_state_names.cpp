@@ -25,6 +25,7 @@ SplitRecord CommState::record_of_split() const {
 }
 
 std::string CommState::path() const {
+  if (inside_) return inside_->path;
   return split_record_ ? split_record_->path : std::string(kWorldPath);
 }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "engine/comm_state.hpp"
+#include "engine/inner_calls.hpp"
 #include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
@@ -50,7 +51,7 @@ CommProgress CommState::report(Time surveyed) {
       last != nullptr && last->commit().prepared() && first_call().issue->ends_job;
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
-  progress.after_inner_calls = after_inner_calls_;
+  if (context_.grid_is_shared) report_for_inner_calls(progress);
   progress.was_named = was_named_;
   if (late_caller_ && late_caller_->first == next_) progress.late_caller = late_caller_->second;
   progress.plans_differ = plans_differ();
@@ -60,17 +61,12 @@ CommProgress CommState::report(Time surveyed) {
   std::vector<Rank> between_calls;
   std::map<std::uint64_t, std::vector<Rank>> callers;
   for (const Caller& caller : callers_) {
-    progress.is_taken_outside |= caller.is_amid_batch && caller.first_number() == next_;
-    const bool is_held = caller.is_held_back();
-    caller.skipped.report(progress, is_held && caller.queue.front().deadline <= context_.now);
-    progress.most_untaken = std::max(progress.most_untaken, next_ - caller.first_number());
-    progress.some_have_not_called |= caller.queue.empty() || is_held;
-    if (caller.queue.empty() || is_held) {
+    progress.some_have_not_called |= caller.queue.empty();
+    if (caller.queue.empty()) {
       if (place > 0) between_calls.push_back(caller.rank);
       continue;
     }
     const Queued& first = caller.queue.front();
-    progress.note_outer_batch(first.call.outer_batch);
     const bool is_in_batch = first.call.place || place > 0;
     if (is_in_batch && !progress.batch) progress.batch.emplace();
     callers[is_in_batch ? kAnyCallOfBatch : progress.note_call(caller.rank, first.call)].push_back(
@@ -103,16 +99,6 @@ void CommState::remember_late_caller(const CommProgress& subtree) {
   if (subtree.late_caller) late_caller_ = {subtree.next, *subtree.late_caller};
 }
 
-void CommState::report_skippers(RecoveryReport& recovery) const {
-  std::map<Sequence, std::set<Rank>> by_batch;
-  for (const Caller& caller : callers_) {
-    if (const std::optional<Sequence> batch = std::min(caller.last_ended_batch, last_troubled_))
-      by_batch[*batch].insert(view_.rank_map->world_ranks[caller.rank]);
-  }
-  for (const auto& [batch, ranks] : by_batch)
-    recovery.skippers[{id(), batch}] = RankList({ranks.begin(), ranks.end()});
-}
-
 std::optional<SplitRecord> CommState::offspring() const {
   if (!attempt_ || !attempt_->commit().prepared() ||
       first_call().issue->collective != Collective::split) {
@@ -122,7 +108,7 @@ std::optional<SplitRecord> CommState::offspring() const {
 }
 
 void CommState::settle(const CommProgress* verdict) {
-  if (!verdict) return;
+  if (end_with_batch() || !verdict || stands_still()) return;
   if (verdict->next > next_ || verdict->all_prepared) {
     if (inquest_) return fail(inquest_->findings().value());
     context_.announce(EventKind::committed, id(), next_);
@@ -133,9 +119,8 @@ void CommState::settle(const CommProgress* verdict) {
 }
 
 void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
-                        const RecoveryReport& verdicts, const CommProgress* verdict,
-                        const Failure* spent) {
-  if (ended_) return;
+                        const CommProgress* verdict, const Failure* spent) {
+  if (ended_ || end_with_batch()) return;
   if (verdict && verdict->next == next_ && verdict->some_begun) {
     if (!resumption_) resumption_ = {view_.rank_map};
     if (attempt_) resumption_->execution = std::move(*attempt_).suspend();
@@ -146,7 +131,6 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   early_bytes_.give_back();
 
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, newcomers);
-  const bool has_newcomer = failure && !failure->came.empty();
   said_inviting_ = false;
   if (is_pending_subgroup()) {
     was_named_ = was_named_ || verdict != nullptr;
@@ -158,7 +142,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   }
   if (!failure && verdict) failure = failure_in(*verdict, view_.rank_map->members);
   if (!failure && verdict)
-    failure = failure_if_skipped(*verdict, verdicts, view_.rank_map->world_ranks);
+    failure = failure_inside(*verdict, view_.rank_map->world_ranks, view_.rank_map->members);
   if (failure && failure->error == Error::deadline_missed)
     failure->reason = why_calls_wait(context_, map);
   if (!failure && verdict && verdict->is_deadlocked && is_pending_subgroup()) {
@@ -168,17 +152,12 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   const bool stalls = view_.stalls_in == next_ || (verdict && verdict->waits_for_a_stopped_rank);
   if (map != old_map->map) view_ = view_on(map, id(), old_map->roster);
   if (stalls) view_.stalls_in = next_;
-  if (verdict) {
-    for (Caller& caller : callers_) caller.skipped.on_verdict(*verdict);
-  }
-  if (failure) {
-    fail(*failure);
-    while (has_newcomer && verdict && next_ < verdict->after_inner_calls) fail(*failure);
-    return;
-  }
+  if (verdict && !verdict->abandoners.ranks.empty())
+    last_abandoned_ = std::max(last_abandoned_.value_or(0), verdict->next);
+  if (failure && !inside_) return fail(*failure);
   hand_out_failures();
   if (!verdict || verdict->next != next_ || !verdict->batch || verdict->batch->reached == 0) return;
-  if (!batch_) batch_ = std::make_unique<BatchRun>(context_, view_, next_, patterns_);
+  if (!batch_) batch_ = std::make_unique<BatchRun>(context_, view_, next_, *patterns_);
   batch_->move_to(std::move(old_map), *verdict->batch);
 }
 
@@ -216,11 +195,11 @@ std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>&
 }
 
 void CommState::end_era(const Map& map) {
-  if (ended_) return;
+  if (ended_ || end_with_batch()) return;
   end_work();
   early_.clear();
   early_bytes_.give_back();
-  patterns_.on_change_of_members();
+  patterns_->on_change_of_members();
   last_changes_.clear();
   if (map != view_.rank_map->map) view_ = view_on(map, id(), view_.rank_map->roster);
   ++context_.failures;
@@ -229,6 +208,7 @@ void CommState::end_era(const Map& map) {
   ended_ = is_pending_subgroup();
   may_get_stale_calls_ = true;
   next_ = first_number_of(context_.era);
+  end_inner_calls({Error::restore_needed});
   for (Caller& caller : callers_) {
     while (!caller.queue.empty()) finish(caller, {.error = Error::restore_needed});
     caller.issued = next_;
@@ -237,12 +217,8 @@ void CommState::end_era(const Map& map) {
 }
 
 // A number that had failed before its era ended keeps that failure, which others have been given.
-Failure CommState::stale_failure(Slot slot, const CollectiveArgs& call) {
-  const Caller* const caller = caller_in(slot);
-  const Sequence sequence = call.sequence + (caller && caller->era == call.era ? caller->shift : 0);
-  if (!failures_.has(sequence) || SkippedCalls::passes_over(call, failures_.at(sequence)))
-    return {Error::restore_needed};
-  return failures_.at(sequence);
+Failure CommState::stale_failure(Sequence sequence) const {
+  return failures_.has(sequence) ? failures_.at(sequence) : Failure{Error::restore_needed};
 }
 
 void CommState::evict(Error why) {

@@ -49,6 +49,10 @@ void CommTable::activate_all() {
 
 void CommTable::issue(Slot slot, CollectiveArgs&& call) {
   context_.called_under = context_.epoch;
+  if (call.outer_batch && is_taken_back(slot, call.outer_batch->inner)) {
+    call.outer_batch->is_closed = true;
+    call.refusal = closed_by_a_restore().reason;
+  }
   if (const std::optional<Failure> failure = failure_at_once(slot, call)) {
     return context_.host.notify(slot, Finished{.communicator = call.communicator,
                                                .sequence = call.sequence,
@@ -66,10 +70,30 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
 }
 
 std::optional<Failure> CommTable::failure_at_once(Slot slot, const CollectiveArgs& call) {
-  if (call.era == context_.era && is_taken_back(slot, call)) return closed_by_a_restore();
-  if (call.era == context_.era || comms_.empty()) return open_subgroup(slot, call);
-  CommState* const comm = call.subgroup.empty() ? find(call.communicator) : nullptr;
-  return comm ? comm->stale_failure(slot, call) : Failure{Error::restore_needed};
+  const std::optional<OuterBatch>& batch = call.outer_batch;
+  const CommunicatorId numbered = batch ? batch->outer : call.communicator;
+  if (call.era == context_.era &&
+      is_taken_back(slot, call.subgroup.empty() ? numbered : call.parent))
+    return closed_by_a_restore();
+  if (call.era == context_.era || comms_.empty())
+    return batch ? open_inner_calls(*batch) : open_subgroup(slot, call);
+  const CommState* const comm = call.subgroup.empty() ? find(numbered) : nullptr;
+  if (comm == nullptr) return Failure{Error::restore_needed};
+  return comm->stale_failure(batch ? batch->sequence : call.sequence);
+}
+
+// See inner_calls.hpp. Returns the batch's failure if its inner calls are over.
+std::optional<Failure> CommTable::open_inner_calls(const OuterBatch& batch) {
+  CommState* const outer = find(batch.outer);
+  const CommState* const called = find(batch.ranks_of());
+  const CommState* const known = find(batch.id_of_calls());
+  if (outer == nullptr || (known != nullptr && !known->has_ended())) return std::nullopt;
+  std::optional<Failure> failure = outer->failure_of_batch(batch.sequence);
+  if (failure || called == nullptr) return failure;
+  CommState& inner = *comms_.emplace_back(std::make_unique<CommState>(*called, *outer, batch));
+  by_id_[inner.id()] = &inner;
+  replay_for_unborn();
+  return std::nullopt;
 }
 
 // See subgroup_ledger.hpp. Returns the call's outcome if it fails at once.
@@ -215,7 +239,10 @@ void CommTable::on_packet(fabric::Packet&& packet) {
     invitations_.insert(static_cast<CommunicatorId>(packet.label.owner));
     return;
   }
-  if (packet.label.sequence == 0) for_unborn_.push_back(std::move(packet));
+  if (packet.label.sequence == 0 &&
+      std::ranges::count(ended_inner_, CommunicatorId{packet.label.owner}) == 0) {
+    for_unborn_.push_back(std::move(packet));
+  }
 }
 
 CommTable::Needs CommTable::advance() {
@@ -259,6 +286,16 @@ CommTable::Needs CommTable::advance() {
 }
 
 void CommTable::drop_ended() {
+  constexpr std::size_t kRemembered = 64;
+  for (const auto& comm : comms_) {
+    if (!comm->has_ended()) continue;
+    if (comm->outer_batch() == nullptr) {
+      for (const auto& outer : comms_) outer->forget_patterns_of(comm->id());
+      continue;
+    }
+    if (ended_inner_.size() == kRemembered) ended_inner_.pop_front();
+    ended_inner_.push_back(comm->id());
+  }
   std::erase_if(active_, [](const CommState* comm) { return comm->has_ended(); });
   std::erase_if(by_id_, [](const auto& entry) { return entry.second->has_ended(); });
   std::erase_if(comms_, [](const auto& comm) { return comm->has_ended(); });
@@ -334,8 +371,19 @@ bool CommTable::has_call_from(Slot slot) const {
 std::vector<Status::Open> CommTable::status() const {
   std::vector<Status::Open> all;
   all.reserve(comms_.size());
-  for (const auto& comm : comms_) all.push_back(comm->status());
+  for (const auto& comm : comms_) {
+    if (comm->outer_batch() == nullptr) all.push_back(comm->status());
+  }
   std::ranges::sort(all, {}, &Status::Open::id);
+  // An inner call is shown as its communicator's next, which is all that a late rank's node knows.
+  for (const auto& comm : comms_) {
+    if (comm->outer_batch() == nullptr || comm->idle() || !comm->is_in_turn()) continue;
+    const auto shown = std::ranges::find(all, comm->outer_batch()->inner, &Status::Open::id);
+    if (shown == all.end() || shown->collective) continue;
+    Status::Open inner = comm->status();
+    std::tie(inner.id, inner.sequence) = std::pair(shown->id, shown->sequence);
+    *shown = std::move(inner);
+  }
   return all;
 }
 

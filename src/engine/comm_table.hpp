@@ -116,13 +116,14 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   bool needs_every_rank() const;
   int world_size() const;
   void share_grid();
-  CommState* find(CommunicatorId id) final;
-  void activate(CommState& comm);
+  CommState* find(CommunicatorId id);
+  void activate(CommState& comm) override;
   std::optional<Failure> failure_at_once(Slot slot, const CollectiveArgs& call);
   std::optional<Failure> open_subgroup(Slot slot, const CollectiveArgs& call);
-  bool is_taken_back(Slot slot, const CollectiveArgs& call);
+  bool is_taken_back(Slot slot, CommunicatorId id);
   bool close_if_deserted(const CommState& comm);
   void tell_of_closings();
+  std::optional<Failure> open_inner_calls(const OuterBatch& batch);
   void open_pending_subgroups(const RecoveryReport& verdicts);
   bool must_decline(CommunicatorId invitation) const;
   Rank world_rank(Slot slot) const;
@@ -151,6 +152,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   // Those that may not be at rest. A program may hold thousands of others, at no cost in time.
   std::vector<CommState*> active_;
   std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
+  std::deque<CommunicatorId> ended_inner_;  // The latest few, whose late packets are for nobody.
   SubgroupLedger subgroups_;
   Register register_;
   // Under this map: subgroups that others wait for, and that this node does not have open.

@@ -35,10 +35,14 @@ void CommTable::give_up(Slot slot, const GiveUp& word) {
 // A call would wait for ever for a member that has dropped its part until the next restore. That
 // member gives it up for good once it is closed, and the call then fails with `mismatch`.
 bool CommTable::close_if_deserted(const CommState& comm) {
-  if (comm.id() == CommunicatorId::world || !context_.config.keeps_checkpoints) return false;
-  const Family::Drop* const drop = register_.drop_of(comm.id());
-  if (drop == nullptr || !comm.has_call_from_number(drop->next)) return false;
-  register_.close_with_siblings(comm.id());
+  const OuterBatch* const batch = comm.outer_batch();
+  const CommunicatorId id = batch != nullptr ? batch->inner : comm.id();
+  if (id == CommunicatorId::world || !context_.config.keeps_checkpoints) return false;
+  const Family::Drop* const drop = register_.drop_of(id);
+  if (drop == nullptr) return false;
+  if (!(batch != nullptr ? comm.may_await_a_member() : comm.has_call_from_number(drop->next)))
+    return false;
+  register_.close_with_siblings(id);
   tell_of_closings();
   return true;
 }
@@ -62,8 +66,7 @@ void CommTable::on_checkpoint(const CollectiveArgs& step) {
 }
 
 // A rank makes no call on what it has given up itself.
-bool CommTable::is_taken_back(Slot slot, const CollectiveArgs& call) {
-  const CommunicatorId id = call.subgroup.empty() ? call.communicator : call.parent;
+bool CommTable::is_taken_back(Slot slot, CommunicatorId id) {
   if (id == CommunicatorId::world || comms_.empty() || !context_.config.keeps_checkpoints)
     return false;
   CommState* const comm = find(id);

@@ -48,8 +48,7 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
     const auto family = verdicts.families.find(start.split_record->child(0));
     return family != verdicts.families.end() && family->second.children.contains(start.id);
   }
-  start.next =
-      std::max(verdict->next + (verdict->all_prepared ? 1 : 0) + 1, verdict->after_inner_calls);
+  start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
   start.successes =
       verdict->successes + (verdict->all_prepared && !verdict->commits_an_error ? 1 : 0);
   return !verdict->all_prepared || !verdict->is_last;
@@ -74,8 +73,8 @@ base::Bytes CommTable::report(const base::Bytes& below) {
                           .has_ended_job = has_ended_job_};
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
+    if (!comm->is_in_turn()) continue;
     recovery.communicators[comm->id()] = comm->report(survey_.came);
-    if (context_.grid_is_shared) comm->report_skippers(recovery);
     if (const std::optional<SplitRecord> split_record = comm->split_record())
       recovery.split_records.emplace(split_record->child(0), *split_record);
     if (std::optional<SplitRecord> split_record = comm->offspring()) {
@@ -100,7 +99,10 @@ base::Bytes CommTable::report(const base::Bytes& below) {
   }
   for (auto& [id, progress] : recovery.communicators)
     progress.find_late_caller(survey_.answered - survey_.came);
-  for (const auto& comm : comms_) comm->remember_late_caller(recovery.communicators.at(comm->id()));
+  for (const auto& comm : comms_) {
+    if (const CommProgress* subtree = verdict_on(recovery, comm->id()))
+      comm->remember_late_caller(*subtree);
+  }
   return base::encode(recovery);
 }
 
@@ -215,6 +217,12 @@ void CommTable::settle(const RecoveryReport& verdicts) {
     context_.host.keep_in_touch();
     comms_[i]->settle(verdict_on(verdicts, comms_[i]->id()));
   }
+  // An inner call that has begun keeps its plan, also on nodes whose ranks have yet to make it.
+  for (const CommProgress& progress : verdicts.communicators | std::views::values) {
+    const CommState* const outer = progress.inner ? find(progress.inner->batch.outer) : nullptr;
+    if (outer != nullptr && outer->is_at(progress.inner->batch.sequence))
+      open_inner_calls(progress.inner->batch);
+  }
 }
 
 void CommTable::end_era(const Map& map) {
@@ -232,7 +240,7 @@ void CommTable::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     const auto spent = verdicts.spent_subgroups.find(comm->id());
-    comm->move_to(map, newcomers, verdicts, verdict_on(verdicts, comm->id()),
+    comm->move_to(map, newcomers, verdict_on(verdicts, comm->id()),
                   spent == verdicts.spent_subgroups.end() ? nullptr : &spent->second);
   }
 }

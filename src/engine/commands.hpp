@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/checksum.hpp"
 #include "base/codec.hpp"
 #include "base/time.hpp"
 #include "engine/era.hpp"
@@ -59,6 +60,10 @@ class RankList {
   std::vector<Run> runs_;
 };
 
+// Both are for lists that ascend.
+RankList united(const RankList& one, const RankList& other);
+RankList without(const RankList& all, const RankList& some);
+
 // A change of members that a rank's program was never given, since it dropped the batch or the
 // request that failed for it. It stays due: the rank's next call is refused, and all ranks get
 // `membership_changed` for that call. So the program hears of it, and stays in step.
@@ -72,13 +77,18 @@ struct DueChange {
   auto fields() { return std::tie(left, came); }
 };
 
-// A batch, inside which a rank has made a call on another communicator. See client/inner_calls.hpp.
+// The batch that an inner call is part of, and the communicator that it is on (inner_calls.hpp).
 struct OuterBatch {
-  CommunicatorId communicator{};
+  CommunicatorId outer{};
   Sequence sequence = 0;
+  CommunicatorId inner{};  // The outer one itself, for a call that may not be made inside.
+  bool is_closed = false;  // By a restore. The node sets this, and may no longer know its ranks.
 
-  auto operator<=>(const OuterBatch&) const = default;
-  auto fields() { return std::tie(communicator, sequence); }
+  CommunicatorId ranks_of() const { return is_closed ? outer : inner; }
+  CommunicatorId id_of_calls() const {
+    return static_cast<CommunicatorId>(base::checksum_of_numbers(outer, sequence, inner, inner));
+  }
+  auto fields() { return std::tie(outer, sequence, inner, is_closed); }
 };
 
 struct PeerMessage {
@@ -143,11 +153,8 @@ struct CollectiveArgs {
   bool is_unawaited = false;    // The program will not be given its outcome.
   bool was_overlooked = false;  // Nor did it look when an earlier call of this batch failed.
   DueChange due_change;         // The node adds what it knows of.
+  // Of an inner call, whose communicator is then `id_of_calls()`.
   std::optional<OuterBatch> outer_batch;
-  // Batches up to these may have failed and made the rank skip calls on this communicator.
-  std::vector<OuterBatch> upsets;
-  // The call before it was the library's own, so this one tells of a change that failed that.
-  bool follows_barrier = false;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -157,8 +164,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
-                    was_overlooked, due_change, is_request, outer_batch, upsets, follows_barrier,
-                    ends_job);
+                    was_overlooked, due_change, is_request, outer_batch, ends_job);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
@@ -287,13 +293,6 @@ struct Refused {
   auto fields() { return std::tie(reason, was_not_needed, has_moved); }
 };
 
-// A rank counts its calls, but its node may give them other numbers. See skipped_calls.hpp.
-struct Renumbering {
-  Sequence of_this = 0;  // What to add to the rank's count. It wraps round to subtract.
-  Sequence of_later = 0;
-  auto fields() { return std::tie(of_this, of_later); }
-};
-
 // The node will not touch the call's buffers again. Those of a batch's calls come in issue order.
 struct Finished {
   CommunicatorId communicator{};
@@ -306,11 +305,10 @@ struct Finished {
   std::optional<Opened> created;
   std::string reason;
   Epoch epoch{};  // The node's latest map. Only a real driver fills it in.
-  std::optional<Renumbering> shift;
 
   auto fields() {
     return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created, reason,
-                    epoch, shift);
+                    epoch);
   }
 };
 

@@ -28,6 +28,7 @@ LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeI
 }
 
 PlannedProgram LocalView::program(const std::shared_ptr<const plan::Problem>& problem, Host& host) {
+  Programs& recent_programs = *programs;
   auto found = std::ranges::find_if(recent_programs, [&](const auto& recent) {
     return recent.first == problem || *recent.first == *problem;
   });

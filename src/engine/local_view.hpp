@@ -38,8 +38,9 @@ struct LocalView {
   plan::Branch commits;
   std::optional<std::vector<plan::Partners>> rounds;
   std::optional<Sequence> stalls_in;  // A number that borrows no more (see link_lease.hpp).
-  // Each with all that it was planned from. The latest first.
-  std::vector<std::pair<std::shared_ptr<const plan::Problem>, PlannedProgram>> recent_programs;
+  // Each with all that it was planned from. The latest first. Copies of a view share them.
+  using Programs = std::vector<std::pair<std::shared_ptr<const plan::Problem>, PlannedProgram>>;
+  std::shared_ptr<Programs> programs = std::make_shared<Programs>();
   std::vector<Rerouting> reroutings;
 };
 

@@ -1,3 +1,6 @@
+#include <algorithm>
+#include <iterator>
+
 #include "engine/commands.hpp"
 
 namespace gridcast::engine {
@@ -35,6 +38,18 @@ bool RankList::within(int size) const {
     }
   }
   return total <= size;
+}
+
+RankList united(const RankList& one, const RankList& other) {
+  std::vector<Rank> ranks;
+  std::ranges::set_union(one.expand(), other.expand(), std::back_inserter(ranks));
+  return RankList(ranks);
+}
+
+RankList without(const RankList& all, const RankList& some) {
+  std::vector<Rank> ranks;
+  std::ranges::set_difference(all.expand(), some.expand(), std::back_inserter(ranks));
+  return RankList(ranks);
 }
 
 }  // namespace gridcast::engine

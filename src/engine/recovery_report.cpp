@@ -1,32 +1,14 @@
 #include "engine/recovery_report.hpp"
 
 #include <algorithm>
-#include <iterator>
 #include <numeric>
 #include <utility>
 
+#include "engine/inner_calls.hpp"
 #include "engine/local_view.hpp"
 
 namespace gridcast::engine {
 namespace {
-
-template <class T>
-void insert_once(std::vector<T>& ascending, const T& value) {
-  const auto place = std::ranges::lower_bound(ascending, value);
-  if (place == ascending.end() || *place != value) ascending.insert(place, value);
-}
-
-RankList united(const RankList& one, const RankList& other) {
-  std::vector<Rank> ranks;
-  std::ranges::set_union(one.expand(), other.expand(), std::back_inserter(ranks));
-  return RankList(ranks);
-}
-
-RankList without(const RankList& all, const RankList& some) {
-  std::vector<Rank> ranks;
-  std::ranges::set_difference(all.expand(), some.expand(), std::back_inserter(ranks));
-  return RankList(ranks);
-}
 
 bool is_sound(const SplitRecord& split_record, int world_size) {
   return split_record.is_within(world_size);
@@ -47,6 +29,16 @@ const CommProgress* maker_of(const SplitRecord& split_record, const RecoveryRepo
   return is_open ? &maker->second : nullptr;
 }
 
+bool is_sound(const std::optional<Failure>& failure, int world_size) {
+  return !failure || (failure->error != Error::none && failure->left.empty() &&
+                      failure->came.empty() && failure->culprits.within(world_size));
+}
+
+bool is_sound(const std::optional<InnerProgress>& inner, int world_size) {
+  return !inner || (inner->roster.within(world_size) && inner->members.within(world_size) &&
+                    is_sound(inner->failure, world_size));
+}
+
 bool is_sound(const CommProgress& progress, int world_size) {
   const auto fits = [&](const auto& entry) { return entry.second.within(world_size); };
   const auto are_sound = [&](const auto& callers, const Refusals& refusals) {
@@ -58,8 +50,8 @@ bool is_sound(const CommProgress& progress, int world_size) {
            });
   };
   const std::optional<BatchProgress>& batch = progress.batch;
-  return std::ranges::all_of(progress.callers_after,
-                             [&](const auto& it) { return it.second.within(world_size); }) &&
+  return is_sound(progress.inner, world_size) && is_sound(progress.inner_failure, world_size) &&
+         progress.beyond.within(world_size) && are_sound(progress.callers, progress.abandoners) &&
          (!batch || (std::ranges::all_of(batch->between_calls, fits) &&
                      are_sound(batch->first_callers, batch->first_refusals))) &&
          are_sound(progress.callers, progress.refusals) && progress.untold.within(world_size) &&
@@ -127,13 +119,6 @@ Failure mismatch_in(const CommProgress& verdict, const RankList& members) {
                                         verdict.forms.at(second), verdict.callers.at(second))};
 }
 
-// It may sum up several changes, so only the members show which way a rank went last.
-Failure failure_for(const DueChange& due, const RankList& members) {
-  const RankList all = united(due.left, due.came);
-  const RankList absent = without(all, members);
-  return {Error::membership_changed, united(due.left, absent), without(all, absent)};
-}
-
 }  // namespace
 
 void DueChange::add(const DueChange& other) {
@@ -166,8 +151,6 @@ void BatchProgress::add(const BatchProgress& other) {
 
 void CommProgress::add(CommProgress other) {
   CommProgress& all = *this;
-  other.after_inner_calls = std::max(all.after_inner_calls, other.after_inner_calls);
-  all.after_inner_calls = other.after_inner_calls;
   if (other.next != all.next) {
     if (other.next > all.next) all = std::move(other);
     all.some_lag = true;
@@ -188,12 +171,9 @@ void CommProgress::add(CommProgress other) {
   all.refusals.add(other.refusals);
   all.untold = united(all.untold, other.untold);
   all.some_came_back = all.some_came_back || other.some_came_back;
-  for (const OuterBatch& outer : other.outer_batches) all.note_outer_batch(outer);
-  for (const TakenFailures& run : other.taken) all.note_taken(run);
-  for (const auto& [upset, ranks] : other.callers_after)
-    all.callers_after[upset] = united(all.callers_after[upset], ranks);
-  all.most_untaken = std::max(all.most_untaken, other.most_untaken);
-  all.is_taken_outside = all.is_taken_outside || other.is_taken_outside;
+  if (other.inner && (!all.inner || !all.inner->failure)) all.inner = std::move(other.inner);
+  all.beyond = united(all.beyond, other.beyond);
+  all.abandoners.add(other.abandoners);
   all.was_named = all.was_named || other.was_named;
   all.blocked = united(all.blocked, other.blocked);
   all.blocked_elsewhere = united(all.blocked_elsewhere, other.blocked_elsewhere);
@@ -203,18 +183,7 @@ void CommProgress::add(CommProgress other) {
   }
 }
 
-void CommProgress::note_outer_batch(const std::optional<OuterBatch>& other) {
-  if (other) insert_once(outer_batches, *other);
-}
-
-void CommProgress::note_taken(const TakenFailures& run) { insert_once(taken, run); }
-
 std::uint64_t CommProgress::note_call(Rank rank, const CollectiveArgs& call) {
-  note_outer_batch(call.outer_batch);
-  for (const OuterBatch& upset : call.upsets) {
-    if (upset != call.outer_batch)
-      callers_after[upset] = united(callers_after[upset], RankList({rank}));
-  }
   const std::uint64_t key = fingerprint(call);
   forms[key] = CallSummary::of(call);
   if (!call.refusal.empty()) refusals.add({RankList({rank}), call.refusal, call.due_change});
@@ -238,8 +207,6 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
   RecoveryReport recovery = base::decode<RecoveryReport>(bytes).value_or(RecoveryReport{});
   const auto sound = [&](const auto& entry) { return is_sound(entry.second, world_size); };
   if (recovery.early_leavers.within(world_size) &&
-      std::ranges::all_of(recovery.skippers,
-                          [&](const auto& entry) { return entry.second.within(world_size); }) &&
       std::ranges::all_of(recovery.communicators, sound) &&
       std::ranges::all_of(recovery.split_records, sound) &&
       std::ranges::all_of(recovery.families, sound) &&
@@ -255,8 +222,6 @@ void RecoveryReport::add(RecoveryReport other) {
   has_ended_job = has_ended_job || other.has_ended_job;
   staller = std::max(staller, other.staller);
   early_leavers = united(early_leavers, other.early_leavers);
-  for (const auto& [batch, ranks] : other.skippers)
-    skippers[batch] = united(skippers[batch], ranks);
   grid_is_shared = grid_is_shared || other.grid_is_shared;
   split_records.merge(other.split_records);
   intersect(families, other.families);
@@ -295,7 +260,11 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
       excuse_ranks_ahead(progress, *progress.batch);
       compare_first_calls(progress, *progress.batch);
     }
-    if (progress.shows_failure() || !progress.outer_batches.empty()) continue;
+  }
+  judge_inner_calls(*this);
+  for (auto& [id, progress] : communicators) {
+    progress.beyond = {};
+    if (progress.shows_failure()) continue;
     progress.callers.clear();
     progress.forms.clear();
   }
@@ -317,40 +286,23 @@ Failure closed_by_a_restore() {
               "since the checkpoint. After each restore, reopen() it, or else make it again"};
 }
 
-namespace {
-
-// Those of `ranks` that are listed under a caller's outer batch, or a later one of its
-// communicator.
-RankList beyond_outer_batches(const CommProgress& verdict,
-                              const std::map<OuterBatch, RankList>& ranks) {
-  RankList beyond;
-  for (const auto& listed : ranks) {
-    const auto is_ended = [&](const OuterBatch& it) {
-      return it.communicator == listed.first.communicator && it <= listed.first;
-    };
-    if (std::ranges::any_of(verdict.outer_batches, is_ended))
-      beyond = united(beyond, listed.second);
-  }
-  return beyond;
-}
-
-Failure skipped_by(const RankList& culprits, const CommProgress& verdict) {
-  return {.error = Error::refused,
-          .culprits = culprits,
-          .reason = "the rank skipped this call, in a batch in which something had failed",
-          .outer_batches = verdict.owners()};
+// A due change may sum up several, so only the members show which way a rank went last.
+Failure failure_by(const Refusals& refusals, const RankList& members) {
+  const DueChange& due = refusals.due_change;
+  if (due.empty())
+    return {.error = Error::refused, .culprits = refusals.ranks, .reason = refusals.reason};
+  const RankList all = united(due.left, due.came);
+  const RankList absent = without(all, members);
+  return {Error::membership_changed, united(due.left, absent), without(all, absent)};
 }
 
 // A node that lags may have made its call already, so nobody is blamed until it has caught up.
-std::optional<Failure> fault_of_callers(const CommProgress& verdict, const RankList& members) {
+std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members) {
   if (verdict.all_prepared || verdict.some_lag || verdict.callers.empty()) return std::nullopt;
   RankList late = members;
   for (const auto& [call, ranks] : verdict.callers) late = without(late, ranks);
   // This waits for every member's call too, so that all who were refused are named.
-  if (const Refusals& refusals = verdict.refusals; late.empty() && !refusals.ranks.empty()) {
-    if (!refusals.due_change.empty()) return failure_for(refusals.due_change, members);
-    return Failure{.error = Error::refused, .culprits = refusals.ranks, .reason = refusals.reason};
-  }
+  if (late.empty() && !verdict.refusals.ranks.empty()) return failure_by(verdict.refusals, members);
   if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);
   if (late.empty() && verdict.plans_differ) {
     return Failure{.error = Error::mismatch,
@@ -364,34 +316,6 @@ std::optional<Failure> fault_of_callers(const CommProgress& verdict, const RankL
   if (late.empty() && !verdict.batch && verdict.late_caller)
     late = RankList({*verdict.late_caller});
   return Failure{.error = Error::deadline_missed, .culprits = late};
-}
-
-}  // namespace
-
-std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members) {
-  std::optional<Failure> failure = fault_of_callers(verdict, members);
-  if (failure && failure->error == Error::mismatch) {
-    if (const RankList skippers = beyond_outer_batches(verdict, verdict.callers_after);
-        !skippers.empty())
-      return skipped_by(skippers, verdict);
-  }
-  if (failure) failure->outer_batches = verdict.owners();
-  return failure;
-}
-
-std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const RecoveryReport& all,
-                                          const std::vector<Rank>& world_ranks) {
-  if (verdict.outer_batches.empty() || verdict.all_prepared || verdict.some_lag)
-    return std::nullopt;
-  const std::vector<Rank> skippers = beyond_outer_batches(verdict, all.skippers).expand();
-  std::vector<Rank> among_members;
-  for (Rank rank = 0; rank < std::ssize(world_ranks); ++rank) {
-    if (std::ranges::binary_search(skippers, world_ranks[rank])) among_members.push_back(rank);
-  }
-  RankList culprits(among_members);
-  for (const auto& [call, ranks] : verdict.callers) culprits = without(culprits, ranks);
-  if (culprits.empty()) return std::nullopt;
-  return skipped_by(culprits, verdict);
 }
 
 }  // namespace gridcast::engine

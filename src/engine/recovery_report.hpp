@@ -39,14 +39,26 @@ struct BatchProgress {
 // places.
 inline constexpr std::uint64_t kAnyCallOfBatch = 0;
 
-// Numbers whose failures a rank's calls took after a failed batch. See skipped_calls.hpp.
-struct TakenFailures {
-  Sequence first = 0;
-  Sequence last = 0;
-  std::optional<CommunicatorId> in;  // Whose batches those calls were in.
+struct Failure {
+  Error error = Error::none;
+  RankList left;
+  RankList came;
+  RankList culprits;
+  std::string reason;
 
-  auto operator<=>(const TakenFailures&) const = default;
-  auto fields() { return std::tie(first, last, in); }
+  bool operator==(const Failure&) const = default;
+  auto fields() { return std::tie(error, left, came, culprits, reason); }
+};
+
+// Of a batch's inner calls on one communicator (see inner_calls.hpp).
+struct InnerProgress {
+  OuterBatch batch;
+  std::string path;
+  RankList roster;
+  RankList members;
+  std::optional<Failure> failure;  // That the first open one has found.
+
+  auto fields() { return std::tie(batch, path, roster, members, failure); }
 };
 
 // Of one communicator, over some of its nodes. They are never more than one collective apart.
@@ -84,32 +96,24 @@ struct CommProgress {
   RankList blocked_elsewhere;
   bool is_deadlocked = false;  // Only a verdict sets this.
   std::optional<BatchProgress> batch;
-  std::vector<OuterBatch> outer_batches;  // Of any callers. Both lists ascend.
-  std::vector<TakenFailures> taken;
-  std::map<OuterBatch, RankList>
-      callers_after;          // Whose calls follow a failed batch, by its number.
-  Sequence most_untaken = 0;  // No rank has more failures before `next` yet to take.
-  // `next` is some rank's batch, outside any other, and a call of that has returned.
-  bool is_taken_outside = false;
-  // The first number after every batch in which a rank has made an inner call. A rank that comes
-  // back has skipped those calls, so its coming fails all numbers below this.
-  Sequence after_inner_calls = 0;
+  // The rest are for inner_calls.hpp.
+  std::optional<InnerProgress> inner;
+  RankList beyond;      // The world ranks that have made their last call of `next`.
+  Refusals abandoners;  // Any of whose calls of that batch are refused.
+  // Only a verdict sets these two. The culprits are world ranks.
+  bool inner_calls_wait = false;
+  std::optional<Failure> inner_failure;
 
   void add(CommProgress other);
-  void note_outer_batch(const std::optional<OuterBatch>& other);
-  void note_taken(const TakenFailures& run);
   // Keeps its form, and its reason if it is refused. Returns its fingerprint.
   std::uint64_t note_call(Rank rank, const CollectiveArgs& call);
-  std::vector<OuterBatch> owners() const {
-    return is_taken_outside ? std::vector<OuterBatch>() : outer_batches;
-  }
   // Step 5 in subgroup_ledger.hpp.
   bool is_put_off() const { return some_came_back && !was_named; }
   bool some_called() const { return latest_caller.first != Duration::max(); }
   // A missed deadline, a mismatch or a refusal, though failure_in() may not be able to name it yet.
   bool shows_failure() const {
     return missed_deadline || callers.size() > 1 || plans_differ || !refusals.ranks.empty() ||
-           !untold.empty();
+           !untold.empty() || inner_failure;
   }
   // Whether reports that lie up to `survey` apart leave it open if the last call was late. They
   // never do if that is under a quarter of the deadline.
@@ -122,22 +126,9 @@ struct CommProgress {
                     commits_an_error, is_last, is_prepared_to_end_job, missed_deadline, overdue,
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
-                    is_deadlocked, batch, waits_for_a_stopped_rank, outer_batches, taken,
-                    most_untaken, after_inner_calls, callers_after, is_taken_outside, late_caller);
+                    is_deadlocked, batch, waits_for_a_stopped_rank, inner, beyond, abandoners,
+                    inner_calls_wait, inner_failure, late_caller);
   }
-};
-
-struct Failure {
-  Error error = Error::none;
-  RankList left;
-  RankList came;
-  RankList culprits;
-  std::string reason;
-  std::vector<OuterBatch>
-      outer_batches;  // In which ranks had made the call. See skipped_calls.hpp.
-
-  bool operator==(const Failure&) const = default;
-  auto fields() { return std::tie(error, left, came, culprits, reason, outer_batches); }
 };
 
 struct RecoveryReport {
@@ -159,8 +150,6 @@ struct RecoveryReport {
   RankList early_leavers;
   bool has_ended_job = false;     // A call that `ends_job` has succeeded on some node.
   std::optional<NodeId> staller;  // The highest node that asks to end itself. Only that one may.
-  // World ranks that have ended a batch in which they may have skipped calls.
-  std::map<OuterBatch, RankList> skippers;
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static RecoveryReport decode(const base::Bytes& bytes, int world_size);
@@ -172,7 +161,7 @@ struct RecoveryReport {
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, name_history,
                     pending_subgroups, spent_subgroups, era, unheld_homes, early_leavers,
-                    has_ended_job, staller, skippers);
+                    has_ended_job, staller);
   }
 };
 
@@ -183,8 +172,7 @@ Failure closed_by_a_restore();
 // A refusal, a mismatch or a missed deadline, if the verdict shows one.
 std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& members);
 
-// For a call that waits for ranks that have skipped it. `world_ranks` are its communicator's.
-std::optional<Failure> failure_if_skipped(const CommProgress& verdict, const RecoveryReport& all,
-                                          const std::vector<Rank>& world_ranks);
+// `refused`, unless the calls were refused for a change of members that was due.
+Failure failure_by(const Refusals& refusals, const RankList& members);
 
 }  // namespace gridcast::engine

@@ -190,9 +190,8 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
 void Links::call_ended(const engine::Finished& call) {
   if (has_fast_link_ || !has_sent_bulk_) return;
   const Time now = os::clock_now();
-  const Sequence number = call.sequence + (call.shift ? call.shift->of_this : 0);
   for (Side& side : sides_)
-    side.speed.call_ended(engine::label_of(call.communicator, number, 0), now);
+    side.speed.call_ended(engine::label_of(call.communicator, call.sequence, 0), now);
 }
 
 // Once there are threads, every link needs streams to pass their bytes on.

@@ -212,9 +212,11 @@ TEST(Batches, OtherCommunicatorsGoOnInside) {
       EXPECT_TRUE(world.allreduce(values, values, Op::sum));
       EXPECT_TRUE(row.batch([&] { EXPECT_TRUE(row.allreduce(values, values, Op::sum)); }));
       EXPECT_TRUE(world.broadcast(std::span(values).first(1000), 5));
-      const Outcome firm = twin.broadcast(values, 3);
-      EXPECT_TRUE(firm && !firm.provisional());
+      const Outcome inner = twin.broadcast(values, 3);
+      EXPECT_TRUE(inner && inner.provisional());
+      EXPECT_EQ(inner.sequence() + 1, world.next_sequence());
     }));
+    EXPECT_EQ(row.next_sequence() + twin.next_sequence() + twin.successes(), 0U);
     EXPECT_THAT(values, Each(48));
   });
 }

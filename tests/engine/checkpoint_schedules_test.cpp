@@ -224,6 +224,12 @@ class Trial {
     Outcome outcome = sum_over(world, parts, "rows", model, [&] { return world.split_rows(); });
     if (outcome)
       outcome = sum_over(world, parts, "columns", model, [&] { return world.split_columns(); });
+    if (outcome && style_ == Style::in_batches) {
+      outcome = noted(world, world.batch([&] {
+        for (Communicator* on : {&parts.at("rows"), &world, &parts.at("columns")})
+          solve(*on, model);
+      }));
+    }
     if (outcome && model.step % 4 == 1 && parts.at("rows").rank() < 3) {
       const std::string name = "three at " + std::to_string(model.step);
       outcome = sum_over(world, parts, "rows/" + name, model, [&] {

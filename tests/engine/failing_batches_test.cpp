@@ -24,14 +24,15 @@ Outcome halo(Communicator& world, std::size_t side = 1) {
 }
 
 void expect_failure(Communicator& world, const Outcome& outcome, Error error,
-                    const std::vector<Rank>& culprits, const std::string& reason) {
+                    const std::vector<Rank>& culprits, const std::string& reason,
+                    std::size_t recoveries = 0) {
   EXPECT_EQ(outcome.error(), error);
   EXPECT_EQ(outcome.culprits(), culprits);
   EXPECT_THAT(outcome.reason(), HasSubstr(reason));
   const Outcome next = sum(world);
   EXPECT_TRUE(next);
   EXPECT_EQ(next.sequence(), outcome.sequence() + 1);
-  EXPECT_EQ(world.statistics().maps.size(), 1U) << "it took a recovery";
+  EXPECT_EQ(world.statistics().maps.size(), 1 + recoveries) << "it took a recovery";
 }
 
 TEST(FailingBatches, TheFirstCallThatDiffersIsNamedThoughDistantRanksHaveGoneOn) {
@@ -68,9 +69,11 @@ TEST(FailingBatches, ARankThatStrayedAndWaitsOnAnotherCommunicatorHangsNobody) {
     const Outcome outcome = world.batch([&] {
       const Outcome inner = world.broadcast(std::span(data).first(world.rank() == 0 ? 1 : 2), 0);
       EXPECT_EQ(bool(inner), world.rank() == 0);
-      EXPECT_TRUE(twin.barrier());
+      EXPECT_EQ(twin.barrier().error(), Error::mismatch);
     });
-    expect_failure(world, outcome, Error::mismatch, {0}, "in call 0 of the batch");
+    // Only a recovery ends the barrier, which has begun on rank 0.
+    expect_failure(world, outcome, Error::mismatch, {0}, "in call 0 of the batch", 1);
+    EXPECT_TRUE(twin.barrier());
   });
 }
 
@@ -134,17 +137,18 @@ TEST(FailingBatches, ASplitASaveAndARestoreInsideAreRefused) {
     Communicator row = world.split_rows().communicator.value();
     ASSERT_TRUE(world.save({{"step", step}}));
     step = 1;
-    const auto expect_refused = [&](auto call) {
+    const auto expect_refused = [&](auto call, std::size_t recoveries = 0) {
       const Outcome outcome = world.batch([&] { EXPECT_EQ(call().error(), Error::refused); });
-      expect_failure(world, outcome, Error::refused, {0, 1, 2, 3}, "inside");
+      expect_failure(world, outcome, Error::refused, {0, 1, 2, 3}, "inside", recoveries);
     };
     expect_refused([&] { return world.split_columns().outcome; });
     expect_refused([&] { return world.save({{"step", step}}); });
     expect_refused([&] { return world.start_save({{"step", step}}).wait(); });
     expect_refused([&] { return world.restore({{"step", step}}); });
-    EXPECT_TRUE(row.batch([&] {
-      EXPECT_EQ(world.save({{"step", step}}).error(), Error::refused);
-    }));
+    expect_refused([&] { return row.duplicate("twin").outcome; }, 1);
+    expect_refused([&] { return row.subgroup("both", std::array{0, 1}).outcome; }, 2);
+    const auto save = [&] { EXPECT_EQ(world.save({{"step", step}}).error(), Error::refused); };
+    EXPECT_EQ(row.batch(save).error(), Error::refused);
     EXPECT_EQ(step, 1);
     EXPECT_TRUE(world.restore({{"step", step}}));
     EXPECT_EQ(step, 0);

@@ -1,6 +1,7 @@
 // Calls on rows and columns, inside batches of the world that fail. There are no checkpoints.
 #include <gmock/gmock.h>
 
+#include "engine/inner_calls.hpp"
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -149,7 +150,22 @@ Outcomes go_on_outside(Communicator& row, Outside first) {
   for (Request& request : requests) note(request.wait());
   for (const auto& data : values) EXPECT_EQ(data[0], -data[1]);
   EXPECT_EQ(std::get<Error>(outcomes.back()), Error::none);
-  EXPECT_EQ(std::get<Sequence>(outcomes.back()) + 1, row.next_sequence());
+  if (first != Outside::in_another_batch) {
+    EXPECT_EQ(std::get<Sequence>(outcomes.back()) + 1, row.next_sequence());
+  }
+  return outcomes;
+}
+
+// The world has its own deaths to tell of, each in a batch.
+Outcomes go_on_in_batches(Communicator& world, Communicator& row, int deaths) {
+  Outcomes outcomes;
+  for (int told = 0; told < deaths; ++told) {
+    const Outcome it = world.batch([&] { EXPECT_FALSE(compare(row, Style::requests, told)); });
+    outcomes.emplace_back(it.sequence(), it.error(), it.members());
+  }
+  EXPECT_TRUE(world.batch([&] {
+    std::ranges::copy(go_on_outside(row, Outside::in_another_batch), std::back_inserter(outcomes));
+  }));
   return outcomes;
 }
 
@@ -168,9 +184,9 @@ void expect_one_outcome_outside(Style style, Outside first, Rank late, int death
       const Batch dropped = ocean.begin_batch();
       if (world.rank() != 0) compare(row, style, 7);
     }
-    std::optional<Batch> other;
-    if (first == Outside::in_another_batch) other.emplace(world.begin_batch());
-    outcomes[world.rank()] = go_on_outside(row, first);
+    outcomes[world.rank()] = first == Outside::in_another_batch
+                                 ? go_on_in_batches(world, row, deaths)
+                                 : go_on_outside(row, first);
   });
   for (int dead = 0; dead < deaths; ++dead)
     simulation.after(1s + dead * 1s, [&, dead] { simulation.kill(node_id(3 - dead)); });
@@ -198,7 +214,7 @@ TEST(InnerCalls, ThatTellOnlySomeRanksOfADeathLeaveAllInStepOutside) {
 }
 
 // Ranks 0 to 4 skip, and some have their halo before rank 5 makes its inner call.
-TEST(InnerCalls, ThatComeAfterAnotherBatchHasGivenResultsFailItOnAll) {
+TEST(InnerCalls, ThatComeAfterAnotherBatchHasGivenResultsLeaveItOneOutcome) {
   std::map<Rank, Outcomes> outcomes;
   int early_results = 0;
   sim::Simulation simulation({.first_map = Map({1, 6})}, [&](sim::Process& process) {
@@ -221,7 +237,7 @@ TEST(InnerCalls, ThatComeAfterAnotherBatchHasGivenResultsFailItOnAll) {
   for (const auto& [rank, seen] : outcomes) EXPECT_EQ(seen, outcomes.at(5)) << rank;
 }
 
-TEST(InnerCalls, ThatHaveToldAllRanksOfADeathFailNoCallOutside) {
+TEST(InnerCalls, ThatHaveToldAllRanksOfADeathLeaveOneCallOutsideToTellOfIt) {
   sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
     Communicator world = process.join();
     Communicator row = world.split_rows().communicator.value();
@@ -229,6 +245,7 @@ TEST(InnerCalls, ThatHaveToldAllRanksOfADeathFailNoCallOutside) {
     if (const Batch dropped = world.begin_batch(); world.rank() < 3) {
       EXPECT_EQ(row.barrier().error(), Error::membership_changed);
     }
+    EXPECT_EQ(row.barrier().error(), world.rank() < 3 ? Error::membership_changed : Error::none);
     EXPECT_TRUE(compare(row, Style::requests, 1));
   });
   simulation.after(1s, [&] { simulation.kill(node_id(2)); });
@@ -241,7 +258,7 @@ TEST(InnerCalls, ThatHaveToldOfADeathHoldNoCallPastItsDeadline) {
     Communicator world = process.join();
     Communicator row = world.split_rows().communicator.value();
     process.sleep(world.rank() == 0 ? 20s : 5s);
-    if (const Batch dropped = world.begin_batch(); row.barrier()) return;
+    if (const Batch dropped = world.begin_batch(); row.barrier() || world.rank() >= 3) return;
     row.set_deadline(2s);
     const Outcome outside = row.barrier();
     EXPECT_EQ(outside.error(), Error::membership_changed);
@@ -317,7 +334,7 @@ TEST(InnerCalls, ThatWereMadeBeforeARankCameBackAreNotMadeByIt) {
   }
 }
 
-TEST(InnerCalls, ThatStandBehindABarrierTellOfADeathInIt) {
+TEST(InnerCalls, InABatchThatIsRedoneTellOfADeath) {
   sim::Simulation simulation({.first_map = Map({1, 3})}, [&](sim::Process& process) {
     Communicator world = process.join();
     Communicator row = world.split_rows().communicator.value();
@@ -342,7 +359,7 @@ void skip_on_rank_0(Communicator& outer, Communicator& inner) {
 }
 
 // Rank 0 comes to the last call before any node can know that it has skipped one of the world's.
-void drop_a_batch_that_moves(sim::Process& process, Style style, bool ends_in_batch) {
+void drop_two_batches(sim::Process& process, Style style, bool ends_in_batch) {
   Communicator world = process.join();
   Communicator ocean = world.duplicate("ocean").communicator.value();
   Communicator row = world.split_rows().communicator.value();
@@ -354,11 +371,11 @@ void drop_a_batch_that_moves(sim::Process& process, Style style, bool ends_in_ba
   EXPECT_TRUE(world.batch(count));
 }
 
-TEST(InnerCalls, AfterADroppedBatchThatMovesMatchNoneOfIt) {
+TEST(InnerCalls, AfterTwoDroppedBatchesMatchNoneOfThem) {
   for (const Style style : {Style::blocking, Style::requests}) {
     for (const bool ends_in_batch : {true, false}) {
       sim::Simulation simulation({.first_map = Map({1, 3})}, [&](sim::Process& process) {
-        drop_a_batch_that_moves(process, style, ends_in_batch);
+        drop_two_batches(process, style, ends_in_batch);
       });
       EXPECT_EQ(simulation.run(), std::nullopt) << ends_in_batch;
     }
@@ -378,6 +395,214 @@ TEST(InnerCalls, MayBeStartedInDifferentOrdersAfterAFailedBatch) {
       }));
     }
   });
+}
+
+// A batch of the world, in which ranks 3 to 5 come to a call on a row of 2x3. All must get this.
+void expect_failure_by(const std::function<Outcome(sim::Process&, Communicator& row)>& call,
+                       Error error, const std::vector<Rank>& culprits, const std::string& reason) {
+  sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    Communicator column = world.split_columns().communicator.value();
+    std::vector<Outcome> outcomes;
+    const Outcome end = world.batch([&] {
+      if (world.rank() >= 3) outcomes.push_back(call(process, row));
+      outcomes.push_back(column.barrier());
+    });
+    outcomes.push_back(end);
+    for (const Outcome& outcome : outcomes) {
+      EXPECT_EQ(outcome.error(), error);
+      EXPECT_EQ(outcome.sequence(), end.sequence());
+      EXPECT_EQ(outcome.culprits(), culprits);
+      EXPECT_THAT(outcome.reason(), testing::HasSubstr(reason));
+    }
+    row.set_deadline(std::nullopt);
+    EXPECT_TRUE(world.batch([&] { EXPECT_TRUE(compare(row, Style::requests, 1)); }));
+    EXPECT_EQ(row.barrier().sequence(), 0U);
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(InnerCalls, ThatFailGiveTheirFailureToTheWholeBatch) {
+  std::array<int, 2> data{};
+  const auto differ = [&](sim::Process& /*process*/, Communicator& row) {
+    return row.broadcast(std::span(data).first(row.rank() == 1 ? 1 : 2), 0);
+  };
+  expect_failure_by(differ, Error::mismatch, {4}, "call 0 on world/rows");
+  const auto name_no_root = [&](sim::Process& /*process*/, Communicator& row) {
+    return row.broadcast(data, row.rank() == 2 ? 7 : 0);
+  };
+  expect_failure_by(name_no_root, Error::refused, {5}, "root");
+  const auto come_late = [](sim::Process& process, Communicator& row) {
+    row.set_deadline(1s);
+    if (row.rank() == 0) process.sleep(2s);
+    return row.barrier();
+  };
+  expect_failure_by(come_late, Error::deadline_missed, {3}, "");
+  const auto abandon_a_batch = [](sim::Process& /*process*/, Communicator& row) {
+    Batch inner = row.begin_batch();
+    return row.rank() == 1 ? inner.abandon() : inner.end();
+  };
+  expect_failure_by(abandon_a_batch, Error::refused, {4}, "abandoned");
+}
+
+TEST(InnerCalls, ThatOneRankLeavesOutOrMakesOutsideAreAMismatch) {
+  for (const bool calls_outside : {false, true}) {
+    simulate({.first_map = Map({2, 3})}, [&](Communicator& world) {
+      Communicator row = world.split_rows().communicator.value();
+      const bool is_odd = world.rank() == 4;
+      const auto call_inside = [&] {
+        const Outcome outcome = world.batch([&] { is_odd || row.barrier(); });
+        EXPECT_EQ(outcome.error(), Error::mismatch);
+        EXPECT_THAT(outcome.culprits(), testing::ElementsAre(4));
+      };
+      if (calls_outside && is_odd) {
+        EXPECT_TRUE(row.barrier());
+      }
+      call_inside();
+      if (calls_outside && !is_odd) {
+        EXPECT_TRUE(row.barrier());
+      }
+    });
+  }
+}
+
+TEST(InnerCalls, WithRanksOutsideTheBatchAreRefusedAndTakeNoNumber) {
+  for (const Style style : kStyles) {
+    simulate({.first_map = Map({2, 3})}, [&](Communicator& world) {
+      Communicator row = world.split_rows().communicator.value();
+      Communicator left =
+          world.split("left", world.rank() % 3 / 2 + world.rank() / 3 * 2).communicator.value();
+      const Outcome outcome = row.batch([&] {
+        EXPECT_TRUE(compare(left, style, 1));
+        if (world.rank() == 1) {
+          EXPECT_FALSE(compare(world, style, 2));
+        }
+      });
+      EXPECT_EQ(outcome.error(), world.rank() < 3 ? Error::refused : Error::none);
+      if (!outcome) {
+        EXPECT_THAT(outcome.reason(), testing::HasSubstr("world has ranks outside this batch"));
+      }
+      EXPECT_TRUE(compare(world, style, 3));
+    });
+  }
+}
+
+TEST(InnerCalls, InABatchThatOutlivesItsOuterOneAreRefused) {
+  simulate({.first_map = Map({2, 3})}, [&](Communicator& world) {
+    Communicator row = world.split_rows().communicator.value();
+    Batch outer = world.begin_batch();
+    Batch inner = row.begin_batch();
+    EXPECT_TRUE(row.barrier());
+    EXPECT_THAT(outer.end().message(), testing::HasSubstr("a batch inside this one is still open"));
+    EXPECT_EQ(row.barrier().error(), Error::refused);
+    EXPECT_EQ(world.barrier().error(), Error::refused);
+    EXPECT_EQ(inner.end().error(), Error::refused);
+    EXPECT_TRUE(world.barrier() && row.barrier());
+  });
+}
+
+TEST(InnerCalls, HaveTheMembersOfTheirBatchThoughNoCallOutsideHasToldOfADeath) {
+  sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    process.sleep(5s);
+    EXPECT_EQ(world.barrier().error(), Error::membership_changed);
+    const std::vector<Rank> alive = world.rank() < 3 ? std::vector{0, 2} : std::vector{0, 1, 2};
+    EXPECT_TRUE(world.batch([&] {
+      EXPECT_EQ(row.members(), alive);
+      std::array count{std::size_t{1}};
+      EXPECT_EQ(row.allreduce(count, count, Op::sum).members(), alive);
+      EXPECT_EQ(count[0], alive.size());
+    }));
+    const Outcome rootless = world.batch([&] { row.broadcast(std::span<int>(), 1).error(); });
+    EXPECT_EQ(rootless.error(), Error::root_gone);
+    EXPECT_THAT(rootless.culprits(), testing::ElementsAre(1));
+    EXPECT_EQ(row.barrier().left(), world.rank() < 3 ? std::vector{1} : std::vector<Rank>());
+  });
+  simulation.after(1s, [&] { simulation.kill(node_id(1)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(InnerCalls, OnACommunicatorThatARestoreHasClosedFailTheBatch) {
+  simulate({.first_map = Map({2, 3}), .keeps_checkpoints = true}, [](Communicator& world) {
+    int step = 0;
+    const Communicator rows = world.split_rows("teams").communicator.value();
+    ASSERT_TRUE(world.save({{"step", step}}));
+    Communicator columns = world.split_columns("teams").communicator.value();
+    EXPECT_TRUE(world.batch([&] { EXPECT_TRUE(compare(columns, Style::blocking, 1)); }));
+    ASSERT_TRUE(world.restore({{"step", step}}));
+    for (const Style style : kStyles) {
+      const Outcome outcome = world.batch([&] { EXPECT_FALSE(compare(columns, style, 2)); });
+      EXPECT_EQ(outcome.error(), Error::refused);
+      EXPECT_THAT(outcome.reason(), testing::HasSubstr("a restore has closed"));
+    }
+    EXPECT_TRUE(world.barrier());
+  });
+}
+
+TEST(InnerCalls, WaitForNoMemberThatHasDroppedTheirCommunicator) {
+  for (const bool keeps : {false, true}) {
+    simulate({.first_map = Map({2, 3}), .keeps_checkpoints = keeps}, [&](Communicator& world) {
+      int step = 0;
+      std::optional<Communicator> row = world.split_rows().communicator;
+      ASSERT_TRUE(!keeps || world.save({{"step", step}}));
+      if (world.rank() == 4) row.reset();
+      const Outcome outcome = world.batch([&] {
+        if (row && world.rank() >= 3) row->barrier().error();
+        world.barrier().error();
+      });
+      EXPECT_EQ(outcome.error(), Error::mismatch);
+      EXPECT_THAT(outcome.culprits(), testing::ElementsAre(4));
+    });
+  }
+}
+
+TEST(InnerCalls, ThatAreLongOrStandBehindALongCallCostNoRecovery) {
+  simulate({.first_map = Map({1, 2}), .speed = {.bytes_per_second = 1e6}}, [](Communicator& world) {
+    Communicator row = world.split_rows().communicator.value();
+    std::vector<int> before(1'000'000);
+    std::vector<int> inside(1'000'000);
+    Request request = world.start(Communicator::typed(Collective::broadcast, before, before));
+    EXPECT_TRUE(world.batch([&] {
+      Request first = row.start(Communicator::typed(Collective::broadcast, inside, inside));
+      EXPECT_TRUE(row.barrier() && first.wait());
+    }));
+    EXPECT_TRUE(request.wait());
+    EXPECT_EQ(world.statistics().maps.size(), 1U);
+  });
+}
+
+TEST(InnerCalls, ThatFailInABatchThatARecoverySettlesDoNotFailTheNext) {
+  using engine::CommunicatorId;
+  const engine::OuterBatch batch{CommunicatorId::world, 3, CommunicatorId{7}};
+  const engine::RankList both({0, 1});
+  for (const bool is_settled : {false, true}) {
+    engine::RecoveryReport verdict;
+    verdict.communicators[batch.outer] = {.next = 3, .all_prepared = is_settled};
+    verdict.communicators[batch.id_of_calls()].inner = {batch, "row", both, both,
+                                                        engine::Failure{Error::mismatch}};
+    engine::judge_inner_calls(verdict);
+    EXPECT_NE(failure_inside(verdict.communicators[batch.outer], {0, 1}, both).has_value(),
+              is_settled);
+  }
+}
+
+// Rank 0 skips the call that tells of a death.
+TEST(InnerCalls, OfTwoBatchesAreNeverSummedTogether) {
+  sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator ocean = world.duplicate("ocean").communicator.value();
+    Communicator row = world.split_rows().communicator.value();
+    process.sleep(5s);
+    skip_on_rank_0(ocean, world);
+    skip_on_rank_0(world, row);
+    for (std::int64_t step = 0; step < 3; ++step)
+      world.batch([&] { compare(row, Style::blocking, step); }).error();
+    EXPECT_TRUE(world.batch([&] { EXPECT_TRUE(compare(row, Style::blocking, 9)); }));
+  });
+  simulation.after(1s, [&] { simulation.kill(node_id(5)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
 }  // namespace

@@ -32,23 +32,26 @@ class AModelOutlivesADeath(JobTest):
     def test_with_a_part_that_its_rank_discards(self) -> None:
         self.check_that_it_finishes("with_a_part_discarded")
 
-    # journal/bugs/row-sum-in-a-failed-batch-hangs.md
-    def test_with_a_rows_sum_inside_a_batch(self) -> None:
-        job = self.launch("--grid", "2x3", "--", sys.executable, PROGRAMS / "row_sum_in_a_batch.py")
+    def check_rows_sum(self, *how: str, seconds: float = 15) -> None:
+        job = self.launch("--grid", "2x3", "--", sys.executable, PROGRAMS / "row_sum_in_a_batch.py", *how)
         job.must_say("[0] redoes its batch")
-        self.assertIsNotNone(job.exit_code(15), job.output())
+        self.assertIsNotNone(job.exit_code(seconds), job.output())
         self.assertIn("1 rank failed; first, rank 5", job.output())
 
-    @known_issue(
-        "lost job or node",
-        trigger="In a job without checkpoints, a death fails a batch that has another thread call on another "
-                "communicator.",
-        effect="Some ranks skip that call while others wait in it, and the job hangs.",
-        way_round="Make that call on the batch's thread, or keep checkpoints.")
+    # journal/bugs/row-sum-in-a-failed-batch-hangs.md
+    def test_with_a_rows_sum_inside_a_batch(self) -> None:
+        self.check_rows_sum()
+
     def test_with_a_workers_sum_inside_a_batch(self) -> None:
-        job = self.launch("--grid", "2x3", "--", sys.executable, PROGRAMS / "row_sum_in_a_batch.py", "worker")
-        job.must_say("[0] redoes its batch")
-        self.assertIsNotNone(job.exit_code(15), job.output())
+        self.check_rows_sum("claimed")
+
+    @known_issue(
+        "program's error",
+        trigger="A batch that fails has another thread call on a communicator that it has not claimed.",
+        effect="Some ranks skip that call while others wait in it, and the job may hang.",
+        way_round="[Claim](batches.md#calls-on-other-communicators) that communicator.")
+    def test_with_a_workers_sum_that_the_batch_has_not_claimed(self) -> None:
+        self.check_rows_sum("worker", seconds=5)
 
 
 def kill_after_a_save(job: Process, rank: int) -> None:

@@ -35,7 +35,10 @@ class SkipsInFortran(FortranTest):
         self.check("begun_inside")
 
     def test_a_failure_on_another_communicator_fails_the_batch_and_is_named(self) -> None:
-        self.check("other_communicator", "it was refused .* since collective 0 .* of world/other .* different call")
+        self.check("other_communicator", "rank 2 .* made a different call: in the batch's call 0 on world/other")
+
+    def test_the_failure_of_a_request_from_before_the_batch_fails_it_and_is_named(self) -> None:
+        self.check("earlier_request", "it was refused .* since collective 0 .* of world/other .* different call")
 
     def test_a_change_of_another_communicators_members_is_the_batchs_outcome(self) -> None:
         self.check("earlier_death", r"rank 3 at \(1,1\) left", ranks=3)

@@ -36,7 +36,7 @@ class AbandonedBatches(JobTest):
     @unsanitized
     def test_in_python_no_exception_hides_a_death(self) -> None:
         self.built("python")
-        self.assertNotIn("never checked", self.check(4, "2x3", "--", sys.executable, SCRIPTS / "hidden_deaths.py"))
+        self.assertNotIn("never checked", self.check(3, "2x3", "--", sys.executable, SCRIPTS / "hidden_deaths.py"))
 
     def test_in_c_a_freed_handle_hides_no_death(self) -> None:
         self.check(6, "2x2", "--ranks-per-node", 2, "--", self.program("freed_batch_hides_a_death"))

@@ -52,7 +52,9 @@ inline learn(n) {
   for (i : 0 .. SEATS - 1) {
     if
     :: node_of(i) == n ->
-       assert(decided[next[n]] == failure || call(i, next[n]) == has_result);
+       /* Two ranks that both leave a call out agree. */
+       assert(decided[next[n]] == failure || call(i, next[n]) == has_result ||
+              (!call(i, next[n]) && (!call(peer_of(i), next[n]) || is_dead[node_of(peer_of(i))])));
        has_failed[i] = 0;
        if :: call(i, next[n]) == queued -> call(i, next[n]) = failed :: else fi
     :: else

@@ -16,13 +16,17 @@ gridcast_status end_by(Outcome (Batch::*end)(), const gridcast_comm* comm) {
   });
 }
 
+Batch& begun_with(const gridcast_comm* comm) {
+  std::optional<Batch>& open = batch_of(comm);
+  if (!open) throw std::invalid_argument("no batch was begun with this handle");
+  return *open;
+}
+
 }  // namespace
 
 Batch take_batch(const gridcast_comm* comm) {
-  std::optional<Batch>& open = batch_of(comm);
-  if (!open) throw std::invalid_argument("no batch was begun with this handle");
-  Batch taken = std::move(*open);
-  open.reset();
+  Batch taken = std::move(begun_with(comm));
+  batch_of(comm).reset();
   return taken;
 }
 
@@ -35,6 +39,10 @@ gridcast_status gridcast_begin_batch(gridcast_comm* comm) {
     batch_of(comm).emplace(unwrap(comm).begin_batch());
     note_batch_begun(comm);
   });
+}
+
+gridcast_status gridcast_claim_for_batch(gridcast_comm* comm, gridcast_comm* other) {
+  return guarded([&] { begun_with(comm).claim(unwrap(other)); });
 }
 
 gridcast_status gridcast_end_batch(gridcast_comm* comm) {

@@ -55,7 +55,7 @@ module gridcast
     type(c_ticket), private :: ticket
   contains
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
-    procedure :: barrier, batch, begin_batch, end_batch, abandon_batch
+    procedure :: barrier, batch, begin_batch, claim, end_batch, abandon_batch
     include "names_of_collectives.inc"
     include "names_of_exact_sum.inc"
     procedure, private, non_overridable :: start_any, start_exact_sum
@@ -183,6 +183,12 @@ contains
   subroutine begin_batch(comm)
     class(gridcast_comm), intent(in) :: comm
     call report(c_begin_batch(held(comm)))
+  end subroutine
+
+  ! Until the end of the batch on `comm`, any thread's calls on `other` are part of it too.
+  subroutine claim(comm, other)
+    class(gridcast_comm), intent(in) :: comm, other
+    call report(c_claim_for_batch(held(comm), held(other)))
   end subroutine
 
   subroutine end_batch(comm, outcome)

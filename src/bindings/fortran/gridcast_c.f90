@@ -84,6 +84,10 @@ module gridcast_c
       import
       type(c_ptr), value :: comm
     end function
+    integer(c_int) function of_two_comms(comm, other) bind(c)
+      import
+      type(c_ptr), value :: comm, other
+    end function
     integer(c_int64_t) function count_of_comm(comm) bind(c)
       import
       type(c_ptr), value :: comm
@@ -112,6 +116,7 @@ module gridcast_c
   procedure(of_comm), bind(c, name="gridcast_finish") :: c_finish
   procedure(of_comm), bind(c, name="gridcast_leave") :: c_leave
   procedure(of_comm), bind(c, name="gridcast_begin_batch") :: c_begin_batch
+  procedure(of_two_comms), bind(c, name="gridcast_claim_for_batch") :: c_claim_for_batch
   procedure(of_comm), bind(c, name="gridcast_end_batch") :: c_end_batch
   procedure(of_comm), bind(c, name="gridcast_abandon_batch") :: c_abandon_batch
   procedure(count_of_comm), bind(c, name="gridcast_next_sequence") :: c_next_sequence

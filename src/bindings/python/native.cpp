@@ -259,7 +259,7 @@ auto as_pair(Split (Communicator::*method)(Arguments...)) {
 struct BatchScope {
   using Access = client::FortranAccess;
 
-  // Only some ranks may have the failure of a call on another communicator. So a change of members
+  // Only some ranks may have the failure of a call outside the batch. So a change of members
   // becomes the batch's, and any other failure gives way to the batch's own.
   std::optional<Outcome> failure_to_pass_on(const py::object& error) const {
     if (!open || !py::isinstance(error, failure)) return std::nullopt;
@@ -274,8 +274,18 @@ struct BatchScope {
   void begin() {
     auto& native = communicator.cast<Communicator&>();
     outcome = py::none();
-    const GilReleased release;
-    open.reset(new Batch(native.begin_batch()));
+    decltype(open) begun;  // A claim that raises abandons it.
+    {
+      const GilReleased release;
+      begun.reset(new Batch(native.begin_batch()));
+    }
+    for (const py::handle other : claimed) {
+      const py::object held = other.attr("_handle")();
+      const auto& its_native = held.cast<Communicator&>();
+      const GilReleased release;
+      begun->claim(its_native);
+    }
+    open = std::move(begun);
   }
 
   void end(const py::object& /*kind*/, const py::object& error, const py::object& /*traceback*/) {
@@ -305,6 +315,7 @@ struct BatchScope {
   }
 
   py::object communicator;
+  py::tuple claimed;
   py::object successful;  // These two are those of failures.py.
   py::object failure;
   py::object outcome = py::none();
@@ -468,7 +479,7 @@ void define_communicator(py::module_& module) {
 PYBIND11_MODULE(_native, module) {
   define_words(module);
   py::class_<BatchScope>(module, "BatchScope")
-      .def(py::init<py::object, py::object, py::object>())
+      .def(py::init<py::object, py::tuple, py::object, py::object>())
       .def_readonly("outcome", &BatchScope::outcome, "None until the batch has succeeded.")
       .def("__enter__",
            [](const py::object& self) { return self.cast<BatchScope&>().begin(), self; })

@@ -68,7 +68,10 @@ contains
     case ("other_communicator")
       call disagree_on(other)
     case ("earlier_death")
-      call other%barrier()
+      call request%wait()
+    case ("earlier_request")
+      if (other%rank() == 1) call whole%barrier()
+      call request%wait()
     case ("abandoned")
       if (whole%rank() == 1) call whole%abandon_batch()
       call whole%barrier()
@@ -85,6 +88,7 @@ program skips
   implicit none
   type(gridcast_outcome) :: outcome
   character(32) :: which
+  integer :: total
 
   call get_command_argument(1, which)
   call gridcast_join(world)
@@ -95,6 +99,10 @@ program skips
     if (world%rank() == 3) call die(0)
     call whole%barrier(outcome)
     call expect(outcome%status == gridcast_membership_changed, "a death")
+    call starts_a_request()
+  else if (which == "earlier_request") then
+    if (other%rank() == 1) call other%allreduce(1, total, gridcast_sum, outcome)
+    if (other%rank() /= 1) call starts_a_request()
   end if
   call whole%batch(timestep, outcome)
   print "(2a)", "the batch: ", outcome%message

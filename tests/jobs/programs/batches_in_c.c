@@ -1,5 +1,7 @@
 /* Batches that succeed and fail. With an argument, rank 1 exits inside one instead. */
 #include <gridcast/gridcast.h>
+#include <pthread.h>
+#include <stdbool.h>
 #include <stdio.h>
 #include <string.h>
 
@@ -11,6 +13,26 @@ static gridcast_status count_ranks(gridcast_comm* comm, size_t count) {
       gridcast_allreduce(comm, values, values, count, GRIDCAST_F64, GRIDCAST_SUM);
   EXPECT(values[0] == (status == GRIDCAST_OK ? gridcast_size(comm) : 1));
   return status;
+}
+
+static bool is_provisional = false;
+
+static void* count_on_a_worker(void* comm) {
+  EXPECT(count_ranks(comm, 1) == GRIDCAST_OK);
+  is_provisional = gridcast_last_outcome()->provisional;
+  return NULL;
+}
+
+static void claim_a_workers_call(gridcast_comm* world, gridcast_comm* other) {
+  EXPECT(gridcast_claim_for_batch(world, other) == GRIDCAST_INVALID_ARGUMENT);
+  for (int claims = 1; claims >= 0; --claims) {
+    pthread_t worker = 0;
+    EXPECT(gridcast_begin_batch(world) == GRIDCAST_OK);
+    if (claims) EXPECT(gridcast_claim_for_batch(world, other) == GRIDCAST_OK);
+    EXPECT(pthread_create(&worker, NULL, count_on_a_worker, other) == 0);
+    EXPECT(pthread_join(worker, NULL) == 0 && is_provisional == claims);
+    EXPECT(gridcast_end_batch(world) == GRIDCAST_OK);
+  }
 }
 
 int main(int count, char** arguments) {
@@ -40,6 +62,7 @@ int main(int count, char** arguments) {
   EXPECT(gridcast_last_outcome()->culprits.ranks[0] == 3);
 
   EXPECT(gridcast_duplicate(world, "twin", &twin) == GRIDCAST_OK);
+  claim_a_workers_call(world, twin);
   EXPECT(gridcast_begin_batch(twin) == GRIDCAST_OK);
   if (rank != 5) {
     EXPECT(gridcast_end_batch(twin) == GRIDCAST_REFUSED);

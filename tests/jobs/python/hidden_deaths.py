@@ -1,4 +1,4 @@
-"""Batches of the world that exceptions abandon, as a rank dies in each."""
+"""Batches of the world that exceptions abandon, as a rank dies. An earlier request or a call inside tells of it."""
 import os
 import signal
 import unittest
@@ -15,16 +15,24 @@ def die_as(rank: int) -> None:
 
 with gridcast.join() as world:
     other = world.duplicate("other")
+    world.barrier()
+    die_as(5)
+    request = other.barrier(wait=False)
     with expect.assertRaises(ZeroDivisionError), world.batch():
-        die_as(5)
-        expect.assertRaises(gridcast.MembershipChanged, other.barrier)
+        expect.assertRaises(gridcast.MembershipChanged, request.wait)
         raise ZeroDivisionError()
     expect.assertRaisesRegex(gridcast.MembershipChanged, "rank 5 .* left", world.allreduce, 1)
     expect.assertEqual(world.allreduce(1), 5)
 
+    die_as(4)
+    request = other.barrier(wait=False)
     with expect.assertRaisesRegex(gridcast.MembershipChanged, "world/other"), world.batch():
-        die_as(4)
-        other.barrier()
+        request.wait()
     expect.assertRaisesRegex(gridcast.MembershipChanged, "rank 4 .* left", world.allreduce, 1)
     expect.assertEqual(world.allreduce(1), 4)
+
+    with expect.assertRaisesRegex(gridcast.MembershipChanged, "rank 3 .* left"), world.batch():
+        die_as(3)
+        other.barrier()
+    expect.assertEqual(world.allreduce(1), 3)
     print("passed")

@@ -1,5 +1,6 @@
 """On 2x3, a batch of the world passes a value round a ring, and then sums along the row. Rank 5 dies once its
-successor alone lacks that value, so that the rest of row 0 is in the sum. With an argument, a worker makes that."""
+successor alone lacks that value, so that the rest of row 0 is in the sum. With `worker` or `claimed`, a worker makes
+that, and with the second the batch claims the row."""
 import os
 import signal
 import sys
@@ -30,7 +31,7 @@ with gridcast.join() as world:
     step = 0
     while step < 4:
         try:
-            with world.batch():
+            with world.batch(*[row] * ("claimed" in sys.argv)):
                 timestep()
             step += 1
         except gridcast.MembershipChanged:

@@ -59,6 +59,9 @@ def counts_in_the_ocean() -> None:
 
 def counts_in_the_world() -> None:
     timestep(row)
+    if fault == "death":  # The world has its own `membership_changed` to give.
+        with contextlib.suppress(gridcast.MembershipChanged), world.batch():
+            row.allreduce(1000.0)
     count_cells(world)
 
 

@@ -10,5 +10,5 @@ class Batch(BatchScope):
     even if the same was caught inside. Any other exception abandons the batch, on all ranks.
     """
 
-    def __init__(self, communicator: Any) -> None:
-        super().__init__(communicator, successful, OUTCOMES)
+    def __init__(self, communicator: Any, claimed: tuple[Any, ...]) -> None:
+        super().__init__(communicator, claimed, successful, OUTCOMES)

@@ -313,12 +313,13 @@ class Communicator:
         """After NoCheckpoint or StateLost: ends RestoreNeeded with a state that all have made afresh."""
         return successful(self._handle().start_over(*states.spelled(state, is_written=False)))
 
-    def batch(self) -> Batch:
-        """For a `with`, whose calls on this communicator are one collective: see docs/batches.md.
+    def batch(self, *claimed: "Communicator") -> Batch:
+        """For a `with`, whose calls are one collective: see docs/batches.md.
 
+        So are other threads' calls on this communicator, and on those that are `claimed`.
         Their results count only once the `with` has ended without an exception.
         """
-        return Batch(self._handle())
+        return Batch(self._handle(), claimed)
 
     @_of_checkpoints
     def flush(self) -> Any:

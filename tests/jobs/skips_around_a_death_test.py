@@ -2,19 +2,11 @@
 import re
 import sys
 
-from harness import PATIENCE, SOURCE, CannotRun, JobTest, Process, known_issue, main, unsanitized, within
-
-# journal/bugs/batch-that-moves-back-keeps-its-number.md
-keeps_its_number = known_issue(
-    "wrong result",
-    trigger="Without checkpoints, a rank skips the call that tells of a death, in another communicator's batch. "
-            "Its next on the first communicator is a batch, in which it skips a call too.",
-    effect="Calls of two different batches are summed together, or the job hangs.",
-    way_round="Make a barrier on the first communicator before its batch.")
+from harness import PATIENCE, SOURCE, CannotRun, JobTest, Process, main, unsanitized, within
 
 
 @unsanitized
-class ABatchThatMovesBack(JobTest):
+class SkipsAroundADeath(JobTest):
     def play(self, steps: str) -> Process:
         self.built("python")
         return self.launch("--grid", "2x3", "--",
@@ -34,7 +26,7 @@ class ABatchThatMovesBack(JobTest):
     def test_sums_are_right_after_a_barrier(self) -> None:
         self.check_sum("5 ocean:world:0 barrier")
 
-    @keeps_its_number
+    # journal/bugs/batch-that-moves-back-keeps-its-number.md
     def test_sums_are_right_after_a_death(self) -> None:
         self.check_sum("5 ocean:world:0")
 

@@ -1,0 +1,33 @@
+// A rank's open batches, and which calls belong to each. It is guarded by the session's lock.
+//
+// A call belongs to the batch of its own communicator. Failing that, it is an *inner call*
+// (engine/inner_calls.hpp) of the batch that has claimed its communicator, or that its thread has
+// open. A batch may be an inner call too, and all calls inside it then belong to the outermost.
+#pragma once
+
+#include "client/state.hpp"
+
+namespace gridcast::client {
+
+class OpenBatches {
+ public:
+  const std::vector<std::shared_ptr<CommStatus>>& all() const { return open_; }
+
+  // The outermost batch around the next call that this thread makes there, or null.
+  std::shared_ptr<Outermost> around(const CommStatus& status) const;
+  void begin(const std::shared_ptr<CommStatus>& status, engine::Era era, Sequence sequence);
+  void begin_inside(const std::shared_ptr<CommStatus>& status, std::shared_ptr<Outermost> outer);
+  void claim(CommStatus& by, const CommStatus& other);
+  // For a call that `outer` is around. If the call may not be made there, this refuses it.
+  void number(CommStatus& status, Outermost& outer, engine::CollectiveArgs& call);
+
+ private:
+  void end(CommStatus& status, engine::CollectiveArgs& call);
+
+  std::vector<std::shared_ptr<CommStatus>> open_;
+};
+
+// Those of its ranks that are members of the batch's communicator.
+MemberList members_inside(const Outermost& outer, const CommStatus& inner);
+
+}  // namespace gridcast::client
