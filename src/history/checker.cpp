@@ -14,6 +14,14 @@ std::string describe(const HistoryOutcome& outcome) {
                      list_text(outcome.culprits), outcome.reason);
 }
 
+HistoryCall call_in(const HistoryLine& line) {
+  HistoryCall call{std::string(line.word("call")), std::string(line.find("args").value_or(""))};
+  if (line.find("root")) call.root = static_cast<int>(line.number("root"));
+  call.has_deadline = line.find("deadline").has_value();
+  call.flaw = line.find("wrong").value_or("");
+  return call;
+}
+
 }  // namespace
 
 void Checker::read(std::string_view text) {
@@ -23,9 +31,9 @@ void Checker::read(std::string_view text) {
   if (kind == "opened") {
     opened(line);
   } else if (kind == "called") {
-    called(line);
+    line.find("on") ? called_inside(line) : called(line);
   } else if (kind == "returned") {
-    returned(line);
+    line.find("on") ? returned_inside(line) : returned(line);
   } else if (kind == "ended") {
     ended(line);
   } else if (kind == "touched") {
@@ -108,10 +116,7 @@ void Checker::called(const HistoryLine& line) {
   own.next_call = sequence + (is_end ? 1 : 0);
   own.calls_in_batch = is_end ? 0 : at + 1;
 
-  HistoryCall call{std::string(line.word("call")), std::string(line.find("args").value_or(""))};
-  if (line.find("root")) call.root = static_cast<int>(line.number("root"));
-  call.has_deadline = line.find("deadline").has_value();
-  call.flaw = line.find("wrong").value_or("");
+  HistoryCall call = call_in(line);
   own.leaving = call.name == "leave";
   if (is_in_batch) call.arguments += " in a batch";
   if (life(line).evicted) return;
@@ -149,6 +154,37 @@ void Checker::returned(const HistoryLine& line) {
   check_bits(line, collective.bits_by_place_and_inputs[{line.number("provisional"), inputs}]);
 }
 
+void Checker::called_inside(const HistoryLine& line) {
+  Place& own = place(line);
+  expect(line.number("seq") == own.next_call, Promise::order, line, "its batch is not open");
+  ++own.open_inner_calls;
+  if (life(line).evicted) return;
+  const std::string on(line.word("on"));
+  InnerCalls& inner = communicator(line).collectives[line.number("seq")].inner[on];
+  inner.roster = record_.communicators[on].roster;
+  inner.callers[line.number("place")].push_back(
+      {own.rank, &*inner.calls.insert(call_in(line)).first, 0, own.since});
+}
+
+void Checker::returned_inside(const HistoryLine& line) {
+  const std::string_view error = line.word("error");
+  expect(place(line).open_inner_calls-- > 0, Promise::order, line,
+         "it returned without being called");
+  expect(line.find("provisional").has_value(), Promise::batches, line,
+         "an inner call's outcome was not provisional");
+  check_buffers(line, error == "none");
+  life(line).evicted |= error == "evicted" || error == "isolated";
+  if (life(line).evicted || !line.find("provisional")) return;
+  HistoryCollective& batch = communicator(line).collectives[line.number("seq")];
+  if (error != "none") return check_outcome(line, batch, /*is_end=*/false);
+  const auto inner = batch.inner.find(line.word("on"));
+  expect(inner != batch.inner.end(), Promise::batches, line, "it bears another batch's number");
+  if (inner == batch.inner.end()) return;
+  inner->second.members_of_results.insert(line.list("members"));
+  const std::string inputs(line.find("inputs").value_or(""));
+  check_bits(line, inner->second.bits_by_place_and_inputs[{line.number("provisional"), inputs}]);
+}
+
 void Checker::check_turn_in_batch(const HistoryLine& line, bool is_end) {
   Place& own = place(line);
   const bool failed = line.word("error") != "none";
@@ -165,7 +201,7 @@ void Checker::ended(const HistoryLine& line) {
   owner.ended = true;
   for (const auto& [name, own] : owner.places) {
     expect(own.next_outcome + (own.leaving ? 1 : 0) == own.next_call &&
-               own.outcomes_in_batch == own.calls_in_batch,
+               own.outcomes_in_batch == own.calls_in_batch && own.open_inner_calls == 0,
            Promise::no_hangs, line, fmt::format("a call on {} never returned", name));
   }
 }
@@ -190,6 +226,8 @@ void Checker::check_outcome(const HistoryLine& line, HistoryCollective& collecti
                                std::string(line.find("reason").value_or(""))};
   expect(!record_.has_spares || !is_end || collective.told.insert(place(line).rank).second,
          Promise::spares, line, "two processes had the outcome as this rank");
+  if (!is_end && place(line).next_call == line.number("seq"))
+    collective.told_inside.insert(place(line).rank);
   if (!collective.outcome) collective.outcome = outcome;
   if (outcome != *collective.outcome) {
     expect(
@@ -214,8 +252,9 @@ void Checker::check_bits(const HistoryLine& line, std::string& shared_bits) {
   if (!is_news || !line.find("inputs")) return;
 
   const std::string_view digest = bits ? *bits : line.word("part");
+  const std::string on(line.find("on").value_or(line.word("comm")));
   const auto [known, is_first] = known_bits_.emplace(
-      fmt::format("{} {} {} {}", line.word("inputs"), list_text(communicator(line).roster),
+      fmt::format("{} {} {} {}", line.word("inputs"), list_text(record_.communicators[on].roster),
                   line.word("members"), bits ? "" : line.word("rank")),
       digest);
   if (!is_first) ++repeated_results_;

@@ -35,6 +35,7 @@ class Checker {
     std::uint64_t calls_in_batch = 0;
     std::uint64_t outcomes_in_batch = 0;
     bool batch_has_failed = false;
+    std::uint64_t open_inner_calls = 0;
     bool leaving = false;
     bool is_over = false;  // A call has given `evicted` or `isolated`, and so must all later ones.
   };
@@ -54,6 +55,8 @@ class Checker {
   void opened(const HistoryLine& line);
   void called(const HistoryLine& line);
   void returned(const HistoryLine& line);
+  void called_inside(const HistoryLine& line);
+  void returned_inside(const HistoryLine& line);
   void check_turn_in_batch(const HistoryLine& line, bool is_end);
   void ended(const HistoryLine& line);
   void check_buffers(const HistoryLine& line, bool succeeded);

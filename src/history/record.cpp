@@ -6,6 +6,8 @@
 #include <array>
 #include <utility>
 
+#include "history/inner_calls.hpp"
+
 namespace gridcast::history {
 namespace {
 
@@ -33,8 +35,14 @@ class Walk {
       move_to(sequence);
       HistoryCollective collective = with_standing_calls(logged);
       if (!collective.outcome) continue;
+      const bool failed_inside = inner_calls_explain(communicator_, collective);
+      if (collective.outcome->error == "none" && record_.lost.empty()) {
+        const std::string fault = fault_in_success(communicator_, collective);
+        expect(fault.empty(), Promise::batches, "it succeeded, but of its inner calls {}", fault);
+      }
       if (collective.outcome->error != "deadline_missed") go_to_deciding_place(collective);
-      check(collective, *collective.outcome);
+      if (!failed_inside) check_cause(collective, *collective.outcome);
+      check_members(*collective.outcome);
     }
   }
 
@@ -103,7 +111,7 @@ class Walk {
     successes_ = start.successes;
   }
 
-  void check(const HistoryCollective& collective, const HistoryOutcome& outcome) {
+  void check_members(const HistoryOutcome& outcome) {
     if (outcome.error == "membership_changed") {
       check_change(outcome);
     } else {
@@ -111,6 +119,12 @@ class Walk {
              "the members went from {} to {} unannounced", list_text(members_.value_or(Ranks())),
              list_text(outcome.members));
     }
+    members_ = outcome.members;
+    if (successes_ && outcome.error == "none") ++*successes_;
+    ++sequence_;
+  }
+
+  void check_cause(const HistoryCollective& collective, const HistoryOutcome& outcome) {
     if (outcome.error == "none") check_success(collective, outcome);
     if (outcome.error == "root_gone") check_root_gone(collective, outcome);
     if (outcome.error == "mismatch") check_mismatch(collective, outcome);
@@ -118,9 +132,6 @@ class Walk {
     if (outcome.error != "membership_changed" && outcome.error != "deadline_missed") {
       check_refusals(collective, outcome);
     }
-    members_ = outcome.members;
-    if (successes_ && outcome.error == "none") ++*successes_;
-    ++sequence_;
   }
 
   void check_change(const HistoryOutcome& outcome) {

@@ -58,6 +58,15 @@ struct Caller {
   std::uint64_t since = 0;  // The number at which its life opened the communicator.
 };
 
+// A batch's calls on one other communicator. Their callers have the batch's ranks.
+struct InnerCalls {
+  Ranks roster;
+  std::map<std::uint64_t, std::vector<Caller>> callers;  // By place.
+  std::set<HistoryCall> calls;
+  std::set<Ranks> members_of_results;
+  std::map<std::pair<std::uint64_t, std::string>, std::string> bits_by_place_and_inputs;
+};
+
 struct HistoryCollective {
   std::set<HistoryCall> calls;
   std::vector<Caller> callers;
@@ -68,6 +77,8 @@ struct HistoryCollective {
   // Of a batch. `callers` has its first calls, and this has those at each later place.
   std::map<std::uint64_t, std::vector<Caller>> later_callers;
   std::map<std::pair<std::uint64_t, std::string>, std::string> bits_by_place_and_inputs;
+  std::map<std::string, InnerCalls, std::less<>> inner;
+  std::set<int> told_inside;  // The ranks that had its failure before they ended it.
 };
 
 // Where a rank was told that a communicator stands.

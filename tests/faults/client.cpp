@@ -151,20 +151,40 @@ class Life {
                               : static_cast<Rank>(step.draw / 2 % on.size()) == on.rank();
   }
 
-  // Ranks dawdle, so that they are at different places when something happens.
+  // Ranks dawdle, so that they are at different places when something happens. Some skip the rest
+  // once they know of a failure.
+  void call_inside(const ClientStep& batch, BatchTwist twist, Channel& on) {
+    const std::size_t calls = batch.inside.size();
+    const std::size_t earlier_failures = recorder_.failures_inside();
+    const bool skips = recorder_.random().percent(50);
+    std::map<std::size_t, Channel> others;
+    for (const ClientStep& step :
+         std::span(batch.inside)
+             .first(twist == BatchTwist::none ? calls : scramble(batch.draw, 2) % (calls + 1))) {
+      if (recorder_.random().below(200 + 2 * calls) == 0)
+        surroundings_.sleep(recorder_.random().up_to(30ms));
+      if (recorder_.evicted() || (skips && recorder_.failures_inside() > earlier_failures)) return;
+      if (step.communicator == batch.communicator) {
+        call(step, on);
+      } else if (const std::optional<Channel>& other = channels_.at(step.communicator)) {
+        const Channel first{.communicator = other->communicator,
+                            .name = on.name,
+                            .place = 0,
+                            .inner = other->name,
+                            .outer_sequence = on.sequence()};
+        Channel& inner = others.try_emplace(step.communicator, first).first->second;
+        step.task == Task::batch ? this->batch(step, inner) : call(step, inner);
+      }
+    }
+  }
+
   void batch(const ClientStep& step, Channel& on) {
     const BatchTwist twist = is_odd(step, on.communicator) ? step.batch_twist : BatchTwist::none;
     if (twist == BatchTwist::never_begin) return recorder_.call(on, step.recipe, true, false);
-    const std::size_t calls = step.inside.size();
+    const bool is_inner = on.place.has_value();
     Batch open = on.communicator.begin_batch();
-    on.place = 0;
-    for (const ClientStep& inner :
-         std::span(step.inside)
-             .first(twist == BatchTwist::none ? calls : scramble(step.draw, 2) % (calls + 1))) {
-      if (recorder_.random().below(200 + 2 * calls) == 0)
-        surroundings_.sleep(recorder_.random().up_to(30ms));
-      if (!recorder_.evicted()) call(inner, on);
-    }
+    if (!is_inner) on.place = 0;
+    call_inside(step, twist, on);
     if (twist == BatchTwist::split) {
       recorder_.wait_for_all();
       recorder_.called(on, "call=split wrong=inside");
@@ -174,9 +194,10 @@ class Life {
     const bool abandons = twist == BatchTwist::abandon;
     recorder_.called(on, abandons ? "call=batch wrong=abandoned" : "call=batch");
     const Outcome outcome = abandons ? open.abandon() : open.end();
-    on.place.reset();
+    if (!is_inner) on.place.reset();
     recorder_.wait_for_all();
     recorder_.returned(on, outcome, "");
+    if (is_inner) ++on.place.value();
   }
 
   void call(const ClientStep& step, Channel& on) {

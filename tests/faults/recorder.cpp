@@ -67,13 +67,14 @@ Channel Recorder::opened(Communicator communicator) {
 }
 
 void Recorder::called(const Channel& on, std::string_view fields) {
-  write("called", fmt::format("comm={} seq={}{} {}{}", on.name, on.sequence(),
+  write("called", fmt::format("{} seq={}{} {}{}", on.fields(), on.sequence(),
                               on.place ? fmt::format(" place={}", *on.place) : "", fields,
                               time_field(surroundings_)));
 }
 
 void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_view fields) {
   evicted_ = evicted_ || needs_rejoin(outcome.error());
+  failures_inside_ += !outcome && outcome.provisional() ? 1 : 0;
   std::string who = outcome ? " algorithm=" + outcome.algorithm()
                             : fmt::format(" left={} came={} culprits={}", list_text(outcome.left()),
                                           list_text(outcome.came()), list_text(outcome.culprits()));
@@ -83,7 +84,7 @@ void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_v
     who += " reason=" + reason;
   }
   write("returned",
-        fmt::format("comm={} seq={} error={} members={}{}{}{}", on.name, outcome.sequence(),
+        fmt::format("{} seq={} error={} members={}{}{}{}", on.fields(), outcome.sequence(),
                     name(outcome.error()), list_text(outcome.members()), who, fields,
                     time_field(surroundings_)));
 }
@@ -92,7 +93,7 @@ void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_dead
   const bool blocks = waits && open_.empty();
   Flight& flight = open_.emplace_back(on, recipe, random_.percent(30), places_);
   called(on, flight.specimen.describe_call() + (has_deadline ? " deadline=1" : ""));
-  const std::string name = on.place ? fmt::format("{} {}", on.name, (*on.place)++) : on.name;
+  const std::string name = on.place ? fmt::format("{} {}", on.fields(), (*on.place)++) : on.name;
   surroundings_.note({name, flight.sequence, recipe.collective, flight.specimen.input_bytes(),
                       flight.specimen.output_bytes()});
   if (blocks) {
@@ -120,7 +121,7 @@ void Recorder::wait_for_all() {
 void Recorder::land_in_order(Flights::iterator flight, const Outcome& outcome) {
   for (auto next = open_.begin(); next != flight;) {
     const auto earlier = next++;
-    if (earlier->on.name != flight->on.name) continue;
+    if (earlier->on.fields() != flight->on.fields()) continue;
     // An evicted node's calls have no outcomes, and so no order.
     const std::optional<Outcome> answer =
         needs_rejoin(outcome.error()) ? earlier->request->wait() : earlier->request->test();
@@ -137,7 +138,7 @@ void Recorder::land(Flights::iterator flight, const Outcome& outcome) {
 void Recorder::look_for_early_writes() {
   for (auto later = open_.begin(); later != open_.end(); ++later) {
     for (auto earlier = open_.begin(); earlier != later; ++earlier) {
-      if (earlier->on.name != later->on.name || !later->specimen.touched()) continue;
+      if (earlier->on.fields() != later->on.fields() || !later->specimen.touched()) continue;
       if (!earlier->request->test()) touched(*later, "early");
     }
   }

@@ -17,9 +17,14 @@ struct Channel {
   std::vector<Rank> agreed_members;
   std::optional<Sequence> reopened_at;
   std::optional<std::uint64_t> place;  // Of the next call, in a batch that is open.
+  std::string inner;                   // The word for `communicator`, if `name` is its batch's.
+  Sequence outer_sequence = 0;         // That batch's number.
 
   // A batch takes its number as it begins.
-  Sequence sequence() const { return communicator.next_sequence() - (place ? 1 : 0); }
+  Sequence sequence() const {
+    return inner.empty() ? communicator.next_sequence() - (place ? 1 : 0) : outer_sequence;
+  }
+  std::string fields() const { return "comm=" + name + (inner.empty() ? "" : " on=" + inner); }
 };
 
 class Recorder {
@@ -28,6 +33,7 @@ class Recorder {
 
   const std::string& life() const { return life_; }
   bool evicted() const { return evicted_; }
+  std::size_t failures_inside() const { return failures_inside_; }  // Of batches, so far.
   sim::Random& random() { return random_; }
   void write(std::string_view kind, std::string_view fields = "");
 
@@ -63,6 +69,7 @@ class Recorder {
   sim::Random random_;
   RanksByPlace places_;
   bool evicted_ = false;
+  std::size_t failures_inside_ = 0;
   Flights landed_;
   Flights open_;
 };

@@ -156,11 +156,24 @@ ClientStep ClientScript::call_or_batch(std::uint64_t draw, std::size_t communica
   return step;
 }
 
+void ClientScript::add_inner_calls(ClientStep& batch, std::size_t communicator,
+                                   bool whole_nodes) const {
+  Random random(scramble(batch.draw, communicator, 3));
+  for (int calls = random.between(-2, 3); calls > 0; --calls) {
+    ClientStep inner = random.percent(25) ? call_or_batch(random.next(), communicator, whole_nodes)
+                                          : call(random.next(), communicator, whole_nodes);
+    if (inner.batch_twist != BatchTwist::none) inner.batch_twist = BatchTwist::abandon;
+    const auto place = static_cast<std::ptrdiff_t>(random.below(batch.inside.size() + 1));
+    batch.inside.insert(batch.inside.begin() + place, std::move(inner));
+  }
+}
+
 std::vector<ClientStep> ClientScript::phase(std::size_t number) const {
   Random random(scramble(seed_, number, 1));
   std::vector<ClientStep> steps;
   std::array<Sequence, kCommunicators> positions{number * world_calls_};
   std::array<bool, kCommunicators> whole_nodes{true};
+  std::array<std::size_t, kCommunicators> parents{};
   const auto add = [&](ClientStep step) {
     // A subgroup takes no number of its parent's, and the first of its own.
     step.position = positions.at(step.task == Task::subgroup ? step.creates : step.communicator)++;
@@ -170,6 +183,7 @@ std::vector<ClientStep> ClientScript::phase(std::size_t number) const {
   for (std::size_t made = 1; made <= splits_; ++made) {
     const bool has_many = communicators_ == Communicators::many;
     add(has_many ? split_or_subgroup(random, number, made) : split(random, number, made));
+    parents.at(made) = steps.back().communicator;
     whole_nodes.at(made) = whole_nodes.at(steps.back().communicator) &&
                            steps.back().partition != Partition::rank_colours;
     if (has_many && random.percent(50))
@@ -177,7 +191,11 @@ std::vector<ClientStep> ClientScript::phase(std::size_t number) const {
   }
   while (positions[0] + 1 < (number + 1) * world_calls_) {
     const std::size_t on = random.below(splits_ + 1);
-    add(call_or_batch(random.next(), on, whole_nodes.at(on)));
+    ClientStep step = call_or_batch(random.next(), on, whole_nodes.at(on));
+    for (std::size_t inner = 1; step.task == Task::batch && inner <= splits_; ++inner) {
+      if (on == 0 || parents.at(inner) == on) add_inner_calls(step, inner, whole_nodes.at(inner));
+    }
+    add(std::move(step));
   }
   add({.task = Task::vote_on_stopping});
   return steps;

@@ -49,7 +49,8 @@ struct ClientStep {
   Twist twist = Twist::none;
   bool waits = true;  // For this call and all that are open.
 
-  std::vector<ClientStep> inside;  // Of a batch.
+  std::vector<ClientStep>
+      inside;  // Of a batch. Some may be on other communicators, or be batches there.
   BatchTwist batch_twist = BatchTwist::none;
 
   std::size_t creates = 0;
@@ -74,6 +75,7 @@ class ClientScript {
   Recipe recipe(std::uint64_t number, std::size_t most_bytes) const;
   ClientStep call(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const;
   ClientStep call_or_batch(std::uint64_t draw, std::size_t communicator, bool whole_nodes) const;
+  void add_inner_calls(ClientStep& batch, std::size_t communicator, bool whole_nodes) const;
 
   std::uint64_t seed_;
   std::size_t most_bytes_;
