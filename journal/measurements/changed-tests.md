@@ -78,8 +78,8 @@ A fourth check read two more. The audit's two stages (`06a0eb2e`) are as strict:
 ## Which loosened tests were put back
 
 At `b901ad5f`, a review listed 28 changes, and found these 18 neither as strict, sound nor restored. An independent check, by a model that wrote none of them, read how each stands at `de68d559`.
-**Eight are restored, two are replaced by tests as strict, and eight are still looser.** That means that a test accepts or leaves out something that it once did not, even if a promise allows it.
-The check judged by reading, and played no job. [The last section](#putting-the-rest-back) has the runs.
+**Eight are restored, two are replaced by tests as strict, and eight were still looser.** That means that a test accepts or leaves out something that it once did not, even if a promise allows it.
+The check judged by reading, and played no job. [A later section](#putting-the-rest-back) has the runs. **These verdicts are those of `de68d559`. [The last section](#how-the-looser-tests-stand) says how each stands now.**
 
 | commit | what was loosened | verdict | reason |
 | --- | --- | --- | --- |
@@ -93,16 +93,16 @@ The check judged by reading, and played no job. [The last section](#putting-the-
 | `5f391efc` | The benchmark has an untimed barrier after a restore. | restored | It is timed. Losses to a death that were measured meanwhile still leave it out. |
 | `88224a23` | `memory_is_bounded` subtracts the most that a leader ever borrowed. | replaced, as strict | Only a leader subtracts, and only pages that are resident in it at that moment and belong to another rank. No passing peak can hide. |
 | `d24e6818` | A broadcast's packets need 128 KiB, not 200 kB. | replaced, as strict | The bounds for a sum and for a given rate are back. A broadcast never had 200 kB, and is now held to the rule's 147.8 kB from both sides. |
-| `f6eb53f5`, `1ba60dd5` | A protected buffer is expected to crash its rank. | **still looser** | The crash still passes. A second test demands the message, but [is expected to fail](../bugs/protected-buffer-gets-no-message.md). |
-| `562fee2b`, `af35e6e6` | With spares, departures are held against the total of faults, and only one rank must stay. | **still looser** than without spares | A departure now spends its own holder's fault. But every spare counts as a vote, even a dead one, and exactly half always passes. The benchmark's histories have no check of majorities. |
-| `53627680`, `d78815af` | By hand, a rank that dies before it has joined takes its node along. | **still looser** | The driver kills no sibling, so the library is tried again. But siblings may now exit with 1 if they name that rank, and the job gets 120 s more. A node's ranks are promised to die together. |
-| `6654a7aa` | No founder is killed before the run has a name, and the strikes of `steps-homecomings` may lapse. | **still looser** | All strikes and kills are back. But founders may now give up, naming the node, as promises 7 and 9 allow. Such a job gets 120 s more, even if nobody had to wait. |
-| `b901ad5f` | If its faults brought no takeover, a trial kills a holder for good. | **still looser**, in time | The extra kill is gone, and a missed takeover fails. But [a restart waits](../bugs/test-of-takeovers-may-see-none.md) for up to 6 s, so one that takes a whole `suspicion-timeout` passes. |
-| `ca0584de`, `05535e94` | The audit has no corruption by the kernel, and fewer victims. | **still looser**, in coverage | Corruption is back, by the same rule. Only `mixed-anyone-*` draws victims at each fault, and it has no lossy, slow or flapping links. |
-| `3428e65f`, `f5ff4988` | The drop-in's tests link by memory, and cover less of TCP. | **still looser**, in coverage | Those of `tests/mpi` with real links now run over both. `DropIn` in `tests/jobs/standby_test.py` ran over TCP, and still has only memory. |
-| `55e215cc`, `abf24de9` | An allreduce's traffic beside idle spares need not be equal. | **still looser**, by nothing that is promised | At the old length a node may differ by 96 bytes, and without routers the lists are sorted first. Totals must be equal, and a second length has no tolerance. |
+| `f6eb53f5`, `1ba60dd5` | A protected buffer is expected to crash its rank. | looser then | The crash still passes. A second test demands the message, but [was expected to fail](../bugs/protected-buffer-gets-no-message.md). |
+| `562fee2b`, `af35e6e6` | With spares, departures are held against the total of faults, and only one rank must stay. | looser then than without spares | A departure now spends its own holder's fault. But every spare counts as a vote, even a dead one, and exactly half always passes. The benchmark's histories have no check of majorities. |
+| `53627680`, `d78815af` | By hand, a rank that dies before it has joined takes its node along. | looser then | The driver kills no sibling, so the library is tried again. But siblings may now exit with 1 if they name that rank, and the job gets 120 s more. A node's ranks are promised to die together. |
+| `6654a7aa` | No founder is killed before the run has a name, and the strikes of `steps-homecomings` may lapse. | looser then | All strikes and kills are back. But founders may now give up, naming the node, as promises 7 and 9 allow. Such a job gets 120 s more, even if nobody had to wait. |
+| `b901ad5f` | If its faults brought no takeover, a trial kills a holder for good. | looser then, in time | The extra kill is gone, and a missed takeover fails. But [a restart waits](../bugs/test-of-takeovers-may-see-none.md) for up to 6 s, so one that takes a whole `suspicion-timeout` passes. |
+| `ca0584de`, `05535e94` | The audit has no corruption by the kernel, and fewer victims. | looser then, in coverage | Corruption is back, by the same rule. Only `mixed-anyone-*` draws victims at each fault, and it has no lossy, slow or flapping links. |
+| `3428e65f`, `f5ff4988` | The drop-in's tests link by memory, and cover less of TCP. | looser then, in coverage | Those of `tests/mpi` with real links now run over both. `DropIn` in `tests/jobs/standby_test.py` ran over TCP, and still has only memory. |
+| `55e215cc`, `abf24de9` | An allreduce's traffic beside idle spares need not be equal. | looser then, by nothing that is promised | At the old length a node may differ by 96 bytes, and without routers the lists are sorted first. Totals must be equal, and a second length has no tolerance. |
 
-The same check read the later loosenings that the next two sections found, and that have been worked on since. **Three are restored, two are replaced, and two are still looser.**
+The same check read the later loosenings that the next two sections found, and that have been worked on since. **Three are restored, two are replaced, and two were still looser.**
 
 | what was loosened | verdict | reason |
 | --- | --- | --- |
@@ -111,10 +111,10 @@ The same check read the later loosenings that the next two sections found, and t
 | Seed 9002002320 is in no suite | restored | It is `SeededSchedule.ReopensAChildOfAClosedParent`. |
 | `PartForms` | replaced, as strict | The old demand [was a bug](../bugs/request-to-save-goes-by-the-last-form.md). Eight cases each have an exact outcome and exact bytes. |
 | `GoingBack`, with one place | replaced, as strict | Each rank must get exactly one `restore_needed`, at the step that the new rule gives. |
-| Four tests of `Checkpoints` | **still looser** | Three run with and without the barrier. The fourth's old workload [showed a bug](../bugs/death-is-told-again-after-starting-over.md), and is marked. It checks errors, but no longer culprits or values. |
-| `disks.pml` with backups | **still looser** | A disk may become the only voter, and `backups 2` is in CI. But that disk's own backup is left out, with which Spin finds a run that goes back. End states are not checked. |
+| Four tests of `Checkpoints` | looser then | Three run with and without the barrier. The fourth's old workload [showed a bug](../bugs/death-is-told-again-after-starting-over.md), and is marked. It checks errors, but no longer culprits or values. |
+| `disks.pml` with backups | looser then | A disk may become the only voter, and `backups 2` is in CI. But that disk's own backup is left out, with which Spin finds a run that goes back. End states are not checked. |
 
-The three tests of `Partners` and `writes_its_backlog_on_the_main_thread` were not worked on, and are **still looser** too.
+The three tests of `Partners` and `writes_its_backlog_on_the_main_thread` were not worked on, and were looser too.
 
 It also read what three fixes changed in existing tests:
 
@@ -143,7 +143,7 @@ It also read what three fixes changed in existing tests:
 
 Five independent checks, by models that wrote none of the changes, read the differences up to `f4b80729`. They judged by reading, unless a row says otherwise.
 
-These were **looser** then. [The verdicts above](#which-loosened-tests-were-put-back) say which still are.
+These were **looser** then. [The last section](#how-the-looser-tests-stand) says how they stand.
 
 | change | reason |
 | --- | --- |
@@ -227,3 +227,45 @@ These are by the model that made the changes. No other row that is "still looser
 | A takeover may take 6 s (`b901ad5f`). | `ATakeover.WaitsForNoTimeoutWhicheverHolderIsKilled` allows 0.3 simulated seconds, for each holder of the same grid. | Real processes still get 6 s. |
 | Victims that are drawn at each fault meet no bad links (`ca0584de`). | `mixed-anything-*` adds lossy, damaging, slow, flapping and reset links. | It is not in CI. |
 | The fourth test of `Checkpoints` checks no culprits or values. | It checks both again, and splits its rows. | It is still expected to fail. |
+
+## How the looser tests stand
+
+This is the account of the model that made these changes, after `05d548f0`. **Nobody else has checked it yet.** No seed, workload or limit of an existing test was eased.
+Only the first row needed a change to the library: every other stricter demand held at once.
+
+| what was looser | how it stands | what is demanded now | how it was seen to fail |
+| --- | --- | --- | --- |
+| A protected buffer | restored, unless the program handles SIGSEGV | [The message is back](../bugs/protected-buffer-gets-no-message.md), and must name the right buffer. The rank dies of SIGSEGV, where it once died of SIGKILL. | Both tests fail on `05d548f0`. |
+| Majorities with spares, and under a launcher | replaced in the simulator; **still looser** on real processes | Every schedule counts the votes for each map (`tests/faults/ballots.hpp`). Only members of the last map count, in the incarnation that it admitted, and half suffice only with the casting vote. Real processes and the benchmark have only the history's bound, which the benchmark had lacked. | With `either-half-goes-on` planted, 15 of 30 schedules under a launcher fail, and no older check fails in any. Dead voters are tried only by forged votes: leaving idle nodes out of the quorum showed in none of 60 schedules. |
+| `FreshStarts`, with half lost | replaced, as strict | It is two tests. If the half are back in time the job must restore, and if they are held back it must fail. Each failing case has its one reason. | With `half-never-goes-on` planted, the first had no restore in 100 s, and was ended. |
+| A takeover may take 6 s | replaced, as strict | The same seed and faults run again with a `suspicion-timeout` of 60 s, so a takeover that waits for it is ten times too late. | With a closed link taken for a silent one, it fails and the older test passes. |
+| By hand, a rank or a founder dies before it has joined | the old demand cannot hold (1); narrowed | More time is given only while the dead rank's own node waits, or after a founder's death until any process has joined. To give up on a missing process is excused only after the whole `start-timeout`. | Forged records in `audit/excuses_test.py`. |
+| The audit's victims | restored | `mixed-anything-*` has every kind of fault. It is not in CI, and before `ca0584de` no such job was. | Nothing was changed. |
+| `DropIn` over TCP | restored | Each test of that file runs again as `jobs.tcp.*`. | No bug was planted. A wrong name for the transport fails, so the setting arrives. |
+| An allreduce beside idle spares | the old demand cannot hold (2); replaced | Each node's bytes must equal those on the grid without the column, when that is planned by the rule for spares. The older comparison stays. | A planner that forgets the spares where there are no routers. |
+| `Partners`, one copy each | the old demand cannot hold (3); replaced | In each of the same cases, the most that a node keeps is exactly one, or exactly two if no choice with one is safe. | A needless second copy on a mesh, which the test had allowed. |
+| `Partners`, on 2x3 | restored earlier | | |
+| `Partners`, with disks and a large machine | replaced (4) | Copies on disk leave that machine, in equal shares. Those in memory must be safe from every loss that the job outlives. | All copies sent to one writer. |
+| `disks.pml` with backups | restored, but for one case (5) | Every attempt that keeps its power must end. An only voter's disk is put back too, unless it would forget a record or an ending. | An attempt that waits for ever beside a backup, which the model had passed. |
+| `disks.pml` is kinder than the code | the code has caught up | A launcher now hears of every record of its disk (`4fc65275`). | See that commit's test. |
+| Four tests of `Checkpoints`; `GoingBack` | restated for the new rule of restores | An unasked restore must give `restore_needed`, once on each survivor. The fourth checks culprits and values, and has no mark. | Read only. |
+| `writes_its_backlog_on_the_main_thread`; a state that dies with its copy | restored | Their marks went with the new rules of stops and of lost states. | They failed under their marks. |
+| `need_five_states_a_rank_with_three_spares` | **still expected to fail** (6) | A new test holds that job to the eleven states that its copies need. | Not planted. |
+| `OneLostDisk` on two machines; the two `TwoDisks` tests | **still looser** | Such a run waits, and loses nothing. [No rule can tell it from a snapshot](../bugs/remounted-junior-strands-a-run.md). | |
+
+### Why some old demands cannot hold
+
+1. By hand, nothing watches a process before it has reached another. So a leader sees the same, namely nothing, whether its rank was killed then or starts late. It must wait for a late one for `start-timeout`, and then give a start-up error (promise 7).
+   So it must do both for a dead one. Likewise a founder that is restarted before the run has a name looks like a process of another job, which promise 9 forbids to let in.
+2. A takeover changes no bit (promise 10), but without routers it changes the size of a sum's pieces. So with spares a column owns one stretch of the vector, where it otherwise owns pieces in turn, and the columns' trees are staggered from the start.
+   That moves up to 96 bytes, and the rings' lighter places. Equal bytes would need either bits that follow the pieces, or a new order for every sum without spares. The second breaks no promise, but would change users' bits for a test's sake.
+3. On a mesh, the loss of a row cuts off all rows behind it. If that takes over half of the ranks and the rest go on, the rest must keep more copies than they are. The test plays each loss out, and searches all matchings.
+4. That machine has 12 of 15 nodes, so no job outlives it, and the test checks so. Copies in the other three's memory would guard against nothing, and cost each four copies.
+5. A disk that is the only voter and goes back to a backup has the bits that it had then, and no other disk need have changed. So any rule that begins a job in the first case begins it in the second.
+   A first try excluded only backups that lack a record. Spin then found a run that resumed after its ending, which is the same case.
+6. The job outlives its first row, which has four of its five ranks, so the fifth must keep four copies. Only idle spares that keep copies would mend that.
+
+The check of end states first made the largest search 170 million states, not 68: a guard after `init`'s atomic block doubled every state, and each end added two. As a loop that returns to the same state, it adds none.
+
+**Runs.** The stricter tests on real processes passed five times each at a load of over 100, and those over TCP three times. So did CI's share of the schedules, once.
+Eight `mixed-edges` and two `mixed-anything` jobs, from seed 700, had no breach. One of them first crashed the narrowed check, which looked for a field that a launcher's log lacks.
