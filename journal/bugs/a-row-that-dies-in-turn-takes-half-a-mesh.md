@@ -34,11 +34,26 @@ A restore surveys and fetches them like any other, and remakes them in one more 
 | Keeping them as stand-ins' copies | A move replaces those, and a survey has room for one holder of each kind. |
 | A second exchange in each save | A request is one collective, and a death between the two would find the copy missing. |
 
-**Tests.** `jobs.AMeshWithTwoRowsOnEachMachine.*`, `engine.SecondPartners.*` and `grid.SingleFaults.TakeNoStateWithBothPartnersAndCostASecondOnlyIfNoneIsSafe`.
+**Tests.** `jobs.AMeshWithTwoRowsOnEachMachine.*`, `engine.SecondPartners.*` and `grid.SingleFaults.TakeNoStateWhileAnyRankIsLeftAndCostASecondPartnerOnlyIfNoneIsSafe`.
 The first could never have passed from the top: rank 0 is left out there, so its next restore rightly gives `evicted`. It now judges the one after that.
 
 **Cost.** On that mesh the outer ranks keep two copies, and need seven states. A rank with two partners sends from a buffer of two more states, since an exchange's messages lie end to end.
 Such a job has no stand-ins. In every job, a survey's entries grow from 16 bytes to 24.
 
-**What is left.** The second is chosen after the first. Of all jobs of up to 12 nodes, 36 ranks would be safe with another pair and are not with theirs. All are on meshes that already lack a node or a link.
+## A mesh that is already damaged
+
+The second is chosen after the first, and a damaged mesh can fall into more pieces than two partners cover. That was long only suspected. On a 2x8 mesh with four spares and the link 10-11 cut,
+nodes 3 and 11 died in turn, and the restore gave `no_checkpoint` on real processes.
+
+| not taken | why |
+| --- | --- |
+| A better pair | Of all jobs of up to 14 nodes, 102 ranks were unsafe though some rank outlived each loss. A pair helps 67, each time only with a first partner that is less safe alone, and that one also has the copy on disk. |
+
+**Fix.** A rank gets second partners until no further one would save it from a loss. The survey names one holder of each image, and only that one sends it. Whole grids of up to 12 nodes get no more than before.
+
+**Tests.** `jobs.ADamagedMesh.*`, and `engine.SecondPartners.OfADamagedMesh*`. The exhaustive check now asks that every state outlives every loss that any rank does.
+
+**A wrong guess.** The first case that was tried could not be staged. The exhaustive check lets half of a map go on at once if it has the lowest node, where real nodes wait until the rest are restarted. It errs on the safe side.
+
+**What is left.** If only idle spares go on, no choice of partners helps, and the restore gives `state_lost`. On small grids with many spares in one place that is far commoner: 5,857 ranks of those jobs. Spares would have to keep copies.
 A second copy whose keeper moves is not entrusted to anybody, so it is missing until the restore that follows the move.

@@ -188,10 +188,11 @@ std::vector<ThirdCopy> CheckpointSteps::stand_ins_beside(const std::vector<bool>
                                        lacking, std::move(is_busy));
 }
 
-// A rank's copies lie end to end, so one that has several sends them all or none.
+// A rank's copies lie end to end, so one that has several sends none, or all that are asked of it.
 Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, Holding::Place place) {
   const Holding& own = holdings_[self_];
   std::vector<ThirdCopy> stand_ins;
+  Images going;
   const auto spell = [&](PendingCall& /*pending*/) {
     std::vector<bool> sends(ranks_);
     for (const Holding& holding : holdings_) {
@@ -206,7 +207,9 @@ Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, Holding::Place pla
     };
     if (sends[self_]) {
       pattern_.sends = (store_.confirmed.*kept).list();
-      input = (store_.confirmed.*kept).bytes();
+      std::erase_if(pattern_.sends,
+                    [&](const PeerCount& it) { return holdings_[it.peer].keeper(place) != self_; });
+      input = lay_out(store_.confirmed.*kept, going);
     }
     if (const Rank keeper = own.keeper(place); keeper >= 0 && sends[keeper]) receive(self_, keeper);
     stand_ins = stand_ins_beside(sends, place);

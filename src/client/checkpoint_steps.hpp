@@ -107,6 +107,7 @@ class CheckpointSteps {
   Outcome copy_in_pieces(std::size_t count);
   Call copy(PendingCall& pending, const std::vector<std::size_t>& sizes, Piece piece, bool blocks);
   void add_second_partners(const std::function<std::size_t(Rank)>& size_of);
+  std::span<std::byte> lay_out(const Images& held, Images& room, std::optional<Rank> image = {});
   Call copy_with_second_partners(PendingCall& pending, const std::vector<std::size_t>& sizes);
   Outcome remake_second_copies();
   Outcome stop(Outcome saved);

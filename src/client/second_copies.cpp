@@ -1,12 +1,12 @@
-// Saves and restores of a job in which some ranks have a second partner (grid/second_partners.hpp).
+// Saves and restores of a job in which some ranks have second partners (grid/second_partners.hpp).
 //
-// A save's `copy` takes an image to both partners, so one outcome confirms all. A restore fetches
-// from a second partner as from any other holder, and has one more step before `remake`:
+// A save's `copy` takes an image to all its partners, so one outcome confirms all. A restore
+// fetches from a second partner as from any other holder, and has one more step before `remake`:
 //
-//   seconds  exchange  each such image goes to its present second partner
+//   seconds  exchange  each such image goes to its present second partners
 //
-// Invariant: no two ranks have the same image among their `seconds`, since a step that succeeds
-// replaces those on all.
+// Several ranks may have one image among their `seconds`. The survey names one, which alone sends
+// it.
 #include "client/checkpoint_steps.hpp"
 
 namespace gridcast::client {
@@ -17,6 +17,20 @@ void CheckpointSteps::add_second_partners(const std::function<std::size_t(Rank)>
     if (of == self_) pattern_.sends.push_back({keeper, size_of(of)});
     if (keeper == self_) pattern_.receives.push_back({of, size_of(of)});
   }
+}
+
+// The input for `pattern_`, whose messages must lie end to end. Each is the held image of its
+// receiver, or else that `image`. They are copied into `room` unless they lie so already.
+std::span<std::byte> CheckpointSteps::lay_out(const Images& held, Images& room,
+                                              std::optional<Rank> image) {
+  if (pattern_.sends.empty() || pattern_.sends.size() == held.list().size()) {
+    room = {};
+    return pattern_.sends.empty() ? std::span<std::byte>() : held.bytes();
+  }
+  room.make_room_for(pattern_.sends, memory_);
+  for (std::byte* next = room.bytes().data(); const auto& [peer, size] : pattern_.sends)
+    memory_.copy(held.of(image.value_or(peer)), std::exchange(next, next + size));
+  return room.bytes();
 }
 
 Call CheckpointSteps::copy_with_second_partners(PendingCall& pending,
@@ -34,15 +48,7 @@ Call CheckpointSteps::copy_with_second_partners(PendingCall& pending,
     draft.own.make_room_for({{self_, sizes[self_]}}, memory_);
     image().pack(draft.own.bytes());
   }
-  std::span<std::byte> input = draft.own.bytes();
-  if (pattern_.sends.size() > 1) {  // An exchange's messages lie end to end.
-    store_.outgoing.make_room_for(pattern_.sends, memory_);
-    input = store_.outgoing.bytes();
-    memory_.copy(draft.own.bytes(), input.data());
-    memory_.copy(draft.own.bytes(), input.data() + sizes[self_]);
-  } else {
-    store_.outgoing = {};
-  }
+  const std::span<std::byte> input = lay_out(draft.own, store_.outgoing, self_);
   draft.copies.make_room_for(pattern_.receives, memory_);
   const std::span<std::byte> output = draft.copies.bytes();
   draft.seconds = draft.copies.split_off_after(firsts);
@@ -52,6 +58,7 @@ Call CheckpointSteps::copy_with_second_partners(PendingCall& pending,
 
 // Every rank has its own image by now.
 Outcome CheckpointSteps::remake_second_copies() {
+  Images going;
   Images coming;
   const auto spell = [&](PendingCall& /*pending*/) {
     add_second_partners([this](Rank rank) -> std::size_t { return holdings_[rank].size; });
@@ -60,8 +67,7 @@ Outcome CheckpointSteps::remake_second_copies() {
       store_.draft = {};  // So this needs no memory beyond a save's.
       coming.make_room_for(pattern_.receives, memory_);
     }
-    const std::span<const std::byte> own = store_.confirmed.own.bytes();
-    return exchange(own.first(pattern_.sends.empty() ? 0 : own.size()), coming.bytes());
+    return exchange(lay_out(store_.confirmed.own, going, self_), coming.bytes());
   };
   Outcome outcome = step("seconds", spell).wait();
   if (!failed(outcome)) store_.confirmed.seconds = std::move(coming);

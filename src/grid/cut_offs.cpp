@@ -297,16 +297,18 @@ int CutOffs::that_take(NodeId one, NodeId other, Aftermath at_least) const {
       found->second, [&](const Set& loss) { return loss[index(one)] && loss[index(other)]; }));
 }
 
-int CutOffs::that_may_take_all(NodeId one, NodeId other, NodeId third) const {
+int CutOffs::that_may_take_all(std::span<const NodeId> nodes) const {
   int count = 0;
   for (std::size_t at = 0; at < placements_.size(); ++at) {
-    if (without_both(at, one, other) >= Aftermath::may_go_on && without_both(at, one, third))
-      ++count;
+    const auto goes_with_first = [&](NodeId node) {
+      return without_both(at, nodes.front(), node) >= Aftermath::may_go_on;
+    };
+    if (std::ranges::all_of(nodes, goes_with_first)) ++count;
   }
   const auto found = losses_.find(Aftermath::may_go_on);
   if (found == losses_.end()) return count;
   for (const Set& loss : found->second) {
-    if (loss[index(one)] && loss[index(other)] && loss[index(third)]) ++count;
+    if (std::ranges::all_of(nodes, [&](NodeId node) { return loss[index(node)]; })) ++count;
   }
   return count;
 }

@@ -17,6 +17,7 @@
 #include <boost/dynamic_bitset.hpp>
 #include <initializer_list>
 #include <map>
+#include <span>
 
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
@@ -44,8 +45,8 @@ class CutOffs {
   // or only a part of what another does, is not counted. So a whole mesh has four at most, one for
   // each edge.
   int that_take(NodeId one, NodeId other, Aftermath at_least) const;
-  // Likewise for three nodes and `may_go_on`, but with the losses that cut nobody off.
-  int that_may_take_all(NodeId one, NodeId other, NodeId third) const;
+  // Likewise for all these nodes and `may_go_on`, but with the losses that cut nobody off.
+  int that_may_take_all(std::span<const NodeId> nodes) const;
 
   using Losses = std::map<Aftermath, std::vector<boost::dynamic_bitset<>>>;
 

@@ -286,9 +286,8 @@ int Overlap::operator()(NodeId one, NodeId other) const {
   return overlap;
 }
 
-std::pair<int, int> Overlap::losses_of(NodeId one, NodeId other, NodeId third) const {
-  return {cut_offs_.that_may_take_all(one, other, third),
-          cut_offs_by_racks_.that_may_take_all(one, other, third)};
+std::pair<int, int> Overlap::losses_of(std::span<const NodeId> nodes) const {
+  return {cut_offs_.that_may_take_all(nodes), cut_offs_by_racks_.that_may_take_all(nodes)};
 }
 
 std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,

@@ -54,8 +54,8 @@ class Overlap {
   Overlap(const RankTable& ranks, const FailureDomains& domains);
   int operator()(NodeId one, NodeId other) const;
   int without_wishes(NodeId one, NodeId other) const { return (*this)(one, other) >> kWishes; }
-  // How many losses take all three nodes, of those that the job may outlive. Racks' come second.
-  std::pair<int, int> losses_of(NodeId one, NodeId other, NodeId third) const;
+  // How many losses take all these nodes, of those that the job may outlive. Racks' come second.
+  std::pair<int, int> losses_of(std::span<const NodeId> nodes) const;
 
  private:
   Overlap(const FailureDomains& domains, const Map& map, bool with_halves);

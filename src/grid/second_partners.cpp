@@ -14,22 +14,27 @@ std::vector<SecondPartner> choose_second_partners(const RankTable& ranks,
   std::vector<SecondPartner> seconds;
   for (Rank first = 0; first < ranks.size(); first += step) {
     const NodeId own = ranks.holder(first);
-    const auto losses_with = [&](Rank keeper) {
-      return overlap.losses_of(own, ranks.holder(partners[first]), ranks.holder(keeper));
-    };
-    if (losses_with(first) == std::pair(0, 0)) continue;
-    const auto drawback = [&](Rank keeper) {
-      const auto [rows, columns] = ranks.shape().apart(own, ranks.holder(keeper));
-      return std::tuple(losses_with(keeper), copies[keeper], rows + columns, keeper);
-    };
-    auto best = drawback(first);
-    for (Rank keeper = 0; keeper < ranks.size(); keeper += step)
-      best = std::min(best, drawback(keeper));
-    const Rank keeper = std::get<3>(best);
-    if (losses_with(keeper) == losses_with(first)) continue;
-    ++copies[keeper];
-    for (Rank slot = 0; slot < step; ++slot) seconds.push_back({first + slot, keeper + slot});
+    std::vector keepers = {own, ranks.holder(partners[first])};
+    for (auto losses = overlap.losses_of(keepers); losses != std::pair(0, 0);) {
+      const bool is_first_of_them = keepers.size() == 2;
+      keepers.push_back(own);
+      const auto drawback = [&](Rank keeper) {
+        keepers.back() = ranks.holder(keeper);
+        const auto [rows, columns] = ranks.shape().apart(own, keepers.back());
+        return std::tuple(overlap.losses_of(keepers), copies[keeper], rows + columns, keeper);
+      };
+      auto best = drawback(first);
+      for (Rank keeper = 0; keeper < ranks.size(); keeper += step)
+        best = std::min(best, drawback(keeper));
+      const auto [left, kept, distance, keeper] = best;
+      if (is_first_of_them ? left == losses : left.first == losses.first) break;
+      losses = left;
+      keepers.back() = ranks.holder(keeper);
+      ++copies[keeper];
+      for (Rank slot = 0; slot < step; ++slot) seconds.push_back({first + slot, keeper + slot});
+    }
   }
+  std::ranges::stable_sort(seconds, {}, &SecondPartner::of);
   return seconds;
 }
 

@@ -27,7 +27,8 @@ struct SecondPartner {
 
 // One for each rank that a loss could take with its partner, if the job may outlive that loss and
 // any other rank would. Of the safest it is the nearest that has the fewest copies. Most jobs have
-// none. Ascending by `of`.
+// none. A damaged mesh can fall into more pieces, so a rank gets as many as it takes, though not
+// for the sake of racks alone. Ascending by `of`.
 std::vector<SecondPartner> choose_second_partners(const RankTable& ranks,
                                                   const FailureDomains& domains,
                                                   std::span<const Rank> partners);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 #include <set>
 
 #include "grid/movers.hpp"
@@ -76,7 +77,7 @@ TEST(SingleFaults, TakeNoStateInWhateverOrderTheirNodesGoIfAnyPartnersAreSafe) {
   });
 }
 
-TEST(SingleFaults, TakeNoStateWithBothPartnersAndCostASecondOnlyIfNoneIsSafe) {
+TEST(SingleFaults, TakeNoStateWhileAnyRankIsLeftAndCostASecondPartnerOnlyIfNoneIsSafe) {
   for_each_job(12, [](const Job& job) {
     const std::vector<Nodes> holders = job.holders();
     const Endings endings = job.in_any_order();
@@ -84,17 +85,16 @@ TEST(SingleFaults, TakeNoStateWithBothPartnersAndCostASecondOnlyIfNoneIsSafe) {
     const std::vector<Rank> partners = choose_partners(ranks, job.domains());
     std::vector<Nodes> seconds(holders.size());
     for (const auto [of, keeper] : choose_second_partners(ranks, job.domains(), partners)) {
-      seconds[of] = holders[keeper];
+      seconds[of] |= holders[keeper];
       ASSERT_FALSE(has_a_safe_partner(holders[of], holders, endings)) << job << ": rank " << of;
     }
+    const Nodes all = std::reduce(holders.begin(), holders.end(), Nodes(), std::bit_or());
     for (std::size_t rank = 0; rank < holders.size(); ++rank) {
-      // The second is chosen after the first. On a damaged grid, a few other pairs do better.
-      const bool two_can_be_safe = std::ranges::any_of(holders, [&](Nodes other) {
-        return (job.map.is_whole() || other == holders[partners[rank]]) &&
-               has_a_safe_partner(holders[rank] | other, holders, endings);
-      });
+      if (job.map.is_whole() && outlives(all, endings)) {
+        ASSERT_LE(std::popcount(seconds[rank]), 1) << job << ": rank " << rank;
+      }
       ASSERT_EQ(outlives(holders[rank] | holders[partners[rank]] | seconds[rank], endings),
-                two_can_be_safe)
+                outlives(all, endings))
           << job << ": rank " << rank;
     }
   });

@@ -33,6 +33,13 @@ class SavingJob(JobTest):
         for node in nodes:
             os.kill(self.pids[node], number)
 
+    def die_in_turn(self, nodes: tuple[int, ...], maps: tuple[int, ...], survivor: int) -> None:
+        """None is restarted before the last has died. `maps` has the size of the one after each."""
+        for node, left in zip(nodes, maps, strict=True):
+            self.send(signal.SIGSTOP, node)
+            self.await_map(left, on=survivor)
+        self.send(signal.SIGKILL, *nodes)
+
     def assert_succeeds(self, restore: int, rank_0_is_left_out: bool = False) -> None:
         """Restore 0 is the one with which the job began. One in which rank 0 is left out has no outcome."""
 
@@ -79,10 +86,7 @@ class AMeshWithTwoRowsOnEachMachine(SavingJob):
         flags = "--grid", "6x2", "--wrap=false"
         self.job, *_ = [self.start(*flags, *self.cluster(at, 3), "--event-log", f"events-{at}") for at in range(3)]
         self.await_save()
-        for node, left in zip(nodes, (11, 6, 5, 4), strict=True):
-            self.send(signal.SIGSTOP, node)
-            self.await_map(left, on=survivor)
-        self.send(signal.SIGKILL, *nodes)
+        self.die_in_turn(nodes, (11, 6, 5, 4), survivor)
         self.assert_succeeds(restore=1, rank_0_is_left_out=survivor != 0)
 
     def test_outlives_the_middle_one_from_its_top(self) -> None:
@@ -90,6 +94,22 @@ class AMeshWithTwoRowsOnEachMachine(SavingJob):
 
     def test_outlives_the_middle_one_from_its_bottom(self) -> None:
         self.outlive(7, 6, 5, 4, survivor=0)
+
+
+class ADamagedMesh(SavingJob):
+    def test_outlives_a_column_whose_deaths_cut_off_three_others(self) -> None:
+        self.begin("--grid", "2x8", "--wrap=false", "--cut", "10-11", "--spares", 4)
+        self.die_in_turn((3, 11), maps=(9, 8), survivor=15)
+        self.assert_succeeds(restore=1, rank_0_is_left_out=True)
+
+    def test_is_told_of_the_loss_if_only_spares_are_left(self) -> None:
+        self.begin("--grid", "3x3", "--wrap=false", "--cut", "0-1", "--spares", 3)
+        (self.folder / "no-restores").touch()
+        self.die_in_turn((5, 4, 3), maps=(8, 5, 3), survivor=7)
+        (self.folder / "no-restores").unlink()
+        self.assertNotIn(self.job.exit_code(), (0, None))
+        self.assertIn("restore gave state_lost", self.job.output())
+        self.assertEqual(self.job.output().count("restore gave no_checkpoint"), 1)
 
 
 class ATorusThatRetiresARow(SavingJob):
