@@ -63,6 +63,21 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [A communicator that fails again and again](decisions/repeated-failures.md)
 - [A name is a path, and means the latest split](decisions/names-are-paths.md)
 
+### Rules in place of guesses
+
+- [Losses, deaths, ends and stops: rules in place of guesses](decisions/ending-by-rules.md)
+- [`survive()` and stops in C, Fortran and Python](decisions/surviving-in-other-languages.md)
+- [A restore closes every name whose teams have changed](decisions/a-restore-closes-changed-names.md)
+- [A call inside a batch takes no number outside it](decisions/inner-calls.md)
+- [Code is compared once, and a newcomer with the rank that it replaces](decisions/code-is-compared-once.md)
+- [A spare has a copy of the input](decisions/a-spare-has-a-copy-of-the-input.md)
+- [Two losses that are limits, and why no rule removes them](decisions/a-disk-remembers.md)
+
+### Replay and messages
+
+- [Replay on listening spares](decisions/replay.md)
+- [Messages between ranks](decisions/messages.md)
+
 ### Transport and the emulator
 
 - [Short calls on real links](decisions/short-path.md)
