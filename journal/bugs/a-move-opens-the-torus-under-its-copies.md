@@ -5,7 +5,7 @@ An independent check of the core found it by reading.
 **How it showed.** A 7x3 torus with a column of spares retired row 1. Row 3 was lost before the move's restore had ended, which cut row 2 off. Twelve of eighteen nodes went on, but the restore gave `no_checkpoint`.
 The same loss after that restore does no harm. The test holds the restore back. With states of 4 MiB on links of 50 Mbit/s it showed without that.
 
-**Cause.** The save's partners, and the stand-ins of `entrust()` in `client/hand_over.cpp`, are chosen by a map that still has the movers. That is a whole torus, where neighbouring rows are safe.
+**Cause.** The save's partners, and the stand-ins of `entrust()` in `checkpoint/hand_over.cpp`, are chosen by a map that still has the movers. That is a whole torus, where neighbouring rows are safe.
 Without the movers it is a mesh, where they are not. That also hits images with which no mover has anything to do: row 2's copies are on row 3.
 
 **Fix.** `choose_stand_ins()` goes by the map without the movers, and also gives a third copy to each image whose partner is unsafe there. The steps are as they were.

@@ -7,7 +7,7 @@ The named run began afresh. So it did with `--lost-disks` and both other folders
 
 ## Cause
 
-An idle disk gets a record only when the voters change or its vote is needed (`client/disk_votes.cpp`), so it keeps the run's first, which names no checkpoint.
+An idle disk gets a record only when the voters change or its vote is needed (`checkpoint/disk_votes.cpp`), so it keeps the run's first, which names no checkpoint.
 If that is the newest that is found, `judge_disks()` says to begin afresh, whatever `checkpoint-` folders lie beside it.
 
 ## Fix

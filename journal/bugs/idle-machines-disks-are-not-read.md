@@ -3,7 +3,7 @@
 Independent checks of the disks and of the known limits found it. Ranks had moved to machines of spares, and the power failed. The next restore was
 refused, with no disk lost or with one. It lacked a majority, or both files of a rank.
 
-**Cause.** At the time, only ranks survey and read disks (`client/disk_restore.cpp`), and they begin at their homes. A named run's `choose_founders()` gets ranks
+**Cause.** At the time, only ranks survey and read disks (`checkpoint/disk_restore.cpp`), and they begin at their homes. A named run's `choose_founders()` gets ranks
 onto spares only by calling other machines absent. It cannot do so to a machine that is in the record, nor to the middle of a mesh.
 [A run that is created on a machine of spares](run-created-on-a-machine-of-spares.md) has the same cause.
 

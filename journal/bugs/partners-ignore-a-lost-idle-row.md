@@ -6,7 +6,7 @@ An independent check showed what [the fix for meshes](a-lost-row-cuts-off-its-co
 
 **Cause.** Partners went by the first map of an era, and the loss of an idle node begins none. So every later save still counted on the way round the torus.
 
-**Fix.** In each blocking save, rank 0 looks whether its map gives other partners, and if so tells all (`client/new_partners.cpp`). That covers cuts too, and brings partners near again after a repair.
+**Fix.** In each blocking save, rank 0 looks whether its map gives other partners, and if so tells all (`checkpoint/new_partners.cpp`). That covers cuts too, and brings partners near again after a repair.
 To begin an era instead would have failed a call for an idle spare's death.
 
 **Test.** `jobs.AnOpenedTorus.so_does_a_torus_without_its_idle_row` and `engine.NewPartners.*`.

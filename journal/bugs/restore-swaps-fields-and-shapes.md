@@ -6,7 +6,7 @@
 
 **Cause.** A part's form had its fields' names and types, but no offsets and no shape. Fortran and C++ gave no form at all.
 
-**Fix.** A form has four traits: type, order, shape and offsets (`client/part_form.hpp`). Each is compared if both sides give it, so stored checkpoints open as before. Fortran gives
+**Fix.** A form has four traits: type, order, shape and offsets (`checkpoint/part_form.hpp`). Each is compared if both sides give it, so stored checkpoints open as before. Fortran gives
 its type and shape, and C++ its arithmetic type and the shape of nested arrays. All use NumPy's spelling and the order in memory, so one language still reads another's checkpoint.
 
 | option | verdict |

@@ -12,7 +12,7 @@ The tests read the peak of the one rank on a machine with four spares. Each figu
 
 **Fix for restores.** A finder keeps one image at most, and `deliver_parts()` sends each to its owner, one a round. That costs a second reading of all but the first.
 
-**Fix for saves.** If no job outlives the machine that has most ranks, partners no longer avoid it. Its images go to the other ranks only to be written, one at a time (`client/disk_copies.cpp`).
+**Fix for saves.** If no job outlives the machine that has most ranks, partners no longer avoid it. Its images go to the other ranks only to be written, one at a time (`checkpoint/disk_copies.cpp`).
 Each such round takes a save, so a checkpoint is confirmed that many saves later. A flush makes them all.
 
 **What is left.** Where the job outlives a loss of over half of its ranks, the rest must have more than one copy each. Only copies on idle spares could end that, and those run no rank that could keep one.

@@ -1,7 +1,7 @@
 # Checkpoints on disk
 
 **The problem.** A power cut or a lost majority lost the job's checkpoint. The ocean kept files of its own, in 220 lines, and one lost disk lost its whole run.
-[The manual](../../docs/checkpoints.md#on-disk) has the behaviour, and `client/disk_steps.hpp` the invariants.
+[The manual](../../docs/checkpoints.md#on-disk) has the behaviour, and `checkpoint/disk_steps.hpp` the invariants.
 
 **What others do.** By their guides, SCR caches checkpoints on the nodes with some redundancy, and copies a subset to the parallel file system in the background. VeloC does
 that in a process on each node, with a least interval between flushes and a number of versions to keep. We took the levels, the background and the interval.

@@ -1,7 +1,7 @@
 # Checkpoints in memory
 
 **The problem.** A spare took a dead node's ranks, but not their data, and a program that merely retried added two timesteps together.
-[The manual](../../docs/checkpoints.md) has the behaviour. `client/checkpoints.cpp` and `engine/era.hpp` have the invariants.
+[The manual](../../docs/checkpoints.md) has the behaviour. `checkpoint/checkpoints.cpp` and `engine/era.hpp` have the invariants.
 
 **The design.** Each rank keeps its own image, and a partner keeps a copy. A save is an ordinary exchange into a second pair of buffers, and
 its one outcome is the confirmation. So there is no new agreement, and an image needs no version.

@@ -1,7 +1,7 @@
 # How idle disks vote
 
 **The problem.** [Disks belong to machines](disks-belong-to-machines.md), but a machine with no rank is in no collective. Its disk must still take claims and records, and the ranks must hear that it has.
-`storage/disk_errand.hpp` has the messages, and `client/disk_steps.hpp` the invariants.
+`storage/disk_errand.hpp` has the messages, and `checkpoint/disk_steps.hpp` the invariants.
 
 | question | chosen | not taken |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Going home, retiring, and slow ranks
 
 **The problem.** A repaired node stayed a spare, so detours piled up. A node that was due for repair could only be killed, which costs the timesteps since the last save. And one rank that ran a tenth of the time
-made a job 9.5 times slower while `status` blamed nobody. [The manual](../../docs/spares.md#retiring-and-repairing) has the behaviour, and `client/hand_over.cpp` the steps and invariants.
+made a job 9.5 times slower while `status` blamed nobody. [The manual](../../docs/spares.md#retiring-and-repairing) has the behaviour, and `checkpoint/hand_over.cpp` the steps and invariants.
 
 ## A move is a departure
 

@@ -1,1 +1,1 @@
-gridcast_layer(client USES base os grid plan fabric engine storage LIBRARIES Threads::Threads)
+gridcast_layer(client USES base os grid plan fabric engine LIBRARIES Threads::Threads)

@@ -86,8 +86,10 @@ Communicator Access::communicator(std::shared_ptr<CommHandle> handle) {
   return communicator;
 }
 
-Communicator client::open_world(std::unique_ptr<Endpoint> endpoint) {
-  const std::shared_ptr<Session> session(new Session(std::move(endpoint)), Session::release);
+Communicator client::open_world(std::unique_ptr<Endpoint> endpoint,
+                                std::unique_ptr<CheckpointLayer> checkpoints) {
+  const std::shared_ptr<Session> session(new Session(std::move(endpoint), std::move(checkpoints)),
+                                         Session::release);
   return Access::communicator(session->admission());
 }
 

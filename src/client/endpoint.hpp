@@ -3,8 +3,7 @@
 
 #include <memory>
 
-#include "client/checkpoint_settings.hpp"
-#include "client/image_memory.hpp"
+#include "client/checkpoint_layer.hpp"
 #include "client/job_end.hpp"
 #include "client/unchecked_failure.hpp"
 #include "client/zero.hpp"
@@ -95,18 +94,17 @@ class Endpoint {
   virtual bool can_copy_buffers() const { return false; }
   // False in a simulation, where a rank is one fiber.
   virtual bool may_have_threads() const { return false; }
-  virtual CheckpointSettings checkpoint_settings() const { return {}; }
   // Where to tell of failures that the program did not look at. Empty: nowhere.
   virtual Warn unchecked_failure_log() { return {}; }
   // Clears the output of a call that failed.
   virtual void zero(std::span<std::byte> bytes) { zero_bytes(bytes); }
-  virtual ImageMemory& image_memory() { return ImageMemory::real(); }
   // True once the rank's process counts as dead, so that its destructors must not wait for
   // anything.
   virtual bool abandoned() const { return false; }
 };
 
 // Waits for admission and returns the world. Throws JoinError.
-Communicator open_world(std::unique_ptr<Endpoint> endpoint);
+Communicator open_world(std::unique_ptr<Endpoint> endpoint,
+                        std::unique_ptr<CheckpointLayer> checkpoints);
 
 }  // namespace gridcast::client

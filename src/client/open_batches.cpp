@@ -40,7 +40,6 @@ void refuse(engine::CollectiveArgs& call, const std::string& reason) {
   call = {.collective = call.collective,
           .deadline = call.deadline,
           .refusal = refusal({}, std::invalid_argument(reason)).refusal,
-          .part_of = call.part_of,
           .is_request = call.is_request};
 }
 

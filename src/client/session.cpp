@@ -103,8 +103,8 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
     numbering_.note_era(latest_era_->number);
     names_.expect_restores();
-  } else if (auto* damage = std::get_if<GridDamage>(&notice)) {
-    checkpoints_.note_map_of_save(std::move(*damage));
+  } else if (auto* damage = std::get_if<engine::GridDamage>(&notice)) {
+    checkpoints_->note_map_of_save(std::move(*damage));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
   } else if (auto* restored = std::get_if<engine::NamesRestored>(&notice)) {
@@ -219,12 +219,22 @@ bool Session::goes_on_by(const PendingCall& pending) const {
   return !only_restores && !numbering_.needs_restore() && !standing_.leaving;
 }
 
-void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
+// For a numbered call that is a step of the layer above.
+void Session::mark_as_step(const PendingCall& pending, engine::CollectiveArgs& call) {
   call.part_of = pending.part_of;
-  call.is_request = pending.may_be_request() && endpoint_->times_waits();
   call.confirms_checkpoint = pending.notes_success_in != nullptr;
   call.ends_job = pending.ends_job.has_value();
-  pending.report = {pending.status->identity, call.part_of.value_or(call.collective), 0, call.root};
+  call.goes_back_to = pending.goes_back_to;
+  names_.date(call);
+  if (!call.confirms_checkpoint) return;
+  *pending.notes_save_in = call.moment.save;
+  if (!standing_.leaving) has_only_succeeded_ = true;
+}
+
+void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
+  call.is_request = pending.may_be_request() && endpoint_->times_waits();
+  pending.report = {pending.status->identity, pending.part_of.value_or(call.collective), 0,
+                    call.root};
   if (ProcessMutex::interrupted()) return;
   const bool is_programs = !serves_newcomers();
   Lock lock(mutex_);
@@ -238,12 +248,9 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   names_.on_call(*pending.status, splits || !call.subgroup.empty());
   if (goes_on_by(pending)) names_.give_up_dropped();
   buffers_.hold(pending, call);
-  const bool is_restoring = call.part_of == Collective::restore && pending.status == world_;
+  const bool is_restoring = pending.part_of == Collective::restore && pending.status == world_;
   numbering_.number(pending, call, is_restoring);
-  call.goes_back_to = pending.goes_back_to;
-  names_.date(call);
-  if (call.confirms_checkpoint) checkpoints_.draft.save = call.moment.save;
-  if (!standing_.leaving && call.confirms_checkpoint) has_only_succeeded_ = true;
+  pending.part_of ? mark_as_step(pending, call) : names_.date(call);
   if (!calls_.add(pending) || standing_.halted) return;
   calls_.send(pending, std::move(call));
 }
@@ -435,36 +442,22 @@ void Session::hand_over(Wish why) {
                                         : NodeRequest::hand_over);
 }
 
-void Session::before_stop(std::function<void()> tidy_up) {
-  const Lock lock(mutex_);
-  std::swap(tidy_up_, tidy_up);
-}
-
-void Session::tidy_up() {
-  std::function<void()> tidy_up;
-  {
-    const Lock lock(mutex_);
-    std::swap(tidy_up_, tidy_up);
-  }
-  if (tidy_up) tidy_up();
-}
-
 bool Session::has_stopped() {
   std::optional<Lock> lock;
   if (!out_of_reach()) lock.emplace(mutex_);
   return endings_.end_of_job() == JobEnd::stopped;
 }
 
-bool Session::begin_restore(const CommIdentity& communicator) {
+bool Session::begin_restore(const CommIdentity& communicator, bool holds_checkpoint) {
   if (ProcessMutex::interrupted()) return false;
   const Lock lock(mutex_);
   if (!latest_era_ || !world_ || world_->identity.get() != &communicator ||
       numbering_.batches().around(*world_))
     return false;
-  return numbering_.begin_restore(latest_era_->number, !checkpoints_.sizes.empty());
+  return numbering_.begin_restore(latest_era_->number, holds_checkpoint);
 }
 
-bool Session::finish_restore(CommStatus& world, const StateImage* state) {
+bool Session::finish_restore(CommStatus& world, const std::function<void()>& write_state) {
   const Lock lock(mutex_);
   if (serves_newcomers()) {
     numbering_.finish_restore(world);
@@ -472,7 +465,7 @@ bool Session::finish_restore(CommStatus& world, const StateImage* state) {
   }
   if (!standing_.ended && !endpoint_->may_lend_buffers()) halt();
   if (standing_.halted) return false;
-  if (state != nullptr) state->unpack(checkpoints_.confirmed.own.bytes());
+  write_state();
   if (&world == world_.get()) numbering_.finish_restore(world);
   has_only_succeeded_ = true;
   return true;

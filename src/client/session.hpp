@@ -5,7 +5,6 @@
 #include <mutex>
 #include <thread>
 
-#include "client/checkpoint_store.hpp"
 #include "client/comm_handle.hpp"
 #include "client/names.hpp"
 #include "client/notice_reader.hpp"
@@ -14,15 +13,15 @@
 #include "client/process_mutex.hpp"
 #include "client/request_waits.hpp"
 #include "client/state.hpp"
-#include "client/state_image.hpp"
+#include "grid/movers.hpp"
 #include "os/library_thread.hpp"
 
 namespace gridcast::client {
 
 class Session : public std::enable_shared_from_this<Session> {
  public:
-  explicit Session(std::unique_ptr<Endpoint> endpoint)
-      : checkpoints_(endpoint->checkpoint_settings()), endpoint_(std::move(endpoint)) {}
+  Session(std::unique_ptr<Endpoint> endpoint, std::unique_ptr<CheckpointLayer> checkpoints)
+      : checkpoints_(std::move(checkpoints)), endpoint_(std::move(endpoint)) {}
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() { leave(); }
@@ -90,20 +89,21 @@ class Session : public std::enable_shared_from_this<Session> {
   engine::NodeCounters counters();
   void post_bulletin(std::string_view text);
 
-  // The rest are for checkpoints.cpp.
-  CheckpointStore& checkpoints() { return checkpoints_; }
-  ImageMemory& image_memory() { return endpoint_->image_memory(); }
+  // The rest are for the layer above.
+  CheckpointLayer& checkpoints() { return *checkpoints_; }
+  void under_lock(std::invocable auto&& work) {
+    const Lock lock(mutex_);
+    work();
+  }
   void hand_over(Wish why);                            // See NodeRequest.
   std::shared_ptr<const engine::NewEra> latest_era();  // Null if the job keeps no checkpoints.
   void require_unheld(std::span<const std::byte> bytes);
-  void before_stop(std::function<void()> tidy_up);
-  void tidy_up();  // Runs what that was given.
   bool has_stopped();
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world.
-  bool begin_restore(const CommIdentity& communicator);
-  // Writes the checkpoint into `state`, if there is one, and only then lets other calls through.
-  // Returns false if exit() may have destroyed it.
-  bool finish_restore(CommStatus& world, const StateImage* state);
+  bool begin_restore(const CommIdentity& communicator, bool holds_checkpoint);
+  // Calls `write_state`, and only then lets other calls through. Returns false instead if exit()
+  // may have destroyed the state.
+  bool finish_restore(CommStatus& world, const std::function<void()>& write_state);
   void forget_failures();  // Those of calls that the program did not make.
   // Whether this thread makes the calls of a rank that has offered to leave. It has no state.
   bool serves_newcomers() const { return serving_thread_.load() == std::this_thread::get_id(); }
@@ -111,6 +111,7 @@ class Session : public std::enable_shared_from_this<Session> {
  private:
   using Lock = ProcessMutex::Lock;
 
+  void mark_as_step(const PendingCall& pending, engine::CollectiveArgs& call);
   bool goes_on_by(const PendingCall& pending) const;
   bool is_decided(const PendingCall& pending) const;
   bool retire_if_open(Lock& lock, PendingCall& pending);
@@ -122,7 +123,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void give_up_on_leader();
   std::shared_ptr<CommHandle> admission(Lock& lock);
 
-  CheckpointStore checkpoints_;  // It outlives the node, which may use its memory.
+  std::unique_ptr<CheckpointLayer> checkpoints_;  // It outlives the node, which may use its memory.
   std::unique_ptr<Endpoint> endpoint_;
   RequestWaits request_waits_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
@@ -141,7 +142,6 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Heir heir_;
   bool never_leaves_ = false;
-  std::function<void()> tidy_up_;
 
   // Of this incarnation. Its numbers must outlive its handles, since rejoin() may give it again.
   std::shared_ptr<CommStatus> world_;

@@ -8,7 +8,7 @@
 //
 // Invariant: none of this touches the program's memory or runs its code, so it may happen during
 // exit(). tests/model/leaving.pml checks that no rank's leave() returns before the job's end.
-#include "client/checkpoint_steps.hpp"
+#include "client/session.hpp"
 
 namespace gridcast::client {
 
@@ -29,7 +29,7 @@ void Session::offer_to_leave(Lock& lock) {
     numbering_.begin_restore(era, /*holds_checkpoint=*/false);
     serving_thread_ = std::this_thread::get_id();
     lock.unlock();
-    const Outcome outcome = CheckpointSteps(world, {}, Collective::restore).restore();
+    const Outcome outcome = checkpoints_->restore_for_newcomers(world);
     dismiss(outcome);
     may_offer = !failed(outcome) || error_of(outcome) == Error::restore_needed;
     lock.lock();

@@ -146,9 +146,11 @@ struct PendingCall {
   bool outlives_exit = false;                // It is the library's own, and has no buffers.
   std::vector<engine::SplitChoice> choices;  // A split's input, and then its output.
   CombineFunction combine;
-  // Of a step of a save or a restore. The flag belongs to the session.
+  // Of a step of a save or a restore. The two pointers are into the session's CheckpointLayer.
   std::optional<Collective> part_of;
   std::atomic<bool>* notes_success_in = nullptr;
+  Sequence* notes_save_in =
+      nullptr;                     // As in an engine::Moment. It is written as the call is issued.
   std::optional<JobEnd> ends_job;  // If it succeeds.
   Sequence goes_back_to = 0;       // See engine::CollectiveArgs.
 

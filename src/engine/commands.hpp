@@ -182,7 +182,7 @@ struct GiveUp {
 // NodeRequest::leave is answered by Left, NodeRequest::rejoin by Admitted or Refused, and
 // NodeRequest::statistics by NodeCounters. NodeRequest::retire ends the incarnation, and with it
 // every open call. So does NodeRequest::hand_over, with `moved`, unless the job cannot do without
-// the node (client/hand_over.cpp).
+// the node (checkpoint/hand_over.cpp).
 enum class NodeRequest : std::uint8_t {
   statistics,
   retire,

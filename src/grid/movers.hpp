@@ -1,5 +1,5 @@
 // Which nodes give up their ranks in a save, and who keeps what they held of the checkpoint
-// meanwhile. client/hand_over.cpp has the steps.
+// meanwhile. checkpoint/hand_over.cpp has the steps.
 #pragma once
 
 #include <span>

@@ -9,7 +9,7 @@
 //    Packets carry their map's epoch, so an old holder that wakes adds nothing to a later result.
 // 2. A member that survives keeps its ranks. So a process has one rank for life, and one that is
 //    left out does not come back (see engine::Node).
-//    A living rank moves only by its node's leaving (client/hand_over.cpp).
+//    A living rank moves only by its node's leaving (checkpoint/hand_over.cpp).
 // 3. No rank is absent while there are nodes enough for all.
 // 4. Idle nodes vote. They are fewer than the holders, since a job has fewer spares than homes. So
 //    they are never a quorum alone, which could start the job again beside holders that still run.

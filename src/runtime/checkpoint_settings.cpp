@@ -27,7 +27,7 @@ Note read_note(const std::filesystem::path& mailbox, std::string_view name) {
   return base::from_printable<Note>(Mailbox(mailbox).read(name).value_or("")).value_or(Note());
 }
 
-client::IdleDisks idle_disks_of(const config::Settings& settings) {
+checkpoint::IdleDisks idle_disks_of(const config::Settings& settings) {
   const std::filesystem::path& mailbox = settings.mailbox;
   auto machines = read_note<storage::MachinesNote>(mailbox, storage::MachinesNote::kNote);
   // A script or the program may have chosen another folder than the launcher's.
@@ -40,12 +40,12 @@ client::IdleDisks idle_disks_of(const config::Settings& settings) {
           [mailbox](const storage::DiskErrand& errand) {
             return Mailbox(mailbox).leave(storage::DiskErrand::kNote, base::to_printable(errand));
           },
-          [mailbox] { return read_note<client::DiskReplies>(mailbox, storage::kRepliesNote); }};
+          [mailbox] { return read_note<checkpoint::DiskReplies>(mailbox, storage::kRepliesNote); }};
 }
 
 }  // namespace
 
-client::CheckpointSettings checkpoint_settings_of(const config::Settings& settings) {
+checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& settings) {
   const auto witness = std::make_shared<CheckpointWitness>(settings);
   const auto knows_of_one = std::bind_front(&CheckpointWitness::knows_of_one, witness);
   const auto on_restored = std::bind_front(&CheckpointWitness::on_confirmed, witness);

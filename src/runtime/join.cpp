@@ -7,7 +7,7 @@
 
 #include "bootstrap/input_note.hpp"
 #include "bootstrap/mailbox.hpp"
-#include "client/endpoint.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "config/log.hpp"
 #include "config/starters.hpp"
 #include "gridcast/compared_run.hpp"
@@ -45,7 +45,6 @@ class RankEndpoint final : public client::Endpoint {
  public:
   RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes)
       : has_rank_timeout_(job.settings.timeouts.hang.has_value()),
-        checkpoint_settings_(checkpoint_settings_of(job.settings)),
         spare_notes_(std::move(spare_notes)),
         log_(job.settings),
         launcher_(job.settings.mailbox),
@@ -128,7 +127,6 @@ class RankEndpoint final : public client::Endpoint {
   bool may_have_threads() const override { return true; }
   bool times_waits() const override { return has_rank_timeout_; }
   bool follows_input_copies() const override { return true; }
-  client::CheckpointSettings checkpoint_settings() const override { return checkpoint_settings_; }
   client::Warn unchecked_failure_log() override { return warn_; }
 
  private:
@@ -159,7 +157,6 @@ class RankEndpoint final : public client::Endpoint {
   }
 
   const bool has_rank_timeout_;
-  client::CheckpointSettings checkpoint_settings_;
   std::shared_ptr<SpareNotes> spare_notes_;  // Null in a job without spares.
   config::Log log_;
   bootstrap::Mailbox launcher_;
@@ -212,11 +209,18 @@ bootstrap::JobConfig find_job(const JoinOptions& options, const config::Settings
   throw JoinError(error.what());
 }
 
-std::unique_ptr<client::Endpoint> open_endpoint(bootstrap::JobConfig job,
-                                                std::shared_ptr<SpareNotes> spare_notes = {}) try {
-  return std::make_unique<RankEndpoint>(std::move(job), std::move(spare_notes));
-} catch (const std::exception& error) {
-  throw JoinError(error.what());
+Communicator await_admission(bootstrap::JobConfig job,
+                             std::shared_ptr<SpareNotes> spare_notes = {}) {
+  std::unique_ptr<client::CheckpointLayer> checkpoints;
+  std::unique_ptr<client::Endpoint> endpoint;
+  try {
+    checkpoints = std::make_unique<checkpoint::CheckpointStore>(
+        checkpoint_settings_of(job.settings), checkpoint::ImageMemory::real());
+    endpoint = std::make_unique<RankEndpoint>(std::move(job), std::move(spare_notes));
+  } catch (const std::exception& error) {
+    throw JoinError(error.what());
+  }
+  return client::open_world(std::move(endpoint), std::move(checkpoints));
 }
 
 // To throw would only pass the rank on, until no spare is left.
@@ -250,8 +254,7 @@ Communicator open_world(const JoinOptions& options) {
   const auto spare_notes =
       settings.spares.has_spares() ? std::make_shared<SpareNotes>(settings) : nullptr;
   try {
-    Communicator world =
-        client::open_world(open_endpoint(find_job(options, settings), spare_notes));
+    Communicator world = await_admission(find_job(options, settings), spare_notes);
     launcher.take(bootstrap::Mailbox::in_join(settings.process));
     if (stage) stage->note_joined();
     launcher.leave(bootstrap::Mailbox::member(settings.process));
@@ -353,7 +356,7 @@ std::optional<gridcast::Communicator> gridcast::Standby::join_when_woken() try {
   const os::StandardArithmetic arithmetic;
   std::optional<bootstrap::JobConfig> job = state_->sleep();
   if (!job) return std::nullopt;
-  Communicator world = client::open_world(runtime::open_endpoint(std::move(*job)));
+  Communicator world = runtime::await_admission(std::move(*job));
   runtime::arrange_departure(world, runtime::LauncherKind::other);
   return world;
 } catch (const std::runtime_error& error) {

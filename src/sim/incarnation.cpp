@@ -208,8 +208,9 @@ void Incarnation::zero(std::span<std::byte> bytes) {
   std::ranges::fill(bytes, std::byte{});
 }
 
-client::ImageMemory& Incarnation::image_memory() {
-  return context_.setup.image_memory ? *context_.setup.image_memory : client::ImageMemory::real();
+checkpoint::ImageMemory& Incarnation::image_memory() {
+  return context_.setup.image_memory ? *context_.setup.image_memory
+                                     : checkpoint::ImageMemory::real();
 }
 
 void Incarnation::end_node(const std::string& why) {

@@ -74,7 +74,7 @@ class Incarnation final : public engine::Host,
   void attach() override;
   void command(engine::Slot slot, engine::Command command) override;
   void zero(std::span<std::byte> bytes) override;
-  client::ImageMemory& image_memory() override;
+  checkpoint::ImageMemory& image_memory() override;
   void exited(Rank rank, const std::optional<std::string>& exception) override;
 
  private:

@@ -3,7 +3,7 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "client/image_memory.hpp"
+#include "checkpoint/image_memory.hpp"
 #include "engine/memory.hpp"
 
 namespace gridcast::sim {
@@ -29,7 +29,7 @@ std::uint64_t mark(std::uint64_t name);
 
 // Buffers from anywhere but reserve() hold real bytes, as in LocalMemory. One call's buffers must
 // be of one kind, and reserved ones must not overlap, since the engine cannot copy them.
-class Provenance final : public engine::LocalMemory, public client::ImageMemory {
+class Provenance final : public engine::LocalMemory, public checkpoint::ImageMemory {
  public:
   Provenance();
   Provenance(const Provenance&) = delete;

@@ -1,6 +1,6 @@
 #include "sim/rank_process.hpp"
 
-#include "client/endpoint.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 
 namespace gridcast::sim {
 
@@ -25,9 +25,7 @@ class RankProcess::Line final : public client::Endpoint {
     return notice;
   }
   bool follows_input_copies() const override { return process_.slot_ == 0; }
-  client::CheckpointSettings checkpoint_settings() const override { return process_.checkpoints; }
   void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
-  client::ImageMemory& image_memory() override { return process_.home_.image_memory(); }
   bool abandoned() const override { return process_.home_.killed(); }
 
  private:
@@ -65,7 +63,9 @@ void RankProcess::unwind() {
 
 Communicator RankProcess::join() try {
   home_.attach();
-  return client::open_world(std::make_unique<Line>(*this));
+  return client::open_world(
+      std::make_unique<Line>(*this),
+      std::make_unique<checkpoint::CheckpointStore>(checkpoints, home_.image_memory()));
 } catch (const JoinError&) {
   if (was_not_needed_) throw NotNeeded();
   throw;

@@ -20,7 +20,7 @@ class HostNode {
   virtual void attach() = 0;
   virtual void command(engine::Slot slot, engine::Command command) = 0;
   virtual void zero(std::span<std::byte> bytes) = 0;
-  virtual client::ImageMemory& image_memory() = 0;
+  virtual checkpoint::ImageMemory& image_memory() = 0;
   virtual void exited(Rank rank, const std::optional<std::string>& exception) = 0;
 };
 

@@ -11,8 +11,8 @@
 #include <functional>
 #include <memory>
 
-#include "client/checkpoint_settings.hpp"
-#include "client/image_memory.hpp"
+#include "checkpoint/checkpoint_settings.hpp"
+#include "checkpoint/image_memory.hpp"
 #include "engine/node.hpp"
 #include "gridcast/gridcast.hpp"
 #include "sim/noise.hpp"
@@ -56,10 +56,10 @@ struct Setup {
   Noise noise;
   // The job counts as hung once no call has finished on any rank for this long.
   Duration patience = std::chrono::seconds(200);
-  engine::Memory* memory = nullptr;             // Real bytes unless given.
-  client::ImageMemory* image_memory = nullptr;  // Likewise, for saved state.
-  std::function<void(fabric::Packet&)> tamper;  // May change each packet as it is sent.
-  std::function<void(std::string_view)> warn;   // Takes the warnings for the job's log.
+  engine::Memory* memory = nullptr;                 // Real bytes unless given.
+  checkpoint::ImageMemory* image_memory = nullptr;  // Likewise, for saved state.
+  std::function<void(fabric::Packet&)> tamper;      // May change each packet as it is sent.
+  std::function<void(std::string_view)> warn;       // Takes the warnings for the job's log.
 
   RankTable ranks() const { return {first_map, ranks_per_node}; }
 };
@@ -79,7 +79,7 @@ class Process {
   virtual void sleep(Duration duration) = 0;
 
   // For join(). A folder is a real one, whose work takes no simulated time and does not replay.
-  client::CheckpointSettings checkpoints;
+  checkpoint::CheckpointSettings checkpoints;
 };
 
 using RankProgram = std::function<void(Process&)>;

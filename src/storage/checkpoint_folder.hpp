@@ -1,6 +1,6 @@
 // One disk's folder of a run, whose names docs/checkpoint-format.md lists. Any number of ranks, of
-// any attempts, may be using it at once, and none takes a lock. client/disk_steps.hpp says in which
-// order they do. All of these may block, and throw std::runtime_error.
+// any attempts, may be using it at once, and none takes a lock. checkpoint/disk_steps.hpp says in
+// which order they do. All of these may block, and throw std::runtime_error.
 //
 // Each task of a disk's thread makes one for itself. So all that the task checks and changes is in
 // one folder (open_folder.hpp), and the task checks that this holds its run before any change.

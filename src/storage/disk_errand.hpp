@@ -2,7 +2,7 @@
 // machine's launcher does it, and rank 0 hears the reply:
 //
 //   rank 0  <-- notes -->  its launcher  <-- statuses -->  each idle machine's launcher
-//   client/idle_disks.hpp                                  launch/named/errand_runner.hpp
+//   checkpoint/idle_disks.hpp                                  launch/named/errand_runner.hpp
 //
 // An errand asks only for what the ranks are doing on their own disks, or have done. So one that
 // comes late, or twice, is like a rank's slow thread, and errands need no order.

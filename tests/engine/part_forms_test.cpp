@@ -3,7 +3,7 @@
 
 #include <bit>
 
-#include "client/part_form.hpp"
+#include "checkpoint/part_form.hpp"
 #include "simulated_job.hpp"
 
 namespace gridcast {
@@ -91,7 +91,7 @@ TEST(PartForms, OnlyASaveThatGivesItsPartAsBytesMayBeReadAsAnotherType) {
 TEST(PartForms, AFormIsCutToWholeTraitsForTheRoomThatAnEarlierReleaseLeft) {
   using std::string_literals::operator""s;
   const std::string name = "field\0<f8, order C\0"s + "4x25";
-  const client::PartForm form(name);
+  const checkpoint::PartForm form(name);
   EXPECT_EQ(form.spelled_in(0), "");
   EXPECT_EQ(form.spelled_in(13), "\0<f8, order C"s);
   EXPECT_EQ(form.spelled_in(17), "\0<f8, order C\0\0\0\0"s);

@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "base/invariant.hpp"
-#include "client/state_image.hpp"
+#include "checkpoint/state_image.hpp"
 #include "input.hpp"
 #include "storage/checkpoint_folder.hpp"
 #include "storage/stored_file.hpp"
@@ -32,7 +32,7 @@ std::string text_of(std::span<const std::byte> bytes) {
 void read_image(const base::Bytes& bytes) {
   std::array<char, 5> field{};
   const RankState state{{"f", field}};
-  const client::StateImage image(state, client::ImageMemory::real());
+  const checkpoint::StateImage image(state, checkpoint::ImageMemory::real());
   image.require_fit(bytes);
   image.unpack(bytes);
   using Contents = std::vector<std::pair<std::string, std::size_t>>;
@@ -41,7 +41,7 @@ void read_image(const base::Bytes& bytes) {
   const std::string name = base::decode<Contents>(list).value().at(0).first;
   GRIDCAST_ASSERT(name.substr(0, name.find('\0')) == "f");
   const RankState saved{{name, field}};
-  const client::StateImage remade(saved, client::ImageMemory::real());
+  const checkpoint::StateImage remade(saved, checkpoint::ImageMemory::real());
   base::Bytes again(remade.size());
   remade.pack(again);
   GRIDCAST_ASSERT(again == bytes);

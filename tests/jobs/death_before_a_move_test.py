@@ -4,7 +4,7 @@ import sys
 
 from harness import GRIDCAST, SOURCE, CannotRun, JobTest, main, unsanitized, wait_until
 
-AGENDA, COPY = 5, 7  # Steps of src/client/checkpoints.cpp, counted from the job's first.
+AGENDA, COPY = 5, 7  # Steps of src/checkpoint/checkpoints.cpp, counted from the job's first.
 
 
 @unsanitized

@@ -6,7 +6,7 @@ import sys
 
 from harness import GRIDCAST, SOURCE, CannotRun, JobTest, main, unsanitized, wait_until
 
-MOVERS, ENTRUST = 8, 9  # Steps of src/client/hand_over.cpp, counted from the job's first.
+MOVERS, ENTRUST = 8, 9  # Steps of src/checkpoint/hand_over.cpp, counted from the job's first.
 
 
 @unsanitized

@@ -1,4 +1,4 @@
-// Checkpoints in memory: src/engine/era.hpp, src/client/checkpoints.cpp and hand_over.cpp.
+// Checkpoints in memory: src/engine/era.hpp, src/checkpoint/checkpoints.cpp and hand_over.cpp.
 //
 // recovery.pml shows that a collective has one outcome and a rank one holder. So here a collective
 // commits in one step, and so does a decision. But each rank hears of either when it pleases, and

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <set>
 
-#include "client/session.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "storage/stored_file.hpp"
 
 namespace gridcast {
@@ -50,7 +50,8 @@ extern "C" int __wrap_fsync(int descriptor) {
 
 void wait_for_disk(const Communicator& world) {
   using namespace std::chrono_literals;
-  EXPECT_TRUE(client::Access::handle(world).session->checkpoints().disk.thread.wait(10min));
+  EXPECT_TRUE(
+      checkpoint::CheckpointStore::of(client::Access::handle(world)).disk.thread.wait(10min));
 }
 
 DiskJob::DiskJob(const Tree& tree) : root(new_folder()) {

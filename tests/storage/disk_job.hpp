@@ -50,7 +50,7 @@ class DiskJob {
   const std::filesystem::path root;
   Shape shape{3, 2};
   std::vector<int> disk_of_row = {0, 1, 2};
-  client::CheckpointSettings settings;
+  checkpoint::CheckpointSettings settings;
 };
 
 }  // namespace gridcast

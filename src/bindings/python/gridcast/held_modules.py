@@ -10,7 +10,7 @@ import signal
 import struct
 from typing import Optional
 
-PART = b"gridcast:modules"  # As in src/client/state_image.cpp.
+PART = b"gridcast:modules"  # As in src/checkpoint/state_image.cpp.
 SIZE = 16384  # It is fixed, since a save by request must have the size of the last.
 
 _HEAD = struct.Struct("<Q8s")  # The run, and the join() that has written this.

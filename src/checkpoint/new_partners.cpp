@@ -8,9 +8,9 @@
 //
 // A request has no room for a step. After one has succeeded, all choose by the map under which it
 // did (engine::GridDamage).
-#include "client/checkpoint_steps.hpp"
+#include "checkpoint/checkpoint_steps.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 // Empty, unless this is rank 0 and has news.
 base::Bytes CheckpointSteps::damage_to_tell() {
@@ -31,4 +31,4 @@ Outcome CheckpointSteps::hear_of_damage(base::Bytes told, std::size_t size) {
   return outcome;
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

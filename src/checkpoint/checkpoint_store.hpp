@@ -5,13 +5,13 @@
 #include <atomic>
 
 #include "base/codec.hpp"
-#include "client/checkpoint_settings.hpp"
-#include "client/disk_state.hpp"
-#include "client/image_memory.hpp"
-#include "client/state.hpp"
+#include "checkpoint/checkpoint_settings.hpp"
+#include "checkpoint/client_names.hpp"
+#include "checkpoint/disk_state.hpp"
+#include "checkpoint/image_memory.hpp"
 #include "grid/second_partners.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 // The images (see state_image.hpp) of some ranks, end to end, as an exchange receives them.
 // Copies share their memory.
@@ -44,17 +44,26 @@ struct CheckpointShare {
 
 using engine::GridDamage;
 
-class CheckpointStore {
+class CheckpointStore final : public client::CheckpointLayer {
  public:
-  explicit CheckpointStore(CheckpointSettings given) : settings(std::move(given)) {}
+  CheckpointStore(CheckpointSettings given, ImageMemory& images_memory)
+      : settings(std::move(given)), memory(images_memory) {}
+  static CheckpointStore& of(const CommHandle& handle) {
+    return static_cast<CheckpointStore&>(handle.session->checkpoints());
+  }
+
+  void note_map_of_save(GridDamage damage) noexcept override { saved_under_ = std::move(damage); }
+  Outcome restore_for_newcomers(CommHandle& world) override;
 
   // First in every save and restore. It waits for a save that is open as a request. A new
   // incarnation holds nothing, since it cannot know what was confirmed while it was out.
   void catch_up(int incarnation);
   // The draft becomes the checkpoint if this call succeeds.
-  void confirm_by(PendingCall& call) { call.notes_success_in = &is_draft_confirmed_; }
+  void confirm_by(PendingCall& call) {
+    call.notes_success_in = &is_draft_confirmed_;
+    call.notes_save_in = &draft.save;
+  }
   void note_request(std::weak_ptr<PendingCall> request) { request_ = std::move(request); }
-  void note_map_of_save(GridDamage damage) { saved_under_ = std::move(damage); }
   bool has_open_request() const;
   // Whether this process or its launcher knows that one was confirmed, held or not.
   bool has_had_checkpoint() const {
@@ -63,7 +72,7 @@ class CheckpointStore {
   // With none open: the share that is the draft once this has caught up.
   CheckpointShare& unused() { return is_draft_confirmed_ ? confirmed : draft; }
   // Gives the draft its memory now, if there is any to be had, so that no save touches fresh pages.
-  void warm_draft(ImageMemory& memory);
+  void warm_draft();
   FailureDomains domains(const engine::NewEra& era) const;
   // By rank. See grid/partners.hpp.
   const std::vector<Rank>& partners(const engine::NewEra& era, const RankTable& homes);
@@ -79,6 +88,8 @@ class CheckpointStore {
   }
 
   const CheckpointSettings settings;
+  ImageMemory& memory;
+  std::function<void()> before_stop;  // It is guarded by the session's lock.
   DiskWork disk;
   // Of the checkpoint that is being written. See disk_copies.cpp.
   struct Unsent {
@@ -91,7 +102,8 @@ class CheckpointStore {
   Images outgoing;                 // A rank with two partners sends its image twice from here.
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
   bool has_saved_by_request = false;
-  std::optional<Outcome> flush_beside_leavers;  // Of the last restore. See session_leaving.cpp.
+  std::optional<Outcome>
+      flush_beside_leavers;  // Of the last restore. See client/session_leaving.cpp.
   std::shared_ptr<const engine::NewEra> era_of_request;  // Until this has caught up with it.
   bool may_lack_room_for_forms =
       false;  // With disks, from a restore to the next save. Alike on all.
@@ -112,4 +124,4 @@ class CheckpointStore {
   engine::Era damage_era_ = 0;
 };
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -1,4 +1,4 @@
-#include "client/part_form.hpp"
+#include "checkpoint/part_form.hpp"
 
 #include <fmt/format.h>
 
@@ -6,7 +6,7 @@
 
 #include "base/checksum.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 namespace {
 
 constexpr std::string_view kBeforeOrder = ", order ";
@@ -77,4 +77,4 @@ std::string PartForm::spelled_in(std::size_t room) const {
   return text;
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

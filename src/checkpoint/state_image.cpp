@@ -1,4 +1,4 @@
-#include "client/state_image.hpp"
+#include "checkpoint/state_image.hpp"
 
 #include <fmt/format.h>
 
@@ -6,9 +6,9 @@
 #include <set>
 #include <stdexcept>
 
-#include "client/part_form.hpp"
+#include "checkpoint/part_form.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 namespace {
 
 using Contents = std::vector<std::pair<std::string, std::size_t>>;
@@ -161,4 +161,4 @@ void StateImage::unpack(std::span<const std::byte> image) const {
   }
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

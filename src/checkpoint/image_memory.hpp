@@ -4,7 +4,7 @@
 #include <memory>
 #include <span>
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 class ImageMemory {
  public:
@@ -16,4 +16,4 @@ class ImageMemory {
   virtual void copy(std::span<const std::byte> from, std::byte* to);
 };
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

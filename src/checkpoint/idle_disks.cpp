@@ -1,10 +1,10 @@
-#include "client/idle_disks.hpp"
+#include "checkpoint/idle_disks.hpp"
 
 #include <thread>
 
 #include "os/poller.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 namespace {
 
 using State = storage::DiskReply::State;
@@ -43,4 +43,4 @@ DiskReplies IdleDisks::ask(const storage::DiskErrand& errand, const Test& suffic
   }
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

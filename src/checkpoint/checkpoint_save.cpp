@@ -1,7 +1,7 @@
 // The steps of a save. checkpoints.cpp lists them, with their invariants.
-#include "client/checkpoint_steps.hpp"
+#include "checkpoint/checkpoint_steps.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 namespace {
 
 constexpr std::size_t kPiecesWithStandIns = 4;
@@ -125,7 +125,9 @@ Outcome CheckpointSteps::stop(Outcome saved) {
     return saved;
   }
   arithmetic_.reset();
-  session_.tidy_up();
+  std::function<void()> tidy_up;
+  session_.under_lock([&] { std::swap(store_.before_stop, tidy_up); });
+  if (tidy_up) tidy_up();
   return stopped_outcome(Access::report(outcome));
 }
 
@@ -238,4 +240,4 @@ Call CheckpointSteps::copy(PendingCall& pending, const std::vector<std::size_t>&
   return exchange(input, output);
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

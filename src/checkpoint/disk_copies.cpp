@@ -5,9 +5,9 @@
 //   disk copies  exchange  each writer gets one image, in the draft that it is not using
 #include <algorithm>
 
-#include "client/checkpoint_steps.hpp"
+#include "checkpoint/checkpoint_steps.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 std::vector<DiskCopy> DiskSteps::disk_copies() const {
   const std::shared_ptr<const engine::NewEra> era = world_.session->latest_era();
@@ -81,4 +81,4 @@ void DiskSteps::write_copy(const Images& image) noexcept {
         });
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

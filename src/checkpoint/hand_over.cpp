@@ -19,9 +19,9 @@
 //    in its program that the newcomer will not pass.
 #include <algorithm>
 
-#include "client/checkpoint_steps.hpp"
+#include "checkpoint/checkpoint_steps.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 RankTable CheckpointSteps::present_ranks() const {
   const RankTable& homes = handle_.identity().homes;
@@ -143,4 +143,4 @@ Outcome CheckpointSteps::entrust(const std::vector<NodeInMove>& nodes) {
   return outcome;
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

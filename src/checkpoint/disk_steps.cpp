@@ -1,8 +1,8 @@
-#include "client/disk_steps.hpp"
+#include "checkpoint/disk_steps.hpp"
 
 #include <algorithm>
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 using storage::CheckpointFolder;
 
@@ -10,7 +10,7 @@ constexpr Duration kLongestLook = std::chrono::seconds(1);
 
 DiskSteps::DiskSteps(CommHandle& world, Collective whole)
     : world_(world),
-      store_(world.session->checkpoints()),
+      store_(CheckpointStore::of(world)),
       state_(store_.disk),
       settings_(store_.settings),
       whole_(whole),
@@ -291,4 +291,4 @@ Request DiskSteps::flush() {
   return request;
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

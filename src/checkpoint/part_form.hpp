@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 std::string_view bare_name(std::string_view name);
 
@@ -28,4 +28,4 @@ class PartForm {
   std::array<std::string_view, kTraits> traits_;  // Empty if not given.
 };
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

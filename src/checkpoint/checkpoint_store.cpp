@@ -1,8 +1,6 @@
-#include "client/checkpoint_store.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 
-#include "client/session.hpp"
-
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 namespace {
 
 std::pair<std::vector<Rank>, std::vector<SecondPartner>> partners_in(
@@ -83,7 +81,7 @@ bool CheckpointStore::has_open_request() const {
   return request && !request->session->await(*request, Duration());
 }
 
-void CheckpointStore::warm_draft(ImageMemory& memory) try {
+void CheckpointStore::warm_draft() try {
   if (!memory.has_real_bytes()) return;
   for (const auto images : {&CheckpointShare::own, &CheckpointShare::copies}) {
     (draft.*images).make_room_for((confirmed.*images).list(), memory);
@@ -141,4 +139,4 @@ void CheckpointStore::choose_partners_by(base::Bytes damage, const engine::NewEr
   partners_.clear();
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -5,11 +5,11 @@
 #include <functional>
 
 #include "base/time.hpp"
-#include "client/idle_disks.hpp"
+#include "checkpoint/idle_disks.hpp"
 #include "grid/placement.hpp"
 #include "storage/record.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 struct CheckpointSettings {
   Placement racks;               // Each counts as one "machine".
@@ -36,4 +36,4 @@ struct CheckpointSettings {
   bool uses_disks() const { return !folder.empty(); }
 };
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

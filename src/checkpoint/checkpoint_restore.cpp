@@ -1,9 +1,9 @@
 // The steps of a restore. checkpoints.cpp lists them, with their invariants.
 #include <algorithm>
 
-#include "client/checkpoint_steps.hpp"
+#include "checkpoint/checkpoint_steps.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 // Memory has the newest, unless the job has just begun or has lost both of some rank's images.
 Outcome CheckpointSteps::find_checkpoint() {
@@ -270,8 +270,9 @@ Outcome CheckpointSteps::remake() {
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
   if (!stands_in) store_.confirmed.escrow = {};
   store_.sizes = std::move(sizes_);
-  if (session_.finish_restore(*handle_.status, &image())) return outcome;
-  return Access::outcome(evicted_outcome(Access::pending(request).report));
+  const auto write_state = [this] { image().unpack(store_.confirmed.own.bytes()); };
+  if (session_.finish_restore(*handle_.status, write_state)) return outcome;
+  return Access::outcome(client::evicted_outcome(Access::pending(request).report));
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -43,12 +43,13 @@
 // 8. Parts are written only under a confirmed record, and after all other checkpoints are removed.
 #pragma once
 
-#include "client/post_step.hpp"
-#include "client/state_image.hpp"
+#include "checkpoint/checkpoint_store.hpp"
+#include "checkpoint/post_step.hpp"
+#include "checkpoint/state_image.hpp"
 #include "os/poller.hpp"
 #include "storage/disk_verdict.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 struct RanksDisk {
   storage::FolderNames names;
@@ -200,4 +201,4 @@ auto DiskSteps::on_disk(Task task) {
   return std::move(*result);
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -3,10 +3,10 @@
 #pragma once
 
 #include "base/codec.hpp"
-#include "client/image_memory.hpp"
+#include "checkpoint/image_memory.hpp"
 #include "gridcast/state.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 class StateImage {
  public:
@@ -36,4 +36,4 @@ class StateImage {
   std::vector<std::size_t> ends_;  // Of each part, in the image.
 };
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -5,11 +5,11 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
-#include "client/disk_steps.hpp"
-#include "client/state_image.hpp"
+#include "checkpoint/disk_steps.hpp"
+#include "checkpoint/state_image.hpp"
 #include "grid/movers.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 // The survey's result is the maximum of each 32 bits over all ranks. All that give a size agree.
 struct Holding {
@@ -46,7 +46,7 @@ class CheckpointSteps {
                   Saves saves = Saves::nothing)
       : handle_(handle),
         session_(*handle.session),
-        store_(session_.checkpoints()),
+        store_(CheckpointStore::of(handle)),
         state_(state),
         whole_(whole),
         saves_(saves),
@@ -144,7 +144,7 @@ class CheckpointSteps {
   CommHandle& handle_;
   Session& session_;
   CheckpointStore& store_;
-  ImageMemory& memory_ = session_.image_memory();
+  ImageMemory& memory_ = store_.memory;
   const RankState& state_;
   const Collective whole_;
   const Saves saves_;
@@ -171,4 +171,4 @@ Request CheckpointSteps::step(const char* name, Spell spell) {
   });
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -5,9 +5,9 @@
 // disks are no majority. A disk with an old record votes as well as any.
 #include <algorithm>
 
-#include "client/disk_steps.hpp"
+#include "checkpoint/disk_steps.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 namespace {
 
 using storage::CheckpointFolder;
@@ -283,4 +283,4 @@ std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
   return {};
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

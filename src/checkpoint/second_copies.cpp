@@ -7,9 +7,9 @@
 //
 // Several ranks may have one image among their `seconds`. The survey names one, which alone sends
 // it.
-#include "client/checkpoint_steps.hpp"
+#include "checkpoint/checkpoint_steps.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 // To the end of `pattern_`.
 void CheckpointSteps::add_second_partners(const std::function<std::size_t(Rank)>& size_of) {
@@ -74,4 +74,4 @@ Outcome CheckpointSteps::remake_second_copies() {
   return outcome;
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -8,7 +8,7 @@
 #include "storage/disk_errand.hpp"
 #include "storage/disk_thread.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 enum class DiskPhase : std::uint8_t { idle, claiming, writing, recording };
 
@@ -70,4 +70,4 @@ struct DiskWork {
   std::optional<storage::DiskRecord> last_confirmed;
 };
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

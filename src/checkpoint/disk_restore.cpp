@@ -1,10 +1,10 @@
 // Opening a run, and loading its checkpoint. disk_steps.hpp has the invariants.
 #include <algorithm>
 
-#include "client/checkpoint_steps.hpp"
+#include "checkpoint/checkpoint_steps.hpp"
 #include "os/machine.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 using storage::CheckpointFolder;
 using Reply = storage::DiskReply::State;
@@ -483,4 +483,4 @@ Request DiskSteps::load(const RankState* wanted) {
   }
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

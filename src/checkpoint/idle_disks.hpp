@@ -6,7 +6,7 @@
 #include "base/time.hpp"
 #include "storage/disk_errand.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 using DiskReplies = std::vector<storage::DiskReply>;  // One for each of an errand's machines.
 
@@ -25,4 +25,4 @@ struct IdleDisks {
   std::function<DiskReplies()> read_replies;
 };
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -3,26 +3,26 @@
 
 #include <fmt/format.h>
 
-#include "client/post.hpp"
+#include "checkpoint/client_names.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 // Issues the Call that `spell(pending)` returns. If that throws, the step is refused on all ranks.
 // Its buffers are the library's own, so the node uses them where they lie. `spell` may give
 // `pending` those buffers with an input that is yet to be filled.
 template <class Spell>
 Request post_step(CommHandle& handle, Collective whole, const char* name, Spell spell) {
-  return post(handle, {}, [&](PendingCall& pending) {
+  return client::post(handle, {}, [&](PendingCall& pending) {
     pending.part_of = whole;
     Call call = spell(pending);
     call.signature = fmt::format("gridcast {} {}", gridcast::name(whole), name);
-    CheckedCall checked = check(call, handle.identity());
+    client::CheckedCall checked = client::check(call, handle.identity());
     checked.issue.input_copy = pending.buffers.unfinished_copy();
     if (!checked.issue.input_copy) pending.buffers = CallBuffers(checked.input, checked.output);
-    checked.issue.input = address_of(checked.input.data());
-    checked.issue.output = address_of(checked.output.data());
+    checked.issue.input = client::address_of(checked.input.data());
+    checked.issue.output = client::address_of(checked.output.data());
     return std::move(checked.issue);
   });
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

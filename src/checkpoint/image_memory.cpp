@@ -1,9 +1,9 @@
-#include "client/image_memory.hpp"
+#include "checkpoint/image_memory.hpp"
 
 #include "fabric/payload.hpp"
 #include "os/huge_pages.hpp"
 
-namespace gridcast::client {
+namespace gridcast::checkpoint {
 
 ImageMemory& ImageMemory::real() {
   static auto* const memory = new ImageMemory;  // A rank may save while it exits.
@@ -20,4 +20,4 @@ void ImageMemory::copy(std::span<const std::byte> from, std::byte* to) {
   fabric::copy_bytes(from, to);
 }
 
-}  // namespace gridcast::client
+}  // namespace gridcast::checkpoint

@@ -37,10 +37,10 @@
 #include <cstdio>
 #include <iostream>
 
-#include "client/checkpoint_steps.hpp"
+#include "checkpoint/checkpoint_steps.hpp"
 
 namespace gridcast {
-namespace client {
+namespace checkpoint {
 
 Call CheckpointSteps::maximum(std::span<const std::byte> own, std::span<std::byte> all) {
   return {.collective = Collective::allreduce,
@@ -85,44 +85,51 @@ std::vector<PeerCount> CheckpointSteps::copies_to_keep(const std::vector<std::si
   return copies;
 }
 
-}  // namespace client
+Outcome CheckpointStore::restore_for_newcomers(CommHandle& world) {
+  return CheckpointSteps(world, {}, Collective::restore).restore();
+}
 
-using Saves = client::CheckpointSteps::Saves;
+}  // namespace checkpoint
+
+using checkpoint::CheckpointSteps;
+using checkpoint::CheckpointStore;
+using Saves = CheckpointSteps::Saves;
 
 Outcome Communicator::save(const RankState& state) {
-  return client::CheckpointSteps(*handle_, state, Collective::save, Saves::blocking).save();
+  return CheckpointSteps(*handle_, state, Collective::save, Saves::blocking).save();
 }
 
 Request Communicator::start_save(const RankState& state) {
-  return client::CheckpointSteps(*handle_, state, Collective::save, Saves::by_request).start_save();
+  return CheckpointSteps(*handle_, state, Collective::save, Saves::by_request).start_save();
 }
 
-Outcome Communicator::flush() {
-  return client::CheckpointSteps(*handle_, {}, Collective::save).flush();
-}
+Outcome Communicator::flush() { return CheckpointSteps(*handle_, {}, Collective::save).flush(); }
 
 Outcome Communicator::finish() {
   std::cout.flush();
   std::fflush(stdout);
-  return client::CheckpointSteps(*handle_, {}, Collective::finish)
-      .flush_and_end(client::JobEnd::finished);
+  return CheckpointSteps(*handle_, {}, Collective::finish).flush_and_end(client::JobEnd::finished);
 }
 
 bool Communicator::stopped() const { return handle_->session->has_stopped(); }
 
 void Communicator::before_stop(std::function<void()> tidy_up) {
-  handle_->session->before_stop(std::move(tidy_up));
+  handle_->session->under_lock(
+      [&] { std::swap(CheckpointStore::of(*handle_).before_stop, tidy_up); });
 }
 
 // A rank that comes late never sees the tries that further deaths have spoilt. So all ranks have
 // one outcome only if none returns those.
 Outcome Communicator::restore(const RankState& state) {
   const os::StandardArithmetic arithmetic;
+  const CheckpointStore& store = CheckpointStore::of(*handle_);
   for (;;) {
-    const bool may_succeed = handle_->session->begin_restore(handle_->identity());
-    Outcome outcome = client::CheckpointSteps(*handle_, state, Collective::restore).restore();
+    const bool holds_checkpoint =
+        handle_->identity().id == engine::CommunicatorId::world && !store.sizes.empty();
+    const bool may_succeed = handle_->session->begin_restore(handle_->identity(), holds_checkpoint);
+    Outcome outcome = CheckpointSteps(*handle_, state, Collective::restore).restore();
     const Error error = client::error_of(outcome);
-    if (error == Error::none) handle_->session->checkpoints().settings.on_restored();
+    if (error == Error::none) store.settings.on_restored();
     if (error != Error::restore_needed || !may_succeed) return outcome;
     client::dismiss(outcome);
   }
@@ -131,12 +138,10 @@ Outcome Communicator::restore(const RankState& state) {
 // It stays in the era of the restore that failed. After a further death it must fail in turn, since
 // the newcomer begins with restore().
 Outcome Communicator::start_over(const RankState& state) {
-  Outcome outcome =
-      client::CheckpointSteps(*handle_, state, Collective::restore, Saves::blocking).save();
+  Outcome outcome = CheckpointSteps(*handle_, state, Collective::restore, Saves::blocking).save();
   if (client::failed(outcome)) return outcome;
-  client::Session& session = *handle_->session;
-  session.finish_restore(*handle_->status, nullptr);
-  session.checkpoints().warm_draft(session.image_memory());
+  handle_->session->finish_restore(*handle_->status, [] {});
+  CheckpointStore::of(*handle_).warm_draft();
   return outcome;
 }
 

@@ -1,0 +1,1 @@
+gridcast_layer(checkpoint USES base os grid fabric engine storage client)

@@ -1,0 +1,22 @@
+// All that a session knows of checkpoints. Their protocols are in the layer above (src/checkpoint),
+// and consist of ordinary collectives. The session owns this, so that it outlives the node, which
+// may use its memory.
+#pragma once
+
+#include "engine/commands.hpp"
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::client {
+
+class CheckpointLayer {
+ public:
+  virtual ~CheckpointLayer() = default;
+
+  // On any thread, under the session's lock, just before the success of a step that confirms a
+  // save.
+  virtual void note_map_of_save(engine::GridDamage damage) noexcept = 0;
+  // For a rank that has offered to leave, and so has no state. See session_leaving.cpp.
+  virtual Outcome restore_for_newcomers(CommHandle& world) = 0;
+};
+
+}  // namespace gridcast::client
