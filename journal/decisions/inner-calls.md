@@ -39,3 +39,15 @@ With inner calls, nested batches and skips in the campaign of batches, the first
 
 - A root that is gone was not named, since culprits were looked for among the members (31 schedules).
 - A recovery that settled a batch by its inquest then gave an inner call's failure to the *next* number (1 schedule). The model had that guard, and the code had left it out.
+
+After those fixes, 3,000 fresh schedules passed, and so did four jobs of 24 real processes with 25 faults each.
+
+## Speed
+
+| | `05d548f0` | with the rule |
+| --- | --- | --- |
+| `workloads/mitgcm.toml`, simulated on 32x32, which has no inner call | 277 ms | 277 ms |
+| A batch of two rows' sums and one of the world, on real processes, 2x2 | 764, 667, 688 us | 662, 691, 684 us |
+| The same on 2x1, with two ranks a node | 419, 379, 362 us | 427, 374, 368 us |
+
+The last two are medians of 1,500 batches, from alternate runs on a busy machine.
