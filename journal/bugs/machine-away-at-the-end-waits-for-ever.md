@@ -3,7 +3,7 @@
 **How it showed.** It was a known limit, which an independent check showed on the real programs. One machine of four rebooted, and spares finished the run meanwhile. The
 others exited with 0. Its `resume` then waited for machines that would not come.
 
-**Cause.** Launchers stay only for those in reach (`launch/named/run_ending.hpp`), and the systemd unit does not restart after 0. The late machine's own disk
+**Cause.** Launchers stay only for those in reach (`launch/host/run_ending.hpp`), and the systemd unit does not restart after 0. The late machine's own disk
 says that the run is open, so it cannot tell this from a power cut of the others.
 
 **Fix.** Each machine of the last attempt leaves a messenger, which calls those that were away for up to a day (`launch/named/end_letter.hpp`). The letter counts only for the very run that the late machine's disk has, and not after a later claim.

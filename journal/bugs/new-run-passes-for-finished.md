@@ -13,7 +13,7 @@ but by its number of attempts, and a new run has none.
 
 ## Fix
 
-Hosts and launchers choose by one rule (`launch/named/meant_run.hpp`): the run on most machines, or else an open one before one that
+Hosts and launchers choose by one rule (`launch/host/meant_run.hpp`): the run on most machines, or else an open one before one that
 has ended. A machine takes an ending only if it is of its own run. One with an empty folder has no run of its own, so it first
 hears every machine, and takes the ending only if they hold no second run. Hosts of another run get places last, and a standby
 of another run is refused as soon as an attempt runs.

@@ -6,7 +6,7 @@ With 24 kB free in its temporary folder, a machine founded each attempt, could n
 
 **Cause.** Founders and places were chosen by reach and by disks alone. Nothing recalled which machine had spoilt the last attempt.
 
-**Fix.** Every launcher recalls that, and tells the others (`launch/named/spoilers.hpp`). It would not do for the machine itself to remember, since it may be restarted each time, and lead.
+**Fix.** Every launcher recalls that, and tells the others (`launch/host/spoilers.hpp`). It would not do for the machine itself to remember, since it may be restarted each time, and lead.
 It is no founder if the rest can begin alone, and among standbys it comes last for a minute. A launcher that cannot write its notes now waits, and does not exit.
 
 **Cost.** While a machine stays broken, each start from disk takes one attempt in vain, or two if it crashes.

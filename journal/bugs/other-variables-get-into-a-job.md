@@ -7,7 +7,7 @@ that at the start. But the machine got in by `resume`, by `--rejoin` and as a st
 own launcher's.
 
 **Fix.** The nodes' handshake, which every way in passes, has the launcher's variables too. The launchers' checks of founders,
-returning machines, seekers and standbys are now one `Identity` and one `difference()` (`launch/cluster/identity.hpp`), which serve to refuse
+returning machines, seekers and standbys are now one `Identity` and one `difference()` (`launch/host/identity.hpp`), which serve to refuse
 early and to name the variable.
 
 **Options.** In a named run, all machines could refuse, as under `gridcast run`. But systemd never restarts after that, so one odd

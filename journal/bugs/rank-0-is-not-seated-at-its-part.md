@@ -7,7 +7,7 @@ An independent check of the disks' redesign met it in three of about 60 random s
 
 ## Cause
 
-A listing does not show damage, so the spare's seat is not a needed one, and `launch/named/seats.cpp` moves a rank 0 that has input only for those. Before any rank has
+A listing does not show damage, so the spare's seat is not a needed one, and `launch/host/seats.cpp` moves a rank 0 that has input only for those. Before any rank has
 started, even an input of `/dev/null` is not known to be empty. By reading, a named run with real input is refused in every attempt.
 
 ## Fix

@@ -9,7 +9,7 @@ A single machine that was paused through the stop woke and waited for the others
 believed it for 30 s if it had seen that host at work.
 
 **Fix.** The stop is a fact about processes, and it is on the disks. Each `resume` has a random *life*. Before a launcher exits with 75, it writes down the lives that it has heard of and does not know to have the order.
-A `resume` that finds its own exits with 75 (`launch/named/run_pause.hpp`). The disks that confirmed the checkpoint are a majority, so no attempt can be won without seeing the list.
+A `resume` that finds its own exits with 75 (`launch/host/run_pause.hpp`). The disks that confirmed the checkpoint are a majority, so no attempt can be won without seeing the list.
 A machine that sees no other disk is told by the messenger that already tells of a finish. The rule of 30 s is gone.
 
 | considered | why not |

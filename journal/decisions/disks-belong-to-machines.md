@@ -12,7 +12,7 @@ The *voters* are a record's sets of disks. The *seats* are the machines that hav
 
 1. **One verdict.** `storage::judge_disks()` has no I/O. It takes each disk's listing and parts, and the newest record, and says `afresh`, `wait`, `refuse` or `restore`.
    [The launcher's rules](../../src/launch/README.md#a-named-run) have its table. Launchers, the hosts that share out places, and ranks all ask it.
-2. **A rank begins at every disk that has a part** (`launch/named/seats.hpp`). The first map takes those seats as moves, and the next save sends the ranks home.
+2. **A rank begins at every disk that has a part** (`launch/host/seats.hpp`). The first map takes those seats as moves, and the next save sends the ranks home.
 3. **Every machine's disk votes**, with ranks or without. [How idle disks vote](how-idle-disks-vote.md) has that half.
 4. **While there is no checkpoint, the founders change the voters before any rank starts** (`storage/voter_change.hpp`).
 

@@ -1,7 +1,7 @@
 # Named runs and their attempts
 
 **The problem.** After a power cut or a lost majority a person had to start the job again, with another command than the one that brings one machine back. The survivors sat out
-`isolation-timeout` first. A job whose disks were all unmounted began afresh. [The manual](../../docs/named-runs.md) has the behaviour, and `launch/named/attempt_gathering.hpp`,
+`isolation-timeout` first. A job whose disks were all unmounted began afresh. [The manual](../../docs/named-runs.md) has the behaviour, and `launch/host/attempt_gathering.hpp`,
 `attempt_watch.hpp` and `run_ending.hpp` the rules.
 
 ## Options

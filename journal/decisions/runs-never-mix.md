@@ -19,7 +19,7 @@ The same guesses kept right machines out: after a power cut, after an old stop, 
 
 ## The decision
 
-A newcomer *brings* the run's name. `src/launch/cluster/gathering.hpp`, `src/bootstrap/run_gate.hpp` and `src/runtime/stage.hpp` have the rules.
+A newcomer *brings* the run's name. `src/launch/host/gathering.hpp`, `src/bootstrap/run_gate.hpp` and `src/runtime/stage.hpp` have the rules.
 None changes who votes: they decide only which processes link, and which admissions a rank hears of. So the Spin model is as it was, and does not cover them.
 
 ## Options

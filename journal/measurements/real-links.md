@@ -71,4 +71,4 @@ of its bound before, and 1.15 to 1.17 after. Under loss on 64 it went from 1.28 
 
 **The launchers.** Each passed every report to all its peers, and all machines' standings twice a second, over the
 job's own links. By calculation that is 2 to 3% of a port with 256 machines. Reports now go down a tree
-(`launch/cluster/gossip_log.hpp`). I changed that before the first run on 256, so its gain was never measured.
+(`launch/host/gossip_log.hpp`). I changed that before the first run on 256, so its gain was never measured.

@@ -11,8 +11,8 @@
 #include "cli/named_run.hpp"
 #include "cli/output_file.hpp"
 #include "launch/files/log_file.hpp"
+#include "launch/host/named_run.hpp"
 #include "launch/job_host.hpp"
-#include "launch/named/named_run.hpp"
 #include "launch/process/capacity.hpp"
 #include "os/cores.hpp"
 #include "os/read_text.hpp"
@@ -91,9 +91,7 @@ class Bench {
       name_the_run(job);
     }
     if (options_.creates) return create_run(job, false), 0;
-    launch::JobHost host(job);
-    return run_attempts(
-        [&] { return host.in_a_place(std::bind_front(&Bench::run_in_place, this)); });
+    return launch::JobHost(job).run(std::bind_front(&Bench::run_in_place, this));
   }
 
  private:
@@ -232,7 +230,8 @@ Action define_bench(CLI::App& command) {
   const auto options = std::make_shared<BenchOptions>();
   add_bench_options(command, *options);
   return [options, restarts = command.get_option("--restarts")] {
-    if (options->resumes && restarts->count() == 0) options->job.restarts = kRestartsInANamedRun;
+    if (options->resumes && restarts->count() == 0)
+      options->job.restarts = launch::kRestartsInANamedRun;
     if (options->file.empty() && !options->sweeps) {
       throw std::invalid_argument("bench needs a workload file, or --op for a sweep (see --help)");
     }

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <fstream>
 
 #include "cli/commands.hpp"
@@ -11,14 +10,13 @@
 #include "config/settings.hpp"
 #include "launch/cluster/rerun.hpp"
 #include "launch/files/spool.hpp"
+#include "launch/host/founders.hpp"
 #include "launch/input/input_mark.hpp"
-#include "launch/named/attempt.hpp"
+#include "launch/named/disk_worker.hpp"
 #include "launch/named/end_letter.hpp"
 
 namespace gridcast::cli {
 namespace {
-
-using Kind = bootstrap::StopOrder::Kind;
 
 // Those that say what the ranks are, or can change the order of a sum. They are stored as they were
 // given, since a later release may write the same value in another way.
@@ -26,15 +24,11 @@ constexpr const char* kRecordedSettings[] = {
     "grid",       "wrap",      "ranks-per-node", "spares",     "emulate",   "ports",
     "forwarding", "bandwidth", "latency",        "algorithms", "placement", "machine-bandwidth"};
 
-constexpr int kTryAgain = -1;
-constexpr int kKilled = kBySignal + SIGKILL;
-constexpr Duration kEarly = std::chrono::minutes(10);
-
 }  // namespace
 
 void add_resume_options(CLI::App& command, launch::JobSpec& job) {
   job.named = std::make_shared<launch::NamedRun>();
-  job.restarts = kRestartsInANamedRun;
+  job.restarts = launch::kRestartsInANamedRun;
   command.get_option("--restarts")->default_val(job.restarts);
   command.get_option("--patience")->default_str("for ever");
   command
@@ -97,7 +91,7 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
   }
   if (from_checkpoint && (!is_used || found.run == 0))
     throw std::invalid_argument("--from-checkpoint: " + named.folder.string() + " holds no run");
-  launch::RunDisk::View view;  // A record that cannot be read here may be whole on another disk.
+  launch::DiskView view;  // A record that cannot be read here may be whole on another disk.
   launch::read_into(view, folder, nullptr, false);
   if (const std::string why = launch::misfit(view.report.brief, job); !why.empty())
     throw std::invalid_argument("--from-checkpoint: " + why);
@@ -119,57 +113,17 @@ void create_run(const launch::JobSpec& job, bool from_checkpoint) try {
 
 int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
                      const launch::RankEnds& ends, bool has_finished, bool reports) {
-  const auto say = [&](int code, const std::string& news) {
-    // For tools/gridcast-resume.sbatch. A launcher that is interrupted or killed never comes here.
-    if (code != kTryAgain && !named.verdicts.empty())
-      std::ofstream(named.verdicts / std::to_string(code)).close();
-    if (reports) fmt::print(stderr, "gridcast: run {} {}\n", named.command.name, news);
-    return code;
-  };
-  if (named.state == storage::RunState::finished) return say(0, "has finished");
-  if (named.state == storage::RunState::stopped)
-    return say(kBySignal + SIGTERM, "was stopped for good");
-  const std::optional<bootstrap::StopOrder>& order = ending.order;
-  if (launch::is_stop(order)) {
-    return say(order->code,
-               "was stopped here, but not for good, since too few of its disks are in reach");
-  }
-  if (order && !order->ends_only_an_attempt()) {
-    // The machine that gave the order may have had no part in the attempt that did not save.
-    const bool owes = order->kind == Kind::for_now && named.owes_a_save;
-    const bootstrap::StopOrder end = owes ? named.end_without_a_save() : *order;
-    return say(end.code, "has ended for now, because " + end.why);
-  }
-  if (named.is_paused) {
-    const bootstrap::StopOrder end = bootstrap::StopOrder::at_checkpoint();
-    return say(end.code, "has ended for now, because " + end.why);
-  }
-  if (!ending.never_came.empty()) return say(1, "was given up, because " + ending.never_came);
-  if (has_finished || named.unrecorded_finish) return kTryAgain;  // To record that.
-  const std::vector<launch::RankFailure> deaths = ends.deaths();
-  const Time now = Time::clock::now();
-  const bool is_early = now - std::exchange(named.last_change, now) < kEarly;
-  const bool is_mishap =
-      order && (order->kind == Kind::mishap || (order->code == kKilled && !deaths.empty()));
-  named.early_kills = is_mishap && is_early && !deaths.empty() ? named.early_kills + 1 : 0;
-  // SIGKILL comes from outside, unless it ends attempt after attempt, as for a lack of memory.
-  const bool is_excused = is_mishap && named.early_kills <= kRestartsInANamedRun;
-  // So does the loss of a majority, or of the machine that has rank 0's input.
-  named.has_failed = (ending.gave_up.empty() && !is_excused && !named.has_lacked_input) ||
-                     std::ranges::any_of(deaths, [](const auto& it) { return it.code != kKilled; });
-  named.has_given_up = !ending.gave_up.empty();
-  named.early_failures = is_early ? named.early_failures + (named.has_failed ? 1 : 0) : 0;
-  std::string why = order ? order->why : ending.gave_up;
-  if (why.empty()) why = "not every rank has left the job and exited with 0";
-  if (!deaths.empty() && ending.gave_up.empty())
-    why += is_early ? "; first, " + deaths.front().story : "; last, " + deaths.back().story;
-  return say(kTryAgain, "leaves its attempt for the next, because " + why);
-}
-
-int run_attempts(const std::function<int()>& run_one) {
-  for (;;) {
-    if (const int code = run_one(); code != kTryAgain) return code;
-  }
+  std::vector<launch::RankDeath> deaths;
+  for (const launch::RankFailure& death : ends.deaths())
+    deaths.push_back({death.code, death.story});
+  const auto [code, news] =
+      launch::conclusion_of(named, ending, deaths, has_finished, Time::clock::now());
+  // For tools/gridcast-resume.sbatch. A launcher that is interrupted or killed never comes here.
+  if (code != launch::kTryAgain && !named.verdicts.empty())
+    std::ofstream(named.verdicts / std::to_string(code)).close();
+  if (reports && !news.empty())
+    fmt::print(stderr, "gridcast: run {} {}\n", named.command.name, news);
+  return code;
 }
 
 void tell_those_away_of_end(const launch::NamedRun& named) {

@@ -7,8 +7,6 @@
 
 namespace gridcast::cli {
 
-inline constexpr int kRestartsInANamedRun = 3;
-
 void add_resume_options(CLI::App& command, launch::JobSpec& job);
 
 // After parsing: fills in `job.named`, and gives the job the settings that a named run implies.
@@ -17,10 +15,9 @@ void name_the_run(launch::JobSpec& job);
 // Writes the run's first records, and starts nothing.
 void create_run(const launch::JobSpec& job, bool from_checkpoint);
 
-// Gives the command's exit code, or else one for which run_attempts() goes on.
+// Gives the command's exit code, or else launch::kTryAgain.
 int conclude_attempt(launch::NamedRun& named, const launch::Ending& ending,
                      const launch::RankEnds& ends, bool has_finished, bool reports);
-int run_attempts(const std::function<int()>& run_one);
 
 // If the run has ended without some machines. See launch/named/end_letter.hpp.
 void tell_those_away_of_end(const launch::NamedRun& named);

@@ -11,8 +11,8 @@
 #include "config/settings.hpp"
 #include "launch/files/event_log.hpp"
 #include "launch/files/spool.hpp"
+#include "launch/host/named_run.hpp"
 #include "launch/job_host.hpp"
-#include "launch/named/named_run.hpp"
 #include "launch/process/child.hpp"
 #include "launch/process/rank_ends.hpp"
 #include "observe/story.hpp"
@@ -354,11 +354,12 @@ void check_and_complete(RunOptions& options) {
   }
 }
 
-int run_job(launch::JobHost& host, const RunOptions& options) {
-  return host.in_a_place([&](const launch::JobSpec& job) {
-    RunOptions there = options;
-    there.job = job;
-    return Run(there).run();
+int run_job(RunOptions options) {
+  return launch::JobHost(options.job).run([&](const launch::JobSpec& job) {
+    options.job = job;
+    const int code = Run(options).run();
+    options.follows_an_attempt = true;
+    return code;
   });
 }
 
@@ -367,8 +368,7 @@ int run_job(launch::JobHost& host, const RunOptions& options) {
 Action define_run(CLI::App& command) {
   return [options = add_run_options(command)] {
     check_and_complete(*options);
-    launch::JobHost host(options->job);
-    return run_job(host, *options);
+    return run_job(*options);
   };
 }
 
@@ -394,13 +394,7 @@ Action define_resume(CLI::App& command) {
   return [options] {
     name_the_run(options->job);
     check_and_complete(*options);
-    auto host = std::make_unique<launch::JobHost>(options->job);
-    const int last_code = run_attempts([&] {
-      const int code = run_job(*host, *options);
-      options->follows_an_attempt = true;
-      return code;
-    });
-    host.reset();
+    const int last_code = run_job(*options);
     tell_those_away_of_end(*options->job.named);
     return last_code;
   };

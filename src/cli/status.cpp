@@ -12,7 +12,7 @@
 #include "cli/job_options.hpp"
 #include "cli/running_job.hpp"
 #include "config/quantities.hpp"
-#include "launch/cluster/standby.hpp"
+#include "launch/cluster/standby_folder.hpp"
 #include "launch/cluster/way_back.hpp"
 #include "launch/files/job_locator.hpp"
 #include "launch/files/launcher_process.hpp"

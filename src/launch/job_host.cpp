@@ -2,87 +2,159 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-
+#include "bootstrap/admin.hpp"
+#include "bootstrap/job_config.hpp"
 #include "config/starters.hpp"
 #include "launch/cluster/rerun.hpp"
-#include "launch/cluster/standby.hpp"
 #include "launch/files/job_files.hpp"
-#include "launch/named/between_launchers.hpp"
+#include "launch/files/spool.hpp"
+#include "launch/input/standard_input.hpp"
+#include "launch/process/held_program.hpp"
 #include "launch/process/warnings.hpp"
 #include "os/unavailable.hpp"
 
 namespace gridcast::launch {
-
-using namespace std::chrono_literals;
-
 namespace {
 
-// For a named run's machine that can make no launcher. Gives an exit code if it is told to stop.
-std::optional<int> wait_in_reach_of_stop(const JobSpec& job, const std::string& why, Duration pause,
-                                         bool reminds) {
-  NamedRun& named = *job.named;
-  std::shared_ptr<StandbyFolder> folder;
-  try {
-    folder = std::make_shared<StandbyFolder>(job, why);
-  } catch (const os::Unavailable&) {  // NOLINT(bugprone-empty-catch): only signals reach it then.
-  }
-  keep_until_next_folder(job, folder);
-  if (reminds) say("waiting, because " + why);
-  const int stop_signal = given_settings(job).stop_signal;
-  for (; pause > 0s; pause -= kBetweenLooks) {
-    std::this_thread::sleep_for(kBetweenLooks);
-    if (named.order || (folder && folder->stop_order())) {
-      say(fmt::format("run {} was stopped here, but not for good", named.command.name));
-      return bootstrap::StopOrder::kStopped;
-    }
-    if (std::ranges::count(warnings_since_last_call(), stop_signal) > 0 ||
-        (folder && folder->stops_at_checkpoint() && !named.stops_at_checkpoint)) {
-      return end_without_a_save(named);
-    }
-  }
-  return std::nullopt;
+std::uint64_t checksum_of_words(const JobSpec& job, config::Settings settings,
+                                const config::Key& key) {
+  if (job.named) settings.lost_disks = false;  // It holds for one attempt.
+  auto words = std::pair(bootstrap::JobConfig{.settings = std::move(settings), .key = key}.terms(),
+                         job.named ? job.named->command_in_first_form : storage::RunCommand());
+  return base::checksum(base::encode(words));
 }
 
 }  // namespace
 
 JobHost::JobHost(const JobSpec& job)
-    : job_(job.cluster.standby.empty() ? job : with_paths_from_settings(job)) {
+    : job_(job.cluster.standby.empty() ? job : with_paths_from_settings(job)),
+      host_(job_, facts_, *this,
+            settings_.checkpoints_on_disk && !settings_.checkpoint_folder.empty()
+                ? std::optional(settings_.disk_timeout)
+                : std::nullopt,
+            job.named && config::this_task()) {
+  job_.host = this;
+  if (job.named) job.named->life = storage::random_name();
+}
+
+int JobHost::run(const std::function<int(const JobSpec&)>& launch) {
   catch_warnings();
+  while (host_.state() != HostState::exited) {
+    try {
+      step(launch);
+    } catch (const PlaceLost&) {
+      host_.conclude(kTryAgain);
+    } catch (const os::Unavailable& lack) {
+      host_.fail(lack.what(), /*may_pass=*/true);
+    } catch (const std::invalid_argument& refusal) {
+      host_.fail(refusal.what(), /*may_pass=*/false);
+    }
+  }
+  return host_.exit_code();
+}
+
+void JobHost::step(const std::function<int(const JobSpec&)>& launch) {
+  if (host_.state() == HostState::joining) return join_pool();
+  if (host_.state() == HostState::opening) {
+    if (folder_) keep_until_next_folder();
+    folder_.reset();
+    const int code = launch(host_.job_in_place());
+    look(nullptr);
+    return host_.conclude(code);
+  }
+  std::this_thread::sleep_for(kTick);
+  look(folder_ ? &folder_->mailbox() : nullptr);
+  if (std::ranges::count(warnings_since_last_call(), settings_.stop_signal) > 0)
+    host_.hear_stop_signal();
+  if (facts_.order || (job_.named && job_.named->order)) give_up_on_stalled_readers();
+  host_.tick();
+}
+
+void JobHost::look(bootstrap::Mailbox* mailbox) {
+  facts_.order = mailbox != nullptr ? mailbox->stop_order() : std::nullopt;
+  facts_.stops_at_checkpoint =
+      mailbox != nullptr && mailbox->read(bootstrap::Mailbox::kStopAtCheckpoint);
+  if (roster_) roster_->read(facts_.roster);
+  if (roster_ && is_first_host_) facts_.input = StandardInput::of_this_process().as_offered();
+  facts_.now = Time::clock::now();
+  disk_.report_to(host_.disk(), facts_.now);
 }
 
 void JobHost::join_pool() {
+  const JobLayout layout(job_);
+  const config::Key& key = key_.emplace(read_shared_key(job_));
+  HeldProgram::named(job_.program.at(0));  // Now, and not on the night when it is needed.
+  const std::string variables = launchers_variables(layout, key);
+  const std::string names = fmt::format("{} {}", layout.job_name, fmt::join(layout.pool, ","));
+  const config::Digest secret = key.derive("roster", std::as_bytes(std::span(names)));
+  look(nullptr);  // The first probe needs the time.
+  Pool pool{layout.pool,
+            layout.self_in_pool,
+            std::vector<std::size_t>(layout.machines.size()),
+            settings_.timeouts.suspicion,
+            settings_.timeouts.isolation,
+            {.life = job_.named ? job_.named->life : storage::random_name(),
+             .identity = identity_of(job_, layout, variables),
+             .words = checksum_of_words(job_, settings_, key),
+             .disk = host_.disk().probe(false),
+             .run = layout.rejoin},
+            {secret.begin(), secret.end()},
+            layout.roster_address().port};
+  for (const NodeId node : job_.map.live_nodes()) ++pool.nodes[layout.machine_of_node[index(node)]];
+  is_first_host_ = pool.self == 0;
   try {
-    standby_ = std::make_unique<PlaceKeeper>(job_);
+    roster_ = std::make_unique<Roster>(pool, layout.roster_address(), variables);
   } catch (const config::PortTaken& taken) {
     if (job_.named) refuse_if_resumed_here(job_);
     if (job_.named) throw os::Unavailable(taken.what());
     if (!hand_over_to_earlier_launcher(job_)) throw;
-    standby_ = std::make_unique<PlaceKeeper>(job_);
+    roster_ = std::make_unique<Roster>(pool, layout.roster_address(), variables);
   }
+  look(nullptr);
+  host_.join_pool(std::move(pool));
 }
 
-JobHost::~JobHost() = default;
+// Unlike fmt, this does not throw if standard error cannot be written.
+void JobHost::say(const std::string& news) { std::fprintf(stderr, "gridcast: %s\n", news.c_str()); }
 
-int JobHost::in_a_place(const std::function<int(const JobSpec&)>& launch) {
-  // The other hosts give this one's place away only once it has been silent for a while.
-  const Duration pause = job_.cluster.standby.empty() ? 1s : 15s;
-  for (Duration waited{};; waited += pause) {
-    try {
-      if (job_.cluster.standby.empty()) return launch(job_);
-      if (!standby_) join_pool();
-      return standby_->run(launch);
-    } catch (const os::Unavailable& lack) {
-      if (!job_.named) throw;
-      standby_.reset();
-      if ((job_.cluster.patience_given || config::this_task()) && waited >= job_.cluster.patience) {
-        say(fmt::format("no attempt could begin within --patience: {}", lack.what()));
-        return bootstrap::StopOrder::kUnavailable;
-      }
-      const bool reminds = waited % 1min == 0s;
-      if (const auto code = wait_in_reach_of_stop(job_, lack.what(), pause, reminds)) return *code;
-    }
+// So `gridcast stop` still reaches a process whose output is stalled.
+void JobHost::keep_until_next_folder() {
+  if (!job_.spools_output) return;
+  listen_for_stop_while_finishing(
+      [folder = folder_] { return folder && folder->mailbox().stop_order(); });
+}
+
+void JobHost::show_lack(const std::string& why) {
+  roster_.reset();
+  try {
+    folder_ = std::make_shared<StandbyFolder>(job_, why);
+  } catch (const os::Unavailable&) {
+    folder_.reset();  // Only signals reach it then.
   }
+  keep_until_next_folder();
+}
+
+void JobHost::open_folder(const JobSpec& job, RunId run) {
+  folder_ = std::make_shared<StandbyFolder>(job, run);
+  if (job_.spools_output) listen_for_stop_while_finishing(nullptr);  // A launcher's folder goes.
+}
+
+void JobHost::show(const StandbyNotice& notice) {
+  folder_->show(notice.report, notice.awaited);
+  if (notice.attempt) folder_->show(*notice.attempt);
+}
+
+void JobHost::ask_place(const JobSpec& job, RunId run) {
+  constexpr std::size_t kMostAsked = 16;
+  const JobLayout layout(job);
+  std::vector<bootstrap::AdminQuestion> questions;
+  for (const NodeId node : job.map.live_nodes()) {
+    if (layout.machine_of_node[index(node)] == layout.self && questions.size() < kMostAsked)
+      questions.push_back({node});
+  }
+  host_.hear_of_place(std::ranges::any_of(
+      ask_nodes(layout.addresses, key_.value(), questions, std::chrono::seconds(1), {run}),
+      [](const bootstrap::AdminReply& it) { return it.status && it.status->member; }));
 }
 
 }  // namespace gridcast::launch

@@ -12,13 +12,12 @@
 
 namespace gridcast::launch {
 
-class PlaceKeeper;
+class JobHost;
 
-// In a job with standby machines: the place that this one has been given (standby.hpp).
+// In a job with standby machines: the place that this one has been given (host/places.hpp).
 struct GivenPlace {
   std::vector<std::string> hosts;  // By place.
   std::size_t place = 0;
-  PlaceKeeper* keeper = nullptr;
 };
 
 // How the command line names the machines. With none of it, and outside Slurm and mpirun, the whole
@@ -49,7 +48,8 @@ struct JobSpec {
   std::vector<std::string> own_command;
   Cluster cluster;
   std::shared_ptr<NamedRun> named;  // If the job is an attempt of one.
-  std::filesystem::path state;      // Holds the nodes' state folders. Empty: temporary.
+  JobHost* host = nullptr;      // That has given this place. With none, the launcher makes its own.
+  std::filesystem::path state;  // Holds the nodes' state folders. Empty: temporary.
   // Gives up address space randomization if the job stays on loopback. Processes that share a core
   // then share its branch predictions too, which saves a tenth of the CPU.
   // The main job took 64.7 CPU seconds a timestep against 71.0. Off because it weakens a user's

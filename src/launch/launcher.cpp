@@ -2,27 +2,28 @@
 
 #include <fmt/format.h>
 
+#include <asio/post.hpp>
 #include <csignal>
 
+#include "bootstrap/seats_note.hpp"
 #include "config/quantities.hpp"
-#include "launch/cluster/gathering.hpp"
 #include "launch/cluster/host_watch.hpp"
+#include "launch/cluster/hosts.hpp"
 #include "launch/cluster/lost_machines.hpp"
 #include "launch/cluster/rerun.hpp"
-#include "launch/cluster/standby.hpp"
 #include "launch/files/job_files.hpp"
 #include "launch/files/job_locator.hpp"
 #include "launch/files/launcher_process.hpp"
 #include "launch/files/spool.hpp"
-#include "launch/named/attempt.hpp"
+#include "launch/job_host.hpp"
 #include "launch/named/errand_runner.hpp"
-#include "launch/named/founders.hpp"
 #include "launch/named/noted_records.hpp"
 #include "launch/process/capacity.hpp"
+#include "launch/process/held_program.hpp"
 #include "launch/process/retired_nodes.hpp"
 #include "launch/process/signals.hpp"
-#include "launch/process/start_watch.hpp"
 #include "launch/process/stranded_watch.hpp"
+#include "os/machine.hpp"
 #include "os/unavailable.hpp"
 
 namespace gridcast::launch {
@@ -31,13 +32,10 @@ namespace {
 using bootstrap::Mailbox;
 using Clock = std::chrono::steady_clock;
 
-// For the others to hear how this machine's share ended. By then they would take it for lost.
-constexpr Duration kLongestFarewell = std::chrono::seconds(15);
-// For one that was interrupted, or started nothing.
-constexpr Duration kHurriedFarewell = std::chrono::seconds(2);
 constexpr std::size_t kTendTicks = 2;
 constexpr std::size_t kFinishTicks = 10;
-constexpr std::size_t kMostTicksForInput = std::chrono::seconds(30) / GossipLog::kTick;
+constexpr std::size_t kMostTicksForInput = ticks_in(std::chrono::seconds(30));
+constexpr std::size_t kBuildTicks = 20;
 
 // The first letter of each published line says whom it is for.
 constexpr char kForObserver = 'o';
@@ -50,14 +48,25 @@ std::shared_ptr<ScratchFolder> scratch_if_it_fits(const JobLayout& layout) {
 }
 
 // Made from the job's name too, so that a launcher of another job with the same key is not heard.
-config::Digest launchers_secret(const JobSpec& job, const config::SettingTexts& files) {
-  return config::Key::read(files.at("key-file"))
-      .derive(job.named ? "attempts" : "launchers", std::as_bytes(std::span(files.at("job-name"))));
+std::string launchers_secret(const JobSpec& job, const config::SettingTexts& files) {
+  const config::Digest secret = config::Key::read(files.at("key-file"))
+                                    .derive(job.named ? "attempts" : "launchers",
+                                            std::as_bytes(std::span(files.at("job-name"))));
+  return {secret.begin(), secret.end()};
 }
 
-config::Key launchers_key(const JobSpec& job, const config::SettingTexts& files) {
-  const config::Digest secret = launchers_secret(job, files);
-  return config::Key(std::as_bytes(std::span(secret)));
+std::uint64_t checksum_of_machines(const Cluster& cluster, const JobLayout& layout) {
+  if (layout.machines.size() == 1) return os::machine_identity();
+  const auto hosts =
+      cluster.hosts.empty() ? std::vector<std::string>() : expand_hosts(cluster.hosts);
+  return base::checksum(fmt::format("{} {}", fmt::join(hosts, ","), layout.schedulers_job));
+}
+
+NodeAnswer answer_in(const engine::Status& status) {
+  if (!status.member) return {status.node, Health::has_no_member};
+  const Health health = status.recovering ? Health::unknown : Health::well;
+  return {status.node, status.needs_majority ? Health::lacks_majority : health, status.epoch,
+          status.dead};
 }
 
 }  // namespace
@@ -77,31 +86,21 @@ std::string Exit::describe() const {
                      : "was ended by " + observe::signal_name(signal);
 }
 
-std::string Ending::trouble() const {
-  if (order) {
-    return "the job was ended, because " + order->why +
-           (lost.empty() ? "" : ". These machines were out of reach: " + first_few(lost));
-  }
-  if (!never_came.empty()) return "nothing was started, because " + never_came;
-  if (too_late) return "this machine came back to a run that ended before any of its ranks got in";
-  if (lost.empty()) return stranded;
-  return fmt::format("{}these machines were lost, and did not come back: {}",
-                     stranded.empty() ? "" : stranded + "; ", fmt::join(lost, ", "));
-}
-
-// Takes a launcher through its three phases, and leaves each further job to a part of its own.
-class Launcher::Parts {
+// Gives the host's state machine the facts of one place, and carries out its actions. Each further
+// job has a part of its own.
+class Launcher::Parts : private PlaceActions {
  public:
   Parts(JobSpec job, LauncherObserver& observer)
       : job_(std::move(job)),
         observer_(observer),
+        own_driver_(job_.host == nullptr ? std::make_unique<JobHost>(job_) : nullptr),
         layout_(job_),
         scratch_(scratch_if_it_fits(layout_)),
         files_(write_job_files(job_, layout_, scratch_->folder())),
-        share_(io_, job_, layout_, *scratch_, files_, observer),
-        gossip_log_(io_, layout_, launchers_key(job_, files_), std::bind_front(&Parts::hear, this),
-                    launchers_variables(layout_, launchers_key(job_, files_))),
-        own_(first_status(job_, layout_, gossip_log_)) {
+        share_(io_, job_, layout_, *scratch_, files_, observer) {
+    if (layout_.machines.size() > 1)
+      network_.listen(layout_.listening_address(),
+                      std::bind_front(&GossipLog::answer, &gossip_log_));
     note_run(layout_.rejoin);
     if (layout_.machines.size() > 1 || job_.named) accept_reruns(job_, mailbox_);
     if (job_.named || job_.cluster.seat) LauncherProcess::leave_note(mailbox_);
@@ -109,9 +108,14 @@ class Launcher::Parts {
       mailbox_.leave(Mailbox::kState, share_.state().string());
     mailbox_.leave(Mailbox::kGracePeriod, config::time_text(share_.grace_period()));
     mailbox_.open_stop_pipe();
-    note_absent({});
+    show_absent({});
     if (given_settings(job_).checkpoints_on_disk) mailbox_.leave(Mailbox::kSavesToDisk);
-    if (job_.named) attempt_.emplace(context_);
+    if (job_.named && !job_.named->verdicts.empty())
+      mailbox_.leave(Mailbox::kStopVerdict, absolute(job_.named->verdicts / "stop").string());
+    if (job_.named)
+      nodes_.emplace(io_, layout_.addresses, config::Key::read(files_.at("key-file")));
+    driver_.look(&mailbox_);
+    host_.take_place(context_, facts_, *this);
     // Last, since commands come by them. The share has made the state folder, and checked who
     // controls it.
     leave_all_directions();
@@ -121,84 +125,45 @@ class Launcher::Parts {
   LocalProcesses& share() { return share_; }
   FaultSchedule& faults() { return faults_; }
   void publish(std::string line) { gossip_log_.publish(kForObserver + std::move(line)); }
-  bool catching_up() const { return gossip_log_.came_back() && phase_ == Phase::gathering; }
-
-  bool reports() const {
-    // A signal to every task leaves the report with the first, and so does giving up.
-    const bool leaves_too = is_interrupted() || !ending_.never_came.empty();
-    const auto before = [&](const LauncherStatus& it, std::size_t machine) {
-      return machine < layout_.self && it.beat > 0 &&
-             (!gossip_log_.lost(machine) || (it.left && leaves_too));
-    };
-    return !layout_.tasks || context_.machines_that(before).empty();
-  }
+  bool catching_up() const { return gossip_log_.came_back() && !has_started_; }
+  HostMachine& host() const { return host_; }
 
   Ending run() {
     if (job_.spools_output) spool_standard_streams();
     signals_.listen();
-    gathering_.begin();
     tick();
     io_.run();
     signals_.stop_listening();
-    ending_.signal = signals_.interruption();
-    if (attempt_) attempt_->pass_on_requests(has_only_heard_of_stop_);
-    if (attempt_ && (own_.began || job_.named->records_the_end) && !job_.cluster.seat &&
-        !layout_.tasks)
-      write_end_letter();
-    if (attempt_) ending_.gave_up = attempt_->why_given_up();
+    Ending ending = host_.ending();
+    ending.signal = signals_.interruption();
+    if (stranded_)
+      std::tie(ending.stranded, ending.had_finished) =
+          std::tie(stranded_->why, stranded_->had_finished);
+    ending.too_late = own_.saw_the_end && rejoins_ && !layout_.ranks.empty() && !ending.order &&
+                      (!stranded_ || share_.finishing()) && !mailbox_.any_joined();
     if (is_stop(own_.order) || is_stop(mailbox_.stop_order()) || is_interrupted()) {
       give_up_on_stalled_readers();
     } else if (job_.spools_output) {
       stay_within_reach_of_stop();
     }
-    if (!refusal_.empty()) throw std::invalid_argument(refusal_);
-    return ending_;
-  }
-
-  void stop() {
-    if (std::exchange(own_.stopped, true)) return;
-    signals_.end_processes(own_.order == bootstrap::StopOrder::at_checkpoint() ? SIGCONT : SIGTERM);
+    if (!host_.refusal().empty()) throw std::invalid_argument(host_.refusal());
+    return ending;
   }
 
  private:
-  enum class Phase : std::uint8_t { gathering, running, closing };
-
   bool is_interrupted() const { return signals_.interruption() != 0; }
-  // The next is then not held up for a silent machine, whose results nobody needs.
-  bool has_failed_attempt() const {
-    return attempt_ && own_.order && own_.order->ends_only_an_attempt();
-  }
-  bool has_given_up() const { return attempt_ && !attempt_->why_given_up().empty(); }
+  bool is_closing() const { return host_.state() >= HostState::closing; }
 
   void tell(const std::string& news) const {
-    if (reports()) fmt::print(stderr, "gridcast: {}\n", news);
+    if (host_.reports()) fmt::print(stderr, "gridcast: {}\n", news);
   }
+
+  void deliver() { gossip_log_.deliver(std::bind_front(&Parts::hear, this)); }
 
   void hear(std::size_t machine, std::string_view line) {
     if (line.starts_with(kWayBack)) lost_machines_.note_way_back(machine, line.substr(1));
     if (line.starts_with(kRetired)) retired_nodes_.hear(machine, line.substr(1));
     if (line.starts_with(kForObserver)) observer_.heard(machine, line.substr(1));
-  }
-
-  // A machine that shares this one's folder reads the end there.
-  void write_end_letter() const {
-    const DiskReport& disk = own_.named.disk;
-    const bool is_pause = job_.named->state == storage::RunState::open;
-    if ((is_pause && !job_.named->is_paused) || disk.state() != job_.named->state) return;
-    const config::Digest secret = launchers_secret(job_, files_);
-    EndLetter letter{job_.named->folder,
-                     disk.listing.newest_run_record,
-                     {},
-                     {secret.begin(), secret.end()},
-                     GossipLog::news_of_end(disk)};
-    for (std::size_t at = 0; at < layout_.machines.size(); ++at) {
-      const AttemptStatus& other = context_.statuses()[at].named;
-      if (at == layout_.self) continue;
-      if (other.disk.listing.disk == disk.listing.disk) return;
-      if (is_pause ? disk.paused.contains(job_.named->lives_heard[at]) : !other.has_ended)
-        letter.ports[layout_.machines[at].host] = layout_.machines[at].address.port;
-    }
-    if (!letter.ports.empty()) job_.named->letter = std::move(letter);
   }
 
   // The command may yet wait for its reader for ever, and `gridcast stop` finds it by this folder.
@@ -238,49 +203,33 @@ class Launcher::Parts {
                         : fmt::format("{} takes the place of {}", host, before));
   }
 
-  // For `gridcast status` and `stop`.
-  void note_absent(const std::vector<std::string>& machines) {
-    const std::string names = first_few(machines);
-    if (std::exchange(absent_, names) != names) mailbox_.rewrite(Mailbox::kAbsent, names);
-  }
-
   void tick() {
     ++ticks_;
-    signals_.tick();
-    // First, so that the ends that follow an abort are known to be no failures of their own.
-    if (phase_ != Phase::closing) take_orders();
+    if (signals_.tick()) host_.hear_stop_signal();
+    facts_.is_interrupted = is_interrupted();
+    take_orders();
+    if (!is_closing() && !is_interrupted()) answer_reruns();
     // Once a tick at most: thousands of processes may end at once, and each time all are looked at.
     if (signals_.take_news_of_children() || share_.holds_an_end()) share_.collect();
-    if (phase_ != Phase::closing && !is_interrupted()) host_watch_.tick();
-    if (phase_ != Phase::closing) tend_input();
-    if (attempt_ && own_.began) note_lack_of_input();
-    if (phase_ == Phase::gathering) gather();
-    if (phase_ == Phase::running) supervise();
-    // Should this launcher be ended now, only those that have answered are known to have its order.
-    const bool may_end_early = ending_.order && (phase_ == Phase::running || is_interrupted() ||
-                                                 (attempt_ && !own_.began));
-    std::vector<std::string> absent =
-        context_.machines_that([&](const LauncherStatus& it, auto at) {
-          const bool is_untold =
-              left_untold_ || (may_end_early && !it.stopped && at != layout_.self);
-          return !it.idle && !it.left && (it.beat == 0 || gossip_log_.lost(at) || is_untold);
-        });
-    if (job_.cluster.seat && ending_.order) {
-      const PlaceKeeper& keeper = *job_.cluster.seat->keeper;
-      std::erase_if(absent, [&](const std::string& host) { return keeper.knows_the_end(host); });
-      std::ranges::copy(keeper.silent_with_ranks(true), std::back_inserter(absent));
+    if (!is_closing()) {
+      if (!is_interrupted()) host_watch_.tick(host_.standby());
+      tend_input();
+      has_started_ ? tend_ranks() : prepare();
     }
-    note_absent(absent);
-    gossip_log_.tick();
-    if (phase_ != Phase::closing || !(gossip_log_.finished() || farewell_is_over())) {
-      return context_.at(Clock::now() + GossipLog::kTick, [this] { tick(); });
-    }
-    gossip_log_.deliver();
-    // Then the others have ended with 1, or will.
-    if (own_.saw_the_end && ending_.lost.empty() && gossip_log_.was_given_up()) {
-      ending_.lost = {layout_.machines[layout_.self].name + " (this one, which was frozen)"};
-    }
+    facts_.is_interrupted = is_interrupted();
+    driver_.look(&mailbox_);
+    host_.tick();
+    if (host_.state() == HostState::displaced) throw PlaceLost();
+    if (is_closing()) faults_.close();
+    if (host_.state() != HostState::closed)
+      return context_.at(Clock::now() + kTick, [this] { tick(); });
+    deliver();
     io_.stop();
+  }
+
+  void take_orders() {
+    driver_.look(&mailbox_);
+    host_.take_orders();
   }
 
   void tend_input() {
@@ -294,14 +243,15 @@ class Launcher::Parts {
       if (status.named.disk.listing.run == run) stored.add(status.named.disk.input);
     }
     if (offer) heard.add(stored);
-    if (job_.cluster.seat && heard.state < InputFacts::State::empty) {
-      InputFacts offered = job_.cluster.seat->keeper->input_of_a_standby();
+    if (host_.standby() != nullptr && heard.state < InputFacts::State::empty) {
+      InputFacts offered = host_.standby()->input_of_a_standby();
       offered.since = heard.since;
       if (offered.state >= InputFacts::State::empty) heard.add(offered);
     }
     own_.input = share_.input().tick(heard);
     stored.add(own_.input);
-    if (attempt_) own_.named.input = share_.input().supply(stored);
+    if (job_.named) own_.named.input = share_.input().supply(stored);
+    if (job_.named && own_.began) note_lack_of_input();
   }
 
   void note_lack_of_input() {
@@ -311,25 +261,10 @@ class Launcher::Parts {
     job_.named->has_lacked_input = !context_.machines_that(has_refused).empty();
   }
 
-  bool farewell_is_over() const {
-    const bool hurried = is_interrupted() || has_given_up() || has_failed_attempt() ||
-                         gossip_log_.run() == RunId::none;
-    return Clock::now() > closed_at_ + (hurried ? kHurriedFarewell : kLongestFarewell);
-  }
-
-  void take_orders() {
-    if (!own_.stopped) own_.order = mailbox_.stop_order();
-    for (const LauncherStatus& other : context_.statuses()) {
-      const std::optional<bootstrap::StopOrder>& order = other.order;
-      if (order && (!own_.order || order->precedes(*own_.order))) own_.order = order;
-    }
-    ending_.order = own_.order;
-    own_.cut_short = own_.cut_short || (own_.order && !own_.idle);
-    if (own_.order) stop();
-    if (is_interrupted()) return;
+  void answer_reruns() {
     if (!came_back_in_vain()) {
-      answer_reruns(mailbox_, [this] {
-        return phase_ == Phase::running ? share_.restart_the_ended() : std::vector<NodeId>();
+      launch::answer_reruns(mailbox_, [this] {
+        return has_started_ ? share_.restart_the_ended() : std::vector<NodeId>();
       });
     } else if (take_rerun(mailbox_)) {
       tell(
@@ -341,58 +276,80 @@ class Launcher::Parts {
 
   // Its settings or its environment may be what keeps them out, and a restart would have the same.
   bool came_back_in_vain() const {
-    return phase_ == Phase::running && rejoins_ && share_.any_ended() && !share_.finishing() &&
-           !own_.stopped && !mailbox_.any_joined();
+    return rejoins_ && share_.any_ended() && !share_.finishing() && !own_.stopped &&
+           !mailbox_.any_joined();
   }
 
-  void gather() {
-    if (is_interrupted()) return leave();
-    if (!own_.stopped && ticks_for_input_ < kMostTicksForInput && share_.input().is_late()) {
-      if (++ticks_for_input_ == kMostTicksForInput / 30)
-        tell("waiting for rank 0's standard input");
-      return;
+  // Before its ranks start.
+  void prepare() {
+    facts_.awaits_input = !own_.stopped && !is_interrupted() &&
+                          ticks_for_input_ < kMostTicksForInput && share_.input().is_late();
+    if (facts_.awaits_input && ++ticks_for_input_ == kMostTicksForInput / 30)
+      tell("waiting for rank 0's standard input");
+    if (facts_.awaits_input) return;
+    facts_.has_no_input = share_.input().has_none_to_give();
+    facts_.own_input = share_.input().checksum();
+    if (host_.state() == HostState::seeking && seeking_ticks_++ % kBuildTicks == 0) {
+      HeldProgram::named(job_.program.at(0)).look_again();
+      own_.identity = identity_of(job_, layout_, gossip_log_.variables().own());
     }
-    const auto [outcome, why] = attempt_ ? attempt_->gather() : gathering_.tick();
-    if (outcome == Gathering::Outcome::waiting) return;
-    if (outcome == Gathering::Outcome::begun) return start();
-    (outcome == Gathering::Outcome::refused ? refusal_ : ending_.never_came) = why;
-    leave();
   }
 
-  void start() {
-    tend_input();  // The attempt may have been offered in this very tick.
-    const RunId run = gossip_log_.run();
-    rejoins_ = gossip_log_.came_back() && context_.any(&LauncherStatus::joined);
-    if (rejoins_ && !attempt_) tell("this machine rejoins the running job");
-    if (rejoins_) share_.note_first_map();
-    faults_.note_start();
-    gossip_log_.deliver();  // What is heard before the start is old, and the rest is news.
-    observer_.beginning(!gossip_log_.came_back());
-    phase_ = Phase::running;
-    own_.began = true;
-    note_run(run);
-    errands_.begin();
-    leave_all_directions();
-    if (!gossip_log_.came_back() && !layout_.tasks && !job_.own_command.empty()) {
-      gossip_log_.publish(kWayBack + way_back(job_.own_command, attempt_ ? RunId::none : run));
+  void tend_ranks() {
+    errands_.tick();
+    if (own_.joined) share_.note_first_map();
+    if (ticks_ % kTendTicks == 0)
+      share_.tend(context_.any(&LauncherStatus::finishing),
+                  context_.any(&LauncherStatus::any_ended));
+    if (const auto verdict = job_.named ? std::nullopt : stranded_watch_.tick();
+        verdict && !stranded_) {
+      stranded_ = verdict;
+      host_.stop();
     }
-    stranded_watch_.name_run(run);
-    if (job_.cluster.seat) job_.cluster.seat->keeper->note_begun(run);
-    share_.start(run, retired_nodes_.of_this_host());
-    // srun sends the input to every task, and stops for all if one does not read it.
-    if (!layout_.schedulers_job.empty()) StandardInput::of_this_process().drain();
-    faults_.open();
+    watch_version();
+    if (!own_.stopped && !is_interrupted()) lost_machines_.tick();
+    if (const auto line = retired_nodes_.take_news()) gossip_log_.publish(kRetired + *line);
+    if (share_.idle() && !own_.idle) observer_.idle();
+    deliver();
+    if (share_.finishing() && !share_.idle() && ticks_ % kFinishTicks == 0) tend_finish();
+    look_at_ranks();
   }
 
-  void pass_on_stop_at_checkpoint() {
-    if (own_.stops_at_checkpoint) return;
-    const std::optional<GivenPlace>& seat = job_.cluster.seat;
-    const bool is_asked_elsewhere = context_.any(&LauncherStatus::stops_at_checkpoint) ||
-                                    (job_.named && job_.named->record_at_request) ||
-                                    (seat && seat->keeper->a_standby_stops_at_checkpoint());
-    if (is_asked_elsewhere && !mailbox_.read(Mailbox::kStopAtCheckpoint))
-      has_only_heard_of_stop_ = mailbox_.leave(Mailbox::kStopAtCheckpoint);
-    own_.stops_at_checkpoint = mailbox_.read(Mailbox::kStopAtCheckpoint).has_value();
+  void look_at_ranks() {
+    facts_.is_idle = share_.idle();
+    facts_.is_finishing = share_.finishing();
+    facts_.has_joined = own_.joined || mailbox_.any_joined();
+    facts_.is_joining = !own_.joined && mailbox_.any_joining();
+    if (const auto& first = share_.deserter(); first && !facts_.deserter) {
+      facts_.deserter = {first->process.name() + " " + first->exit.describe(), first->exit.status(),
+                         first->exit.signal == SIGKILL, first->was_joining};
+    }
+    if (!job_.named) return;
+    facts_.running = share_.running();
+    facts_.may_restart = share_.may_yet_restart() || share_.has_postponed_restart();
+    facts_.start_timeout = share_.start_timeout();
+    facts_.has_finished = observer_.has_finished();
+    if (const auto note = mailbox_.read(Mailbox::kDiskProgress);
+        std::exchange(disk_progress_, note) != note)
+      driver_.note_disk_progress();
+    const auto has_left = [this](Rank process) {
+      return mailbox_.read(Mailbox::left(process)).has_value();
+    };
+    if (ticks_ % kFinishTicks == 0) facts_.has_left = std::ranges::any_of(layout_.ranks, has_left);
+  }
+
+  // A job that this machine rejoins has the other launchers, and may have run for days. It gets
+  // only a warning.
+  void watch_version() {
+    if (has_told_of_version_ || !mailbox_.read(Mailbox::kEarlierLibraryJoined)) return;
+    has_told_of_version_ = true;
+    const std::string why = fmt::format(
+        "the program's library on {} is of another version than the gridcast command, which "
+        "cannot watch over it. Use the two from one installation",
+        layout_.machines[layout_.self].name);
+    if (rejoins_) return tell("warning: " + why);
+    order_stop({2, why});
+    take_orders();  // At once, since no later tick would if all ranks have ended.
   }
 
   // A process that is stopped cannot find out that the job has gone on without it.
@@ -406,81 +363,74 @@ class Launcher::Parts {
       mailbox_.leave(Mailbox::kFinishesLast);
   }
 
-  void supervise() {
-    errands_.tick();
-    if (context_.any(&LauncherStatus::stopped)) stop();
-    if (ticks_ % kTendTicks == 0)
-      share_.tend(context_.any(&LauncherStatus::finishing),
-                  context_.any(&LauncherStatus::any_ended));
-    if (ticks_ % kTendTicks == 0) pass_on_stop_at_checkpoint();
-    if (attempt_) {
-      if (!is_interrupted()) attempt_->supervise(observer_.has_finished());
-      if (has_given_up()) share_.end(SIGKILL);
-    } else if (const auto verdict = stranded_watch_.tick(); verdict && ending_.stranded.empty()) {
-      ending_.stranded = verdict->why;
-      ending_.had_finished = verdict->had_finished;
-      stop();
-    }
-    for (const auto& order : {start_watch_.watch_joining(), start_watch_.watch_version(rejoins_)}) {
-      // At once, since no later tick would if all ranks have ended.
-      if (order && mailbox_.order_stop(*order)) take_orders();
-    }
-    if (!own_.stopped && !is_interrupted()) lost_machines_.tick();
-    if (const auto line = retired_nodes_.take_news()) gossip_log_.publish(kRetired + *line);
-    if (share_.idle() && !own_.idle) observer_.idle();
-    gossip_log_.deliver();
-    own_.idle = share_.idle();
-    own_.finishing = share_.finishing();
-    if (own_.finishing && !own_.idle && ticks_ % kFinishTicks == 0) tend_finish();
-    if (is_interrupted()) return own_.idle ? leave() : void();
-    const bool is_recording_end = attempt_ && attempt_->is_recording_end(observer_.has_finished());
-    if (has_given_up() && !is_recording_end) return own_.idle ? leave() : void();
-    gossip_log_.stand(own_);
-    if (is_recording_end) return;
+  void order_stop(const bootstrap::StopOrder& order) override { mailbox_.order_stop(order); }
+  void ask_to_stop_at_checkpoint() override { mailbox_.leave(Mailbox::kStopAtCheckpoint); }
+  void show(const bootstrap::AttemptNote& note) override { note.leave(mailbox_); }
+  void use_newest_build() override { HeldProgram::named(job_.program.at(0)).use_newest(); }
+  void kill_ranks() override { share_.end(SIGKILL); }
 
-    const auto busy = [&](const LauncherStatus& it, auto at) {
-      return !it.idle &&
-             (has_failed_attempt() ? is_in_reach(gossip_log_, at) : !gossip_log_.lost(at));
+  void show_absent(const std::vector<std::string>& machines) override {
+    const std::string names = first_few(machines);
+    if (std::exchange(absent_, names) != names) mailbox_.rewrite(Mailbox::kAbsent, names);
+  }
+
+  void note_start(const std::optional<bootstrap::AttemptNote>& attempt,
+                  const Holders::Moves& seats) override {
+    const std::string trouble = "cannot write in " + mailbox_.place_of("").string();
+    const auto leave_place = [this](Rank process) {
+      return gossip_log_.came_back() ||
+             bootstrap::AttemptNote::leave_founders_place(mailbox_, process);
     };
-    if (context_.machines_that(busy).empty() && !gossip_log_.is_thawing()) end_run();
+    if (attempt && !(attempt->leave(mailbox_) && std::ranges::all_of(layout_.ranks, leave_place)))
+      throw os::Unavailable(trouble);
+    if (!bootstrap::SeatsNote{seats}.leave(mailbox_)) throw std::runtime_error(trouble);
   }
 
-  void end_run() {
-    ending_.lost = context_.machines_that([](const LauncherStatus& it, auto) { return !it.idle; });
-    // An order that found every machine idle ended nothing, and some may never hear of it.
-    const bool is_over = ending_.lost.empty() && !(job_.named && job_.named->unrecorded_finish);
-    if (is_stop(ending_.order) && is_over && !context_.any(&LauncherStatus::cut_short))
-      ending_.order.reset();
-    ending_.too_late = rejoins_ && !layout_.ranks.empty() && !ending_.order &&
-                       (ending_.stranded.empty() || share_.finishing()) && !mailbox_.any_joined();
-    for (std::uint32_t machine = 0; machine < layout_.machines.size(); ++machine) {
-      if (!context_.statuses()[machine].idle) own_.ended_without.push_back(machine);
-    }
-    own_.saw_the_end = true;
-    if (job_.cluster.seat) job_.cluster.seat->keeper->note_end();
-    gossip_log_.stand(own_);
-    close();
+  void start_ranks() override {
+    tend_input();  // The attempt may have been offered in this very tick.
+    const RunId run = gossip_log_.run();
+    rejoins_ = gossip_log_.came_back() && context_.any(&LauncherStatus::joined);
+    if (rejoins_ && !job_.named) tell("this machine rejoins the running job");
+    if (rejoins_) share_.note_first_map();
+    faults_.note_start();
+    deliver();  // What is heard before the start is old, and the rest is news.
+    observer_.beginning(!gossip_log_.came_back());
+    has_started_ = true;
+    note_run(run);
+    errands_.begin();
+    leave_all_directions();
+    if (!gossip_log_.came_back() && !layout_.tasks && !job_.own_command.empty())
+      gossip_log_.publish(kWayBack + way_back(job_.own_command, job_.named ? RunId::none : run));
+    stranded_watch_.name_run(run);
+    share_.start(run, retired_nodes_.of_this_host());
+    // srun sends the input to every task, and stops for all if one does not read it.
+    if (!layout_.schedulers_job.empty()) StandardInput::of_this_process().drain();
+    faults_.open();
   }
 
-  // A run goes on without this machine. Founders that have met it give up.
-  void leave() {
-    LauncherStatus last = context_.statuses()[layout_.self];
-    last.left = true;
-    last.order = own_.order;
-    left_untold_ = !last.order;
-    gossip_log_.stand(last);
-    close();
+  void stop_ranks() override {
+    signals_.end_processes(own_.order == bootstrap::StopOrder::at_checkpoint() ? SIGCONT : SIGTERM);
   }
 
-  void close() {
-    phase_ = Phase::closing;
-    closed_at_ = Clock::now();
-    faults_.close();
-    gossip_log_.finish();
+  void ask_nodes(const std::vector<NodeId>& nodes) override {
+    nodes_->name_run(gossip_log_.run());
+    std::vector<bootstrap::AdminQuestion> questions;
+    questions.reserve(nodes.size());
+    for (const NodeId node : nodes) questions.push_back({node});
+    nodes_->ask(std::move(questions), [this](const auto& replies) {
+      std::vector<NodeAnswer> answers;
+      for (const bootstrap::AdminReply& reply : replies) {
+        if (reply.status) answers.push_back(answer_in(*reply.status));
+      }
+      host_.hear_nodes(answers);
+    });
   }
 
   JobSpec job_;
   LauncherObserver& observer_;
+  const std::unique_ptr<JobHost> own_driver_;
+  JobHost& driver_ = own_driver_ ? *own_driver_ : *job_.host;
+  HostMachine& host_ = driver_.machine();
   JobLayout layout_;
   std::shared_ptr<ScratchFolder> scratch_;
   Mailbox mailbox_{scratch_->folder()};
@@ -488,30 +438,40 @@ class Launcher::Parts {
   asio::io_context io_;
   NotedRecords noted_records_{job_, layout_, scratch_->folder()};  // It outlasts the ranks.
   LocalProcesses share_;
-  GossipLog gossip_log_;
-  LauncherStatus own_;
-  LauncherContext context_{io_,    job_,        layout_, mailbox_,
-                           share_, gossip_log_, own_,    std::bind_front(&Parts::tell, this)};
+  PlaceFacts facts_{job_.named ? checksum_of_machines(job_.cluster, layout_) : 0,
+                    storage::random_name(), launchers_secret(job_, files_),
+                    ScratchFolder::parent()};
+  const config::Key key_{std::as_bytes(std::span(facts_.secret))};
+  Switchboard network_{io_, key_, [this](std::size_t at) { return layout_.machines[at].address; },
+                       /*looks_up=*/false};
+  GossipLog gossip_log_{network_, layout_, storage::random_name(),
+                        launchers_variables(layout_, key_),
+                        [this] { asio::post(io_, [this] { deliver(); }); }};
+  LauncherStatus own_{
+      .identity = identity_of(job_, layout_, gossip_log_.variables().own()),
+      .port = base::checksum(fmt::format("{} {}", os::machine_identity(),
+                                         layout_.machines[layout_.self].address.text()))};
+  LauncherContext context_{{job_, layout_, gossip_log_, own_, std::bind_front(&Parts::tell, this)},
+                           io_,
+                           mailbox_,
+                           share_};
   Signals signals_{context_};
-  Gathering gathering_{context_};
   FaultSchedule faults_{context_, observer_};
-  StartWatch start_watch_{context_};
   StrandedWatch stranded_watch_{context_, faults_, config::Key::read(files_.at("key-file"))};
   LostMachines lost_machines_{context_};
   ErrandRunner errands_{context_};
   RetiredNodes retired_nodes_{context_};
   HostWatch host_watch_{context_, std::bind_front(&Parts::move_machine, this)};
-  std::optional<NamedAttempt> attempt_;
-  Phase phase_ = Phase::gathering;
-  Time closed_at_;
-  Ending ending_;
-  std::string refusal_;
+  std::optional<AdminClient> nodes_;  // In a named run.
+  std::optional<StrandedWatch::Verdict> stranded_;
   std::optional<std::string> absent_;
+  std::optional<std::string> disk_progress_;
   std::size_t ticks_ = 0;
   std::size_t ticks_for_input_ = 0;
-  bool has_only_heard_of_stop_ = false;  // At a checkpoint, from another machine.
-  bool rejoins_ = false;                 // It came back to a run that has had its first map.
-  bool left_untold_ = false;  // It has left, so a stop order would no longer reach the others.
+  std::size_t seeking_ticks_ = 0;
+  bool has_started_ = false;
+  bool has_told_of_version_ = false;
+  bool rejoins_ = false;  // It came back to a run that has had its first map.
 };
 
 Launcher::Launcher(const JobSpec& given, LauncherObserver& observer) {
@@ -551,13 +511,13 @@ std::size_t Launcher::machines() const { return parts_->layout().machines.size()
 std::size_t Launcher::machine() const { return parts_->layout().self; }
 const std::vector<NodeId>& Launcher::nodes() const { return parts_->share().nodes(); }
 const std::filesystem::path& Launcher::state() const { return parts_->share().state(); }
-bool Launcher::reports() const { return parts_->reports(); }
+bool Launcher::reports() const { return parts_->host().reports(); }
 bool Launcher::output_is_joined() const { return parts_->layout().tasks; }
 observe::Hosts Launcher::hosts() const { return config::host_names(parts_->layout().addresses); }
 Ending Launcher::run() { return parts_->run(); }
 void Launcher::strike(const Fault& fault) { parts_->faults().strike(fault); }
 void Launcher::publish(std::string line) { parts_->publish(std::move(line)); }
-void Launcher::stop() { parts_->stop(); }
+void Launcher::stop() { parts_->host().stop(); }
 
 const std::string& Launcher::machine_name(std::size_t machine) const {
   return parts_->layout().machines.at(machine).name;

@@ -10,6 +10,7 @@
 #include "grid/movers.hpp"
 #include "grid/placement.hpp"
 #include "launch/faults/random_faults.hpp"
+#include "launch/host/conclusion.hpp"
 #include "launch/job_spec.hpp"
 #include "observe/wording.hpp"
 
@@ -95,20 +96,6 @@ class LauncherObserver {
   virtual bool awaits_no_rank() const { return false; }
   // What a machine published, this one included: once, and in that machine's order.
   virtual void heard(std::size_t /*machine*/, std::string_view /*line*/) {}
-};
-
-struct Ending {
-  int signal = 0;                             // That interrupted the launcher.
-  std::string never_came;                     // Why nothing was started, if so.
-  std::optional<bootstrap::StopOrder> order;  // That ended the job.
-  std::vector<std::string> lost;  // Silent at the end. What they published before was heard.
-  bool too_late = false;  // It came back to a run that ended without admitting any of its ranks.
-  std::string stranded;   // Why the job was ended, if it could never have gone on.
-  bool had_finished = false;  // It was stranded by ranks that had finished, and not by deaths.
-  std::string gave_up;        // Why this machine has left an attempt of a named run, if it has.
-
-  // All but the signal, for the user. Empty if there is nothing to tell.
-  std::string trouble() const;
 };
 
 class Launcher {

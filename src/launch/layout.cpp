@@ -9,10 +9,14 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "base/codec.hpp"
+#include "bootstrap/scripts.hpp"
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
 #include "config/starters.hpp"
+#include "config/variables.hpp"
 #include "launch/cluster/hosts.hpp"
+#include "launch/process/held_program.hpp"
 #include "os/first_readings.hpp"
 #include "os/unavailable.hpp"
 
@@ -370,6 +374,32 @@ void JobLayout::move(std::size_t machine, const std::string& host, const std::st
     if (addresses[node].main.host == before) addresses[node].main.host = address;
     if (is_another) addresses[node].host_name = host;
   }
+}
+
+std::string launchers_variables(const JobLayout& layout, const config::Key& key) {
+  os::Environment own = os::first_environment();
+  const os::Environment inherited = config::environment_of_task();
+  if (inherited.empty()) own["PWD"] = os::current_folder();
+  return config::variables_digest(own, inherited, layout.may_differ, key);
+}
+
+// Paths and addresses may differ from machine to machine, so they are left out of the job.
+Identity identity_of(const JobSpec& job, const JobLayout& layout, const std::string& variables) {
+  Identity identity{
+      .job = base::checksum(fmt::format(
+          "{} {} {} {} {}", job.map.shape().describe(), config::nodes_text(job.map.live_nodes()),
+          config::links_text(job.map.cuts()), job.ranks_per_node, job.terms)),
+      .variables = base::checksum(variables),
+      .programs_differ = layout.programs_differ};
+  if (!job.terms.empty() || layout.machines.size() == 1) return identity;
+  std::vector<std::string> command = job.program;
+  const HeldProgram& program = HeldProgram::named(command.front());
+  identity.build = program.digest();
+  if (job.named) identity.scripts = bootstrap::digest_of_scripts(program.path(), command);
+  identity.command_here = base::checksum(base::encode(command));
+  command.front() = std::filesystem::path(command.front()).filename();
+  identity.command = base::checksum(base::encode(command));
+  return identity;
 }
 
 }  // namespace gridcast::launch

@@ -2,9 +2,11 @@
 #pragma once
 
 #include "config/addresses.hpp"
+#include "config/key.hpp"
 #include "config/run_id.hpp"
 #include "config/settings.hpp"
 #include "grid/placement.hpp"
+#include "launch/host/identity.hpp"
 #include "launch/job_spec.hpp"
 
 namespace gridcast::launch {
@@ -22,6 +24,7 @@ struct Machine {
 config::Settings given_settings(const JobSpec& job);
 
 struct JobLayout {
+  JobLayout() = default;
   // Throws std::invalid_argument.
   explicit JobLayout(const JobSpec& job);
 
@@ -57,5 +60,9 @@ struct JobLayout {
   void give_nodes_addresses(const std::vector<std::string>& hosts, std::size_t first_port,
                             const std::string& listen);
 };
+
+// The digest of its variables (config/variables.hpp), with the working folder.
+std::string launchers_variables(const JobLayout& layout, const config::Key& key);
+Identity identity_of(const JobSpec& job, const JobLayout& layout, const std::string& variables);
 
 }  // namespace gridcast::launch

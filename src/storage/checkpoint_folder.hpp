@@ -50,7 +50,7 @@ struct PartId {
 };
 
 // The lives that a stop at a checkpoint has ended, each with the number of the attempt that
-// stopped. See launch/named/run_pause.hpp.
+// stopped. See launch/host/run_pause.hpp.
 using PausedLives = std::map<std::uint64_t, std::uint64_t>;
 
 class CheckpointFolder {

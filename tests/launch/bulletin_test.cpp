@@ -1,9 +1,12 @@
-#include "launch/cluster/gossip_log.hpp"
+#include "launch/host/gossip_log.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <asio/post.hpp>
 #include <random>
+
+#include "launch/cluster/switchboard.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -17,6 +20,7 @@ class Bulletins : public testing::Test {
     JobLayout layout;
     asio::io_context io;
     std::vector<std::string> lines;
+    std::optional<Switchboard> network;
     std::optional<GossipLog> gossip_log;
     bool frozen = false;
   };
@@ -29,9 +33,15 @@ class Bulletins : public testing::Test {
     for (std::size_t machine = 0; machine < kMachines; ++machine) {
       job.cluster.machine = std::to_string(machine);
       Launcher& launcher = *launchers_.emplace_back(new Launcher{JobLayout(job)});
-      launcher.gossip_log.emplace(launcher.io, launcher.layout, key_, [&launcher](auto, auto line) {
-        launcher.lines.emplace_back(line);
-      });
+      const auto address_of = [&launcher](auto at) { return launcher.layout.machines[at].address; };
+      const auto deliver = [&launcher] {
+        launcher.gossip_log->deliver([&](auto, auto line) { launcher.lines.emplace_back(line); });
+      };
+      launcher.network.emplace(launcher.io, key_, address_of, false);
+      launcher.gossip_log.emplace(*launcher.network, launcher.layout, machine + 1, "",
+                                  [&launcher, deliver] { asio::post(launcher.io, deliver); });
+      launcher.network->listen(launcher.layout.listening_address(),
+                               std::bind_front(&GossipLog::answer, &*launcher.gossip_log));
       launcher.gossip_log->stand({.identity = {.job = 1}});
     }
     tick(8);
@@ -53,7 +63,7 @@ class Bulletins : public testing::Test {
   void tick(int times) {
     for (; times > 0; --times) {
       for (const auto& launcher : launchers_) {
-        if (!launcher->frozen) launcher->gossip_log->tick();
+        if (!launcher->frozen) launcher->gossip_log->tick(Time::clock::now());
       }
       settle();
     }
@@ -95,11 +105,10 @@ TEST_F(Bulletins, ShowNoStandingBeforeTheLinesThatCameFirst) {
   for (int ticks = 0; ticks < 20; ++ticks) {
     tick(1);
     for (const auto& launcher : launchers_) {
-      EXPECT_TRUE(!launcher->gossip_log->launcher_statuses()[0].idle ||
-                  launcher->lines.size() == 1);
+      EXPECT_TRUE(!launcher->gossip_log->statuses()[0].idle || launcher->lines.size() == 1);
     }
   }
-  EXPECT_TRUE(gossip_log(3).launcher_statuses()[0].idle);
+  EXPECT_TRUE(gossip_log(3).statuses()[0].idle);
 }
 
 }  // namespace

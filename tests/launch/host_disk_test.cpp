@@ -1,4 +1,4 @@
-#include "launch/named/host_disk.hpp"
+#include "launch/named/disk_worker.hpp"
 
 #include <gtest/gtest.h>
 
@@ -13,20 +13,19 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-bool becomes(HostDisk& disk, Fitness fitness) {
+bool becomes(DiskWorker& worker, DiskWatch& disk, Fitness fitness) {
   const Time latest = Time::clock::now() + 120s;
-  while (disk.look(true).fitness != fitness || !disk.look(true).report.is_read) {
+  while (disk.probe(true).fitness != fitness || !disk.probe(true).report.is_read) {
     if (Time::clock::now() > latest) return false;
     std::this_thread::sleep_for(20ms);
+    worker.report_to(disk, Time::clock::now());
   }
   return true;
 }
 
 TEST(HostDisk, NeedsNoMoreRoomOnceItsFolderHoldsTwoCheckpoints) {
   const ScratchFolder scratch;
-  JobSpec job;
-  job.named = std::make_shared<NamedRun>();
-  job.settings = {{"checkpoints", "disk"}, {"checkpoint-folder", scratch.folder()}};
+  const auto named = std::make_shared<NamedRun>();
   // By its links, this one seems to fill twice the room that is left.
   const fs::path first = scratch.folder() / "checkpoint-1-0000000000000001-1";
   fs::create_directory(first);
@@ -36,10 +35,12 @@ TEST(HostDisk, NeedsNoMoreRoomOnceItsFolderHoldsTwoCheckpoints) {
   for (auto links = 2 * fs::space(first).available / part.size(); links > 0; --links)
     fs::create_symlink("part", first / std::to_string(links));
 
-  HostDisk disk(job);
-  ASSERT_TRUE(becomes(disk, Fitness::unfit));
+  DiskWorker worker(scratch.folder(), named);
+  DiskWatch disk(named, 10min, std::bind_front(&DiskWorker::start, &worker));
+  disk.tick(Time::clock::now(), 0);
+  ASSERT_TRUE(becomes(worker, disk, Fitness::unfit));
   fs::create_symlink(first, scratch.folder() / "checkpoint-1-0000000000000001-2");
-  EXPECT_TRUE(becomes(disk, Fitness::fit));
+  EXPECT_TRUE(becomes(worker, disk, Fitness::fit));
 }
 
 }  // namespace

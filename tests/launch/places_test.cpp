@@ -1,4 +1,4 @@
-#include "launch/cluster/places.hpp"
+#include "launch/host/places.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "launch/named/seats.hpp"
+#include "launch/host/seats.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-// Attempts of one run on its disks: src/checkpoint/disk_steps.hpp, src/launch/named/attempt_gathering.hpp,
+// Attempts of one run on its disks: src/checkpoint/disk_steps.hpp, src/launch/host/attempt_gathering.hpp,
 // run_ending.hpp and run_pause.hpp.
 //
 // Attempts run all at once, and each reaches only some of the disks, which may be other ones for

@@ -1,4 +1,4 @@
-/* Standby machines take lost places, after src/launch/cluster/places.cpp.
+/* Standby machines take lost places, after src/launch/host/places.cpp.
  *
  * Hosts 0 to 2 have founded a run, and 3 and 4 stand by. A fault cuts some hosts off, which is also
  * how a pause or a death looks, or starts one again with no memory. What a host has heard of another

@@ -1,4 +1,4 @@
-// What a run's disks mean (storage/disk_verdict.hpp), and where its ranks begin (launch/named/seats.hpp).
+// What a run's disks mean (storage/disk_verdict.hpp), and where its ranks begin (launch/host/seats.hpp).
 // journal/decisions/disks-belong-to-machines.md lists where the code differs.
 //
 // Each machine has one node and one folder. There are fewer ranks than machines, so some machines

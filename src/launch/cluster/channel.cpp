@@ -1,12 +1,9 @@
 #include "launch/cluster/channel.hpp"
 
-#include <fmt/format.h>
-
 #include <asio/write.hpp>
 #include <cstring>
 
 #include "bootstrap/mailbox.hpp"
-#include "os/unavailable.hpp"
 
 namespace gridcast::launch {
 namespace {
@@ -25,19 +22,6 @@ void append(base::Bytes& bytes, const T& value) {
 }
 
 }  // namespace
-
-asio::ip::tcp::acceptor listen_for_launchers(asio::io_context& io,
-                                             const config::HostPort& address) try {
-  return {io, asio::ip::tcp::endpoint(asio::ip::make_address(address.host), address.port)};
-} catch (const std::system_error& error) {
-  const std::string why = fmt::format(
-      "cannot listen on {}: {}; check --machine, end an earlier job with `gridcast "
-      "stop`, or choose another --port",
-      address.text(), error.code().message());
-  // An address may go with its link.
-  if (error.code().value() == EADDRNOTAVAIL) throw os::Unavailable(why);
-  throw config::PortTaken(why);
-}
 
 // Another version's messages might decode, and mean something else. So it counts as another key.
 LauncherChannel::LauncherChannel(asio::ip::tcp::socket socket, const config::Key& key)

@@ -4,19 +4,15 @@
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
-#include <functional>
-#include <memory>
 
-#include "base/codec.hpp"
 #include "config/addresses.hpp"
 #include "config/key.hpp"
+#include "launch/host/connection.hpp"
 
 namespace gridcast::launch {
 
-// Throws config::PortTaken.
-asio::ip::tcp::acceptor listen_for_launchers(asio::io_context& io, const config::HostPort& address);
-
-class LauncherChannel : public std::enable_shared_from_this<LauncherChannel> {
+class LauncherChannel final : public PeerConnection,
+                              public std::enable_shared_from_this<LauncherChannel> {
  public:
   using Receiver = std::function<void(std::span<const std::byte> message)>;
   // Asked whenever the connection can take another message.
@@ -26,20 +22,16 @@ class LauncherChannel : public std::enable_shared_from_this<LauncherChannel> {
 
   void accept(Receiver receiver, Source source);
   void call(const asio::ip::tcp::endpoint& peer, Receiver receiver, Source source);
-  // The source has more.
-  void wake();
-  // Sends what the source still has, and closes once the other side has done so too.
-  void finish();
-  void close();
 
-  bool open() const { return !closed_; }
-  bool proven() const { return received_ > 0; }
-  // Whether the other side sent its challenge, as a launcher does, whatever its key.
-  bool greeted() const { return theirs_.has_value(); }
-  // Whether the call found nobody listening.
-  bool found_nobody() const { return found_nobody_; }
-  // Counts a tick, and returns how many have passed since bytes last came.
-  int tick() { return ++silent_ticks_; }
+  void wake() override;
+  void finish() override;
+  void close() override;
+  bool open() const override { return !closed_; }
+  bool proven() const override { return received_ > 0; }
+  bool greeted() const override { return theirs_.has_value(); }
+  bool found_nobody() const override { return found_nobody_; }
+  // A call that waits for a name server is not silent yet.
+  int tick() override { return caller_ || source_ ? ++silent_ticks_ : 0; }
 
  private:
   void greet();

@@ -1,48 +1,36 @@
 #include "launch/cluster/host_watch.hpp"
 
 #include <asio/post.hpp>
-#include <csignal>
 
 #include "base/printable.hpp"
 #include "launch/cluster/hosts.hpp"
-#include "launch/cluster/standby.hpp"
+#include "launch/host/place_keeper.hpp"
 
 namespace gridcast::launch {
 namespace {
 
-constexpr Duration kBetweenLooks = std::chrono::seconds(1);
+constexpr Duration kBetweenLookUps = std::chrono::seconds(1);
 // This machine's resolver may hold the old answer for as long.
 constexpr Duration kLongestCached = std::chrono::minutes(10);
 
 }  // namespace
 
-// Returns the host that each machine is to have.
-std::vector<std::string> HostWatch::follow_places() try {
-  const std::optional<GivenPlace>& seat = launcher_.job.cluster.seat;
-  if (!seat) return {};
-  if (launcher_.own.finishing || launcher_.own.stopped) seat->keeper->note_finishing();
-  std::vector<std::string> hosts = seat->keeper->keep_place(launcher_.gossip.run());
-  if (const auto order = seat->keeper->order_of_a_standby(); order && !launcher_.own.stopped)
-    launcher_.mailbox.order_stop(*order);
-  const observe::StandbyReport report = seat->keeper->report();
-  if (report != noted_ &&
-      launcher_.mailbox.leave(bootstrap::Mailbox::kStandby, base::to_printable(report)))
-    noted_ = report;
-  return hosts;
-} catch (const PlaceLost&) {
-  launcher_.processes.end(SIGKILL);  // All at once, before any is waited for.
-  throw;
-}
-
-void HostWatch::tick() {
+void HostWatch::tick(const PlaceKeeper* standby) {
   if (++ticks_ % 2 != 0) return;
   const JobLayout& layout = launcher_.layout;
   const Time now = Time::clock::now();
-  const std::vector<std::string> hosts = follow_places();
+  std::vector<std::string> hosts;
+  if (standby != nullptr) {
+    hosts = standby->holders_names();
+    const observe::StandbyReport report = standby->report();
+    if (report != noted_ &&
+        launcher_.mailbox.leave(bootstrap::Mailbox::kStandby, base::to_printable(report)))
+      noted_ = report;
+  }
   const bool has_news =
       !hosts.empty() && next_look_ != kNever && std::exchange(hosts_, hosts) != hosts;
   if (layout.tasks || (now < next_look_ && !has_news)) return;
-  next_look_ = now + kBetweenLooks;
+  next_look_ = now + kBetweenLookUps;
   std::map<std::size_t, Machine> watched;
   for (std::size_t at = 0; at < layout.machines.size(); ++at) {
     const Machine& machine = layout.machines[at];
@@ -66,7 +54,7 @@ void HostWatch::tick() {
       if (address && address != machine.address.host)
         asio::post(launcher_.io, std::bind_front(moved_, at, machine.host, *address));
     }
-    asio::post(launcher_.io, [this] { next_look_ = Time::clock::now() + kBetweenLooks; });
+    asio::post(launcher_.io, [this] { next_look_ = Time::clock::now() + kBetweenLookUps; });
   });
 }
 

@@ -18,11 +18,9 @@ class HostWatch {
   HostWatch(const LauncherContext& launcher, Moved moved)
       : launcher_(launcher), moved_(std::move(moved)) {}
 
-  void tick();  // Throws PlaceLost.
+  void tick(const PlaceKeeper* standby);
 
  private:
-  std::vector<std::string> follow_places();
-
   const LauncherContext& launcher_;
   Moved moved_;
   std::map<std::size_t, std::uint64_t> lives_;

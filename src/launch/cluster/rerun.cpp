@@ -6,8 +6,8 @@
 
 #include "launch/files/job_locator.hpp"
 #include "launch/files/scratch.hpp"
+#include "launch/host/named_run.hpp"
 #include "launch/layout.hpp"
-#include "launch/named/named_run.hpp"
 #include "observe/wording.hpp"
 #include "os/first_readings.hpp"
 #include "storage/disk_thread.hpp"

@@ -7,9 +7,14 @@
 #include "launch/files/job_files.hpp"
 #include "launch/files/job_locator.hpp"
 #include "launch/files/launcher_process.hpp"
-#include "launch/named/named_run.hpp"
+#include "launch/host/named_run.hpp"
 
 namespace gridcast::launch {
+
+std::optional<observe::StandbyReport> read_standby_report(const std::filesystem::path& mailbox) {
+  return base::from_printable<observe::StandbyReport>(
+      bootstrap::Mailbox(mailbox).read(bootstrap::Mailbox::kStandby).value_or(""));
+}
 
 StandbyFolder::StandbyFolder(const JobSpec& job, RunId run) {
   const JobLayout layout(job);

@@ -9,6 +9,9 @@
 
 namespace gridcast::launch {
 
+// From the launcher with this folder, if its job has standby machines.
+std::optional<observe::StandbyReport> read_standby_report(const std::filesystem::path& mailbox);
+
 class StandbyFolder {
  public:
   StandbyFolder(const JobSpec& job, RunId run);
@@ -18,10 +21,7 @@ class StandbyFolder {
   // `awaited` is empty while the run has a launcher in reach.
   void show(const observe::StandbyReport& report, const std::string& awaited);
   void show(const bootstrap::AttemptNote& note);
-  std::optional<bootstrap::StopOrder> stop_order() { return mailbox_.stop_order(); }
-  bool stops_at_checkpoint() const {
-    return mailbox_.read(bootstrap::Mailbox::kStopAtCheckpoint).has_value();
-  }
+  bootstrap::Mailbox& mailbox() { return mailbox_; }
 
  private:
   ScratchFolder scratch_;

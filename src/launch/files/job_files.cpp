@@ -4,7 +4,7 @@
 
 #include "bootstrap/mailbox.hpp"
 #include "config/key.hpp"
-#include "launch/cluster/identity.hpp"
+#include "launch/host/identity.hpp"
 #include "os/command_line.hpp"
 #include "os/first_readings.hpp"
 

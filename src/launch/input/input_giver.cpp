@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "launch/named/named_run.hpp"
+#include "launch/host/named_run.hpp"
 #include "transport/shared_window.hpp"
 
 namespace gridcast::launch {

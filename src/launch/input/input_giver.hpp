@@ -11,12 +11,12 @@
 #include <map>
 
 #include "bootstrap/input_note.hpp"
+#include "launch/host/named_run.hpp"
 #include "launch/input/input_mark.hpp"
 #include "launch/input/spare_input.hpp"
 #include "launch/input/standard_input.hpp"
 #include "launch/launcher.hpp"
 #include "launch/layout.hpp"
-#include "launch/named/named_run.hpp"
 
 namespace gridcast::launch {
 

@@ -4,8 +4,8 @@
 
 #include <memory>
 
+#include "launch/host/named_run.hpp"
 #include "launch/input/input_facts.hpp"
-#include "launch/named/named_run.hpp"
 #include "storage/disk_thread.hpp"
 
 namespace gridcast::launch {

@@ -11,6 +11,7 @@
 #include "base/printable.hpp"
 #include "launch/cluster/channel.hpp"
 #include "launch/cluster/hosts.hpp"
+#include "launch/host/host_facts.hpp"
 #include "os/write_all.hpp"
 
 namespace gridcast::launch {
@@ -22,7 +23,8 @@ constexpr Duration kLongestErrand = 24h;
 constexpr Duration kRound = 2s;
 
 bool is_still_true(const EndLetter& letter) try {
-  return storage::CheckpointFolder(letter.folder).examine().newest_run_record == letter.end;
+  return storage::CheckpointFolder(letter.folder).examine().newest_run_record ==
+         letter.disk.listing.newest_run_record;
 } catch (const std::runtime_error&) {
   return false;
 }
@@ -35,7 +37,7 @@ std::vector<std::string> call_once(const EndLetter& letter, std::vector<std::str
   for (const std::string& host : hosts) {
     const std::optional<std::string> address = look_up_address(host);
     if (!address) continue;
-    const auto source = [message = std::optional(letter.message)]() mutable {
+    const auto source = [message = std::optional(HostGossip::news_of_end(letter.disk))]() mutable {
       return std::exchange(message, std::nullopt);
     };
     auto& call = calls[host] = std::make_shared<LauncherChannel>(asio::ip::tcp::socket(io), key);
@@ -51,12 +53,6 @@ std::vector<std::string> call_once(const EndLetter& letter, std::vector<std::str
 }
 
 }  // namespace
-
-bool ends_run_on(const DiskReport& own, const std::optional<DiskReport>& senders) {
-  return senders && senders->state() != storage::RunState::open &&
-         own.listing.run == senders->listing.run &&
-         own.listing.newest_claim <= senders->listing.newest_run_record.attempt;
-}
 
 void deliver(const EndLetter& letter) {
   std::vector<std::string> hosts;

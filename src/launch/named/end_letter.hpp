@@ -6,12 +6,9 @@
 // A messenger only calls, so it keeps no later command from its port.
 #pragma once
 
-#include "launch/named/named_run.hpp"
+#include "launch/host/named_run.hpp"
 
 namespace gridcast::launch {
-
-// Whether the sender's disk ends the run that this machine's own disk has, as it is there now.
-bool ends_run_on(const DiskReport& own, const std::optional<DiskReport>& senders);
 
 // Returns once all have had it, or the sender's folder has changed, or after a day.
 void deliver(const EndLetter& letter);

@@ -5,9 +5,9 @@
 // The notes are read when this is destroyed, which must be after the ranks have ended.
 #pragma once
 
+#include "launch/host/named_run.hpp"
 #include "launch/job_spec.hpp"
 #include "launch/layout.hpp"
-#include "launch/named/named_run.hpp"
 
 namespace gridcast::launch {
 

@@ -10,7 +10,7 @@
 #include <optional>
 #include <vector>
 
-#include "launch/cluster/gossip_log.hpp"
+#include "launch/host/gossip_log.hpp"
 
 #include "os/cores.hpp"
 #include "runtime/prefault.hpp"

@@ -32,17 +32,18 @@ void Signals::await_next() {
   });
 }
 
-void Signals::tick() {
-  take_warnings();
+bool Signals::tick() {
+  const bool has_stop_signal = take_warnings();
   for (const int signal : interruptions_.value().since_last_call()) take(signal);
+  return has_stop_signal;
 }
 
-void Signals::take_warnings() {
+bool Signals::take_warnings() {
+  bool has_stop_signal = false;
   for (const int signal : warnings_since_last_call()) {
     if (launcher_.own.began) begin_grace_period();
     if (signal == stop_signal_) {
-      if (launcher_.job.named) launcher_.job.named->has_had_stop_signal = true;
-      launcher_.mailbox.leave(bootstrap::Mailbox::kStopAtCheckpoint);
+      has_stop_signal = true;
     } else if (launcher_.own.began) {
       launcher_.processes.pass_on(signal);
     } else {
@@ -50,6 +51,7 @@ void Signals::take_warnings() {
                      " came before any rank had started, and is dropped");
     }
   }
+  return has_stop_signal;
 }
 
 void Signals::take(int signal) {

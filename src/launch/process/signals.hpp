@@ -23,7 +23,7 @@ class Signals {
 
   void listen();
   void stop_listening();
-  void tick();
+  bool tick();  // Returns whether the stop signal has come.
   // Does what an interruption calls for.
   void take(int signal);
   // The latest that asked this launcher to end, or 0.
@@ -36,7 +36,7 @@ class Signals {
 
  private:
   void await_next();
-  void take_warnings();
+  bool take_warnings();
   void begin_grace_period();
   void say_if_any_run(const std::string& news) const;
 

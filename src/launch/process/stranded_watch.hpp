@@ -8,6 +8,7 @@
 #pragma once
 
 #include "launch/faults/fault_schedule.hpp"
+#include "launch/process/majority_check.hpp"
 
 namespace gridcast::launch {
 
