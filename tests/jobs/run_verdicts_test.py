@@ -83,6 +83,7 @@ class TheFinishOfANamedRun(TroubledRun):
         self.plan(3, "--spares", 1, "--patience", "20s", "--", "sh", "-c", lingers)
         self.under_way()
         self.steer("tmp-0.lingers")
+        self.steer("no-finish")  # Then the run has finished only once rank 0 has exited.
         self.steer("finish")
         for at in 1, 2:
             self.machines[at].must_say("exits")

@@ -28,6 +28,7 @@ class TheFinishOfARunWithASharedFolder(UnmountedRun):
 
     def test_is_recorded_once_that_is_back(self) -> None:
         self.unmount()
+        self.steer("no-finish")  # That would be refused, with the folder away.
         self.steer("finish")
         # Each says so in its attempt, on leaving that, and a minute later. By then no write is under way.
         waits = "too few disks have recorded that"

@@ -1,6 +1,7 @@
 // Takes steps and confirms each on disk, as files in its working folder tell it to:
 //
 //   finish     All ranks end well.
+//   no-finish  They then only leave, without finish(). It must be there before `finish`.
 //   no-saves   It takes steps, but does not save.
 //   abort      Rank 1 removes the file, and calls abort() with the number in it.
 //   no-join    A process that starts waits before join().
@@ -51,7 +52,7 @@ gridcast::Outcome take_steps(gridcast::Communicator& world) {
   if (!outcome) return outcome;
   std::cout << "has made its last call" << std::endl;
   wait_while("no-exit");
-  return world.finish();
+  return exists("no-finish") ? outcome : world.finish();
 }
 
 }  // namespace
