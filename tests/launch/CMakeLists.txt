@@ -12,3 +12,5 @@ add_executable(steady_model steady_model.cpp)
 set_target_properties(steady_model PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 target_link_libraries(steady_model PRIVATE gridcast)
 add_dependencies(launch_tests steady_model)
+
+add_subdirectory(simulation)

@@ -1,0 +1,38 @@
+# A launcher that can be simulated
+
+**The problem.** `src/launch` was a second distributed system, in one flat folder of 13,243 lines of C++. It had two gossips, two owners of a host's life that each answered the
+stop signal, and up to four watchers of one disk. It read real clocks and slept. Its races were found only when a test on real processes happened to meet one.
+
+**What it is now.** [`host/`](../../src/launch/README.md#a-hosts-states) is one state machine, and [the simulator](../../tests/launch/simulation/README.md) is its second driver.
+
+## Options
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| How do actions leave? | As calls that give no answer, on two small interfaces. Answers come back as facts or messages. | A list of variants, which needs a struct and a visitor's arm for each, and says no more. Queries that the machine could make: each would be I/O in its midst. |
+| How is that enforced? | By the symbols that its objects use (`cmake/check-purity`). | By includes, as for the layers. `<chrono>` has both `Duration` and `now()`, and `storage`'s verdict shares its header with the folder. |
+| One gossip | One class, with two instances: among a run's launchers, and among all hosts if there are standbys. | One table for both. A launcher's status must stay within its run: two commands may stand for one machine at once, and would outbid each other's beats for ever. The hosts' instance also keeps its thread, or a host that is starting a thousand processes would be replaced. |
+| One watcher of the disk | One, with a lane for probes and one for records. | One lane. To size a large shared folder takes long, and a claim would wait behind it. |
+| The launcher's blocking `run()` | Kept. `JobHost` drives the machine while it has no place, and a `Launcher` while it has one. | One loop for both, which would have changed every program that embeds a launcher. |
+| The simulated ranks | A model of 200 lines, in which a save is one step. | The real nodes of `src/sim`. It has no disks, and a schedule would take a second, where it now takes 5 ms. |
+
+Statuses now go out one by one as they change, as the hosts' always did. Before, a change in one sent all of them. The gain was not measured.
+
+## What the simulator found
+
+All three were in the released code. Each has a scene, and is a planted bug in `tools/plant-bugs`.
+
+| schedules | what happened | fix |
+| --- | --- | --- |
+| 1 in 1,200 | **A host exited with 2**, "there is no record of the run", though the host with the record was up. A standby had had that place a moment before, and its report of an empty folder was still going round. Under systemd nothing starts that host again. | With standbys, it is refused only if no host's own report shows the record. |
+| 1 in 20,000 | On a shared folder, a returning machine entered an attempt whose other launchers went just then. It never heard that there had been a first map, so it never judged the attempt's health, and the rest waited for it. | A newcomer is admitted only after a first map, so it assumes one. |
+| 1 in 40,000 | A host had ranks at a finish that no disk could record. It stood by when the others recorded it, and waited for ever, since its own "unrecorded" kept it from believing them. | It believes a confirmed finish of its own attempt, or of a later one. |
+
+Three other complaints were the checker's own. A paused founder may start ranks of an old attempt after the end, which can confirm nothing. A run whose only disk is lost before its first attempt
+is gone. And a host with an empty folder waits for a machine that is gone for ever, before it believes the end. The manual has the last two as limits.
+
+## Wrong guesses
+
+- I expected the folder to shrink, since three pairs became one each. It grew: the facts and actions had to be named, and the drivers had to fill them in.
+- The first probe of a standby's disk was made before the watcher had been told the time, so a slow disk was unfit at once. The simulator's driver had the same mistake, and no promise saw it. A real test did.
+- Of 14 planted bugs, the first schedules and scenes missed three. Two needed a second spare, so that a part could lie on spares alone. The third's scene did not reach its moment.

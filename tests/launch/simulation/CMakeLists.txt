@@ -1,0 +1,18 @@
+add_library(launcher_simulation STATIC resume.cpp folders.cpp play.cpp promises.cpp ranks.cpp
+            scene.cpp wires.cpp world.cpp)
+target_link_libraries(launcher_simulation PUBLIC gridcast_launch)
+gridcast_precompiled(standard launcher_simulation)
+
+add_executable(launcher-schedules main.cpp)
+target_link_libraries(launcher-schedules PRIVATE launcher_simulation nlohmann_json::nlohmann_json)
+
+file(GLOB scenes CONFIGURE_DEPENDS scenes/*.txt)
+foreach(scene ${scenes})
+  get_filename_component(name ${scene} NAME_WE)
+  add_test(NAME launch.Scene.${name} COMMAND launcher-schedules ${scene})
+endforeach()
+foreach(first 0 500 1000 1500)
+  add_test(NAME launch.Schedules.from_${first}
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/launcher-campaign
+                   --program $<TARGET_FILE:launcher-schedules> --first ${first} --count 500 --jobs 1)
+endforeach()

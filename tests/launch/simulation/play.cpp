@@ -1,0 +1,232 @@
+#include "play.hpp"
+
+#include <fmt/format.h>
+
+#include "resume.hpp"
+
+namespace gridcast::launch::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using bootstrap::StopOrder;
+using storage::RunState;
+
+constexpr Duration kPatience = 1min;
+
+// Each machine runs `resume` when it starts, and again after a failure, as under the systemd unit.
+class Play {
+ public:
+  explicit Play(const Scene& scene) : site_(scene), machines_(scene.machines()) {
+    site_.on_state = [this](HostState state) {
+      if (next_ < events_.size() && events_[next_].when == state && !std::exchange(is_due_, true))
+        strike_soon();
+    };
+  }
+
+  Played run() {
+    for (std::size_t at = 0; at < machines_.size(); ++at) resume(at);
+    await_next_event();
+    // An event whose state never comes is the last.
+    const auto is_calm = [this] { return !is_due_ && passing_ == 0; };
+    while (!world_.run(kPatience, [&] {
+      return is_calm() && (next_ == events_.size() || have_all_exited());
+    }) && !is_calm()) {
+    }
+    next_ = events_.size();
+    await_end();
+    finish_run();
+    for (Machine& machine : machines_) machine = {};
+    return {world_.complaints, world_.story, world_.tally};
+  }
+
+ private:
+  struct Machine {
+    std::unique_ptr<Resume> command;
+    std::optional<int> exit_code;
+    bool restarts_soon = false;
+    std::shared_ptr<EndLetter> letter;  // While its messenger runs.
+  };
+
+  void resume(std::size_t at) {
+    if (machines_[at].command || world_.is_down(at) || world_.has(at, Blow::shut_down)) return;
+    machines_[at].exit_code.reset();
+    machines_[at].restarts_soon = false;
+    machines_[at].command =
+        std::make_unique<Resume>(site_, at, std::bind_front(&Play::note_exit, this, at));
+  }
+
+  void note_exit(std::size_t at, int code, const std::optional<EndLetter>& letter) {
+    Machine& machine = machines_[at];
+    machine.command.reset();
+    if (code < 0) return resume(at);
+    world_.tell(at, fmt::format("exits with {}", code));
+    site_.promises.note_exit(at, code);
+    machine.exit_code = code;
+    first_exit_at_ = std::min(first_exit_at_, world_.now());
+    if (letter) deliver(at, machine.letter = std::make_shared<EndLetter>(*letter));
+    machine.restarts_soon = code == StopOrder::kUnavailable;
+    world_.after(10s, [this, at] { machines_[at].restarts_soon ? resume(at) : void(); });
+  }
+
+  void deliver(std::size_t at, const std::weak_ptr<EndLetter>& weak) {
+    const std::shared_ptr<EndLetter> letter = weak.lock();
+    if (!letter) return;
+    for (const auto& [host, port] : letter->ports) {
+      const auto next = [message = std::optional(HostGossip::news_of_end(letter->disk))](
+                            Time) mutable { return std::exchange(message, std::nullopt); };
+      const auto call =
+          site_.wires.call(at, {machine_named(host), port}, {[](auto, auto) {}, next});
+      call->finish();
+      world_.after(2s, [call, letter, name = host] {
+        if (call->proven() && !call->open()) letter->ports.erase(name);
+        call->close();
+      });
+    }
+    if (!letter->ports.empty()) world_.after(4s, [=, this] { deliver(at, weak); });
+  }
+
+  void await_next_event() {
+    is_due_ = next_ < events_.size() && !events_[next_].when;
+    if (is_due_) strike_soon();
+  }
+
+  void strike_soon() {
+    world_.after(events_[next_].delay, [this] {
+      strike(events_[next_++]);
+      await_next_event();
+    });
+  }
+
+  void strike(const TimedBlow& event) {
+    const std::string what =
+        fmt::format("{} h{}", name_of(event.blow), fmt::join(event.machines, ",h"));
+    world_.tell(what);
+    ++world_.tally[fmt::format("blows: {}", name_of(event.blow))];
+    if (event.blow < Blow::replace_disk) world_.begin(event);
+    const bool was_calm = passing_ == 0 && world_.now() > world_.changed_at + 10s;
+    world_.changed_at = world_.now();
+    asked_.reset();
+    for (const std::size_t at : event.machines) {
+      Machine& machine = machines_[at];
+      site_.promises.note_blow(event.blow, at);
+      if (event.blow == Blow::replace_disk) site_.folders.replace(at);
+      if (event.blow == Blow::reboot) machine = {};
+      if (event.blow == Blow::shut_down) machine.letter.reset();
+      if (machine.command) machine.command->strike(event.blow);
+      if (machine.command && event.blow >= Blow::stop && was_calm && first_exit_at_ == kNever &&
+          site_.ranks.computed_at() > world_.now() - 1s)
+        asked_ = event.blow;
+    }
+    if (!event.lasts) return;
+    ++passing_;
+    world_.after(*event.lasts, [this, &event, what] {
+      world_.tell(what + " is over");
+      world_.end(event);
+      --passing_;
+      world_.changed_at = world_.now();
+      site_.wires.release_what_waits();
+      if (event.blow > Blow::shut_down) return;
+      for (const std::size_t at : event.machines) resume(at);
+    });
+  }
+
+  // Only all machines together can tell one with an empty folder that the run which has ended is
+  // its own.
+  bool may_wait_for_ever(std::size_t at) const {
+    return world_.is_any_gone() && site_.folders.mounted_on(at).run == 0 &&
+           site_.promises.recorded_state() != RunState::open;
+  }
+
+  template <class Test>
+  bool do_all(Test test) const {
+    for (std::size_t at = 0; at < machines_.size(); ++at) {
+      if (!world_.is_gone(at) && !test(machines_[at]) && !may_wait_for_ever(at)) return false;
+    }
+    return true;
+  }
+
+  bool have_all_exited() const {
+    return do_all([](const Machine& it) { return it.exit_code && !it.restarts_soon; });
+  }
+
+  // Returns false if the run has stood still for too long.
+  bool run_until_all_have_exited(Duration patience) {
+    const Time began = world_.now();
+    const auto stands_still = [&] {
+      return world_.now() > std::max(began, site_.ranks.computed_at()) + patience;
+    };
+    world_.run(world_.scene.work + 3 * kPatience,
+               [&] { return have_all_exited() || stands_still(); });
+    return have_all_exited();
+  }
+
+  void await_end() {
+    // Hosts may rightly wait for those that have exited. Only a scene waits to see them end.
+    const bool may_wait = first_exit_at_ < world_.changed_at + 20s && world_.scene.expected.empty();
+    const bool has_ended = run_until_all_have_exited(may_wait ? 10s : kPatience);
+    const auto exits_with = [this](int code) {
+      return do_all([=](const Machine& it) { return it.exit_code == code || it.exit_code == 0; });
+    };
+    if (site_.promises.is_beyond_repair()) return;
+    if (asked_ == Blow::stop &&
+        !(exits_with(StopOrder::kStopped) && site_.promises.recorded_state() != RunState::open))
+      world_.complain("a stop did not end the run for good");
+    if (asked_ && site_.ranks.computed_at() > world_.changed_at + 4s)
+      world_.complain("the run went on after it was asked to stop");
+    if (asked_ > Blow::stop && !exits_with(StopOrder::kSaved))
+      world_.complain("the run did not stop at a checkpoint");
+    if (!has_ended && first_exit_at_ == kNever && !may_wait)
+      world_.complain("the run stood still with no fault");
+    if (!has_ended && first_exit_at_ != kNever && first_exit_at_ > world_.changed_at + 20s)
+      world_.complain("a host did not end with the others");
+  }
+
+  void finish_run() {
+    if (!world_.complaints.empty() || site_.promises.is_beyond_repair()) return;
+    const RunState before = site_.promises.recorded_state();
+    // A stop may still be waiting in a host, and end the first try.
+    for (int tries = 0; tries < 3; ++tries) {
+      world_.tell("the operator resumes the run");
+      for (std::size_t at = 0; at < machines_.size(); ++at) resume(at);
+      if (!run_until_all_have_exited(kPatience)) continue;
+      const RunState state = site_.promises.recorded_state();
+      const int code = state == RunState::finished ? 0 : StopOrder::kStopped;
+      if (before != RunState::open && state == RunState::open) break;
+      if (state != RunState::open &&
+          do_all([=](const Machine& it) { return it.exit_code == code; }))
+        return;
+    }
+    world_.complain("the next `resume` did not bring the run to its end");
+  }
+
+  Site site_;
+  World& world_ = site_.world;
+  const std::vector<TimedBlow>& events_ = world_.scene.events;
+  std::vector<Machine> machines_;
+  std::size_t next_ = 0;  // Of the events,
+  bool is_due_ = false;   // and whether its time is set.
+  int passing_ = 0;       // Blows that last now, but not for ever.
+  Time first_exit_at_ = kNever;
+  std::optional<Blow> asked_;  // The last blow, if it asked a healthy run to stop.
+};
+
+}  // namespace
+
+Played play(const Scene& scene) {
+  Played played = Play(scene).run();
+  const auto has = [](const std::string& words) {
+    return [&words](const std::string& line) { return line.find(words) != std::string::npos; };
+  };
+  auto line = played.story.begin();
+  for (const std::string& words : scene.expected) {
+    line = std::find_if(line, played.story.end(), has(words));
+    if (line == played.story.end()) played.complaints.push_back("the story lacks: " + words);
+  }
+  for (const std::string& words : scene.never) {
+    if (std::ranges::any_of(played.story, has(words)))
+      played.complaints.push_back("the story has: " + words);
+  }
+  return played;
+}
+
+}  // namespace gridcast::launch::simulation
