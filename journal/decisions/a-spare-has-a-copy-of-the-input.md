@@ -16,12 +16,16 @@ No one input suits a process that may become any rank: rank 0 has bytes, and the
 
 The process used to ask only about descriptor 0. With real bytes that was not enough, since a wrapper can read them and then give the program another input. The launcher now checks such a copy.
 
-**Cost.** Up to 16 MiB of memory for each spare process. A program whose every rank reads a file before `join()` used to outlive any death but rank 0's, and now outlives only that one.
+**Cost.** Up to 1 GiB of memory on each machine. A program whose every rank reads a file before `join()` used to outlive any death but rank 0's, and now outlives only that one.
+
+**Whole or empty.** At first the copy had zeros beyond 16 MiB, which were thought never to reach a result. [An independent check](../measurements/a-check-of-inputs-code-and-disks.md) had a wrapper write them over rank 0's file, with no fault.
+A file that is too long for that memory now leaves a spare an empty one. That spare cannot take rank 0, since it may have asked for the size.
+A bound of 64 MiB was tried first, and dropped: the manual tells users to give any longer input as a file.
 
 **Still open.**
 
-- Beyond 16 MiB the copy has zeros, and in place of a pipe there is an empty file. Neither reaches a result: after a read the first may take no rank, and the second not rank 0.
+- In place of a pipe there is an empty file. A spare that has read that may not take rank 0.
 - Asking for the size leaves no trace. The answer is the real size, which is [wrong for any rank but 0](../bugs/input-that-a-process-cannot-be-asked-about.md).
 - A read under `O_NOATIME` leaves none either.
 
-**Tests.** `jobs.ASpareThatReadsEarly`.
+**Tests.** `jobs.ASpareThatReadsEarly` and `jobs.ALongFile`.

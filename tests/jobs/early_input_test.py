@@ -3,7 +3,7 @@
 import re
 import sys
 
-from harness import SOURCE, Process, main, unsanitized, wait_until
+from harness import SOURCE, Process, known_issue, main, unsanitized, wait_until
 from shares_harness import SharesTest
 
 REFUSAL = "Read it after join()"
@@ -31,12 +31,11 @@ GAIN = 1 + int(given.strip(bytes(1)) or 0)"""
 
 @unsanitized
 class ASpareThatReadsEarly(SharesTest):
-    def after_losing(self, rank: int, way: str, size: int = 9) -> Process:
+    def after_losing(self, rank: int, way: str) -> Process:
         self.built("python")
         script = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
         script = script.replace("sys.stdin.read()", '""').replace("GAIN = 1", READING.format(way=way))
-        with open(self.replace("input", "1000".ljust(9)), "rb+") as given:
-            given.truncate(size)
+        with open(self.replace("input", "1000".ljust(9)), "rb") as given:
             job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--",
                               sys.executable, self.replace("model.py", script), stdin=given)
         wait_until(lambda: job.output().count("the sum is") > 3 and self.lives(rank, job), "the first save")
@@ -61,9 +60,49 @@ class ASpareThatReadsEarly(SharesTest):
         wait_until(lambda: len(self.lives(0, job)) > 1 or REFUSAL in job.output(), "the spare's fate")
         self.assert_go_on(job, sums={1003})
 
-    def test_takes_no_rank_if_the_file_is_too_long_to_copy(self) -> None:
-        for rank in 0, 1:
-            self.assert_is_refused(self.after_losing(rank, WAYS["pread"], size=17 << 20))
+    @known_issue(
+        "wrong result",
+        trigger="In a job with spares, a program reads standard input before `join()` under `O_NOATIME`.",
+        effect="That leaves no trace, so a spare may take a rank whose input is not what it has read.",
+        way_round="Read it after `join()`.",
+    )
+    def test_takes_no_other_rank_than_0_if_it_leaves_the_time_of_access(self) -> None:
+        way = "__import__('fcntl').fcntl(0, 4, os.O_NOATIME * os.path.isfile('/dev/stdin')) or os.pread(0, 9, 0)"
+        self.assert_is_refused(self.after_losing(1, way))
+
+
+class ALongFile(SharesTest):
+    """Each wrapper that finds an input keeps its end for all ranks, and prints its checksum."""
+
+    WRAPPER = 'if [ -s /dev/stdin ]; then tail -c 5 | tee gain | cksum; fi; exec ./model < /dev/null'
+
+    def job_with(self, size: int) -> Process:
+        with open(self.folder / "input", "wb+") as given:
+            given.seek(size - 5)
+            given.write(b"1000\n")
+            given.seek(0)
+            job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--",
+                              "sh", "-c", self.WRAPPER, stdin=given)
+        self.must_go_on(job)
+        self.assertEqual((self.folder / "gain").read_text(), "1000\n")
+        self.assertEqual(len(set(re.findall(r"\] (\d+) 5\n", job.output()))), 1, job.output())
+        return job
+
+    def test_is_whole_on_a_spare(self) -> None:
+        job = self.job_with(65 << 20)
+        self.assert_comes_back(0, job)
+        self.assert_go_on(job, sums={3})
+
+    def test_is_empty_on_a_spare_if_it_is_too_long_to_copy(self) -> None:
+        job = self.job_with(1025 << 20)
+        self.assertIn("no spare here can take rank 0", job.output())
+        self.assert_comes_back(1, job)
+        self.assert_go_on(job, sums={3})
+
+    def test_keeps_a_spare_from_rank_0_if_it_is_too_long_to_copy(self) -> None:
+        job = self.job_with(1025 << 20)
+        self.kill(0, job)
+        self.assertIn("which has no copy of it", self.assertEnds(job, 1))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,9 @@
 #include "launch/input/input_giver.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "launch/host/named_run.hpp"
@@ -18,12 +20,26 @@ NoInput read_early() {
       "it has gone to a spare, which read that before it had a rank. Read it after join()");
 }
 
+// A launcher's spares share 1 GiB. A node that is restarted has left its ranks to one of them.
+off_t room_for_each_copy(const JobSpec& job, const JobLayout& layout) {
+  const auto ranks = job.ranks();
+  const auto spares = std::ranges::count_if(
+      layout.ranks, [&](Rank process) { return !ranks.rank_of(ranks.process(process)); });
+  return (off_t{1} << 30) / std::max<off_t>(spares, 1);
+}
+
+std::string too_long_to_copy(off_t room) {
+  return fmt::format("A spare can have no file over {} MiB or `ulimit -f`. Open it by its name",
+                     room >> 20);
+}
+
 }  // namespace
 
 InputGiver::InputGiver(const JobSpec& job, const JobLayout& layout,
                        const std::filesystem::path& mailbox)
     : mailbox_(mailbox),
       has_spares_(job.map.holders().has_spares()),
+      room_(room_for_each_copy(job, layout)),
       is_first_host_((layout.pool.empty() ? layout.self : layout.self_in_pool) == 0) {
   if (job.named) mark_.emplace(job.named);
 }
@@ -92,7 +108,12 @@ InputGiver::Start InputGiver::for_start(const ProcessInfo& process) try {
   const bool has_none =
       input_.learn().state == State::empty || (input_.is_empty() && !awaits_first_host());
   if (process.rank != ProcessInfo::kNoRank || has_none) return {};
-  const Files& files = files_[process.number] = {{input_.file_size(), input_.first_offset()}};
+  const Files& files =
+      files_[process.number] = {{input_.file_size(), input_.first_offset(), room_}};
+  if (files.copy.lacks_the_file() && !std::exchange(has_warned_of_length_, true)) {
+    fmt::print(stderr, "gridcast: warning: no spare here can take rank 0 with its input. {}\n",
+               too_long_to_copy(room_));
+  }
   if (files.copy.has_bytes()) InputNote::leave_as_copied(mailbox_, process.number);
   return {os::Descriptor(os::checked(::dup(files.copy.file().get()), "dup"))};
 } catch (const NoInput& refusal) {
@@ -104,12 +125,12 @@ InputNote InputGiver::answer(const InputNote::Request& request) try {
   const SpareInput& copy = files.copy;
   if (!request.is_rank_0) return {.refusal = bootstrap::empty_the_copy(copy.path())};
   const State known = input_.learn().state;
+  if (copy.lacks_the_file() && known != State::empty)
+    throw NoInput("it has gone to a spare, which has no copy of it. " + too_long_to_copy(room_));
   const bool has_missed_some = known == State::unknown || known >= State::unread ||
                                (known != State::empty && input_.has_bytes());
-  const bool is_the_input = copy.is_whole() && known != State::empty && input_.has_bytes();
+  const bool is_the_input = copy.has_bytes() && known != State::empty && input_.has_bytes();
   if (!is_the_input && copy.was_read() && (has_missed_some || copy.has_bytes())) throw read_early();
-  if (copy.lacks_its_size())
-    throw NoInput("it has gone to a spare, which could not be told its size. Raise `ulimit -f`");
   files.input = open_afresh();
   if (is_the_input && files.input) return {};
   if (is_the_input && copy.was_read()) throw read_early();  // This machine's is another.

@@ -53,6 +53,7 @@ class InputGiver {
   StandardInput& input_ = StandardInput::of_this_process();
   bootstrap::Mailbox mailbox_;
   bool has_spares_;
+  off_t room_;          // For each spare's copy.
   bool is_first_host_;  // What it is given, even nothing, is what the user means rank 0 to have.
   std::optional<InputMark> mark_;
   bool has_started_ = false;
@@ -61,6 +62,7 @@ class InputGiver {
   os::Descriptor silence_;     // and this is the other end of what it was given.
   bool has_waited_in_vain_ = false;
   bool has_announced_input_ = false;
+  bool has_warned_of_length_ = false;
   std::map<ProcessNumber, Files> files_;
 };
 

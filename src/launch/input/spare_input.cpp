@@ -12,13 +12,17 @@
 
 namespace gridcast::launch {
 
-SpareInput::SpareInput(off_t size, off_t offset)
-    : file_(os::checked(::memfd_create(bootstrap::InputNote::kCopy, MFD_CLOEXEC), "memfd_create")),
-      lacks_its_size_(::ftruncate(file_.get(), size) != 0) {
-  if (!lacks_its_size_) size_ = size;
-  const off_t most = std::min(size_, kMostCopied);
-  while (copied_<most&& ::sendfile(file_.get(), STDIN_FILENO, &copied_, most - copied_)> 0)
-    continue;
+// The copy grows only by the file's own bytes, so it never has a hole that would read as zeros.
+SpareInput::SpareInput(off_t size, off_t offset, off_t room)
+    : file_(os::checked(::memfd_create(bootstrap::InputNote::kCopy, MFD_CLOEXEC), "memfd_create")) {
+  for (off_t left = size <= room ? size : 0; left > 0; left = size - size_) {
+    if (::sendfile(file_.get(), STDIN_FILENO, &size_, left) <= 0) break;
+  }
+  lacks_the_file_ = size_ != size;
+  if (lacks_the_file_) {
+    size_ = 0;
+    os::checked(::ftruncate(file_.get(), 0), "ftruncate");
+  }
   ::lseek(file_.get(), std::clamp<off_t>(offset, 0, size_), SEEK_SET);
   const std::array<timespec, 2> never{};
   os::checked(::futimens(file_.get(), never.data()), "futimens");

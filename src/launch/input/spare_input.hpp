@@ -2,8 +2,8 @@
 // that the time of access tells whether it, its wrapper or a child has read any, in whatever way.
 //
 // Only rank 0 has input. So a process that has read from its copy may take no other rank, and the
-// copy of one that has not is emptied. Of a pipe nothing can be copied ahead, and of a long file
-// only the beginning. A process that has read such a copy may not take rank 0.
+// copy of one that has not is emptied. A copy is whole or empty, as it is for a pipe or a long
+// file. A process that has read an empty one may not take rank 0, nor may one that lacks a file.
 #pragma once
 
 #include "os/descriptor.hpp"
@@ -12,25 +12,22 @@ namespace gridcast::launch {
 
 class SpareInput {
  public:
-  static constexpr off_t kMostCopied = 16 << 20;
-
   SpareInput() = default;  // For a process that has /dev/null.
-  // Copies this process's standard input, which has that size, or 0 unless it is a file. Throws
-  // std::system_error.
-  SpareInput(off_t size, off_t offset);
+  // Copies this process's standard input, which has that size, or 0 unless it is a file, if it
+  // fits into `room`. Throws std::system_error.
+  SpareInput(off_t size, off_t offset, off_t room);
 
   const os::Descriptor& file() const { return file_; }
   std::string path() const;
   bool was_read() const;
   bool has_bytes() const { return size_ > 0; }
-  bool is_whole() const { return has_bytes() && copied_ == size_; }
-  bool lacks_its_size() const { return lacks_its_size_; }  // That is over `ulimit -f`.
+  // It is too long to copy. The program may have asked for its size, which leaves no trace.
+  bool lacks_the_file() const { return lacks_the_file_; }
 
  private:
   os::Descriptor file_;
   off_t size_ = 0;
-  off_t copied_ = 0;
-  bool lacks_its_size_ = false;
+  bool lacks_the_file_ = false;
 };
 
 }  // namespace gridcast::launch
