@@ -30,9 +30,10 @@ int main() {
   const auto work = [&] {
     gridcast::Outcome outcome;
     while (outcome && model.step < 100) {
-      outcome = model.timestep(world);
-      if (outcome && model.step % 10 == 0) outcome = world.save(model.state());
+      outcome = world.begin_timestep(model.state(), gridcast::replayable);  // Saves if that is due.
+      if (outcome) outcome = model.timestep(world);
     }
+    if (outcome) outcome = world.save(model.state());  // What follows is not replayable.
     if (outcome && world.rank() == 0) std::cout << "the height is " << model.height[0] << std::endl;
     return outcome;
   };

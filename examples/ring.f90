@@ -39,9 +39,10 @@ contains
     type(gridcast_outcome), intent(out) :: outcome
     real(8) :: squares
     do while (outcome%ok() .and. step < steps)
-      call world%batch(timestep, outcome)
-      if (outcome%ok() .and. mod(step, 10) == 0) call world%save(state, outcome)
+      call world%begin_timestep(state, replayable=.true., outcome=outcome)  ! Saves if that is due.
+      if (outcome%ok()) call world%batch(timestep, outcome)
     end do
+    if (outcome%ok()) call world%save(state, outcome)  ! What follows is not replayable.
     if (outcome%ok()) call world%allreduce(heat**2, squares, gridcast_exact, outcome)
     if (outcome%ok() .and. world%rank() == 0) print "('the squares sum to ', f0.12)", squares
   end subroutine

@@ -33,10 +33,10 @@ def main(world: gridcast.Communicator) -> None:
 
     def work() -> None:
         while state["step"] < STEPS:
+            world.begin_timestep(state, replayable=True)  # It saves if that is due.
             with world.batch():
                 timestep(world, **state)
-            if state["step"] % 10 == 0:
-                world.save(state)
+        world.save(state)  # What follows is not replayable.
         squares = world.allreduce(state["heat"] ** 2, op="exact")
         if world.rank == 0:
             print(f"the squares sum to {squares:.12f}")

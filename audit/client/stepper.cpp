@@ -169,8 +169,22 @@ class Stepper {
     return note("split", world_, split.outcome);
   }
 
+  Error begin_and_step(bool is_replayable) {
+    announce_save("save");
+    const Outcome outcome = world_.begin_timestep(
+        state(), is_replayable ? gridcast::replayable : gridcast::Timestep::ordinary);
+    if (outcome && !outcome.saved()) {
+      AuditLine line(file_, "unsaved");
+      describe(line("save", head_.save), world_, outcome);
+    } else if (const Error error = note_save("save", outcome); error != Error::none) {
+      return error;
+    }
+    return timestep(true);
+  }
+
   Error step_and_save() {
     Dice dice(options_.number("seed") + mix(world_.next_sequence()));
+    if (options_.number("saves_are_timed") != 0) return begin_and_step(dice.one_in(2));
     if (!dice.one_in(options_.number("save_every"))) return timestep(true);
     if (!dice.one_in(3) || options_.number("saves_block") != 0) {
       Error error = save("save");

@@ -11,7 +11,8 @@ from .model import Model
 Breaches = Iterator[str]
 ENDINGS = ("evicted", "isolated", "moved")
 SPOILED = {1: "refused", 2: "mismatch", 3: "refused"}  # By client/stepper.cpp's Spoiling.
-OUTCOMES = ("call", "vote", "batch", "split", "probe", "saved", "restore", "flushed", "finished")
+OUTCOMES = ("call", "vote", "batch", "split", "probe", "saved", "unsaved", "restore", "flushed",
+            "finished")
 NO_STATE = ("no_checkpoint", "state_lost")
 
 
@@ -228,6 +229,8 @@ def nothing_confirmed_is_lost(record: StepRecord) -> Breaches:
         failed = [x for x in saves if x["save"] == got and x["error"] not in ("none", "stopped", *ENDINGS)]
         if any(not line["left"] for line in failed) and got not in moving:
             yield f"{where(first)} gave {got}, whose save had failed"
+        if any(line["save"] == got for line in record.lines["unsaved"]):
+            yield f"{where(first)} gave {got}, which begin_timestep() said that it had not saved"
 
 
 def a_loss_is_no_first_start(record: StepRecord) -> Breaches:

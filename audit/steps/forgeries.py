@@ -49,6 +49,10 @@ def _restore_a_failed_save(record: StepRecord) -> None:
     record.lines["saved"].append({"save": restored, "error": "refused", "left": ()})
 
 
+def _deny_a_save(record: StepRecord) -> None:
+    record.lines["unsaved"].append({"save": _last(record, "restore", error="none")["save"]})
+
+
 def _forget_the_disk(record: StepRecord) -> None:
     """Only the flush then says that anything was confirmed."""
     first = record.lines["restore"][0]
@@ -106,6 +110,7 @@ FORGERIES: tuple[tuple[Callable[[StepRecord], Iterator[str]], Forgery], ...] = (
     (checks.nothing_follows_the_end, _set("finished", GOOD, seq=0)),
     (checks.nothing_confirmed_is_lost, _restore_a_failed_save),
     (checks.nothing_confirmed_is_lost, _forget_the_disk),
+    (checks.nothing_confirmed_is_lost, _deny_a_save),
     (checks.never_begins_afresh, lambda record: record.lines["joined"][-1].update(rejoined=False)),
     (checks.numbers_go_forward, _set("restore", GOOD, next=0)),
     (checks.retired_nodes_stay_out, _retire_a_busy_node),

@@ -33,6 +33,7 @@ class StepJob(job.Scenario):
     state_words: int = 0  # With none it keeps no checkpoint, and each step is a batch.
     save_every: int = 3
     saves_block: int = 0  # With 1 it never calls start_save().
+    saves_are_timed: int = 0  # With 1 it leaves them to begin_timestep().
     spoil_every: int = 8  # One batch in so many has a rank that abandons it, differs or saves.
     work_us: int = 4000
     calls: int = 5  # In a timestep.
@@ -62,7 +63,8 @@ class StepJob(job.Scenario):
             disk = "disk{machine}" if self.machines > 1 else "disk"
             words.insert(words.index("--"), f"--checkpoint-folder={folder.parent / disk}")
         words[words.index(clients / "client")] = clients / "stepper"
-        keys = ("state_words", "save_every", "saves_block", "spoil_every", "work_us", "attempt")
+        keys = ("state_words", "save_every", "saves_block", "saves_are_timed", "spoil_every", "work_us",
+                "attempt")
         words += [f"{key}={getattr(self, key)}" for key in keys]
         return [*words, f"has_spares={int(bool(self.spares))}"]
 

@@ -127,6 +127,15 @@ def resumed(seed: int) -> StepJob:
     return job
 
 
+def timed(seed: int) -> StepJob:
+    """The library times the saves, through deaths, moves and stops, with and without its settings."""
+    dice, job = random.Random(f"timed {seed}"), (retiring, resumed, homecomings)[seed % 3](seed)
+    job.name, job.saves_are_timed = f"steps-timed-{seed}", 1
+    job.settings["timestep-window"] = dice.choice(("off", "20ms", "100ms"))
+    job.settings["save-every"] = dice.choice(("off", "off", 5))
+    return job
+
+
 def crowded(seed: int) -> StepJob:
     """Nodes of up to 32 ranks, so that most deaths and stops find a call in its local stage."""
     dice = random.Random(f"crowded {seed}")
@@ -314,5 +323,6 @@ DRAWN = (
     deputies,
     on_machines,
     calm,
+    timed,
 )
 ALL = [QUICK, *LARGE]

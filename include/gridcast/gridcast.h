@@ -74,10 +74,11 @@ typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
   GRIDCAST_EXCHANGE = 11,
   GRIDCAST_ALLTOALL = 12,
   GRIDCAST_ALLTOALLV = 13,
-  GRIDCAST_SAVE = 14, /* These four are only in outcomes. */
+  GRIDCAST_SAVE = 14, /* These five are only in outcomes. */
   GRIDCAST_RESTORE = 15,
   GRIDCAST_BATCH = 16,
-  GRIDCAST_FINISH = 17
+  GRIDCAST_FINISH = 17,
+  GRIDCAST_BEGIN_TIMESTEP = 18
 } gridcast_collective;
 
 typedef enum gridcast_type GRIDCAST_ANY_NUMBER {
@@ -124,6 +125,7 @@ typedef struct gridcast_outcome {
   const char* message;
   const char* reason; /* Of a refusal, a mismatch, or a deadline that passed with no spare. */
   int provisional;    /* The call was inside a batch, whose end has the outcome that counts. */
+  int saved;          /* The call has confirmed a checkpoint. */
 } gridcast_outcome;
 
 /* The whole story behind the status that this thread was given last. It is valid until the thread
@@ -332,7 +334,15 @@ typedef struct gridcast_state_part {
  * This makes every rank's state the job's checkpoint. After a failure the last one stands. */
 GRIDCAST_NODISCARD gridcast_status gridcast_save(gridcast_comm* world,
                                                  const gridcast_state_part* state, size_t parts);
-/* Likewise, but the state is read before this returns, and may then change. It is refused unless
+/* For the start of each timestep. It saves if the library finds a save due, and the outcome's
+ * `saved` tells. It is refused while a request or a batch is open. `replayable` is 0, or
+ * GRIDCAST_REPLAYABLE to declare what gridcast.hpp says: gridcast_finish() is then refused until
+ * the next save. */
+enum { GRIDCAST_REPLAYABLE = 1 };
+GRIDCAST_NODISCARD gridcast_status gridcast_begin_timestep(gridcast_comm* world,
+                                                           const gridcast_state_part* state,
+                                                           size_t parts, int replayable);
+/* A save whose state is read before this returns, and may then change. It is refused unless
  * there is a checkpoint already, in which this rank's state had the same size. */
 GRIDCAST_NODISCARD gridcast_status gridcast_start_save(gridcast_comm* world,
                                                        const gridcast_state_part* state,
@@ -365,7 +375,8 @@ GRIDCAST_NODISCARD gridcast_status gridcast_survive(gridcast_comm* world,
                                                     gridcast_status (*work)(void* context),
                                                     void* context);
 /* For the Fortran module, whose names go on beyond a zero byte with a type and a shape. `what` is 0
- * to save, 1 to restore and 2 to start over. With a `request` it starts a save. */
+ * to save, 1 to restore, 2 to start over, 3 to begin a timestep and 4 a replayable one. With a
+ * `request` it starts a save. */
 GRIDCAST_NODISCARD gridcast_status gridcast_issue_with_forms(gridcast_comm* world, int what,
                                                              const gridcast_state_part* state,
                                                              const size_t* name_sizes, size_t parts,

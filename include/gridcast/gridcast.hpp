@@ -60,6 +60,9 @@ class [[nodiscard]] GRIDCAST_API Outcome {
   const std::string& reason() const;
   // Of a call inside a batch. Its result is exact, but counts only if the batch's end succeeds.
   bool provisional() const;
+  // Whether the call has confirmed a checkpoint. So has one that then stopped the job or moved
+  // ranks.
+  bool saved() const;
   // The schedule that carried a success, such as "fences".
   const std::string& algorithm() const;
   // "collective 812 (allreduce) failed: rank 530 at (16,18) left"
@@ -221,6 +224,10 @@ struct Position {
   int column = 0;
 };
 
+// What a rank says of the timestep that it begins. See Communicator::begin_timestep().
+enum class Timestep : std::uint8_t { ordinary, replayable };
+inline constexpr Timestep replayable = Timestep::replayable;
+
 struct Split;
 using Counts = std::span<const std::size_t>;
 
@@ -352,7 +359,18 @@ class GRIDCAST_API Communicator {
   // is confirmed, and then gives `restore_needed` with those in left(): see docs/spares.md. One at
   // which the job stops is on disk, and gives `stopped`, as every later call does.
   Outcome save(const RankState& state);
-  // Likewise, but the state is read before this returns, and may then change. It is `refused`
+  // For the start of each timestep. It is a save() if one is due, and saved() tells. The library
+  // times those alike on all ranks, and makes one at once for a stop or a move. It is `refused`
+  // while a request or a batch is open, whether or not a save is due.
+  //
+  // `replayable` declares that what this rank now does depends only on `state`, on what its calls
+  // return and on files that do not change, and that it writes no file that another rank uses. That
+  // holds until the next begin_timestep(), save or restore, and finish() is `refused` meanwhile.
+  // Today a death sends all ranks back in either case.
+  Outcome begin_timestep(const RankState& state, Timestep declared = Timestep::ordinary);
+  // For a benchmark, between its calls on the world: the timing of saves leaves this time out.
+  void discount_time(std::chrono::nanoseconds time);
+  // A save() whose state is read before this returns, and may then change. It is `refused`
   // unless there is a checkpoint already, in which this rank's state had the same size.
   Request start_save(const RankState& state);
   // Writes the newest checkpoint into `state`, which must have the parts that were saved, and ends

@@ -42,6 +42,7 @@ enum class Collective : std::uint8_t {
   restore,  // Also Communicator::start_over().
   batch,    // Its end.
   finish,
+  begin_timestep,
 };
 
 // So many elements, to or from one rank.

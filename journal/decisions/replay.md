@@ -1,6 +1,6 @@
 # Replay on listening spares
 
-**It is not built.** This is its design, which [a Spin model](../../tests/model/replay.pml) has checked, and a plan for building it. Nothing here was timed.
+**It is not built**, but for [`begin_timestep()`](timed-saves.md). This is its design, which [a Spin model](../../tests/model/replay.pml) has checked, and a plan for building it. Nothing here was timed.
 
 **The problem.** A death sends every rank back to the checkpoint, which leaves the target [over 30 s behind](cost-of-a-late-death.md). But all ranks get the same broadcast and the same sum.
 So an idle spare can hold those results beforehand, and redo a dead rank's timesteps alone while the survivors wait in their open call.

@@ -199,6 +199,11 @@ launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config)
     job.settings["retire-below"] = fmt::format("{:.0f}%", 100 * share);
   if (const std::optional<Duration> window = config.timeouts.checkpoint_window)
     job.settings["checkpoint-window"] = config::time_text(*window);
+  if (config.script.times_saves()) {
+    const std::uint32_t every = workload.checkpoints.value().every;
+    job.settings["timestep-window"] = workload.window ? config::time_text(*workload.window) : "off";
+    job.settings["save-every"] = every != 0 ? std::to_string(every) : "off";
+  }
   job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
                                          kRankCommand, to_line(config.script)});
   // Ranks that drew their inputs from different scripts would take each other's sums for wrong.

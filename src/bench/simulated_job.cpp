@@ -159,7 +159,11 @@ class SimulatedJob::Fiber final : public RankEnvironment {
 
   RankTable ranks() const override { return workload_.ranks(); }
   ProcessId process() const override { return process_.id(); }
-  Communicator join() override { return process_.join(); }
+  Communicator join() override {
+    if (workload_.checkpoints)
+      process_.checkpoints.timing = {workload_.window, workload_.checkpoints->every};
+    return process_.join();
+  }
   void lost_rank() override { has_lost_rank_ = true; }
   bool has_lost_rank() const { return has_lost_rank_; }
   Outcome run(Communicator& communicator, const Call& call) override {

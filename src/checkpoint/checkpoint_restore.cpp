@@ -270,6 +270,9 @@ Outcome CheckpointSteps::remake() {
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
   if (!stands_in) store_.confirmed.escrow = {};
   store_.sizes = std::move(sizes_);
+  store_.timer.note_going_back();
+  store_.wish_in_last_save = Wish::stay;
+  store_.is_declared_replayable = false;
   const auto write_state = [this] { image().unpack(store_.confirmed.own.bytes()); };
   if (session_.finish_restore(*handle_.status, write_state)) return outcome;
   return Access::outcome(client::evicted_outcome(Access::pending(request).report));

@@ -10,6 +10,7 @@ constexpr std::size_t kPiecesWithStandIns = 4;
 Outcome stopped_outcome(const OutcomeData& end) noexcept {
   const auto report = std::make_shared<OutcomeData>(end);
   report->error = Error::stopped;
+  report->saved = true;
   report->algorithm.clear();
   return Access::outcome(report);
 }
@@ -38,8 +39,12 @@ Outcome CheckpointSteps::save() {
   }
   Agenda agenda;
   Outcome outcome = agree_on(agenda);
+  const Time began = store_.settings.now();  // No rank is waited for from here on.
   if (!failed(outcome)) outcome = copy_in_pieces(agenda.has_stand_ins ? kPiecesWithStandIns : 1);
   if (failed(outcome)) return outcome;
+  const Time now = store_.settings.now();
+  store_.timer.note_save(now - began, now);
+  store_.wish_in_last_save = agenda.own_wish;
   store_.sizes = std::move(sizes_);
   store_.may_lack_room_for_forms = false;
   store_.disk.has_unwritten_checkpoint = true;
@@ -65,8 +70,9 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
       step("agenda", [&](PendingCall& /*pending*/) {
         if (image().size() >= kStop) throw std::bad_alloc();
         const Petition petition = own_petition();
+        agenda.own_wish = petition.wish;
         word = image().size();
-        if (whole_ == Collective::save && store_.settings.is_asked_to_stop()) word |= kStop;
+        if (whole_ != Collective::restore && store_.settings.is_asked_to_stop()) word |= kStop;
         sizes_ = store_.sizes;
         sizes_.resize(ranks_);
         damage = damage_to_tell();
@@ -143,6 +149,12 @@ Outcome CheckpointSteps::flush_and_end(JobEnd end) {
         session_.require_no_batch("a job cannot finish");
         if (!is_world())
           throw std::invalid_argument("finish() ends the whole job: call it on the world");
+        if (store_.is_declared_replayable) {
+          throw std::invalid_argument(
+              "a job cannot finish in a timestep that is declared replayable: save() after the "
+              "last "
+              "timestep, and only then write the results");
+        }
         pending.ends_job = end;
         return Call();
       }).wait();

@@ -6,13 +6,16 @@
 
 #include "base/time.hpp"
 #include "checkpoint/idle_disks.hpp"
+#include "checkpoint/save_timer.hpp"
 #include "grid/placement.hpp"
+#include "os/poller.hpp"
 #include "storage/record.hpp"
 
 namespace gridcast::checkpoint {
 
 struct CheckpointSettings {
-  Placement racks;               // Each counts as one "machine".
+  Placement racks;  // Each counts as one "machine".
+  SaveTiming timing;
   std::filesystem::path folder;  // Empty if they are kept only in memory.
   Duration disk_interval{};
   Duration disk_timeout = std::chrono::minutes(10);
@@ -32,6 +35,7 @@ struct CheckpointSettings {
   std::function<void()> on_restored = [] {};
   // In a named run it ends the attempt, and does not return.
   std::function<void(std::string_view)> leave_to_next_attempt = [](std::string_view /*why*/) {};
+  std::function<Time()> now = os::clock_now;  // For the timing of saves.
 
   bool uses_disks() const { return !folder.empty(); }
 };

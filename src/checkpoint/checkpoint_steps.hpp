@@ -52,12 +52,16 @@ class CheckpointSteps {
         saves_(saves),
         self_(handle.identity().rank),
         ranks_(handle.identity().size) {
-    if (is_world() && saves != Saves::nothing) pack_if_threads_run_on();
+    if (is_world() && saves != Saves::nothing) {
+      store_.is_declared_replayable = false;
+      pack_if_threads_run_on();
+    }
     if (is_world() && !session_.out_of_reach()) store_.catch_up(handle.identity().incarnation);
     if (is_world() && store_.settings.uses_disks()) disk_.emplace(handle, whole);
   }
 
   Outcome save();
+  Outcome begin_timestep(Timestep declared);
   Request start_save();
   Outcome restore();
   Outcome flush();
@@ -98,6 +102,7 @@ class CheckpointSteps {
   struct Agenda {
     bool has_stand_ins = false;
     bool stops = false;
+    Wish own_wish = Wish::stay;
     std::vector<Petition> petitions;  // By rank, or empty if all stay.
   };
 
@@ -133,6 +138,7 @@ class CheckpointSteps {
   };
 
   Petition own_petition();
+  bool needs_save_at_once();
   Outcome hand_over(const std::vector<Petition>& petitions, Outcome saved);
   Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<NodeInMove>& nodes);
   Outcome entrust(const std::vector<NodeInMove>& nodes);

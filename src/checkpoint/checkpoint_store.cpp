@@ -51,7 +51,7 @@ Images Images::split_off_after(std::size_t count) {
 
 void CheckpointStore::catch_up(int incarnation) {
   if (const std::shared_ptr<PendingCall> request = std::exchange(request_, {}).lock())
-    request->session->await(*request, std::nullopt);
+    request->session->await(*request, std::nullopt, Session::Asker::library);
   if (is_draft_confirmed_.exchange(false)) {
     std::swap(confirmed, draft);
     draft.escrow = draft.seconds = {};
@@ -65,6 +65,7 @@ void CheckpointStore::catch_up(int incarnation) {
   sizes.clear();
   disk.forget();
   unsent = {};
+  timer = SaveTimer(settings.timing);
   partners_.clear();
 }
 
@@ -78,7 +79,7 @@ void CheckpointStore::follow_map_of_request(const engine::NewEra& era) noexcept 
 
 bool CheckpointStore::has_open_request() const {
   const std::shared_ptr<PendingCall> request = request_.lock();
-  return request && !request->session->await(*request, Duration());
+  return request && !request->session->await(*request, Duration(), Session::Asker::library);
 }
 
 void CheckpointStore::warm_draft() try {

@@ -101,6 +101,9 @@ class CheckpointStore final : public client::CheckpointLayer {
   CheckpointShare draft;
   Images outgoing;                 // A rank with two partners sends its image twice from here.
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
+  SaveTimer timer{settings.timing};
+  Wish wish_in_last_save = Wish::stay;  // Since the last restore.
+  bool is_declared_replayable = false;  // The timestep that this rank is in.
   bool has_saved_by_request = false;
   std::optional<Outcome>
       flush_beside_leavers;  // Of the last restore. See client/session_leaving.cpp.

@@ -31,6 +31,7 @@
 // 4. After a restore, each image has a copy that shares no more with it than its partner does.
 //
 // checkpoint_save.cpp and checkpoint_restore.cpp have the steps, and this file what both share.
+// timesteps.cpp has the step by which begin_timestep() finds whether to save.
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 // disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
 // second_copies.cpp has what is added where some ranks have two partners.
@@ -100,7 +101,10 @@ Outcome Communicator::save(const RankState& state) {
 }
 
 Request Communicator::start_save(const RankState& state) {
-  return CheckpointSteps(*handle_, state, Collective::save, Saves::by_request).start_save();
+  Request request =
+      CheckpointSteps(*handle_, state, Collective::save, Saves::by_request).start_save();
+  handle_->session->count_as_request(client::Access::pending(request));
+  return request;
 }
 
 Outcome Communicator::flush() { return CheckpointSteps(*handle_, {}, Collective::save).flush(); }

@@ -37,7 +37,7 @@ bool DiskSteps::is_unsent(Rank rank) const {
 }
 
 void DiskSteps::send_copies_if_due() {
-  if (whole_ != Collective::save || all_.is_busy != 0 || store_.unsent.copies.empty()) return;
+  if (whole_ == Collective::restore || all_.is_busy != 0 || store_.unsent.copies.empty()) return;
   Outcome outcome = send_copies().wait();
   dismiss(outcome);
   all_.is_busy = 1;  // Even if the phase was given up, the next must wait for a poll.

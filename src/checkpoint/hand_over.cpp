@@ -40,7 +40,7 @@ Map CheckpointSteps::present_map() {
 
 Petition CheckpointSteps::own_petition() {
   const RankTable& homes = handle_.identity().homes;
-  const bool speaks = whole_ == Collective::save && homes.holders().has_spares() &&
+  const bool speaks = whole_ != Collective::restore && homes.holders().has_spares() &&
                       homes.slot(self_) == 0 && !session_.out_of_reach();
   if (!speaks) return {};
   const engine::NodeCounters known = session_.counters();
@@ -72,6 +72,7 @@ Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outco
   if (error_of(outcome) != Error::restore_needed) return put_off(outcome);
   dismiss(outcome);
   const auto report = std::make_shared<OutcomeData>(Access::pending(request).report);
+  report->saved = true;
   for (Rank rank = 0; rank < ranks_; ++rank) {
     if (moves(rank)) report->left.push_back(rank);
   }

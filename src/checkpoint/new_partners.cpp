@@ -14,7 +14,7 @@ namespace gridcast::checkpoint {
 
 // Empty, unless this is rank 0 and has news.
 base::Bytes CheckpointSteps::damage_to_tell() {
-  if (self_ != 0 || whole_ != Collective::save || session_.out_of_reach()) return {};
+  if (self_ != 0 || whole_ == Collective::restore || session_.out_of_reach()) return {};
   const engine::NodeCounters known = session_.counters();
   GridDamage damage{known.dead, known.cuts};
   if (!store_.would_change_partners(damage, *era_, handle_.identity().homes)) return {};

@@ -131,7 +131,7 @@ class Bench {
     Timeouts& timeouts = production_.timeouts;
     if (timeouts.retire_below == 0 && !options_.job.settings.contains("retire-below"))
       timeouts.retire_below = 0.5;
-    if (workload.window)
+    if (workload.window && !workload.checkpoints->replay)
       timeouts.checkpoint_window = *workload.window * workload.checkpoints->every;
     if (settings_.checkpoints_on_disk && options_.simulate)
       throw std::invalid_argument("--simulate has no disks: leave out `--checkpoints disk`");

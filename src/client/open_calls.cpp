@@ -172,6 +172,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
     status.members_after.clear();
     if (status.change_is_due_at <= report.sequence) status.change_is_due_at.reset();
     if (pending.notes_success_in) *pending.notes_success_in = true;
+    report.saved = pending.notes_success_in != nullptr;
     if (pending.ends_job) {
       endings_.note(report.identity->incarnation, *pending.ends_job);
       endpoint_.note_end_of_job(*pending.ends_job);

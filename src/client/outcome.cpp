@@ -111,6 +111,7 @@ const std::vector<Rank>& Outcome::came() const { return report_->came; }
 const std::vector<Rank>& Outcome::culprits() const { return report_->culprits; }
 const std::string& Outcome::reason() const { return report_->reason; }
 bool Outcome::provisional() const { return report_->is_provisional(); }
+bool Outcome::saved() const { return report_->saved; }
 const std::string& Outcome::algorithm() const { return report_->algorithm; }
 
 std::string client::describe(const OutcomeData& report) {

@@ -248,6 +248,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   names_.on_call(*pending.status, splits || !call.subgroup.empty());
   if (goes_on_by(pending)) names_.give_up_dropped();
   buffers_.hold(pending, call);
+  set_open(pending, pending.style != CallStyle::blocking);
   const bool is_restoring = pending.part_of == Collective::restore && pending.status == world_;
   numbering_.number(pending, call, is_restoring);
   pending.part_of ? mark_as_step(pending, call) : names_.date(call);
@@ -256,7 +257,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
 }
 
 std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
-                                                  std::optional<Duration> timeout) {
+                                                  std::optional<Duration> timeout, Asker asker) {
   if (ProcessMutex::interrupted()) return evicted_outcome(pending.report);
   Lock lock(mutex_);
   if (!pending.outcome && !standing_.halted && goes_on_by(pending)) names_.give_up_dropped();
@@ -273,6 +274,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
   pending.is_told = pending.outcome != nullptr;
+  if (pending.is_told && asker == Asker::request) set_open(pending, false);
   return pending.outcome;
 }
 
@@ -317,6 +319,22 @@ void Session::require_no_batch(std::string_view what) {
     throw std::invalid_argument(fmt::format("{} inside a batch: end that first", what));
 }
 
+void Session::set_open(PendingCall& request, bool is_open) {
+  if (std::exchange(request.is_open_request, is_open) != is_open)
+    open_requests_ += is_open ? 1 : -1;
+}
+
+void Session::count_as_request(PendingCall& step) {
+  if (!out_of_reach()) under_lock([&] { set_open(step, true); });
+}
+
+void Session::require_no_request(std::string_view what) {
+  const Lock lock(mutex_);
+  if (open_requests_ > 0)
+    throw std::invalid_argument(
+        fmt::format("{} while a request is open: wait for that first", what));
+}
+
 // A custom operation is the program's code on a thread of the library's.
 bool Session::note_if_blocked(const PendingCall& pending) {
   if (ProcessMutex::interrupted()) return true;
@@ -342,6 +360,7 @@ void Session::abandon(PendingCall& pending) {
   Lock lock(mutex_);
   retire_if_open(lock, pending);
   buffers_.hand_back(pending);
+  set_open(pending, false);
 }
 
 // Waiting for the outcome instead could hang the job, since the others may be waiting for this rank
@@ -349,6 +368,7 @@ void Session::abandon(PendingCall& pending) {
 void Session::discard(PendingCall& pending) noexcept {
   if (out_of_reach()) return;
   Lock lock(mutex_);
+  set_open(pending, false);
   try {
     const auto log_mistake = [&](std::string_view consequence) {
       const CommIdentity& communicator = *pending.report.identity;

@@ -70,13 +70,16 @@ class Session : public std::enable_shared_from_this<Session> {
   std::shared_ptr<const OutcomeData> meet(CommStatus& status, const Call& call);
   void issue(PendingCall& pending, engine::CollectiveArgs&& call);
   // With no timeout, it always returns a report.
-  std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout);
+  enum class Asker : bool { request, library };  // Only the first closes a request.
+  std::shared_ptr<const OutcomeData> await(PendingCall& pending, std::optional<Duration> timeout,
+                                           Asker asker = Asker::request);
   void begin_batch(const std::shared_ptr<CommStatus>& status);
   void claim_for_batch(CommStatus& by, const CommStatus& other);
   void drop_batch(const std::shared_ptr<CommStatus>& status,
                   engine::DueChange cause = {}) noexcept;  // Abandons it.
   // Throws std::invalid_argument if this rank has one open, on any communicator.
   void require_no_batch(std::string_view what);
+  void require_no_request(std::string_view what);  // Likewise.
   // For a thread that waits for this first call of a subgroup, and will do nothing else. Tells the
   // node if no other can make a call meanwhile, and returns whether that is so.
   bool note_if_blocked(const PendingCall& pending);
@@ -98,6 +101,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void hand_over(Wish why);                            // See NodeRequest.
   std::shared_ptr<const engine::NewEra> latest_era();  // Null if the job keeps no checkpoints.
   void require_unheld(std::span<const std::byte> bytes);
+  void count_as_request(PendingCall& step);  // The program is to be given its Request.
   bool has_stopped();
   // Returns whether the restore outlasts deaths. It does only on the present incarnation's world.
   bool begin_restore(const CommIdentity& communicator, bool holds_checkpoint);
@@ -112,6 +116,7 @@ class Session : public std::enable_shared_from_this<Session> {
   using Lock = ProcessMutex::Lock;
 
   void mark_as_step(const PendingCall& pending, engine::CollectiveArgs& call);
+  void set_open(PendingCall& request, bool is_open);
   bool goes_on_by(const PendingCall& pending) const;
   bool is_decided(const PendingCall& pending) const;
   bool retire_if_open(Lock& lock, PendingCall& pending);
@@ -140,6 +145,7 @@ class Session : public std::enable_shared_from_this<Session> {
   HeldBuffers buffers_{*endpoint_, standing_};
   OpenCalls calls_{*endpoint_, standing_, endings_, buffers_, numbering_.news()};
 
+  int open_requests_ = 0;
   Heir heir_;
   bool never_leaves_ = false;
 

@@ -110,6 +110,7 @@ struct OutcomeData {
   std::shared_ptr<std::atomic<bool>> batchs_failure_is_seen;
   EraNews news;
   bool is_inner = false;  // Its number is then its batch's.
+  bool saved = false;
 
   void note_look() const {
     if (unchecked) unchecked->dismiss();
@@ -157,7 +158,8 @@ struct PendingCall {
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;
   std::shared_ptr<const OutcomeData> outcome;
-  bool is_told = false;  // The program has been given that.
+  bool is_told = false;          // The program has been given that.
+  bool is_open_request = false;  // The program holds a Request, and has yet to ask it for that.
   std::optional<engine::Opened> created;
   // How the node knows it.
   std::tuple<engine::CommunicatorId, Sequence, engine::BatchPlace> key;

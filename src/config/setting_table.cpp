@@ -152,13 +152,25 @@ void read_timeout(Settings& into, Text text) {
   }
 }
 
-template <std::optional<Duration> Timeouts::*kTime>
-void read_time_or_off(Settings& into, Text text) {
-  if (text == "off") return;
-  into.timeouts.*kTime = parse_time(text);
-  if (into.timeouts.*kTime < std::chrono::milliseconds(1)) {
+std::optional<Duration> parse_time_or_off(Text text) {
+  if (text == "off") return std::nullopt;
+  const Duration time = parse_time(text);
+  if (time < std::chrono::milliseconds(1)) {
     throw std::invalid_argument(fmt::format("\"{}\" is under 1ms. For none, say `off`", text));
   }
+  return time;
+}
+
+template <std::optional<Duration> Timeouts::*kTime>
+void read_time_or_off(Settings& into, Text text) {
+  into.timeouts.*kTime = parse_time_or_off(text);
+}
+
+void read_save_every(Settings& into, Text text) {
+  if (text == "off") return;
+  into.save_every = parse_count(text);
+  if (into.save_every == 0)
+    throw std::invalid_argument("it must be at least 1. For no limit, say `off`");
 }
 
 void read_retire_below(Settings& into, Text text) {
@@ -277,6 +289,11 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"checkpoint-window", "off",
      "The time allowed from one save to the next. `status` says how far behind that the job is.",
      read_time_or_off<&Timeouts::checkpoint_window>},
+    {"timestep-window", "off",
+     "The time allowed for a timestep. `begin_timestep()` then saves whenever there is slack.",
+     [](Settings& into, Text text) { into.timestep_window = parse_time_or_off(text); }},
+    {"save-every", "off", "The most timesteps that `begin_timestep()` lets pass between saves.",
+     read_save_every},
     {"retire-below", "off",
      "A node that holds the job below this share of its speed, as 50%, retires in the next save.",
      read_retire_below},

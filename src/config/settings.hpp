@@ -44,6 +44,8 @@ struct Settings {
   bool keeps_checkpoints = false;
   bool checkpoints_on_disk = false;
   std::filesystem::path checkpoint_folder;
+  std::optional<Duration> timestep_window;
+  std::uint64_t save_every = 0;  // 0: off.
   Duration disk_interval{};
   Duration disk_timeout{};
   bool lost_disks = false;

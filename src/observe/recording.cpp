@@ -36,7 +36,7 @@ bool makes_sense(const Recording& recording) {
     return static_cast<std::size_t>(moment.kind) < kEventNames.size();
   };
   const auto known_call = [&](const RecordedCall& call) {
-    return call.slot < recording.ranks_per_node && call.collective <= Collective::finish &&
+    return call.slot < recording.ranks_per_node && call.collective <= Collective::begin_timestep &&
            call.outcome.error <= Error::stopped;
   };
   const auto known_link = [&](const Burst& burst) {

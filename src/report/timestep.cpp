@@ -58,7 +58,8 @@ double nominal_seconds(const Schedule& schedule, const LinkSpeed& speed) {
 std::optional<Saves> forecast_saves(const workload::Workload& workload,
                                     const ScheduleSeconds& seconds_of) {
   const std::optional<Schedule> save = rehearse_save(workload);
-  if (!save) return std::nullopt;
+  // Saves that only the library times take what slack there is.
+  if (!save || workload.checkpoints.value().every == 0) return std::nullopt;
   return Saves{seconds_of(*save), workload.checkpoints.value().every};
 }
 

@@ -11,5 +11,5 @@ target_link_libraries(gridcast PRIVATE gridcast_runtime)
 target_link_options(gridcast PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                                      LINKER:-z,nodelete)
 set_target_properties(gridcast PROPERTIES VERSION ${PROJECT_VERSION}
-                      SOVERSION 1  # Raise it whenever a struct of gridcast.h changes.
+                      SOVERSION 1  # Raise it whenever a struct of gridcast.h changes its size or offsets.
                       LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

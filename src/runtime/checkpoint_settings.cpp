@@ -49,6 +49,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
   const auto witness = std::make_shared<CheckpointWitness>(settings);
   const auto knows_of_one = std::bind_front(&CheckpointWitness::knows_of_one, witness);
   const auto on_restored = std::bind_front(&CheckpointWitness::on_confirmed, witness);
+  const checkpoint::SaveTiming timing{settings.timestep_window, settings.save_every};
   const Mailbox launcher(settings.mailbox);
   const auto named = bootstrap::AttemptNote::read(launcher).value_or(bootstrap::AttemptNote());
   if (!settings.checkpoints_on_disk) {
@@ -59,14 +60,17 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
     }
     if (settings.stop_signal != 0)
       throw std::invalid_argument("stop-signal: only a job with checkpoints on `disk` can stop so");
-    return {
-        .racks = settings.racks, .launcher_knows_of_one = knows_of_one, .on_restored = on_restored};
+    return {.racks = settings.racks,
+            .timing = timing,
+            .launcher_knows_of_one = knows_of_one,
+            .on_restored = on_restored};
   }
   if (settings.checkpoint_folder.empty())
     throw std::invalid_argument("checkpoints: `disk` needs the setting `checkpoint-folder`");
   if (settings.stop_signal != 0) listen_for(settings.stop_signal);
   if (!launcher.read(Mailbox::kSavesToDisk)) launcher.leave(Mailbox::kSavesToDisk);
   return {.racks = settings.racks,
+          .timing = timing,
           // The program may change its working directory later.
           .folder = std::filesystem::absolute(settings.checkpoint_folder),
           .disk_interval = settings.disk_interval,

@@ -63,6 +63,7 @@ void RankProcess::unwind() {
 
 Communicator RankProcess::join() try {
   home_.attach();
+  checkpoints.now = [this] { return now(); };
   return client::open_world(
       std::make_unique<Line>(*this),
       std::make_unique<checkpoint::CheckpointStore>(checkpoints, home_.image_memory()));

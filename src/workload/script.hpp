@@ -55,8 +55,11 @@ struct Script {
   std::uint32_t timestep(PartNumber number) const { return number / parts.size(); }
   const Part& part(PartNumber number) const { return parts[number % parts.size()]; }
   bool uses(Over over) const;
+  bool times_saves() const { return checkpoints && checkpoints->replay; }
+  // Where the library times the saves, each timestep may.
   bool ends_with_a_save(PartNumber number) const {
-    return checkpoints && (number + 1) % (parts.size() * checkpoints->every) == 0;
+    return checkpoints &&
+           (number + 1) % (parts.size() * (times_saves() ? 1 : checkpoints->every)) == 0;
   }
 
   auto fields() {

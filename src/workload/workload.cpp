@@ -108,12 +108,14 @@ void read_grid(Workload& into, const TomlTable& file, const Overrides& overrides
 }
 
 void read_checkpoints(Workload& into, const TomlTable& file) {
-  const TomlTable table = file.section("checkpoint", {"bytes", "every"});
+  const TomlTable table = file.section("checkpoint", {"bytes", "every", "replay"});
   if (table.size("bytes") > kMostBytes) table.refuse("bytes", "is over 16 TiB");
   WorkloadStep state{.op = StepOp::broadcast};  // It is rounded as a vector is.
   state.set_bytes(table.size("bytes"), into.scale);
-  into.checkpoints = {state.bytes(),
-                      static_cast<std::uint32_t>(table.integer("every", 1, INT32_MAX))};
+  const bool replay = table.has("replay") && table.flag("replay");
+  const std::int64_t every =
+      replay && !table.has("every") ? 0 : table.integer("every", 1, INT32_MAX);
+  into.checkpoints = {state.bytes(), static_cast<std::uint32_t>(every), replay};
   if (!into.map.dead_nodes().empty())
     file.refuse("checkpoint", "the model then needs every rank, so no node may be `dead`");
 }

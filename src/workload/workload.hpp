@@ -20,8 +20,9 @@ struct ScheduledFault {
 
 struct Checkpoints {
   std::size_t bytes = 0;    // Of each rank's state.
-  std::uint32_t every = 1;  // So many timesteps.
-  auto fields() { return std::tie(bytes, every); }
+  std::uint32_t every = 1;  // So many timesteps. With `replay` that is the most, or 0 for any.
+  bool replay = false;      // The ranks call begin_timestep(), which times the saves.
+  auto fields() { return std::tie(bytes, every, replay); }
 };
 
 // Sizes and rates are already divided by `scale`.

@@ -105,6 +105,29 @@ TEST(WorkloadWithCheckpoints, OutlivesRandomFaultsWithRealBytesAndWithProvenance
   }
 }
 
+TEST(WorkloadWithCheckpoints, LetsTheLibraryTimeItsSaves) {
+  const auto timed = [](const char* faults, const char* window, const char* every) {
+    return rehearse(
+        fmt::format("{}window = '{}'\ncheckpoint = {{bytes = '500kB', replay = true{}}}\n",
+                    workload_text(kGrid, kSecondLongSum, faults, 8), window, every));
+  };
+  const auto saves = [](const Result& result) {
+    std::vector<std::uint32_t> after;
+    for (const TimestepResult& timestep : result.timesteps) {
+      if (timestep.save_seconds > 0) after.push_back(timestep.timestep);
+    }
+    return after;
+  };
+  const Result calm = timed("", "1.3s", "");
+  EXPECT_THAT(saves(calm), ElementsAre(0, 2, 4, 6, 7));
+  EXPECT_THAT(saves(timed("", "0.5s", ", every = 3")), ElementsAre(2, 5, 7));
+  for (const char* after : {"500ms", "1300ms"}) {
+    const std::string death =
+        fmt::format("{{kind = 'kill', timestep = 4, after = '{}', nodes = [6]}}", after);
+    expect_same_digests(timed(death.c_str(), "1.3s", ""), calm);
+  }
+}
+
 TEST(WorkloadWithCheckpoints, IsRefusedIfItCouldNotRun) {
   const auto refusal_of = [](const std::string& text, const char* why) {
     EXPECT_THAT([&] { produce(text); }, ThrowsMessage<std::invalid_argument>(HasSubstr(why)));

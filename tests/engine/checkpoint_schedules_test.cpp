@@ -46,7 +46,7 @@ struct Witness {
 };
 
 // Only a job that makes no requests relies on stand-ins.
-enum class Style : std::uint8_t { usual, in_batches, blocking_saves };
+enum class Style : std::uint8_t { usual, in_batches, blocking_saves, timed_saves };
 
 class Trial {
  public:
@@ -289,13 +289,28 @@ class Trial {
     return noted_save(world, model, 0, world.start_over(model.state()));
   }
 
+  // Only its outcome tells that this was a save.
+  Outcome begin_timestep(Communicator& world, Model& model) {
+    witness_.saved[{model.step, world.rank()}] = model.field;
+    lines(world, model).offered(model.step, model.state());
+    const Time began = simulation_.now();
+    const bool is_last = model.step + 1 == kSteps;
+    const Outcome outcome =
+        world.begin_timestep(model.state(), is_last ? Timestep::ordinary : replayable);
+    if (outcome && !outcome.saved()) return noted(world, outcome);
+    last_began_ = std::max(last_began_, began);
+    return noted_save(world, model, model.step, outcome);
+  }
+
   // Until the end or a failure.
   Outcome compute(sim::Process& process, Communicator& world, Parts& parts, Model& model) {
     Outcome outcome = recover(world, model);
     while (outcome && model.step < kSteps) {
       const int step = model.step;
       std::optional<Request> saving;
-      if (step % 3 == 2) {
+      if (style_ == Style::timed_saves) {
+        outcome = begin_timestep(world, model);
+      } else if (step % 3 == 2) {
         witness_.saved[{step, world.rank()}] = model.field;
         lines(world, model).offered(step, model.state());
         last_began_ = simulation_.now();
@@ -316,6 +331,8 @@ class Trial {
   }
 
   void play(sim::Process& process) try {
+    if (setup_.seed % 2 == 0) process.checkpoints.timing.window = 400ms;
+    if (setup_.seed % 3 == 0) process.checkpoints.timing.most_timesteps = 3;
     Communicator world = process.join();
     Model model(world.rank());
     Parts parts;
@@ -383,6 +400,10 @@ TEST(CheckpointSchedules, EndWithThoseBitsThoughDeathsStrikeInsideBatches) {
 
 TEST(CheckpointSchedules, EndWithThoseBitsThoughRestoresRelyOnStandIns) {
   expect_the_bits_of_an_undisturbed_run(Style::blocking_saves, "0-12");
+}
+
+TEST(CheckpointSchedules, EndWithThoseBitsThoughTheLibraryTimesTheSaves) {
+  expect_the_bits_of_an_undisturbed_run(Style::timed_saves, "0-12");
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ class Stay {
     for (; job_goes_on && number_ < script_.length(); ++number_) play_part();
   }
 
-  void play_with_checkpoints() {
+  void play_with_checkpoints() try {
     restore();
     if (!state_->is_of_this_script()) return send({.has_foreign_checkpoint = true});
     if (!world().communicator().rejoined()) send({.resumed_at = state_->next()});
@@ -107,12 +107,12 @@ class Stay {
       try {
         play_the_rest();
         return throw_unless_usual(world().communicator().finish());
-      } catch (const Stopped&) {
-        return;
       } catch (const RestoreNeeded&) {
         go_back();
       }
     }
+  } catch (const Stopped&) {
+    return;
   }
 
   Outcome restore_or_start_over() {
@@ -129,14 +129,36 @@ class Stay {
     return outcome;
   }
 
+  // From the state as it is now. After the last timestep, a save ends the declaration.
+  bool begins_a_timestep() const {
+    return script_.times_saves() && state_->is_of_this_script() &&
+           state_->next() < script_.length();
+  }
+
+  Outcome save_or_begin_timestep() {
+    Communicator& all = world().communicator();
+    return begins_a_timestep() ? all.begin_timestep(state_->parts(), replayable)
+                               : all.save(state_->parts());
+  }
+
+  // The job's clock stands while ranks fill and check their buffers.
+  void start_the_clock(Time now) {
+    if (const std::optional<Time> from = std::exchange(untimed_from_, std::nullopt); from && state_)
+      world().communicator().discount_time(now - *from);
+  }
+
   // Returns once every rank has its state. Ranks share cores, so none may check its own sooner.
   void restore() {
     Outcome outcome;
     do {
-      throw_unless_usual(restore_or_start_over());
-      outcome = world().communicator().barrier();
+      outcome = restore_or_start_over();
+      throw_unless_usual(outcome);
+      if (begins_a_timestep()) outcome = save_or_begin_timestep();
+      if (outcome.error() == Error::stopped) throw Stopped();
+      if (outcome) outcome = world().communicator().barrier();
     } while (outcome.error() == Error::restore_needed);
     throw_unless_usual(outcome);
+    untimed_from_ = environment_.now();
     next_lap_ = outcome.sequence();
     for (auto& [over, team] : teams_) team.go_on_from_checkpoint();
   }
@@ -149,6 +171,7 @@ class Stay {
   // The clock runs on through the restore. If it was stopped, it starts at the failure.
   void go_back() {
     const Time failed = environment_.now();
+    start_the_clock(failed);
     const Duration cpu_at_start = began_ ? began_->second : environment_.cpu_time();
     Interval& timed = totals_.timings[0].timed;
     timed.from = std::min(timed.from, began_ ? began_->first : failed);
@@ -166,8 +189,8 @@ class Stay {
   // If the job stops at this checkpoint, the part is done all the same.
   void save(const std::function<void()>& report_part) {
     const Time start = environment_.now();
-    const Outcome outcome = world().communicator().save(state_->parts());
-    totals_.saving = environment_.now() - start;
+    const Outcome outcome = save_or_begin_timestep();
+    if (!outcome || outcome.saved()) totals_.saving = environment_.now() - start;
     if (outcome.error() == Error::stopped) {
       report_part();
       throw Stopped();
@@ -293,6 +316,7 @@ class Stay {
                     read_delays());
     const Time start = environment_.now();
     const Duration cpu_at_start = environment_.cpu_time();
+    start_the_clock(start);
     if (opens) announce(start);
     began_ = {start, cpu_at_start};
     Time last = start;
@@ -319,6 +343,7 @@ class Stay {
     note_times_of_loops();
     const auto stop_the_clock = [&](Time end) {
       began_.reset();
+      untimed_from_ = end;
       totals_.counters.cpu = environment_.cpu_time() - cpu_at_start;
       totals_.timings[0].timed = {opens ? start : kNever, end};
       if (gauge) totals_.delays = gauge->finish(step, read_delays());
@@ -447,6 +472,7 @@ class Stay {
   Sequence next_lap_ = 0;
   std::optional<std::pair<Time, Duration>>
       began_;  // While a part is timed: when, and the CPU time.
+  std::optional<Time> untimed_from_;
   std::vector<Turn> turns_;
   PartTotals totals_;
   Time last_report_ = environment_.now();

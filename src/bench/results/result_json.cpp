@@ -91,7 +91,10 @@ Json workload_json(const workload::Workload& workload, const RunInfo& run_info) 
       {"seed", workload.seed},
       {"window_seconds", workload.window ? Json(seconds(*workload.window)) : Json()},
       {"checkpoint", workload.checkpoints ? Json{{"bytes", workload.checkpoints->bytes},
-                                                 {"every", workload.checkpoints->every}}
+                                                 {"every", workload.checkpoints->every != 0
+                                                               ? Json(workload.checkpoints->every)
+                                                               : Json()},
+                                                 {"replay", workload.checkpoints->replay}}
                                           : Json()},
       {"grid",
        with_map({{"rows", shape.rows},

@@ -7,7 +7,8 @@ namespace {
 
 static_assert(GRIDCAST_SAVE == int(Collective::save) &&
               GRIDCAST_RESTORE == int(Collective::restore) &&
-              GRIDCAST_FINISH == int(Collective::finish));
+              GRIDCAST_FINISH == int(Collective::finish) &&
+              GRIDCAST_BEGIN_TIMESTEP == int(Collective::begin_timestep));
 
 // A state that is wrong is marked as refused, since its call must take its number all the same.
 RankState translated(const gridcast_state_part* parts, std::size_t count,
@@ -46,6 +47,12 @@ gridcast_status start_save(gridcast_comm* world, RankState given, gridcast_reque
   });
 }
 
+gridcast_status begin_timestep(gridcast_comm* world, const RankState& given, bool is_replayable) {
+  return guarded([&] {
+    return unwrap(world).begin_timestep(given, is_replayable ? replayable : Timestep::ordinary);
+  });
+}
+
 }  // namespace
 }  // namespace gridcast::c
 
@@ -54,6 +61,11 @@ using namespace gridcast::c;
 gridcast_status gridcast_save(gridcast_comm* world, const gridcast_state_part* state,
                               size_t parts) {
   return guarded([&] { return unwrap(world).save(translated(state, parts)); });
+}
+
+gridcast_status gridcast_begin_timestep(gridcast_comm* world, const gridcast_state_part* state,
+                                        size_t parts, int replayable) {
+  return begin_timestep(world, translated(state, parts), replayable != 0);
 }
 
 gridcast_status gridcast_start_save(gridcast_comm* world, const gridcast_state_part* state,
@@ -81,6 +93,7 @@ gridcast_status gridcast_issue_with_forms(gridcast_comm* world, int what,
                               &Communicator::start_over};
   gridcast::RankState given = translated(state, parts, name_sizes);
   if (request != nullptr) return start_save(world, std::move(given), request);
+  if (what >= std::ssize(kCalls)) return begin_timestep(world, given, what > std::ssize(kCalls));
   return guarded([&] { return (unwrap(world).*kCalls.at(what))(given); });
 }
 

@@ -106,6 +106,7 @@ const gridcast_outcome* gridcast_last_outcome() {
     last.view.algorithm = outcome->algorithm().c_str();
     last.view.reason = outcome->reason().c_str();
     last.view.provisional = outcome->provisional() ? 1 : 0;
+    last.view.saved = outcome->saved() ? 1 : 0;
   }
   // A poll must not need memory: any other status would say that the request is over.
   last.view.message =

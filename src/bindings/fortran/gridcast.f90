@@ -31,6 +31,7 @@ module gridcast
     gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
   public :: gridcast_state, gridcast_save, gridcast_restore, gridcast_restore_needed, &
     gridcast_no_checkpoint, gridcast_moved, gridcast_state_lost, gridcast_stopped, gridcast_finish
+  public :: gridcast_begin_timestep
   public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
   type(exact_op), parameter, public :: gridcast_exact = exact_op()
@@ -62,6 +63,7 @@ module gridcast
     generic :: start => start_any, start_exact_sum
     procedure :: split, split_rows, split_columns, duplicate, leave
     procedure :: save => save_state, start_save, restore, start_over, flush => flush_checkpoint
+    procedure :: begin_timestep
     procedure :: finish, stopped, survive
     procedure :: set_deadline, set_zero_copy, rejoin, rejoined, reopen, next_sequence, successes
   end type
@@ -280,6 +282,18 @@ contains
     type(gridcast_state), target :: state
     type(gridcast_outcome), intent(out), optional :: outcome
     call issue_with_state(held(comm), saving, state, outcome)
+  end subroutine
+
+  ! For the start of each timestep. It saves if the library finds a save due, and outcome%saved tells.
+  subroutine begin_timestep(comm, state, replayable, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    type(gridcast_state), target :: state
+    logical, intent(in), optional :: replayable
+    type(gridcast_outcome), intent(out), optional :: outcome
+    integer :: what
+    what = stepping
+    if (present(replayable)) what = merge(stepping_replayably, stepping, replayable)
+    call issue_with_state(held(comm), what, state, outcome)
   end subroutine
 
   subroutine restore(comm, state, outcome)

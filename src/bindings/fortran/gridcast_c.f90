@@ -14,7 +14,8 @@ module gridcast_c
     enumerator :: gridcast_broadcast = 0, gridcast_scatter, gridcast_gather, gridcast_allgather, &
       gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
       gridcast_halo, gridcast_split, gridcast_exchange = 11, gridcast_alltoall, &
-      gridcast_alltoallv, gridcast_save, gridcast_restore, gridcast_batch, gridcast_finish
+      gridcast_alltoallv, gridcast_save, gridcast_restore, gridcast_batch, gridcast_finish, &
+      gridcast_begin_timestep
   end enum
   enum, bind(c)
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max, exact = 5
@@ -38,7 +39,7 @@ module gridcast_c
     integer(c_int64_t) :: sequence
     type(c_ranks) :: members, left, came, culprits
     type(c_ptr) :: algorithm, message, reason
-    integer(c_int) :: provisional
+    integer(c_int) :: provisional, saved
   end type
 
   type, bind(c) :: c_call

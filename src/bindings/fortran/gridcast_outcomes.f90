@@ -10,6 +10,7 @@ module gridcast_outcomes
     integer, allocatable :: members(:), left(:), came(:), culprits(:)
     character(:), allocatable :: algorithm, message, reason
     logical :: provisional = .false.  ! The call was inside a batch.
+    logical :: saved = .false.  ! It has confirmed a checkpoint.
   contains
     procedure :: ok
   end type
@@ -46,6 +47,7 @@ contains
     outcome%message = text_at(last%message)
     outcome%reason = text_at(last%reason)
     outcome%provisional = last%provisional /= 0
+    outcome%saved = last%saved /= 0
   end subroutine
 
   ! For a failure that the program has given no `outcome` for.

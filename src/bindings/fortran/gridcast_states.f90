@@ -5,10 +5,11 @@ module gridcast_states
   use gridcast_outcomes
   implicit none
   private
-  public :: issue_with_state, saving, restoring, starting_over, c_flush
+  public :: issue_with_state, saving, restoring, starting_over, stepping, stepping_replayably, &
+    c_flush
 
   enum, bind(c)
-    enumerator :: saving, restoring, starting_over
+    enumerator :: saving, restoring, starting_over, stepping, stepping_replayably
   end enum
 
   type :: named_buffer

@@ -182,7 +182,7 @@ Outcome run(Communicator& communicator, Collective collective, const py::object&
 
 void define_words(py::module_& module) {
   py::enum_<Collective> collectives(module, "Collective");
-  for (int i = 0; i <= int(Collective::finish); ++i) {
+  for (int i = 0; i <= int(Collective::begin_timestep); ++i) {
     collectives.value(std::string(name(Collective(i))).c_str(), Collective(i));
   }
   py::enum_<Op>(module, "Op")
@@ -217,6 +217,7 @@ void define_words(py::module_& module) {
       .def_property_readonly("reason", &Outcome::reason)
       .def_property_readonly("algorithm", &Outcome::algorithm)
       .def_property_readonly("provisional", &Outcome::provisional)
+      .def_property_readonly("saved", &Outcome::saved)
       .def("__bool__", [](const Outcome& it) { return bool(it); })
       .def("__repr__", &Outcome::message);
 }
@@ -348,6 +349,14 @@ auto without_state(Outcome (Communicator::*method)()) {
   };
 }
 
+Outcome begin_timestep(Communicator& world, const NamedArrays& arrays, const std::string& refusal,
+                       bool is_replayable) {
+  const BorrowedState held(arrays, refusal);
+  return run_or_abandon(world, [&] {
+    return world.begin_timestep(held.state, is_replayable ? replayable : Timestep::ordinary);
+  });
+}
+
 Held start_save(Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
   const BorrowedState read(arrays, refusal);
   Held held{{py::bytes(), PyBUF_SIMPLE}, {py::bytes(), PyBUF_SIMPLE}, nullptr};
@@ -459,6 +468,7 @@ void define_communicator(py::module_& module) {
       .def("duplicate", as_pair(&Communicator::duplicate))
       .def("save", with_state(&Communicator::save))
       .def("start_save", start_save)
+      .def("begin_timestep", begin_timestep, py::arg(), py::arg(), py::arg() = false)
       .def("restore", with_state(&Communicator::restore))
       .def("start_over", with_state(&Communicator::start_over))
       .def("flush", without_state(&Communicator::flush))

@@ -299,6 +299,17 @@ class Communicator:
         return Request(self._handle().start_save(*arguments), Call("save"), self._handle())
 
     @_of_checkpoints
+    def begin_timestep(self, state: states.State, replayable: bool = False) -> Any:
+        """For the start of each timestep. It saves if the library finds a save due, and the outcome's `saved` tells.
+
+        docs/checkpoints.md says what `replayable` declares. finish() is then refused until the next save().
+        """
+        parts, refusal = states.spelled(state, is_written=False)
+        if not isinstance(replayable, bool):
+            refusal = f"replayable is True or False, and not of the type {type(replayable).__name__}"
+        return successful(self._handle().begin_timestep(parts, refusal, replayable is True))
+
+    @_of_checkpoints
     def restore(self, state: states.State) -> Any:
         """Writes the newest checkpoint into the arrays, and ends RestoreNeeded."""
         parts, refusal = states.spelled(state, is_written=True)
