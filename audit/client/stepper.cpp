@@ -88,7 +88,9 @@ class Stepper {
 
   void describe(AuditLine& line, const Communicator& comm, const Outcome& outcome) const {
     std::vector<Rank> members = outcome.members();
-    for (Rank& rank : members) rank = comm.world_rank(rank);
+    // A failure in a batch is the batch's, in the world's ranks.
+    const Communicator& of = outcome.provisional() && !outcome ? world_ : comm;
+    for (Rank& rank : members) rank = of.world_rank(rank);
     line("comm", comm.name())("seq", outcome.sequence())("error", name(outcome.error()));
     line("members", runs(members))("step", head_.step)("provisional", outcome.provisional());
     if (outcome) return;
