@@ -35,6 +35,18 @@ Each row has 16 runs with one death: in each of timesteps 4 to 7, at 0.3 s, at 2
 
 The gain is all slack: the timer saves after every second timestep, or every second or third with computing. Neither reaches the 8 and 10 s that replay is to give.
 
+## What the call costs
+
+From Python, on four real processes without emulation, and on a machine with a load of 70 on 32 cores. These are the least and the median times.
+
+| call | ms |
+| --- | --- |
+| An allreduce of 72 bytes | 0.1, 0.5 |
+| `begin_timestep()` with a state of 8 bytes | 0.8, 4.0 |
+| With 64 MB, which Python's call copies | 12, 19 |
+
+Python makes the call on a thread of its own, as it does a save, so that Ctrl-C can end it. That is the likely cause of the second row, and was not profiled. The other languages were not timed.
+
 ## Other choices
 
 - **Slack needs a setting.** A program that waits for its clock looks like one that computes. With no `timestep-window`, the timer only wastes least, and a death costs half a minute or more of the target's work.
