@@ -20,7 +20,7 @@ class Ballots {
   explicit Ballots(const CastingVotes* keeper = nullptr) : keeper_(keeper) {}
 
   void observe(NodeId node, const Event& event);
-  void note_death(NodeId node) { admitted_.erase(node); }
+  void note_death(NodeId node);
   // For the event `decided`. `members` are those of the last map, ascending.
   std::optional<std::string> complaint(const Event& decision,
                                        const std::vector<NodeId>& members) const;
@@ -28,10 +28,11 @@ class Ballots {
  private:
   using Ballot = std::tuple<Epoch, std::uint64_t, std::uint64_t>;  // With its leader and round.
 
-  bool has_casting_vote(bool has_lowest) const;
+  bool has_casting_vote(NodeId lowest, bool has_lowest) const;
 
   const CastingVotes* keeper_;
   std::set<NodeId> admitted_;  // In their present incarnation.
+  std::set<NodeId> given_up_;  // Isolated, in a process that lives on, and not admitted since.
   std::map<Ballot, std::set<NodeId>> votes_;
 };
 

@@ -40,5 +40,20 @@ TEST(Ballots, LetOnlyTheHalfWithTheCastingVoteGoOn) {
   }
 }
 
+TEST(Ballots, LetTheOtherHalfGoOnWithNoLauncherOnlyWhileTheLowestMembersProcessLives) {
+  Ballots ballots;
+  const auto goes_on = [&] {
+    return !ballots.complaint({EventKind::decided, Epoch{1}, 1, 7}, {node_id(0), node_id(1)});
+  };
+  for (const std::size_t node : {0, 1})
+    ballots.observe(node_id(node), {EventKind::admitted, Epoch{1}});
+  ballots.observe(node_id(1), {EventKind::accepted, Epoch{1}, 1, 7});
+  EXPECT_FALSE(goes_on());
+  ballots.observe(node_id(0), {EventKind::isolated, Epoch{1}});
+  EXPECT_TRUE(goes_on());
+  ballots.note_death(node_id(0));
+  EXPECT_FALSE(goes_on());
+}
+
 }  // namespace
 }  // namespace gridcast::faults
