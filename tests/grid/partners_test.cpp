@@ -119,7 +119,7 @@ TEST(Partners, ForDisksLeaveEvenAMachineWithMostOfTheNodes) {
   EXPECT_EQ(most_copies(writers), 1);
   // No job outlives that machine, and copies in memory must be safe from all that it does outlive.
   const played::Job job = job_of(ranks, domains.machines);
-  const played::Endings endings = job.in_any_order();
+  const played::FaultEndings endings = job.in_any_order();
   const std::vector<played::Nodes> holders = job.holders();
   EXPECT_TRUE(played::outlives((1U << 12U) - 1, endings));
   for (Rank rank = 0; rank < ranks.size(); ++rank)

@@ -12,8 +12,9 @@
 
 namespace gridcast::played {
 
-using Nodes = std::uint64_t;      // A bit for each.
-using Endings = std::set<Nodes>;  // For each fault that the job outlives, who keeps their memory.
+using Nodes = std::uint64_t;  // A bit for each.
+using FaultEndings =
+    std::set<Nodes>;  // For each fault that the job outlives, who keeps their memory.
 
 inline Nodes bit(NodeId node) { return Nodes{1} << index(node); }
 inline Nodes lowest(Nodes nodes) { return nodes & -nodes; }
@@ -65,16 +66,16 @@ struct Job {
     for (const auto& [name, nodes] : named) faults.insert(nodes);
     return faults;
   }
-  Endings at_once() const {
-    Endings endings;
+  FaultEndings at_once() const {
+    FaultEndings endings;
     for (const Nodes lost : faults()) endings.insert(next_map(map, set_of(map.live_nodes()), lost));
     endings.erase(0);
     return endings;
   }
   // Also where the lost nodes go one by one, or the job waits until they are back. Half of all
   // nodes may go in turn even if they have the lowest, `with_halves`.
-  Endings in_any_order(bool with_halves = true) const {
-    Endings endings = at_once();
+  FaultEndings in_any_order(bool with_halves = true) const {
+    FaultEndings endings = at_once();
     const Nodes live = set_of(map.live_nodes());
     for (const Nodes all : faults()) {
       std::set<std::pair<Nodes, Nodes>> seen;
@@ -107,22 +108,22 @@ inline std::ostream& operator<<(std::ostream& out, const Job& job) {
              << std::dec;
 }
 
-inline bool outlives(Nodes keepers, const Endings& endings) {
+inline bool outlives(Nodes keepers, const FaultEndings& endings) {
   return std::ranges::all_of(endings, [&](Nodes left) { return (left & keepers) != 0; });
 }
 
 inline bool has_a_safe_partner(Nodes own, const std::vector<Nodes>& holders,
-                               const Endings& endings) {
+                               const FaultEndings& endings) {
   return std::ranges::any_of(holders, [&](Nodes other) { return outlives(own | other, endings); });
 }
 
 inline bool all_can_be_safe(const std::vector<Nodes>& senders, const std::vector<Nodes>& holders,
-                            const Endings& endings) {
+                            const FaultEndings& endings) {
   return std::ranges::all_of(senders,
                              [&](Nodes own) { return has_a_safe_partner(own, holders, endings); });
 }
 
-inline bool one_copy_each_is_safe(const std::vector<Nodes>& holders, const Endings& endings) {
+inline bool one_copy_each_is_safe(const std::vector<Nodes>& holders, const FaultEndings& endings) {
   std::map<Nodes, Nodes> kept_by;
   Nodes asked = 0;
   const std::function<bool(Nodes)> place = [&](Nodes own) {

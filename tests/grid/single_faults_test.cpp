@@ -57,7 +57,7 @@ TEST(SingleFaults, TakeNoStateWithItsCopyIfAnyPartnerIsSafe) {
   for_each_job(12, [](const Job& job) {
     const std::vector<Nodes> holders = job.holders();
     const std::vector<Rank> partners = choose_partners({job.map, 1}, job.domains());
-    const Endings endings = job.at_once();
+    const FaultEndings endings = job.at_once();
     for (std::size_t rank = 0; rank < holders.size(); ++rank) {
       ASSERT_EQ(outlives(holders[rank] | holders[partners[rank]], endings),
                 has_a_safe_partner(holders[rank], holders, endings))
@@ -70,7 +70,7 @@ TEST(SingleFaults, TakeNoStateWithItsCopyIfAnyPartnerIsSafe) {
 TEST(SingleFaults, TakeNoStateInWhateverOrderTheirNodesGoIfAnyPartnersAreSafe) {
   for_each_job(12, [](const Job& job) {
     const std::vector<Nodes> holders = job.holders();
-    const Endings endings = job.in_any_order();
+    const FaultEndings endings = job.in_any_order();
     if (!all_can_be_safe(holders, holders, endings)) return;
     for (Rank rank = 0; const Rank partner : choose_partners({job.map, 1}, job.domains()))
       ASSERT_TRUE(outlives(holders[rank++] | holders[partner], endings)) << job;
@@ -80,7 +80,7 @@ TEST(SingleFaults, TakeNoStateInWhateverOrderTheirNodesGoIfAnyPartnersAreSafe) {
 TEST(SingleFaults, TakeNoStateWhileAnyRankIsLeftAndCostASecondPartnerOnlyIfNoneIsSafe) {
   for_each_job(12, [](const Job& job) {
     const std::vector<Nodes> holders = job.holders();
-    const Endings endings = job.in_any_order();
+    const FaultEndings endings = job.in_any_order();
     const RankTable ranks(job.map, 1);
     const std::vector<Rank> partners = choose_partners(ranks, job.domains());
     std::vector<Nodes> seconds(holders.size());
@@ -107,7 +107,7 @@ TEST(SingleFaults, TakeNoStateOfAJobWithDisksInWhateverOrderTheirNodesGo) {
     const RankTable ranks(job.map, 1);
     FailureDomains domains = job.domains();
     domains.has_disks = true;
-    const Endings endings = job.in_any_order(choose_disk_copies(ranks, domains).empty());
+    const FaultEndings endings = job.in_any_order(choose_disk_copies(ranks, domains).empty());
     for (Rank rank = 0; rank < ranks.size(); ++rank) {
       std::vector<Nodes> elsewhere;
       for (Rank other = 0; other < ranks.size(); ++other) {
@@ -173,7 +173,7 @@ void expect_to_be_safe_while_retiring(Job job, Nodes retiring) {
   for (std::size_t rank = 0; rank < holders.size(); ++rank) {
     if (holders[rank] == 0) senders[rank] = holders[partners[rank]];
   }
-  for (const Endings& endings : {job.at_once(), job.in_any_order()}) {
+  for (const FaultEndings& endings : {job.at_once(), job.in_any_order()}) {
     if (!all_can_be_safe(senders, holders, endings)) continue;
     for (std::size_t rank = 0; rank < holders.size(); ++rank) {
       ASSERT_TRUE(outlives(holders[rank] | holders[partners[rank]] | stand_ins[rank], endings))
