@@ -77,7 +77,7 @@ Outcome Batch::abandon() {
 
 bool Batch::is_failed_by(const Outcome& failure) const {
   const client::CommStatus status = handle_->session->snapshot(*handle_->status);
-  return status.batch && !status.batch->inner && is_of(*status.batch->outermost, failure);
+  return status.batch && !status.batch->is_inner && is_of(*status.batch->outermost, failure);
 }
 
 bool Batch::can_pass_on(const Outcome& failure) const {

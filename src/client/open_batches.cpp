@@ -27,8 +27,10 @@ bool covers(const CommIdentity& outer, const CommIdentity& inner) {
 }
 
 // Empty if it may be made inside.
-std::string why_not_inside(const Outermost& outer, const CommIdentity& inner) {
+std::string why_not_inside(const Outermost& outer, const CommStatus& status) {
+  if (&status == outer.status.get()) return "a batch has outlived the one around it";
   const CommIdentity& around = *outer.status->identity;
+  const CommIdentity& inner = *status.identity;
   if (covers(around, inner)) return {};
   return fmt::format("{} has ranks outside this batch of {}: end that first", inner.name,
                      around.name);
@@ -65,11 +67,9 @@ void OpenBatches::begin(const std::shared_ptr<CommStatus>& status, engine::Era e
 
 void OpenBatches::begin_inside(const std::shared_ptr<CommStatus>& status,
                                std::shared_ptr<Outermost> outer) {
-  const bool is_refused =
-      status == outer->status || !covers(*outer->status->identity, *status->identity);
-  const engine::CommunicatorId on = (is_refused ? outer->status : status)->identity->id;
-  const Sequence sequence = outer->inner_calls[on]++;
-  status->batch = {std::move(outer), sequence, on};
+  const engine::CommunicatorId on = status->identity->id;
+  const Sequence sequence = why_not_inside(*outer, *status).empty() ? outer->inner_calls[on]++ : 0;
+  status->batch = {std::move(outer), sequence, true};
   open_.push_back(status);
 }
 
@@ -85,40 +85,40 @@ void OpenBatches::claim(CommStatus& by, const CommStatus& other) {
   batch.claimed.push_back(other.identity->id);
 }
 
+// Calls that may not be made inside share one count, that of the outer communicator's own ranks. So
+// each takes a number there, even in a batch, or another could come between that batch's calls.
 void OpenBatches::number(CommStatus& status, Outermost& outer, engine::CollectiveArgs& call) {
   const engine::CommunicatorId outer_id = outer.status->identity->id;
+  const bool is_inner = !status.batch || status.batch->is_inner;
+  std::string reason = is_inner ? why_not_inside(outer, status) : "";
+  if (!status.batch && (call.collective == Collective::split || !call.subgroup.empty()))
+    reason = "a communicator cannot be made inside a batch";
+  const engine::CommunicatorId on = reason.empty() ? status.identity->id : outer_id;
+  if (!reason.empty()) refuse(call, reason);
+  // The rank may have skipped calls in that, which this one must not be taken for.
+  if (is_inner && outer.has_lost_a_batch)
+    refuse(call, "the rank abandoned a batch inside this one");
   const bool is_end = call.collective == Collective::batch;
-  std::optional<engine::CommunicatorId> inner = status.batch ? status.batch->inner : std::nullopt;
-  if (inner || !status.batch) {
-    std::string reason = why_not_inside(outer, *status.identity);
-    if (call.collective == Collective::split || !call.subgroup.empty())
-      reason = "a communicator cannot be made inside a batch";
-    if (&status == outer.status.get()) reason = "a batch has outlived the one around it";
-    if (!inner) inner = reason.empty() ? status.identity->id : outer_id;
-    if (!reason.empty()) refuse(call, reason);
-    // The rank may have skipped calls in that, which this one must not be taken for.
-    if (outer.has_lost_a_batch) refuse(call, "the rank abandoned a batch inside this one");
-  }
   if (is_end) end(status, call);
   call.era = outer.era;
-  if (status.batch) {
+  if (status.batch && reason.empty()) {
     call.sequence = status.batch->sequence;
     call.place = status.batch->calls++;
   } else {
-    call.sequence = outer.inner_calls[inner.value()]++;
+    call.sequence = outer.inner_calls[on]++;
   }
   if (is_end) status.batch.reset();
-  if (inner) {
-    call.outer_batch = {outer_id, outer.sequence, *inner};
+  if (is_inner) {
+    call.outer_batch = {outer_id, outer.sequence, on};
     call.due_change = {};  // It is in the wrong ranks, and the refusal fails the outer batch.
   }
-  call.communicator = inner ? call.outer_batch->id_of_calls() : outer_id;
+  call.communicator = is_inner ? call.outer_batch->id_of_calls() : outer_id;
 }
 
 void OpenBatches::end(CommStatus& status, engine::CollectiveArgs& call) {
   const OpenBatch& batch = status.batch.value();
   std::erase_if(open_, [&](const auto& it) { return it.get() == &status; });
-  if (batch.inner) {
+  if (batch.is_inner) {
     batch.outermost->has_lost_a_batch |= !call.refusal.empty();
   } else if (std::ranges::any_of(
                  open_, [&](const auto& it) { return it->batch->outermost == batch.outermost; })) {

@@ -21,7 +21,7 @@ MemberList changed(const std::vector<Rank>& members, const OutcomeData& change) 
 
 void note_failed_batch(CommStatus& status, OutcomeData& report, const engine::Finished& finished) {
   status.last_failed_batch = report.sequence;
-  if (!status.batch || status.batch->inner || status.batch->sequence != report.sequence) return;
+  if (!status.batch || status.batch->is_inner || status.batch->sequence != report.sequence) return;
   OpenBatch& batch = *status.batch;
   if (!batch.failure) {
     batch.failure = std::make_shared<engine::Finished>(finished);

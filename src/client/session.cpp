@@ -45,22 +45,19 @@ void Session::leave() noexcept {
   }
 }
 
-// The node does that for a rank that leaves, but it knows of a batch only from its first call.
+// As if it had abandoned them, so that ranks which wait in inner calls hear of it too.
 void Session::fail_open_batches() {
   if (numbering_.batches().all().empty()) return;
   endpoint_->warn("this rank leaves with a batch open, which fails: its results do not count");
   for (const auto& status : numbering_.batches().all()) {
     const OpenBatch& batch = status->batch.value();
-    if (batch.calls > 0 || batch.inner || standing_.leaving ||
-        !standing_.is_current(*status->identity)) {
-      continue;
-    }
+    if (batch.is_inner || standing_.leaving || !standing_.is_current(*status->identity)) continue;
     endpoint_->post(engine::CollectiveArgs{.communicator = status->identity->id,
                                            .sequence = batch.sequence,
                                            .collective = Collective::batch,
                                            .refusal = "the rank left with the batch open",
                                            .era = batch.outermost->era,
-                                           .place = 0});
+                                           .place = batch.calls});
   }
 }
 

@@ -50,7 +50,7 @@ struct Outermost {
 struct OpenBatch {
   std::shared_ptr<Outermost> outermost;  // Itself, unless it is an inner call.
   Sequence sequence = 0;
-  std::optional<engine::CommunicatorId> inner;  // See engine::OuterBatch.
+  bool is_inner = false;
   std::thread::id thread = std::this_thread::get_id();
   std::vector<engine::CommunicatorId> claimed;
   engine::BatchPlace calls = 0;

@@ -72,13 +72,12 @@ class CommState {
   const plan::Branch& call_tree() const { return view_.calls; }
   std::map<Slot, Opened> opened() const;
 
-  // See inner_calls.hpp. The first four are asked of an inner one.
+  // See inner_calls.hpp. The first three are asked of an inner one.
   const OuterBatch* outer_batch() const { return inside_ ? &inside_->batch : nullptr; }
   bool is_in_turn() const {
     return !inside_ ||
            (inside_->outer != nullptr && inside_->outer->is_at(inside_->batch.sequence));
   }
-  bool may_await_a_member() const;
   bool end_with_batch();  // If that is over, which it returns. Its links must be free.
   bool is_at(Sequence sequence) const { return next_ == sequence; }
   std::optional<Failure> failure_of_batch(Sequence sequence) const;  // If it is decided.
@@ -188,6 +187,7 @@ class CommState {
     return !call.refusal.empty() && (call.place || call.outer_batch);
   }
   bool stands_still() const { return inside_ && (inside_->failure || !is_in_turn()); }
+  bool may_await_a_member() const;
   bool has_inner_calls() const;                  // Of `next_`, and without their results.
   void end_inner_calls(const Failure& failure);  // Of all numbers below `next_`.
   void report_for_inner_calls(CommProgress& progress) const;

@@ -3,6 +3,7 @@
 
 #include "base/invariant.hpp"
 #include "engine/comm_state.hpp"
+#include "engine/inner_calls.hpp"
 
 namespace gridcast::engine {
 
@@ -27,7 +28,7 @@ CommState::CommState(const CommState& called, CommState& outer, const OuterBatch
 std::optional<Failure> CommState::failure_of_batch(Sequence sequence) const {
   if (sequence >= next_) return std::nullopt;
   if (failures_.has(sequence)) return failures_.at(sequence);
-  return Failure{.error = Error::refused, .reason = "the batch around this one has ended"};
+  return batch_has_ended();
 }
 
 bool CommState::may_await_a_member() const {

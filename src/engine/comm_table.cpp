@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/inner_calls.hpp"
+
 namespace gridcast::engine {
 namespace {
 
@@ -87,7 +89,8 @@ std::optional<Failure> CommTable::open_inner_calls(const OuterBatch& batch) {
   CommState* const outer = find(batch.outer);
   const CommState* const called = find(batch.ranks_of());
   const CommState* const known = find(batch.id_of_calls());
-  if (outer == nullptr || (known != nullptr && !known->has_ended())) return std::nullopt;
+  if (comms_.empty() || (known != nullptr && !known->has_ended())) return std::nullopt;
+  if (outer == nullptr) return batch_has_ended();
   std::optional<Failure> failure = outer->failure_of_batch(batch.sequence);
   if (failure || called == nullptr) return failure;
   CommState& inner = *comms_.emplace_back(std::make_unique<CommState>(*called, *outer, batch));
@@ -241,6 +244,8 @@ void CommTable::on_packet(fabric::Packet&& packet) {
   }
   if (packet.label.sequence == 0 &&
       std::ranges::count(ended_inner_, CommunicatorId{packet.label.owner}) == 0) {
+    // With only its header left it counts as lost, and the attempt will ask for it again.
+    if (!unborn_bytes_.take(packet.payload.size)) packet.payload = {};
     for_unborn_.push_back(std::move(packet));
   }
 }
@@ -349,7 +354,12 @@ std::map<Slot, Opened> CommTable::adopt(SplitRecord split_record, const Map& map
 }
 
 void CommTable::replay_for_unborn() {
-  for (fabric::Packet& packet : std::exchange(for_unborn_, {})) on_packet(std::move(packet));
+  for (fabric::Packet& packet : take_for_unborn()) on_packet(std::move(packet));
+}
+
+std::vector<fabric::Packet> CommTable::take_for_unborn() {
+  unborn_bytes_.give_back();
+  return std::exchange(for_unborn_, {});
 }
 
 bool CommTable::has_member(Slot slot, CommunicatorId id) {

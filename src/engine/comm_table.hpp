@@ -132,6 +132,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void report_blocked(RecoveryReport& recovery);
   void note_judged(const RecoveryReport& verdicts);
   void replay_for_unborn();
+  std::vector<fabric::Packet> take_for_unborn();
   CommState& open(const CommState::Start& start, const Map& map);
   std::vector<CommState::Start> own_children(
       const std::shared_ptr<const SplitRecord>& split_record) const;
@@ -151,7 +152,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::unordered_map<CommunicatorId, CommState*> by_id_;
   // Those that may not be at rest. A program may hold thousands of others, at no cost in time.
   std::vector<CommState*> active_;
-  std::vector<fabric::Packet> for_unborn_;  // From nodes that learnt of a split sooner.
+  // From nodes that learnt of a split, or came to an inner call, sooner.
+  std::vector<fabric::Packet> for_unborn_;
+  Quota::Share unborn_bytes_{context_.early_bytes};
   std::deque<CommunicatorId> ended_inner_;  // The latest few, whose late packets are for nobody.
   SubgroupLedger subgroups_;
   Register register_;

@@ -22,8 +22,14 @@ void CommTable::tell_of_closings() {
 void CommTable::give_up(Slot slot, const GiveUp& word) {
   CommState* comm = find(word.communicator);
   if (!comm) return;
-  if (word.until_restore)
-    return register_.note_drop(comm->id(), {*word.until_restore, comm->issued_by(slot)});
+  if (word.until_restore) {
+    Family::Drop drop{*word.until_restore, comm->issued_by(slot)};
+    for (const auto& inner : comms_) {
+      if (inner->outer_batch() != nullptr && inner->outer_batch()->inner == comm->id())
+        drop.next_inside[inner->id()] = inner->issued_by(slot);
+    }
+    return register_.note_drop(comm->id(), drop);
+  }
   activate(*comm);
   comm->give_up(slot);
   if (!word.closes) return;
@@ -39,9 +45,12 @@ bool CommTable::close_if_deserted(const CommState& comm) {
   const CommunicatorId id = batch != nullptr ? batch->inner : comm.id();
   if (id == CommunicatorId::world || !context_.config.keeps_checkpoints) return false;
   const Family::Drop* const drop = register_.drop_of(id);
-  if (drop == nullptr) return false;
-  if (!(batch != nullptr ? comm.may_await_a_member() : comm.has_call_from_number(drop->next)))
-    return false;
+  if (drop == nullptr || !comm.is_in_turn()) return false;
+  const auto inside = drop->next_inside.find(comm.id());
+  const Sequence first_unmade = batch == nullptr                    ? drop->next
+                                : inside != drop->next_inside.end() ? inside->second
+                                                                    : 0;
+  if (!comm.has_call_from_number(first_unmade)) return false;
   register_.close_with_siblings(id);
   tell_of_closings();
   return true;

@@ -59,7 +59,7 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
 void CommTable::freeze() {
   if (!frozen_since_) frozen_since_ = context_.awake;
   survey_.came = context_.now;
-  for_unborn_.clear();
+  take_for_unborn();
   register_.freeze();
 }
 
@@ -313,7 +313,7 @@ void CommTable::evict(Error why) {
   active_.clear();
   by_id_.clear();
   comms_.clear();
-  for_unborn_.clear();
+  take_for_unborn();
   invitations_.clear();
   register_.forget_unsent_news();
   subgroups_ = {};

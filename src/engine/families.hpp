@@ -17,13 +17,14 @@ struct Family {
   struct Drop {
     Moment moment;
     Sequence next = 0;  // The first call that the member does not make.
+    std::map<CommunicatorId, Sequence> next_inside;  // Likewise of inner calls, if it is not 0.
 
     // Of two members' drops since one restore, the earlier counts.
     bool outranks(const Drop& other) const {
       return std::tie(moment.restore, other.moment.save) >
              std::tie(other.moment.restore, moment.save);
     }
-    auto fields() { return std::tie(moment, next); }
+    auto fields() { return std::tie(moment, next, next_inside); }
   };
 
   // With all its communicators vacant.

@@ -22,6 +22,12 @@
 
 namespace gridcast::engine {
 
+// For the calls of a batch that has outlived the one around it, once that one's failure is
+// forgotten.
+inline Failure batch_has_ended() {
+  return {.error = Error::refused, .reason = "the batch around this one has ended"};
+}
+
 // For the leader. Gives each batch the failure that its inner calls show, by 3 and 4.
 void judge_inner_calls(RecoveryReport& verdict);
 

@@ -17,6 +17,17 @@ struct Traffic {
   std::size_t resent = 0;
 };
 
+std::vector<Communicator> pairs_with_rank_0(Communicator& world, int pairs_each) {
+  Communicator all = world.duplicate("all").communicator.value();
+  std::vector<Communicator> pairs;
+  for (Rank sender = 1; sender < world.size(); ++sender) {
+    for (int i = 0; i < pairs_each && (world.rank() == 0 || world.rank() == sender); ++i)
+      pairs.push_back(all.subgroup(std::to_string(i), std::array{0, sender}).communicator.value());
+  }
+  EXPECT_TRUE(world.barrier());
+  return pairs;
+}
+
 // Every other rank broadcasts to rank 0 on communicators of those two. Rank 0 is late, and then
 // takes the calls one at a time, beginning with the last.
 Traffic broadcast_to_a_late_rank(Shape shape, int pairs_each,
@@ -30,14 +41,7 @@ Traffic broadcast_to_a_late_rank(Shape shape, int pairs_each,
   };
   sim::Simulation simulation(setup, [&](sim::Process& process) {
     Communicator world = process.join();
-    Communicator all = world.duplicate("all").communicator.value();
-    std::vector<Communicator> pairs;
-    for (Rank sender = 1; sender < world.size(); ++sender) {
-      for (int i = 0; i < pairs_each && (world.rank() == 0 || world.rank() == sender); ++i)
-        pairs.push_back(
-            all.subgroup(std::to_string(i), std::array{0, sender}).communicator.value());
-    }
-    EXPECT_TRUE(world.barrier());
+    std::vector<Communicator> pairs = pairs_with_rank_0(world, pairs_each);
     const auto data_of = [](Rank sender) {
       std::vector<int> data(kMegabyte / 2);
       std::iota(data.begin(), data.end(), sender);
@@ -80,6 +84,31 @@ TEST(ALateRank, KeepsOnlySoMuchOfWhatManyNodesSendAndAsksAgainForTheRest) {
   const Traffic traffic = broadcast_to_a_late_rank({4, 4}, 16);
   EXPECT_GT(traffic.early, 80 * kMegabyte);
   EXPECT_LE(traffic.early - traffic.resent, 64 * kMegabyte);
+}
+
+// Its node knows nothing of such calls until it makes them. What it has not kept is sent again.
+TEST(ALateRank, KeepsOnlySoMuchOfTheCallsInsideABatch) {
+  std::size_t resent = 0;
+  sim::Simulation simulation({.first_map = Map({4, 4})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    std::vector<Communicator> pairs = pairs_with_rank_0(world, 16);
+    std::vector<int> data(kMegabyte / 2);
+    EXPECT_TRUE(world.batch([&] {
+      if (world.rank() == 0) {
+        process.sleep(2s);
+        for (Communicator& pair : pairs) EXPECT_TRUE(pair.broadcast(data, 1));
+        return;
+      }
+      std::vector<Request> requests;
+      for (Communicator& pair : pairs)
+        requests.push_back(pair.start(world.typed(Collective::broadcast, data, data, 1)));
+      process.sleep(2900ms);  // A longer wait for a call costs a recovery, which resends too.
+      resent += world.statistics().resent_bytes;
+      for (Request& request : requests) EXPECT_TRUE(request.wait());
+    }));
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+  EXPECT_GT(resent, 0U);
 }
 
 TEST(ALateRank, GetsItAllThoughTheMapChangesBeforeOrAfterItCalls) {

@@ -1,6 +1,7 @@
 // Calls on rows and columns, inside batches of the world that fail. There are no checkpoints.
 #include <gmock/gmock.h>
 
+#include "client/session.hpp"
 #include "engine/inner_calls.hpp"
 #include "simulated_job.hpp"
 
@@ -602,6 +603,75 @@ TEST(InnerCalls, OfTwoBatchesAreNeverSummedTogether) {
     EXPECT_TRUE(world.batch([&] { EXPECT_TRUE(compare(row, Style::blocking, 9)); }));
   });
   simulation.after(1s, [&] { simulation.kill(node_id(5)); });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+TEST(InnerCalls, ThatAreRefusedMayBeMadeInABatchThatIsRefusedToo) {
+  for (const Style style : kStyles) {
+    simulate({.first_map = Map({2, 3})}, [&](Communicator& world) {
+      Communicator row = world.split_rows().communicator.value();
+      Communicator column = world.split_columns().communicator.value();
+      const Outcome outcome = row.batch(
+          [&] { EXPECT_FALSE(column.batch([&] { EXPECT_FALSE(compare(world, style, 1)); })); });
+      EXPECT_THAT(outcome.reason(), testing::HasSubstr("world has ranks outside this batch"));
+      EXPECT_TRUE(compare(world, style, 2) && compare(column, style, 3));
+    });
+  }
+}
+
+TEST(InnerCalls, InABatchThatOutlivesItsOuterCommunicatorAreRefused) {
+  sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+    Communicator world = process.join();
+    Communicator row = world.split_rows().communicator.value();
+    Communicator twin = world.duplicate("twin").communicator.value();
+    Batch outer = twin.begin_batch();
+    Batch inner = row.begin_batch();
+    EXPECT_EQ(outer.end().error(), Error::refused);
+    twin.leave();
+    process.sleep(1s);
+    EXPECT_EQ(row.barrier().error(), Error::refused);
+    EXPECT_EQ(inner.end().error(), Error::refused);
+    EXPECT_TRUE(world.barrier() && row.barrier());
+  });
+  EXPECT_EQ(simulation.run(), std::nullopt);
+}
+
+// Its row waits for it in an inner call, before or after a call of the batch's own.
+TEST(InnerCalls, ThatWaitForARankWhichHasLeftInsideTheBatchAreRefused) {
+  for (const bool calls_first : {false, true}) {
+    sim::Simulation simulation({.first_map = Map({2, 3})}, [&](sim::Process& process) {
+      Communicator world = process.join();
+      Communicator row = world.split_rows().communicator.value();
+      Batch batch = world.begin_batch();
+      EXPECT_TRUE(!calls_first || world.barrier());
+      if (world.rank() == 4) return client::Access::handle(world).session->leave();
+      row.barrier().error();
+      const Outcome outcome = batch.end();
+      EXPECT_EQ(outcome.error(), Error::refused) << outcome;
+      EXPECT_THAT(outcome.culprits(), testing::ElementsAre(4));
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+}
+
+// Rank 0 drops its row while rank 1 has yet to make the same last call there.
+TEST(InnerCalls, ThatADroppingMemberHasMadeCloseNoName) {
+  sim::Simulation simulation({.first_map = Map({2, 3}), .keeps_checkpoints = true},
+                             [&](sim::Process& process) {
+                               Communicator world = process.join();
+                               int step = 0;
+                               std::optional<Communicator> row = world.split_rows().communicator;
+                               ASSERT_TRUE(world.save({{"step", step}}));
+                               EXPECT_TRUE(world.batch([&] {
+                                 if (world.rank() == 1) process.sleep(1s);
+                                 Request last = row.value().start({});
+                                 if (world.rank() == 0) row.reset();
+                                 EXPECT_TRUE(last.wait());
+                               }));
+                               ASSERT_TRUE(world.restore({{"step", step}}));
+                               row = world.reopen("rows");
+                               EXPECT_TRUE(row && row->barrier());
+                             });
   EXPECT_EQ(simulation.run(), std::nullopt);
 }
 
