@@ -143,6 +143,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Bad weeks](measurements/bad-weeks.md)
 - [The baseline](measurements/baseline.md)
 - [Careless programs](measurements/careless-programs.md)
+- [A check of names across restores, and of inner calls](measurements/a-check-of-names-and-inner-calls.md)
 - [Checking the promises](measurements/checking.md)
 - [Checks that could not fail](measurements/checks-that-could-not-fail.md)
 - [What the fixes since `b901ad5f` cost](measurements/cost-of-the-fixes.md)

@@ -230,6 +230,7 @@ TEST(InnerCalls, ThatComeAfterAnotherBatchHasGivenResultsLeaveItOneOutcome) {
       std::array<int, 4> halo{};
       early_results += twin.halo(edges, halo) ? 1 : 0;
     });
+    EXPECT_TRUE(first);
     outcomes[world.rank()] = go_on_outside(twin, Outside::requests);
     outcomes[world.rank()].emplace_back(first.sequence(), first.error(), first.members());
   });
@@ -652,6 +653,20 @@ TEST(InnerCalls, ThatWaitForARankWhichHasLeftInsideTheBatchAreRefused) {
     });
     EXPECT_EQ(simulation.run(), std::nullopt);
   }
+}
+
+TEST(InnerCalls, WaitForNoMemberThatHasDroppedTheirCommunicatorAfterAnEarlierOne) {
+  simulate({.first_map = Map({2, 3}), .keeps_checkpoints = true}, [](Communicator& world) {
+    std::optional<Communicator> row = world.split_rows().communicator;
+    const Outcome outcome = world.batch([&] {
+      EXPECT_TRUE(row.value().barrier());
+      if (world.rank() == 4) row.reset();
+      if (row && world.rank() >= 3) row->barrier().error();
+      world.barrier().error();
+    });
+    EXPECT_EQ(outcome.error(), Error::mismatch);
+    EXPECT_THAT(outcome.culprits(), testing::ElementsAre(4));
+  });
 }
 
 // Rank 0 drops its row while rank 1 has yet to make the same last call there.

@@ -1,6 +1,7 @@
 """Whichever checkpoint a restore gives, the steps after it run with the teams that they first had."""
+import sys
 
-from harness import JobTest, main
+from harness import SOURCE, JobTest, known_issue, main, unsanitized
 
 MEMORY = ["--checkpoints", "memory"]
 # Only the first save and a flush reach the disk.
@@ -38,6 +39,30 @@ class RanksThatPairUpAnew(JobTest):
 
     def test_make_the_subgroups_of_steps_that_are_done_again(self) -> None:
         self.assertIn("restored step 2", self.outlive([0], MEMORY, "remade", "2"))
+
+
+@unsanitized
+class AResumedJob(JobTest):
+    def check_teams(self, first_split: str) -> None:
+        self.built("python")
+        command = ["--grid", "2x2", *LAGGING_DISK, "--", sys.executable,
+                   SOURCE / "tests/jobs/python/splits_in_its_set_up.py", first_split]
+        first = self.launch(*command)
+        first.must_say("step 2 gives 2")
+        first.exit_code()
+        self.assertIn("step 3 gives 2", self.assertEnds(self.launch(*command)))
+
+    def test_has_the_checkpoints_teams_if_it_splits_after_its_restore(self) -> None:
+        self.check_teams("after")
+
+    # journal/measurements/a-check-of-names-and-inner-calls.md
+    @known_issue(
+        "wrong result",
+        trigger="A name is split before the first restore, and into other teams later. The job is resumed from disk.",
+        effect="`reopen()` gives the first teams, and not the checkpoint's, so the job ends with other bits.",
+        way_round="Make a name whose teams change only after the restore.")
+    def test_has_the_checkpoints_teams_if_it_splits_before_its_restore(self) -> None:
+        self.check_teams("before")
 
 
 if __name__ == "__main__":
