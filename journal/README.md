@@ -75,6 +75,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 
 ### Replay and messages
 
+- [Saves that the library times](decisions/timed-saves.md)
 - [Replay on listening spares](decisions/replay.md)
 - [Messages between ranks](decisions/messages.md)
 
