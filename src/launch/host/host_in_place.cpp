@@ -189,9 +189,9 @@ void HostMachine::supervise() {
   if (named_ != nullptr && !facts.is_interrupted) {
     named_->owes_a_save = has_had_stop_signal_;
     if (facts.has_finished) end_run(RunState::finished);
-    // This machine may have slept through the stop. Its ranks then get the time that the others
-    // had.
-    if (!own.stopped && find_pause(held)) held.actions.order_stop(StopOrder::at_checkpoint());
+    // One that has slept through the stop gives no order, which would spread to any new `resume`.
+    if (!own.stopped && find_pause(held) && launch_->ending.gave_up.empty())
+      launch_->ending.gave_up = "it has missed a stop at a checkpoint";
     if (state_ != HostState::ending) launch_->attempt->pause.tick();
     if (state_ != HostState::ending && !is_recording_end()) launch_->attempt->watch.look_at_disk();
     watch_attempt();

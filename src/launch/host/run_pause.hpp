@@ -7,7 +7,8 @@
 // 2. It writes on its disk the lives that it does not know to have the order. Those are the
 //    standbys, and the machines that are away. Only then does it exit with 75.
 // 3. A `resume` is paused too once it finds its life on its disk, in another's report, or in a
-//    letter (end_letter.hpp), unless it has been of a later attempt.
+//    letter (end_letter.hpp), unless it has been of a later attempt. It then kills its ranks,
+//    and lists nobody: the lives that it hears of now may be new ones.
 // 4. The next attempt that is won removes the list.
 //
 // Invariant (tests/model/disks.pml): the disks that confirmed the checkpoint are a majority, and so
