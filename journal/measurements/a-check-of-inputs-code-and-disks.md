@@ -27,6 +27,20 @@ A mount with `noatime` plays no part, since the copy is in memory. By reading, a
 
 By reading, the extra part breaks no `start_save()`: the first after a restore from disk takes any size, and `start_over()` saves the part too.
 
+## Stops and disks
+
+| tried | result |
+| --- | --- |
+| A machine sleeps through a stop, and wakes while a new `resume` gathers. | **Wrong, and fixed.** It gave its ranks the stop's order, which spread, and the new `resume` exited with 75. It now just leaves. The scene `a_machine_that_wakes_after_a_stop_ends_no_new_resume` failed before. |
+| 60 such scenes in the launchers' simulator, with pauses and cuts, 1 s and 20 s before the stop | **Open** in 13. A sleeper that already has the order or the request passes it to the new `resume`, which has joined its old attempt or begun the next with it. Nothing is lost, and a second `resume` goes on. |
+| The sleeper wakes once attempt 2 runs: a machine or a standby, with its own disk or a shared one. | It joins. Within 2 s of that attempt's start, a messenger's last call can still end it with 75. A stale report of a disk was blamed first, wrongly. |
+| The sleeper reboots while messengers wait. The first host sleeps, and is replaced. | The next `resume` goes on. |
+| Standbys sleep through two stops. | They do not exit, since attempt 2 never heard of them. The manual says so. |
+| A shared folder is swapped with another run's 1,625 times in 20 s. | Both `resume`s soon exit with 2. The other run's files are unchanged, and the run then goes on from its last checkpoint. |
+| One of three disks is rolled back under a live run, and the power fails. | It goes on from the last confirmed step. |
+
+Not tried: mounts, cuts on real processes, and a Python checkpoint that C++ restores, beyond the tests that exist.
+
 ## Verdicts on the changed tests
 
 | test | verdict |

@@ -3,7 +3,7 @@
 import json
 import signal
 
-from harness import PATIENCE, main, wait_until, within
+from harness import PATIENCE, known_issue, main, wait_until, within
 from machine_room import descendants, send
 from steered_run import SAVED
 from troubled_run import TroubledRun
@@ -81,6 +81,25 @@ class AMachineThatSleepsThroughAStop(SleepingRun):
     def test_is_told_of_it_if_it_has_a_disk_of_its_own(self) -> None:
         self.sleep_through_it(shared=False)
         self.assert_goes_on_when_resumed()
+
+    # journal/measurements/a-check-of-inputs-code-and-disks.md
+    @known_issue(
+        "stop or signal",
+        trigger="A launcher sleeps with a stop at a checkpoint in hand, and wakes while a new `resume` waits.",
+        effect="That `resume` may exit with 75 too, at once or after its first save. Nothing is lost.",
+        way_round="Run it again.",
+    )
+    def test_ends_no_new_resume_if_its_ranks_had_the_stop(self) -> None:
+        self.plan(3, "--transport", "tcp", standbys=1)
+        self.under_way()
+        send([self.machines[2].pid], signal.SIGSTOP)
+        self.on(0, "stop", "--at-checkpoint")
+        for at in 0, 1, 3:
+            self.must_end(self.machines[at], SAVED)
+        self.start(0).must_say("waiting, because")
+        send([self.machines[2].pid], signal.SIGCONT)
+        self.must_end(self.machines[2], SAVED)
+        self.assertIsNone(self.machines[0].exit_code(5))
 
     def test_is_told_of_it_if_a_standby_has_taken_its_place(self) -> None:
         self.plan(3, "--transport", "tcp", standbys=1)
