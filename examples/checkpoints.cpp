@@ -38,6 +38,7 @@ int main() {
     return outcome;
   };
   const gridcast::Outcome end = world.survive(state, begin, work);
-  if (end || end.error() == Error::stopped || end.error() == Error::moved) return 0;
+  if (end) return 0;
+  if (end.error() == Error::stopped || end.error() == Error::moved) return 75;  // Not finished.
   return std::cerr << end << '\n', 1;
 }

@@ -145,9 +145,9 @@ class Mailbox {
   static std::string outsider(Rank rank) { return "outsider-" + std::to_string(rank); }
   // The rank has finished leaving, and has not called join() since. It may be saving its results.
   static std::string left(Rank rank) { return "left-" + std::to_string(rank); }
-  // The process has seen its job end by finish(), or by a stop at a checkpoint, and has not got
-  // into another since. Both are numbers, so that a full disk has room for them.
-  static std::string saw_finish(Rank rank) { return "saw-finish-" + std::to_string(rank); }
+  // The process's FinishCount, and that it has seen its job stop at a checkpoint. Both are numbers,
+  // so that a full disk has room for them.
+  static std::string finishes(Rank rank) { return "finishes-" + std::to_string(rank); }
   static std::string saw_stop(Rank rank) { return "saw-stop-" + std::to_string(rank); }
   // In a job with spares, all these notes go by the process's number. This number is its rank,
   static std::string given_rank(int process) { return "given-rank-" + std::to_string(process); }

@@ -118,7 +118,7 @@ class Run : public launch::LauncherObserver {
 
   void ended(const launch::ProcessInfo& process, const launch::Exit& exit) override {
     log_.ended(process, exit);
-    if (exit.saw_finish) ends_.note_finish();
+    ends_.ended(exit);
     if (exit.lost_its_rank) {
       if (exit.wish == Wish::retire && options_.job.ranks().process(process.number).slot == 0) {
         return say(fmt::format("node {0} has retired. `gridcast restart {0}` brings it back",
@@ -196,9 +196,11 @@ class Run : public launch::LauncherObserver {
     const bool follows_another = exit.may_restart && exit.status() != 0;
     if (exit.status() == 0) exit.code = 1;
     const std::string story = story_of(process, how);
-    launcher_.publish(ends_.failed(process, exit, story));
+    const bool ends_the_others = options_.job.fail_fast && !follows_another && !exit.restarting &&
+                                 !exit.finishes.has_finished();
+    launcher_.publish(ends_.failed(process, exit, story, ends_the_others));
     if (exit.restarting) return say(story + ", and is being restarted");
-    if (options_.job.fail_fast && !follows_another && !exit.saw_finish) launcher_.stop();
+    if (ends_the_others) launcher_.stop();
   }
 
   bool emulated() const {

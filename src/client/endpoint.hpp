@@ -63,8 +63,9 @@ class Endpoint {
   // The rank ends well, whether or not its node is still there to hear of it. An outsider has been
   // told `evicted` or `isolated`, and has not rejoined.
   virtual void note_leaving(bool /*is_outsider*/) {}
-  // Before any of the program's threads can know of it, and so end the process.
-  virtual void note_end_of_job(JobEnd /*end*/) noexcept {}
+  // Before any of the program's threads can know of it, and so end the process. Only a job with
+  // neither checkpoints nor spares can end with ranks `absent`.
+  virtual void note_end_of_job(JobEnd /*end*/, std::span<const Rank> /*absent*/) noexcept {}
   // A call has failed because these left or came. `roster` has their world ranks, unless it is
   // empty.
   virtual void note_change(std::span<const Rank> /*left*/, std::span<const Rank> /*came*/,

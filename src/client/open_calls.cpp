@@ -30,6 +30,14 @@ void note_failed_batch(CommStatus& status, OutcomeData& report, const engine::Fi
   report.batchs_failure_is_seen = batch.failure_is_seen;
 }
 
+std::vector<Rank> absent_from(const OutcomeData& success) {
+  std::vector<Rank> absent;
+  for (Rank rank = 0; rank < success.identity->size; ++rank) {
+    if (!std::ranges::binary_search(*success.members, rank)) absent.push_back(rank);
+  }
+  return absent;
+}
+
 }  // namespace
 
 PendingCall* OpenCalls::first_of(engine::CommunicatorId communicator) const {
@@ -175,7 +183,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
     report.saved = pending.notes_success_in != nullptr;
     if (pending.ends_job) {
       endings_.note(report.identity->incarnation, *pending.ends_job);
-      endpoint_.note_end_of_job(*pending.ends_job);
+      endpoint_.note_end_of_job(*pending.ends_job, absent_from(report));
     }
     pending.created = std::move(finished.created);
   }

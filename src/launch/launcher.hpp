@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "bootstrap/admin.hpp"
+#include "bootstrap/finish_count.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "grid/movers.hpp"
 #include "grid/placement.hpp"
@@ -38,7 +39,7 @@ struct Exit {
   bool had_a_call_open = false;  // That is a death, whatever the code.
   bool had_not_left = false;     // It was in the job, or had been left out, or never got in.
   bool had_left = false;         // Neither holds if no process of the job has called join().
-  bool saw_finish = false;       // Its finish() had succeeded.
+  bootstrap::FinishCount finishes;
   // It had code 0 and had not left, or was killed with such a rank. It restarts if the job goes on.
   bool may_restart = false;
   bool lost_its_rank = false;  // In a job with spares, a map had left it out.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <iostream>
 
+#include "bootstrap/finish_count.hpp"
 #include "bootstrap/input_note.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "checkpoint/checkpoint_store.hpp"
@@ -39,6 +40,28 @@ client::Warn warn_of_unchecked_failures(const config::Settings& settings) {
     if (number > kAllUpTo && !std::has_single_bit(number)) return;
     log.warning(fmt::format("{} never checked a failure ({} so far): {}", who, number, failure));
   };
+}
+
+// What a launcher has told this process, whether or not its other settings are right.
+struct LaunchedProcess {
+  bootstrap::Mailbox launcher;
+  ProcessNumber number;
+
+  static std::optional<LaunchedProcess> from_variables() {
+    const char* folder = std::getenv("GRIDCAST_MAILBOX");
+    const char* rank = std::getenv("GRIDCAST_RANK");
+    if (rank == nullptr || *rank == '\0') rank = std::getenv("GRIDCAST_PROCESS");
+    if (folder == nullptr || rank == nullptr) return std::nullopt;
+    return LaunchedProcess{bootstrap::Mailbox(folder), std::atoi(rank)};
+  }
+};
+
+void raise_finish_count(const bootstrap::Mailbox& launcher, ProcessNumber process,
+                        bootstrap::FinishCount (bootstrap::FinishCount::*next)() const) {
+  const std::string note = bootstrap::Mailbox::finishes(process);
+  const bootstrap::FinishCount count{launcher.read_number(note).value_or(0)};
+  if (const auto raised = (count.*next)(); raised != count)
+    launcher.leave_number(note, raised.steps);
 }
 
 class RankEndpoint final : public client::Endpoint {
@@ -90,17 +113,19 @@ class RankEndpoint final : public client::Endpoint {
     if (is_outsider) std::filesystem::rename(membership_note_, outsiders_note_, ignored);
     std::filesystem::remove(membership_note_, ignored);
   }
-  void note_end_of_job(client::JobEnd end) noexcept override {
+  void note_end_of_job(client::JobEnd end, std::span<const Rank> absent) noexcept override {
     using bootstrap::Mailbox;
     if (spare_notes_) spare_notes_->note_leaving();
-    if (end == client::JobEnd::finished)
-      return launcher_.leave_number(Mailbox::saw_finish(rank_), 1);
+    if (end == client::JobEnd::finished) {
+      note_change(absent, {}, {});
+      return raise_finish_count(launcher_, rank_, &bootstrap::FinishCount::after_finish);
+    }
     launcher_.leave_number(Mailbox::saw_stop(rank_), 1);
     launcher_.order_stop(bootstrap::StopOrder::at_checkpoint());
   }
   void note_change(std::span<const Rank> left, std::span<const Rank> came,
                    std::span<const Rank> roster) noexcept override try {
-    if (spare_notes_) return;  // Only `--fail-fast` needs the note, and it takes no spares.
+    if (spare_notes_) return;  // No call then succeeds without a rank.
     std::string missed;
     for (const Rank rank : left) {
       if (!std::ranges::binary_search(came, rank))
@@ -233,6 +258,8 @@ void take_input_or_abort(const bootstrap::Mailbox& launcher, ProcessNumber proce
 
 // The notes let the launcher see that ranks wait for one that has ended without joining.
 Communicator open_world(const JoinOptions& options) {
+  if (const auto own = LaunchedProcess::from_variables())  // First, since any step may fail.
+    raise_finish_count(own->launcher, own->number, &bootstrap::FinishCount::after_join);
   config::Settings settings = settings_to_join_with(options);
   const bootstrap::Mailbox launcher(settings.mailbox);
   if (launcher.is_of_another_version(bootstrap::Mailbox::kState,
@@ -258,8 +285,7 @@ Communicator open_world(const JoinOptions& options) {
     launcher.take(bootstrap::Mailbox::in_join(settings.process));
     if (stage) stage->note_joined();
     launcher.leave(bootstrap::Mailbox::member(settings.process));
-    launcher.take(bootstrap::Mailbox::outsider(settings.process));      // Of an earlier join().
-    launcher.remove(bootstrap::Mailbox::saw_finish(settings.process));  // Likewise.
+    launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
     if (spare_notes) take_input_or_abort(launcher, settings.process, world.rank());
     return world;
@@ -281,12 +307,8 @@ void gridcast::abort(int code) {
   code = code % 256 == 0 ? 1 : static_cast<unsigned char>(code);
   std::cout.flush();
   std::fflush(stdout);
-  const char* folder = std::getenv("GRIDCAST_MAILBOX");
-  const char* rank = std::getenv("GRIDCAST_RANK");
-  if (rank == nullptr || *rank == '\0') rank = std::getenv("GRIDCAST_PROCESS");
-  if (folder != nullptr && rank != nullptr) {
-    const bootstrap::Mailbox launcher(folder);
-    const int process = std::atoi(rank);
+  if (const auto launched = runtime::LaunchedProcess::from_variables()) {
+    const auto& [launcher, process] = *launched;
     const int own = launcher.read_number(bootstrap::Mailbox::given_rank(process)).value_or(process);
     const std::string note = launcher.read(bootstrap::Mailbox::told_of(process)).value_or("");
     launcher.order_stop({code, fmt::format("rank {} called abort({})", own, code),

@@ -1,5 +1,6 @@
 """Deaths around the commit of finish(), and what the launcher then makes of the job."""
 import shutil
+import signal
 
 from harness import GRIDCAST, JobTest, main
 
@@ -55,6 +56,35 @@ class Finishing(JobTest):
         job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--isolation-timeout", "2s", "--", "sh", "-c",
                           '"$0" none none && exec "$0" all kill:started:5', self.program("finishes"))
         self.assertEqual(self.assertEnds(job, 137).count("has a rank"), 8)
+
+    def test_a_finish_does_not_excuse_a_next_program_that_cannot_join(self) -> None:
+        job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--", "sh", "-c",
+                          '"$0" none none && GRIDCAST_LATENCY=soon exec "$0" no no', self.program("finishes"))
+        self.assertEnds(job, 128 + signal.SIGABRT)
+
+    def test_a_death_between_two_programs_fails_the_job(self) -> None:
+        for flags in ("--grid", "2x2"), WITH_SPARES:
+            shutil.rmtree(self.folder / "struck-1", ignore_errors=True)
+            job = self.launch(*flags, "--checkpoints", "memory", "--", "sh", "-c",
+                              '"$0" 1 dies && exec "$0" no no', self.program("finishes"))
+            self.assertEnds(job, 128 + signal.SIGKILL)
+
+    def test_a_death_in_the_commit_of_a_second_programs_finish_changes_nothing(self) -> None:
+        job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--", "sh", "-c",
+                          f'"$0" none none && exec "$0" 1 {COMMITTED}', self.program("finishes"))
+        self.assertIn("SIGKILL", self.assertEnds(job))
+
+    def test_a_finish_without_a_rank_does_not_excuse_its_death(self) -> None:
+        program = self.program("finishes_without_checkpoints")
+        self.assertEnds(self.launch("--grid", "2x2", "--", program, "before"), 128 + signal.SIGKILL)
+        self.assertEnds(self.launch("--grid", "2x2", "--dead", 3, "--", program, "after"))
+
+    def test_a_job_that_fails_fast_in_the_commit_gives_no_0_for_scripts_that_it_ends(self) -> None:
+        # The victim's script ends only once the others are past finish().
+        script = (f'"$0" 1 {COMMITTED} && touch "past-$GRIDCAST_RANK" && exec sleep 1000; '
+                  'until [ "$(ls past-* | wc -l)" = 3 ]; do sleep 0.05; done 2>/dev/null; exit 137')
+        self.assertEnds(self.launch("--grid", "2x2", "--checkpoints", "memory", "--fail-fast", "--",
+                                    "sh", "-c", script, self.program("finishes")), 137)
 
 
 if __name__ == "__main__":

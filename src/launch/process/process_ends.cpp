@@ -22,12 +22,12 @@ bool was_killed(const Exit& exit) { return exit.status() == Exit{.signal = SIGKI
 void take_notes_of_the_jobs_end(const bootstrap::Mailbox& mailbox, ProcessNumber process,
                                 Exit& exit) {
   const auto take = [&](const std::string& note) {
-    const bool is_there = mailbox.read_number(note).has_value();
+    const int number = mailbox.read_number(note).value_or(0);
     mailbox.remove(note);
-    return is_there;
+    return number;
   };
-  if (take(bootstrap::Mailbox::saw_stop(process))) exit.expected = true;
-  exit.saw_finish = take(bootstrap::Mailbox::saw_finish(process));
+  if (take(bootstrap::Mailbox::saw_stop(process)) != 0) exit.expected = true;
+  exit.finishes = {take(bootstrap::Mailbox::finishes(process))};
 }
 
 }  // namespace
@@ -108,7 +108,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   const bootstrap::Mailbox mailbox(scratch_.folder());
   exit.expected = slot.doomed;
   take_notes_of_the_jobs_end(mailbox, slot.process.number, exit);
-  finishing_ = finishing_ || exit.saw_finish;
+  finishing_ = finishing_ || exit.finishes.has_finished();
   exit.had_a_call_open = mailbox.take(bootstrap::Mailbox::dying(slot.process.number)).has_value();
   const bool clean = exit.code == 0 && exit.signal == 0 && !exit.had_a_call_open;
   if (const auto map = mailbox.take(bootstrap::Mailbox::told_of(slot.process.number))) {

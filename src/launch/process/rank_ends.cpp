@@ -34,6 +34,11 @@ void RankEnds::started(Rank rank) {
   std::erase_if(own_if_missed_, [rank](const RankFailure& it) { return it.rank == rank; });
 }
 
+void RankEnds::ended(const Exit& exit) {
+  unpublished_finishes_ = std::max(unpublished_finishes_, exit.finishes);
+  if (exit.finishes.has_finished()) missed_.insert(exit.missed.begin(), exit.missed.end());
+}
+
 void RankEnds::succeeded(const ProcessInfo& process, const Exit& exit, std::string story) {
   if (process.rank != ProcessInfo::kNoRank) succeeded_[process.rank] = process.number;
   missed_.insert(exit.missed.begin(), exit.missed.end());
@@ -42,32 +47,33 @@ void RankEnds::succeeded(const ProcessInfo& process, const Exit& exit, std::stri
       {.rank = process.rank, .node = process.node, .code = 1, .story = std::move(story)});
 }
 
-std::string RankEnds::failed(const ProcessInfo& process, const Exit& exit, std::string story) {
+std::string RankEnds::failed(const ProcessInfo& process, const Exit& exit, std::string story,
+                             bool ends_the_others) {
+  const bool is_own_verdict = exit.finishes.has_finished() && !is_death_by_signal(exit);
   // A death may be reported again after a spare has finished that rank.
   const auto success = succeeded_.find(process.rank);
   if (success != succeeded_.end() && success->second == process.number) succeeded_.erase(success);
   // A rank that never got in was told of no map, however late it fails, and has caused none.
   const Epoch earliest = exit.never_got_in ? latest_epoch_ : epoch_at_start_[process.rank];
-  return base::to_printable(
-      Line(RankFailure{.epoch = std::max(exit.told_of, earliest),
-                       .stamp = ++clock_,
-                       .rank = process.rank,
-                       .node = process.node,
-                       .code = exit.status(),
-                       .restarting = exit.restarting,
-                       .is_own_verdict = exit.saw_finish && !is_death_by_signal(exit),
-                       .story = std::move(story)}));
+  return base::to_printable(Line(RankFailure{.epoch = std::max(exit.told_of, earliest),
+                                             .stamp = ++clock_,
+                                             .rank = process.rank,
+                                             .node = process.node,
+                                             .code = exit.status(),
+                                             .restarting = exit.restarting,
+                                             .outweighs_finish = is_own_verdict || ends_the_others,
+                                             .story = std::move(story)}));
 }
 
 std::string RankEnds::successes() {
-  if (succeeded_.empty() && !has_finish_to_publish_) return "";
+  if (succeeded_.empty() && unpublished_finishes_.steps == 0) return "";
   std::vector<Rank> ranks;
   for (const auto& [rank, process] : std::exchange(succeeded_, {})) ranks.push_back(rank);
   return base::to_printable(Line(Successes{++clock_,
                                            std::move(ranks),
                                            {missed_.begin(), missed_.end()},
                                            std::exchange(own_if_missed_, {}),
-                                           std::exchange(has_finish_to_publish_, false)}));
+                                           std::exchange(unpublished_finishes_, {})}));
 }
 
 std::optional<RankFailure> RankEnds::hear(std::size_t machine, std::string_view line) {
@@ -78,7 +84,7 @@ std::optional<RankFailure> RankEnds::hear(std::size_t machine, std::string_view 
     for (const Rank rank : successes->ranks) {
       finished_[rank] = std::max(finished_[rank], successes->stamp);
     }
-    saw_finish_ = saw_finish_ || successes->saw_finish;
+    finishes_ = std::max(finishes_, successes->finishes);
     missed_.insert(successes->missed.begin(), successes->missed.end());
     for (const RankFailure& it : successes->if_missed)
       if_missed_.emplace_back(it).stamp = successes->stamp;
@@ -101,7 +107,7 @@ std::vector<RankFailure> RankEnds::failures() const {
     return missed_.contains(it.rank) && std::ranges::none_of(deaths_, is_known);
   });
   std::erase_if(left, [this](const RankFailure& it) {
-    if (saw_finish_) return !it.is_own_verdict;
+    if (saw_finish() && !missed_.contains(it.rank)) return !it.outweighs_finish;
     const auto finished = finished_.find(it.rank);
     return it.restarting || it.rank == ProcessInfo::kNoRank ||
            (finished != finished_.end() && finished->second > it.stamp);

@@ -5,9 +5,10 @@
 //   later map failed later.
 // - Otherwise ends go by a logical clock (Lamport, "Time, clocks, and the ordering of events in a
 //   distributed system", 1978), and last by rank.
-// - Once any process has seen finish() succeed, the job has finished, whoever dies. Only a code
-// that
-//   such a process then exits with by itself is a failure, as when its script's next command fails.
+// - A job has finished once a process has seen finish() succeed, unless one has begun a later
+//   join(). No death of a member of that finish() then counts. A code that a process chooses
+//   afterwards does, as when its script's next command fails, and so does a death for which the
+//   launcher has ended the others.
 #pragma once
 
 #include <set>
@@ -24,22 +25,23 @@ struct RankFailure {
   NodeId node{};
   int code = 0;
   bool restarting = false;  // Then it is no failure of the job, unless it is never admitted again.
-  bool is_own_verdict = false;  // It chose that code after its finish() had succeeded.
+  bool outweighs_finish = false;
   std::string story;
   std::size_t machine = 0;  // Filled in by the hearer.
   auto fields() {
-    return std::tie(epoch, stamp, rank, node, code, restarting, is_own_verdict, story);
+    return std::tie(epoch, stamp, rank, node, code, restarting, outweighs_finish, story);
   }
 };
 
 class RankEnds {
  public:
   void started(Rank rank);
-  void note_finish() { has_finish_to_publish_ = true; }  // A process here saw it succeed.
+  void ended(const Exit& exit);  // For every process, however it ended.
   // `story` is told if the exit fails once it is missed, and some rank that finished had missed it.
   void succeeded(const ProcessInfo& process, const Exit& exit, std::string story);
   // These two give lines to publish. The second is empty if there is nothing to tell.
-  std::string failed(const ProcessInfo& process, const Exit& exit, std::string story);
+  std::string failed(const ProcessInfo& process, const Exit& exit, std::string story,
+                     bool ends_the_others = false);
   std::string successes();
 
   // For every machine's lines, this one's too. Returns the failure, if the line tells of one.
@@ -49,12 +51,12 @@ class RankEnds {
   // with 0.
   std::vector<RankFailure> deaths() const;
   std::vector<RankFailure> failures() const;
-  bool saw_finish() const { return saw_finish_; }
+  bool saw_finish() const { return finishes_.has_finished(); }
   bool any_finished() const { return !finished_.empty(); }
   std::size_t finished() const { return finished_.size(); }
   // Whether it has finished, or a rank that finished had missed it.
   bool is_done_with(Rank rank) const {
-    return saw_finish_ || finished_.contains(rank) || missed_.contains(rank);
+    return saw_finish() || finished_.contains(rank) || missed_.contains(rank);
   }
 
  private:
@@ -63,15 +65,15 @@ class RankEnds {
     std::vector<Rank> ranks;
     std::vector<Rank> missed;
     std::vector<RankFailure> if_missed;
-    bool saw_finish = false;
-    auto fields() { return std::tie(stamp, ranks, missed, if_missed, saw_finish); }
+    bootstrap::FinishCount finishes;
+    auto fields() { return std::tie(stamp, ranks, missed, if_missed, finishes); }
   };
   using Line = std::variant<RankFailure, Successes>;
 
   std::uint64_t clock_ = 0;
   Epoch latest_epoch_{};
-  bool has_finish_to_publish_ = false;
-  bool saw_finish_ = false;
+  bootstrap::FinishCount unpublished_finishes_;  // Each is the highest.
+  bootstrap::FinishCount finishes_;
   std::map<Rank, Epoch> epoch_at_start_;
   std::map<Rank, ProcessNumber> succeeded_;  // On this machine, and not published yet.
   std::map<Rank, std::uint64_t> finished_;   // The stamp of each rank's last exit with 0.
