@@ -71,12 +71,13 @@ class Run : public launch::LauncherObserver {
       launcher_.strike_at_random(options_.random.mix_for(emulated()), options_.random.count);
     const launch::Ending ending = launcher_.run();
     if (!options_.job.named || ending.signal != 0) return conclude(ending);
+    if (ends_.saw_finish()) options_.job.named->failure_after_finish = failure_after_finish(ending);
     return conclude_attempt(*options_.job.named, ending, ends_, has_finished(),
                             launcher_.reports());
   }
 
   bool has_finished() const override {
-    if (ends_.saw_finish()) return ends_.failures().empty();
+    if (ends_.saw_finish()) return options_.job.named || ends_.failures().empty();
     return std::cmp_equal(ends_.finished(), options_.job.ranks().size());
   }
 
@@ -186,6 +187,11 @@ class Run : public launch::LauncherObserver {
   }
 
  private:
+  std::string failure_after_finish(const launch::Ending& ending) const {
+    if (const auto failures = ends_.failures(); !failures.empty()) return failures.front().story;
+    return ending.order && ending.order->ends_only_an_attempt() ? ending.order->why : "";
+  }
+
   std::string story_of(const launch::ProcessInfo& process, std::string_view how) const {
     return fmt::format("{} on {} {}", process.name(),
                        observe::describe_node(options_.job.map.shape(), process.node, hosts_), how);

@@ -48,6 +48,19 @@ class Finishing(JobTest):
         self.assertIn("run sea has finished", output)
         self.assertEqual(output.count("has a rank"), 4, output)
 
+    def test_a_named_run_has_finished_and_gives_1_once_whenever_a_rank_then_fails(self) -> None:
+        for case, (first, last) in enumerate([(0, 3), (3, 0)]):  # The codes of the two machines' scripts.
+            script = (f'"$0" none none; if [ $GRIDCAST_RANK = 0 ]; then touch ends-{case}; exit {first}; fi; '
+                      f'until [ -e ends-{case} ]; do sleep 0.05; done; sleep 1; exit {last}')
+            runs = [("--job-name", f"sea{case}", "--checkpoint-folder", f"sea{case}-{at}", "--grid", "1x2",
+                     *self.cluster(at, 2), "--attempts", 2, "--", "sh", "-c", script, self.program("finishes"))
+                    for at in range(2)]
+            self.assertEnds(self.spawn(GRIDCAST, "create", *runs[0]))
+            for code, news, ranks in (1, "has finished, but then rank", 1), (0, "has finished", 0):
+                for job in [self.spawn(GRIDCAST, "resume", *run) for run in runs]:
+                    self.assertIn(news, self.assertEnds(job, code))
+                    self.assertEqual(job.output().count("has a rank"), ranks, job.output())
+
     def test_a_code_that_a_rank_chooses_afterwards_still_fails_the_job(self) -> None:
         self.assertEnds(self.launch(*WITH_SPARES, "--checkpoints", "memory", "--",
                                     self.program("finishes"), 1, "fails"), 3)

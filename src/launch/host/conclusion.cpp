@@ -26,6 +26,8 @@ Conclusion conclusion_of(NamedRun& named, const Ending& ending, std::span<const 
                          bool has_finished, Time now) {
   constexpr int kKilled = 128 + SIGKILL;
   constexpr Duration kEarly = std::chrono::minutes(10);
+  if (named.state == storage::RunState::finished && !named.failure_after_finish.empty())
+    return {1, "has finished, but then " + named.failure_after_finish};
   if (named.state == storage::RunState::finished) return {0, "has finished"};
   if (named.state == storage::RunState::stopped)
     return {StopOrder::kStopped, "was stopped for good"};

@@ -94,6 +94,7 @@ struct NamedRun {
   storage::RunState state = storage::RunState::open;  // As far as it is known to be on a disk.
   // The run and the attempt in which all ranks have finished, until enough disks say so.
   std::optional<std::pair<std::uint64_t, storage::AttemptId>> unrecorded_finish;
+  std::string failure_after_finish;     // It is told once the finish is recorded.
   bool records_the_end = false;         // It has not merely found that recorded.
   std::optional<EndLetter> letter;      // To the machines that were away at the end.
   std::optional<DiskReport> heard_end;  // From such a letter.
