@@ -126,7 +126,7 @@ LastSum last_sum(Shape shape, std::size_t victim, Op op, double input, bool fini
     int step = 0;
     loop(world, {{"step", step}}, [&] {
       if (Outcome flushed = world.flush(); !flushed) return flushed;
-      std::array own{world.rejoined() ? input : is_victim ? 1 : 0};
+      std::array own{world.rejoined() ? input : is_victim ? 1 : 0.25};
       const Error error = world.allreduce(own, own, op).error();
       if (world.rejoined()) newcomers = {error, own[0]};
       if (is_victim) process.sleep(2s);
@@ -147,7 +147,7 @@ TEST(ALastSum, IsMadeAnewByAllBeforeFinishAndNeverRepeatedByRanksThatHaveLeft) {
         EXPECT_EQ(last_sum(shape, victim, op, input, false).error, Error::mismatch);
         const LastSum again = last_sum(shape, victim, op, input, true);
         EXPECT_EQ(again.error, Error::none);
-        EXPECT_EQ(again.result, input);
+        EXPECT_EQ(again.result, input + (op == Op::sum ? 0.25 * double(shape.size() - 1) : 0));
       }
     }
   }

@@ -98,6 +98,23 @@ class ADeathAfterTheLastCall(JobTest):
     def test_mixes_no_calls_in_python(self) -> None:
         self.check_that_no_other_call_meets_the_last(python=True)
 
+    def check_that_leavers_run_nothing_again(self, deaths: int, *flags: object, ranks: int = 5) -> None:
+        self.start(*flags, mode="leaves", ranks=ranks)
+        self.kill_rank_1(deaths)
+        written = re.findall(r"\[(\d+)\] has the result", self.assertEnds(self.job))
+        self.assertEqual(set(written), set(map(str, range(ranks))))
+        # Rank 0 writes again only if it has died with rank 1.
+        self.assertEqual(len(written), ranks + deaths * (ranks // 5 - 1), written)
+
+    def test_is_made_good_by_ranks_that_leave_as_often_as_there_are_spares(self) -> None:
+        self.check_that_leavers_run_nothing_again(3)
+
+    def test_is_made_good_by_ranks_that_leave_with_checkpoints_on_disk(self) -> None:
+        self.check_that_leavers_run_nothing_again(2, "--checkpoints", "disk", "--checkpoint-folder", "disk")
+
+    def test_is_made_good_by_ranks_that_leave_on_nodes_of_two(self) -> None:
+        self.check_that_leavers_run_nothing_again(1, "--checkpoints", "memory", "--ranks-per-node", 2, ranks=10)
+
     def test_with_no_spare_left_lets_the_others_end(self) -> None:
         self.start(mode="leaves")
         self.kill_rank_1(4)
