@@ -24,6 +24,13 @@ class Batches(JobTest):
         self.built("python")
         self.check(sys.executable, SOURCE / "tests/jobs/python/batches.py")
 
+    @unsanitized
+    def test_in_python_a_split_or_a_save_on_another_communicator_is_refused_inside(self) -> None:
+        self.built("python")
+        job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--", sys.executable,
+                          SOURCE / "tests/jobs/python/refused_in_a_batch.py")
+        self.assertEqual(self.assertEnds(job).count("passed"), 4)
+
 
 class BatchesInFortran(FortranTest):
     def test_calls_inside_need_no_outcome_of_their_own(self) -> None:

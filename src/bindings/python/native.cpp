@@ -246,11 +246,26 @@ auto run_or_abandon(Communicator& communicator, Run run) {
   return made.get();
 }
 
+thread_local std::weak_ptr<Batch> outermost_batch_of_thread;
+
+// A call belongs to the batch that its thread has open, which the thread that runs it has not.
+template <class Run>
+auto run_as_own(Communicator& communicator, Run run) {
+  if (const std::shared_ptr<Batch> batch = outermost_batch_of_thread.lock()) {
+    const GilReleased release;
+    try {
+      batch->claim(communicator);
+    } catch (const std::invalid_argument&) {  // NOLINT(bugprone-empty-catch)
+      // The call is another batch's, or another job's.
+    }
+  }
+  return run_or_abandon(communicator, run);
+}
+
 template <class... Arguments>
 auto as_pair(Split (Communicator::*method)(Arguments...)) {
   return [method](Communicator& communicator, Arguments... arguments) {
-    Split split =
-        run_or_abandon(communicator, [&] { return (communicator.*method)(arguments...); });
+    Split split = run_as_own(communicator, [&] { return (communicator.*method)(arguments...); });
     return std::pair(std::move(split.outcome), std::move(split.communicator));
   };
 }
@@ -275,7 +290,7 @@ struct BatchScope {
   void begin() {
     auto& native = communicator.cast<Communicator&>();
     outcome = py::none();
-    decltype(open) begun;  // A claim that raises abandons it.
+    std::unique_ptr<Batch, DeleteWithoutGil> begun;  // A claim that raises abandons it.
     {
       const GilReleased release;
       begun.reset(new Batch(native.begin_batch()));
@@ -287,6 +302,7 @@ struct BatchScope {
       begun->claim(its_native);
     }
     open = std::move(begun);
+    if (outermost_batch_of_thread.expired()) outermost_batch_of_thread = open;
   }
 
   void end(const py::object& /*kind*/, const py::object& error, const py::object& /*traceback*/) {
@@ -299,7 +315,7 @@ struct BatchScope {
     if (is_change || (!error.is_none() && !cause)) return open.reset();
     if (!open) throw std::invalid_argument("this batch is not open");
     auto& native = communicator.cast<Communicator&>();
-    const std::unique_ptr<Batch> batch(open.release());
+    const std::shared_ptr<Batch> batch = std::move(open);
     try {
       const Outcome ended = run_or_abandon(native, [&] {
         return cause ? Access::abandon_for(std::move(*batch), *cause) : batch->end();
@@ -320,7 +336,7 @@ struct BatchScope {
   py::object successful;  // These two are those of failures.py.
   py::object failure;
   py::object outcome = py::none();
-  std::unique_ptr<Batch, DeleteWithoutGil> open = nullptr;
+  std::shared_ptr<Batch> open = nullptr;
 };
 
 using NamedArrays = std::vector<std::pair<std::string, py::object>>;
@@ -339,20 +355,20 @@ struct BorrowedState {
 auto with_state(Outcome (Communicator::*method)(const RankState&)) {
   return [method](Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
     const BorrowedState held(arrays, refusal);
-    return run_or_abandon(world, [&] { return (world.*method)(held.state); });
+    return run_as_own(world, [&] { return (world.*method)(held.state); });
   };
 }
 
 auto without_state(Outcome (Communicator::*method)()) {
   return [method](Communicator& world) {
-    return run_or_abandon(world, [&] { return (world.*method)(); });
+    return run_as_own(world, [&] { return (world.*method)(); });
   };
 }
 
 Outcome begin_timestep(Communicator& world, const NamedArrays& arrays, const std::string& refusal,
                        bool is_replayable) {
   const BorrowedState held(arrays, refusal);
-  return run_or_abandon(world, [&] {
+  return run_as_own(world, [&] {
     return world.begin_timestep(held.state, is_replayable ? replayable : Timestep::ordinary);
   });
 }
@@ -361,8 +377,7 @@ Held start_save(Communicator& world, const NamedArrays& arrays, const std::strin
   const BorrowedState read(arrays, refusal);
   Held held{{py::bytes(), PyBUF_SIMPLE}, {py::bytes(), PyBUF_SIMPLE}, nullptr};
   // It may wait for an earlier request, and on disk for all ranks.
-  held.request.reset(
-      new Request(run_or_abandon(world, [&] { return world.start_save(read.state); })));
+  held.request.reset(new Request(run_as_own(world, [&] { return world.start_save(read.state); })));
   return held;
 }
 
