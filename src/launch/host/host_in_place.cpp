@@ -30,6 +30,7 @@ constexpr std::size_t kDeadJoinerTicks = ticks_in(10s);
 void HostMachine::tick_in_place() {
   GossipLog& gossip = place().gossip;
   gossip.set_time(facts_.now);
+  if (named_ != nullptr && gossip.heard_end()) named_->heard_end = gossip.heard_end();
   if (state_ != HostState::closing) {
     if (standby_ && is_look() && !place().facts.is_interrupted && !keep_place()) return;
     place().own.began ? supervise() : gather();
@@ -118,7 +119,6 @@ void HostMachine::watch_attempt() {
   const HeldPlace& held = place();
   Attempt& attempt = *launch_->attempt;
   ++attempt.ticks;
-  if (held.gossip.heard_end()) named_->heard_end = held.gossip.heard_end();
   attempt.pause.listen();
   if (state_ == HostState::seeking) find_pause(held);
   if (named_->is_paused && state_ < HostState::leaving) enter_leaving();
@@ -286,8 +286,13 @@ std::optional<EndLetter> HostMachine::end_letter() const {
     const Machine& machine = held.layout.machines[at];
     if (at == held.layout.self) continue;
     if (other.disk.listing.disk == disk.listing.disk) return std::nullopt;
+    // It has written the finish, but has left the attempt before it heard that most disks have.
+    const LauncherStatus& last = held.statuses()[at];
+    const bool has_gone = last.left || last.saw_the_end || !held.gossip.is_in_reach(at);
+    const bool is_in_doubt =
+        named_->state == RunState::finished && has_gone && !other.knows_the_end;
     const bool is_pause = named_->state == RunState::open;
-    if (is_pause ? disk.paused.contains(named_->lives_heard[at]) : !other.has_ended)
+    if (is_pause ? disk.paused.contains(named_->lives_heard[at]) : !other.has_ended || is_in_doubt)
       ports[machine.host] = machine.address.port;
   }
   return named_->letter_to(std::move(ports), held.facts.secret, disk);

@@ -79,7 +79,8 @@ void RunEnding::note_if_recorded() {
   const HeardOffer* heard = launcher_.gossip.newest_offer();
   if (own.is_end_recorded || (heard && heard->offer.run == run_ && heard->offer.state == state_))
     named.state = state_;
-  if (named.state == state_) named.unrecorded_finish.reset();
+  own.knows_the_end = named.state == state_;
+  if (own.knows_the_end) named.unrecorded_finish.reset();
 }
 
 void RunEnding::tick(bool must_end) {

@@ -34,6 +34,7 @@ class Play {
     }
     next_ = events_.size();
     await_end();
+    await_those_that_were_away();
     finish_run();
     for (Machine& machine : machines_) machine = {};
     return {world_.complaints, world_.story, world_.tally};
@@ -103,8 +104,9 @@ class Play {
     world_.tell(what);
     ++world_.tally[fmt::format("blows: {}", name_of(event.blow))];
     if (event.blow < Blow::replace_disk) world_.begin(event);
-    const bool was_calm = passing_ == 0 && world_.now() > world_.changed_at + 10s;
+    const bool was_calm = passing_ == 0 && world_.now() > world_.changed_at + 20s;
     world_.changed_at = world_.now();
+    if (event.blow <= Blow::shut_down) went_down_at_ = world_.now();
     asked_.reset();
     for (const std::size_t at : event.machines) {
       Machine& machine = machines_[at];
@@ -168,8 +170,10 @@ class Play {
       return do_all([=](const Machine& it) { return it.exit_code == code || it.exit_code == 0; });
     };
     if (site_.promises.is_beyond_repair()) return;
-    if (asked_ == Blow::stop &&
-        !(exits_with(StopOrder::kStopped) && site_.promises.recorded_state() != RunState::open))
+    // If it meets the finish, the disks may be divided between the two, until the next `resume`.
+    const bool is_settled =
+        site_.promises.recorded_state() != RunState::open || site_.promises.has_finished();
+    if (asked_ == Blow::stop && !(exits_with(StopOrder::kStopped) && is_settled))
       world_.complain("a stop did not end the run for good");
     if (asked_ && site_.ranks.computed_at() > world_.changed_at + 4s)
       world_.complain("the run went on after it was asked to stop");
@@ -179,6 +183,27 @@ class Play {
       world_.complain("the run stood still with no fault");
     if (!has_ended && first_exit_at_ != kNever && first_exit_at_ > world_.changed_at + 20s)
       world_.complain("a host did not end with the others");
+  }
+
+  // A messenger dies with its machine. It is not believed without a record of the run, or beside a
+  // newer claim.
+  void await_those_that_were_away() {
+    const RunState state = site_.promises.recorded_state();
+    const int code = state == RunState::finished ? 0 : StopOrder::kStopped;
+    const auto has_told = [=](const Machine& it) { return it.exit_code == code; };
+    if (state == RunState::open || went_down_at_ > site_.ranks.computed_at() - 3s ||
+        std::ranges::none_of(machines_, has_told))
+      return;
+    run_until_all_have_exited(kPatience);
+    const auto teller = std::ranges::find_if(machines_, has_told) - machines_.begin();
+    const storage::AttemptId ended_in =
+        site_.folders.mounted_on(teller).report(false).listing.newest_run_record.attempt;
+    for (std::size_t at = 0; at < machines_.size(); ++at) {
+      const Folder& own = site_.folders.mounted_on(at);
+      const bool has_no_messenger = world_.scene.shares_folder && own.report(false).is_provisional;
+      if (machines_[at].command && own.run_record && own.claim <= ended_in && !has_no_messenger)
+        world_.complain("a host that was away never heard of the end");
+    }
   }
 
   void finish_run() {
@@ -206,6 +231,7 @@ class Play {
   std::size_t next_ = 0;  // Of the events,
   bool is_due_ = false;   // and whether its time is set.
   int passing_ = 0;       // Blows that last now, but not for ever.
+  Time went_down_at_;
   Time first_exit_at_ = kNever;
   std::optional<Blow> asked_;  // The last blow, if it asked a healthy run to stop.
 };

@@ -4,7 +4,9 @@
 //    That holds with one machine gone for ever too, if a spare or a standby can replace it.
 // 10. If no blow follows a stop, the run stands still within 4 s, and every host exits within a
 //     minute. After `gridcast stop` the run stays stopped.
-// 11. If no blow lasts when the run ends, or follows that, every host exits by itself.
+// 11. Once the run has ended, every host exits by itself. One that was away then may not, if its
+//     folder has no record, a newer claim or a shared finish that is still provisional, or if a
+//     machine has gone down since.
 // 12. After any other end, the next `resume` on all machines goes on, and then gives 0 on all.
 #pragma once
 

@@ -4,8 +4,27 @@
 
 namespace gridcast::launch::simulation {
 
+using namespace std::chrono_literals;
 using bootstrap::StopOrder;
 using storage::RunState;
+
+// What a machine showed last still counts while it cannot be heard.
+void Promises::look() {
+  for (std::size_t at = 0; at < world_.scene.machines(); ++at) {
+    Time& lacked_at = lacked_record_at_[at];
+    const bool is_silent = world_.is_down(at) || world_.is_launcher_paused(at) ||
+                           world_.has(at, Blow::cut) || world_.has(at, Blow::shut_down) ||
+                           world_.has(at, Blow::lack_port) || folders_.hangs(at) ||
+                           exited_.contains(at);
+    if (!folders_.seen_by(at).run_record || (is_silent && lacked_at > world_.now() - 3s))
+      lacked_at = world_.now();
+  }
+}
+
+void Promises::keep_looking() {
+  look();
+  world_.after(100ms, [this] { keep_looking(); });
+}
 
 std::optional<storage::DiskRecord> Promises::newest_record() const {
   std::optional<storage::DiskRecord> newest;
@@ -54,6 +73,7 @@ bool Promises::is_beyond_repair() const {
 
 void Promises::note_blow(Blow blow, std::size_t machine) {
   blows_.insert(blow);
+  look();
   if (blow == Blow::signal) signalled_.insert(machine);
 }
 
@@ -72,7 +92,7 @@ void Promises::note_start(const storage::AttemptId& attempt, Time offered_at) {
 void Promises::note_restore(const storage::AttemptId& attempt, std::optional<Duration> work) {
   if (work && *work < saved_) world_.complain("the run went back behind a confirmed checkpoint");
   // What a launcher knows of a disk may be some seconds old.
-  if (!work && world_.changed_at < offered_at_.at(attempt) - std::chrono::seconds(3))
+  if (!work && world_.changed_at < offered_at_.at(attempt) - 3s)
     world_.complain("an attempt could not restore, though nothing had changed since its offer");
   if (work > Duration()) ++world_.tally["restores from disk"];
 }
@@ -94,18 +114,22 @@ void Promises::note_finish() {
 }
 
 void Promises::note_new_command(std::size_t machine) {
+  exited_.erase(machine);
   signalled_.erase(machine);
   unsaved_.erase(machine);
 }
 
 void Promises::note_exit(std::size_t machine, int code) {
+  look();
+  exited_.insert(machine);
   ++world_.tally[fmt::format("exits with {}", code)];
   const bool was_asked_to_save = has_had(Blow::signal) || has_had(Blow::stop_at_checkpoint);
   const bool may_lack_disks = has_had(Blow::unmount_disk) || has_had(Blow::replace_disk);
+  const auto has_just_lacked = [this](const auto& it) { return it.second > world_.now() - 10s; };
   const std::map<int, bool> is_due{
       {0, has_finished_ && (recorded_state() == RunState::finished || has_had(Blow::replace_disk))},
       {1, may_lack_disks && is_beyond_repair()},
-      {2, may_lack_disks},
+      {2, std::ranges::all_of(lacked_record_at_, has_just_lacked)},
       {StopOrder::kUnavailable, was_asked_to_save},
       {StopOrder::kSaved, was_asked_to_save && !unsaved_.contains(machine)},
       {StopOrder::kStopped, has_had(Blow::stop)}};

@@ -19,7 +19,7 @@ namespace gridcast::launch::simulation {
 
 class Promises {
  public:
-  Promises(World& world, Folders& folders) : world_(world), folders_(folders) {}
+  Promises(World& world, Folders& folders) : world_(world), folders_(folders) { keep_looking(); }
 
   void note_blow(Blow blow, std::size_t machine);
   void note_start(const storage::AttemptId& attempt, Time offered_at);
@@ -33,9 +33,12 @@ class Promises {
   storage::RunState recorded_state() const;  // By a majority of the disks.
   // Whether the run could not go on even with all its disks back.
   bool is_beyond_repair() const;
+  bool has_finished() const { return has_finished_; }
   bool has_had(Blow blow) const { return blows_.contains(blow); }
 
  private:
+  void look();
+  void keep_looking();
   std::optional<storage::DiskRecord> newest_record() const;
   bool is_on_a_majority(const std::function<bool(const Folder&)>& has_it) const;
 
@@ -43,6 +46,8 @@ class Promises {
   Folders& folders_;
   std::set<Blow> blows_;
   std::map<storage::AttemptId, Time> offered_at_;  // Of those that have started ranks.
+  std::map<std::size_t, Time> lacked_record_at_;   // By machine.
+  std::set<std::size_t> exited_;
   Duration saved_{};
   bool has_finished_ = false;
   std::set<std::size_t> signalled_;

@@ -168,8 +168,15 @@ Scene draw_scene(std::uint64_t seed) {
   scene.shares_folder = dice.below(5) == 0;
   scene.work = 1s + dice.up_to({3s, 8s});
   scene.latency = dice.of<Duration>({1ms, 2ms, 20ms, 120ms});
+  // Beyond five machines, each no longer calls or is called by all the others.
+  const bool is_heavy = dice.below(4) == 0;
+  if (is_heavy) {
+    scene.hosts += dice.below(4);
+    scene.work *= 3;
+  }
   bool has_lost_a_disk = false;
-  for (std::size_t events = 1 + dice.below(5); scene.events.size() < events;) {
+  for (std::size_t events = is_heavy ? 5 + dice.below(8) : 1 + dice.below(5);
+       scene.events.size() < events;) {
     TimedBlow event = draw_event(dice, scene);
     const bool is_for_ever = event.blow == Blow::reboot && event.machines.size() == 1 &&
                              scene.spares + scene.standbys > 0 && dice.below(3) == 0;
