@@ -14,22 +14,41 @@ stop signal, and up to four watchers of one disk. It read real clocks and slept.
 | One gossip | One class, with two instances: among a run's launchers, and among all hosts if there are standbys. | One table for both. A launcher's status must stay within its run: two commands may stand for one machine at once, and would outbid each other's beats for ever. The hosts' instance also keeps its thread, or a host that is starting a thousand processes would be replaced. |
 | One watcher of the disk | One, with a lane for probes and one for records. | One lane. To size a large shared folder takes long, and a claim would wait behind it. |
 | The launcher's blocking `run()` | Kept. `JobHost` drives the machine while it has no place, and a `Launcher` while it has one. | One loop for both, which would have changed every program that embeds a launcher. |
-| The simulated ranks | A model of 200 lines, in which a save is one step. | The real nodes of `src/sim`. It has no disks, and a schedule would take a second, where it now takes 5 ms. |
+| The simulated ranks | A model of 200 lines, in which a save is one step. | The real nodes of `src/sim`. It has no disks, and a schedule would take a second, where it now takes about 5 ms. |
 
 Statuses now go out one by one as they change, as the hosts' always did. Before, a change in one sent all of them. The gain was not measured.
 
 ## What the simulator found
 
-All three were in the released code. Each has a scene, and is a planted bug in `tools/plant-bugs`.
+By reading, all five were in the released code too. None gave a wrong result. Each has a scene, and is a planted bug in `tools/plant-bugs`.
 
 | schedules | what happened | fix |
 | --- | --- | --- |
 | 1 in 1,200 | **A host exited with 2**, "there is no record of the run", though the host with the record was up. A standby had had that place a moment before, and its report of an empty folder was still going round. Under systemd nothing starts that host again. | With standbys, it is refused only if no host's own report shows the record. |
 | 1 in 20,000 | On a shared folder, a returning machine entered an attempt whose other launchers went just then. It never heard that there had been a first map, so it never judged the attempt's health, and the rest waited for it. | A newcomer is admitted only after a first map, so it assumes one. |
 | 1 in 40,000 | A host had ranks at a finish that no disk could record. It stood by when the others recorded it, and waited for ever, since its own "unrecorded" kept it from believing them. | It believes a confirmed finish of its own attempt, or of a later one. |
+| 1 in 1,000 | A host had written the finish, and left its attempt behind a cut before it heard that most disks had. The others sent no messenger, since its disk had the record, and it waited for ever. | A status says whether its host knows the end. One that has gone without that gets a letter. |
+| 1 in 2,500 | A letter came while a launcher said farewell. The messenger counted it as delivered, but only a launcher that was not yet closing read it. | It is read in every state. |
 
-Three other complaints were the checker's own. A paused founder may start ranks of an old attempt after the end, which can confirm nothing. A run whose only disk is lost before its first attempt
-is gone. And a host with an empty folder waits for a machine that is gone for ever, before it believes the end. The manual has the last two as limits.
+The last two showed only once the checker held the run to the messenger's promise. Until then an operator's `resume` hid them, and 40,000 schedules passed.
+
+## What the checker excuses
+
+Each of these first showed as a complaint. The first three are in the manual's limits.
+
+- A run whose only disk is lost before its first attempt is gone.
+- A host with no record of the run waits for a machine that is gone for ever, before it believes the end.
+- A host that was away waits for another's `resume` if the messengers died with their machines. So it does if its disk has the claim of an attempt that was never won, which it cannot tell
+  from a run that was created again, or if a shared folder failed between the finish's record and its confirmation.
+- A paused founder may start ranks of an old attempt after the end. They can confirm nothing.
+- A stop that meets the finish may leave half of the disks with each. All hosts exit with 143, "not for good", and the next `resume` records the finish.
+
+## What is left
+
+- **The folder is larger, and was meant to be smaller.** The state machine added 540 lines of C++, to 14,040. The next step would be to give jobs with no name the attempts' way of founding, with
+  an offer, so that `gathering.*` and the invitations go (about 350 lines). One table of "who can do without me" would replace the two rules for a hung disk, and one recorder `RunEnding` and `RunPause`.
+- The simulator has no jobs without a name, and no standard input, builds, copied disks or scheduler. `StrandedWatch`, `LostMachines`, `ErrandRunner` and the input's rules still lie in the driver.
+  Each reads only statuses and a few facts of processes, and could move as `AttemptWatch` did.
 
 ## Wrong guesses
 
