@@ -66,6 +66,7 @@ class Play {
     first_exit_at_ = std::min(first_exit_at_, world_.now());
     if (letter) deliver(at, machine.letter = std::make_shared<EndLetter>(*letter));
     machine.restarts_soon = code == StopOrder::kUnavailable;
+    if (machine.restarts_soon) may_lose_letters_at_ = world_.now();
     world_.after(10s, [this, at] { machines_[at].restarts_soon ? resume(at) : void(); });
   }
 
@@ -106,7 +107,8 @@ class Play {
     if (event.blow < Blow::replace_disk) world_.begin(event);
     const bool was_calm = passing_ == 0 && world_.now() > world_.changed_at + 20s;
     world_.changed_at = world_.now();
-    if (event.blow <= Blow::shut_down) went_down_at_ = world_.now();
+    if (event.blow <= Blow::shut_down || event.blow == Blow::break_disk)
+      may_lose_letters_at_ = world_.now();
     asked_.reset();
     for (const std::size_t at : event.machines) {
       Machine& machine = machines_[at];
@@ -185,13 +187,12 @@ class Play {
       world_.complain("a host did not end with the others");
   }
 
-  // A messenger dies with its machine. It is not believed without a record of the run, or beside a
-  // newer claim.
+  // A messenger dies with its machine or its disk, and a letter with the process that has had it.
   void await_those_that_were_away() {
     const RunState state = site_.promises.recorded_state();
     const int code = state == RunState::finished ? 0 : StopOrder::kStopped;
     const auto has_told = [=](const Machine& it) { return it.exit_code == code; };
-    if (state == RunState::open || went_down_at_ > site_.ranks.computed_at() - 3s ||
+    if (state == RunState::open || may_lose_letters_at_ > site_.ranks.computed_at() - 3s ||
         std::ranges::none_of(machines_, has_told))
       return;
     run_until_all_have_exited(kPatience);
@@ -231,7 +232,7 @@ class Play {
   std::size_t next_ = 0;  // Of the events,
   bool is_due_ = false;   // and whether its time is set.
   int passing_ = 0;       // Blows that last now, but not for ever.
-  Time went_down_at_;
+  Time may_lose_letters_at_;
   Time first_exit_at_ = kNever;
   std::optional<Blow> asked_;  // The last blow, if it asked a healthy run to stop.
 };

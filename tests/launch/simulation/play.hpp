@@ -6,7 +6,7 @@
 //     minute. After `gridcast stop` the run stays stopped.
 // 11. Once the run has ended, every host exits by itself. One that was away then may not, if its
 //     folder has no record, a newer claim or a shared finish that is still provisional, or if a
-//     machine has gone down since.
+//     machine, a disk or a `resume` has gone down since.
 // 12. After any other end, the next `resume` on all machines goes on, and then gives 0 on all.
 #pragma once
 

@@ -241,7 +241,7 @@ void Resume::join_pool() {
   Pool pool{.names = names_up_to(scene.machines()),
             .self = machine_,
             .nodes = std::vector<std::size_t>(scene.hosts, 1),
-            .first = {.life = site_.world.draw(), .disk = host_.disk().probe(false)},
+            .first = {.life = job_.named->life, .disk = host_.disk().probe(false)},
             .port = kRostersPort};
   roster_ = std::make_unique<Roster>(site_, machine_);
   roster_->gossip.stand(pool.first);
