@@ -53,6 +53,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [When a whole row is lost](decisions/lost-rows.md)
 - [Checkpoints on disk](decisions/checkpoints-on-disk.md)
 - [Named runs and their attempts](decisions/named-runs.md)
+- [A launcher that can be simulated](decisions/a-launcher-that-can-be-simulated.md)
 - [Disks belong to machines](decisions/disks-belong-to-machines.md)
 - [Going on after a link fails](decisions/going-on.md)
 - [Waiting without a majority](decisions/isolation.md)
