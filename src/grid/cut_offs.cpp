@@ -1,11 +1,14 @@
 #include "grid/cut_offs.hpp"
 
 #include <algorithm>
+#include <boost/dynamic_bitset.hpp>
+#include <map>
 
 namespace gridcast {
 namespace {
 
 using Set = boost::dynamic_bitset<>;
+using Losses = std::map<Aftermath, std::vector<Set>>;
 
 // Keeps only the sets that no other contains.
 void add_if_greatest(std::vector<Set>& sets, Set more) {
@@ -77,7 +80,7 @@ class Patches {
 
   // It notes what that cuts off.
   Aftermath lose(std::size_t machine, bool with_halves = false);
-  void add_losses_to(CutOffs::Losses& by_node) const;
+  void add_losses_to(Losses& by_node) const;
 
  private:
   static constexpr std::size_t kNone = SIZE_MAX;
@@ -106,7 +109,7 @@ class Patches {
   std::size_t holders_ = 0;
   std::vector<Patch> patches_;  // In the order of their lowest nodes.
   std::vector<std::vector<std::size_t>> of_machine_;
-  CutOffs::Losses losses_;  // Each by patch.
+  Losses losses_;  // Each by patch.
 };
 
 Patches::Patches(const Map& map, const Placement& placement)
@@ -236,7 +239,7 @@ Set Patches::nodes_of(const Set& patches) const {
   return nodes;
 }
 
-void Patches::add_losses_to(CutOffs::Losses& by_node) const {
+void Patches::add_losses_to(Losses& by_node) const {
   for (const auto& [aftermath, losses] : losses_) {
     for (const Set& loss : losses) add_if_greatest(by_node[aftermath], nodes_of(loss));
   }
@@ -272,29 +275,34 @@ Patches after_losing_each_node(const Map& map) {
 
 CutOffs::CutOffs(const Map& map, std::initializer_list<Placement> placements, bool with_halves)
     : placements_(placements) {
+  Losses losses;
   for (const Placement& placement : placements) {
     auto& aftermaths = aftermaths_.emplace_back(placement.machines(), Aftermath::ends);
     if (placement.machines() == 1) continue;
     Patches patches(map, placement);
     for (std::size_t machine = 0; machine < aftermaths.size(); ++machine)
       aftermaths[machine] = patches.lose(machine, with_halves);
-    patches.add_losses_to(losses_);
+    patches.add_losses_to(losses);
   }
   // On a whole grid, a node cuts others off only if it is a row or a column.
-  if (!map.is_whole()) after_losing_each_node(map).add_losses_to(losses_);
+  if (!map.is_whole()) after_losing_each_node(map).add_losses_to(losses);
+  for (const auto& [aftermath, all] : losses) {
+    std::vector<Victims>& victims = victims_[static_cast<std::size_t>(aftermath)];
+    for (std::size_t bit = 0; const Set& loss : all) {
+      if (bit == 0) victims.emplace_back(map.shape().size());
+      for (std::size_t at = loss.find_first(); at != Set::npos; at = loss.find_next(at))
+        victims.back()[at] |= std::uint64_t{1} << bit;
+      bit = (bit + 1) % 64;
+    }
+  }
 }
 
-std::optional<Aftermath> CutOffs::without_both(std::size_t placement, NodeId one,
-                                               NodeId other) const {
-  if (placements_[placement].separates(one, other)) return std::nullopt;
-  return aftermaths_[placement][placements_[placement].machine(one)];
-}
-
-int CutOffs::that_take(NodeId one, NodeId other, Aftermath at_least) const {
-  const auto found = losses_.find(at_least);
-  if (found == losses_.end()) return 0;
-  return static_cast<int>(std::ranges::count_if(
-      found->second, [&](const Set& loss) { return loss[index(one)] && loss[index(other)]; }));
+std::vector<std::uint64_t> CutOffs::fate(NodeId node) const {
+  std::vector<std::uint64_t> fate;
+  for (const std::vector<Victims>& all : victims_) {
+    for (const Victims& victims : all) fate.push_back(victims[index(node)]);
+  }
+  return fate;
 }
 
 int CutOffs::that_may_take_all(std::span<const NodeId> nodes) const {
@@ -305,12 +313,7 @@ int CutOffs::that_may_take_all(std::span<const NodeId> nodes) const {
     };
     if (std::ranges::all_of(nodes, goes_with_first)) ++count;
   }
-  const auto found = losses_.find(Aftermath::may_go_on);
-  if (found == losses_.end()) return count;
-  for (const Set& loss : found->second) {
-    if (std::ranges::all_of(nodes, [&](NodeId node) { return loss[index(node)]; })) ++count;
-  }
-  return count;
+  return count + that_take(nodes, Aftermath::may_go_on);
 }
 
 }  // namespace gridcast

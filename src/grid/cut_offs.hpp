@@ -14,9 +14,8 @@
 // go on that is no majority of the present map. The same holds if idle spares die first.
 #pragma once
 
-#include <boost/dynamic_bitset.hpp>
+#include <array>
 #include <initializer_list>
-#include <map>
 #include <span>
 
 #include "grid/map.hpp"
@@ -40,20 +39,39 @@ class CutOffs {
   CutOffs(const Map& map, std::initializer_list<Placement> placements, bool with_halves = true);
 
   // Of the machine that both nodes have in that one of the placements, if they have the same.
-  std::optional<Aftermath> without_both(std::size_t placement, NodeId one, NodeId other) const;
+  std::optional<Aftermath> without_both(std::size_t placement, NodeId one, NodeId other) const {
+    if (placements_[placement].separates(one, other)) return std::nullopt;
+    return aftermaths_[placement][placements_[placement].machine(one)];
+  }
   // How many losses take both nodes, and have this aftermath or a better. One that cuts nobody off,
   // or only a part of what another does, is not counted. So a whole mesh has four at most, one for
   // each edge.
-  int that_take(NodeId one, NodeId other, Aftermath at_least) const;
+  int that_take(NodeId one, NodeId other, Aftermath at_least) const {
+    return that_take(std::array{one, other}, at_least);
+  }
   // Likewise for all these nodes and `may_go_on`, but with the losses that cut nobody off.
   int that_may_take_all(std::span<const NodeId> nodes) const;
-
-  using Losses = std::map<Aftermath, std::vector<boost::dynamic_bitset<>>>;
+  // Equal for nodes that all the losses which cut some off treat alike.
+  std::vector<std::uint64_t> fate(NodeId node) const;
 
  private:
+  // By node, a bit for each of 64 losses that takes it. A choice of partners asks of millions of
+  // pairs.
+  using Victims = std::vector<std::uint64_t>;
+
+  int that_take(std::span<const NodeId> nodes, Aftermath at_least) const {
+    int count = 0;
+    for (const Victims& victims : victims_[static_cast<std::size_t>(at_least)]) {
+      std::uint64_t losses = UINT64_MAX;
+      for (const NodeId node : nodes) losses &= victims[index(node)];
+      for (; losses != 0; losses &= losses - 1) ++count;
+    }
+    return count;
+  }
+
   std::vector<Placement> placements_;
   std::vector<std::vector<Aftermath>> aftermaths_;  // By placement and machine.
-  Losses losses_;                                   // Each by node.
+  std::array<std::vector<Victims>, static_cast<std::size_t>(Aftermath::goes_on) + 1> victims_;
 };
 
 }  // namespace gridcast

@@ -1,7 +1,7 @@
 #include "grid/partners.hpp"
 
 #include <algorithm>
-#include <climits>
+#include <map>
 #include <set>
 
 namespace gridcast {
@@ -47,7 +47,7 @@ struct Axis {
 
 class Matching {
  public:
-  Matching(const RankTable& ranks, const FailureDomains& domains);
+  Matching(const RankTable& ranks, const Overlap& overlap);
   std::vector<Home> complete(std::size_t ports);
 
  private:
@@ -56,47 +56,61 @@ class Matching {
   bool suits(Home home, Home partner) const {
     return shared(home, partner) >> waived_ == least_shared_[home] >> waived_;
   }
+  Home if_suitable(Home home, int row, int column) const {
+    const Home partner = home_at_[index(shape_.node(row, column))];
+    return partner != kNobody && suits(home, partner) ? partner : kNobody;
+  }
   struct Stride {
     int places;
     int (Axis::*from)(int, int) const = &Axis::after;
   };
-  std::vector<Home> shifted(Stride rows, Stride columns) const;
+  std::vector<Home> shifted(Stride rows, Stride columns, std::size_t most_left_over) const;
   std::vector<Home> best_shift() const;
   std::vector<Home> shifted_by_turns() const;
-  std::vector<Home> nearest_first(Home home) const;
+  using ByRegion = std::vector<std::vector<Home>>;
+  ByRegion with_nobody_in(const std::vector<Home>& by_home) const;
+  std::vector<Home> take_nearest_first(Home home, ByRegion& open) const;
   void augment(Home home, std::vector<Home>& wanted_by);
   void match_those_left_over();
 
   const Shape& shape_;
-  const Holders& holders_;
-  Overlap overlap_;
-  std::vector<NodeId> nodes_;  // Each home's holder.
+  const Overlap& overlap_;
+  std::vector<NodeId> places_;  // Of the homes.
+  std::vector<Home> home_at_;   // By node. A spare's place has nobody.
+  std::vector<NodeId> nodes_;   // Each home's holder.
+  ByRegion regions_;            // Of the holders. Searches pass over whole regions that cannot suit.
   std::vector<int> least_shared_;
   int waived_ = 0;  // So many of Overlap's wishes.
   Axis rows_, columns_;
   std::vector<Home> partner_of_, kept_by_;
 };
 
-Matching::Matching(const RankTable& ranks, const FailureDomains& domains)
-    : shape_(ranks.shape()), holders_(ranks.holders()), overlap_(ranks, domains) {
+Matching::Matching(const RankTable& ranks, const Overlap& overlap)
+    : shape_(ranks.shape()), overlap_(overlap), home_at_(shape_.size(), kNobody) {
   std::set<int> rows;
   std::set<int> columns;
   for (std::size_t number = 0; number < shape_.size(); ++number) {
     const NodeId node = node_id(number);
-    if (holders_.is_spare(node)) continue;
-    nodes_.push_back(holders_.holder(node));
+    if (ranks.holders().is_spare(node)) continue;
+    home_at_[number] = places_.size();
+    places_.push_back(node);
+    nodes_.push_back(ranks.holders().holder(node));
     rows.insert(shape_.row(node));
     columns.insert(shape_.column(node));
   }
   rows_ = {{rows.begin(), rows.end()}, shape_.columns_are_rings()};
   columns_ = {{columns.begin(), columns.end()}, shape_.rows_are_rings()};
-  least_shared_.assign(nodes_.size(), INT_MAX);
+  regions_ = overlap_.regions(nodes_);
   for (Home home = 0; home < nodes_.size(); ++home) {
-    int& least = least_shared_[home];
-    // From the far side of the grid, where the search usually ends at once.
-    for (std::size_t tried = 0; tried < nodes_.size() && least > 0; ++tried) {
-      least = std::min(least, shared(home, (home + nodes_.size() / 2 + tried) % nodes_.size()));
+    // The far side of the grid usually shares nothing.
+    int least = shared(home, (home + (nodes_.size() + columns_.length()) / 2) % nodes_.size());
+    for (const std::vector<Home>& region : regions_) {
+      if (least == 0) break;
+      const int floor = overlap_.of_regions(nodes_[home], nodes_[region.front()]);
+      for (auto other = region.begin(); other != region.end() && least > floor; ++other)
+        least = std::min(least, shared(home, *other));
     }
+    least_shared_.push_back(least);
   }
 }
 
@@ -105,23 +119,28 @@ int Matching::hops(Home one, Home other) const {
   return rows + columns;
 }
 
-std::vector<Home> Matching::shifted(Stride rows, Stride columns) const {
+// It gives up, and leaves all the rest over, once too many are.
+std::vector<Home> Matching::shifted(Stride rows, Stride columns, std::size_t most_left_over) const {
+  std::vector<int> row_after(shape_.rows);
+  std::vector<int> column_after(shape_.columns);
+  for (const int row : rows_.places) row_after[row] = (rows_.*rows.from)(row, rows.places);
+  for (const int column : columns_.places)
+    column_after[column] = (columns_.*columns.from)(column, columns.places);
   std::vector<Home> partners(nodes_.size(), kNobody);
-  for (Home home = 0; home < nodes_.size(); ++home) {
-    const NodeId from = holders_.home_numbered(home);
-    const NodeId to = shape_.node((rows_.*rows.from)(shape_.row(from), rows.places),
-                                  (columns_.*columns.from)(shape_.column(from), columns.places));
-    if (!holders_.is_spare(to) && suits(home, holders_.number_of(to)))
-      partners[home] = holders_.number_of(to);
+  for (Home home = 0, left = 0; home < nodes_.size() && left <= most_left_over; ++home) {
+    const NodeId from = places_[home];
+    partners[home] =
+        if_suitable(home, row_after[shape_.row(from)], column_after[shape_.column(from)]);
+    if (partners[home] == kNobody) ++left;
   }
   return partners;
 }
 
 // A longer stride loads every link more, so it is not worth taking for a few moved ranks.
 std::vector<Home> Matching::best_shift() const {
-  std::vector<Home> best = shifted({1}, {1});
+  std::vector<Home> best = shifted({1}, {1}, nodes_.size());
   const auto consider = [&](Stride rows, Stride columns) {
-    std::vector<Home> other = shifted(rows, columns);
+    std::vector<Home> other = shifted(rows, columns, left_over(best));
     if (left_over(other) < left_over(best)) best = std::move(other);
   };
   const int longest = std::max(rows_.length(), columns_.length()) / 2;
@@ -139,33 +158,50 @@ std::vector<Home> Matching::best_shift() const {
 std::vector<Home> Matching::shifted_by_turns() const {
   std::vector<Home> partners(nodes_.size(), kNobody);
   for (Home home = 0; home < nodes_.size(); ++home) {
-    const NodeId from = holders_.home_numbered(home);
+    const NodeId from = places_[home];
     const int row = rows_.sheared(shape_.row(from), columns_.number_of(shape_.column(from)));
-    const NodeId to =
-        shape_.node(row, columns_.sheared(shape_.column(from), rows_.number_of(row) + 1));
-    if (!holders_.is_spare(to) && suits(home, holders_.number_of(to)))
-      partners[home] = holders_.number_of(to);
+    partners[home] =
+        if_suitable(home, row, columns_.sheared(shape_.column(from), rows_.number_of(row) + 1));
   }
   return partners;
 }
 
-std::vector<Home> Matching::nearest_first(Home home) const {
-  std::vector<std::vector<Home>> by_hops(shape_.rows + shape_.columns);
-  for (Home other = 0; other < nodes_.size(); ++other) {
-    if (suits(home, other)) by_hops[hops(home, other)].push_back(other);
+Matching::ByRegion Matching::with_nobody_in(const std::vector<Home>& by_home) const {
+  ByRegion homes = regions_;
+  for (std::vector<Home>& region : homes)
+    std::erase_if(region, [&](Home it) { return by_home[it] != kNobody; });
+  return homes;
+}
+
+// Takes all that suit it out of `open`.
+std::vector<Home> Matching::take_nearest_first(Home home, ByRegion& open) const {
+  std::vector<std::pair<int, Home>> by_hops;
+  for (std::vector<Home>& region : open) {
+    if (region.empty()) continue;
+    const int floor = overlap_.of_regions(nodes_[home], nodes_[region.front()]);
+    if (floor >> waived_ > least_shared_[home] >> waived_) continue;
+    std::erase_if(region, [&](Home other) {
+      if (!suits(home, other)) return false;
+      by_hops.emplace_back(hops(home, other), other);
+      return true;
+    });
   }
-  std::vector<Home> partners;
-  for (const std::vector<Home>& some : by_hops)
-    partners.insert(partners.end(), some.begin(), some.end());
+  std::ranges::sort(by_hops);
+  std::vector<Home> partners(by_hops.size());
+  std::ranges::transform(by_hops, partners.begin(), &std::pair<int, Home>::second);
   return partners;
 }
 
 // A search that fails leaves its marks in `wanted_by`, since the next would fail there too.
 void Matching::augment(Home home, std::vector<Home>& wanted_by) {
+  ByRegion free = with_nobody_in(kept_by_);
+  ByRegion unmarked = with_nobody_in(wanted_by);
   std::vector<Home> seekers = {home};
   for (std::size_t next = 0; next < seekers.size(); ++next) {
-    for (Home partner : nearest_first(seekers[next])) {
-      if (wanted_by[partner] != kNobody) continue;
+    // Few are free, and any of those ends the search.
+    std::vector<Home> choices = take_nearest_first(seekers[next], free);
+    if (choices.empty()) choices = take_nearest_first(seekers[next], unmarked);
+    for (Home partner : choices) {
       wanted_by[partner] = seekers[next];
       if (kept_by_[partner] != kNobody) {
         seekers.push_back(kept_by_[partner]);
@@ -255,14 +291,30 @@ std::vector<std::size_t> Overlap::groups(const Shape& shape, const Placement& pl
   return groups;
 }
 
-int Overlap::operator()(NodeId one, NodeId other) const {
+std::vector<std::vector<std::size_t>> Overlap::regions(std::span<const NodeId> nodes) const {
+  std::map<std::array<std::vector<std::uint64_t>, 2>, std::size_t> numbers;
+  std::vector<std::vector<std::size_t>> regions;
+  for (std::size_t at = 0; const NodeId node : nodes) {
+    const auto [number, is_new] =
+        numbers.try_emplace({cut_offs_.fate(node), cut_offs_by_racks_.fate(node)}, regions.size());
+    if (is_new) regions.emplace_back();
+    regions[number->second].push_back(at++);
+  }
+  return regions;
+}
+
+// Without their places, it is as if they shared no row, column, machine or rack.
+int Overlap::between(NodeId one, NodeId other, bool with_places) const {
   const auto share = [&](const std::vector<std::size_t>& groups) {
-    return groups[index(one)] == groups[index(other)];
+    return with_places && groups[index(one)] == groups[index(other)];
   };
-  const std::optional<Aftermath> machine = cut_offs_.without_both(0, one, other);
-  const std::optional<Aftermath> row = cut_offs_.without_both(1, one, other);
-  const std::optional<Aftermath> column = cut_offs_.without_both(2, one, other);
-  const std::optional<Aftermath> rack = cut_offs_by_racks_.without_both(0, one, other);
+  const auto without_both = [&](const CutOffs& cut_offs, std::size_t placement) {
+    return with_places ? cut_offs.without_both(placement, one, other) : std::nullopt;
+  };
+  const std::optional<Aftermath> machine = without_both(cut_offs_, 0);
+  const std::optional<Aftermath> row = without_both(cut_offs_, 1);
+  const std::optional<Aftermath> column = without_both(cut_offs_, 2);
+  const std::optional<Aftermath> rack = without_both(cut_offs_by_racks_, 0);
   using enum Aftermath;
   const int sure = cut_offs_.that_take(one, other, goes_on);
   const int possible = cut_offs_.that_take(one, other, may_go_on);
@@ -270,7 +322,7 @@ int Overlap::operator()(NodeId one, NodeId other) const {
   // The worst comes first, and outweighs all the rest.
   int overlap = 0;
   for (const bool is_shared :
-       {one == other, has_disks_ && share(machines_),
+       {with_places && one == other, has_disks_ && share(machines_),
         // The job goes on without both.
         machine == goes_on, row == goes_on, column == goes_on, sure > 1, sure > 0,
         // It may.
@@ -294,7 +346,8 @@ std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& 
                                   std::size_t ports) {
   std::vector<Rank> partners;
   partners.reserve(ranks.size());
-  for (const Home partner : Matching(ranks, domains).complete(ports)) {
+  const Overlap overlap(ranks, domains);
+  for (const Home partner : Matching(ranks, overlap).complete(ports)) {
     for (Slot slot = 0; slot < ranks.per_node(); ++slot)
       partners.push_back(ranks.rank_from(ranks.holders().home_numbered(partner), slot));
   }

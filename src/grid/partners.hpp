@@ -52,13 +52,18 @@ class Overlap {
   static constexpr int kWishes = 7;
 
   Overlap(const RankTable& ranks, const FailureDomains& domains);
-  int operator()(NodeId one, NodeId other) const;
+  int operator()(NodeId one, NodeId other) const { return between(one, other, true); }
+  // Groups of positions in `nodes`. Any loss cuts off all of a *region*, or none. There are few.
+  std::vector<std::vector<std::size_t>> regions(std::span<const NodeId> nodes) const;
+  // No two nodes of these nodes' regions overlap less.
+  int of_regions(NodeId one, NodeId other) const { return between(one, other, false); }
   int without_wishes(NodeId one, NodeId other) const { return (*this)(one, other) >> kWishes; }
   // How many losses take all these nodes, of those that the job may outlive. Racks' come second.
   std::pair<int, int> losses_of(std::span<const NodeId> nodes) const;
 
  private:
   Overlap(const FailureDomains& domains, const Map& map, bool with_halves);
+  int between(NodeId one, NodeId other, bool with_places) const;
   // By node: its machine or rack, or a number of its own if that is not to be avoided.
   static std::vector<std::size_t> groups(const Shape& shape, const Placement& placement,
                                          bool avoids_large_ones);

@@ -11,6 +11,8 @@ std::vector<SecondPartner> choose_second_partners(const RankTable& ranks,
   const auto step = static_cast<Rank>(ranks.per_node());
   std::vector<int> copies(ranks.size());
   for (const Rank partner : partners) ++copies[partner];
+  std::vector<NodeId> nodes;
+  for (Rank first = 0; first < ranks.size(); first += step) nodes.push_back(ranks.holder(first));
   std::vector<SecondPartner> seconds;
   for (Rank first = 0; first < ranks.size(); first += step) {
     const NodeId own = ranks.holder(first);
@@ -19,7 +21,7 @@ std::vector<SecondPartner> choose_second_partners(const RankTable& ranks,
       const bool is_first_of_them = keepers.size() == 2;
       keepers.push_back(own);
       const auto drawback = [&](Rank keeper) {
-        keepers.back() = ranks.holder(keeper);
+        keepers.back() = nodes[keeper / step];
         const auto [rows, columns] = ranks.shape().apart(own, keepers.back());
         return std::tuple(overlap.losses_of(keepers), copies[keeper], rows + columns, keeper);
       };
