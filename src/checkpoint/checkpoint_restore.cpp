@@ -145,14 +145,17 @@ bool CheckpointSteps::may_rely_on_stand_ins() {
 // By rank: where its image has a copy that is as safe as with its partner, or else null.
 std::vector<Holding::Place> CheckpointSteps::safe_places() {
   const RankTable ranks = present_ranks();
-  const Overlap overlap(ranks, store_.domains(*era_));
+  std::shared_ptr<const Overlap> overlap;  // Only copies that are not with their partners need it.
   const bool may_differ = may_rely_on_stand_ins();
   std::vector<int> escrows(ranks_ + 1);
   for (const Holding& holding : holdings_) ++escrows[holding.escrow_on];
   std::vector<Holding::Place> places(ranks_);
   for (Rank rank = 0; rank < ranks_; ++rank) {
     const Holding& holding = holdings_[rank];
-    const auto shared_with = [&](Rank it) { return overlap(ranks.holder(rank), ranks.holder(it)); };
+    const auto shared_with = [&](Rank it) {
+      if (!overlap) overlap = store_.overlap(*era_, ranks);
+      return (*overlap)(ranks.holder(rank), ranks.holder(it));
+    };
     const auto is_safe = [&](Rank keeper) {
       return may_differ && keeper >= 0 && shared_with(keeper) <= shared_with(partners()[rank]);
     };
@@ -184,8 +187,8 @@ std::vector<ThirdCopy> CheckpointSteps::stand_ins_beside(const std::vector<bool>
     if (holding.has_own == 0 || holding.escrow_on != 0 || sends[rank]) return {};
     if (rank == first_beside(rank)) lacking.push_back(rank);
   }
-  return choose_stand_ins_for_partners(ranks, Overlap(ranks, store_.domains(*era_)), partners(),
-                                       lacking, std::move(is_busy));
+  return choose_stand_ins_for_partners(ranks, *store_.overlap(*era_, ranks), partners(), lacking,
+                                       std::move(is_busy));
 }
 
 // A rank's copies lie end to end, so one that has several sends none, or all that are asked of it.

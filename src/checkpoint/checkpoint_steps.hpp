@@ -78,10 +78,9 @@ class CheckpointSteps {
   static Call maximum(std::span<const std::byte> own, std::span<std::byte> all);
   Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
   std::vector<PeerCount> copies_to_keep(const std::vector<std::size_t>& sizes);
-  const std::vector<Rank>& partners() { return store_.partners(*era_, handle_.identity().homes); }
-  const std::vector<SecondPartner>& second_partners() {
-    return store_.second_partners(*era_, handle_.identity().homes);
-  }
+  const Keepers& keepers() { return store_.keepers(*era_, handle_.identity().homes); }
+  const std::vector<Rank>& partners() { return keepers().partners; }
+  const std::vector<SecondPartner>& second_partners() { return keepers().seconds; }
   // For pattern_name(), of a step whose messages change with the partners and stand-ins.
   std::string with_damage(const char* step) const {
     return store_.agreed_damage(*era_).empty() ? step

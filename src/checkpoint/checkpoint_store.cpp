@@ -3,12 +3,8 @@
 namespace gridcast::checkpoint {
 namespace {
 
-std::pair<std::vector<Rank>, std::vector<SecondPartner>> partners_in(
-    const engine::NewEra& era, const RankTable& homes, const FailureDomains& domains) {
-  const RankTable ranks(homes.shape(), homes.per_node(),
-                        Holders(homes.holders().spares(), era.moves));
-  const std::vector<Rank> partners = choose_partners(ranks, domains, era.ports);
-  return {partners, choose_second_partners(ranks, domains, partners)};
+RankTable ranks_in(const engine::NewEra& era, const RankTable& homes) {
+  return {homes.shape(), homes.per_node(), Holders(homes.holders().spares(), era.moves)};
 }
 
 }  // namespace
@@ -66,7 +62,7 @@ void CheckpointStore::catch_up(int incarnation) {
   disk.forget();
   unsent = {};
   timer = SaveTimer(settings.timing);
-  partners_.clear();
+  keepers_.reset();
 }
 
 // The others do the same, so a rank that lacks the memory dies.
@@ -105,31 +101,24 @@ FailureDomains CheckpointStore::domains(const engine::NewEra& era) const {
   return domains;
 }
 
-const std::vector<Rank>& CheckpointStore::partners(const engine::NewEra& era,
-                                                   const RankTable& homes) {
-  if (partners_.empty() || partners_era_ != era.number) {
+const Keepers& CheckpointStore::keepers(const engine::NewEra& era, const RankTable& homes) {
+  if (!keepers_ || partners_era_ != era.number) {
     const FailureDomains present = domains(era);
     harmless_damage_ = {present.dead, present.cuts};
-    std::tie(partners_, second_partners_) = partners_in(era, homes, present);
+    keepers_ = choices_->keepers(ranks_in(era, homes), present, era.ports);
     partners_era_ = era.number;
   }
-  return partners_;
-}
-
-const std::vector<SecondPartner>& CheckpointStore::second_partners(const engine::NewEra& era,
-                                                                   const RankTable& homes) {
-  partners(era, homes);
-  return second_partners_;
+  return *keepers_;
 }
 
 bool CheckpointStore::would_change_partners(const GridDamage& damage, const engine::NewEra& era,
                                             const RankTable& homes) {
-  const std::vector<Rank>& present = partners(era, homes);
+  const Keepers& present = keepers(era, homes);
   if (damage == harmless_damage_) return false;
   FailureDomains changed = domains(era);
   changed.dead = damage.dead;
   changed.cuts = damage.cuts;
-  if (partners_in(era, homes, changed) != std::pair(present, second_partners_)) return true;
+  if (*choices_->keepers(ranks_in(era, homes), changed, era.ports) != present) return true;
   harmless_damage_ = GridDamage(damage);
   return false;
 }
@@ -137,7 +126,7 @@ bool CheckpointStore::would_change_partners(const GridDamage& damage, const engi
 void CheckpointStore::choose_partners_by(base::Bytes damage, const engine::NewEra& era) noexcept {
   agreed_damage_ = std::move(damage);
   damage_era_ = era.number;
-  partners_.clear();
+  keepers_.reset();
 }
 
 }  // namespace gridcast::checkpoint

@@ -9,7 +9,7 @@
 #include "checkpoint/client_names.hpp"
 #include "checkpoint/disk_state.hpp"
 #include "checkpoint/image_memory.hpp"
-#include "grid/second_partners.hpp"
+#include "checkpoint/partner_choices.hpp"
 
 namespace gridcast::checkpoint {
 
@@ -46,8 +46,9 @@ using engine::GridDamage;
 
 class CheckpointStore final : public client::CheckpointLayer {
  public:
-  CheckpointStore(CheckpointSettings given, ImageMemory& images_memory)
-      : settings(std::move(given)), memory(images_memory) {}
+  CheckpointStore(CheckpointSettings given, ImageMemory& images_memory,
+                  std::shared_ptr<PartnerChoices> choices)
+      : settings(std::move(given)), memory(images_memory), choices_(std::move(choices)) {}
   static CheckpointStore& of(const CommHandle& handle) {
     return static_cast<CheckpointStore&>(handle.session->checkpoints());
   }
@@ -74,10 +75,10 @@ class CheckpointStore final : public client::CheckpointLayer {
   // Gives the draft its memory now, if there is any to be had, so that no save touches fresh pages.
   void warm_draft();
   FailureDomains domains(const engine::NewEra& era) const;
-  // By rank. See grid/partners.hpp.
-  const std::vector<Rank>& partners(const engine::NewEra& era, const RankTable& homes);
-  const std::vector<SecondPartner>& second_partners(const engine::NewEra& era,
-                                                    const RankTable& homes);
+  const Keepers& keepers(const engine::NewEra& era, const RankTable& homes);
+  std::shared_ptr<const Overlap> overlap(const engine::NewEra& era, const RankTable& ranks) {
+    return choices_->overlap(ranks, domains(era));
+  }
   // These two are for new_partners.cpp. The second takes an encoded GridDamage, since what follows
   // from an agreed outcome must need no memory.
   bool would_change_partners(const GridDamage& damage, const engine::NewEra& era,
@@ -119,10 +120,10 @@ class CheckpointStore final : public client::CheckpointLayer {
   GridDamage saved_under_;  // Any thread may write it, just before the draft is confirmed.
   std::atomic<bool> is_draft_confirmed_ = false;
   std::weak_ptr<PendingCall> request_;
-  std::vector<Rank> partners_;
-  std::vector<SecondPartner> second_partners_;
+  std::shared_ptr<PartnerChoices> choices_;
+  std::shared_ptr<const Keepers> keepers_;
   engine::Era partners_era_ = 0;
-  GridDamage harmless_damage_;  // It is known to give `partners_`.
+  GridDamage harmless_damage_;  // It is known to give `keepers_`.
   base::Bytes agreed_damage_;   // If there is any, it replaces that of this era's first map:
   engine::Era damage_era_ = 0;
 };

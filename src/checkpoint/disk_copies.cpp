@@ -20,7 +20,7 @@ std::vector<DiskCopy> DiskSteps::disk_copies() const {
 // By rank.
 std::vector<Rank> DiskSteps::writers_of_copies() {
   std::vector<Rank> writers =
-      store_.partners(*world_.session->latest_era(), world_.identity().homes);
+      store_.keepers(*world_.session->latest_era(), world_.identity().homes).partners;
   for (const auto [of, writer] : disk_copies()) writers[of] = writer;
   return writers;
 }

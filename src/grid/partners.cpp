@@ -78,7 +78,7 @@ class Matching {
   std::vector<NodeId> places_;  // Of the homes.
   std::vector<Home> home_at_;   // By node. A spare's place has nobody.
   std::vector<NodeId> nodes_;   // Each home's holder.
-  ByRegion regions_;            // Of the holders. Searches pass over whole regions that cannot suit.
+  ByRegion regions_;  // Of the holders. Searches pass over whole regions that cannot suit.
   std::vector<int> least_shared_;
   int waived_ = 0;  // So many of Overlap's wishes.
   Axis rows_, columns_;
@@ -342,11 +342,10 @@ std::pair<int, int> Overlap::losses_of(std::span<const NodeId> nodes) const {
   return {cut_offs_.that_may_take_all(nodes), cut_offs_by_racks_.that_may_take_all(nodes)};
 }
 
-std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,
+std::vector<Rank> choose_partners(const RankTable& ranks, const Overlap& overlap,
                                   std::size_t ports) {
   std::vector<Rank> partners;
   partners.reserve(ranks.size());
-  const Overlap overlap(ranks, domains);
   for (const Home partner : Matching(ranks, overlap).complete(ports)) {
     for (Slot slot = 0; slot < ranks.per_node(); ++slot)
       partners.push_back(ranks.rank_from(ranks.holders().home_numbered(partner), slot));

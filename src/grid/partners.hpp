@@ -75,8 +75,12 @@ class Overlap {
 };
 
 // By rank. A rank's partner is in the same slot. With only one node, it is the rank itself.
-std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,
+std::vector<Rank> choose_partners(const RankTable& ranks, const Overlap& overlap,
                                   std::size_t ports = 1);
+inline std::vector<Rank> choose_partners(const RankTable& ranks, const FailureDomains& domains,
+                                         std::size_t ports = 1) {
+  return choose_partners(ranks, Overlap(ranks, domains), ports);
+}
 
 struct DiskCopy {
   Rank of = 0;

@@ -4,10 +4,8 @@
 
 namespace gridcast {
 
-std::vector<SecondPartner> choose_second_partners(const RankTable& ranks,
-                                                  const FailureDomains& domains,
+std::vector<SecondPartner> choose_second_partners(const RankTable& ranks, const Overlap& overlap,
                                                   std::span<const Rank> partners) {
-  const Overlap overlap(ranks, domains);
   const auto step = static_cast<Rank>(ranks.per_node());
   std::vector<int> copies(ranks.size());
   for (const Rank partner : partners) ++copies[partner];

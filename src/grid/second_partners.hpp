@@ -13,6 +13,7 @@
 #pragma once
 
 #include <span>
+#include <tuple>
 
 #include "grid/partners.hpp"
 
@@ -22,6 +23,7 @@ struct SecondPartner {
   Rank of = 0;
   Rank keeper = 0;
 
+  auto fields() { return std::tie(of, keeper); }
   bool operator==(const SecondPartner&) const = default;
 };
 
@@ -29,8 +31,12 @@ struct SecondPartner {
 // any other rank would. Of the safest it is the nearest that has the fewest copies. Most jobs have
 // none. A damaged mesh can fall into more pieces, so a rank gets as many as it takes, though not
 // for the sake of racks alone. Ascending by `of`.
-std::vector<SecondPartner> choose_second_partners(const RankTable& ranks,
-                                                  const FailureDomains& domains,
+std::vector<SecondPartner> choose_second_partners(const RankTable& ranks, const Overlap& overlap,
                                                   std::span<const Rank> partners);
+inline std::vector<SecondPartner> choose_second_partners(const RankTable& ranks,
+                                                         const FailureDomains& domains,
+                                                         std::span<const Rank> partners) {
+  return choose_second_partners(ranks, Overlap(ranks, domains), partners);
+}
 
 }  // namespace gridcast

@@ -41,6 +41,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   bool try_to_let_go_of_buffers() { return link_threads_.try_to_let_go_of_buffers(); }
 
   std::shared_ptr<MeetingRoom> meeting_room() const { return ranks_.meeting_room(); }
+  std::shared_ptr<checkpoint::SharedChoice> shared_choice() const { return ranks_.shared_choice(); }
   void stop() { stopping_ = true; }
 
  private:

@@ -66,7 +66,8 @@ void raise_finish_count(const bootstrap::Mailbox& launcher, ProcessNumber proces
 
 class RankEndpoint final : public client::Endpoint {
  public:
-  RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes)
+  RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes,
+               checkpoint::PartnerChoices& choices)
       : has_rank_timeout_(job.settings.timeouts.hang.has_value()),
         spare_notes_(std::move(spare_notes)),
         log_(job.settings),
@@ -81,6 +82,7 @@ class RankEndpoint final : public client::Endpoint {
     if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
     if (auto room = node_->meeting_room()) meetings_.emplace(std::move(room));
+    choices.share_with(node_->shared_choice());
     exit_halt_ = std::make_unique<ExitHalt>(settings, *node_, inbox_);
   }
 
@@ -239,9 +241,10 @@ Communicator await_admission(bootstrap::JobConfig job,
   std::unique_ptr<client::CheckpointLayer> checkpoints;
   std::unique_ptr<client::Endpoint> endpoint;
   try {
+    const auto choices = std::make_shared<checkpoint::PartnerChoices>();
     checkpoints = std::make_unique<checkpoint::CheckpointStore>(
-        checkpoint_settings_of(job.settings), checkpoint::ImageMemory::real());
-    endpoint = std::make_unique<RankEndpoint>(std::move(job), std::move(spare_notes));
+        checkpoint_settings_of(job.settings), checkpoint::ImageMemory::real(), choices);
+    endpoint = std::make_unique<RankEndpoint>(std::move(job), std::move(spare_notes), *choices);
   } catch (const std::exception& error) {
     throw JoinError(error.what());
   }

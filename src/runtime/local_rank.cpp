@@ -58,6 +58,11 @@ class LocalRank final : public NodeClient {
   client::ScratchBuffer share(std::size_t size, client::ScratchBuffer spare) override {
     return loans_.share(size, std::move(spare));
   }
+  std::shared_ptr<checkpoint::SharedChoice> shared_choice() override {
+    if (node_.board.shared_choice == 0) return nullptr;
+    return {leader_.nodes_heap,
+            &node_.heap.as<checkpoint::SharedChoice>(node_.board.shared_choice)};
+  }
   std::shared_ptr<MeetingRoom> meeting_room() override {
     if (node_.board.meeting_room == 0) return nullptr;
     return {leader_.nodes_heap, &node_.heap.as<MeetingRoom>(node_.board.meeting_room)};

@@ -24,6 +24,11 @@ LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller,
   if (settings.ranks_per_node == 1) return;
   Shared& shared = shared_.emplace(settings.ranks_per_node, poller, *this);
   shared.board.ranks_may_spin = bootstrap::may_spin(settings);
+  if (settings.keeps_checkpoints) {
+    const auto block = shared.heap->allocate(checkpoint::SharedChoice::bytes_for(settings.ranks()));
+    shared.choice = {block, new (block->bytes.data()) checkpoint::SharedChoice(settings.ranks())};
+    shared.board.shared_choice = block->offset;
+  }
   // With spares or checkpoints, a fault elsewhere holds up or fails every call. A trace shows each.
   if (!shared.board.ranks_may_spin || settings.spares.has_spares() || settings.keeps_checkpoints ||
       settings.trace) {

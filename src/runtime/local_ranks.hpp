@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "checkpoint/partner_choices.hpp"
 #include "grid/event.hpp"
 #include "os/poller.hpp"
 #include "runtime/inbox.hpp"
@@ -40,6 +41,9 @@ class LocalRanks final : public ThreadedMemory {
   void notify(engine::Slot slot, engine::Notice&& notice);
   // Null unless the ranks may meet. It is open only between recoveries.
   std::shared_ptr<MeetingRoom> meeting_room() const { return shared_ ? shared_->room : nullptr; }
+  std::shared_ptr<checkpoint::SharedChoice> shared_choice() const {
+    return shared_ ? shared_->choice : nullptr;
+  }
   void observe(const Event& happened);
   // These three are engine::Host's.
   bool is_silent(engine::Slot slot) const;
@@ -65,6 +69,7 @@ class LocalRanks final : public ThreadedMemory {
     os::Poller::Watch wake_watch;
     LocalStages stages;
     std::shared_ptr<MeetingRoom> room;
+    std::shared_ptr<checkpoint::SharedChoice> choice;  // Only with checkpoints.
   };
   struct Attached {
     Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller, Shared& shared,

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bootstrap/job_config.hpp"
+#include "checkpoint/partner_choices.hpp"
 #include "client/endpoint.hpp"
 #include "runtime/inbox.hpp"
 
@@ -25,6 +26,7 @@ class NodeClient {
   }
   // Null if there is none. It lasts as long as this does.
   virtual std::shared_ptr<MeetingRoom> meeting_room() = 0;
+  virtual std::shared_ptr<checkpoint::SharedChoice> shared_choice() = 0;  // Likewise.
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
   // The program has other things to do, though a call may be open.

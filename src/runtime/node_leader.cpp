@@ -44,6 +44,7 @@ class NodeLeader final : public NodeClient {
   ~NodeLeader() override { hang_up(); }
 
   std::shared_ptr<MeetingRoom> meeting_room() override { return meeting_room_; }
+  std::shared_ptr<checkpoint::SharedChoice> shared_choice() override { return shared_choice_; }
 
   void hang_up() override {
     if (!thread_.joinable()) return;
@@ -257,6 +258,7 @@ class NodeLeader final : public NodeClient {
   std::optional<engine::Refused> lost_;  // Under the progress lock.
   std::unique_ptr<Driver> driver_;
   const std::shared_ptr<MeetingRoom> meeting_room_ = driver_->meeting_room();
+  const std::shared_ptr<checkpoint::SharedChoice> shared_choice_ = driver_->shared_choice();
   std::thread thread_;
 };
 

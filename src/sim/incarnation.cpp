@@ -213,6 +213,11 @@ checkpoint::ImageMemory& Incarnation::image_memory() {
                                      : checkpoint::ImageMemory::real();
 }
 
+std::shared_ptr<checkpoint::PartnerChoices> Incarnation::partner_choices() {
+  return context_.setup.shares_plans ? context_.partner_choices
+                                     : std::make_shared<checkpoint::PartnerChoices>();
+}
+
 void Incarnation::end_node(const std::string& why) {
   warn(why);
   kill(Presence::refusing);

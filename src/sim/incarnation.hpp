@@ -19,6 +19,8 @@ struct SimContext {
   Network network;
   engine::LocalMemory real_bytes;
   std::shared_ptr<engine::RankMapCache> rank_maps = engine::make_rank_map_cache();
+  std::shared_ptr<checkpoint::PartnerChoices> partner_choices =
+      std::make_shared<checkpoint::PartnerChoices>();
   std::vector<Observer> observers;
   // By node. Empty on a grid that fits in the cache.
   std::vector<base::WorkingSet> working_sets;
@@ -75,6 +77,7 @@ class Incarnation final : public engine::Host,
   void command(engine::Slot slot, engine::Command command) override;
   void zero(std::span<std::byte> bytes) override;
   checkpoint::ImageMemory& image_memory() override;
+  std::shared_ptr<checkpoint::PartnerChoices> partner_choices() override;
   void exited(Rank rank, const std::optional<std::string>& exception) override;
 
  private:

@@ -64,9 +64,9 @@ void RankProcess::unwind() {
 Communicator RankProcess::join() try {
   home_.attach();
   checkpoints.now = [this] { return now(); };
-  return client::open_world(
-      std::make_unique<Line>(*this),
-      std::make_unique<checkpoint::CheckpointStore>(checkpoints, home_.image_memory()));
+  return client::open_world(std::make_unique<Line>(*this),
+                            std::make_unique<checkpoint::CheckpointStore>(
+                                checkpoints, home_.image_memory(), home_.partner_choices()));
 } catch (const JoinError&) {
   if (was_not_needed_) throw NotNeeded();
   throw;

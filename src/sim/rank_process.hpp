@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "checkpoint/partner_choices.hpp"
 #include "sim/clock.hpp"
 #include "sim/fiber.hpp"
 #include "sim/simulation.hpp"
@@ -21,6 +22,7 @@ class HostNode {
   virtual void command(engine::Slot slot, engine::Command command) = 0;
   virtual void zero(std::span<std::byte> bytes) = 0;
   virtual checkpoint::ImageMemory& image_memory() = 0;
+  virtual std::shared_ptr<checkpoint::PartnerChoices> partner_choices() = 0;
   virtual void exited(Rank rank, const std::optional<std::string>& exception) = 0;
 };
 

@@ -39,7 +39,7 @@ struct Setup {
   // Stands for a launcher that outlives every fault. Without one, a vote ends with its node.
   std::shared_ptr<CastingVotes> casting_votes;
   // One cache of plans for all nodes saves most of a large grid's planning. But it hides the bugs
-  // by which real nodes, with a cache each, would come to different plans.
+  // by which real nodes, with a cache each, would come to different plans. Likewise partners.
   bool shares_plans = true;
   // What a node is charged for each step of its planning (see plan/steps.hpp). Its plans come so
   // much later. For any that it makes by itself, and not through its Host, it stands still.
