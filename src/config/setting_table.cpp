@@ -253,7 +253,8 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"ranks-per-node", "1", "A node's ranks are consecutive, and on one machine.",
      read_ranks_per_node},
     {"spares", "0",
-     "Nodes that take over dead nodes' ranks: the last 3, `column`, or a list, as `5,77` or `5,`.",
+     "Nodes that take over dead nodes' ranks: the last 3, `row`, `column`, `row+column`, or a "
+     "list, as `5,77` or `5,`.",
      [](Settings& into, Text text) { into.spares = parse_spares(text, into.shape); }},
     {"checkpoints", "none",
      "Where saved state is kept: `none`, `memory`, or also on `disk`. A job that keeps it needs "

@@ -1,4 +1,5 @@
 #include "launch/launcher.hpp"
+#include "config/spares_text.hpp"
 
 #include <fmt/format.h>
 
@@ -386,12 +387,21 @@ class Launcher::Parts : private PlaceActions {
     if (!bootstrap::SeatsNote{seats}.leave(mailbox_)) throw std::runtime_error(trouble);
   }
 
+  void warn_of_few_spares() const {
+    const std::string warning =
+        config::warning_of_few_spares(job_.map, layout_.real_machines, [this](NodeId node) {
+          return layout_.machines[layout_.machine_of_node[index(node)]].name;
+        });
+    if (!warning.empty()) tell(warning);
+  }
+
   void start_ranks() override {
     tend_input();  // The attempt may have been offered in this very tick.
     const RunId run = gossip_log_.run();
     rejoins_ = gossip_log_.came_back() && context_.any(&LauncherStatus::joined);
     if (rejoins_ && !job_.named) tell("this machine rejoins the running job");
     if (rejoins_) share_.note_first_map();
+    if (!gossip_log_.came_back()) warn_of_few_spares();
     faults_.note_start();
     deliver();  // What is heard before the start is old, and the rest is news.
     observer_.beginning(!gossip_log_.came_back());

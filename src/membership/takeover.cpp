@@ -2,14 +2,74 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 namespace gridcast::membership {
 namespace {
 
+// The row that has idle nodes in the most columns of these homes, which are of one row. It must
+// have them for two at least, and for over half of that row's homes.
+std::optional<int> row_for(std::span<const NodeId> orphans, const std::set<NodeId>& idle,
+                           const Map& map) {
+  const Shape& shape = map.shape();
+  const int from = shape.row(orphans.front());
+  const auto is_in_row = [&](NodeId node) { return shape.row(node) == from; };
+  const auto homes = shape.columns - std::ranges::count_if(map.holders().spares(), is_in_row);
+  const auto merit = [&](int row) {
+    const auto has_room = [&](NodeId home) {
+      return idle.contains(shape.node(row, shape.column(home)));
+    };
+    return std::pair(std::ranges::count_if(orphans, has_room),
+                     -shape.apart(shape.node(from, 0), shape.node(row, 0)).first);
+  };
+  int best = 0;
+  for (int row = 1; row < shape.rows; ++row) {
+    if (merit(row) > merit(best)) best = row;
+  }
+  const auto room = merit(best).first;
+  return room >= 2 && 2 * room > homes ? std::optional(best) : std::nullopt;
+}
+
+// A row's ranks stay a ring if they go to one idle row, each in its own column.
+Holders::Moves rows_moved_whole(std::span<const NodeId> orphans, std::set<NodeId> idle,
+                                const Map& map) {
+  const Shape& shape = map.shape();
+  std::map<int, std::vector<NodeId>> by_row;
+  for (const NodeId home : orphans) by_row[shape.row(home)].push_back(home);
+  Holders::Moves given;
+  for (const auto& [from, homes] : by_row) {
+    const std::optional<int> row = row_for(homes, idle, map);
+    if (!row) continue;
+    for (const NodeId home : homes) {
+      const NodeId node = shape.node(*row, shape.column(home));
+      if (idle.erase(node) != 0) given[home] = node;
+    }
+  }
+  return given;
+}
+
 // Long collectives move nearly all their bytes along rows, so a node in the same row is cheaper
-// than any other, however far.
-auto cost_of_moving(const Shape& shape, NodeId home, NodeId node) {
-  return shape.apart(home, node);
+// than any other, however far. Another row that is mostly idle is best kept for a row that dies.
+class CostOfMoving {
+ public:
+  CostOfMoving(const Shape& shape, const std::set<NodeId>& idle)
+      : shape_(shape), idle_in_row_(shape.rows) {
+    for (const NodeId node : idle) ++idle_in_row_[shape.row(node)];
+  }
+  auto operator()(NodeId home, NodeId node) const {
+    const int idle = idle_in_row_[shape_.row(node)];
+    const bool is_kept = idle >= 2 && 2 * idle > shape_.columns;
+    return std::pair(is_kept && shape_.row(node) != shape_.row(home), shape_.apart(home, node));
+  }
+
+ private:
+  Shape shape_;
+  std::vector<int> idle_in_row_;
+};
+
+std::set<NodeId> live_ones(std::set<NodeId> nodes, const Map& map) {
+  std::erase_if(nodes, [&](NodeId node) { return !map.live(node); });
+  return nodes;
 }
 
 // The nearest spares of a column lie north and south by turns. A row's ring would then cross the
@@ -48,6 +108,9 @@ void give_out_ranks(Decision& decision, const Map& last, const Placement& placem
     if (home && survives && *home != node) decision.moves[*home] = node;
   }
 
+  const auto is_live = [&](NodeId node) { return next.live(node); };
+  const CostOfMoving cost_of_moving(shape, live_ones(free, next));
+
   // All orphans get a choice before any gets a worse one, or one could take another's only spare.
   const auto offer = [&](const auto& suits) {
     Holders::Moves given;
@@ -55,8 +118,7 @@ void give_out_ranks(Decision& decision, const Map& last, const Placement& placem
       std::optional<NodeId> best;
       for (const NodeId node : free) {
         if (!suits(home, node)) continue;
-        if (!best || cost_of_moving(shape, home, node) < cost_of_moving(shape, home, *best))
-          best = node;
+        if (!best || cost_of_moving(home, node) < cost_of_moving(home, *best)) best = node;
       }
       if (best) free.erase(given[home] = *best);
       return best.has_value();
@@ -80,16 +142,19 @@ void give_out_ranks(Decision& decision, const Map& last, const Placement& placem
   const auto share_machine = [&](NodeId one, NodeId other) {
     return !placement.separates(one, other);
   };
-  const auto is_live = [&](NodeId node) { return next.live(node); };
-  for (const auto& [home, spare] : seats) {
-    std::erase(orphans, home);
-    free.erase(spare);
-    free.insert(home);
-  }
-  settle(seats);
+  const auto settle_as_given = [&](const Holders::Moves& given) {
+    for (const auto& [home, node] : given) {
+      std::erase(orphans, home);
+      free.erase(node);
+    }
+    settle(given);
+  };
+  settle_as_given(seats);
+  for (const auto& [home, spare] : seats) free.insert(home);
   settle(offer([&](NodeId home, NodeId node) { return node == home && is_live(node); }));
-  const auto idle = static_cast<std::size_t>(std::ranges::count_if(free, is_live));
+  const std::size_t idle = live_ones(free, next).size();
   if (orphans.size() <= idle || 2 * idle >= next.live_count()) {
+    settle_as_given(rows_moved_whole(orphans, live_ones(free, next), next));
     settle(offer([&](NodeId home, NodeId node) {
       return is_live(node) && share_machine(home, node) && shape.row(node) == shape.row(home);
     }));

@@ -24,8 +24,12 @@ namespace gridcast::membership {
 // their holder go to the first of these that is idle:
 //
 // 1. Their home, as when it was restarted before anybody missed it.
-// 2. The nearest node on their home's machine, in its row if there is one.
-// 3. The same on any machine.
+// 2. If most of a row's ranks need one: the node of their column, in a row that has room for them.
+// 3. The nearest node on their home's machine, in its row if there is one.
+// 4. The same on any machine.
+//
+// In the last two, another row that is mostly idle comes last, so that it stays whole for the
+// second.
 //
 // If the idle are too few, ranks go only home, unless that would break invariant 4. The job must
 // wait for a repair anyway, and a machine that then returns finds its ranks not scattered over the

@@ -54,7 +54,7 @@ std::size_t read_ports(const TomlTable& grid) {
 
 Holders read_spares(const TomlTable& grid, const Shape& shape) {
   if (grid.has_list("spares")) return Holders(grid.nodes("spares", shape));
-  constexpr std::array<std::string_view, 1> kWords = {"column"};
+  constexpr std::array<std::string_view, 3> kWords = {"row", "column", "row+column"};
   if (grid.has_text("spares"))
     return config::parse_spares(kWords.at(grid.choice("spares", kWords)), shape);
   const auto count = grid.integer("spares", 0, static_cast<std::int64_t>(shape.size()));

@@ -18,6 +18,16 @@ TEST(WorkloadWithSpares, NamesThemByNumberByListOrAsAColumn) {
   EXPECT_THAT(spares("'column'"), ElementsAre(node_id(2), node_id(5)));
 }
 
+TEST(WorkloadWithSpares, NamesThemAsARowOrAsARowAndAColumn) {
+  const auto spares = [](const std::string& value) {
+    return produce(workload_text("shape = '4x4', spares = " + value, "{op = 'barrier'}"))
+        .workload.map.holders()
+        .spares();
+  };
+  EXPECT_EQ(spares("'row'"), spares("[12, 13, 14, 15]"));
+  EXPECT_EQ(spares("'row+column'"), spares("[3, 7, 11, 12, 13, 14, 15]"));
+}
+
 TEST(WorkloadWithSpares, IsRefusedIfItCouldNotRun) {
   const auto expect_refusal = [](const char* keys, const char* faults, const char* why) {
     const std::string text =
@@ -25,7 +35,8 @@ TEST(WorkloadWithSpares, IsRefusedIfItCouldNotRun) {
     EXPECT_THAT([&] { produce(text); }, ThrowsMessage<std::exception>(HasSubstr(why)));
   };
   expect_refusal("spares = 3", "", "under half of the nodes");
-  expect_refusal("spares = 'row'", "", "column");
+  expect_refusal("spares = 'diagonal'", "", "column");
+  expect_refusal("spares = 'row'", "", "under half of the nodes");
   expect_refusal("spares = 1, dead = [0]", "", "`spares` and `dead` together");
   expect_refusal("spares = 1", "{kind = 'kill', timestep = 0, nodes = [0, 1]}", "wait for ever");
 }

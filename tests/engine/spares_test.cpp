@@ -13,6 +13,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Pair;
+using testing::UnorderedElementsAre;
 
 constexpr std::uint64_t kSteps = 30;  // Of a second each.
 
@@ -119,6 +120,35 @@ TEST(Spares, OneOnTheDeadNodesMachineComesBeforeANearerOne) {
   Job job(setup);
   job.kill(2500ms, 6);
   EXPECT_THAT(job.run().takeovers, ElementsAre(Pair(5, 3)));
+}
+
+// Ranks 0 to 19, on a 6x5 grid whose last row and last column are spare.
+sim::Setup grid_with_a_spare_row_and_column() {
+  sim::Setup setup{.first_map = Map({6, 5})};
+  std::vector<NodeId> spares;
+  for (const int node : {4, 9, 14, 19, 24, 25, 26, 27, 28, 29}) spares.push_back(node_id(node));
+  setup.first_map.set_holders(Holders(spares));
+  setup.placement = Placement::row_on_each_machine(setup.first_map.shape());
+  return setup;
+}
+
+TEST(Spares, ALostRowGoesToTheSpareRowThoughTheColumnIsNearer) {
+  Job job(grid_with_a_spare_row_and_column());
+  for (const std::size_t node : {10, 11, 12, 13, 14}) job.kill(2500ms, node);
+  EXPECT_THAT(job.run().takeovers,
+              UnorderedElementsAre(Pair(8, 25), Pair(9, 26), Pair(10, 27), Pair(11, 28)));
+  EXPECT_EQ(job.sums, Job(grid_with_a_spare_row_and_column()).run().sums);
+}
+
+TEST(Spares, SingleDeathsAndALostColumnLeaveTheSpareRowWhole) {
+  Job singles(grid_with_a_spare_row_and_column());
+  singles.kill(2500ms, 21);
+  singles.kill(12500ms, 22);
+  EXPECT_THAT(singles.run().takeovers, ElementsAre(Pair(17, 24), Pair(18, 19)));
+  Job column(grid_with_a_spare_row_and_column());
+  for (const std::size_t node : {1, 6, 11, 16, 21, 26}) column.kill(2500ms, node);
+  EXPECT_THAT(column.run().takeovers, UnorderedElementsAre(Pair(1, 4), Pair(5, 9), Pair(9, 14),
+                                                           Pair(13, 19), Pair(17, 24)));
 }
 
 TEST(Spares, ARepairedNodeBecomesOneAndMayTakeAnotherNodesRank) {

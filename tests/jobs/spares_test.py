@@ -105,7 +105,8 @@ class SparesUnderALauncher(SparesTest):
 
     def test_what_cannot_work_with_spares_is_refused(self) -> None:
         for flags, why in [(("--spares", 4), "under half of the nodes: the 2x4 torus can have 3"),
-                           (("--spares", "row"), "not a number of spares, `column`, or a list"),
+                           (("--spares", "row"), "the 2x4 torus can have 3, and not 4"),
+                           (("--spares", "rows"), "not a number of spares, `row`, `column`, `row+column`, or a list"),
                            (("--spares", "8,"), "has no node 8"),
                            (("--spares", 1, "--dead", "0,1"), "2 dead nodes need as many"),
                            (("--spares", 1, "--fail-fast"), "leave out one of the two")]:
@@ -142,7 +143,16 @@ class SparesOnSeveralMachines(SparesTest):
 
     def test_a_machine_of_spares_makes_good_a_lost_one_and_the_job_exits_with_0(self) -> None:
         for launcher in self.lose_the_second_machine():
-            self.finish(launcher)
+            self.assertNotIn("more ranks than", self.finish(launcher))
+
+    def test_a_machine_with_more_ranks_than_the_others_have_spares_is_named_once_by_each_launcher(self) -> None:
+        launchers = [self.launch("--grid", "3x4", "--spares", "column", *self.cluster(number, 3), "--",
+                                 self.program("sums_through_takeovers")) for number in range(3)]
+        for rank, launcher in zip((0, 3, 6), launchers, strict=True):
+            launcher.must_say(f"[{rank}] sum")
+        for output in map(self.finish, launchers):
+            self.assertEqual(re.findall(r"warning: (\S+) holds more ranks .* need (\d+) more", output),
+                             [(f"{self.network}.1", "1")])
 
     def test_a_lost_machine_comes_back_as_spares_and_exits_with_0(self) -> None:
         first, _ = self.lose_the_second_machine()

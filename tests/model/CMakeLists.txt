@@ -67,7 +67,7 @@ if(SPIN)
     add_test(NAME model.AMessageKeepsItsRulesAsMembersChange.${case}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model messages ${case}+changes 1)
   endforeach()
-  foreach(model replay messages)
+  foreach(model holders replay messages)
     add_test(NAME model.FindsEachPlantedBug.${model}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
   endforeach()

@@ -9,16 +9,33 @@
 // 2. No node is the holder of two ranks.
 // 3. A rank is absent only while the job has fewer nodes than ranks.
 // 4. The idle are fewer than the holders, and so never a quorum alone.
+// 5. If all the ranks of a row lose their holders and cannot go home, and a whole row is idle, then
+//    they stay in one row, each in its column, unless ranks must wait. Rows have two nodes.
+//
+// -DBUG plants one of these. Beside each are the nodes, ranks and steady nodes that show it.
+mtype = {
+  row_takes_the_nearest_nodes,    // 7 4 0
+  row_takes_nodes_that_are_dead,  // 7 4 0
+  no_bug
+};
+#ifndef BUG
+#define BUG no_bug
+#endif
+#define planted(bug) (BUG == bug)
+
+#define row_of(i) (3 << (i) / 2 * 2)
+#define has_row(set, i) (((set) & row_of(i)) == row_of(i))
 #define EVERY ((1 << NODES) - 1)
 #define NONE NODES
 #define has(set, i) (((set) >> (i)) & 1)
 #define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + \
   has(set, 5) + has(set, 6))
+#define rows_in(set) count((set) & (set) >> 1 & 21)
 
 byte live = EVERY;
 byte holder[RANKS], acts_as[NODES] = NONE;
 byte ended;  // The nodes whose process of the last map is gone.
-hidden byte node, rank, vacant, orphans, takers;
+hidden byte node, rank, vacant, orphans, takers, from, to, lost_rows, idle_rows;
 
 inline offer(suits) {
   for (rank : 0 .. RANKS - 1) {
@@ -33,6 +50,31 @@ inline offer(suits) {
   }
 }
 
+inline offer_idle_rows() {
+  for (from : 0 .. RANKS - 1) {
+    for (to : 0 .. NODES - 1) {
+      if
+      :: has_row(orphans, from) && !planted(row_takes_the_nearest_nodes) &&
+         has_row(vacant & (planted(row_takes_nodes_that_are_dead) -> EVERY : live), to) ->
+         offer(rank / 2 == from / 2 && node == to / 2 * 2 + rank % 2)
+      :: else
+      fi
+    }
+  }
+}
+
+inline check_rows() {
+  to = 0;
+  for (from : 0 .. RANKS - 1) {
+    if
+    :: has_row(lost_rows, from) && from % 2 == 0 && holder[from] % 2 == 0 &&
+       holder[from + 1] == holder[from] + 1 -> to++
+    :: else
+    fi
+  }
+  assert(to >= rows_in(lost_rows) || to >= rows_in(idle_rows))
+}
+
 inline give_out_ranks() {
   vacant = EVERY; orphans = 0; takers = 0;
   for (rank : 0 .. RANKS - 1) {
@@ -44,7 +86,10 @@ inline give_out_ranks() {
   offer(node == rank && has(live, node));
   if
   :: count(orphans) <= count(vacant & live) || 2 * count(vacant & live) >= count(live) ->
-     offer(has(live, node))
+     lost_rows = orphans; idle_rows = vacant & live;
+     offer_idle_rows();
+     offer(has(live, node));
+     check_rows()
   :: else
   fi;
   offer(node == rank);
