@@ -316,9 +316,9 @@ int Overlap::between(NodeId one, NodeId other, bool with_places) const {
   const std::optional<Aftermath> column = without_both(cut_offs_, 2);
   const std::optional<Aftermath> rack = without_both(cut_offs_by_racks_, 0);
   using enum Aftermath;
-  const int sure = 0;
-  const int possible = 0;
-  const int later = 0;
+  const int sure = cut_offs_.that_take(one, other, goes_on);
+  const int possible = cut_offs_.that_take(one, other, may_go_on);
+  const int later = cut_offs_.that_take(one, other, goes_on_if_spares_die);
   // The worst comes first, and outweighs all the rest.
   int overlap = 0;
   for (const bool is_shared :

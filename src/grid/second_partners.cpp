@@ -6,7 +6,6 @@ namespace gridcast {
 
 std::vector<SecondPartner> choose_second_partners(const RankTable& ranks, const Overlap& overlap,
                                                   std::span<const Rank> partners) {
-  if (!partners.empty()) return {};
   const auto step = static_cast<Rank>(ranks.per_node());
   std::vector<int> copies(ranks.size());
   for (const Rank partner : partners) ++copies[partner];
