@@ -51,6 +51,8 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Planning on the ranks' homes](decisions/planning-on-homes.md)
 - [Going home, retiring, and slow ranks](decisions/retiring.md)
 - [When a whole row is lost](decisions/lost-rows.md)
+- [Saves after a lost row](decisions/saves-after-a-lost-row.md)
+- [Choosing partners quickly, and once](decisions/choosing-partners-once.md)
 - [Checkpoints on disk](decisions/checkpoints-on-disk.md)
 - [Named runs and their attempts](decisions/named-runs.md)
 - [A launcher that can be simulated](decisions/a-launcher-that-can-be-simulated.md)
