@@ -283,15 +283,18 @@ CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& foun
 // that share a folder may be told different inodes, so in each attempt the first decides for all.
 DiskName CheckpointFolder::name_for_copy(const Stamp& record, std::uint64_t origin,
                                          const AttemptId& attempt) const {
-  const auto agree_on = [&](const std::string& folder, DiskName proposed) {
-    if (files_.names_in(folder).empty()) propose_name(files_, folder, proposed);
+  const auto agree_on = [&](const std::string& folder, DiskName proposed) -> DiskName {
+    if (proposed != 0 && files_.names_in(folder).empty()) propose_name(files_, folder, proposed);
     for (const std::string& name : files_.names_in(folder)) {
-      if (const DiskName agreed = hexadecimal_in(name, ""); agreed != 0) return agreed;
+      if (const DiskName found = hexadecimal_in(name, ""); found != 0) return found;
     }
-    throw std::runtime_error("cannot give a name to the copy in " + path().string());
+    return 0;
   };
+  // A rank that is past both steps may remove the first one's folder as litter.
   const DiskName drawn = agree_on(temporary_name(record, origin), random_name());
-  return agree_on(temporary_name(after_all_of(attempt), 1), drawn);
+  const DiskName agreed = agree_on(temporary_name(after_all_of(attempt), 1), drawn);
+  if (agreed == 0) throw std::runtime_error("cannot give a name to the copy in " + path().string());
+  return agreed;
 }
 
 // The folder answers for the original at every step.
