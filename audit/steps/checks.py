@@ -184,10 +184,12 @@ def _could_lose_memory(record: StepRecord, restore: list[Line], since: int) -> b
     until, lost = restore[0]["time"], set()
     per_machine = scenario.rows * scenario.columns // scenario.machines
     moved = {(x["node"], x["life"][2]) for x in record.lines["saved"] if x["error"] == "moved"}
+    # A holder may die between the commit of a restore and its own line about it.
+    holders = {x["me"]: x["life"] for x in record.lines["joined"] if x["time"] < since}.values()
     for life, lines in record.lives.items():
         node = lines[0]["node"]
         if life[0] == restore[0]["attempt"] and life not in here and lines[0]["time"] < until:
-            if lines[-1]["time"] >= since and (node, life[2]) not in moved:
+            if (lines[-1]["time"] >= since or life in holders) and (node, life[2]) not in moved:
                 lost.add((*divmod(node, scenario.columns), node // per_machine))
     axes = range(2 + (scenario.machines > 1))
     return min(len({place[axis] for place in lost}) for axis in axes) > 1
