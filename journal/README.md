@@ -183,3 +183,4 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Where the documents contradicted each other](measurements/contradictions.md)
 - [Every pair of faults in a named run](measurements/every-pair-of-faults.md)
 - [A check of `finish()`, lost states and stops](measurements/a-check-of-finish-and-stops.md)
+- [Verdicts on the promises, after the rules were rebuilt](measurements/verdicts-on-the-rules.md)
