@@ -242,7 +242,9 @@ Outcome CheckpointSteps::remake() {
   std::vector<bool> receives;
   bool stands_in = false;
   Request request = step("remake", [&](PendingCall& pending) {
-    pending.goes_back_to = std::max(store_.confirmed.save, engine::Moment::kBeginning);
+    pending.goes_back_to = std::max(store_.confirmed.save, engine::Moment::kUnknownSave);
+    if (store_.confirmed.save == 0 && store_.disk.record)
+      pending.stored_names = store_.disk.record->names;
     if (!session_.serves_newcomers()) image().require_fit(own);
     receives.resize(ranks_);
     for (const Holding& holding : holdings_) sizes_.push_back(holding.size);
@@ -272,6 +274,7 @@ Outcome CheckpointSteps::remake() {
   if (failed(outcome)) return outcome;
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
   if (!stands_in) store_.confirmed.escrow = {};
+  store_.confirm_names();
   store_.sizes = std::move(sizes_);
   store_.timer.note_going_back();
   store_.wish_in_last_save = Wish::stay;

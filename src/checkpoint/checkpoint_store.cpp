@@ -50,6 +50,7 @@ void CheckpointStore::catch_up(int incarnation) {
     request->session->await(*request, std::nullopt, Session::Asker::library);
   if (is_draft_confirmed_.exchange(false)) {
     std::swap(confirmed, draft);
+    confirm_names();
     draft.escrow = draft.seconds = {};
     if (era_of_request) follow_map_of_request(*era_of_request);
   }

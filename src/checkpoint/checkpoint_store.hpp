@@ -40,6 +40,7 @@ struct CheckpointShare {
   Images seconds;     // Of those whose second partner it is.
   Images escrow;      // What it keeps as a stand-in: after a restore, or while ranks move.
   Sequence save = 0;  // That made it, as in an engine::Moment, or 0 if this rank does not know.
+  base::Bytes names;  // Only on rank 0: the engine::StoredNames for its record, if any.
 };
 
 using engine::GridDamage;
@@ -54,6 +55,9 @@ class CheckpointStore final : public client::CheckpointLayer {
   }
 
   void note_map_of_save(GridDamage damage) noexcept override { saved_under_ = std::move(damage); }
+  void note_names(base::Bytes names) noexcept override { noted_names_ = std::move(names); }
+  // Once the step that they were noted for has succeeded.
+  void confirm_names() { confirmed.names = std::exchange(noted_names_, {}); }
   Outcome restore_for_newcomers(CommHandle& world) override;
 
   // First in every save and restore. It waits for a save that is open as a request. A new
@@ -117,7 +121,8 @@ class CheckpointStore final : public client::CheckpointLayer {
 
   int incarnation_ = 0;
   bool has_forgotten_one_ = false;
-  GridDamage saved_under_;  // Any thread may write it, just before the draft is confirmed.
+  GridDamage saved_under_;   // Any thread may write it, just before the draft is confirmed.
+  base::Bytes noted_names_;  // Likewise.
   std::atomic<bool> is_draft_confirmed_ = false;
   std::weak_ptr<PendingCall> request_;
   std::shared_ptr<PartnerChoices> choices_;

@@ -476,6 +476,7 @@ Request DiskSteps::load(const RankState* wanted) {
     if (is_open()) {
       // If its last record has reached no disk, the job has gone on from the one before.
       state_.record->checkpoint = loading.record ? loading.record->checkpoint : std::nullopt;
+      if (loading.record) state_.record->names = std::move(loading.record->names);
       return request;
     }
     request = claim(loading);

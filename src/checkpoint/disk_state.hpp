@@ -42,6 +42,7 @@ struct DiskWork {
   // Which save made the checkpoints that it has last begun to write. No file says so, since names
   // last only as long as an attempt. See CheckpointShare::save.
   std::map<storage::Stamp, Sequence> saves;
+  base::Bytes names;  // Of the one that it is writing. Rank 0 tells the others before the record.
   std::optional<storage::Stamp> abandoned;  // Its parts are to be removed.
   bool has_unwritten_checkpoint = false;
   // It has restored or written the record's checkpoint, and no restore has been refused since.

@@ -85,6 +85,7 @@ Request DiskSteps::poll(Patience patience) {
       mine.teller = self_ + 1;
       mine.record_size = base::encode(*state_.record).size();
     }
+    if (self_ == 0) mine.names_size = state_.names.size();
     mine.phase = static_cast<std::uint64_t>(state_.phase);
     mine.inverse_phase = ~mine.phase;
     mine.is_due =
@@ -113,18 +114,29 @@ Request DiskSteps::poll(Patience patience) {
   return request;
 }
 
-Request DiskSteps::tell(Rank teller, std::size_t size, std::optional<storage::DiskRecord>& record) {
-  base::Bytes bytes;
-  Request request = step("tell", [&] {
-    bytes = self_ == teller ? base::encode(*record) : base::Bytes(size);
+// `prepare` fills the teller's `bytes`, and gives the others' their size.
+Request DiskSteps::tell_bytes(const char* name, Rank teller, base::Bytes& bytes,
+                              const std::function<void()>& prepare) {
+  return step(name, [&] {
+    prepare();
     const std::span<std::byte> mine = bytes;
     return Call{.collective = Collective::broadcast,
                 .input = self_ == teller ? mine : mine.first(0),
                 .output = self_ == teller ? mine.first(0) : mine,
                 .root = teller};
   });
+}
+
+Request DiskSteps::tell(Rank teller, std::size_t size, std::optional<storage::DiskRecord>& record) {
+  base::Bytes bytes;
+  const auto prepare = [&] { bytes = self_ == teller ? base::encode(*record) : base::Bytes(size); };
+  Request request = tell_bytes("tell", teller, bytes, std::cref(prepare));
   if (!has_failed(request)) record = base::decode<storage::DiskRecord>(bytes);
   return request;
+}
+
+Request DiskSteps::tell_names() {
+  return tell_bytes("names", 0, state_.names, [this] { state_.names.resize(all_.names_size); });
 }
 
 // All ranks begin a phase together, so one that lacks the memory or a thread for it dies.
@@ -181,6 +193,7 @@ void DiskSteps::write_parts() noexcept {
   state_.has_unwritten_checkpoint = false;
   state_.last_write = os::clock_now();
   state_.writing = polled_;
+  state_.names = store_.confirmed.names;
   std::erase_if(state_.saves,
                 [&](const auto& it) { return it.first != state_.record->checkpoint; });
   state_.saves[polled_] = store_.confirmed.save;
@@ -219,6 +232,8 @@ Request DiskSteps::move_on(Patience patience) {
   if (has_failed(request) || all_.is_busy != 0 || state_.phase == DiskPhase::idle) return request;
   if (!store_.unsent.copies.empty())
     return patience == Patience::waits ? send_copies() : std::move(request);
+  if (state_.phase == DiskPhase::writing && all_.names_size != 0) request = tell_names();
+  if (has_failed(request)) return request;
   if (state_.phase != DiskPhase::recording) return record_written();
   std::vector<storage::DiskSet>& sets = state_.record->disk_sets;
   if (sets.size() > 1) {

@@ -13,6 +13,7 @@
 //
 //   poll    allreduce  whether any thread is busy, any rank is new, or any disk has lost its parts
 //   tell    broadcast  the record, to ranks that are new, or from the disk that has the newest
+//   names   broadcast  what the record is to say of the job's names, if any is spent
 //   disks   allgather  which disk each rank wrote to
 //   idle    broadcast  what rank 0 has heard of the disks of machines without ranks, if there are
 //   any
@@ -88,6 +89,7 @@ class DiskSteps {
     std::uint64_t is_new = 0;
     std::uint64_t teller = 0;  // 1 + a rank that has the record.
     std::uint64_t record_size = 0;
+    std::uint64_t names_size = 0;  // Of rank 0's.
     std::uint64_t phase = 0;
     std::uint64_t inverse_phase = 0;
     std::uint64_t is_busy = 0;
@@ -113,6 +115,9 @@ class DiskSteps {
   void check_thread(Patience patience);
   bool has_lost_parts(Patience patience);
   Request tell(Rank teller, std::size_t size, std::optional<storage::DiskRecord>& record);
+  Request tell_bytes(const char* name, Rank teller, base::Bytes& bytes,
+                     const std::function<void()>& prepare);
+  Request tell_names();
   Request move_on(Patience patience);
   Request finish_phases();
   Request require_right_to_replace(Request polled);

@@ -278,6 +278,7 @@ std::string DiskSteps::begin_record_of_parts(const storage::Stamp& stamp,
         rank, partners[rank], in_use);
   }
   record.checkpoint = state_.writing;
+  record.names = std::exchange(state_.names, {});
   state_.is_complete = true;
   begin_record(stamp, choose_voters(here, record.disk_sets.back()));
   return {};

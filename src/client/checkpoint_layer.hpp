@@ -15,6 +15,8 @@ class CheckpointLayer {
   // On any thread, under the session's lock, just before the success of a step that confirms a
   // save.
   virtual void note_map_of_save(engine::GridDamage damage) noexcept = 0;
+  // Likewise, and of a restore too. See engine::NamesToStore.
+  virtual void note_names(base::Bytes names) noexcept = 0;
   // For a rank that has offered to leave, and so has no state. See session_leaving.cpp.
   virtual Outcome restore_for_newcomers(CommHandle& world) = 0;
 };

@@ -102,6 +102,8 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     names_.expect_restores();
   } else if (auto* damage = std::get_if<engine::GridDamage>(&notice)) {
     checkpoints_->note_map_of_save(std::move(*damage));
+  } else if (auto* to_store = std::get_if<engine::NamesToStore>(&notice)) {
+    checkpoints_->note_names(std::move(to_store->names));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
   } else if (auto* restored = std::get_if<engine::NamesRestored>(&notice)) {
@@ -217,11 +219,12 @@ bool Session::goes_on_by(const PendingCall& pending) const {
 }
 
 // For a numbered call that is a step of the layer above.
-void Session::mark_as_step(const PendingCall& pending, engine::CollectiveArgs& call) {
+void Session::mark_as_step(PendingCall& pending, engine::CollectiveArgs& call) {
   call.part_of = pending.part_of;
   call.confirms_checkpoint = pending.notes_success_in != nullptr;
   call.ends_job = pending.ends_job.has_value();
   call.goes_back_to = pending.goes_back_to;
+  call.stored_names = std::move(pending.stored_names);
   names_.date(call);
   if (!call.confirms_checkpoint) return;
   *pending.notes_save_in = call.moment.save;

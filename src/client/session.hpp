@@ -115,7 +115,7 @@ class Session : public std::enable_shared_from_this<Session> {
  private:
   using Lock = ProcessMutex::Lock;
 
-  void mark_as_step(const PendingCall& pending, engine::CollectiveArgs& call);
+  void mark_as_step(PendingCall& pending, engine::CollectiveArgs& call);
   void set_open(PendingCall& request, bool is_open);
   bool goes_on_by(const PendingCall& pending) const;
   bool is_decided(const PendingCall& pending) const;

@@ -154,6 +154,7 @@ struct PendingCall {
       nullptr;                     // As in an engine::Moment. It is written as the call is issued.
   std::optional<JobEnd> ends_job;  // If it succeeds.
   Sequence goes_back_to = 0;       // See engine::CollectiveArgs.
+  base::Bytes stored_names;        // Likewise.
 
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;

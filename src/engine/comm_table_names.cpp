@@ -1,5 +1,6 @@
 // The part of CommTable that lies between the ranks' names and the register (register.hpp).
 #include "engine/comm_table.hpp"
+#include "engine/stored_names.hpp"
 
 namespace gridcast::engine {
 
@@ -57,12 +58,17 @@ bool CommTable::close_if_deserted(const CommState& comm) {
 }
 
 void CommTable::on_checkpoint(const CollectiveArgs& step) {
-  register_.on_checkpoint({step.moment.save, step.goes_back_to});
+  register_.on_checkpoint({step.moment.save, step.goes_back_to, step.stored_names});
   tell_of_closings();
-  if (step.goes_back_to == 0) return;
   const Slot slots = context_.config.ranks_per_node;
+  for (Slot slot = 0; slot < slots; ++slot) {
+    if (world_rank(slot) != 0) continue;
+    const StoredNames names = StoredNames::of(register_.families(), register_.history());
+    if (!names.spent.empty()) context_.host.notify(slot, NamesToStore{base::encode(names)});
+  }
+  if (step.goes_back_to == 0) return;
   for (const auto& comm : comms_) {
-    if (!register_.names_taken_back().contains(comm->path())) continue;
+    if (!register_.has_taken_back(comm->id(), comm->path())) continue;
     activate(*comm);
     for (Slot slot = 0; slot < slots; ++slot) comm->give_up(slot);
   }

@@ -103,7 +103,8 @@ using Messages = std::vector<PeerMessage>;
 // Where a rank is among its saves and restores. Each is known by the number of its last step on the
 // world, plus 1, so that 0 stands for none. See register.hpp.
 struct Moment {
-  static constexpr Sequence kBeginning = 1;  // No save of this attempt is earlier.
+  static constexpr Sequence kBeginning = 1;    // Of the run, to which start_over() goes back.
+  static constexpr Sequence kUnknownSave = 2;  // No save of this attempt is earlier.
 
   Sequence save = 0;     // The last save that the rank has called for, or a restore since.
   Sequence restore = 0;  // The last that has succeeded.
@@ -144,6 +145,7 @@ struct CollectiveArgs {
   bool confirms_checkpoint = false;
   bool ends_job = false;      // Once it has succeeded, every rank only leaves. See comm_table.hpp.
   Sequence goes_back_to = 0;  // Of a restore's last step: the save that it gives, as in a Moment.
+  base::Bytes stored_names;   // If that save is unknown: the StoredNames on disk, if any.
   Moment moment;
   // Set in a batch, whose calls and end all bear one sequence number.
   std::optional<BatchPlace> place;
@@ -164,7 +166,7 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
-                    was_overlooked, due_change, is_request, outer_batch, ends_job);
+                    was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
@@ -327,6 +329,12 @@ struct NamesRestored {
   auto fields() { return std::tie(restore, left_out); }
 };
 
+// For rank 0, just before the success of a save or a restore, once any name is spent.
+struct NamesToStore {
+  base::Bytes names;  // StoredNames.
+  auto fields() { return std::tie(names); }
+};
+
 struct NodeCounters {
   struct LinkCount : Statistics::Link {
     auto fields() {
@@ -391,6 +399,6 @@ struct GridDamage {
 };
 
 using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left,
-                            LeaderIsSilent, NewEra, GridDamage, NamesRestored>;
+                            LeaderIsSilent, NewEra, GridDamage, NamesRestored, NamesToStore>;
 
 }  // namespace gridcast::engine

@@ -57,23 +57,34 @@ bool Family::add_drop(CommunicatorId child, const Drop& drop) {
   return true;
 }
 
-void NameHistory::insert(std::uint64_t hash) {
-  const auto place = std::ranges::lower_bound(closed_, hash);
-  if (closed_.size() <= kMostNames && (place == closed_.end() || *place != hash))
-    closed_.insert(place, hash);
+void NameSet::insert_hash(std::uint64_t hash) {
+  const auto place = std::ranges::lower_bound(hashes_, hash);
+  if (hashes_.size() <= kMostNames && (place == hashes_.end() || *place != hash))
+    hashes_.insert(place, hash);
 }
 
-void NameHistory::note_closed(std::string_view path) { insert(base::checksum(path)); }
+void NameSet::insert(std::string_view path) { insert_hash(base::checksum(path)); }
 
-bool NameHistory::has_been_closed(std::string_view path) const {
-  return closed_.size() > kMostNames || std::ranges::binary_search(closed_, base::checksum(path));
+bool NameSet::contains(std::string_view path) const {
+  return hashes_.size() > kMostNames || std::ranges::binary_search(hashes_, base::checksum(path));
+}
+
+void NameSet::add(const NameSet& other) {
+  if (hashes_ == other.hashes_) return;
+  for (const std::uint64_t hash : other.hashes_) insert_hash(hash);
+}
+
+NameSet NameHistory::spent_or_closed() const {
+  NameSet both = closed_;
+  both.add(spent);
+  return both;
 }
 
 void NameHistory::add(const NameHistory& other) {
   applied.save = std::max(applied.save, other.applied.save);
   applied.restore = std::max(applied.restore, other.applied.restore);
-  if (closed_ == other.closed_) return;
-  for (const std::uint64_t hash : other.closed_) insert(hash);
+  spent.add(other.spent);
+  closed_.add(other.closed_);
 }
 
 void intersect(Families& families, const Families& others) {
@@ -143,9 +154,8 @@ std::map<std::string, CommunicatorId> splits_without(const Families& families, R
 }
 
 // Each rank's team is compared with the one that it had from the latest split of that name.
-Sequence change_by(const SplitRecord& split_record, const Families& families,
-                   const NameHistory& history) {
-  if (split_record.last_save == 0) return 0;
+NameChange change_by(const SplitRecord& split_record, const Families& families,
+                     const NameHistory& history) {
   std::vector<const Family*> namesakes;
   for (const auto& [id, family] : families) {
     if (family.split_record.path == split_record.path && id != split_record.child(0))
@@ -158,22 +168,25 @@ Sequence change_by(const SplitRecord& split_record, const Families& families,
     for (const auto& [rank, team] : teams_of(older->split_record)) {
       if (superseded.contains(rank)) continue;
       const auto now = uncompared.extract(rank);
-      if (now && now.mapped() != team) return split_record.last_save;
+      if (now && now.mapped() != team) return {true, split_record.last_save};
     }
   }
-  const bool had_been_closed = !uncompared.empty() && history.has_been_closed(split_record.path);
-  return had_been_closed ? split_record.last_save : 0;
+  if (uncompared.empty()) return {};
+  if (history.has_been_closed(split_record.path)) return {.stamp = split_record.last_save};
+  return {.stamp = history.spent.contains(split_record.path) ? Moment::kBeginning : 0};
 }
 
-void stamp_name(Families& families, const SplitRecord& split_record, Sequence change) {
+void stamp_name(Families& families, NameHistory& history, const SplitRecord& split_record,
+                NameChange change) {
+  if (change.regroups) history.spent.insert(split_record.path);
   if (split_record.last_save == 0) return;
   std::vector<Family*> namesakes;
   for (Family& family : families | std::views::values) {
     if (family.split_record.path != split_record.path) continue;
     namesakes.push_back(&family);
-    change = std::max(change, family.changed_at);
+    change.stamp = std::max(change.stamp, family.changed_at);
   }
-  for (Family* const family : namesakes) family->changed_at = change;
+  for (Family* const family : namesakes) family->changed_at = change.stamp;
 }
 
 }  // namespace gridcast::engine

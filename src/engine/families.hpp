@@ -43,24 +43,41 @@ struct Family {
 
 using Families = std::map<CommunicatorId, Family>;  // By their first child.
 
+// Paths, by their hashes. So that reports stay short, one with too many contains every path.
+class NameSet {
+ public:
+  static constexpr std::size_t kMostNames = 1024;
+
+  void insert(std::string_view path);
+  void add(const NameSet& other);
+  bool contains(std::string_view path) const;
+  bool empty() const { return hashes_.empty(); }
+
+  auto fields() { return std::tie(hashes_); }
+
+ private:
+  void insert_hash(std::uint64_t hash);
+
+  std::vector<std::uint64_t> hashes_;  // Ascending.
+};
+
 // What the register keeps beside its families, in a job with checkpoints.
 class NameHistory {
  public:
-  // So that reports stay short. Beyond this, every name counts as one that has been closed.
-  static constexpr std::size_t kMostNames = 1024;
+  static constexpr std::size_t kMostNames = NameSet::kMostNames;
 
-  void note_closed(std::string_view path);
-  bool has_been_closed(std::string_view path) const;
+  void note_closed(std::string_view path) { closed_.insert(path); }
+  bool has_been_closed(std::string_view path) const { return closed_.contains(path); }
+  NameSet spent_or_closed() const;
   void add(const NameHistory& other);
 
   Moment applied;  // The latest save and restore that the families have been brought up to.
+  NameSet spent;   // Those that have changed, or that an earlier attempt closed.
 
-  auto fields() { return std::tie(applied, closed_); }
+  auto fields() { return std::tie(applied, spent, closed_); }
 
  private:
-  void insert(std::uint64_t hash);
-
-  std::vector<std::uint64_t> closed_;  // Hashes of paths, ascending.
+  NameSet closed_;
 };
 
 // Leaves what both have.
@@ -76,10 +93,16 @@ bool has_name(const Families& families, const SplitRecord& split_record, Communi
 // Likewise: the paths and parents of the splits that have their name for it, but gave it no part.
 std::map<std::string, CommunicatorId> splits_without(const Families& families, Rank rank);
 
-// The stamp that a new split gives its name, or 0 if it changes nothing.
-Sequence change_by(const SplitRecord& split_record, const Families& families,
-                   const NameHistory& history);
+// What a new split does to its name.
+struct NameChange {
+  bool regroups = false;  // It gives some rank another team.
+  Sequence stamp = 0;     // Or 0 for none.
+  auto fields() { return std::tie(regroups, stamp); }
+};
+NameChange change_by(const SplitRecord& split_record, const Families& families,
+                     const NameHistory& history);
 // Once that split is listed. All of its name get the latest stamp, which so outlasts any of them.
-void stamp_name(Families& families, const SplitRecord& split_record, Sequence change);
+void stamp_name(Families& families, NameHistory& history, const SplitRecord& split_record,
+                NameChange change);
 
 }  // namespace gridcast::engine

@@ -247,9 +247,9 @@ void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
   for (const auto& [id, split_record] : split_records) {
     // This verdict commits it, though its call root may have died before all nodes had heard.
     if (!maker_of(split_record, *this) || families.contains(id)) continue;
-    const Sequence change = change_by(split_record, families, name_history);
+    const NameChange change = change_by(split_record, families, name_history);
     families.emplace(id, Family::of(split_record));
-    stamp_name(families, split_record, change);
+    stamp_name(families, name_history, split_record, change);
   }
   settle_names(families);
   find_deadlocks(*this);

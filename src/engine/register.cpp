@@ -4,6 +4,8 @@
 #include <ranges>
 #include <utility>
 
+#include "engine/stored_names.hpp"
+
 namespace gridcast::engine {
 
 using State = Family::State;
@@ -66,7 +68,8 @@ void Register::erase(CommunicatorId family) {
 }
 
 CommunicatorId Register::open(const SplitRecord& split_record) {
-  tell(Opening{split_record, change_by(split_record, families_, history_)});
+  tell(Opening{split_record,
+               keeps_checkpoints_ ? change_by(split_record, families_, history_) : NameChange()});
   return split_record.child(0);
 }
 
@@ -131,7 +134,7 @@ void Register::on_news(Direction from, const base::Bytes& bytes) {
 
 bool Register::apply(const Opening& opening) {
   enter(Family::of(opening.split_record));
-  stamp_name(families_, opening.split_record, opening.change);
+  stamp_name(families_, history_, opening.split_record, opening.change);
   return true;
 }
 
@@ -154,6 +157,8 @@ bool Register::apply(const Checkpoint& checkpoint) {
     families_.at(family_of_.at(id)).children.at(id) = State::dropped;
   history_.applied.save = checkpoint.step;
   if (goes_back) {
+    outdated_.clear();
+    if (history_.applied.restore == 0) inherit(checkpoint.stored_names);
     history_.applied.restore = checkpoint.step;
     names_taken_back_.clear();
     for (const Family& family : families_ | std::views::values) {
@@ -161,6 +166,7 @@ bool Register::apply(const Checkpoint& checkpoint) {
     }
   }
   std::vector<CommunicatorId> closing;
+  if (goes_back) closing.assign(outdated_.begin(), outdated_.end());
   for (const Family& family : families_ | std::views::values) {
     if (family.are_all(State::dropped) ||
         (goes_back && names_taken_back_.contains(family.split_record.path))) {
@@ -169,6 +175,14 @@ bool Register::apply(const Checkpoint& checkpoint) {
   }
   for (const CommunicatorId id : closing) apply(Ending{id});
   return true;
+}
+
+// Only in an attempt's first restore. Stamps see to all that is split after it.
+void Register::inherit(const base::Bytes& stored_names) {
+  const std::optional<StoredNames> names = base::decode<StoredNames>(stored_names);
+  if (!names) return;
+  history_.spent.add(names->spent);
+  for (const CommunicatorId id : names->outdated_among(families_)) outdated_.insert(id);
 }
 
 bool Register::apply(const Noted& noted) {

@@ -11,6 +11,8 @@
 // is only noted, as a *drop*, which a restore takes back. A save closes a split once each of its
 // communicators has been dropped, so a restore gives all of a split's ranks their parts, or none.
 //
+// Between attempts, a checkpoint on disk takes the register's place: see stored_names.hpp.
+//
 // News spreads along a tree of all live nodes, and only between recoveries:
 //
 //   Opening     from the call root of a split or a subgroup, to all
@@ -52,7 +54,8 @@ class Register {
   struct Checkpoint {
     Sequence step = 0;
     Sequence goes_back_to = 0;  // 0 for a save.
-    auto fields() { return std::tie(step, goes_back_to); }
+    base::Bytes stored_names;   // As in CollectiveArgs.
+    auto fields() { return std::tie(step, goes_back_to, stored_names); }
   };
 
   // It keeps `generation` above that of every family that it has entered.
@@ -88,8 +91,10 @@ class Register {
   const NameHistory& history() const { return history_; }
   bool lists(CommunicatorId id) const { return family_of_.contains(id); }
   const Family::Drop* drop_of(CommunicatorId id) const;  // Since the last restore, or null.
-  // The paths that the last restore has closed for their stamps.
-  const std::set<std::string>& names_taken_back() const { return names_taken_back_; }
+  // Whether the last restore has closed this communicator, or its path, for its teams.
+  bool has_taken_back(CommunicatorId id, const std::string& path) const {
+    return names_taken_back_.contains(path) || outdated_.contains(id);
+  }
   // The communicators that have been closed since this was last asked.
   std::vector<CommunicatorId> take_unlisted() { return std::exchange(unlisted_, {}); }
 
@@ -98,7 +103,7 @@ class Register {
 
   struct Opening {
     SplitRecord split_record;
-    Sequence change = 0;  // See change_by().
+    NameChange change;
     auto fields() { return std::tie(split_record, change); }
   };
   struct Noted {
@@ -129,6 +134,7 @@ class Register {
   bool apply(const Ending& ending);
   bool apply(const Dropping& dropping);
   bool apply(const Checkpoint& checkpoint);
+  void inherit(const base::Bytes& stored_names);
   void count_answer(const Subject& subject);
   std::vector<CommunicatorId> dropped_before(Sequence save) const;  // And not yet for good.
   const Family& enter(Family family);
@@ -149,6 +155,7 @@ class Register {
   std::vector<News> unsent_;
   std::vector<CommunicatorId> unlisted_;
   std::set<std::string> names_taken_back_;
+  std::set<CommunicatorId> outdated_;  // By what the last restore's checkpoint had stored.
 };
 
 }  // namespace gridcast::engine

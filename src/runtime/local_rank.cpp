@@ -300,6 +300,7 @@ class LocalRank final : public NodeClient {
       auto& notice = std::get<engine::Notice>(message);
       if (!std::holds_alternative<engine::Closing>(notice) &&
           !std::holds_alternative<engine::NamesRestored>(notice) &&
+          !std::holds_alternative<engine::NamesToStore>(notice) &&
           !std::holds_alternative<engine::NewEra>(notice) &&
           !std::holds_alternative<engine::GridDamage>(notice)) {
         --answers_owed_;

@@ -80,8 +80,10 @@ void LocalRanks::Attached::send(const ToRank& message) {
   outgoing.encode(message);
   seat.bell.ring();
   const auto* const notice = std::get_if<engine::Notice>(&message);
-  const bool can_wait = notice != nullptr && (std::holds_alternative<engine::Finished>(*notice) ||
-                                              std::holds_alternative<engine::GridDamage>(*notice));
+  const bool can_wait =
+      notice != nullptr && (std::holds_alternative<engine::Finished>(*notice) ||
+                            std::holds_alternative<engine::NamesToStore>(*notice) ||
+                            std::holds_alternative<engine::GridDamage>(*notice));
   if (!can_wait && !seat.is_attended) line.nudge();
 }
 

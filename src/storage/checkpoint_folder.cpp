@@ -152,8 +152,12 @@ auto file_or_its_copy(const OpenFolder& files, Name file, Read read) {
 
 template <class Record>
 Record read_stamped(const OpenFolder& files, std::string_view kind, const Stamp& stamp) {
-  return file_or_its_copy(files, name_of(kind, stamp), [&](const StoredFile& file) {
-    const std::optional<Record> record = base::decode<Record>(file.header);
+  return file_or_its_copy(files, name_of(kind, stamp), [&](StoredFile file) {
+    std::optional<Record> record = base::decode<Record>(file.header);
+    if (!record && std::is_same_v<Record, DiskRecord>) {
+      file.header.push_back({});  // The length of no names.
+      record = base::decode<Record>(file.header);
+    }
     if (!record || record->stamp != stamp) throw std::runtime_error("is another file");
     return *record;
   });
@@ -454,7 +458,9 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
 }
 
 void CheckpointFolder::write_record(const DiskRecord& record, DiskName disk) const {
-  write_twice(kRecord, record.run, record.stamp, base::encode(record), disk);
+  base::Bytes header = base::encode(record);
+  if (record.names.empty()) header.pop_back();
+  write_twice(kRecord, record.run, record.stamp, header, disk);
   touch_lasting_files();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <set>
@@ -54,9 +55,11 @@ struct DiskRecord {
   std::uint64_t layout = 0;  // A checksum of where their homes are.
   // The next record needs a majority of each. There are several only while the disks change.
   std::vector<DiskSet> disk_sets;
+  // The checkpoint's engine::StoredNames. A file leaves out even their length if there are none.
+  std::vector<std::byte> names = {};
 
   bool operator==(const DiskRecord&) const = default;
-  auto fields() { return std::tie(run, stamp, checkpoint, ranks, layout, disk_sets); }
+  auto fields() { return std::tie(run, stamp, checkpoint, ranks, layout, disk_sets, names); }
 };
 
 // The disks that a job has.

@@ -110,6 +110,7 @@ void read_into(DiskView& view, const CheckpointFolder& folder, const NamedRun* n
     report.has_record = true;
     report.brief = *view.record;
     report.brief.disk_sets.clear();
+    report.brief.names.clear();
     report.last_fruitful = view.record->checkpoint.value_or(storage::Stamp()).attempt.number;
   });
   try_to("named-", report.listing.newest_run_record, [&](const storage::Stamp& stamp) {
