@@ -71,6 +71,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Losses, deaths, ends and stops: rules in place of guesses](decisions/ending-by-rules.md)
 - [`survive()` and stops in C, Fortran and Python](decisions/surviving-in-other-languages.md)
 - [A restore closes every name whose teams have changed](decisions/a-restore-closes-changed-names.md)
+- [A checkpoint on disk says which names have changed](decisions/names-on-disk.md)
 - [A call inside a batch takes no number outside it](decisions/inner-calls.md)
 - [Code is compared once, and a newcomer with the rank that it replaces](decisions/code-is-compared-once.md)
 - [A spare has a copy of the input](decisions/a-spare-has-a-copy-of-the-input.md)

@@ -12,7 +12,7 @@ Reading found everything below. The jobs with faults found nothing.
 | Data for inner calls that a node's ranks have yet to make | It lay outside the node's 64 MiB for early data, so it grew with the number of senders. | It counts. |
 | A rank leaves inside a batch, after a call of the batch's own | Those in an inner call got `mismatch` after 3 s, where the manual says `refused`. | It abandons the batch. |
 | An inner batch outlives the communicator of its outer one | `evicted`, which ended the rank's incarnation. | `refused`. |
-| A name is split before the first restore and changed later, and the job is resumed from disk | `reopen()` gave the first teams: a wrong sum, and exit code 0. `05d548f0` does the same. | **Open**, as a known issue. |
+| A name is split before the first restore and changed later, and the job is resumed from disk | `reopen()` gave the first teams: a wrong sum, and exit code 0. `05d548f0` does the same. | [The disks list such names](../decisions/names-on-disk.md). |
 
 The last one has no mend within an attempt. Its split is a name's first, and so looks just like one that a program keeps for good, which a restore must not close.
 Only the disks can tell them apart. They would have to list the names that were made before the first restore and have since changed or closed, and a restore from an earlier attempt would close those.

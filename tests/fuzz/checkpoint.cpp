@@ -70,7 +70,10 @@ void read_name(const storage::CheckpointFolder& scratch, Input& input) {
 template <class Record>
 void read_as_newest(const storage::CheckpointFolder& folder, std::span<const std::byte> header) {
   constexpr bool kIsOfRun = std::is_same_v<Record, storage::RunRecord>;
-  const std::optional<Record> record = base::decode<Record>(header);
+  std::optional<Record> record = base::decode<Record>(header);
+  base::Bytes with_no_names(header.begin(), header.end());
+  with_no_names.push_back({});
+  if (!record && !kIsOfRun) record = base::decode<Record>(with_no_names);
   if (!record) return;
   const storage::CheckpointFolder own = empty_folder_in(folder);
   const std::string name = storage::CheckpointFolder::file_of(record->stamp);

@@ -1,7 +1,7 @@
 """Whichever checkpoint a restore gives, the steps after it run with the teams that they first had."""
 import sys
 
-from harness import SOURCE, JobTest, known_issue, main, unsanitized
+from harness import SOURCE, JobTest, main, unsanitized
 
 MEMORY = ["--checkpoints", "memory"]
 # Only the first save and a flush reach the disk.
@@ -56,13 +56,15 @@ class AResumedJob(JobTest):
         self.check_teams("after")
 
     # journal/measurements/a-check-of-names-and-inner-calls.md
-    @known_issue(
-        "wrong result",
-        trigger="A name is split before the first restore, and into other teams later. The job is resumed from disk.",
-        effect="`reopen()` gives the first teams, and not the checkpoint's, so the job ends with other bits.",
-        way_round="Make a name whose teams change only after the restore.")
     def test_has_the_checkpoints_teams_if_it_splits_before_its_restore(self) -> None:
         self.check_teams("before")
+
+    def test_has_the_checkpoints_teams_in_each_attempt_and_on_a_newcomer(self) -> None:
+        self.built("python")
+        for line in ["step 1 gives 6 and 12", "step 3 gives 12 and 12", "step 5 gives 12 and 12"]:
+            job = self.launch("--grid", "3x5", "--spares", "column", *LAGGING_DISK, "--", sys.executable,
+                              SOURCE / "tests/jobs/python/regroups_in_each_attempt.py")
+            self.assertIn(line, self.assertEnds(job))
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@
 // split of all four, or by a subgroup for each pair. Saves may stay open while steps go on, and the
 // disk may hold any earlier checkpoint. A fault takes one rank, a whole pair, or nobody, as when a
 // program goes back unasked. The job then restores from memory or from disk, or starts over.
+// Or a new attempt begins, whose register knows only what the disk says (engine/stored_names.hpp).
 //
 // recovery.pml shows that the survivors agree, so here the nodes have one register. It checks that
 //
@@ -16,6 +17,8 @@
 #define SAVES 3
 #define NONE 0
 #define REFUSED 9
+#define BEGINNING 1
+#define UNKNOWN_SAVE 2
 #define each(r) for (r : 0 .. RANKS - 1)
 #define mate(r) ((r) ^ pairing[step])
 #define wanted(r) (mate(r) + 1)
@@ -27,6 +30,7 @@
 // The program.
 byte pairing[STEPS + 1];
 bool by_subgroups;
+bool sets_up;   // Each attempt makes the first step's teams before it restores.
 bool lets_go;   // It destroys its handle as a phase ends, and begins the next with reopen().
 bool keeps;     // It keeps its handle across a restore.
 bool discards;  // The pair of rank 0 has no use for its part,
@@ -40,10 +44,17 @@ byte spent;  // The pairings and ranks of the subgroups that were made since the
 
 // The register. A drop is noted by the rank that made it, with the clock at that time.
 byte team[RANKS], changed_at, dropped_at[RANKS], travelling[RANKS];
-bool is_dropped_for_good[RANKS], was_closed;
+bool is_dropped_for_good[RANKS], was_closed, is_spent;
+
+// What a checkpoint says: 3 bits for each rank's team, if the name has no stamp, and SPENT.
+#define SPENT 4096
+#define teams (team[0] | team[1] << 3 | team[2] << 6 | team[3] << 9)
+#define names_to_store (is_spent || was_closed -> SPENT | (changed_at == 0 -> teams : 0) : 0)
+short saved_names, disk_names;
 
 // The clock counts the saves and restores that were called. A checkpoint is a step and a clock.
-byte clock = 1, open_save, open_step, saved = 1, saved_step, on_disk = 1, disk_step;
+byte clock = UNKNOWN_SAVE, saved = UNKNOWN_SAVE, on_disk = UNKNOWN_SAVE;
+byte open_save, open_step, saved_step, disk_step;
 byte saves, faults;
 byte r, other, first;
 
@@ -57,8 +68,9 @@ inline make() {
     if
     :: is_with(r, first) ->
        if
-       :: team[r] != NONE && team[r] != wanted(r) -> changed_at = clock
+       :: team[r] != NONE && team[r] != wanted(r) -> changed_at = clock; is_spent = true
        :: team[r] == NONE && was_closed -> changed_at = clock
+       :: team[r] == NONE && !was_closed && is_spent && changed_at == 0 -> changed_at = BEGINNING
        :: else
        fi;
        unlist(r); team[r] = wanted(r); handle[r] = wanted(r)
@@ -135,7 +147,30 @@ inline go_back_to(checkpoint, its_step) {
     :: else
     fi
   };
-  spent = 0; step = its_step; done = 0; discarded = false
+  spent = 0; step = its_step; done = 0; discarded = false;
+  saved_names = names_to_store
+}
+
+inline set_up() {
+  each(r) { unlist(r); team[r] = (sets_up -> (r ^ 1) + 1 : NONE); handle[r] = team[r] }
+}
+
+#define is_vouched_for(r) ((disk_names >> 3 * (r) & 7) == team[r])
+inline begin_attempt() {
+  changed_at = 0; was_closed = false;
+  set_up();
+  is_spent = disk_names >= SPENT;
+  other = 0;
+  each(r) { other = other | (is_spent && team[r] != NONE && !is_vouched_for(r)) << r };
+  each(r) {
+    if
+    :: (other >> r & 1) || (other != 0 && !by_subgroups) ->
+       assert(!is_steady);
+       unlist(r); was_closed = true; handle[r] = REFUSED
+    :: else
+    fi
+  };
+  saved = UNKNOWN_SAVE; on_disk = UNKNOWN_SAVE; saved_step = disk_step
 }
 
 #define all_have_heard (!(travelling[0] | travelling[1] | travelling[2] | travelling[3]))
@@ -146,7 +181,9 @@ active proctype job() {
     for (r : 1 .. STEPS - 1) { if :: pairing[r] = pairing[r - 1] :: pairing[r] = pairing[r - 1] + 1 fi };
     if :: by_subgroups = true :: skip fi;
     if :: lets_go = true :: keeps = true :: skip fi;
-    if :: discards = true :: skip fi
+    if :: discards = true :: skip fi;
+    if :: sets_up = true :: skip fi;
+    set_up()
   };
 end:
   do
@@ -155,7 +192,7 @@ end:
        if
        :: step < STEPS && !(done >> first & 1) && first < mate(first) && (by_subgroups || first == 0) ->
           if
-          :: begins_phase && !lets_go -> make()
+          :: begins_phase && !lets_go && !(sets_up && step == 0) -> make()
           :: else -> reopen_or_make()
           fi;
           each(r) {
@@ -175,8 +212,8 @@ end:
           saves++; clock++; open_save = clock; open_step = step
        :: first == 0 && open_save != 0 && all_have_heard ->
           saved = open_save; saved_step = open_step; open_save = 0; open_step = 0;
-          settle(saved)
-       :: first == 0 -> on_disk = saved; disk_step = saved_step
+          settle(saved); saved_names = names_to_store
+       :: first == 0 -> on_disk = saved; disk_step = saved_step; disk_names = saved_names
        :: faults < FAULTS && first < 3 ->
           faults++; open_save = 0; open_step = 0;
           each(r) {
@@ -186,8 +223,9 @@ end:
           if
           :: go_back_to(saved, saved_step)
           :: saved = on_disk; saved_step = disk_step; go_back_to(saved, saved_step)
-          :: saved = 1; saved_step = disk_step; go_back_to(1, saved_step)  // Its clock is forgotten.
-          :: go_back_to(1, 0); saved = clock; saved_step = 0               // start_over()
+          :: saved = UNKNOWN_SAVE; saved_step = disk_step; go_back_to(saved, saved_step)
+          :: begin_attempt(); go_back_to(saved, saved_step)
+          :: go_back_to(BEGINNING, 0); saved = clock; saved_step = 0  // start_over()
           fi
        :: else
        fi;
