@@ -122,10 +122,13 @@ TEST_P(NamesAcrossAttempts, OneThatHadChangedBeforeTheFirstSaveIsClosed) {
 }
 
 TEST_P(NamesAcrossAttempts, OneThatHadBeenClosedIsClosed) {
-  attempt([](Communicator& world, Communicator& /*all*/, Part& first) {
+  attempt([](Communicator& world, Communicator& all, Part& first) {
     begin(world);
+    expect_pairs(all, first, kFirst);  // One that is unused since a restore would stand.
     first.reset();
     save_to_disk(world);
+    EXPECT_TRUE(restore(world));
+    EXPECT_FALSE(all.reopen("pair"));
   });
   expect_the_next_to_close_it();
 }
