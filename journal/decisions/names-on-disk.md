@@ -34,4 +34,5 @@ A regrouping between a first start's `restore()` and its `start_over()` has no s
 
 ## The model
 
-`tests/model/names.pml` now has programs that split before they restore, and a fault that begins a new attempt. It catches three more planted bugs.
+`tests/model/names.pml` now has programs that split before they restore, and a fault that begins a new attempt. With two faults it has 7.8 million states, and catches two more planted bugs.
+It missed a third, a checkpoint that forgets what earlier attempts had spent, since all its attempts set up alike. That one is left to `tests/storage`.
