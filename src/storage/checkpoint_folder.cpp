@@ -151,13 +151,17 @@ auto file_or_its_copy(const OpenFolder& files, Name file, Read read) {
 }
 
 template <class Record>
+std::optional<Record> record_in(base::Bytes header) {
+  std::optional<Record> record = base::decode<Record>(header);
+  if (record || !std::is_same_v<Record, DiskRecord>) return record;
+  header.push_back({});  // The length of no names, which write_record() leaves out.
+  return base::decode<Record>(header);
+}
+
+template <class Record>
 Record read_stamped(const OpenFolder& files, std::string_view kind, const Stamp& stamp) {
-  return file_or_its_copy(files, name_of(kind, stamp), [&](StoredFile file) {
-    std::optional<Record> record = base::decode<Record>(file.header);
-    if (!record && std::is_same_v<Record, DiskRecord>) {
-      file.header.push_back({});  // The length of no names.
-      record = base::decode<Record>(file.header);
-    }
+  return file_or_its_copy(files, name_of(kind, stamp), [&](const StoredFile& file) {
+    const std::optional<Record> record = record_in<Record>(file.header);
     if (!record || record->stamp != stamp) throw std::runtime_error("is another file");
     return *record;
   });
@@ -259,7 +263,7 @@ CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& foun
   } catch (const std::runtime_error&) {
     return {};  // Whoever needs the record is told why it cannot be read.
   }
-  const DiskRecord record = base::decode<DiskRecord>(file.header).value_or(DiskRecord());
+  const DiskRecord record = record_in<DiskRecord>(file.header).value_or(DiskRecord());
   if (record.stamp != found.newest_record) return {};
   if (found.run == 0) found.run = record.run;
   found.newest_claim = std::max(found.newest_claim, record.stamp.attempt);
