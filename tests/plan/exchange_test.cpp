@@ -182,6 +182,15 @@ TEST(exchange_plans, far_trades_shrink_the_packets_of_a_save_only_if_they_are_re
   EXPECT_LT(packet(with_ports(struck), far), packet(with_ports(sound), near));
 }
 
+TEST(exchange_plans, long_trades_that_share_a_relay_have_two_packets_in_a_window) {
+  const CommTopology topology = whole(Shape{64, 2, false});
+  Amounts copies;
+  add_shift(copies, topology, 32, 1, 2048 * kSide);
+  const Program program = Planner(topology).program(problem_of(copies), node_id(0));
+  ASSERT_EQ(program.send_channels.size(), 1);
+  EXPECT_GE(program.send_channels[0].window / program.packet_bytes, 2);
+}
+
 TEST(exchange_plans, ranks_that_are_away_add_little_to_the_planning_of_a_save) {
   const auto steps = [](const std::vector<std::size_t>& dead) {
     const auto [topology, copies] = save_without(dead);

@@ -101,12 +101,14 @@ double senders_across_a_relay(const CommTopology& topology, const Trades& trades
       {2 * (std::max<std::size_t>(hops, 2) - 1), topology.members.size(), trades.count}));
 }
 
-// A window holds a packet at least, so that must fit the longest trade's share of a relay.
+// Two packets must fit the longest trade's share of a relay. With one in its window, the fullest
+// link stands idle while the packets are on their other hops.
 double largest_packet_in_crowd(const Problem& problem, std::optional<double> crowd) {
   if (!crowd) return static_cast<double>(problem.bytes);
   const Trade longest = std::ranges::max(problem.trades->list, {}, &Trade::elements);
   const auto bytes = static_cast<double>(longest.elements * problem.unit);
-  return std::max(kRelayRoom * bytes / *crowd, kLeastCrowdedPacket);
+  const auto share = static_cast<std::size_t>(kRelayRoom * bytes / *crowd);
+  return std::max(packet_within(share / 2, problem), kLeastCrowdedPacket);
 }
 
 // The most ports that send one packet in turn.
