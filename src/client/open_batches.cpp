@@ -47,6 +47,11 @@ void refuse(engine::CollectiveArgs& call, const std::string& reason) {
 
 }  // namespace
 
+// An open batch and its communicator own each other.
+OpenBatches::~OpenBatches() {
+  for (const auto& status : open_) status->batch.reset();
+}
+
 std::shared_ptr<Outermost> OpenBatches::around(const CommStatus& status) const {
   if (status.batch) return status.batch->outermost;
   std::shared_ptr<Outermost> of_thread;

@@ -11,6 +11,11 @@ namespace gridcast::client {
 
 class OpenBatches {
  public:
+  OpenBatches() = default;
+  OpenBatches(const OpenBatches&) = delete;
+  OpenBatches& operator=(const OpenBatches&) = delete;
+  ~OpenBatches();
+
   const std::vector<std::shared_ptr<CommStatus>>& all() const { return open_; }
 
   // The outermost batch around the next call that this thread makes there, or null.
