@@ -32,13 +32,18 @@ By reading, all five were in the released code too. None gave a wrong result. Ea
 
 The last two showed only once the checker held the run to the messenger's promise. Until then an operator's `resume` hid them, and 40,000 schedules passed.
 
+An independent check then used scenes to show that a launcher which sleeps through a stop at a checkpoint could end a *new* `resume` with 75. A sweep of 480 such scenes showed it in 85.
+The new one entered the sleeper's attempt, or took its exit code as a standby, or was listed by it as paused. Now a disk that shows the pause keeps a later `resume` out, the list decides who ends, and a sleeper lists only
+the lives that it knew before it slept. Asking instead whether a standby had heard most of the attempt's launchers left 43, since a sleeper passes old standings on as new. One scene is left, and is meant: the
+machine behind the cut was itself given `stop --at-checkpoint`, which is still waiting, and so stops the next attempt that it joins.
+
 ## What the checker excuses
 
 Each of these first showed as a complaint. The first three are in the manual's limits.
 
 - A run whose only disk is lost before its first attempt is gone.
 - A host with no record of the run waits for a machine that is gone for ever, before it believes the end.
-- A host that was away waits for another's `resume` if the messengers died with their machines. So it does if its disk has the claim of an attempt that was never won, which it cannot tell
+- A host that was away waits for another's `resume` if the messengers died with their machines or disks, or it exited with 69 after its letter. So it does if its disk has the claim of an attempt that was never won, which it cannot tell
   from a run that was created again, or if a shared folder failed between the finish's record and its confirmation.
 - A paused founder may start ranks of an old attempt after the end. They can confirm nothing.
 - A stop that meets the finish may leave half of the disks with each. All hosts exit with 143, "not for good", and the next `resume` records the finish.
@@ -54,4 +59,5 @@ Each of these first showed as a complaint. The first three are in the manual's l
 
 - I expected the folder to shrink, since three pairs became one each. It grew: the facts and actions had to be named, and the drivers had to fill them in.
 - The first probe of a standby's disk was made before the watcher had been told the time, so a slow disk was unfit at once. The simulator's driver had the same mistake, and no promise saw it. A real test did.
+- The simulated driver gave a host two lives where the real one has one, so a pause never found its standbys there. No promise saw that either, since the exit code ended them.
 - Of 14 planted bugs, the first schedules and scenes missed three. Two needed a second spare, so that a part could lie on spares alone. The third's scene did not reach its moment.

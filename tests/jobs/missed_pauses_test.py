@@ -3,7 +3,7 @@
 import json
 import signal
 
-from harness import PATIENCE, known_issue, main, wait_until, within
+from harness import PATIENCE, main, wait_until, within
 from machine_room import descendants, send
 from steered_run import SAVED
 from troubled_run import TroubledRun
@@ -82,13 +82,6 @@ class AMachineThatSleepsThroughAStop(SleepingRun):
         self.sleep_through_it(shared=False)
         self.assert_goes_on_when_resumed()
 
-    # journal/measurements/a-check-of-inputs-code-and-disks.md
-    @known_issue(
-        "stop or signal",
-        trigger="A launcher sleeps with a stop at a checkpoint in hand, and wakes while a new `resume` waits.",
-        effect="That `resume` may exit with 75 too, at once or after its first save. Nothing is lost.",
-        way_round="Run it again.",
-    )
     def test_ends_no_new_resume_if_its_ranks_had_the_stop(self) -> None:
         self.plan(3, "--transport", "tcp", standbys=1)
         self.under_way()

@@ -145,7 +145,9 @@ std::optional<StartVerdict> AttemptGathering::consider_offers() {
   if (const std::string why = identity_.refusal(offer); !why.empty())
     return StartVerdict{Outcome::refused, why};
   const bool is_founder = offer.founders[launcher_.layout.self] == launcher_.gossip.life();
-  if (!is_founder && !(offer.admits && own_.disk.is_writable)) return std::nullopt;
+  if (!is_founder &&
+      (!offer.admits || !own_.disk.is_writable || shows_pause_of(own_.disk, offer.attempt.number)))
+    return std::nullopt;
   identity_.choose_build(offer);
   launcher_.gossip.enter_attempt(offer, heard->began);
   return StartVerdict();

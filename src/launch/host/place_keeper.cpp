@@ -72,7 +72,7 @@ std::optional<Parting> PlaceKeeper::follow_run() {
   settle_own_finish();
   look();
   if (std::optional<Parting> parting = end_of_named_run()) return parting;
-  if (const std::optional<int> code = places_.exit_code_of(own_.run)) return Parting{*code};
+  if (const std::optional<int> code = exit_code_of_run()) return Parting{*code};
   if (is_paused()) return parting_for_now(*job_.named, bootstrap::StopOrder::at_checkpoint());
   if (const auto failure = places_.failure_to_found(has_seen_it_run()))
     return Parting{failure->code,

@@ -95,6 +95,7 @@ class PlaceKeeper {
   std::string objection();
   std::optional<Parting> wait_in_vain();
   bool is_paused() const;
+  std::optional<int> exit_code_of_run() const;
   void settle_own_finish() const;
   std::optional<Parting> end_of_named_run();
   void tend_folder();

@@ -20,6 +20,21 @@ bool PlaceKeeper::is_paused() const {
   return find_pause(named, named.heard_end.value_or(DiskReport()));
 }
 
+// This may be a later `resume`, which has merely stood by for a launcher that had slept through a
+// pause. So if that is on a disk, it ends only with most of the launchers.
+std::optional<int> PlaceKeeper::exit_code_of_run() const {
+  const std::optional<int> code = places_.exit_code_of(own_.run);
+  if (code != bootstrap::StopOrder::kSaved) return code;
+  bool is_on_a_disk = false;
+  std::size_t ending = 0;
+  for (HostNumber host = 0; host < names_.size(); ++host) {
+    const HostStanding& other = places_.hosts()[host].standing;
+    is_on_a_disk = is_on_a_disk || shows_pause_of(other.disk.report, own_.attempt);
+    if (places_.is_alive(host) && other.run == own_.run && other.has_begun) ++ending;
+  }
+  return is_on_a_disk && 2 * ending <= holders_.size() ? std::nullopt : code;
+}
+
 // Its ranks have finished, but other hosts have got the places, and have recorded that.
 void PlaceKeeper::settle_own_finish() const {
   if (!job_.named || !job_.named->unrecorded_finish) return;

@@ -28,6 +28,10 @@ bool find_pause(const HeldPlace& launcher) {
   return find_pause(named, launcher.disk.view().report);
 }
 
+bool shows_pause_of(const DiskReport& disk, std::uint64_t attempt) {
+  return std::ranges::any_of(disk.paused, [=](const auto& it) { return it.second >= attempt; });
+}
+
 void RunPause::listen() {
   NamedRun& named = *launcher_.job.named;
   launcher_.own.named.life = named.life;
@@ -45,23 +49,27 @@ bool RunPause::is_any_in_reach_untold() const {
   return !launcher_.machines_that(is_untold).empty();
 }
 
-std::set<std::uint64_t> RunPause::untold_lives() const {
-  const NamedRun& named = *launcher_.job.named;
-  std::set<std::uint64_t> lives;
+void RunPause::note_lives() {
+  lives_.clear();
   if (launcher_.standby != nullptr) {
     for (const HeardHost& host : launcher_.standby->places().hosts())
-      lives.insert(host.standing.life);
+      lives_.push_back(host.standing.life);
   }
-  for (const auto& [machine, life] : named.lives_heard) lives.insert(life);
+  for (const auto& [machine, life] : launcher_.job.named->lives_heard) lives_.push_back(life);
+}
+
+std::set<std::uint64_t> RunPause::untold_lives() const {
+  std::set<std::uint64_t> lives(lives_.begin(), lives_.end());
   for (const LauncherStatus& status : launcher_.statuses()) {
     if (has_order(status)) lives.erase(status.named.life);
   }
-  lives.erase(named.life);
+  lives.erase(launcher_.job.named->life);
   lives.erase(0);
   return lives;
 }
 
 void RunPause::tick() {
+  if (lives_.empty() || (!has_order_ && !launcher_.gossip.is_thawing())) note_lives();
   has_order_ = has_order_ || has_order(launcher_.own);
   if (!is_recording()) return;
   ++ticks_;
