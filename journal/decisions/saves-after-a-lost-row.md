@@ -30,7 +30,7 @@ We first suspected the partners, the four ranks of a node, and the search for ro
 | 33x32 with 256 MB, where the links allow 32.8 | 49 | 35.7 | not run |
 | 65x4 with 32 MB, where they allow 8.2; it had 1.3 packets | 11.3 | 9.0 | 8.4 |
 
-Those are the times of going back, less the computing and the fetch. Three would shorten the packets of many more exchanges, which costs real nodes CPU. The first table's run of `lost-row.toml` had packets 2 bytes longer than the final ones, which was 0.4 s faster here.
+Those are the times of going back, less the computing and the fetch. Three would shorten the packets of many more exchanges, which costs real nodes CPU. The first table's run of `lost-row.toml` was ended before its next save, so its 35 s are the same copies' in the restore. It had packets 2 bytes longer than the final ones, which was 0.4 s faster here.
 On real processes, 7x5 with both kinds of spare and four ranks a node at scale 50 gave its lost row to the spare row, and then saved in 7.2 s where its links allow 6.1, once, on a full machine. 33x32 was not run on real processes.
 
 **Tried, and not kept: near partners.** They ignore what a loss would cut off: `Overlap` counts no such loss, and there are no second partners (the commit "Try partners that ignore what a loss cuts off"). `engine.ALostRowOrColumn.*` takes each row and column from tori of 4x4 to 7x6, with each kind of spare,
