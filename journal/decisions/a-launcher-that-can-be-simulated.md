@@ -33,8 +33,8 @@ By reading, all five were in the released code too. None gave a wrong result. Ea
 The last two showed only once the checker held the run to the messenger's promise. Until then an operator's `resume` hid them, and 40,000 schedules passed.
 
 An independent check then used scenes to show that a launcher which sleeps through a stop at a checkpoint could end a *new* `resume` with 75. A sweep of 480 such scenes showed it in 85.
-The new one entered the sleeper's attempt, or took its exit code as a standby, or was listed by it as paused. Now a disk that shows the pause keeps a later `resume` out, the list decides who ends, and a sleeper lists only
-the lives that it knew before it slept. Asking instead whether a standby had heard most of the attempt's launchers left 43, since a sleeper passes old standings on as new. One scene is left, and is meant: the
+The new one entered the sleeper's attempt, or took its exit code as a standby, or was listed by it as paused. Now a disk that shows the pause keeps a later `resume` out, a few launchers' 75 ends no standby, and a sleeper lists only
+the lives that it knew before it slept. Asking instead whether a standby had heard most of the attempt's launchers left 43, since a sleeper passes old standings on as new. A first form of the fix left a host waiting that had rebooted during the stop, which one schedule in 100,000 showed, so a 75 from most launchers still counts. One scene is left, and is meant: the
 machine behind the cut was itself given `stop --at-checkpoint`, which is still waiting, and so stops the next attempt that it joins.
 
 ## What the checker excuses
@@ -45,12 +45,13 @@ Each of these first showed as a complaint. The first three are in the manual's l
 - A host with no record of the run waits for a machine that is gone for ever, before it believes the end.
 - A host that was away waits for another's `resume` if the messengers died with their machines or disks, or it exited with 69 after its letter. So it does if its disk has the claim of an attempt that was never won, which it cannot tell
   from a run that was created again, or if a shared folder failed between the finish's record and its confirmation.
+- Once a host has exited with 2 for an unmounted folder, the others exit on its last report, even if the folder is back by then.
 - A paused founder may start ranks of an old attempt after the end. They can confirm nothing.
 - A stop that meets the finish may leave half of the disks with each. All hosts exit with 143, "not for good", and the next `resume` records the finish.
 
 ## What is left
 
-- **The folder is larger, and was meant to be smaller.** The state machine added 540 lines of C++, to 14,040. The next step would be to give jobs with no name the attempts' way of founding, with
+- **The folder is larger, and was meant to be smaller.** The state machine added 540 lines of C++, and with the fixes it has 14,130. The next step would be to give jobs with no name the attempts' way of founding, with
   an offer, so that `gathering.*` and the invitations go (about 350 lines). One table of "who can do without me" would replace the two rules for a hung disk, and one recorder `RunEnding` and `RunPause`.
 - The simulator has no jobs without a name, and no standard input, builds, copied disks or scheduler. `StrandedWatch`, `LostMachines`, `ErrandRunner` and the input's rules still lie in the driver.
   Each reads only statuses and a few facts of processes, and could move as `AttemptWatch` did.

@@ -135,6 +135,7 @@ void Promises::note_exit(std::size_t machine, int code) {
       {StopOrder::kStopped, has_had(Blow::stop)}};
   if (!is_due.contains(code) || !is_due.at(code))
     world_.complain(fmt::format("a host exited with {} without its reason", code));
+  if (code == 2) lacked_record_at_[machine] = world_.now();  // That is what it showed last.
 }
 
 }  // namespace gridcast::launch::simulation
