@@ -27,7 +27,7 @@ include(cmake/Layers.cmake)
 include(cmake/PcFiles.cmake)
 
 # Lowest first: a folder may use only those before it.
-foreach(folder base os grid plan verifier fabric membership engine storage client checkpoint observe
+foreach(folder base coding os grid plan verifier fabric membership engine storage client checkpoint observe
         config transport bootstrap runtime sim history launch workload bench report check cli)
   add_subdirectory(src/${folder})
 endforeach()

@@ -1,0 +1,1 @@
+gridcast_tests(coding QUICK USES gridcast_coding)

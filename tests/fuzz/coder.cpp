@@ -1,0 +1,57 @@
+// The coder, with every kind of instructions: any bytes as a coded packet, and as plain ones.
+#include "coding/coder.hpp"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/invariant.hpp"
+
+namespace gridcast::fuzz {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+using coding::Instructions;
+
+constexpr std::size_t kLongestPlain = 80'000;
+
+// They must agree even on what they make of a packet that they refuse for its checksum.
+void decode_any(const Bytes& coded) {
+  const std::optional<coding::Header> header = coding::header_of(coded);
+  if (!header || header->size > kLongestPlain) return;
+  Bytes portably(header->size);
+  const bool is_taken = coding::decode(coded, portably, Instructions::portable);
+  Bytes by_vectors(header->size);
+  GRIDCAST_ASSERT(coding::decode(coded, by_vectors) == is_taken && by_vectors == portably);
+}
+
+Bytes encoded(const Bytes& plain, Instructions instructions) {
+  Bytes room(coding::room_to_encode(plain.size()));
+  return {room.data(), room.data() + coding::encode(plain, room, instructions)};
+}
+
+// An input is too short to be worth coding, so it is repeated. Then its packet is damaged.
+void go_round(const Bytes& input) {
+  if (input.size() < 4) return;
+  const auto number = [&](std::size_t at) { return static_cast<std::size_t>(input[at]); };
+  Bytes plain(1024 + number(0) * number(1));
+  for (std::size_t at = 0; at < plain.size(); at += input.size())
+    std::copy_n(input.begin(), std::min(input.size(), plain.size() - at), &plain[at]);
+  Bytes coded = encoded(plain, Instructions::portable);
+  GRIDCAST_ASSERT(coded == encoded(plain, coding::best_instructions()));
+  Bytes back(plain.size());
+  GRIDCAST_ASSERT(coding::decode(coded, back) && back == plain);
+  coded[number(2) % coded.size()] = input[3];
+  decode_any(coded);
+}
+
+}  // namespace
+}  // namespace gridcast::fuzz
+
+// NOLINTNEXTLINE(readability-identifier-naming): libFuzzer's name.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const auto* const first = reinterpret_cast<const std::byte*>(data);
+  const gridcast::fuzz::Bytes input(first, first + size);
+  gridcast::fuzz::decode_any(input);
+  gridcast::fuzz::go_round(input);
+  return 0;
+}
