@@ -1,6 +1,6 @@
 // What checkpoints cost on real processes. Each timestep sweeps the state and sums it.
 //
-//   gridcast run --grid 2x2 --checkpoints memory -- build/time-saves MEGABYTES SAVES
+//   gridcast run --grid 2x2 --checkpoints memory --compress off -- build/time-saves MEGABYTES SAVES
 //   [FOLDER]
 //
 // With `--checkpoints disk`, name its folder too, to compare a flush with a plain synced write.

@@ -165,6 +165,10 @@ struct Statistics {
   std::chrono::nanoseconds port_time_lost{};
   std::vector<Span> pauses;  // The latest few times that its process did not run for 50 ms or more.
   std::array<std::vector<Span>, 4> stalls;  // The latest few of each link.
+
+  // The data that the node itself has sent, and what that came to after `compress`.
+  std::uint64_t plain_bytes = 0;
+  std::uint64_t sent_bytes = 0;
 };
 
 }  // namespace gridcast

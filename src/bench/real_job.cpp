@@ -14,6 +14,7 @@
 #include "launch/launcher.hpp"
 #include "os/cores.hpp"
 #include "os/resource_usage.hpp"
+#include "workload/field.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -32,6 +33,11 @@ RankReport report_of(const launch::ProcessInfo& process, const launch::Exit& exi
   const std::string how = exit.signal == 0 ? fmt::format("exited with code {}", exit.code)
                                            : fmt::format("crashed: {}", strsignal(exit.signal));
   return {.problems = {fmt::format("{} {}", process.name(), how)}};
+}
+
+// Machines may keep the same data in different places.
+void name_by_content(std::string& data) {
+  if (!data.empty()) data = std::to_string(workload::Field::of(data).checksum());
 }
 
 class RealJob final : public launch::LauncherObserver, public JobControls {
@@ -190,6 +196,7 @@ launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config)
   job.settings["forwarding"] = name(workload.forwarding);
   job.settings["ports"] = std::to_string(ports_of(workload.forwarding));
   job.settings["bandwidth"] = config::rate_text(workload.speed.bytes_per_second);
+  job.settings["compress"] = workload.compresses ? "auto" : "off";
   job.settings["latency"] = config::time_text(workload.speed.latency);
   job.settings["machine-bandwidth"] =
       config::rate_text(workload.placement.bytes_per_second(workload.speed));
@@ -209,6 +216,8 @@ launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config)
   // Ranks that drew their inputs from different scripts would take each other's sums for wrong.
   workload::Script shared = config.script;
   shared.keeps_history = false;
+  for (workload::WorkloadStep& step : shared.steps) name_by_content(step.data);
+  if (shared.checkpoints) name_by_content(shared.checkpoints->data);
   job.terms = fmt::format("{} {}", to_line(shared), job.settings["bandwidth"]);
   for (const workload::ScheduledFault& due : workload.faults) job.terms += due.fault.describe();
   if (config.random_faults) job.terms += std::to_string(config.random_faults->seed);

@@ -114,6 +114,7 @@ class SimulatedJob final : public JobControls {
         .algorithms = config_.algorithms,
         .placement = workload.placement,
         .keeps_checkpoints = workload.checkpoints.has_value(),
+        .compresses = workload.compresses,
         .seed = workload.seed,
         .jitter = options_.late,
         .noise = options_.noise,

@@ -59,6 +59,9 @@ class Bench {
         scale_(options.scale ? *options.scale : bench::fitting_scale(source_, machine_)) {
     production_.workload = source_(scale_);
     settings_ = config::read_settings(settings_for_the_workload());
+    if (!config::given_text(options.job.settings, "compress").empty())
+      production_.workload.compresses = settings_.compress;
+    if (settings_.encrypt) production_.workload.compresses = false;
     const bool naive = std::ranges::any_of(
         settings_.algorithms, [](const auto& asked) { return asked.second == "naive"; });
     production_.script = workload::write_script(production_.workload, naive || sweeping());

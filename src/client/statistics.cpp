@@ -13,7 +13,9 @@ Statistics Communicator::statistics() const {
                         .reruns = counted.reruns,
                         .late = counted.late,
                         .port_time_lost = counted.port_time_lost,
-                        .pauses = {counted.pauses.begin(), counted.pauses.end()}};
+                        .pauses = {counted.pauses.begin(), counted.pauses.end()},
+                        .plain_bytes = counted.plain_bytes,
+                        .sent_bytes = counted.sent_bytes};
   for (std::size_t side = 0; side < counted.stalls.size(); ++side) {
     statistics.stalls.at(side) = {counted.stalls[side].begin(), counted.stalls[side].end()};
   }

@@ -10,6 +10,7 @@ constexpr std::size_t kPlaces = 16;
 constexpr std::size_t kPlaceBytes = 48;
 // In 64ths. Random words show under 1.
 constexpr int kLeastSaved = 3;
+constexpr int kSavedOfExponent = 7;
 
 struct Weight {
   Guess guess;
@@ -76,8 +77,8 @@ Guess guess_at(std::span<const std::byte> bytes) {
     if (other.shrinks_wet_words() && saves_more) best = other;
   };
   consider(weigh<std::uint32_t>(bytes, 0));
-  // Bytes of unknown type may have been cut anywhere.
-  if (best.wet_places > 0 && !best.shrinks_wet_words()) {
+  // Bytes of unknown type may have been cut anywhere. Whole words share most of their exponents.
+  if (best.saved < kSavedOfExponent * best.wet_places) {
     for (std::uint8_t lead = 1; lead < 8; ++lead) consider(weigh<std::uint64_t>(bytes, lead));
     for (std::uint8_t lead = 1; lead < 4; ++lead) consider(weigh<std::uint32_t>(bytes, lead));
   }

@@ -371,6 +371,11 @@ constexpr std::array kTable = std::to_array<Setting>({
     {"encrypt", "false",
      "Whether to encrypt what neighbours send over TCP. It is always authenticated.",
      [](Settings& into, Text text) { into.encrypt = parse_switch(text); }},
+    {"compress", "auto",
+     "`auto`: send fewer bytes, losslessly, where that saves time. Never with `encrypt`. Or `off`.",
+     [](Settings& into, Text text) {
+       into.compress = choose(text, std::array<Text, 2>{"off", "auto"}) != 0;
+     }},
     {"vmac", "auto",
      "Whether a node signs long packets with VMAC in place of GMAC. `auto`: if that is faster on "
      "its "

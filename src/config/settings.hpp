@@ -64,6 +64,7 @@ struct Settings {
   bool allows_rounds = true;
   // setting_table.cpp says why `encrypt`, `trace` and `summary` are off, and when to turn them on.
   bool encrypt = false;
+  bool compress = true;
   bool exit_hook = true;
   std::optional<bool> pin;
   std::optional<bool> vmac;
@@ -103,6 +104,8 @@ struct Settings {
   bool shares_memory() const {
     return transport == Transport::automatic ? emulate : transport == Transport::memory;
   }
+  // Under `encrypt`, packets' lengths would tell of their values.
+  bool compresses() const { return compress && !encrypt; }
   NodeId node() const { return ranks().process(process).node; }
   Slot slot() const { return ranks().process(process).slot; }
   // For messages, this process or another of its node: "rank 5".

@@ -105,6 +105,8 @@ void Attempt::on_packet(fabric::Packet&& packet) {
   switch (opcode) {
     case Opcode::data:
     case Opcode::data_awaited:
+    case Opcode::coded:
+    case Opcode::coded_awaited:
     case Opcode::credit:
     case Opcode::resend:
       if (transfer_) transfer_->on_packet(std::move(packet));

@@ -357,6 +357,8 @@ struct NodeCounters {
   bool emulated = false;
   std::uint64_t relayed_bytes = 0;
   std::uint64_t resent_bytes = 0;
+  std::uint64_t plain_bytes = 0;
+  std::uint64_t sent_bytes = 0;
   std::uint64_t reruns = 0;
   std::vector<std::pair<Epoch, Time>> maps;
   std::vector<std::pair<NodeId, NodeId>> cuts;
@@ -372,8 +374,9 @@ struct NodeCounters {
   std::vector<std::vector<Span>> stalls;  // By Direction.
 
   auto fields() {
-    return std::tie(links, emulated, relayed_bytes, resent_bytes, reruns, maps, cuts, dead, moves,
-                    port_time_lost, bulletins, wish, working_links, late, pauses, stalls);
+    return std::tie(links, emulated, relayed_bytes, resent_bytes, plain_bytes, sent_bytes, reruns,
+                    maps, cuts, dead, moves, port_time_lost, bulletins, wish, working_links, late,
+                    pauses, stalls);
   }
 };
 

@@ -46,7 +46,10 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
   note_routes();
 }
 
-Execution::~Execution() { context_.spare_tables.keep(std::move(*this)); }
+Execution::~Execution() {
+  time_port(0, 0);
+  context_.spare_tables.keep(std::move(*this));
+}
 
 void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
   const auto same_channel = [](const plan::ChannelEnd& one, const plan::ChannelEnd& other) {
@@ -139,11 +142,15 @@ void Execution::wake(Index lane) {
 }
 
 // A pace follows from `bandwidth`, which is only an estimate of real links and no limit on them.
+// It is for plain bytes, so it quickens as far as the call's packets have shrunk.
 bool Execution::is_early(Index lane) {
   if (!context_.config.emulated) return false;
   const plan::Lane& loop = program_->lanes[lane];
   Duration wait = loop.pace * cursors_[lane].round;
   if (loop.paces_steps) wait += loop.pace * cursors_[lane].step / loop.steps.size();
+  if (sent_bytes_ < plain_bytes_)
+    wait = std::chrono::round<Duration>(
+        wait * (static_cast<double>(sent_bytes_) / static_cast<double>(plain_bytes_)));
   return wait > Duration{} && (started_ == kNever || !router_.has_come(started_ + wait));
 }
 
@@ -254,13 +261,26 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
   left_port = std::max(left_port, packet.position + packet.payload.size);
   const bool relayed =
       (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
+  std::optional<Payload> coded =
+      packet.goes_raw ? std::nullopt : context_.coder.encode(packet.payload);
+  Payload& payload = coded ? *coded : packet.payload;
+  plain_bytes_ += packet.payload.size;
+  sent_bytes_ += payload.size;
+  context_.coder.count(packet.payload.size, payload.size);
+  time_port(packet.payload.size, payload.size);
   router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
                      .is_bulk = is_bulk(),
                      .progress = progress,
-                     .label = label_of(send_channel, packet),
+                     .label = label_of(send_channel, packet, coded.has_value()),
                      .route = route,
-                     .payload = std::move(packet.payload)});
+                     .payload = std::move(payload)});
   return fabric::kNoLinks;
+}
+
+// A shorter call's time is mostly latency, and says little of the port.
+void Execution::time_port(std::size_t plain_bytes, std::size_t sent_bytes) {
+  if (real_bytes_to_send_ >= plan::kMaxPacketBytes && started_ != kNever)
+    context_.coder.time_port(plain_bytes, sent_bytes, started_, router_.now());
 }
 
 // Short packets gain by threads only if there are many. A driver knows nothing of how long the
@@ -481,9 +501,11 @@ void Execution::send(Index to, Payload payload) {
   send_channel.kept.push_back(std::move(packet));
 }
 
-fabric::Label Execution::label_of(Index send_channel, const Kept& packet) const {
-  return labelled(label_, packet.awaited ? Opcode::data_awaited : Opcode::data,
-                  program_->send_channels[send_channel].tag, packet.position);
+fabric::Label Execution::label_of(Index send_channel, const Kept& packet, bool is_coded) const {
+  const Opcode raw = packet.awaited ? Opcode::data_awaited : Opcode::data;
+  const Opcode coded = packet.awaited ? Opcode::coded_awaited : Opcode::coded;
+  return labelled(label_, is_coded ? coded : raw, program_->send_channels[send_channel].tag,
+                  packet.position);
 }
 
 void Execution::on_packet(fabric::Packet&& packet) {
@@ -503,8 +525,10 @@ void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload
   const std::size_t limit =
       std::min(recv_channel.total, recv_channel.read + allowance(program_->recv_channels[to]));
   if (position + std::max<std::size_t>(payload.size, 1) > limit) return;
+  if (payload.size > 0 && is_coded(opcode_of(label)))
+    payload = context_.coder.decode(std::move(payload), limit - position);
   if (payload.size == 0) return ask_to_resend(to, position);
-  Arrived packet{std::move(payload), opcode_of(label) == Opcode::data_awaited};
+  Arrived packet{std::move(payload), is_awaited(opcode_of(label))};
   if (lead > 0) return void(ahead_.try_emplace({to, position}, std::move(packet)));
   for (;;) {
     recv_channel.received += packet.payload.size;
@@ -543,7 +567,10 @@ void Execution::on_resend(const fabric::Packet& packet) {
   const bool lost_all = std::exchange(send_channel.awaits_resend, false);
   for (const Kept& kept : send_channel.kept) {
     if (lost_all && kept.position >= position) post(to, with_its_bytes(kept));
-    if (!lost_all && kept.position == position) post_first(to, with_its_bytes(kept));
+    if (lost_all || kept.position != position) continue;
+    Kept again = with_its_bytes(kept);
+    again.goes_raw = true;
+    post_first(to, std::move(again));
   }
 }
 

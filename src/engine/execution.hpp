@@ -10,8 +10,14 @@
 //
 //   A node that had not begun the call had no room for a packet. It keeps the header, likewise.
 //
+//   A coded packet did not give the bytes that its checksum stands for. It counts as lost. Whatever
+//   is asked for in these three ways goes raw.
+//
 //   A new map dropped all packets. Every reader says `resend`, and every writer waits for that
 //   and goes on from there.
+//
+// A packet is coded as the port takes it, and decoded as it arrives. All else here counts plain
+// bytes.
 //
 // A packet may overtake others, after a loss or where a flow is split among several paths. The
 // reader then keeps it, within the same window, until its turn comes.
@@ -101,7 +107,7 @@ class Execution : ExecutionTables {
   void deliver(NodeId from, const fabric::Label& label, Payload payload);
   void on_resend(const fabric::Packet& packet);
   void grant(NodeId from, const fabric::Label& label);
-  fabric::Label label_of(Index send_channel, const Kept& packet) const;
+  fabric::Label label_of(Index send_channel, const Kept& packet, bool is_coded = false) const;
   void post(Index send_channel, Kept packet);
   std::uint64_t rank_of(Index send_channel, const Kept& packet) const;
   std::uint8_t progress_of(Index send_channel, const Kept& packet) const;
@@ -109,6 +115,7 @@ class Execution : ExecutionTables {
   bool empty_outboxes();
   fabric::LinkSet try_to_send(Direction link, Outgoing& outgoing);
   bool is_bulk() const;
+  void time_port(std::size_t plain_bytes, std::size_t sent_bytes);
   std::size_t next_path(std::size_t split) const;
 
   Buffers buffers_;
@@ -127,6 +134,8 @@ class Execution : ExecutionTables {
   std::vector<Index> combining_;                    // Waiting for a custom operation.
   std::vector<Index> awaiting_ranks_;
   std::size_t real_bytes_to_send_;  // In all. With emulation on, none.
+  std::size_t plain_bytes_ = 0;     // That the port has taken so far,
+  std::size_t sent_bytes_ = 0;      // and what they came to.
   std::size_t bytes_for_untried_routes_ = SIZE_MAX;
   bool borrows_no_links_ = false;
   bool outlives_buffers_ = false;

@@ -49,6 +49,7 @@ class ExecutionTables {
     std::size_t position = 0;
     std::optional<std::size_t> output_offset;
     bool awaited = false;
+    bool goes_raw = false;  // Its reader may have failed to decode it.
   };
   struct SendChannel {
     Index lane = 0;

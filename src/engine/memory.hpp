@@ -45,6 +45,12 @@ class Memory {
   virtual Combined start_combining(Slot slot, const CollectiveArgs& call,
                                    const Operands& operands) = 0;
   virtual Payload join(std::span<const Payload> parts) = 0;
+  // See packet_coder.hpp. Nothing if the bytes do not look as if they would shrink.
+  virtual std::optional<Payload> encode(const Payload& plain) = 0;
+  // Empty unless it is a right packet of at most so many bytes.
+  virtual Payload decode(Payload coded, std::size_t most_bytes) = 0;
+  // What decode() was given, if this is all that it gave, unchanged.
+  virtual std::optional<Payload> coded_form(const Payload& plain) = 0;
   // For calls of which some have a loan, whose buffers read() and write() cannot reach.
   virtual std::unique_ptr<Staging> open_staging(std::span<const LocalCall> /*calls*/,
                                                 bool /*combines*/, std::size_t /*output_size*/) {
@@ -63,6 +69,9 @@ class LocalMemory : public Memory {
   Combined start_combining(Slot slot, const CollectiveArgs& call,
                            const Operands& operands) override;
   Payload join(std::span<const Payload> parts) override;
+  std::optional<Payload> encode(const Payload& plain) override;
+  Payload decode(Payload coded, std::size_t most_bytes) override;
+  std::optional<Payload> coded_form(const Payload& plain) override;
 };
 
 }  // namespace gridcast::engine

@@ -415,6 +415,8 @@ NodeCounters Node::Parts::counted() const {
   NodeCounters counted{.emulated = config_.emulated,
                        .relayed_bytes = router_.relayed_bytes(),
                        .resent_bytes = context_.resent_bytes,
+                       .plain_bytes = context_.coder.plain_bytes(),
+                       .sent_bytes = context_.coder.sent_bytes(),
                        .reruns = context_.reruns,
                        .maps = comms_.recent_maps(),
                        .cuts = comms_.cuts(),
@@ -455,6 +457,8 @@ Status Node::Parts::status() const {
       .failures = context_.failures,
       .relayed_bytes = router_.relayed_bytes(),
       .resent_bytes = context_.resent_bytes,
+      .plain_bytes = context_.coder.plain_bytes(),
+      .sent_bytes = context_.coder.sent_bytes(),
       .port_time_lost = router_.port_time_lost()};
   status.dead = map.dead_nodes();
   const membership::Neighbours& neighbours = agreement_.neighbours();

@@ -39,6 +39,7 @@ struct NodeConfig {
   Placement machines;  // The real ones, for checkpoints. If unknown, `placement` stands for them.
   bool allows_rounds = true;
   bool keeps_checkpoints = false;  // See era.hpp.
+  bool compresses = false;         // See packet_coder.hpp.
   // For warnings, by a driver that knows the names of hosts.
   std::function<std::string(NodeId)> describe_node;
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.
@@ -65,6 +66,8 @@ class Host : public fabric::Wire, public EventSink {
   }
   // Whether the rank's process seems to be stopped.
   virtual bool is_silent(Slot /*slot*/) const { return false; }
+  // Whether the node has lately spent much of its time waiting for a core.
+  virtual bool is_short_of_cpu() { return false; }
   virtual Memory& memory() = 0;
   virtual void warn(std::string_view text) = 0;  // For the job's log.
   virtual void checkpoint_confirmed() {}         // Before any of the node's ranks hears of it.

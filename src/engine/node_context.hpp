@@ -9,6 +9,7 @@
 #include "engine/lender.hpp"
 #include "engine/node.hpp"
 #include "engine/operation_seats.hpp"
+#include "engine/packet_coder.hpp"
 #include "engine/quota.hpp"
 #include "engine/slowdown_reporter.hpp"
 #include "engine/straggler_watch.hpp"
@@ -45,6 +46,7 @@ struct NodeContext {
   Quota early_bytes{64 << 20};  // Kept for calls that this node has not begun.
   OperationSeats operation_seats;
   SpareTables spare_tables;
+  PacketCoder coder{config, host};
   Lender lender{config.node, router};
   SlowdownReporter slowdown_reporter{config, host};
   StragglerWatch stragglers{config, host};

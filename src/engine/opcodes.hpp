@@ -13,6 +13,8 @@ enum class Opcode : std::uint32_t {
   // On a channel, named by `tag`. `amount` is the low bits of a position in its stream.
   data,
   data_awaited,  // The writer waits to hear that this has been read.
+  coded,         // The same two, with a payload that is coded (see packet_coder.hpp).
+  coded_awaited,
   credit,
   resend,  // The reader holds this much, and the writer is to go on from there.
   // Up the call tree.
@@ -55,6 +57,12 @@ inline Opcode opcode_of(const fabric::Label& label) {
 }
 inline Opcode opcode_of(const fabric::Packet& packet) { return opcode_of(packet.label); }
 inline bool is_on_channel(Opcode opcode) { return opcode <= Opcode::resend; }
+inline bool is_coded(Opcode opcode) {
+  return opcode == Opcode::coded || opcode == Opcode::coded_awaited;
+}
+inline bool is_awaited(Opcode opcode) {
+  return opcode == Opcode::data_awaited || opcode == Opcode::coded_awaited;
+}
 inline bool tells_of_a_call(Opcode opcode) {
   return opcode == Opcode::called || opcode == Opcode::called_in_round;
 }

@@ -82,6 +82,8 @@ struct Status {
   std::uint64_t failures = 0;
   std::uint64_t relayed_bytes = 0;
   std::uint64_t resent_bytes = 0;
+  std::uint64_t plain_bytes = 0;  // See Statistics.
+  std::uint64_t sent_bytes = 0;
   Duration port_time_lost{};
   // A real driver adds the rest, and the network's counts in `neighbours`.
   Duration late{};
@@ -92,8 +94,9 @@ struct Status {
   auto fields() {
     return std::tie(node, emulated, epoch, called_under, member, takes_part, recovering,
                     needs_majority, leaving, dead, cuts, rates, weaknesses, neighbours,
-                    communicators, successes, failures, relayed_bytes, resent_bytes, port_time_lost,
-                    late, run_queue_wait, stolen, moves, wish, slow_rank, checkpoint_age, behind);
+                    communicators, successes, failures, relayed_bytes, resent_bytes, plain_bytes,
+                    sent_bytes, port_time_lost, late, run_queue_wait, stolen, moves, wish,
+                    slow_rank, checkpoint_age, behind);
   }
 };
 

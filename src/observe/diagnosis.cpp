@@ -79,6 +79,8 @@ class Examination {
 
   void hear(const Status& status) {
     ++found_.answered;
+    found_.plain_bytes += status.plain_bytes;
+    found_.sent_bytes += status.sent_bytes;
     if (status.emulated) {
       std::uint64_t conflicts = found_.link_conflicts.value_or(0);
       for (const Status::Neighbour& end : status.neighbours) conflicts += end.sent.conflicts;

@@ -64,6 +64,8 @@ struct Diagnosis {
   std::vector<CollectiveProgress> collectives;  // The longest running first.
   std::vector<LinkRate> links;                  // Those that have carried data, the slowest first.
   std::optional<std::uint64_t> link_conflicts;  // Nothing with emulation off.
+  std::uint64_t plain_bytes = 0;                // Of all that answered. See Statistics.
+  std::uint64_t sent_bytes = 0;
   std::vector<Delay> delays;                    // The longest first.
   std::vector<Culprit> culprits;
   std::vector<engine::Status::Weakness> weaknesses;  // The dearest first.

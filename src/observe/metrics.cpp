@@ -19,7 +19,7 @@ struct Metric {
   bool needs_emulation = false;
 };
 
-constexpr std::array<Metric<Status>, 9> kNodeMetrics = {{
+constexpr std::array<Metric<Status>, 11> kNodeMetrics = {{
     {"epoch", "The number of the node's map.",
      [](const Status& node) -> double { return static_cast<std::uint32_t>(node.epoch); }},
     {"recovering", "Whether the node is agreeing on a new map.",
@@ -30,6 +30,10 @@ constexpr std::array<Metric<Status>, 9> kNodeMetrics = {{
      [](const Status& node) -> double { return node.failures; }},
     {"relayed_bytes_total", "Bytes relayed through the node's port.",
      [](const Status& node) -> double { return node.relayed_bytes; }},
+    {"plain_bytes_total", "Bytes of data that the node itself has sent, before compression.",
+     [](const Status& node) -> double { return node.plain_bytes; }},
+    {"sent_bytes_total", "What those came to after it.",
+     [](const Status& node) -> double { return node.sent_bytes; }},
     {"late_seconds_total", "By which the node's wake-ups came late, beyond a millisecond each.",
      [](const Status& node) { return seconds(node.late); }},
     {"port_lost_seconds_total", "For which late wake-ups left the emulated port idle.",

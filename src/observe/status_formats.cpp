@@ -222,6 +222,10 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
          fmt::format(
              "{:12}{}\n", "Conflicts",
              diagnosis.link_conflicts ? std::to_string(*diagnosis.link_conflicts) : kNotMeasured) +
+         (diagnosis.sent_bytes < diagnosis.plain_bytes
+              ? fmt::format("{:12}{}\n", "Compressed",
+                            share_sent_text(diagnosis.sent_bytes, diagnosis.plain_bytes))
+              : "") +
          section("Delayed", first_few(diagnosis.delays), std::mem_fn(&Delay::evidence)) +
          section("Weak spots", diagnosis.weaknesses, std::mem_fn(&engine::Status::Weakness::text)) +
          section("To blame", blame_lines(diagnosis), std::identity());
@@ -250,6 +254,8 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
                       {"collectives", ordered_json::array()},
                       {"slowest_links", ordered_json::array()},
                       {"link_conflicts", nullptr},
+                      {"plain_bytes", diagnosis.plain_bytes},
+                      {"sent_bytes", diagnosis.sent_bytes},
                       {"delays", ordered_json::array()},
                       {"weak_spots", ordered_json::array()},
                       {"culprits", ordered_json::array()}};

@@ -26,6 +26,12 @@ std::string counted(std::size_t count, std::string_view noun) {
 
 std::string short_time(Duration time) { return scaled(seconds(time) * 1e6, {"us", "ms", "s"}); }
 
+std::string share_sent_text(std::uint64_t sent_bytes, std::uint64_t plain_bytes) {
+  const auto plain = static_cast<double>(plain_bytes);
+  return fmt::format("{:.0f}% of {} was sent", 100 * static_cast<double>(sent_bytes) / plain,
+                     short_size(plain));
+}
+
 std::string short_size(double bytes) { return scaled(bytes, {"B", "kB", "MB", "GB", "TB"}); }
 
 std::string listed(std::string_view noun, std::vector<int> numbers) {

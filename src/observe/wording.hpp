@@ -14,6 +14,8 @@ inline constexpr const char* kNotMeasured = "not measured";
 std::string counted(std::size_t count, std::string_view noun);  // "1 node", "3 nodes"
 std::string short_time(Duration time);                          // "20 us", "1.52 s"
 std::string short_size(double bytes);                           // "256 MB"
+// "46% of 2 GB was sent".
+std::string share_sent_text(std::uint64_t sent_bytes, std::uint64_t plain_bytes);
 // "rank 7", "ranks 0-31, 40", or the first few runs and "... (900 in all)".
 std::string listed(std::string_view noun, std::vector<int> numbers);
 std::string listed_nodes(const std::vector<NodeId>& nodes);

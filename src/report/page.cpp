@@ -112,6 +112,8 @@ class PageData {
     // Results from before reruns were counted have none.
     const auto reruns = result_.find("reruns");
     all["reruns"] = reruns == result_.end() ? json() : json(whole_number(*reruns, 0, UINT64_MAX));
+    for (const char* key : {"plain_bytes", "sent_bytes"})
+      all[key] = result_.contains(key) ? whole_number(result_.at(key), 0, UINT64_MAX) : 0;
     return all;
   }
 
@@ -186,6 +188,7 @@ class PageData {
     for (const json& timestep : timesteps_) {
       all.push_back({{"seconds", timestep.at("seconds").get<double>()},
                      {"bound", timestep.at("bound_seconds").get<double>()},
+                     {"sent_bound", timestep.value("sent_bound_seconds", 0.0)},
                      {"causes", json::array()}});
     }
     if (!result_.contains("slow_timesteps")) return all;

@@ -1,6 +1,7 @@
 // Runs one node on real sockets and a real clock. One thread at a time makes all the calls.
 #pragma once
 
+#include "os/core_wait_watch.hpp"
 #include "os/cores.hpp"
 #include "os/kernel_counters.hpp"
 #include "runtime/checkpoint_witness.hpp"
@@ -81,6 +82,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
     return ranks_.operation_began(slot, communicator);
   }
   bool is_silent(engine::Slot slot) const override { return ranks_.is_silent(slot); }
+  bool is_short_of_cpu() override { return os::thread_is_short_of_cpu(); }
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }
   void checkpoint_confirmed() override { witness_.on_confirmed(); }

@@ -20,7 +20,8 @@ inline engine::NodeConfig config_of(const config::Settings& settings) {
           .placement = settings.placement,
           .machines = settings.machines,
           .allows_rounds = settings.allows_rounds,
-          .keeps_checkpoints = settings.keeps_checkpoints};
+          .keeps_checkpoints = settings.keeps_checkpoints,
+          .compresses = settings.compresses()};
 }
 
 }  // namespace gridcast::runtime

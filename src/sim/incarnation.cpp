@@ -185,6 +185,7 @@ void Incarnation::attach() {
                                    .algorithms = setup.algorithms,
                                    .placement = setup.placement,
                                    .keeps_checkpoints = setup.keeps_checkpoints,
+                                   .compresses = setup.compresses,
                                    .merges_wake_ups = setup.merges_wake_ups,
                                    .nonce = context_.random.next(),
                                    .rank_maps = setup.shares_plans ? context_.rank_maps

@@ -23,14 +23,22 @@ struct Story final : fabric::Block {
   Runs runs;
 };
 
+// Its payload has the size that the coder would give.
+struct CodedStory final : fabric::Block {
+  Payload plain;
+};
+
+// Of a texture's sample.
+constexpr std::size_t kPieceBytes = 32 << 10;
+
 Address address_of(const void* pointer) { return reinterpret_cast<Address>(pointer); }
 
 Run part(const Run& run, std::size_t from, std::size_t size) {
-  return {size, run.inputs, run.inputs == 0 ? 0 : run.offset + from, run.order};
+  return {size, run.inputs, run.inputs == 0 ? 0 : run.offset + from, run.order, run.texture};
 }
 
 bool continues(const Run& run, const Run& next) {
-  return run.inputs == next.inputs && run.order == next.order &&
+  return run.inputs == next.inputs && run.order == next.order && run.texture == next.texture &&
          (run.inputs == 0 || run.offset + run.size == next.offset);
 }
 
@@ -61,7 +69,7 @@ Run combined(const Run& left, const Run& right) {
   const bool aligned = left.offset == right.offset && left.inputs != 0 && right.inputs != 0;
   const std::uint64_t inputs = left.inputs + right.inputs;
   return {left.size, aligned ? inputs : scramble(inputs), left.offset,
-          scramble(left.order) + scramble(right.order)};
+          scramble(left.order) + scramble(right.order), std::max(left.texture, right.texture)};
 }
 
 }  // namespace
@@ -162,6 +170,8 @@ Provenance::Provenance()
   if (arena_ == MAP_FAILED) {
     throw std::runtime_error("cannot reserve 32 TiB of addresses to simulate in: lift ulimit -v");
   }
+  add_texture(std::vector<std::byte>(kPieceBytes));  // Texture::zeros.
+  textures_.push_back({1});                          // Texture::random.
 }
 
 Provenance::~Provenance() { munmap(arena_, kArenaBytes); }
@@ -191,9 +201,11 @@ void Provenance::list_working_set(Address address, base::WorkingSet& set) const 
   buffer(address).list_working_set(set);
 }
 
-void Provenance::fill(std::span<const std::byte> bytes, std::uint64_t name, std::size_t offset) {
+void Provenance::fill(std::span<const std::byte> bytes, std::uint64_t name, std::size_t offset,
+                      Texture texture) {
   const Address start = address_of(bytes.data());
-  if (!bytes.empty()) buffer(start).write(start, {bytes.size(), mark(name), offset, mark(name)});
+  if (!bytes.empty())
+    buffer(start).write(start, {bytes.size(), mark(name), offset, mark(name), texture});
 }
 
 void Provenance::clear(std::span<const std::byte> bytes) {
@@ -223,6 +235,47 @@ std::uint64_t Provenance::digest(std::span<const std::byte> bytes) const {
     digest = scramble(digest, run.size, run.inputs, run.offset, run.order);
   }
   return digest;
+}
+
+Texture Provenance::add_texture(std::span<const std::byte> sample) {
+  std::vector<double>& shares = textures_.emplace_back();
+  for (std::size_t at = 0; at < sample.size(); at += kPieceBytes) {
+    const Payload piece =
+        Payload::view(sample.subspan(at, std::min(kPieceBytes, sample.size() - at)));
+    shares.push_back(static_cast<double>(LocalMemory::encode(piece).value_or(piece).size) /
+                     static_cast<double>(piece.size));
+  }
+  return static_cast<Texture>(textures_.size() - 1);
+}
+
+double Provenance::coded_size(const Run& run) const {
+  const std::vector<double>& shares = textures_.at(static_cast<std::size_t>(run.texture));
+  // Each rank's block has a coast of its own, and partial sums have a common one.
+  const std::size_t start = run.order == run.inputs ? scramble(run.inputs) % shares.size() : 0;
+  double size = 0;
+  for (std::size_t at = run.offset, end = at + run.size; at < end;) {
+    const std::size_t piece = at / kPieceBytes;
+    const std::size_t next = std::min((piece + 1) * kPieceBytes, end);
+    size += shares[(start + piece) % shares.size()] * static_cast<double>(next - at);
+    at = next;
+  }
+  return size;
+}
+
+std::optional<Payload> Provenance::encode(const Payload& plain) {
+  if (is_real(plain)) return LocalMemory::encode(plain);
+  Runs runs;
+  append(runs, plain);
+  double size = 1;
+  for (const Run& run : runs) size += coded_size(run);
+  auto story = std::make_shared<CodedStory>();
+  story->plain = plain;
+  return Payload{std::move(story), nullptr, 0, static_cast<std::size_t>(size)};
+}
+
+Payload Provenance::decode(Payload coded, std::size_t most_bytes) {
+  if (is_real(coded)) return LocalMemory::decode(std::move(coded), most_bytes);
+  return static_cast<const CodedStory&>(*coded.block).plain;
 }
 
 std::shared_ptr<std::byte[]> Provenance::allocate(std::size_t size) {

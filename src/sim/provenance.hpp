@@ -8,6 +8,9 @@
 
 namespace gridcast::sim {
 
+// Beyond these, the numbers that Provenance::add_texture() gives.
+enum class Texture : std::uint32_t { zeros, random };
+
 // A stretch of bytes with one history.
 struct Run {
   std::size_t size = 0;
@@ -17,6 +20,8 @@ struct Run {
   std::size_t offset = 0;  // Which range: where its first byte lay in those inputs.
   // In what order they were combined. Real bytes would have the same bits if this is the same.
   std::uint64_t order = 0;
+  // How well it would code. Of several inputs, the one with the highest number decides.
+  Texture texture = Texture::random;
 
   bool operator==(const Run&) const = default;
 };
@@ -39,8 +44,12 @@ class Provenance final : public engine::LocalMemory, public checkpoint::ImageMem
   std::span<std::byte> reserve(std::size_t size);
   bool reserved(const void* address) const;
 
+  // For inputs that would code as `sample` does, if that were repeated.
+  Texture add_texture(std::span<const std::byte> sample);
+
   // These take any part of a reserved buffer. fill() makes it the input `name`, from `offset` on.
-  void fill(std::span<const std::byte> bytes, std::uint64_t name, std::size_t offset = 0);
+  void fill(std::span<const std::byte> bytes, std::uint64_t name, std::size_t offset = 0,
+            Texture texture = Texture::random);
   void clear(std::span<const std::byte> bytes);
   Runs runs(std::span<const std::byte> bytes) const;
   // Whether all of it is those inputs, in any order, from `offset` on.
@@ -58,12 +67,17 @@ class Provenance final : public engine::LocalMemory, public checkpoint::ImageMem
   fabric::Payload combine(engine::Slot slot, const engine::CollectiveArgs& call,
                           fabric::Payload left, fabric::Payload right) override;
   fabric::Payload join(std::span<const fabric::Payload> parts) override;
+  std::optional<fabric::Payload> encode(const fabric::Payload& plain) override;
+  fabric::Payload decode(fabric::Payload coded, std::size_t most_bytes) override;
   void list_working_set(engine::Address address, base::WorkingSet& set) const override;
 
  private:
   class Buffer;
   Buffer& buffer(engine::Address address) const;
 
+  double coded_size(const Run& run) const;
+
+  std::vector<std::vector<double>> textures_;  // The share that is sent of each piece of a sample.
   std::byte* arena_;
   mutable std::vector<Buffer> buffers_;  // Reading one carries out the writes that were put off.
   std::vector<std::uint32_t> granules_;  // The buffer in each stretch of the arena.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <string>
 #include <string_view>
 #include <tuple>
 
@@ -67,6 +68,8 @@ struct WorkloadStep {
   // program calls so. See journal/decisions/in-place-calls.md.
   bool in_place = false;
   Peers peers = Peers::eight;
+  std::string data;       // The path of a Field, if its inputs are made from one.
+  bool own_part = false;  // A sum's inputs are zero but for each rank's own slice.
 
   std::size_t element() const { return type == Type::f64 || type == Type::i64 ? 8 : 4; }
   std::size_t bytes() const { return count * element(); }
@@ -85,7 +88,7 @@ struct WorkloadStep {
 
   auto fields() {
     return std::tie(op, count, root_rule, root, skew, type, reduce, over, repeat, time, in_place,
-                    peers);
+                    peers, data, own_part);
   }
 };
 

@@ -45,6 +45,11 @@ std::string TomlTable::text(Key key) const {
   return value(key).as_string()->get();
 }
 
+std::filesystem::path TomlTable::path(Key key) const {
+  const toml::source_path_ptr& file = value(key).source().path;
+  return absolute(std::filesystem::path(file ? *file : "").parent_path() / text(key));
+}
+
 bool TomlTable::flag(Key key) const {
   if (!value(key).is_boolean()) refuse(key, "must be true or false");
   return value(key).as_boolean()->get();

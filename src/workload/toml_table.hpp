@@ -1,6 +1,7 @@
 // One table of a TOML file. Whatever is wrong in it throws std::invalid_argument, with the line.
 #pragma once
 
+#include <filesystem>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,6 +25,7 @@ class TomlTable {
   // Returns `is_used`. Refuses the key if it is there to no purpose, as being only for `users`.
   bool takes(Key key, bool is_used, std::string_view users) const;
   std::string text(Key key) const;
+  std::filesystem::path path(Key key) const;  // Absolute. It is given relative to the file.
   bool flag(Key key) const;
   std::int64_t integer(Key key, std::int64_t least, std::int64_t most) const;
   double number(Key key, double least, double most) const;

@@ -7,6 +7,7 @@
 #include <set>
 #include "config/spares_text.hpp"
 #include "os/read_text.hpp"
+#include "workload/field.hpp"
 #include "workload/rank_group.hpp"
 #include "workload/toml_table.hpp"
 
@@ -107,8 +108,30 @@ void read_grid(Workload& into, const TomlTable& file, const Overrides& overrides
   }
 }
 
+std::string read_data(const TomlTable& table) {
+  const std::filesystem::path file = table.path("data");
+  try {
+    Field::of(file);
+  } catch (const std::invalid_argument& error) {
+    table.refuse("data", error.what());
+  }
+  return file;
+}
+
+void read_data_of_step(WorkloadStep& into, const TomlTable& step) {
+  const bool is_sum = into.combines() && into.reduce == Op::sum;
+  const bool is_of_floats = into.type == Type::f64 || into.type == Type::f32;
+  if (step.has("data") &&
+      step.takes("data", into.moves_data() && is_of_floats && (is_sum || !into.combines()),
+                 "a step that moves or sums f64 or f32"))
+    into.data = read_data(step);
+  if (step.has("own_part") &&
+      step.takes("own_part", is_sum && step.has("data"), "a sum with `data`"))
+    into.own_part = step.flag("own_part");
+}
+
 void read_checkpoints(Workload& into, const TomlTable& file) {
-  const TomlTable table = file.section("checkpoint", {"bytes", "every", "replay"});
+  const TomlTable table = file.section("checkpoint", {"bytes", "every", "replay", "data"});
   if (table.size("bytes") > kMostBytes) table.refuse("bytes", "is over 16 TiB");
   WorkloadStep state{.op = StepOp::broadcast};  // It is rounded as a vector is.
   state.set_bytes(table.size("bytes"), into.scale);
@@ -116,6 +139,7 @@ void read_checkpoints(Workload& into, const TomlTable& file) {
   const std::int64_t every =
       replay && !table.has("every") ? 0 : table.integer("every", 1, INT32_MAX);
   into.checkpoints = {state.bytes(), static_cast<std::uint32_t>(every), replay};
+  if (table.has("data")) into.checkpoints->data = read_data(table);
   if (!into.map.dead_nodes().empty())
     file.refuse("checkpoint", "the model then needs every rank, so no node may be `dead`");
 }
@@ -162,19 +186,20 @@ WorkloadStep read_step(const TomlTable& step, const Workload& workload) {
     read.set_bytes(step.size("bytes"), workload.scale);
     if (read.is_exact_sum() && read.count == 0) step.refuse("bytes", "leaves nothing to sum");
   }
+  read_data_of_step(read, step);
   return read;
 }
 
 std::vector<TomlTable> steps_in(const TomlTable& table, TomlTable::Key key) {
   return table.sections(key, {"op", "bytes", "root", "skew", "type", "reduce", "over", "repeat",
-                              "time", "in_place", "peers", "steps"});
+                              "time", "in_place", "peers", "data", "own_part", "steps"});
 }
 
 bool is_loop(const TomlTable& step) { return step.text("op") == StepLoop::kName; }
 
 void read_loop(Workload& into, const TomlTable& table) {
-  for (const TomlTable::Key key :
-       {"bytes", "root", "skew", "type", "reduce", "over", "time", "in_place", "peers"}) {
+  for (const TomlTable::Key key : {"bytes", "root", "skew", "type", "reduce", "over", "time",
+                                   "in_place", "peers", "data", "own_part"}) {
     if (table.has(key)) table.refuse(key, "is for a loop's steps, and not for the loop");
   }
   StepLoop loop{.first = static_cast<std::uint32_t>(into.steps.size())};
@@ -272,6 +297,15 @@ void read_faults(Workload& into, const TomlTable& file) {
 
 }  // namespace
 
+std::vector<std::string> Workload::data_files() const {
+  std::vector<std::string> files;
+  files.reserve(steps.size() + 1);
+  for (const WorkloadStep& step : steps) files.push_back(step.data);
+  if (checkpoints) files.push_back(checkpoints->data);
+  std::erase(files, "");
+  return files;
+}
+
 void Workload::take_grid(const config::Settings& settings) {
   map = settings.first_map();
   if (settings.spares.has_spares() && !settings.dead.empty()) {
@@ -315,6 +349,7 @@ Workload parse_workload(std::string_view text, const std::string& source,
     is_loop(step) ? read_loop(workload, step) : workload.steps.push_back(read_step(step, workload));
   }
   if (workload.steps.empty()) file.refuse("step", "a workload needs at least one [[step]]");
+  workload.compresses = !workload.data_files().empty();
   read_faults(workload, file);
   if (overrides.drops_faults) workload.faults.clear();
   check_that_spares_suffice(workload, file);

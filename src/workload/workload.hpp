@@ -22,7 +22,8 @@ struct Checkpoints {
   std::size_t bytes = 0;    // Of each rank's state.
   std::uint32_t every = 1;  // So many timesteps. With `replay` that is the most, or 0 for any.
   bool replay = false;      // The ranks call begin_timestep(), which times the saves.
-  auto fields() { return std::tie(bytes, every, replay); }
+  std::string data;         // As a step's.
+  auto fields() { return std::tie(bytes, every, replay, data); }
 };
 
 // Sizes and rates are already divided by `scale`.
@@ -39,12 +40,15 @@ struct Workload {
   bool placement_given = false;
   int ranks_per_node = 1;
   bool batch = false;
+  bool compresses = false;          // Only if it names data, unless a setting says.
   std::vector<WorkloadStep> steps;  // Those of a loop stand in its place.
   std::vector<StepLoop> loops;
   std::vector<ScheduledFault> faults;
   std::size_t scale = 1;
   std::vector<std::string> notices;
 
+  // Of its steps and its checkpoints, in that order.
+  std::vector<std::string> data_files() const;
   void take_grid(const config::Settings& settings);
   RankTable ranks() const { return {map, static_cast<std::size_t>(ranks_per_node)}; }
   std::size_t working_nodes() const { return map.live_count() - map.idle_nodes().size(); }

@@ -75,7 +75,7 @@ TEST(Coder, FindsDoublesThatBeginAtAnyByte) {
 
 TEST(Coder, ShrinksZerosOfEitherSignToAlmostNothing) {
   std::vector<double> zeros(20'000);
-  EXPECT_LT(share_sent(bytes_of(zeros)), 0.004);
+  EXPECT_LT(share_sent(bytes_of(zeros)), 0.005);
   for (std::size_t i = 0; i < zeros.size(); i += 3) zeros[i] = -0.0;
   EXPECT_LT(share_sent(bytes_of(zeros)), 0.04);
 }

@@ -68,6 +68,23 @@ TEST(SeededSchedule, HasSparesNameTheSameSubgroupsAsTheOthers) {
   EXPECT_THAT(run_schedule(kFirstSpareSchedule + 5916).complaints, IsEmpty());
 }
 
+class CompressedSchedules : public testing::TestWithParam<std::uint64_t> {
+  void SetUp() override { setenv("SHRINKING_DATA", "1", 1); }
+  void TearDown() override { unsetenv("SHRINKING_DATA"); }
+};
+
+TEST_P(CompressedSchedules, KeepEveryPromise) {
+  std::size_t compressed = 0;
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + 15; ++seed) {
+    Verdict verdict = run_schedule(seed);
+    EXPECT_THAT(verdict.complaints, IsEmpty()) << "see: SHRINKING_DATA=1 fault-schedules " << seed;
+    compressed += verdict.tally["runs.with_compression"];
+  }
+  EXPECT_GE(compressed, 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, CompressedSchedules, testing::Values(0, kFirstLinkSchedule));
+
 class FourPortSchedules : public testing::TestWithParam<std::uint64_t> {
   void SetUp() override { setenv("FOUR_PORTS", "1", 1); }
   void TearDown() override { unsetenv("FOUR_PORTS"); }

@@ -13,6 +13,7 @@
 #include "plan/algorithm.hpp"
 #include "relapses.hpp"
 #include "saboteur.hpp"
+#include "values.hpp"
 
 namespace gridcast::faults {
 namespace {
@@ -80,6 +81,7 @@ sim::Setup draw_setup(std::uint64_t seed, Random& random, std::optional<Shape> s
     setup.forwarding = setup.emulated ? Forwarding::port : Forwarding::router;
   }
   if (std::getenv("FOUR_PORTS") != nullptr) give_four_ports(setup);
+  setup.compresses = data_shrinks();
   if (std::getenv("GUESSED_RATE") != nullptr) {
     setup.speed.is_guess = true;
     setup.measured_rate = [rate = setup.speed.bytes_per_second, noise = Random(~seed)]() mutable {

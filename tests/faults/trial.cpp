@@ -179,6 +179,7 @@ void Trial::observe(NodeId node, const Event& event) {
   count_votes(node, event);
   if (status) {
     alibis_.judge(status->rates);
+    if (status->sent_bytes < status->plain_bytes) verdict_.tally["runs.with_compression"] = 1;
     if (!status->moves.empty()) verdict_.tally["runs.with_a_takeover"] = 1;
     if (has_spares() && status->dead.size() > setup_.first_map.holders().spares().size())
       verdict_.tally["runs.out_of_spares"] = 1;

@@ -1,6 +1,7 @@
 #include "values.hpp"
 
 #include <cmath>
+#include <cstdlib>
 #include <cstring>
 #include <limits>
 
@@ -40,6 +41,7 @@ auto with_number_type(Type type, const Visit& visit) {
 template <class T>
 T input_number(const Recipe& recipe, Rank rank, std::size_t place) {
   const std::uint64_t bits = scramble(recipe.seed, rank * kPeriod + place);
+  if (place >= kPeriod / 3 && data_shrinks()) return 0;
   if constexpr (std::is_floating_point_v<T>) {
     const double unit = static_cast<double>(bits >> 11U) * 0x1p-53;
     return static_cast<T>(recipe.op == Op::prod ? 1.01 + unit / 64 : 1 + unit);
@@ -63,9 +65,18 @@ auto expected_number(const Recipe& recipe, const std::vector<Rank>& members, std
   return recipe.op == Op::min ? least : recipe.op == Op::max ? most : static_cast<T>(total);
 }
 
+// Stretches of land, whose fill value is the stream's own, of smooth water, and of noise.
+std::uint64_t field_word(std::uint64_t stream, std::size_t place) {
+  if (scramble(~stream, place / 1500) % 8 == 0) return scramble(stream + place);
+  const std::uint64_t stretch = scramble(stream, place / 90);
+  return stretch % 2 == 0 ? stream : stretch ^ scramble(stream + place) >> (8 + stretch % 40);
+}
+
 void make_bytes(std::uint64_t stream, std::size_t offset, std::span<std::byte> into) {
+  const bool shrinks = data_shrinks();
   while (!into.empty()) {
-    const std::uint64_t word = scramble(stream + offset / 8);
+    const std::uint64_t word =
+        shrinks ? field_word(stream, offset / 8) : scramble(stream + offset / 8);
     const std::size_t size = std::min(into.size(), 8 - offset % 8);
     std::memcpy(into.data(), reinterpret_cast<const char*>(&word) + offset % 8, size);
     into = into.subspan(size);
@@ -74,6 +85,8 @@ void make_bytes(std::uint64_t stream, std::size_t offset, std::span<std::byte> i
 }
 
 }  // namespace
+
+bool data_shrinks() { return std::getenv("SHRINKING_DATA") != nullptr; }
 
 std::size_t element_size(const Recipe& recipe) {
   if (recipe.type == Type::byte) return reduces(recipe.collective) ? 2 * kOwnNumbers : 1;

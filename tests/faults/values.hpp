@@ -5,6 +5,10 @@
 
 namespace gridcast::faults {
 
+// Whether SHRINKING_DATA is set. Inputs then have land and smooth water, and simulated nodes
+// compress.
+bool data_shrinks();
+
 std::size_t element_size(const Recipe& recipe);
 
 // Part of a rank's input, from `offset` bytes on.

@@ -165,6 +165,14 @@ Call CallFixture::call() const {
 }
 
 Inputs CallFixture::inputs() const {
+  if (!step_->data.empty()) {
+    return {.key = params().key(),
+            .type = step_->type,
+            .size = group_.size(),
+            .field = &workload::Field::of(step_->data),
+            .is_summed = step_->combines(),
+            .own_part_of = step_->own_part ? step_->count : 0};
+  }
   if (step_->combines()) return {params().key(), step_->type, step_->reduce, group_.size()};
   return {params().key(), step_->element() == 8 ? Type::i64 : Type::i32};
 }

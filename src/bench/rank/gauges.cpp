@@ -2,7 +2,13 @@
 
 namespace gridcast::bench {
 
+void Gauges::pass_over_sent_bytes(const Statistics& now) {
+  last_.plain_bytes = now.plain_bytes;
+  last_.sent_bytes = now.sent_bytes;
+}
+
 Epoch Gauges::admitted(const Statistics& now) {
+  pass_over_sent_bytes(now);
   return seen_ = now.maps.empty() ? Epoch{} : now.maps.back().epoch;
 }
 
@@ -20,6 +26,8 @@ void Gauges::read(const Statistics& now, NodeId node, PartTotals& totals, Loads&
   }
   totals.counters.relayed_bytes = now.relayed_bytes - last_.relayed_bytes;
   totals.counters.resent_bytes = now.resent_bytes - last_.resent_bytes;
+  totals.counters.plain_bytes = now.plain_bytes - last_.plain_bytes;
+  totals.most_sent_bytes = totals.counters.sent_bytes = now.sent_bytes - last_.sent_bytes;
   totals.reruns = now.reruns - last_.reruns;
   for (const auto& [epoch, installed] : now.maps) {
     if (epoch > seen_) totals.timings[0].installs[epoch] = {installed, installed};

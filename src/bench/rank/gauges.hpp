@@ -10,6 +10,8 @@ class Gauges {
  public:
   // The map that admits a node is no recovery of its own.
   Epoch admitted(const Statistics& now);
+  // Those that no timed part has sent.
+  void pass_over_sent_bytes(const Statistics& now);
   void read(const Statistics& now, NodeId node, PartTotals& totals, Loads& loads);
   Epoch latest_map() const { return seen_; }
 

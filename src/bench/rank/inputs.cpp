@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "bench/rank/exact_inputs.hpp"
+#include "bench/rank/field_inputs.hpp"
 #include "workload/call_params.hpp"
 
 namespace gridcast::bench {
@@ -181,6 +182,7 @@ void with_rule(const Inputs& inputs, std::size_t ranks, Use use) {
 }  // namespace
 
 void Inputs::fill(std::span<std::byte> bytes, Rank rank, std::size_t offset) const {
+  if (field != nullptr) return fill_from_field(*this, bytes, rank, offset);
   if (op == Op::exact) return fill_for_exact_sum(bytes, key, rank);
   with_rule(*this, 1, [&]<class T>(T, const auto& rule) {
     walk<T>(*this, rule, {&rank, 1}, offset, bytes.size(),
@@ -193,6 +195,7 @@ void Inputs::fill(std::span<std::byte> bytes, Rank rank, std::size_t offset) con
 
 bool Inputs::held_by(std::span<const std::byte> bytes, std::span<const Rank> ranks,
                      std::size_t offset) const {
+  if (field != nullptr) return is_held_from_field(*this, bytes, ranks, offset);
   if (op == Op::exact) return is_exact_sum(bytes, key, ranks);
   bool held = false;
   with_rule(*this, ranks.size(), [&]<class T>(T, const auto& rule) {

@@ -31,10 +31,16 @@ class ModelState {
  private:
   static constexpr unsigned kPartBits = 40;
 
-  Inputs inputs() const { return {.key = workload::mix(~script_.seed, next())}; }
+  Inputs inputs() const {
+    const std::uint64_t key = workload::mix(~script_.seed, next());
+    const std::string& data = script_.checkpoints.value().data;
+    if (data.empty()) return {.key = key};
+    return {.key = key, .type = Type::f64, .field = &workload::Field::of(data)};
+  }
   // Of all that gives the state its meaning. Never 0.
   std::uint64_t mark() const {
-    return workload::mix(script_.seed, script_.parts.size()) >> kPartBits | 1U;
+    const std::uint64_t has_data = script_.checkpoints.value().data.empty() ? 0 : 1;
+    return workload::mix(script_.seed + has_data, script_.parts.size()) >> kPartBits | 1U;
   }
 
   const workload::Script& script_;

@@ -11,6 +11,7 @@ namespace gridcast::bench {
 struct ProvenancePool {
   sim::Provenance provenance;
   std::multimap<std::size_t, std::byte*> spare;
+  std::map<std::tuple<const workload::Field*, Type, bool>, sim::Texture> textures;
 };
 
 class ProvenanceStore final : public Store {
@@ -26,6 +27,8 @@ class ProvenanceStore final : public Store {
 
  private:
   std::shared_ptr<std::byte> allocate(std::size_t size) override;
+
+  sim::Texture texture_of(const Inputs& inputs);
 
   ProvenancePool* pool_;
 };

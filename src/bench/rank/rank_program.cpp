@@ -246,6 +246,7 @@ class Stay {
     const std::size_t buffer_bytes = furnish(turns_, environment_) + (state_ ? state_->size() : 0);
     if (state_ && (number_ + 1) % script_.parts.size() == 0)
       environment_.compute_untimed([this] { state_->advance_to(number_ + 1, rank_); });
+    if (state_ && hosts_node()) gauges_.pass_over_sent_bytes(world().communicator().statistics());
     if (opens) world().barrier(Return::kOpening, totals_);
     run_timed(opens, buffer_bytes);
     // Checking starts only once nobody is being timed, since ranks share cores.

@@ -29,6 +29,8 @@ void Counters::add(const Counters& more) {
   link_conflicts += more.link_conflicts;
   relayed_bytes += more.relayed_bytes;
   resent_bytes += more.resent_bytes;
+  plain_bytes += more.plain_bytes;
+  sent_bytes += more.sent_bytes;
   cpu += more.cpu;
 }
 
@@ -50,6 +52,7 @@ void PartTotals::add(PartTotals more) {
   closers = std::max(closers, more.closers);
   closed += more.closed;
   reruns = std::max(reruns, more.reruns);
+  most_sent_bytes = std::max(most_sent_bytes, more.most_sent_bytes);
   bad_links.merge(more.bad_links);
   delays.add(more.delays);
   saving = std::max(saving, more.saving);

@@ -55,12 +55,14 @@ struct Counters {
   std::uint64_t link_conflicts = 0;
   std::uint64_t relayed_bytes = 0;
   std::uint64_t resent_bytes = 0;
+  std::uint64_t plain_bytes = 0;  // See Statistics.
+  std::uint64_t sent_bytes = 0;
   Duration cpu{};
 
   void add(const Counters& more);
   auto fields() {
     return std::tie(wrong_results, order_violations, partial_outputs, link_conflicts, relayed_bytes,
-                    resent_bytes, cpu);
+                    resent_bytes, plain_bytes, sent_bytes, cpu);
   }
 };
 
@@ -90,6 +92,7 @@ struct PartTotals {
   std::vector<NodeId> dead;  // Likewise.
   Holders::Moves moves;
   std::uint64_t reruns = 0;  // The most on any node, since each member counts the same one.
+  std::uint64_t most_sent_bytes = 0;                             // By any one node.
   std::map<std::pair<NodeId, Direction>, LinkHealth> bad_links;  // As the part ended.
   Delays delays;
   Duration saving{};  // Both on the slowest rank.
@@ -99,7 +102,8 @@ struct PartTotals {
   void add(PartTotals more);
   auto fields() {
     return std::tie(returns, absent, steps, loops, timings, counters, closers, closed, epoch, cuts,
-                    dead, moves, reruns, bad_links, delays, saving, restoring, resumes_at);
+                    dead, moves, reruns, most_sent_bytes, bad_links, delays, saving, restoring,
+                    resumes_at);
   }
 };
 

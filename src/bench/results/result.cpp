@@ -52,9 +52,12 @@ std::uint64_t Result::steps_under_their_bound() const {
   if (!run_info.emulated) return 0;
   std::uint64_t count = 0;
   for (const TimestepResult& timestep : timesteps) {
-    if (timestep.batch_bound_seconds) {
+    const std::optional<double> whole_bound = timestep.sent_bytes < timestep.plain_bytes
+                                                  ? timestep.sent_bound_seconds
+                                                  : timestep.batch_bound_seconds;
+    if (whole_bound) {
       const bool is_timed = std::ranges::none_of(timestep.steps, &StepResult::lacks_a_time);
-      if (is_timed && timestep.seconds < *timestep.batch_bound_seconds * (1 - kRounding)) ++count;
+      if (is_timed && timestep.seconds < *whole_bound * (1 - kRounding)) ++count;
       continue;
     }
     count += std::ranges::count_if(timestep.steps, [](const StepResult& step) {

@@ -37,6 +37,11 @@ struct TimestepResult {
   double lost_seconds = 0;      // And in what failed, in restores, and in computing again.
   // If it ran as batches. Its steps may then overlap, so it is held to this in place of theirs.
   std::optional<double> batch_bound_seconds;
+  std::uint64_t plain_bytes = 0;  // See Statistics.
+  std::uint64_t sent_bytes = 0;
+  // What the busiest port needed for the bytes that it sent. If any were compressed, the timestep
+  // is held to this in place of the others, which are for raw bytes.
+  double sent_bound_seconds = 0;
   std::uint64_t wrong_results = 0;  // That had been reported by its end.
   std::size_t live_nodes = 0;
   std::size_t live_ranks = 0;

@@ -161,6 +161,11 @@ void ResultBuilder::settle(workload::PartNumber number, const Entry& entry) {
   timestep.save_seconds += seconds(totals.saving);
   timestep.lost_seconds += seconds(totals.restoring);
   timestep.wrong_results += totals.counters.wrong_results;
+  timestep.plain_bytes += totals.counters.plain_bytes;
+  timestep.sent_bytes += totals.counters.sent_bytes;
+  timestep.sent_bound_seconds += static_cast<double>(totals.most_sent_bytes) /
+                                 static_cast<double>(ports_of(workload_.forwarding)) /
+                                 workload_.speed.bytes_per_second;
   first_undone_ = number + 1;
   for (const auto& [index, timing] : totals.steps) {
     StepResult& step = timestep.steps.at(index);

@@ -60,6 +60,8 @@ Json step_json(const workload::WorkloadStep& step) {
               {"in_place", step.in_place}};
   if (step.op == workload::StepOp::exchange)
     all["peers"] = workload::name_in(workload::kPeersNames, step.peers);
+  if (!step.data.empty()) all["data"] = std::filesystem::path(step.data).filename();
+  if (step.own_part) all["own_part"] = true;
   return all;
 }
 
@@ -110,6 +112,7 @@ Json workload_json(const workload::Workload& workload, const RunInfo& run_info) 
                 workload.map)},
       {"algorithms", algorithms},
       {"batch", workload.batch},
+      {"compress", workload.compresses ? "auto" : "off"},
       {"steps", with_loops(list(workload.steps, step_json), workload, loop_json)}};
 }
 
@@ -209,6 +212,9 @@ Json timestep_json(const TimestepResult& timestep, const workload::Workload& wor
       {"bound_seconds", timestep.bound_seconds()},
       {"batch_bound_seconds",
        timestep.batch_bound_seconds ? Json(*timestep.batch_bound_seconds) : Json()},
+      {"sent_bound_seconds", timestep.sent_bound_seconds},
+      {"plain_bytes", timestep.plain_bytes},
+      {"sent_bytes", timestep.sent_bytes},
       {"recovery_seconds", timestep.recovery_seconds},
       {"live_nodes", timestep.live_nodes},
       {"live_ranks", timestep.live_ranks},
@@ -299,6 +305,8 @@ Json head_json(const workload::Workload& workload, const Result& result, Time or
       {"max_flows_per_link", if_measured(run_info, figures.max_flows_per_link)},
       {"relayed_bytes", result.counters.relayed_bytes},
       {"resent_bytes", result.counters.resent_bytes},
+      {"plain_bytes", result.counters.plain_bytes},
+      {"sent_bytes", result.counters.sent_bytes},
       {"reruns", result.reruns},
       {"missed_windows", figures.missed_windows},
       {"seconds_behind", or_null(figures.most_behind())},

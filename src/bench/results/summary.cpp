@@ -65,6 +65,19 @@ void print_steps(const workload::Workload& workload, const Result& result) {
   }
 }
 
+void print_compression(const Result& result) {
+  if (result.counters.sent_bytes == result.counters.plain_bytes) return;
+  std::vector<const TimestepResult*> all;
+  all.reserve(result.timesteps.size());
+  for (const TimestepResult& timestep : result.timesteps) all.push_back(&timestep);
+  std::ranges::sort(all, {}, &TimestepResult::seconds);
+  const TimestepResult& median = *all[(all.size() - 1) / 2];
+  fmt::print("compressed: {}; timestep / bound of the bytes sent: median {} (bound {})\n",
+             observe::share_sent_text(result.counters.sent_bytes, result.counters.plain_bytes),
+             ratio_text(median.seconds, median.sent_bound_seconds),
+             time_text(median.sent_bound_seconds));
+}
+
 constexpr std::size_t kMostListed = 12;
 
 void print_recoveries(const Result& result) {
@@ -205,6 +218,7 @@ void print_summary(const workload::Workload& workload, const Result& result) {
                figures.ratio_at(0.5).value_or(0), figures.ratio_at(0.99).value_or(0),
                figures.sorted_ratios.back(), time_text(result.timesteps.front().bound_seconds()));
   }
+  print_compression(result);
   if (workload.window) {
     fmt::print("missed windows: {} of {}\n", figures.missed_windows, result.timesteps.size());
   }

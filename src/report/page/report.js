@@ -51,19 +51,29 @@ function summaryPanel(result) {
     number.toLocaleString("en", number < 1e5 ? {} : {notation: "compact"});
   const fault = (number, meaning) => tile(brief(number), meaning, number > 0);
   return [
-    element("p", {}, result.description),
-    element("div", {className: "tiles"},
-      tile(time(typicalSeconds(result)), "median timestep"),
-      tile(times(quantile(timesteps.map(one => one.seconds / one.bound), 0.99)), "p99 / bound"),
-      fault(counts.link_conflicts, "link conflicts"),
-      tile(brief(counts.max_flows_per_link), "flows on a link", counts.max_flows_per_link > 1),
-      fault(counts.missed_windows, "missed windows"),
-      ...(behind > 0 ? [tile(time(behind), "most behind the clock")] : []),
-      fault(counts.reruns, "reruns"),
-      fault(counts.wrong_results, "wrong results"),
-      fault(counts.split_outcomes, "split outcomes"),
-      fault(counts.order_violations, "order violations")),
-    list(result.problems)];
+    element('p', {}, result.description),
+    element(
+        'div', {className: 'tiles'}, tile(time(typicalSeconds(result)), 'median timestep'),
+        tile(times(quantile(timesteps.map(one => one.seconds / one.bound), 0.99)), 'p99 / bound'),
+        ...(counts.sent_bytes < counts.plain_bytes ?
+                [
+                  tile(
+                      `${Math.round(100 * counts.sent_bytes / counts.plain_bytes)}%`,
+                      'of the bytes sent'),
+                  tile(
+                      times(quantile(timesteps.map(one => one.seconds / one.sent_bound), 0.99)),
+                      'p99 / bound of those')
+                ] :
+                []),
+        fault(counts.link_conflicts, 'link conflicts'),
+        tile(brief(counts.max_flows_per_link), 'flows on a link', counts.max_flows_per_link > 1),
+        fault(counts.missed_windows, 'missed windows'),
+        ...(behind > 0 ? [tile(time(behind), 'most behind the clock')] : []),
+        fault(counts.reruns, 'reruns'), fault(counts.wrong_results, 'wrong results'),
+        fault(counts.split_outcomes, 'split outcomes'),
+        fault(counts.order_violations, 'order violations')),
+    list(result.problems)
+  ];
 }
 
 function linksPanel(result, results) {

@@ -1,0 +1,36 @@
+#include "os/core_wait_watch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "os/kernel_counters.hpp"
+#include "os/poller.hpp"
+
+namespace gridcast::os {
+namespace {
+
+// A longer gap holds a program's own work, which says nothing of the time within its calls.
+constexpr Duration kLongestPeriod = std::chrono::milliseconds(400);
+constexpr std::chrono::duration<double> kMemory = std::chrono::milliseconds(400);
+// Shares of the time. journal/decisions/coding.md has the measurements.
+constexpr double kStarved = 0.45;
+constexpr double kFed = 0.3;
+
+}  // namespace
+
+void CoreWaitWatch::note(Time now, Duration waited) {
+  const Duration period = now - std::exchange(read_at_, now);
+  const std::chrono::duration<double> wait = waited - std::exchange(waited_, waited);
+  if (period > kLongestPeriod) return;
+  share_ += (wait / period - share_) * std::min(period / kMemory, 1.0);
+  is_starved_ = share_ > (is_starved_ ? kFed : kStarved);
+}
+
+bool thread_is_short_of_cpu() {
+  thread_local CoreWaitWatch watch;
+  if (const Time now = coarse_clock_now(); watch.wants_reading(now))
+    watch.note(now, run_queue_wait_of_this_thread());
+  return watch.is_starved();
+}
+
+}  // namespace gridcast::os

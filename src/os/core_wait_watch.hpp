@@ -1,0 +1,27 @@
+// Whether a thread that is at work has to wait long for a core.
+#pragma once
+
+#include "base/time.hpp"
+
+namespace gridcast::os {
+
+class CoreWaitWatch {
+ public:
+  static constexpr Duration kPeriod = std::chrono::milliseconds(25);
+
+  bool wants_reading(Time now) const { return now - read_at_ >= kPeriod; }
+  // `waited` is all the time so far for which the thread was ready to run, but had no core.
+  void note(Time now, Duration waited);
+  bool is_starved() const { return is_starved_; }
+
+ private:
+  Time read_at_;
+  Duration waited_{};
+  double share_ = 0;  // Of the last few periods.
+  bool is_starved_ = false;
+};
+
+// Of the calling thread, by the kernel's counts at the times when it has asked.
+bool thread_is_short_of_cpu();
+
+}  // namespace gridcast::os

@@ -1,0 +1,155 @@
+// Coded packets: what they save, when nodes leave them out, and that no bit of a result changes.
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <cstring>
+
+#include "engine/opcodes.hpp"
+#include "sim/random.hpp"
+#include "simulated_job.hpp"
+
+namespace gridcast {
+namespace {
+
+using Field = std::vector<double>;
+using MakeField = Field (*)(Rank rank, std::size_t count);
+
+// Half is land, some of it with negative zeros.
+Field ocean(Rank rank, std::size_t count) {
+  Field field(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    const double land = i % 7 == 0 ? -0.0 : 0.0;
+    field[i] = i / 300 % 2 == 0 ? land : 3 + std::sin(rank + static_cast<double>(i) / 1000);
+  }
+  return field;
+}
+
+Field noise(Rank rank, std::size_t count) {
+  Field field(count);
+  for (std::size_t i = 0; i < count; ++i) field[i] = std::bit_cast<double>(sim::scramble(rank, i));
+  return field;
+}
+
+class CountingMemory final : public engine::LocalMemory {
+ public:
+  std::optional<fabric::Payload> encode(const fabric::Payload& plain) override {
+    ++looks;
+    looked_at_bytes += plain.size;
+    return LocalMemory::encode(plain);
+  }
+  std::size_t looks = 0;
+  std::size_t looked_at_bytes = 0;
+};
+
+struct Job {
+  sim::Setup setup{.first_map = Map(Shape{3, 3}), .compresses = true};
+  MakeField make = ocean;
+  std::size_t count = 200'000;
+  bool sums = true;
+
+  Field result;  // Rank 1's.
+  Duration time{};
+  Statistics total;
+  CountingMemory memory;
+
+  void run() {
+    setup.memory = &memory;
+    sim::Simulation simulation(setup, [&](sim::Process& process) {
+      Communicator world = process.join();
+      const Field mine = make(process.rank(), count);
+      Field all = mine;
+      const Time start = process.now();
+      EXPECT_TRUE(sums ? world.allreduce(std::span(mine), std::span(all), Op::sum)
+                       : world.broadcast(std::span(all), 0));
+      time = std::max(time, process.now() - start);
+      expect_no_conflict(world);
+      const Statistics counted = world.statistics();
+      EXPECT_EQ(counted.maps.size(), 1);
+      total.plain_bytes += counted.plain_bytes;
+      total.sent_bytes += counted.sent_bytes;
+      total.resent_bytes += counted.resent_bytes;
+      if (process.rank() == 1) result = std::move(all);
+    });
+    EXPECT_EQ(simulation.run(), std::nullopt);
+  }
+  double share_sent() const {
+    return static_cast<double>(total.sent_bytes) / static_cast<double>(total.plain_bytes);
+  }
+  bool has_bits_of(const Job& other) const {
+    return std::ranges::equal(std::as_bytes(std::span(result)),
+                              std::as_bytes(std::span(other.result)));
+  }
+};
+
+sim::Setup uncompressed() { return {.first_map = Map(Shape{3, 3})}; }
+
+TEST(Compress, HalvesTheTimeOfAFieldWithLandAndChangesNoBit) {
+  for (const bool sums : {false, true}) {
+    Job raw{.setup = uncompressed(), .sums = sums};
+    Job coded{.sums = sums};
+    raw.run();
+    coded.run();
+    EXPECT_TRUE(coded.has_bits_of(raw));
+    EXPECT_EQ(raw.share_sent(), 1);
+    EXPECT_LT(coded.share_sent(), 0.45);
+    EXPECT_LT(coded.time, raw.time * 0.55);
+  }
+}
+
+TEST(Compress, CodesAPacketThatIsPassedOnOnlyOnce) {
+  Job job{.sums = false};
+  job.run();
+  EXPECT_LT(job.memory.looked_at_bytes, 1.1 * job.count * sizeof(double));
+}
+
+TEST(Compress, SeldomLooksAtRandomBytesAndSendsThemRaw) {
+  Job raw{.setup = uncompressed(), .make = noise, .count = 1'000'000, .sums = false};
+  Job job{.make = noise, .count = raw.count, .sums = false};
+  raw.run();
+  job.run();
+  EXPECT_EQ(job.share_sent(), 1);
+  EXPECT_EQ(job.time, raw.time);
+  EXPECT_LT(job.memory.looked_at_bytes, job.total.plain_bytes / 8);
+}
+
+TEST(Compress, LeavesFastLinksAlone) {
+  Job job;
+  job.setup.speed.bytes_per_second = 1.25e9;
+  job.run();
+  EXPECT_EQ(job.memory.looks, 0);
+}
+
+TEST(Compress, GoesByWhatARealPortCarriesAndNotByItsSetting) {
+  for (const double rate : {125e6, 1.25e9}) {
+    Job job{.count = 2'000'000};
+    job.setup.emulated = false;
+    job.setup.forwarding = Forwarding::port;
+    job.setup.real_speed = LinkSpeed{rate};
+    job.run();
+    EXPECT_EQ(job.memory.looks > 0, rate < 1e9);
+    EXPECT_EQ(job.share_sent() < 0.6, rate < 1e9);
+  }
+}
+
+// Links check only what they are given, so this stands for a bug in the coder.
+TEST(Compress, SendsAPacketThatDoesNotDecodeAgainRaw) {
+  Job raw{.setup = uncompressed()};
+  raw.run();
+  Job job;
+  std::vector<std::string> warnings;
+  job.setup.warn = [&](std::string_view text) { warnings.emplace_back(text); };
+  job.setup.tamper = [turn = std::size_t{0}](fabric::Packet& packet) mutable {
+    if (!fabric::has_data(packet) || !engine::is_coded(engine::opcode_of(packet))) return;
+    packet.payload = fabric::Payload::copy(packet.payload.bytes());
+    const std::span<std::byte> bytes = packet.payload.reuse();
+    // Its size, by 2 GiB; its checksum; and a value.
+    bytes[std::array<std::size_t, 3>{3, 4, bytes.size() / 2}.at(++turn % 3)] ^= std::byte{0x80};
+  };
+  job.run();
+  EXPECT_TRUE(job.has_bits_of(raw));
+  EXPECT_GT(job.total.resent_bytes, job.total.plain_bytes / 3);
+  EXPECT_THAT(warnings, testing::Contains(testing::HasSubstr("sent again raw")));
+}
+
+}  // namespace
+}  // namespace gridcast
