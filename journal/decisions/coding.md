@@ -23,7 +23,7 @@ Without AVX-512, transposed LZ4 is as fast, and 2 to 12% larger.
 
 - Widths are 0, or from 8 bits up, less a few near the word's own. Then a block is packed by two byte permutations and unpacked by one. The sizes are within 0.01 of a prototype's that had every width.
 - The type is guessed afresh for each 32 KiB, at any offset, so a save of mixed parts needs no description. Doubles cut at byte 3 came to .472 against .459. Floats so cut came to .42 to .57 against .38 to .44, since they can pass for doubles.
-- My first guess tried other offsets only if the aligned one saved nothing. Smooth doubles cut at byte 6 still save a little, and came to .48 where .42 was due. It now searches unless exponents agree.
+- My first guess tried other offsets only if the aligned one saved nothing. Smooth doubles cut at byte 6 still save a little, and came to .48 where .42 was due. It now also searches where exponents differ, or lowest bytes agree.
 - 300 drawn arrays gave the same bytes on x86-64 and, under qemu, on AArch64. libFuzzer ran 216,663 inputs under the sanitizers, and found nothing.
 
 ## When to code

@@ -16,7 +16,8 @@ struct Weight {
   Guess guess;
   int land_places = 0;
   int wet_places = 0;
-  int saved = 0;  // At all the wet places, in 64ths of one.
+  int steady_places = 0;  // Of those: the words' lowest bytes are equal, and not 0.
+  int saved = 0;          // At all the wet places, in 64ths of one.
 
   bool shrinks_wet_words() const { return saved > kLeastSaved * wet_places; }
   int total() const { return saved + 64 * land_places; }
@@ -49,11 +50,13 @@ Weight weigh(std::span<const std::byte> bytes, std::uint8_t lead) {
     Word last = magnitude(load<Word>(at));
     Word spread = 0;
     Word any = last;
+    Word changed = 0;
     bool has_land = last == magnitude(land);
     for (std::size_t next = sizeof(Word); next < kPlaceBytes; next += sizeof(Word)) {
       const Word word = magnitude(load<Word>(at + next));
       spread |= zigzag<Word>(word - last);
       any |= word;
+      changed |= word ^ last;
       has_land |= word == magnitude(land);
       last = word;
     }
@@ -61,6 +64,7 @@ Weight weigh(std::span<const std::byte> bytes, std::uint8_t lead) {
       ++weight.land_places;
     } else {
       ++weight.wet_places;
+      weight.steady_places += changed % 256 == 0 && any % 256 != 0 ? 1 : 0;
       weight.saved += (std::countl_zero(spread) + std::countr_zero(any)) * (64 / kBits<Word>);
     }
   }
@@ -77,8 +81,9 @@ Guess guess_at(std::span<const std::byte> bytes) {
     if (other.shrinks_wet_words() && saves_more) best = other;
   };
   consider(weigh<std::uint32_t>(bytes, 0));
-  // Bytes of unknown type may have been cut anywhere. Whole words share most of their exponents.
-  if (best.saved < kSavedOfExponent * best.wet_places) {
+  // Bytes of unknown type may have been cut anywhere. Whole words share most of their exponents,
+  // and not their lowest bytes.
+  if (best.saved < kSavedOfExponent * best.wet_places || 2 * best.steady_places > best.wet_places) {
     for (std::uint8_t lead = 1; lead < 8; ++lead) consider(weigh<std::uint64_t>(bytes, lead));
     for (std::uint8_t lead = 1; lead < 4; ++lead) consider(weigh<std::uint32_t>(bytes, lead));
   }
