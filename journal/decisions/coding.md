@@ -51,6 +51,7 @@ Timesteps of the main job over the raw bound. Real ones are `benchmarks/compress
 | The same with `own_part` | | 0.392, with 35% | |
 | Open sea, likewise | | 0.873, with 86% | |
 | Global ocean, 16 processes at scale 10, one run on a crowded machine | | 0.480, 0.486 | |
+| A save of open sea, 16 processes at scale 10, in seconds: two saves a run, on a crowded machine | 2.06 to 2.12 | 1.77 to 1.90, or 0.86 to 0.90 | 0.9 |
 | **Global ocean, 1,024 processes at scale 10**: medians | 1.19*, 1.07, 1.09 | **0.88, 0.96*, 1.00**, with 56 to 59% sent | **0.58: missed** |
 | Their worst timesteps | 1.35*, 1.09, 1.15 | 0.92, **1.76***, 1.04 | |
 | Their CPU seconds a timestep | 101*, 66, 81 | 110, 123*, 119 | |
@@ -58,7 +59,7 @@ Timesteps of the main job over the raw bound. Real ones are `benchmarks/compress
 | Loopback TCP, 2x2: medians | 0.039*, 0.016, 0.018 | 0.017, **0.555***, 0.019 | no loss |
 | 128 processes on a machine with a load of 170, one run each | 1.13, 1.14 | **1.26, 1.38**, with 66% sent | no loss |
 
-All digests that were compared were equal, and no run made a second map. The simulated figures are from before paces were scaled.
+All digests that were compared were equal, and no run made a second map. The simulated figures were the same before paces were scaled.
 
 **The real main job misses its aim, for want of CPU.** 0.58 of the bound gives 32 cores 88 seconds, and the raw job needs 66 of them while they are half idle. The number of packets, and so of wake-ups, does not fall.
 In a profile of 128 nodes the coder and its checksums took about a tenth of all time. Some nodes then stop coding, and a ring goes at the pace of its raw links. Packets twice as long, where data shrinks, are the next thing to try.
