@@ -203,12 +203,15 @@ TEST(Relay, ReadsTheDataUnlessItIsEncrypted) {
   for (const bool encrypt : {false, true}) {
     std::string overheard;
     {
-      RelayedJob relayed(encrypt, [&]() -> Relay::Tamper {
-        return [&](std::string& waiting, const std::string&) {
-          overheard += waiting;
-          return std::exchange(waiting, {});
-        };
-      });
+      RelayedJob relayed(
+          encrypt,
+          [&]() -> Relay::Tamper {
+            return [&](std::string& waiting, const std::string&) {
+              overheard += waiting;
+              return std::exchange(waiting, {});
+            };
+          },
+          {{"compress", encrypt ? "auto" : "off"}});  // Encryption must turn it off by itself.
       EXPECT_THAT(relayed.job.all_do("broadcast 100000"), Each("right"));
     }
     EXPECT_GT(overheard.size(), 100000);
