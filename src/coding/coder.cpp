@@ -1,7 +1,7 @@
 // Each kStripeBytes of the plain bytes, and the rest at their end, are written as one of:
 //
 //   0, the bytes
-//   the bytes in a word (1), the lead (1), the lead's bytes, a Stripe, the bytes after its last
+//   the bytes in a word (1), the lead (1), the lead's bytes, a stripe, the bytes after its last
 //   group
 #include "coding/coder.hpp"
 
@@ -37,10 +37,10 @@ bool read_as_it_is(Reader& in, std::span<std::byte> bytes) {
 
 template <class Kernel>
 std::byte* write_words(std::span<const std::byte> plain, const Guess& guess, std::byte* out) {
-  const std::size_t odd = (plain.size() - guess.lead) % Stripe<Kernel>::kGroupBytes;
+  const std::size_t odd = (plain.size() - guess.lead) % StripeCoder<Kernel>::kGroupBytes;
   out = write_as_it_is(plain.first(guess.lead), store(store(out, guess.word_bytes), guess.lead));
-  out =
-      Stripe<Kernel>::encode(plain.first(plain.size() - odd).subspan(guess.lead), guess.land, out);
+  out = StripeCoder<Kernel>::encode(plain.first(plain.size() - odd).subspan(guess.lead), guess.land,
+                                    out);
   return write_as_it_is(plain.last(odd), out);
 }
 
@@ -48,9 +48,9 @@ template <class Kernel>
 bool read_words(Reader& in, std::span<std::byte> plain) {
   std::uint8_t lead = 0;
   if (!in.read(lead) || lead > plain.size()) return false;
-  const std::size_t odd = (plain.size() - lead) % Stripe<Kernel>::kGroupBytes;
+  const std::size_t odd = (plain.size() - lead) % StripeCoder<Kernel>::kGroupBytes;
   return read_as_it_is(in, plain.first(lead)) &&
-         Stripe<Kernel>::decode(in, plain.first(plain.size() - odd).subspan(lead)) &&
+         StripeCoder<Kernel>::decode(in, plain.first(plain.size() - odd).subspan(lead)) &&
          read_as_it_is(in, plain.last(odd));
 }
 

@@ -42,7 +42,7 @@ struct Reader {
 };
 
 template <class Kernel>
-class Stripe {
+class StripeCoder {
  public:
   using Word = typename Kernel::Word;
   static constexpr std::size_t kGroupBytes = kGroup * sizeof(Word);

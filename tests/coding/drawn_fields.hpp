@@ -5,11 +5,12 @@
 #include <cstdint>
 #include <cstring>
 #include <random>
-#include <vector>
+
+#include "base/codec.hpp"
 
 namespace gridcast::coding {
 
-using Bytes = std::vector<std::byte>;
+using base::Bytes;
 
 // Only integers are drawn, so that every processor makes the same bytes.
 template <class Word>
