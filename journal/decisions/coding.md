@@ -65,7 +65,7 @@ All digests that were compared were equal, and no run made a second map. The sim
 In a profile of 128 nodes the coder and its checksums took about a tenth of all time. Some nodes then stop coding, and a ring goes at the pace of its raw links. Packets twice as long, where data shrinks, are the next thing to try.
 
 Fault schedules with `SHRINKING_DATA=1`: none of 1,000 fresh ones of all families failed, from seed 300,000. At least 230 of them had compressed before a new map.
-That was before paces were scaled. After that, only the 15 of CI have run: 200 more of the family with long calls ran out of time on a crowded machine, with no verdict.
+That was before paces were scaled. After that, none of 399 more failed, from seed 500,000. A campaign of 200 with long calls met my limit of 300 s on a crowded machine, and gave no verdict.
 
 ## Not built, or not measured
 

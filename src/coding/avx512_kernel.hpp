@@ -24,7 +24,7 @@ struct alignas(64) Packing {
 };
 
 template <class Word>
-inline constexpr auto kPackings = [] {
+[[gnu::visibility("hidden")]] inline constexpr auto kPackings = [] {
   std::array<Packing<Word>, kBits<Word> + 1> all{};
   for (unsigned width = 8; width <= kBits<Word>; ++width) {
     for (unsigned byte = 0; byte < 64; ++byte) {

@@ -53,7 +53,7 @@ Word unzigzag(Word step) {
 // load holds a whole step wherever it begins, so that a vector's bytes need only be permuted.
 // This gives the least of them that holds so many bits.
 template <class Word>
-inline constexpr auto kWidthFor = [] {
+[[gnu::visibility("hidden")]] inline constexpr auto kWidthFor = [] {
   std::array<std::uint8_t, kBits<Word> + 1> widths{};
   for (unsigned bits = kBits<Word>; bits > 0; --bits) {
     const bool fits = bits >= 8 && bits + 8 - std::gcd(bits, 8U) <= kBits<Word>;
