@@ -66,7 +66,7 @@ struct Diagnosis {
   std::optional<std::uint64_t> link_conflicts;  // Nothing with emulation off.
   std::uint64_t plain_bytes = 0;                // Of all that answered. See Statistics.
   std::uint64_t sent_bytes = 0;
-  std::vector<Delay> delays;                    // The longest first.
+  std::vector<Delay> delays;  // The longest first.
   std::vector<Culprit> culprits;
   std::vector<engine::Status::Weakness> weaknesses;  // The dearest first.
   std::map<std::string, std::vector<NodeId>> gone;   // The nodes that seem not to run, by host.
