@@ -44,6 +44,21 @@ TEST(Choice, OfTheMainJobStepsAroundACutWithoutRelaying) {
   }
 }
 
+// Of the main job's sum, with its bytes and the bandwidth divided by `scale`.
+std::size_t rounds_of_sum(Shape shape, std::size_t scale) {
+  CommTopology topology = whole(shape);
+  topology.speed.bytes_per_second /= static_cast<double>(scale);
+  const Proof proof = prove_right(topology, Collective::allreduce, 16'000'000 / scale);
+  EXPECT_EQ(proof.first.algorithm, "row-column");
+  return proof.first.lanes.back().rounds;
+}
+
+TEST(Rounds, OfASumAreOneIfSeveralWouldBeTooShortToHideItsColumns) {
+  EXPECT_EQ(rounds_of_sum({32, 32}, 50), 1);
+  EXPECT_EQ(rounds_of_sum({32, 32}, 32), 1);
+  EXPECT_EQ(rounds_of_sum({32, 32}, 1), 4);
+}
+
 TEST(Choice, OfAShortCollectiveBorrowsNoLink) {
   for (const Collective collective : kPlanned) {
     EXPECT_FALSE(prove_right(whole(kTorus), collective, 1).first.borrows_links);

@@ -58,6 +58,42 @@ Pace ring_pace(const Plan& plan, const Lattice& lattice, std::size_t parts) {
                                   : plan.context().topology().spares.has_value()};
 }
 
+// With one round, the rows stand idle while their pieces go down the columns and back. Those have
+// few packets and many hops, so smaller ones save much time for little CPU. On real links a hop
+// costs more in waking a node than in waiting for the end of a packet.
+std::size_t slices_for_columns(const Plan& plan, const Lattice& lattice) {
+  constexpr std::size_t kLeastHeight = 16;
+  constexpr std::size_t kLeastBytes = 2048;
+  constexpr std::size_t kMostSlices = 8;
+  if (lattice.height() < kLeastHeight || plan.context().topology().forwarding != Forwarding::router)
+    return 1;
+  return std::clamp<std::size_t>(plan.packet_bytes() / kLeastBytes, 1, kMostSlices);
+}
+
+std::size_t packet_of_columns(const Plan& plan, const Lattice& lattice, std::size_t rounds) {
+  const std::size_t slices = rounds > 1 ? 1 : slices_for_columns(plan, lattice);
+  return slices < 2 ? SIZE_MAX : piece_size(plan.packet_bytes(), slices, plan.problem().element);
+}
+
+// Further rounds keep the rows busy while a piece goes down the columns and back. But at each hop
+// it then waits for a row's packet as well as its own, and a few short rounds cannot hide that. So
+// the columns' whole shares go in one round, if that leaves the ports idle for fewer packets' time.
+Pace with_fewest_idle_packets(Pace pace, const Plan& plan, const Lattice& lattice,
+                              std::size_t bytes) {
+  constexpr std::size_t kMostPackets = 8;  // Every ring's window holds these.
+  const std::size_t packets =
+      divide_up(piece_size(bytes, lattice.width(), plan.problem().element), plan.packet_bytes());
+  const std::size_t rounds = divide_up(packets, pace.piece_packets);
+  const std::size_t slices = slices_for_columns(plan, lattice);
+  if (rounds == 1 || packets > kMostPackets || slices < 2) return pace;
+  const std::size_t hops = (lattice.height() - 1) * (pace.staggers_columns ? 1 : 2);
+  const std::size_t hidden = (lattice.width() - 1) * packets * (rounds - 1) / rounds;
+  if (hops / slices + packets + hidden >= 2 * hops) return pace;
+  pace.piece_packets = packets;
+  pace.lag = 1;
+  return pace;
+}
+
 // See relayed_rings.hpp. A node's row has three lanes, each with a window from its neighbour and a
 // local one, and its column has up to three windows.
 Pace prepare_for_relays(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t parts) {
@@ -156,20 +192,6 @@ ColumnTrees column_trees(const Map& actual, const Lattice& lattice, const Pace& 
     std::ranges::copy(past_cut.empty() ? totals : past_cut, std::back_inserter(trees.totals));
   }
   return trees;
-}
-
-// With one round, the rows stand idle while their pieces go down the columns and back. Those have
-// few packets and many hops, so smaller ones save much time for little CPU. On real links a hop
-// costs more in waking a node than in waiting for the end of a packet.
-std::size_t packet_of_columns(const Plan& plan, const Lattice& lattice, std::size_t rounds) {
-  constexpr std::size_t kLeastHeight = 16;
-  constexpr std::size_t kLeastBytes = 2048;
-  constexpr std::size_t kMostSlices = 8;
-  const std::size_t slices = std::min(plan.packet_bytes() / kLeastBytes, kMostSlices);
-  if (rounds > 1 || lattice.height() < kLeastHeight || slices < 2 ||
-      plan.context().topology().forwarding != Forwarding::router)
-    return SIZE_MAX;
-  return piece_size(plan.packet_bytes(), slices, plan.problem().element);
 }
 
 // Of one round's blocks of one column. A node has up to kMostWindows of about this size.
@@ -396,7 +418,9 @@ void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t
   if (range.size == 0) return;
   const bool has_rings = lattice.rows.front().closed();
   const bool is_relayed = has_rings && has_relayed_rings(plan.actual());
-  Pace pace = has_rings ? ring_pace(plan, lattice, parts) : kOpenPace;
+  Pace pace = has_rings ? with_fewest_idle_packets(ring_pace(plan, lattice, parts), plan, lattice,
+                                                   range.size)
+                        : kOpenPace;
   if (is_relayed) pace = prepare_for_relays(plan, lattice, part, parts);
   const auto [pieces, rounds] =
       pieces_and_rounds(plan, range, lattice.width(), pace.piece_packets * plan.packet_bytes());
