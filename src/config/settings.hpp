@@ -36,6 +36,7 @@ struct Settings {
   ProcessNumber process = 0;
   std::uint32_t ranks_per_node = 1;
   bool emulate = true;
+  bool deep_queues = false;  // See engine::NodeConfig.
   Forwarding forwarding = Forwarding::router;
   LinkSpeed speed;
   Placement placement;
