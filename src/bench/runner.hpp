@@ -15,7 +15,6 @@ struct BenchConfig {
   Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   bool emulated = true;
-  bool deep_queues = false;
   bool is_attempt = false;  // Of a named run, so that another may finish it.
   std::optional<launch::FaultMix> random_faults;
   std::size_t random_fault_count = SIZE_MAX;

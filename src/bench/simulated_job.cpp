@@ -115,7 +115,6 @@ class SimulatedJob final : public JobControls {
         .placement = workload.placement,
         .keeps_checkpoints = workload.checkpoints.has_value(),
         .compresses = workload.compresses,
-        .deep_queues = config_.deep_queues,
         .seed = workload.seed,
         .jitter = options_.late,
         .noise = options_.noise,

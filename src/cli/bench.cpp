@@ -77,7 +77,6 @@ class Bench {
     }
     production_.algorithms = settings_.algorithms;
     production_.emulated = settings_.emulate;
-    production_.deep_queues = settings_.deep_queues;
     const bool can_slow_links = settings_.emulate || options.simulate;
     for (const workload::ScheduledFault& scheduled : production_.workload.faults) {
       launch::require_possible(scheduled.fault.kind, can_slow_links);

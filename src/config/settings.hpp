@@ -36,7 +36,6 @@ struct Settings {
   ProcessNumber process = 0;
   std::uint32_t ranks_per_node = 1;
   bool emulate = true;
-  bool deep_queues = false;  // See engine::NodeConfig.
   Forwarding forwarding = Forwarding::router;
   LinkSpeed speed;
   Placement placement;

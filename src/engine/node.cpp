@@ -44,7 +44,6 @@ class Node::Parts {
     agreement_.share(config_.casting_votes);
     agreement_.set_time(now);
     if (config_.merges_wake_ups) router_.merge_wake_ups();
-    if (config_.deep_queues) router_.deepen_queues();
   }
 
   void arrive(fabric::Arrival&& arrival) { inbox_.push_back(std::move(arrival)); }

@@ -47,11 +47,6 @@ struct NodeConfig {
   // Off so that the simulator's figures are the schedule's. Turn it on for real processes, as the
   // runtime does. See journal/decisions/cpu-per-packet.md.
   bool merges_wake_ups = false;
-  // Emulated queues then go on for as long as a real card's while their process is stopped. Beside
-  // CPU hogs, that took the main job from 6.6 s to 5.5, where the kernel's links give 5.4. Off
-  // since it is no closer to those on a quiet host, and its gain is not the library's. Turn it on
-  // to rehearse on a noisy host. See journal/decisions/noisy-hosts.md.
-  bool deep_queues = false;
   std::uint64_t nonce = 0;  // Random, and new for every process.
   std::shared_ptr<RankMapCache> rank_maps = make_rank_map_cache();
   std::shared_ptr<CastingVotes> casting_votes;  // Those that outlast this process, if any do.

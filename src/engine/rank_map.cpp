@@ -35,14 +35,14 @@ plan::CommTopology topology_of(const RankMap& rank_map, const NodeConfig& config
   for (const Rank rank : rank_map.by_node) nodes.push_back(rank_map.node_of(rank));
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
-  return {.map = map,
-          .members = nodes,
-          .speed = config.speed,
-          .forwarding = config.forwarding,
-          .algorithms = config.algorithms,
-          .placement = config.placement,
-          .allows_rounds = config.allows_rounds,
-          .ranks_per_node = config.ranks_per_node};
+  return {map,
+          nodes,
+          config.speed,
+          config.forwarding,
+          config.algorithms,
+          config.placement,
+          std::nullopt,
+          config.allows_rounds};
 }
 
 }  // namespace

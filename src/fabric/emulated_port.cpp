@@ -28,21 +28,6 @@ Time EmulatedPort::next_turn(Direction link, Time now) {
   return sending.needs_more_at();
 }
 
-void EmulatedPort::set_lead(Duration lead) {
-  if (!has_deep_queues_ || lead == depth_) return;
-  depth_ = lead;
-  for (LinkQueue& queue : queues_) queue.set_depth(depth_);
-  for (Card& card : cards_) {
-    card.sending.set_depth(depth_);
-    card.receiving.set_depth(depth_);
-  }
-}
-
-void EmulatedPort::time_release(Packet& packet, Time now) {
-  if (depth_ == Duration{} || !has_data(packet)) return;
-  packet.head = std::max(packet.head, now - kSlackPackets * speed_.transmission(wire_size(packet)));
-}
-
 void EmulatedPort::on_data_withheld() {
   for (Card& card : cards_) card.was_full = false;
 }

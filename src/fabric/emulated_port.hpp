@@ -16,8 +16,6 @@ class EmulatedPort final : public Port {
   EmulatedPort(NodeId self, LinkSpeed speed, std::size_t ports, LinkEnds& links);
 
   Time next_turn(Direction link, Time now) override;
-  void set_lead(Duration lead) override;
-  void deepen_queues() override { has_deep_queues_ = true; }
   void on_data_withheld() override;
   LinkSet links_beside(Direction link) const override {
     return cards_.size() == 1 ? kAllLinks : only(link);
@@ -30,7 +28,6 @@ class EmulatedPort final : public Port {
   void time_arrival(Direction from, Packet& packet, Time /*now*/) override {
     crossed_at_[index(from)] = packet.tail;
   }
-  void time_release(Packet& packet, Time now) override;
   void take_in(Direction from, Packet&& packet) override {
     card(from).receiving.push(std::move(packet));
   }
@@ -76,8 +73,6 @@ class EmulatedPort final : public Port {
   LinkEnds& links_;
   NodeId self_;
   bool merges_wake_ups_ = false;
-  bool has_deep_queues_ = false;
-  Duration depth_{};
   Duration time_lost_{};
   boost::container::small_vector<Card, 1> cards_;
   std::array<Time, kDirections.size()> crossed_at_;

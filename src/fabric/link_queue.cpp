@@ -63,7 +63,7 @@ std::optional<Packet> LinkQueue::pop_data(Time now) {
 // A packet that has waited here has had its slack already: the packets scheduled ahead of it.
 void LinkQueue::time_data(Flow& flow, Packet& packet, bool has_waited, Time now) {
   const Duration length = speed_.transmission(wire_size(packet));
-  const Time earliest = has_waited ? now : now - slack(length, data_.depth());
+  const Time earliest = has_waited ? now : now - kSlackPackets * length;
   flow.leaves_at = transmit(packet, std::max(earliest, data_.free_at()));
   data_.occupy_until(flow.leaves_at);
   counters_.data_bytes += wire_size(packet);

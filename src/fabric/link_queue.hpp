@@ -24,7 +24,6 @@ class LinkQueue {
   explicit LinkQueue(LinkSpeed speed = {}) : speed_(speed) {}
 
   void set_speed(LinkSpeed speed) { speed_ = speed; }
-  void set_depth(Duration depth) { data_.set_depth(depth); }
   // Times a packet that need not wait, as pushing and popping it would. Otherwise false.
   bool pass_if_free(Packet& packet, Time now);
   void push_data(Packet&& packet, Time now);

@@ -2,8 +2,8 @@
 //
 // Sockets take a node's whole windows at once. Those bytes then wait in one first-in, first-out
 // queue at the network card, where credits and urgent data wait behind them, and where a shallow
-// queue drops some. So the port takes a packet only while it has less than its lead of work, and
-// the rest stays with the engine, which knows what to send first.
+// queue drops some. So the port takes a packet only while it has less than kLead of work, and the
+// rest stays with the engine, which knows what to send first.
 //
 // The port's work is the lesser of two estimates:
 //
@@ -14,7 +14,6 @@
 //   setting is not held back to it.
 #pragma once
 
-#include <algorithm>
 #include <optional>
 
 #include "fabric/packet.hpp"
@@ -23,8 +22,8 @@ namespace gridcast::fabric {
 
 class Pacer {
  public:
-  // Enough to hide a late wake-up on a quiet host.
-  static constexpr Duration kLeastLead = std::chrono::milliseconds(4);
+  // Enough to hide a late wake-up.
+  static constexpr Duration kLead = std::chrono::milliseconds(4);
   // It keeps up with a port that is so many times faster than its rate.
   static constexpr int kHighestSpeedFactor = 32;
   // So much keeps a side stream's threads at work, and is no queue.
@@ -36,8 +35,6 @@ class Pacer {
 
   const LinkSpeed& speed() const { return speed_; }
   void set_rate(double bytes_per_second) { speed_.bytes_per_second = bytes_per_second; }
-  Duration lead() const { return lead_; }
-  void set_lead(Duration lead) { lead_ = std::max(lead, kLeastLead); }
   // `now` if the port takes a packet, and otherwise when to ask again.
   Time next_turn(Time now, const Wire& wire);
   void sent(std::size_t bytes, Time now);
@@ -45,7 +42,6 @@ class Pacer {
  private:
   LinkSpeed speed_;
   std::optional<Direction> link_;
-  Duration lead_ = kLeastLead;
   Time free_at_;                  // When the port will have sent all that it has taken.
   Time ask_again_at_;             // After the last refusal.
   Duration gained_{};             // On the clock since then, by acknowledgements.

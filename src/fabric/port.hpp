@@ -29,10 +29,6 @@ class Port {
   // `now` if the port takes a data packet for this link. Otherwise when to ask again, or kNever if
   // wake_at() will name that time.
   virtual Time next_turn(Direction link, Time now) = 0;
-  // The port may take so much work in advance, to hide late wake-ups. See Lead.
-  virtual void set_lead(Duration lead) = 0;
-  // Lets an emulated port hold that lead, and its queues make up for as much, as real ones do.
-  virtual void deepen_queues() {}
   // The node had data, but could not offer it. So the port's next idle time is not lateness.
   virtual void on_data_withheld() {}
   // The links that leave by the same port as this one, and so wait while it does.
@@ -52,8 +48,6 @@ class Port {
 
   // Of every packet that a link brings, before anything else looks at its times.
   virtual void time_arrival(Direction from, Packet& packet, Time now) = 0;
-  // Of one that the router has held back on purpose, which is no lateness to make up for.
-  virtual void time_release(Packet& /*packet*/, Time /*now*/) {}
   // Data that this node is to read or relay.
   virtual void take_in(Direction from, Packet&& packet) = 0;
   // The next of those that has wholly arrived.
@@ -91,7 +85,7 @@ class Port {
   virtual bool holds_padding(Direction /*link*/) const { return false; }
   virtual bool is_backed_up(Direction /*link*/, Time /*now*/) { return false; }
   virtual Duration time_until_received(std::size_t /*bytes*/) const { return {}; }
-  virtual void set_real_rate(double /*bytes_per_second*/, bool /*was_seen*/) {}
+  virtual void set_real_rate(double /*bytes_per_second*/) {}
 };
 
 }  // namespace gridcast::fabric

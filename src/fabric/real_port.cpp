@@ -7,7 +7,7 @@ namespace {
 // membership::BacklogTest).
 constexpr double kMostSecondsOnLink = 0.03;
 // Plans for a guessed rate have the windows of a fast link, and this one may be far slower.
-constexpr Duration kMostBeyondLead = std::chrono::milliseconds(1);
+constexpr double kMostSecondsAtGuessedRate = 0.005;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ RealPort::RealPort(LinkSpeed setting, Forwarding forwarding, LinkEnds& links)
 }
 
 Time RealPort::next_turn(Direction link, Time now) {
-  if (holds_too_much(link)) return now + Pacer::kLeastLead;
+  if (holds_too_much(link)) return now + Pacer::kLead;
   // A real machine with routers has a card for each link, and so no one queue to keep short.
   return forwarding_ == Forwarding::router ? now : pacer(link).next_turn(now, links_.wire());
 }
@@ -32,12 +32,11 @@ bool RealPort::holds_too_much(Direction link) const {
   const double rate = pacers_.front().speed().bytes_per_second;
   const bool is_slow = rate < setting_.bytes_per_second;
   if (!is_slow && !setting_.is_guess) return false;
-  const double seconds_at_guess =
-      std::chrono::duration<double>(pacers_.front().lead() + kMostBeyondLead).count();
-  const auto most = Pacer::kBytesOfStream * links_.wire().side_streams() +
-                    static_cast<std::size_t>(
-                        is_slow ? rate * kMostSecondsOnLink
-                                : std::max(rate, links_.wire().measured_rate()) * seconds_at_guess);
+  const auto most =
+      Pacer::kBytesOfStream * links_.wire().side_streams() +
+      static_cast<std::size_t>(is_slow ? rate * kMostSecondsOnLink
+                                       : std::max(rate, links_.wire().measured_rate()) *
+                                             kMostSecondsAtGuessedRate);
   // The session hears of acknowledgements late, but costs no system call.
   return links_.session(link).unacknowledged_data_bytes() > most &&
          links_.wire().unacknowledged_bytes_on(link) > most;

@@ -13,10 +13,6 @@ class RealPort final : public Port {
   RealPort(LinkSpeed setting, Forwarding forwarding, LinkEnds& links);
 
   Time next_turn(Direction link, Time now) override;
-  // At a rate that nothing has borne out, a long lead might last many times as long.
-  void set_lead(Duration lead) override {
-    for (Pacer& pacer : pacers_) pacer.set_lead(was_rate_seen_ ? lead : Duration{});
-  }
   LinkSet links_beside(Direction link) const override {
     return pacers_.size() == 1 ? kAllLinks : only(link);
   }
@@ -50,8 +46,7 @@ class RealPort final : public Port {
   Duration time_until_received(std::size_t bytes) const override {
     return pacers_.front().speed().transmission(bytes);
   }
-  void set_real_rate(double bytes_per_second, bool was_seen) override {
-    was_rate_seen_ = was_seen;
+  void set_real_rate(double bytes_per_second) override {
     for (Pacer& pacer : pacers_) pacer.set_rate(bytes_per_second);
   }
 
@@ -71,7 +66,6 @@ class RealPort final : public Port {
   LinkSpeed setting_;
   Forwarding forwarding_;
   LinkEnds& links_;
-  bool was_rate_seen_ = false;
   std::vector<Pacer> pacers_;  // One for each port.
   base::Fifo<Packet> arrived_;
   std::array<Marks, kDirections.size()> marks_;

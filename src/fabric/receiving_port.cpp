@@ -39,7 +39,7 @@ std::optional<Packet> ReceivingPort::pop(Time now) {
   if (arrived > now) return std::nullopt;
   Packet packet = waiting_.take(next_in_turn());
   served_ = packet.port;
-  free_at_ = std::max(arrived, now - slack(speed_.transmission(wire_size(packet)), depth_));
+  free_at_ = std::max(arrived, now - kSlackPackets * speed_.transmission(wire_size(packet)));
   return packet;
 }
 

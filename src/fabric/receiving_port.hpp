@@ -13,7 +13,6 @@ class ReceivingPort {
   explicit ReceivingPort(LinkSpeed speed) : speed_(speed) {}
 
   void set_speed(LinkSpeed speed) { speed_ = speed; }
-  void set_depth(Duration depth) { depth_ = depth; }
   void push(Packet&& packet);
   // The next packet that has wholly arrived.
   std::optional<Packet> pop(Time now);
@@ -27,7 +26,6 @@ class ReceivingPort {
 
   LinkSpeed speed_;
   base::Fifo<Packet> waiting_;  // By the arrival of their heads.
-  Duration depth_{};
   Time free_at_;
   NodeId served_{};  // The sender of the last packet.
 };

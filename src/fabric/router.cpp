@@ -53,12 +53,6 @@ Router::Router(Shape shape, NodeId self, LinkSpeed speed, bool emulated, Forward
   }
 }
 
-void Router::set_time(Time now) {
-  now_ = now;
-  lead_.on_wake_up(std::exchange(wakes_at_, kNever), now);
-  port_->set_lead(lead_.for_lateness(now));
-}
-
 void Router::receive(Direction from, Packet packet) {
   Inlet& inlet = inlets_[index(from)];
   const std::uint64_t size = wire_size(packet);
@@ -169,13 +163,6 @@ void Router::hold_for_later_epoch(Direction from, Packet&& packet) {
   early_.emplace_back(from, std::move(packet));
 }
 
-void Router::release(std::vector<std::pair<Direction, Packet>> held) {
-  for (auto& [from, packet] : held) {
-    port_->time_release(packet, now_);
-    route(from, std::move(packet));
-  }
-}
-
 bool Router::may_pass(const Packet& packet) const {
   if (!passes_only_) return true;
   const Label& label = packet.label;
@@ -259,7 +246,6 @@ Time Router::advance() {
   for (const Inlet& inlet : inlets_) {
     if (!inlet.due.empty()) wake = std::min(wake, inlet.due.front().at);
   }
-  wakes_at_ = std::max(wake, now_);
   return wake;
 }
 
@@ -270,7 +256,6 @@ void Router::send_control(Packet packet, Duration patience) {
   packet.head = packet.tail = now_;
   if (packet.kind == Kind::padding && packet.route.hops() == 1)
     port_->on_own_padding(packet.route.front(), wire_size(packet), now_);
-  if (packet.kind == Kind::control) lead_.on_packet(packet.label, false, now_);
   pass_control(std::move(packet), patience);
 }
 
@@ -298,7 +283,6 @@ void Router::send_data(Packet packet) {
 
 void Router::through_port(Packet&& packet) {
   packet.port = self_;
-  lead_.on_packet(packet.label, true, now_);
   const std::size_t bytes = wire_size(packet);
   const Direction hop = take_hop(packet);
   port_->send_data(hop, std::move(packet), bytes, now_);
@@ -309,7 +293,7 @@ void Router::open(Epoch epoch) {
   epoch_ = epoch;
   open_ = true;
   early_bytes_ = 0;
-  release(std::exchange(early_, {}));
+  for (auto& [from, packet] : std::exchange(early_, {})) route(from, std::move(packet));
 }
 
 void Router::forget_epochs() {
@@ -348,7 +332,7 @@ void Router::pass_only(const std::optional<Label>& call, bool and_relays) {
   passes_only_ = call;
   passes_since_ = epoch_;
   passes_relays_ = and_relays;
-  release(std::exchange(held_back_, {}));
+  for (auto& [from, packet] : std::exchange(held_back_, {})) route(from, std::move(packet));
 }
 
 void Router::lend(std::optional<std::uint64_t> owner) { lent_to_ = owner; }

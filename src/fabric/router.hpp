@@ -5,7 +5,6 @@
 #include <memory>
 #include <variant>
 
-#include "fabric/lead.hpp"
 #include "fabric/port.hpp"
 #include "grid/forwarding.hpp"
 
@@ -36,7 +35,7 @@ class Router {
   Router& operator=(const Router&) = delete;
 
   // From the driver.
-  void set_time(Time now);
+  void set_time(Time now) { now_ = now; }
   Time now() const { return now_; }
   // If not, advance() will say when to ask again.
   bool has_come(Time moment);
@@ -47,7 +46,6 @@ class Router {
   Time advance();
   // Lets advance() name a later time where that saves a wake-up, and leaves no port idle.
   void merge_wake_ups() { port_->merge_wake_ups(); }
-  void deepen_queues() { port_->deepen_queues(); }
 
   // From this node. A packet's route is all of its hops. The receiver may put off a control packet
   // for as long as `patience`, to save a wake-up.
@@ -125,10 +123,8 @@ class Router {
   // The same two, of an emulated port.
   LinkQueue::Work sent_by_port() const { return port_->sent(); }
   void set_port_share(double of_bandwidth) { port_->set_share(of_bandwidth); }
-  // What a real port and its links have been seen to carry, or the setting until then.
-  void set_real_rate(double bytes_per_second, bool was_seen) {
-    port_->set_real_rate(bytes_per_second, was_seen);
-  }
+  // What a real port and its links have been seen to carry, in place of the setting.
+  void set_real_rate(double bytes_per_second) { port_->set_real_rate(bytes_per_second); }
   void list_working_set(base::WorkingSet& set) const;
   // The data that this node is likely to be given next.
   std::span<const Packet> expected_data() const { return port_->expected_data(); }
@@ -150,7 +146,6 @@ class Router {
   void discharge(Packet& packet);
   void route(Direction from, Packet&& packet);
   void hold_for_later_epoch(Direction from, Packet&& packet);
-  void release(std::vector<std::pair<Direction, Packet>> held);
   void resend(Direction link);
   void pass_control(Packet&& packet, Duration patience);
   void through_port(Packet&& packet);
@@ -164,8 +159,6 @@ class Router {
   Forwarding forwarding_;
   Time now_;
   Time asked_for_ = kNever;  // The earliest time at which a refusal since advance() may lapse.
-  Time wakes_at_ = kNever;   // As advance() last said.
-  Lead lead_;
 
   LinkEnds links_;
   std::unique_ptr<Port> port_;

@@ -76,24 +76,12 @@ double toll_of_grid(const CommTopology& topology) {
   return std::min(nodes, most) * kCpuBytesOfPacket / kPortsOfCpu;
 }
 
-// A node of several ranks also wakes those for its packets, and so pays more for each. That shows
-// only where one host runs hundreds of nodes, which it can only at a small scale. See
-// journal/decisions/plans-at-any-scale.md.
-double toll_factor_of_ranks(const CommTopology& topology) {
-  constexpr double kMostRateOfHost = 16e9;  // Of all its ports, in bytes a second.
-  constexpr std::size_t kMostRanksMeasured = 4;
-  const double nodes = static_cast<double>(topology.map.shape().size()) / machines_of(topology);
-  const bool is_crowded = nodes_share_cores(topology) && nodes > kMostNodesThatKeepUp &&
-                          nodes * topology.speed.bytes_per_second <= kMostRateOfHost;
-  return is_crowded ? std::sqrt(std::min(topology.ranks_per_node, kMostRanksMeasured)) : 1;
-}
-
 // Small packets make pipelines quick, and use up CPU. So each pays a toll, in bytes that a port
 // could have sent instead.
 double toll_bytes(const CommTopology& topology) {
   const double on_own_core = kSecondsToHandlePacket * topology.speed.bytes_per_second;
-  return std::max({toll_of_grid(topology) * toll_factor_of_ranks(topology),
-                   nodes_share_cores(topology) ? 0 : on_own_core, kLeastTollBytes});
+  return std::max(
+      {toll_of_grid(topology), nodes_share_cores(topology) ? 0 : on_own_core, kLeastTollBytes});
 }
 
 // An emulated port takes two packets in advance, and stands idle if its node wakes later than those

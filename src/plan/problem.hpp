@@ -54,7 +54,6 @@ struct CommTopology {
   std::optional<SparesSeen> spares;  // Only on a grid of homes.
   bool allows_rounds = true;
   bool assumes_placement = false;  // Nobody gave it, and sums are ordered for it just in case.
-  std::size_t ranks_per_node = 1;  // Of the job. Each adds to what a packet costs its node.
 
   // A link belongs to the node at its tail, so plans that send only to neighbours, or relay, can
   // never meet. A plan may borrow other nodes' links only if they have routers, and its members are

@@ -21,8 +21,7 @@ inline engine::NodeConfig config_of(const config::Settings& settings) {
           .machines = settings.machines,
           .allows_rounds = settings.allows_rounds,
           .keeps_checkpoints = settings.keeps_checkpoints,
-          .compresses = settings.compresses(),
-          .deep_queues = settings.deep_queues};
+          .compresses = settings.compresses()};
 }
 
 }  // namespace gridcast::runtime

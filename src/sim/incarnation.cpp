@@ -187,7 +187,6 @@ void Incarnation::attach() {
                                    .keeps_checkpoints = setup.keeps_checkpoints,
                                    .compresses = setup.compresses,
                                    .merges_wake_ups = setup.merges_wake_ups,
-                                   .deep_queues = setup.deep_queues,
                                    .nonce = context_.random.next(),
                                    .rank_maps = setup.shares_plans ? context_.rank_maps
                                                                    : engine::make_rank_map_cache(),

@@ -50,7 +50,6 @@ struct Setup {
   // Gains no speed here. Off so that figures are the schedule's. Turn it on in tests that should
   // wake as real nodes do. See journal/decisions/cpu-per-packet.md.
   bool merges_wake_ups = false;  // As real nodes do. See engine::NodeConfig.
-  bool deep_queues = false;      // Likewise.
 
   std::uint64_t seed = 0;
   Duration jitter{};  // A node or a rank wakes up to this late.

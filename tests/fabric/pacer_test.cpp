@@ -20,17 +20,9 @@ class Card : public Wire {
   double run(Forwarding forwarding = Forwarding::port) {
     Router router({1, 2}, node_id(0), kSetting, false, forwarding, *this);
     router.open(Epoch{1});
-    router.set_real_rate(kSetting.bytes_per_second, was_rate_seen);
     const Payload payload = Payload::copy(std::vector<std::byte>(kPayload));
-    Time short_call_at = kStart;
-    for (; now_ < kStart + 1s; now_ = after_stall(router.advance())) {
+    for (; now_ < kStart + 1s; now_ = router.advance()) {
       router.set_time(now_);
-      if (has_short_calls && now_ >= short_call_at) {
-        const Label call{.owner = 1, .sequence = ++short_calls_};
-        router.send_control(
-            {.kind = Kind::control, .label = call, .route = Route(Direction::east)});
-        short_call_at = now_ + 50ms;
-      }
       while (free_at_ < kStart + 2s && router.port_takes(0, Direction::east)) {
         router.send_data({.kind = Kind::data, .route = Route(Direction::east), .payload = payload});
       }
@@ -40,7 +32,6 @@ class Card : public Wire {
   }
 
   void transmit(Direction /*direction*/, Packet packet, Time /*needed_by*/) override {
-    if (packet.kind != Kind::data) return;
     ends_.push_back(free_at_ = std::max(free_at_, now_) + speed_.transmission(wire_size(packet)));
     longest_queue = std::max(longest_queue, free_at_ - now_);
   }
@@ -52,18 +43,9 @@ class Card : public Wire {
   }
 
   bool acknowledges = true;
-  Duration stall{};  // The node is stopped for so long in every 100 ms.
-  bool was_rate_seen = true;
-  bool has_short_calls = false;  // Of another owner.
   Duration longest_queue{};
 
  private:
-  Time after_stall(Time wake) const {
-    const Duration phase = (wake - kStart) % 100ms;
-    return phase < 100ms - stall ? wake : wake - phase + 100ms;
-  }
-
-  std::uint32_t short_calls_ = 0;
   LinkSpeed speed_;
   Time now_ = kStart;
   Time free_at_;
@@ -74,42 +56,6 @@ TEST(Pacer, KeepsAPortBusyAndItsQueueShort) {
   Card card(kSetting.bytes_per_second);
   EXPECT_GT(card.run(), 0.99);
   EXPECT_LT(card.longest_queue, 15ms);
-}
-
-TEST(Pacer, KeepsAPortBusyThroughTheStallsThatItsNodeHasShown) {
-  Card card(kSetting.bytes_per_second);
-  card.stall = 20ms;
-  EXPECT_GT(card.run(), 0.97);
-  EXPECT_LT(card.longest_queue, Lead::kLongest + 11ms);
-}
-
-TEST(Pacer, KeepsAStallingNodesQueueShortWhileShortCallsRunBesideALongOne) {
-  Card card(kSetting.bytes_per_second);
-  card.stall = 20ms;
-  card.has_short_calls = true;
-  card.run();
-  EXPECT_LT(card.longest_queue, 15ms);
-}
-
-TEST(Pacer, KeepsAStallingNodesQueueShortUntilItsRateHasBeenSeen) {
-  Card card(kSetting.bytes_per_second);
-  card.stall = 20ms;
-  card.was_rate_seen = false;
-  card.run();
-  EXPECT_LT(card.longest_queue, 15ms);
-}
-
-TEST(Lead, IsKeptByCallsThatTakeTurnsAndLapsesWithTheLateness) {
-  Lead lead;
-  lead.on_wake_up(kStart - 5ms, kStart);
-  for (std::uint32_t sequence = 0; sequence < 3; ++sequence) {
-    lead.on_packet({.owner = 0, .sequence = sequence}, true, kStart);
-    lead.on_packet({.owner = 1, .sequence = sequence}, true, kStart);
-    lead.on_packet({.owner = 0, .sequence = sequence}, false, kStart);  // The end of its commit.
-    lead.on_packet({.owner = 1, .sequence = sequence}, true, kStart);
-  }
-  EXPECT_EQ(lead.for_lateness(kStart), 10ms);
-  EXPECT_EQ(lead.for_lateness(kStart + Lead::kMemory), 0ms);
 }
 
 TEST(Pacer, DoesNotHoldAFasterPortToTheSetting) {

@@ -56,19 +56,7 @@ std::size_t rounds_of_sum(Shape shape, std::size_t scale) {
 TEST(Rounds, OfASumAreOneIfSeveralWouldBeTooShortToHideItsColumns) {
   EXPECT_EQ(rounds_of_sum({32, 32}, 50), 1);
   EXPECT_EQ(rounds_of_sum({32, 32}, 32), 1);
-  EXPECT_EQ(rounds_of_sum({32, 32}, 1), 3);
-}
-
-TEST(Packets, GrowWithTheRanksOnlyWhereOneHostCouldRunHundredsOfNodes) {
-  const auto packet = [](std::size_t scale, std::size_t ranks) {
-    CommTopology topology = whole(Shape{32, 32});
-    topology.speed.bytes_per_second /= static_cast<double>(scale);
-    topology.ranks_per_node = ranks;
-    const Problem problem = problem_on(topology, Collective::broadcast, 32'000'000 / scale, {});
-    return Planner(topology).explain(problem).candidates.front().prediction.packet_bytes;
-  };
-  EXPECT_GT(packet(50, 4), packet(50, 1) * 4 / 3);
-  EXPECT_EQ(packet(1, 4), packet(1, 1));
+  EXPECT_EQ(rounds_of_sum({32, 32}, 1), 4);
 }
 
 TEST(Choice, OfAShortCollectiveBorrowsNoLink) {

@@ -36,39 +36,19 @@ double long_piece_bytes(const CommTopology& topology, double bytes_of_column) {
                    static_cast<double>(kLongPiecePackets * kMaxPacketBytes)});
 }
 
-// Ports that hold a long lead can bear longer pieces still. Two rounds would gain more where cores
-// stop, but lose as much between machines. See journal/decisions/noisy-hosts.md.
-std::size_t packets_of_long_piece(const Plan& plan, double bytes_of_column, std::size_t window) {
-  constexpr double kSeconds = 12e-3;
-  constexpr double kFewestRounds = 3;
-  constexpr std::size_t kMostPackets = 6;
-  const double bytes = std::min(kSeconds * plan.context().topology().speed.bytes_per_second,
-                                bytes_of_column / kFewestRounds);
-  const std::size_t packets = divide_up(static_cast<std::size_t>(bytes), plan.packet_bytes());
-  return std::clamp(std::min(packets, window / 2), kLongPiecePackets, kMostPackets);
-}
-
 // Columns are what crosses between machines, with delays far beyond a link's latency. So a ring
 // lags by as much as its windows can hold, which costs it nothing. It has three, and more beside a
 // cut that is relayed. The columns' two may be half as large. Each of `parts` rings that run at
 // once has its own. Cuts must not change the piece, since a sum's bits follow from it.
 Pace ring_pace(const Plan& plan, const Lattice& lattice, std::size_t parts) {
-  const double column =
-      static_cast<double>(plan.problem().bytes) / static_cast<double>(parts * lattice.width());
-  const bool has_long_pieces =
-      long_piece_bytes(plan.context().topology(), column) > kRingPiecePackets * plan.packet_bytes();
+  const double long_piece =
+      long_piece_bytes(plan.context().topology(), static_cast<double>(plan.problem().bytes) /
+                                                      static_cast<double>(parts * lattice.width()));
+  const bool has_long_pieces = long_piece > kRingPiecePackets * plan.packet_bytes();
+  const std::size_t piece = has_long_pieces ? kLongPiecePackets : kRingPiecePackets;
   const std::size_t packets = kMaxWindowBytes / (parts * plan.packet_bytes());
-  const auto windows_on = [](const PlanContext& ground) -> std::size_t {
-    return ground.may_borrow() ? 3 : 2 + LinePlace::kWaysRoundCut;
-  };
-  const auto window_on = [&](const PlanContext& ground) {
-    return std::min(kRingWindow, packets / (windows_on(ground) + 1));
-  };
-  const std::size_t piece = has_long_pieces
-                                ? packets_of_long_piece(plan, column, window_on(plan.context()))
-                                : kRingPiecePackets;
-  const std::size_t windows = windows_on(plan.actual());
-  const std::size_t window = window_on(plan.actual());
+  const std::size_t windows = plan.actual().may_borrow() ? 3 : 2 + LinePlace::kWaysRoundCut;
+  const std::size_t window = std::min(kRingWindow, packets / (windows + 1));
   return {.piece_packets = piece,
           .lag = window / piece,
           .window = window,
