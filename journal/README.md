@@ -40,6 +40,8 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Planning with links that are slow](decisions/slow-links.md)
 - [Sharing links between communicators](decisions/sharing-links.md)
 - [Late nodes](decisions/late-nodes.md)
+- [Plans at any scale](decisions/plans-at-any-scale.md)
+- [Noisy hosts](decisions/noisy-hosts.md)
 
 ### Agreement and links
 

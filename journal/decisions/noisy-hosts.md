@@ -1,0 +1,54 @@
+# Noisy hosts
+
+Nothing of this is in the product. `5e08a48e` has the code, with `benchmarks/noisy-host`, which measured it.
+
+## The problem
+
+At full size, nodes [mostly wait for stalled machines](../measurements/where-the-time-goes.md). A real port is given 4 ms of work, and hosts stop a core for 20.
+
+## A lead that follows lateness
+
+The pacer's lead became twice the node's worst recent lateness, up to 30 ms. It stayed at 4 ms while calls of several communicators overlapped, and until the port's rate had been seen.
+
+A timestep of the main job at scale 10, in seconds, on the kernel's 8x8 torus of 100 Mbit/s, with eight nodes held to each core. Hogs take 20% of each core in bursts of 20 ms.
+These are three pairs of runs in turn, each the mean of two timesteps. The machine's own host was noisy: its cores waited for 490 to 560, 270 to 360 and 85 s in the three.
+
+| | `05d548f0` | with the lead and longer pieces |
+| --- | --- | --- |
+| `bandwidth` given: no hogs | 5.91, 5.49, 5.16 | 5.90, 5.43, 4.98 |
+| Hogs | 6.75, 6.55, 5.91 | 5.94, 5.84, 5.44 |
+| `bandwidth` guessed: no hogs | 7.54, 5.82, 5.15 | **8.78, 8.40, 5.90** |
+| Hogs | 9.57, 8.30, 7.73 | 9.63, 8.05, 6.21 |
+
+On a calm host, the lead by itself took the time beside hogs from 5.91 s to 5.40, which is from 1.19 to 1.09 of the quiet 4.95 (one run each). Four times the credit gave 5.36.
+
+**It was not kept, for two reasons that I have not explained.**
+
+- With the default `bandwidth`, quiet sums were slower in all four comparisons. I guessed that 30 ms at a rate ten times too high lasts 300 ms, and allowed the lead only once the rate had been seen. That did not mend it.
+- `BadLink.IsKeptWhereItIsTheOnlyWay/lossy` failed with these changes: the link was rated at 90% and then again at 80%. It passes without them.
+
+Nor did I time how quickly cuts are noticed, or short calls beside long ones on real links.
+
+## Deeper queues in the emulator
+
+The same job with `--forwarding port`, one run each. This gain would be the emulator's, and not the library's.
+
+| | quiet | hogs |
+| --- | --- | --- |
+| The kernel's links, with the lead | about 4.95 | 5.40 |
+| Emulated, making up two packets | 4.86 | 6.60 |
+| Emulated, making up the lead | 4.84 | 5.49 |
+
+They are far closer beside hogs, and no closer when quiet, so I made them a setting that was off. Its new test failed by 10 us, which is what its routes' bytes add up to.
+
+## Longer ring pieces
+
+The sum on 32x32, simulated at full size. *Steal* is `--steal 20 --steal-rows 16`, and *machines* the noise of `benchmarks/late-nodes`.
+
+| a piece lasts | *steal* | with deeper queues | *machines* | with deeper queues |
+| --- | --- | --- | --- | --- |
+| 8 ms, in four rounds | 2.94 | 2.71 | 2.20 | 2.14 |
+| 12 ms, in three | 2.94 | 2.54 | 2.20 | |
+| 16 ms, in two | 2.80 | 2.28 | 2.41 | 2.42 |
+
+Two rounds lose between machines what they gain where cores stop. Three lose nothing, but gain only with deeper queues. On the kernel's 8x8, pieces of 16 ms gave 5.48 s beside hogs, against 5.40.
