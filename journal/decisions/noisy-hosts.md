@@ -25,7 +25,7 @@ On a calm host, the lead by itself took the time beside hogs from 5.91 s to 5.40
 **It was not kept, for two reasons that I have not explained.**
 
 - With the default `bandwidth`, quiet sums were slower in all four comparisons. I guessed that 30 ms at a rate ten times too high lasts 300 ms, and allowed the lead only once the rate had been seen. That did not mend it.
-- `BadLink.IsKeptWhereItIsTheOnlyWay/lossy` failed with these changes: the link was rated at 90% and then again at 80%. It passes without them.
+- `BadLink.IsKeptWhereItIsTheOnlyWay/lossy` failed with these changes: the link was rated at 90% and then again at 80%. It passed on a later commit without them, and I did not find which change it is.
 
 Nor did I time how quickly cuts are noticed, or short calls beside long ones on real links.
 

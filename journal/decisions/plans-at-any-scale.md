@@ -31,7 +31,7 @@ within the 5.8 to 6.2 s that earlier runs spread over. The aim of 5.4 is missed,
 | 48x48 at scale 20; 24x24 at scale 50 | 2.29; 2.24 | 2.09; 2.23 |
 | **16x16 at scale 200** | 2.28 | **2.31** |
 
-Eighteen other cases stayed within 0.4%: scales of 1 to 200, a dead node, a mesh, no routers, four ports and 25 Gbit/s. All were run with the other changes of `5e08a48e` in place.
+Nineteen other cases stayed within 0.4%: scales of 1 to 200, a dead node, a mesh, no routers, four ports and 25 Gbit/s. All were run with the other changes of `5e08a48e` in place.
 
 ## Larger packets for nodes of several ranks: not kept
 
