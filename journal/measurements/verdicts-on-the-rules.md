@@ -14,9 +14,13 @@ No job had over 128 processes, and none ran on a second machine or under a sanit
 | With compression, before it landed | 6 of `process-faults` from seed 92001, with data that shrinks | 12,039 | 396 | None |
 | Likewise | 9 of a model in Python | 21,844 | 163 | None |
 | Likewise | 12 named runs of that model, on four launchers | 76,407 | 84 | None |
+| `a5818b41`, with spare rows | 22 of the audit from seed 93000; 6 of the model, which lose whole rows; the ocean on 4x5 with disks | 101,000, and 1,700 steps | 281, and 40 deaths | None |
+| `171a2cc7`, with stored names | 9 of the audit from seed 94000; 12 named runs of the model, which now regroups a name that it split before its first restore | 122,000 | 174 | None |
+| `429d71b2` with all of compression | 16 of the audit from seed 95000; 5 jobs and 5 named runs of that model | 219,000 | 470 | One, of the audit's own (below) |
+| `87d43f64`, with sums in one round | 2 of `process-faults` on 16 rows, and a named run | 8,517 | 100 | None |
 
 That model calls `begin_timestep()`, and then broadcasts unaligned bytes, sums, gathers, trades, and runs a batch with an inner call. Its fields have land of 0, -0, 1e20 and NaN.
-Each result had to have the bits of a run without faults, and in the nine jobs that run had `compress` off. All ranks had to agree on `saved`, and no restore to go behind a save or a stop.
+Each result had to have the bits of a run without faults, and with compression, in the jobs with no name, that run had `compress` off. All ranks had to agree on `saved`, and no restore to go behind a save or a stop.
 The named runs met reboots, power cuts, pauses of up to 8 s, deaths, and stops with and without a death. The library was kept from seeing the host's load, so that it compressed: mostly to 26 to 39%.
 
 ## Verdicts
@@ -41,7 +45,8 @@ The [known issues](../../docs/known-issues.md) were not tried again, and these v
 
 - **In Python, a split of another communicator succeeded inside a batch**, and took a number outside it. Splits and saves run on a thread of their own, so that Ctrl-C works, and so counted as another thread's calls. They now claim their communicator first.
 - **A save was refused just after a machine had rejoined with a copy of its disk** (`ledger-bad-disks-91001`), which ended the attempt. Its ranks agree on the copy's name in a temporary folder, and the fastest removed that as litter while another read it. The code of `05d548f0` is the same. The test puts that removal after the slower rank's renaming.
-- **The audit took a loss of four nodes for one of a single node** (`steps-timed-91002`). They were killed between a restore's commit and their lines about it. The check now counts each rank's latest holder too. Its author also made that change, so it has had no independent check here.
+- **The audit took a loss of four nodes for one of a single node** (`steps-timed-91002`). They were killed between a restore's commit and their lines about it. The check now counts each rank's latest holder too. Somebody else read that change, and found it right. All 43 forgeries are still caught.
+- **The audit's player without a launcher gives a sound job the exit code 1** (`spares-everything-95001`). A spare took an evicted node's ranks, whose processes exited with 1 as they must, and the job ended before the player had restarted them. It keeps each process's last code. Every rank finished, and all other checks passed. **This is not mended**, and has no test.
 - **`begin_timestep()` is not refused on all ranks inside a batch of only some.** It fails that batch and takes no number, so the others wait for those ranks' next call on the world. The manual says so. To reach them it would need a number outside the batch, which promise 12 forbids. With a request open on one rank it was refused on all, and named that rank, in every job above.
 
 ## The changed tests
@@ -59,6 +64,7 @@ These were judged by their diffs alone.
 | The launchers' simulator, on lost letters | **Looser** than when it was written, though new since `05d548f0`. Any machine's broken disk or restart excuses every host. |
 | A known issue that hides is skipped | **Looser**, on purpose. A mark now outlives its bug unless somebody sets `KNOWN_ISSUES_MUST_SHOW`, and CI does not. |
 | The journal's index need not list bugs | **Looser**, on purpose. No promise depends on it. |
+| The launchers' simulator, on a refused host's last report | Excuses one more moment. Read, and not judged. |
 | Stored runs | Yes for `b901ad5f`. Those of `05d548f0` are new. |
 | Refused words for `spares`; a machine of spares; `holders.pml` | Yes, or stricter. |
 | Tests that gained `compress off` | Yes for raw bytes. But no test now bounds an all-to-all's memory, or finds a slow real port, with the default. |
