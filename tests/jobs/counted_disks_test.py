@@ -55,7 +55,7 @@ class DisksWithoutRanks(TroubledRun):
     def test_are_read_when_both_files_of_a_rank_are_on_them(self) -> None:
         self.plan(5, "--spares", 4, columns=2)
         self.under_way()
-        self.retire(2, 0, 4)  # Every machine keeps a rank.
+        self.retire(2, 4, 0)  # Every machine keeps a rank.
         self.stop_saving()
         if not any(self.keepers(rank) == {3, 4} for rank in range(6)):
             raise CannotRun("no rank has both of its files on the machines of spares")
