@@ -104,6 +104,7 @@ void HostMachine::enter_seeking() {
 void HostMachine::enter_running() {
   enter(HostState::running);
   place().own.began = true;
+  place().gossip.stand(place().own);  // It may die before its next tick, and its ranks with it.
   if (standby_) standby_->note_begun(place().gossip.run());
   place().actions.start_ranks();
 }
