@@ -68,3 +68,14 @@ These were judged by their diffs alone.
 | Stored runs | Yes for `b901ad5f`. Those of `05d548f0` are new. |
 | Refused words for `spares`; a machine of spares; `holders.pml` | Yes, or stricter. |
 | Tests that gained `compress off` | Yes for raw bytes. But no test now bounds an all-to-all's memory, or finds a slow real port, with the default. |
+
+## The last changes to tests
+
+A further independent check read these, and ran nothing.
+
+| change | verdict |
+| --- | --- |
+| `DisksWithoutRanks.are_read_when_both_files...` retires its nodes in another order | As strict. It still fails unless its case is staged. |
+| The launchers' checker counts a refused host's last report (`72a31f87`) | Slightly looser. Others may exit on that stale report long after the folder is back. |
+| It excuses letters that are lost with a disk (`2f2b27a4`) | **Too wide.** One broken disk or exit with 69 near the end excuses every host. It should excuse only a host that exited so after its letter came, or one whose messengers were all lost. |
+| `ALongFile.*` | A fair replacement, with gaps: no spare reads a long copy, or an empty one, and then gets rank 1. The refusal's test checks no sums. |
