@@ -15,3 +15,6 @@ The two threads still meet if they share an arena, as under `MALLOC_ARENA_MAX=1`
 no node was then silent for 1.2 s. An independent check ran this test under ASan and the planning thread's under TSan, and found nothing.
 
 **Cost.** The planning thread wakes once for each plan or map that is dropped. No format changed.
+
+**A rare form was left.** Under the sanitizers on a loaded machine, the test failed in 3 of 120 runs. A stack trace led to the cache of rank maps, which looks at earlier ones through weak pointers.
+If the planning thread let go of one just then, the node became its last owner, and freed its plans. The cache now hands whatever it has looked at to that thread.

@@ -30,7 +30,8 @@ CommState::CommState(NodeContext& context, Owner& keeper, const Start& start, co
 
 LocalView CommState::view_on(const Map& map, CommunicatorId id, const RankList& roster) const {
   const NodeConfig& config = context_.config;
-  return {id, freed_aside(context_.host, config.rank_maps->rank_map(config, map, roster)),
+  const auto let_go = std::bind_front(&Host::free_aside, &context_.host);
+  return {id, freed_aside(context_.host, config.rank_maps->rank_map(config, map, roster, let_go)),
           config.node};
 }
 

@@ -77,19 +77,27 @@ std::span<const Rank> RankMap::ranks_on(NodeId node) const {
 }
 
 std::shared_ptr<RankMap> RankMapCache::rank_map(const NodeConfig& config, const Map& map,
-                                                const RankList& roster) {
-  std::erase_if(known_, [](const auto& rank_map) { return rank_map.expired(); });
+                                                const RankList& roster, const LetGo& let_go) {
+  std::erase_if(known_, [](const auto& known) { return known.second.expired(); });
   std::shared_ptr<RankMap> earlier;
-  for (const auto& known : known_) {
-    auto rank_map = known.lock();  // Planning that was its last user may just have ended.
-    if (!rank_map || rank_map->roster != roster) continue;
-    if (rank_map->map == map) return rank_map;
+  std::shared_ptr<RankMap> found;
+  for (const auto& [its_roster, known] : known_) {
+    // Planning that was its last user may just have ended.
+    auto rank_map = its_roster == roster ? known.lock() : nullptr;
+    if (!rank_map) continue;
+    if (rank_map->map == map) {
+      found = std::move(rank_map);
+      break;
+    }
+    if (earlier) let_go(std::move(earlier));
     earlier = std::move(rank_map);
   }
-  auto rank_map =
-      std::make_shared<RankMap>(config, map, roster, earlier ? &earlier->planner : nullptr);
-  known_.push_back(rank_map);
-  return rank_map;
+  if (!found) {
+    found = std::make_shared<RankMap>(config, map, roster, earlier ? &earlier->planner : nullptr);
+    known_.emplace_back(roster, found);
+  }
+  if (earlier) let_go(std::move(earlier));
+  return found;
 }
 
 std::shared_ptr<RankMapCache> make_rank_map_cache() { return std::make_shared<RankMapCache>(); }

@@ -1,6 +1,8 @@
 // Where a communicator's ranks sit on one map, and all that follows from it on every node alike.
 #pragma once
 
+#include <functional>
+
 #include "engine/node.hpp"
 #include "plan/commit_trees.hpp"
 #include "plan/planner.hpp"
@@ -40,11 +42,14 @@ struct RankMap {
 
 class RankMapCache {
  public:
+  using LetGo = std::function<void(std::shared_ptr<const void>)>;
+
+  // A look at an earlier one may make the caller its last owner, so each is passed to `let_go`.
   std::shared_ptr<RankMap> rank_map(const NodeConfig& config, const Map& map,
-                                    const RankList& roster);
+                                    const RankList& roster, const LetGo& let_go);
 
  private:
-  std::vector<std::weak_ptr<RankMap>> known_;
+  std::vector<std::pair<RankList, std::weak_ptr<RankMap>>> known_;
 };
 
 }  // namespace gridcast::engine

@@ -12,9 +12,10 @@ TEST(RankMap, KeepsTheAgreedMapThoughItsTreesAvoidASlowLink) {
   map.rates().set(Link(node_id(0), node_id(1)), Share{50});
   const NodeConfig config{.first_map = map};
   const RankList roster(std::vector<Rank>{0, 1, 2, 3});
-  const std::shared_ptr<RankMap> rank_map = config.rank_maps->rank_map(config, map, roster);
+  const auto drop = [](const std::shared_ptr<const void>& /*earlier*/) {};
+  const std::shared_ptr<RankMap> rank_map = config.rank_maps->rank_map(config, map, roster, drop);
   EXPECT_TRUE(rank_map->map == map);
-  EXPECT_EQ(config.rank_maps->rank_map(config, map, roster), rank_map);
+  EXPECT_EQ(config.rank_maps->rank_map(config, map, roster, drop), rank_map);
 }
 
 }  // namespace
