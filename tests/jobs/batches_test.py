@@ -37,18 +37,20 @@ class BatchesInFortran(FortranTest):
         for job in self.jobs(PROGRAMS / "batches.f90", grid="2x3"):
             self.assertEqual(self.assertEnds(job).count("passed"), 6)
 
-    def test_a_claim_takes_in_another_threads_call(self) -> None:
-        if not compiler_is("gfortran"):
-            self.skipTest("only gfortran is sure to come with OpenMP")
-        job = self.launch("--grid", "2x2", "--", self.compile(PROGRAMS / "claims.f90", "-fopenmp"))
-        self.assertEqual(self.assertEnds(job).count("passed"), 4)
-
     def test_a_death_or_a_mismatch_skips_the_rest_of_a_batchs_body(self) -> None:
         for flag in "-O2", "-fopenmp" if compiler_is("gfortran") else "-O0":
             program = self.compile(PROGRAMS / "batch_bodies.f90", flag)
             job = self.launch("--grid", "2x4", "--spares", "column", "--checkpoints", "memory", "--", program)
             self.assertEqual(self.assertEnds(job).count("passed"), 6)
             self.assertIn("takes over rank 1", job.output())
+
+
+class AnOpenMpWorker(FortranTest):
+    def test_a_claim_takes_in_another_threads_call(self) -> None:
+        if not compiler_is("gfortran"):
+            self.skipTest("only gfortran is sure to come with OpenMP")
+        job = self.launch("--grid", "2x2", "--", self.compile(PROGRAMS / "claims.f90", "-fopenmp"))
+        self.assertEqual(self.assertEnds(job).count("passed"), 4)
 
 
 if __name__ == "__main__":
