@@ -112,3 +112,11 @@ An independent tester left four. Each was run with and without the library.
 - **gfortran 12 gets `g = grid(w=r%z)` wrong too.** With no library, `g%w` holds the first bytes of `r`, and not its `z` parts. It also gets the descriptor of `r`, with that type's element size.
   A broadcast believed that, and moved 224 bytes of an array of 64, which was the crash. The check for [parts that are described as whole elements](fortran-pointer-to-a-part.md) came after the tester's build, and
   refuses it. Of 13 kinds of call, 4 are now refused, and 9 move what `g%w` holds. `g%w = r%z` gives the right values.
+
+## A counted kill struck the ocean too early
+
+`OceanFiles.a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result` could not stage its case in one of six runs, under the sanitizers at a load of about 55, at `e4c0be3e`.
+Its kill at the 60th `prepared` came before the last save had committed, so the job went on from step 25, and ended with the right bits. The log has no other map or warning.
+Some call must have been prepared once more than the test counts. Which one is not known, nor whether `05d548f0` does the same.
+
+In another such run, at a load near 100, nine Python ranks of `careless.no_ending_spoils_a_success_in_python` took over their 12 s to start.
