@@ -117,6 +117,7 @@ An independent tester left four. Each was run with and without the library.
 
 `OceanFiles.a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result` could not stage its case in one of six runs, under the sanitizers at a load of about 55, at `e4c0be3e`.
 Its kill at the 60th `prepared` came before the last save had committed, so the job went on from step 25, and ended with the right bits. The log has no other map or warning.
-Some call must have been prepared once more than the test counts. Which one is not known, nor whether `05d548f0` does the same.
+It then failed in 30 of 160 runs under load. A run now has one more commit than on `05d548f0`, so the 60th was the last save's own, which a death may or may not fail.
+The 61st is now the gather, as the 60th was: the last at which no result has been printed. Aimed there, the test passed 120 of 120. Which call gained the commit is not known.
 
 In another such run, at a load near 100, nine Python ranks of `careless.no_ending_spoils_a_success_in_python` took over their 12 s to start.

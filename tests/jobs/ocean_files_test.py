@@ -39,8 +39,8 @@ class OceanFiles(JobTest):
 
     def test_a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result(self):
         calm = self.assertEnds(self.sail("calm", 50))
-        # In memory, four commits begin a run. The halo's first exchange has one, and so has a step. A save has two.
-        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{4 + 1 + 50 + 2 * 2 + 1}",
+        # The halo's first exchange has a commit, and so has a step. A save has two, and five others precede the gather.
+        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{5 + 1 + 50 + 2 * 2 + 1}",
                                           variables={"GRIDCAST_CHECKPOINTS": "memory"}))
         if "starting from step 50" not in rough:
             raise CannotRun(f"the kill did not strike there:\n{rough}")
