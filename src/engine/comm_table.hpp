@@ -56,6 +56,12 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   // For good: also those that are opened later, as by an admission that was under way.
   // With `only_in`, the world is given up until that era ends (see OfferToLeave).
   void give_up_all(Slot slot, std::optional<Era> only_in);
+  void set_keepers(Slot slot, DigestKeepers&& keepers) {
+    context_.digest_keepers[slot] = std::move(keepers);
+  }
+  void go_back(GoBack&& wish) {
+    if (wish.era == context_.era) context_.wish_to_go_back = std::move(wish.reason);
+  }
   void on_packet(fabric::Packet&& packet);
   Needs advance();
 

@@ -11,7 +11,7 @@
 #include "base/checksum.hpp"
 #include "base/codec.hpp"
 #include "base/time.hpp"
-#include "engine/era.hpp"
+#include "engine/replay.hpp"
 #include "grid/movers.hpp"
 #include "grid/rank_table.hpp"
 
@@ -21,7 +21,7 @@ using gridcast::Slot;
 // In the memory of the rank that made the call, or of the node if that can reach the buffer.
 using Address = std::uintptr_t;
 
-enum class CommunicatorId : std::uint64_t { world };
+enum class CommunicatorId : std::uint64_t { world, side };  // See replay.hpp.
 
 // A call's number within its batch, from 0.
 using BatchPlace = std::uint64_t;
@@ -111,6 +111,14 @@ struct Moment {
   auto fields() { return std::tie(save, restore); }
 };
 
+// Of a call of the world that a newcomer may have to make again. See replay.hpp.
+struct Recorded {
+  Sequence base = 0;         // The begin_timestep() that made the confirmed checkpoint.
+  std::uint64_t digest = 0;  // Of this rank's fingerprint and input.
+  auto fields() { return std::tie(base, digest); }
+};
+using KeptDigests = std::vector<std::pair<Rank, std::uint64_t>>;
+
 class InputCopy;
 
 // One rank's call, already checked. The input and the output never overlap.
@@ -157,6 +165,12 @@ struct CollectiveArgs {
   DueChange due_change;         // The node adds what it knows of.
   // Of an inner call, whose communicator is then `id_of_calls()`.
   std::optional<OuterBatch> outer_batch;
+  // These are for replay.hpp. Every rank's call must be `recorded`, or none.
+  bool declares_replay = false;
+  std::optional<Recorded> recorded;
+  bool is_recall = false;
+  ReplayNumber replay = 0;  // Of a side call.
+  bool frees_world = false;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -166,7 +180,8 @@ struct CollectiveArgs {
                     takes_turns, root, count, counts, input, output, deadline, issued_at, name,
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
-                    was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names);
+                    was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names,
+                    declares_replay, recorded, is_recall, replay, frees_world);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
@@ -231,8 +246,23 @@ struct RequestWait {
   auto fields() { return std::tie(threads, is_test); }
 };
 
+// It holds for every attempt that begins later, also of a call that was made before. So all ranks
+// post theirs between the same two recorded calls, or while the world is held.
+struct DigestKeepers {
+  Rank keeper = 0;         // Of this rank's digests.
+  std::vector<Rank> kept;  // The ranks whose keeper this one is.
+  auto fields() { return std::tie(keeper, kept); }
+};
+
+// The rank asks that this era end, so that all get `restore_needed`. It is void in any other.
+struct GoBack {
+  Era era = 0;
+  std::string reason;  // At most kLongestReason bytes.
+  auto fields() { return std::tie(era, reason); }
+};
+
 using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
-                             OfferToLeave, RequestWait>;
+                             OfferToLeave, RequestWait, DigestKeepers, GoBack>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -266,6 +296,18 @@ struct NewEra {
   auto fields() {
     return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, has_every_rank);
   }
+};
+
+// The world is held (replay.hpp). A newcomer gets this after NewEra, and before Admitted.
+struct TakeoverNews {
+  ReplayNumber replay = 0;
+  Sequence next = 0;              // The world's open number. All earlier ones are decided.
+  std::uint64_t successes = 0;    // The world's, so far.
+  std::optional<Sequence> since;  // From which this node has heard every shared result.
+  RankList taken_over;            // By this decision.
+  NewEra places;                  // Where ranks now are. Its number is the present era's.
+
+  auto fields() { return std::tie(replay, next, successes, since, taken_over, places); }
 };
 
 // A rank's join() waits for this. The world comes first, and then all that have a name for it.
@@ -306,11 +348,12 @@ struct Finished {
   std::string algorithm;
   std::optional<Opened> created;
   std::string reason;
-  Epoch epoch{};  // The node's latest map. Only a real driver fills it in.
+  Epoch epoch{};             // The node's latest map. Only a real driver fills it in.
+  KeptDigests kept_digests;  // If a recorded call has committed: of the ranks that this one keeps.
 
   auto fields() {
     return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created, reason,
-                    epoch);
+                    epoch, kept_digests);
   }
 };
 
@@ -401,7 +444,8 @@ struct GridDamage {
   bool operator==(const GridDamage&) const = default;
 };
 
-using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left,
-                            LeaderIsSilent, NewEra, GridDamage, NamesRestored, NamesToStore>;
+using Notice =
+    std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left, LeaderIsSilent, NewEra,
+                 GridDamage, NamesRestored, NamesToStore, TakeoverNews>;
 
 }  // namespace gridcast::engine

@@ -270,6 +270,9 @@ void Node::Parts::obey(Slot slot, Command&& command) {
     return comms_.note_blocked(slot, blocked->subgroup);
   }
   if (const auto* offer = std::get_if<OfferToLeave>(&command)) return leave(slot, offer->era);
+  if (auto* keepers = std::get_if<DigestKeepers>(&command))
+    return comms_.set_keepers(slot, std::move(*keepers));
+  if (auto* wish = std::get_if<GoBack>(&command)) return comms_.go_back(std::move(*wish));
   on_ask(slot, std::get<NodeRequest>(command));
 }
 

@@ -53,6 +53,12 @@ struct NodeContext {
   std::unique_ptr<HangWatch> hangs =
       config.timeouts.hang ? std::make_unique<HangWatch>(config) : nullptr;
   CheckpointClock checkpoint_clock{config.timeouts.checkpoint_window};
+  // See replay.hpp.
+  ReplayNumber replay = 0;
+  bool holds_world = false;
+  std::optional<Sequence> heard_since;  // The call from which this node has every shared result.
+  std::map<Slot, DigestKeepers> digest_keepers;
+  std::optional<std::string> wish_to_go_back;  // A rank's reason, in this era.
 
   void list_working_set(base::WorkingSet& set) const {
     set.add(*this, generation);

@@ -302,6 +302,7 @@ class LocalRank final : public NodeClient {
           !std::holds_alternative<engine::NamesRestored>(notice) &&
           !std::holds_alternative<engine::NamesToStore>(notice) &&
           !std::holds_alternative<engine::NewEra>(notice) &&
+          !std::holds_alternative<engine::TakeoverNews>(notice) &&
           !std::holds_alternative<engine::GridDamage>(notice)) {
         --answers_owed_;
         answers_forgone_ = std::max(0, answers_forgone_ - 1);
