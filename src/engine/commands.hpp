@@ -11,6 +11,7 @@
 #include "base/checksum.hpp"
 #include "base/codec.hpp"
 #include "base/time.hpp"
+#include "engine/envelope.hpp"
 #include "engine/replay.hpp"
 #include "grid/movers.hpp"
 #include "grid/rank_table.hpp"
@@ -21,7 +22,8 @@ using gridcast::Slot;
 // In the memory of the rank that made the call, or of the node if that can reach the buffer.
 using Address = std::uintptr_t;
 
-enum class CommunicatorId : std::uint64_t { world, side };  // See replay.hpp.
+// What the calls that carry messages' bodies are made on. No communicator has it.
+inline constexpr CommunicatorId kBodies{UINT64_MAX};
 
 // A call's number within its batch, from 0.
 using BatchPlace = std::uint64_t;
@@ -171,6 +173,11 @@ struct CollectiveArgs {
   bool is_recall = false;
   ReplayNumber replay = 0;  // Of a side call.
   bool frees_world = false;
+  MailCount mail;  // Of a save's first step.
+  // An `offer` or a `matched`, which the node sends. The call is then on kBodies, its `sequence` is
+  // one that this process has never used there, and it lends `body->size` bytes as its `input` or
+  // its `output`. Such calls end in any order. The end of their life ends them, after NewLife.
+  std::optional<Envelope> body;
   // Set if `input` is a copy that is still to be made, by whoever reaches the buffers. So it is
   // never encoded.
   InputCopy* input_copy = nullptr;
@@ -181,7 +188,7 @@ struct CollectiveArgs {
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
                     was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names,
-                    declares_replay, recorded, is_recall, replay, frees_world);
+                    declares_replay, recorded, is_recall, replay, frees_world, mail, body);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
@@ -261,8 +268,14 @@ struct GoBack {
   auto fields() { return std::tie(era, reason); }
 };
 
+// Any envelope but an `offer`, a `matched` or a `last`. It may be for a rank of the same node.
+struct Post {
+  Envelope envelope;
+  auto fields() { return std::tie(envelope); }
+};
+
 using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
-                             OfferToLeave, RequestWait, DigestKeepers, GoBack>;
+                             OfferToLeave, RequestWait, DigestKeepers, GoBack, Post>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -444,8 +457,24 @@ struct GridDamage {
   bool operator==(const GridDamage&) const = default;
 };
 
+// A `whole`, an `offer`, a `credit` or a `last`. It may come before its communicator is open here.
+struct Delivered {
+  Envelope envelope;
+  auto fields() { return std::tie(envelope); }
+};
+
+// It comes before any outcome that tells of the same change, whether or not a call is open.
+struct NewLife {
+  CommunicatorId communicator{};
+  Life life = 0;
+  Error error = Error::none;  // These three are as its collectives give them.
+  RankList left;
+  RankList came;
+  auto fields() { return std::tie(communicator, life, error, left, came); }
+};
+
 using Notice =
     std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left, LeaderIsSilent, NewEra,
-                 GridDamage, NamesRestored, NamesToStore, TakeoverNews>;
+                 GridDamage, NamesRestored, NamesToStore, TakeoverNews, Delivered, NewLife>;
 
 }  // namespace gridcast::engine

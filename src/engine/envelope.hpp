@@ -1,0 +1,74 @@
+// What ranks send each other by way of their nodes. Ranks match messages, and nodes only carry
+// them.
+//
+// A short message, and a long one:
+//
+//   sender             nodes             receiver
+//   Post(whole)        ------------->    Delivered(whole)
+//   Delivered(credit)  <-------------    Post(credit)
+//
+//   call(offer)        ------------->    Delivered(offer)
+//                      <--matched----    call(matched), or Post(unwanted)
+//   Finished           =====body====>    Finished
+//
+// Such a call is a CollectiveArgs with a `body`, which lends a buffer as any call does
+// (commands.hpp). Whatever one rank posts to another, in either way, is delivered once and in that
+// order, unless a process at either end has been lost. tests/model/messages.pml checks the
+// protocol.
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+#include "base/codec.hpp"
+#include "gridcast/types.hpp"
+
+namespace gridcast::engine {
+
+enum class CommunicatorId : std::uint64_t { world, side };  // See replay.hpp.
+
+// Each change of a communicator's members, and each era, begins its next life. A life is known by
+// the number of its first collective. So a rank's first is Opened::next, and a rank may take part
+// in a life once it has had the outcomes of all numbers below it.
+using Life = Sequence;
+inline constexpr Life kNoLife = UINT64_MAX;  // The node is no member any more.
+
+struct Envelope {
+  enum class Kind : std::uint8_t {
+    whole,     // A short message within its sender's credit, with its `bytes`.
+    offer,     // Any other message, of `size` bytes.
+    matched,   // Back: send the body of the offer with this `number`. Only its node hears this.
+    unwanted,  // Likewise: it was too long, so its send succeeds with no body.
+    credit,    // Back: `size` bytes of this `account` are free again.
+    // Answer with `last` once you have given this communicator up. The node does that for its
+    // rank. An offer asks the same, and its send then gives `mismatch`. Both last for one life.
+    watch,
+    last,  // `from` has given it up, and nothing follows in this life.
+  };
+
+  Kind kind = Kind::whole;
+  CommunicatorId communicator{};
+  Life life = 0;
+  Rank from = 0;  // Both are world ranks.
+  Rank to = 0;
+  std::int64_t tag = 0;
+  std::uint64_t size = 0;
+  std::uint64_t number = 0;   // Of an offer: the `sequence` of its sender's call.
+  std::uint64_t saves = 0;    // That its sender has called. Nodes do not read these last three.
+  std::uint64_t account = 0;  // Of the sender's credit, which begins afresh with a new process.
+  base::Bytes bytes;
+
+  auto fields() {
+    return std::tie(kind, communicator, life, from, to, tag, size, number, saves, account, bytes);
+  }
+};
+
+// What a rank brings to the first step of a save, which is refused if a message crosses it.
+struct MailCount {
+  std::int64_t balance = 0;    // Sent less received, in the present lives.
+  bool has_later_one = false;  // It has received one whose sender had already called this save.
+
+  auto fields() { return std::tie(balance, has_later_one); }
+};
+
+}  // namespace gridcast::engine
