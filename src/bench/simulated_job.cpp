@@ -115,6 +115,7 @@ class SimulatedJob final : public JobControls {
         .placement = workload.placement,
         .keeps_checkpoints = workload.checkpoints.has_value(),
         .compresses = workload.compresses,
+        .record_bytes = workload.record_bytes,
         .seed = workload.seed,
         .jitter = options_.late,
         .noise = options_.noise,

@@ -295,6 +295,8 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.timestep_window = parse_time_or_off(text); }},
     {"save-every", "off", "The most timesteps that `begin_timestep()` lets pass between saves.",
      read_save_every},
+    {"record-size", "1600MB", "The most that a spare keeps of calls' results, for a replay.",
+     [](Settings& into, Text text) { into.record_bytes = parse_size(text); }},
     {"retire-below", "off",
      "A node that holds the job below this share of its speed, as 50%, retires in the next save.",
      read_retire_below},

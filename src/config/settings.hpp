@@ -46,6 +46,7 @@ struct Settings {
   std::filesystem::path checkpoint_folder;
   std::optional<Duration> timestep_window;
   std::uint64_t save_every = 0;  // 0: off.
+  std::size_t record_bytes = 0;
   Duration disk_interval{};
   Duration disk_timeout{};
   bool lost_disks = false;

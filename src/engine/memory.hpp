@@ -56,6 +56,13 @@ class Memory {
                                                 bool /*combines*/, std::size_t /*output_size*/) {
     return nullptr;
   }
+  // Bytes for the caller to fill, which a spare may keep for some timesteps (heard_results.hpp).
+  virtual Payload allocate_for_record(std::size_t size) {
+    std::span<std::byte> writable;
+    return Payload::allocate(size, writable);
+  }
+  // They are now filled. A driver may move them to a file, if they stay at their address.
+  virtual void shelve(const Payload& /*bytes*/) {}
   // What it takes to reach this buffer, besides the bytes.
   virtual void list_working_set(Address /*buffer*/, base::WorkingSet& /*set*/) const {}
 };

@@ -15,6 +15,7 @@
 #include "grid/forwarding.hpp"
 #include "grid/map.hpp"
 #include "grid/placement.hpp"
+#include "grid/record_bytes.hpp"
 #include "grid/timeouts.hpp"
 
 namespace gridcast::engine {
@@ -38,8 +39,9 @@ struct NodeConfig {
   Placement placement;
   Placement machines;  // The real ones, for checkpoints. If unknown, `placement` stands for them.
   bool allows_rounds = true;
-  bool keeps_checkpoints = false;  // See era.hpp.
-  bool compresses = false;         // See packet_coder.hpp.
+  bool keeps_checkpoints = false;           // See era.hpp.
+  bool compresses = false;                  // See packet_coder.hpp.
+  std::size_t record_bytes = kRecordBytes;  // The most that a spare keeps for a replay.
   // For warnings, by a driver that knows the names of hosts.
   std::function<std::string(NodeId)> describe_node;
   // For a driver whose wake-ups cost CPU: what is in no hurry waits for one that is near.

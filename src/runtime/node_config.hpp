@@ -21,7 +21,8 @@ inline engine::NodeConfig config_of(const config::Settings& settings) {
           .machines = settings.machines,
           .allows_rounds = settings.allows_rounds,
           .keeps_checkpoints = settings.keeps_checkpoints,
-          .compresses = settings.compresses()};
+          .compresses = settings.compresses(),
+          .record_bytes = settings.record_bytes};
 }
 
 }  // namespace gridcast::runtime

@@ -186,6 +186,7 @@ void Incarnation::attach() {
                                    .placement = setup.placement,
                                    .keeps_checkpoints = setup.keeps_checkpoints,
                                    .compresses = setup.compresses,
+                                   .record_bytes = setup.record_bytes,
                                    .merges_wake_ups = setup.merges_wake_ups,
                                    .nonce = context_.random.next(),
                                    .rank_maps = setup.shares_plans ? context_.rank_maps

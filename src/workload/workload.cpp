@@ -315,6 +315,7 @@ void Workload::take_grid(const config::Settings& settings) {
   }
   forwarding = settings.forwarding;
   speed = {settings.speed.bytes_per_second / static_cast<double>(scale), settings.speed.latency};
+  record_bytes = settings.record_bytes / scale;
   placement = settings.placement.scaled_down(static_cast<double>(scale));
   placement_given = settings.placement_given;
   ranks_per_node = static_cast<int>(settings.ranks_per_node);

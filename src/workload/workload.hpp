@@ -40,7 +40,8 @@ struct Workload {
   bool placement_given = false;
   int ranks_per_node = 1;
   bool batch = false;
-  bool compresses = false;          // Only if it names data, unless a setting says.
+  bool compresses = false;  // Only if it names data, unless a setting says.
+  std::size_t record_bytes = 0;
   std::vector<WorkloadStep> steps;  // Those of a loop stand in its place.
   std::vector<StepLoop> loops;
   std::vector<ScheduledFault> faults;

@@ -1,0 +1,69 @@
+#include "engine/heard_results.hpp"
+
+#include "base/invariant.hpp"
+
+namespace gridcast::engine {
+
+Payload HeardResult::read(Slot /*slot*/, Address address, std::size_t size) {
+  std::size_t offset = address - kAddress;
+  GRIDCAST_ASSERT(offset + size <= size_);
+  if (pieces_.empty()) return bytes_.slice(offset, size);
+  std::vector<Payload> parts;
+  for (auto piece = std::prev(pieces_.upper_bound(offset)); size > 0; ++piece) {
+    GRIDCAST_ASSERT(piece != pieces_.end() && offset - piece->first < piece->second.size);
+    const std::size_t skipped = offset - piece->first;
+    parts.push_back(piece->second.slice(skipped, std::min(size, piece->second.size - skipped)));
+    offset += parts.back().size;
+    size -= parts.back().size;
+  }
+  return parts.size() == 1 ? parts.front() : join(parts);
+}
+
+// Real bytes are copied, since they may lie in memory that a link has only lent.
+void HeardResult::write(Slot /*slot*/, Address address, const Payload& payload,
+                        std::size_t /*output_size*/) {
+  const std::size_t offset = address - kAddress;
+  GRIDCAST_ASSERT(offset + payload.size <= size_);
+  if (payload.size == 0) return;
+  if (payload.base == nullptr) return void(pieces_.insert_or_assign(offset, payload));
+  if (!bytes_.block) bytes_ = memory_.allocate_for_record(size_);
+  copy_to_output(payload.bytes(), reinterpret_cast<Address>(bytes_.base) + offset, size_);
+}
+
+void HeardResult::shelve() const {
+  if (bytes_.block) memory_.shelve(bytes_);
+}
+
+std::shared_ptr<HeardResult> HeardResults::open(std::size_t size) {
+  while (!kept_.empty() && bytes_ + size > bound_) drop_before(kept_.begin()->first + 1);
+  return std::make_shared<HeardResult>(host_.memory(), size);
+}
+
+void HeardResults::keep(Sequence sequence, std::shared_ptr<HeardResult> result) {
+  if (since_ == kNothing) since_ = sequence;
+  if (sequence < since_ || !kept_.emplace(sequence, result).second) return;
+  bytes_ += result->size();
+  if (bytes_ <= bound_) return result->shelve();
+  result.reset();
+  drop_before(sequence + 1);
+}
+
+void HeardResults::drop_before(Sequence base) {
+  while (!kept_.empty() && kept_.begin()->first < base) {
+    auto oldest = kept_.extract(kept_.begin());
+    bytes_ -= oldest.mapped()->size();
+    host_.free_aside(std::move(oldest.mapped()));
+  }
+  since_ = std::max(since_, base);
+}
+
+void HeardResults::forget() { drop_before(kNothing); }
+
+std::shared_ptr<HeardResult> HeardResults::take(Sequence sequence) {
+  const auto found = kept_.find(sequence);
+  std::shared_ptr<HeardResult> result = found != kept_.end() ? found->second : nullptr;
+  drop_before(sequence + 1);
+  return result;
+}
+
+}  // namespace gridcast::engine

@@ -1,0 +1,67 @@
+// What an idle node keeps of the results that all ranks share, so that it can give them to the
+// ranks that it takes over (recalls.hpp).
+//
+// Invariant: it holds the result of each recorded call that has committed, from since() on, unless
+// that has been taken.
+#pragma once
+
+#include <limits>
+#include <map>
+
+#include "engine/node.hpp"
+
+namespace gridcast::engine {
+
+// One call's result, laid out as a rank's output is. It is also the Memory through which Buffers
+// reach it, in which it lies at kAddress. Each byte is written once.
+class HeardResult final : public LocalMemory {
+ public:
+  static constexpr Address kAddress = 4096;
+
+  HeardResult(Memory& memory, std::size_t size) : memory_(memory), size_(size) {}
+
+  std::size_t size() const { return size_; }
+  // What it gives may outlive the result.
+  Payload read(Slot slot, Address address, std::size_t size) override;
+  void write(Slot slot, Address address, const Payload& payload, std::size_t output_size) override;
+  Payload join(std::span<const Payload> parts) override { return memory_.join(parts); }
+  // It will not be written again, nor read soon.
+  void shelve() const;
+
+ private:
+  Memory& memory_;
+  std::size_t size_;
+  Payload bytes_;
+  std::map<std::size_t, Payload> pieces_;  // By offset, where a simulation carries no real bytes.
+};
+
+class HeardResults {
+ public:
+  static constexpr Sequence kNothing = std::numeric_limits<Sequence>::max();
+
+  HeardResults(const NodeConfig& config, Host& host) : bound_(config.record_bytes), host_(host) {}
+
+  // For an attempt to fill. The oldest results are dropped until this one is within the bound.
+  std::shared_ptr<HeardResult> open(std::size_t size);
+  // The call has committed. A call with no shared result needs neither this nor open().
+  void keep(Sequence sequence, std::shared_ptr<HeardResult> result);
+  // A checkpoint has been confirmed, whose begin_timestep() was the call `base`.
+  void drop_before(Sequence base);
+  // The node may miss a call, or the era has ended.
+  void forget();
+
+  // The call from which it has all results, or kNothing.
+  Sequence since() const { return since_; }
+  std::size_t bytes() const { return bytes_; }
+  // Null if it has none. It then no longer holds that result, nor any earlier one.
+  std::shared_ptr<HeardResult> take(Sequence sequence);
+
+ private:
+  std::size_t bound_;
+  Host& host_;
+  std::map<Sequence, std::shared_ptr<HeardResult>> kept_;
+  Sequence since_ = kNothing;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace gridcast::engine
