@@ -26,6 +26,18 @@ A bound of 64 MiB was tried first, and dropped: the manual tells users to give a
 
 - In place of a pipe there is an empty file. A spare that has read that may not take rank 0.
 - Asking for the size leaves no trace. The answer is the real size, which is [wrong for any rank but 0](../bugs/input-that-a-process-cannot-be-asked-about.md).
-- A read under `O_NOATIME` leaves none either.
+- Nor does a mapping that is made under `O_NOATIME` and undone, if the flag is then cleared again.
+
+**`O_NOATIME`** hid every read from the time of access. So inotify now reports reads too, through a descriptor that is opened anew for that.
+It has no event for a mapping. So a descriptor that has the flag counts as read, as do one that was closed and a mapping that is still there. The launcher now answers for every copy that has bytes, which adds up to 50 ms to such a takeover.
+
+No evidence of the kernel's can be complete, since a size leaves none. Only a process that *started* with its rank's input is right by construction. These would do that, and were weighed by reading:
+
+| design | why it is not built |
+| --- | --- |
+| Nobody has input before `join()`, not even rank 0 | It breaks every rank 0 and wrapper that reads early today. |
+| Everybody has it until `join()` | Machines' inputs differ, and a program that reads on every rank gets another answer. |
+| Spares are started either for rank 0 or for the others | A lone spare must be restarted to change its kind, which `srun` cannot do, and it loses what it has heard. |
+| A spare has no input. If it gets rank 0, it only hosts the node, and a second process with the input attaches as a local rank. | This is exact, and would delete the copies. But the runtime assumes throughout that a node's first rank is in its own process. |
 
 **Tests.** `jobs.ASpareThatReadsEarly` and `jobs.ALongFile`.

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "base/printable.hpp"
@@ -14,7 +15,11 @@ namespace gridcast::bootstrap {
 namespace {
 
 constexpr std::string_view kAnnouncement = "has-input";
-constexpr std::string_view kRequest = "wants-input";
+
+// Only one process at a time is rank 0, but a whole row of others may ask at once.
+std::string request_of(std::optional<int> other) {
+  return (other ? Mailbox::stages(*other) : "") + "wants-input";
+}
 
 // It goes when the process is restarted, and is empty if there is nothing to do.
 std::string answer_to(int process) { return Mailbox::stages(process) + "input"; }
@@ -36,10 +41,20 @@ std::vector<int> descriptors_of(const std::string& copy) {
   return found;
 }
 
-bool is_a_copy(const char* path) {
-  std::error_code ignored;
-  return std::filesystem::read_symlink(path, ignored) ==
-         fmt::format("/memfd:{} (deleted)", InputNote::kCopy);
+// Under O_NOATIME, by a descriptor or by a mapping that has outlived one.
+bool holds_copy_untraced() {
+  const std::string copy = fmt::format("/memfd:{} (deleted)", InputNote::kCopy);
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code closed;
+    if (std::filesystem::read_symlink(entry, closed) == copy &&
+        (::fcntl(std::stoi(entry.path().filename()), F_GETFL) & O_NOATIME) != 0)
+      return true;
+  }
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.ends_with(copy)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -55,8 +70,9 @@ void InputNote::leave_as_copied(const Mailbox& mailbox, int process) {
     throw std::system_error(errno, std::generic_category(), "cannot note a spare's input");
 }
 
-std::optional<InputNote::Request> InputNote::take_request(const Mailbox& mailbox) {
-  const auto request = base::from_printable<Request>(mailbox.take(kRequest).value_or(""));
+std::optional<InputNote::Request> InputNote::take_request(const Mailbox& mailbox,
+                                                          std::optional<int> other) {
+  const auto request = base::from_printable<Request>(mailbox.take(request_of(other)).value_or(""));
   return request && !mailbox.read(answer_to(request->process)) ? request : std::nullopt;
 }
 
@@ -68,26 +84,13 @@ os::Descriptor unreadable_input() {
   return os::Descriptor(os::checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
 }
 
-// It is emptied first, so that no reader can slip in behind the check.
-std::string empty_the_copy(const std::string& path) {
-  struct stat status {};
-  if (::stat(path.c_str(), &status) == 0 && status.st_size == 0) return "";
-  if (::truncate(path.c_str(), 0) == 0 && ::stat(path.c_str(), &status) == 0 &&
-      status.st_atime == 0)
-    return "";
-  return "gridcast: a spare has read standard input before it had a rank, and found what only rank "
-         "0 has. Read it after join()\n";
-}
-
-std::string take_standard_input(const Mailbox& launcher, const InputNote::Request& request) try {
-  const int process = request.process;
-  // Only the launcher can reach a copy that a wrapper or the program has put aside.
-  if (!request.is_rank_0 && is_a_copy("/proc/self/fd/0")) return empty_the_copy("/proc/self/fd/0");
-  if (!launcher.read(copy_for(process)) && !(request.is_rank_0 && launcher.read(kAnnouncement)))
-    return "";
+std::string take_standard_input(const Mailbox& launcher, int process, bool is_rank_0) try {
+  if (!launcher.read(copy_for(process)) && !(is_rank_0 && launcher.read(kAnnouncement))) return "";
+  const InputNote::Request request{process, is_rank_0, holds_copy_untraced()};
   // Again and again, since a full disk may lose either note.
   while (!launcher.read(answer_to(process))) {
-    launcher.leave(kRequest, base::to_printable(request));
+    launcher.leave(request_of(is_rank_0 ? std::nullopt : std::optional(process)),
+                   base::to_printable(request));
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
   const auto note = base::from_printable<InputNote>(launcher.read(answer_to(process)).value_or(""));

@@ -12,8 +12,9 @@ struct InputNote {
   struct Request {
     int process = 0;
     bool is_rank_0 = false;
+    bool may_have_read = false;  // In a way that the launcher cannot see.
 
-    auto fields() { return std::tie(process, is_rank_0); }
+    auto fields() { return std::tie(process, is_rank_0, may_have_read); }
   };
 
   std::string copy = {};   // A path to what the process was started with, unless it keeps that,
@@ -28,17 +29,15 @@ struct InputNote {
   static void leave_as_given(const Mailbox& mailbox, int process);  // It starts with the input.
   // It starts with bytes that only rank 0 may have. Throws std::system_error.
   static void leave_as_copied(const Mailbox& mailbox, int process);
-  static std::optional<Request> take_request(const Mailbox& mailbox);
+  // That of whoever has become rank 0, or else of the process that has become another.
+  static std::optional<Request> take_request(const Mailbox& mailbox, std::optional<int> other);
   void leave(const Mailbox& mailbox, int process) const;
 };
 
 // Every read of it fails, and so does opening it anew as /dev/stdin. Throws std::system_error.
 os::Descriptor unreadable_input();
 
-// Other ranks than 0 have no input. Gives a line of refusal if any of it has been read.
-std::string empty_the_copy(const std::string& path);
-
 // For the process. Gives a line that says why it cannot go on as its rank, or else nothing.
-std::string take_standard_input(const Mailbox& launcher, const InputNote::Request& request);
+std::string take_standard_input(const Mailbox& launcher, int process, bool is_rank_0);
 
 }  // namespace gridcast::bootstrap

@@ -253,7 +253,7 @@ Communicator await_admission(bootstrap::JobConfig job,
 
 // To throw would only pass the rank on, until no spare is left.
 void take_input_or_abort(const bootstrap::Mailbox& launcher, ProcessNumber process, Rank rank) {
-  const std::string refusal = bootstrap::take_standard_input(launcher, {process, rank == 0});
+  const std::string refusal = bootstrap::take_standard_input(launcher, process, rank == 0);
   if (refusal.empty()) return;
   std::fputs(refusal.c_str(), stderr);
   gridcast::abort(1);

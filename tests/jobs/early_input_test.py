@@ -20,7 +20,17 @@ WAYS = {
     "a child": "subprocess.check_output(['head', '-c9', '/dev/stdin'])",
     "put aside": "(os.pread(0, 9, 0), os.dup2(os.open(os.devnull, os.O_RDONLY), 0))[0]",
 }
-READING = """import mmap, subprocess
+UNTIMED_WAYS = {
+    "pread": "fcntl.fcntl(0, fcntl.F_SETFL, os.O_NOATIME) or os.pread(0, 9, 0)",
+    "pread, and the flag cleared": "(fcntl.fcntl(0, fcntl.F_SETFL, os.O_NOATIME), os.pread(0, 9, 0), "
+                                   "fcntl.fcntl(0, fcntl.F_SETFL, 0))[1]",
+    "mmap": "fcntl.fcntl(0, fcntl.F_SETFL, os.O_NOATIME) or mmap.mmap(0, 0, prot=mmap.PROT_READ)[:9]",
+    "mmap, opened anew": "mmap.mmap(os.open('/dev/stdin', os.O_NOATIME), 0, prot=mmap.PROT_READ)[:9]",
+    "mmap, opened and closed": "(mmap.mmap(anew := os.open('/dev/stdin', os.O_NOATIME), 0, prot=mmap.PROT_READ)[:9], "
+                               "os.close(anew))[0]",
+    "a child": "subprocess.check_output(['dd', 'if=/dev/stdin', 'iflag=noatime', 'status=none'])",
+}
+READING = """import fcntl, mmap, subprocess
 out, into = os.pipe()
 given = b""
 with contextlib.suppress(OSError):
@@ -60,15 +70,28 @@ class ASpareThatReadsEarly(SharesTest):
         wait_until(lambda: len(self.lives(0, job)) > 1 or REFUSAL in job.output(), "the spare's fate")
         self.assert_go_on(job, sums={1003})
 
+    def test_takes_no_other_rank_than_0_if_it_leaves_the_time_of_access(self) -> None:
+        for name, way in UNTIMED_WAYS.items():
+            with self.subTest(name):
+                self.assert_is_refused(self.after_losing(1, f"os.path.isfile('/dev/stdin') and ({way})"))
+
+    # journal/decisions/a-spare-has-a-copy-of-the-input.md
     @known_issue(
         "wrong result",
-        trigger="In a job with spares, a program reads standard input before `join()` under `O_NOATIME`.",
+        trigger="In a job with spares, a program sets `O_NOATIME` on standard input, maps it, unmaps it and clears "
+                "the flag again, all before `join()`.",
         effect="That leaves no trace, so a spare may take a rank whose input is not what it has read.",
         way_round="Read it after `join()`.",
     )
-    def test_takes_no_other_rank_than_0_if_it_leaves_the_time_of_access(self) -> None:
-        way = "__import__('fcntl').fcntl(0, 4, os.O_NOATIME * os.path.isfile('/dev/stdin')) or os.pread(0, 9, 0)"
+    def test_takes_no_other_rank_than_0_if_it_hides_a_mapping(self) -> None:
+        way = f"os.path.isfile('/dev/stdin') and ({UNTIMED_WAYS['mmap']}, fcntl.fcntl(0, fcntl.F_SETFL, 0))[0]"
         self.assert_is_refused(self.after_losing(1, way))
+
+    def test_may_open_its_input_anew_if_it_reads_none(self) -> None:
+        way = "os.open('/dev/stdin', os.O_RDONLY) and os.path.isfile('/dev/stdin') and open('input', 'rb').read()"
+        job = self.after_losing(1, way)
+        wait_until(lambda: len(self.lives(1, job)) > 1 or REFUSAL in job.output(), "the spare's fate")
+        self.assertNotIn(REFUSAL, job.output())
 
 
 class ALongFile(SharesTest):

@@ -15,6 +15,10 @@ namespace {
 using bootstrap::InputNote;
 using State = InputFacts::State;
 
+constexpr const char* kFoundRank0s =
+    "gridcast: a spare has read standard input before it had a rank, and found what only rank 0 "
+    "has. Read it after join()\n";
+
 NoInput read_early() {
   return NoInput(
       "it has gone to a spare, which read that before it had a rank. Read it after join()");
@@ -109,7 +113,7 @@ InputGiver::Start InputGiver::for_start(const ProcessInfo& process) try {
       input_.learn().state == State::empty || (input_.is_empty() && !awaits_first_host());
   if (process.rank != ProcessInfo::kNoRank || has_none) return {};
   const Files& files =
-      files_[process.number] = {{input_.file_size(), input_.first_offset(), room_}};
+      files_[process.number] = {{input_.file_size(), input_.first_offset(), room_, watch_}};
   if (files.copy.lacks_the_file() && !std::exchange(has_warned_of_length_, true)) {
     fmt::print(stderr, "gridcast: warning: no spare here can take rank 0 with its input. {}\n",
                too_long_to_copy(room_));
@@ -123,17 +127,19 @@ InputGiver::Start InputGiver::for_start(const ProcessInfo& process) try {
 InputNote InputGiver::answer(const InputNote::Request& request) try {
   Files& files = files_[request.process];
   const SpareInput& copy = files.copy;
-  if (!request.is_rank_0) return {.refusal = bootstrap::empty_the_copy(copy.path())};
+  if (!request.is_rank_0) copy.empty();  // First, so that no reader can slip in behind the check.
+  const bool was_read = request.may_have_read || copy.was_read(watch_);
+  if (!request.is_rank_0) return {.refusal = was_read ? kFoundRank0s : ""};
   const State known = input_.learn().state;
   if (copy.lacks_the_file() && known != State::empty)
     throw NoInput("it has gone to a spare, which has no copy of it. " + too_long_to_copy(room_));
   const bool has_missed_some = known == State::unknown || known >= State::unread ||
                                (known != State::empty && input_.has_bytes());
   const bool is_the_input = copy.has_bytes() && known != State::empty && input_.has_bytes();
-  if (!is_the_input && copy.was_read() && (has_missed_some || copy.has_bytes())) throw read_early();
+  if (!is_the_input && was_read && (has_missed_some || copy.has_bytes())) throw read_early();
   files.input = open_afresh();
   if (is_the_input && files.input) return {};
-  if (is_the_input && copy.was_read()) throw read_early();  // This machine's is another.
+  if (is_the_input && was_read) throw read_early();  // This machine's is another.
   return {.copy = copy.path(),
           .input = files.input ? transport::WindowTable::path_of(files.input) : "",
           .offset = input_.first_offset()};
@@ -154,8 +160,14 @@ InputFacts InputGiver::tick(const InputFacts& heard) {
   if (has_spares_ && !has_announced_input_ && (may_have_any || !input_.is_empty()))
     has_announced_input_ = InputNote::announce(mailbox_);
   if (!has_spares_) return known;
-  if (const auto request = InputNote::take_request(mailbox_))
-    answer(*request).leave(mailbox_, request->process);
+  const auto serve = [this](std::optional<int> other) {
+    if (const auto request = InputNote::take_request(mailbox_, other))
+      answer(*request).leave(mailbox_, request->process);
+  };
+  serve(std::nullopt);
+  for (const auto& [process, files] : files_) {
+    if (files.copy.has_bytes()) serve(process);
+  }
   return known;
 }
 

@@ -63,6 +63,7 @@ class InputGiver {
   bool has_waited_in_vain_ = false;
   bool has_announced_input_ = false;
   bool has_warned_of_length_ = false;
+  AccessWatch watch_;
   std::map<ProcessNumber, Files> files_;
 };
 
