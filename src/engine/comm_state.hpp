@@ -69,6 +69,7 @@ class CommState {
   CommunicatorId id() const { return view_.id; }
   std::optional<SplitRecord> split_record() const;
   const Map& map() const { return view_.rank_map->map; }
+  const RankMap& rank_map() const { return *view_.rank_map; }
   const plan::Branch& call_tree() const { return view_.calls; }
   std::map<Slot, Opened> opened() const;
 

@@ -67,6 +67,7 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
   CommState* comm = find(call.communicator);
   if (!comm)
     return context_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
+  if (call.is_recall) return recalls_.issue(slot, std::move(call));
   activate(*comm);
   comm->issue(slot, std::move(call));
 }
@@ -258,7 +259,8 @@ CommTable::Needs CommTable::advance() {
   if (active_.size() > 1) std::rotate(active_.begin(), active_.begin() + 1, active_.end());
   bool busy = false;
   Time decision_due = kNever;
-  bool has_more = false;
+  bool has_more =
+      !comms_.empty() && recalls_.is_due() && recalls_.advance(comms_.front()->rank_map());
   // NOLINTNEXTLINE(modernize-loop-convert): a split that commits may add its children.
   for (std::size_t i = 0; i < active_.size(); ++i) {
     CommState* const comm = active_[i];

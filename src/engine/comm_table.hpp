@@ -31,6 +31,7 @@
 #include <unordered_map>
 
 #include "engine/comm_state.hpp"
+#include "engine/recalls.hpp"
 #include "engine/subgroup_ledger.hpp"
 #include "membership/open_collectives.hpp"
 
@@ -88,6 +89,9 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void freeze() override;
   base::Bytes report(const base::Bytes& below) override;
   base::Bytes merge(const base::Bytes& one, const base::Bytes& other) override;
+  std::optional<std::uint64_t> heard_since() const override {
+    return comms_.empty() && context_.heard.has_heard_any() ? context_.heard.since() : std::nullopt;
+  }
   bool needs_quicker_survey(const base::Bytes& merged) override;
   base::Bytes judge(const base::Bytes& merged, bool admits_anyone) override;
   void install(const membership::Decision& decision, const Map& map) override;
@@ -163,6 +167,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Quota::Share unborn_bytes_{context_.early_bytes};
   std::deque<CommunicatorId> ended_inner_;  // The latest few, whose late packets are for nobody.
   SubgroupLedger subgroups_;
+  Recalls recalls_{context_};
   Register register_;
   // Under this map: subgroups that others wait for, and that this node does not have open.
   std::set<CommunicatorId> invitations_;

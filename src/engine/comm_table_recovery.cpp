@@ -226,6 +226,7 @@ void CommTable::settle(const RecoveryReport& verdicts) {
 }
 
 void CommTable::end_era(const Map& map) {
+  recalls_.fail_all(Error::restore_needed);
   if (CommState* const world = find(CommunicatorId::world)) {
     for (const Slot slot : may_return_) world->take_up_again(slot);
   }
@@ -309,6 +310,7 @@ void CommTable::evict(Error why) {
   why_out_ = why;
   asks_to_end_ = false;
   context_.era = 0;
+  recalls_.fail_all(why);
   for (const auto& comm : comms_) comm->evict(why);
   active_.clear();
   by_id_.clear();

@@ -40,7 +40,8 @@ std::shared_ptr<HeardResult> HeardResults::open(std::size_t size) {
 }
 
 void HeardResults::keep(Sequence sequence, std::shared_ptr<HeardResult> result) {
-  if (since_ == kNothing) since_ = sequence;
+  start_at(sequence);
+  has_heard_any_ = true;
   if (sequence < since_ || !kept_.emplace(sequence, result).second) return;
   bytes_ += result->size();
   if (bytes_ <= bound_) return result->shelve();
@@ -48,21 +49,28 @@ void HeardResults::keep(Sequence sequence, std::shared_ptr<HeardResult> result) 
   drop_before(sequence + 1);
 }
 
-void HeardResults::drop_before(Sequence base) {
-  while (!kept_.empty() && kept_.begin()->first < base) {
+void HeardResults::free_before(Sequence sequence) {
+  while (!kept_.empty() && kept_.begin()->first < sequence) {
     auto oldest = kept_.extract(kept_.begin());
     bytes_ -= oldest.mapped()->size();
     host_.free_aside(std::move(oldest.mapped()));
   }
+}
+
+void HeardResults::drop_before(Sequence base) {
+  free_before(base);
   since_ = std::max(since_, base);
 }
 
-void HeardResults::forget() { drop_before(kNothing); }
+void HeardResults::forget() {
+  drop_before(kNothing);
+  has_heard_any_ = false;
+}
 
 std::shared_ptr<HeardResult> HeardResults::take(Sequence sequence) {
   const auto found = kept_.find(sequence);
   std::shared_ptr<HeardResult> result = found != kept_.end() ? found->second : nullptr;
-  drop_before(sequence + 1);
+  free_before(sequence + 1);
   return result;
 }
 

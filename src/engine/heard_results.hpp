@@ -37,10 +37,12 @@ class HeardResult final : public LocalMemory {
 
 class HeardResults {
  public:
-  static constexpr Sequence kNothing = std::numeric_limits<Sequence>::max();
-
   HeardResults(const NodeConfig& config, Host& host) : bound_(config.record_bytes), host_(host) {}
 
+  // The node will hear every call from this one on. It changes nothing if it has so far.
+  void start_at(Sequence sequence) {
+    if (since_ == kNothing) since_ = sequence;
+  }
   // For an attempt to fill. The oldest results are dropped until this one is within the bound.
   std::shared_ptr<HeardResult> open(std::size_t size);
   // The call has committed. A call with no shared result needs neither this nor open().
@@ -50,18 +52,26 @@ class HeardResults {
   // The node may miss a call, or the era has ended.
   void forget();
 
-  // The call from which it has all results, or kNothing.
-  Sequence since() const { return since_; }
+  // The call from which it has all results.
+  std::optional<Sequence> since() const {
+    return since_ != kNothing ? std::optional(since_) : std::nullopt;
+  }
+  bool has_heard_any() const { return has_heard_any_; }
   std::size_t bytes() const { return bytes_; }
   // Null if it has none. It then no longer holds that result, nor any earlier one.
   std::shared_ptr<HeardResult> take(Sequence sequence);
 
  private:
+  static constexpr Sequence kNothing = std::numeric_limits<Sequence>::max();
+
+  void free_before(Sequence sequence);
+
   std::size_t bound_;
   Host& host_;
   std::map<Sequence, std::shared_ptr<HeardResult>> kept_;
   Sequence since_ = kNothing;
   std::size_t bytes_ = 0;
+  bool has_heard_any_ = false;  // Since it last forgot.
 };
 
 }  // namespace gridcast::engine

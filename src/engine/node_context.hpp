@@ -6,6 +6,7 @@
 #include "engine/checkpoint_clock.hpp"
 #include "engine/execution_tables.hpp"
 #include "engine/hang_watch.hpp"
+#include "engine/heard_results.hpp"
 #include "engine/lender.hpp"
 #include "engine/node.hpp"
 #include "engine/operation_seats.hpp"
@@ -56,7 +57,7 @@ struct NodeContext {
   // See replay.hpp.
   ReplayNumber replay = 0;
   bool holds_world = false;
-  std::optional<Sequence> heard_since;  // The call from which this node has every shared result.
+  HeardResults heard{config, host};
   std::map<Slot, DigestKeepers> digest_keepers;
   std::optional<std::string> wish_to_go_back;  // A rank's reason, in this era.
 

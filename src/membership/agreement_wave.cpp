@@ -27,6 +27,7 @@ void merge(Findings& all, Findings more, OpenCollectives& collectives) {
   all.missing_were_heard = all.missing_were_heard || more.missing_were_heard;
   all.has_casting_vote = all.has_casting_vote || more.has_casting_vote;
   all.slow_ports.merge(more.slow_ports);
+  all.heard_since.merge(more.heard_since);
   all.keepers.merge(more.keepers);
   const auto stays = std::ranges::find_if(
       all.keepers, [&](const auto& it) { return std::ranges::count(all.leaving, it.first) == 0; });
@@ -140,6 +141,7 @@ void Agreement::report() {
   if (member_state_ == MemberState::member) {
     own.members = {self_};
     if (on_leaving_) own.leaving = {self_};
+    if (const auto since = collectives_.heard_since()) own.heard_since[self_] = *since;
     own.collectives = collectives_.report(std::exchange(wave_->findings.collectives, {}));
   } else {
     own.joiners = {self_};
@@ -257,7 +259,9 @@ void Agreement::try_to_propose() {
     decision = findings.highest_vote->decision;
   } else {
     decision = next_map(map_, epoch(), findings);
-    give_out_ranks(decision, map_, placement_, last_ ? Holders::Moves() : seats_);
+    // A node leaves just after a save, so its ranks need no record, and may go home.
+    give_out_ranks(decision, map_, placement_, last_ ? Holders::Moves() : seats_,
+                   findings.leaving.empty() ? findings.heard_since : HeardSince());
     decision.origin = wave_->ballot;
     decision.verdicts = collectives_.judge(findings.collectives,
                                            !decision.admitted.empty() || !decision.takers.empty());

@@ -65,6 +65,9 @@ struct LinkReport {
   auto fields() { return std::tie(node, direction, state, share); }
 };
 
+// For each idle node that listens, the call from which it has all shared results.
+using HeardSince = std::map<NodeId, std::uint64_t>;
+
 // What a wave has found so far.
 struct Findings {
   std::vector<NodeId> members;
@@ -78,10 +81,12 @@ struct Findings {
   std::vector<NodeId> leaving;      // Members that ask to be left out.
   bool has_casting_vote = false;    // See grid/casting_votes.hpp.
   std::map<NodeId, std::uint64_t> keepers;  // Of the nodes that may be the next map's lowest.
+  HeardSince heard_since;
 
   auto fields() {
     return std::tie(members, joiners, links, slow_ports, highest_vote, collectives,
-                    missing_were_heard, some_were_members, leaving, has_casting_vote, keepers);
+                    missing_were_heard, some_were_members, leaving, has_casting_vote, keepers,
+                    heard_since);
   }
 };
 

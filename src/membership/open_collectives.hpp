@@ -14,6 +14,8 @@ class OpenCollectives {
   virtual void freeze() = 0;
   // Of this node together with its subtree, which has reported `below`.
   virtual Bytes report(const Bytes& below) = 0;
+  // See HeardSince.
+  virtual std::optional<std::uint64_t> heard_since() const { return std::nullopt; }
   // Empty bytes are the report of a node that has nothing to say.
   virtual Bytes merge(const Bytes& one, const Bytes& other) = 0;
   // Whether the survey that has just ended took so long that another would give a better verdict.

@@ -72,6 +72,21 @@ std::set<NodeId> live_ones(std::set<NodeId> nodes, const Map& map) {
   return nodes;
 }
 
+// Leaves the `needed` nodes that have listened longest, and all that have as long as one of those.
+void keep_best_listeners(std::set<NodeId>& free, std::size_t needed, const HeardSince& heard_since,
+                         const Map& map) {
+  std::vector<std::uint64_t> starts;
+  for (const auto& [node, since] : heard_since) {
+    if (free.contains(node) && map.live(node)) starts.push_back(since);
+  }
+  if (needed == 0 || starts.size() < needed) return;
+  std::ranges::sort(starts);
+  std::erase_if(free, [&](NodeId node) {
+    const auto found = heard_since.find(node);
+    return found == heard_since.end() || found->second > starts[needed - 1];
+  });
+}
+
 // The nearest spares of a column lie north and south by turns. A row's ring would then cross the
 // same links again for each of its ranks, where in order it crosses each once. So the ranks that
 // `belong_together` trade their nodes, to lie in order southwards from their row.
@@ -91,7 +106,7 @@ void put_in_order(Holders::Moves& given, Together belong_together) {
 }  // namespace
 
 void give_out_ranks(Decision& decision, const Map& last, const Placement& placement,
-                    const Holders::Moves& seats) {
+                    const Holders::Moves& seats, const HeardSince& heard_since) {
   const Holders& before = last.holders();
   if (!before.has_spares()) return;
   const Shape& shape = last.shape();
@@ -151,6 +166,7 @@ void give_out_ranks(Decision& decision, const Map& last, const Placement& placem
   };
   settle_as_given(seats);
   for (const auto& [home, spare] : seats) free.insert(home);
+  keep_best_listeners(free, orphans.size(), heard_since, next);
   settle(offer([&](NodeId home, NodeId node) { return node == home && is_live(node); }));
   const std::size_t idle = live_ones(free, next).size();
   if (orphans.size() <= idle || 2 * idle >= next.live_count()) {

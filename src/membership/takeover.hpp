@@ -13,6 +13,7 @@
 // 3. No rank is absent while there are nodes enough for all.
 // 4. Idle nodes vote. They are fewer than the holders, since a job has fewer spares than homes. So
 //    they are never a quorum alone, which could start the job again beside holders that still run.
+// 5. If all the ranks that need a holder can have one with the whole record, they do.
 #pragma once
 
 #include "grid/placement.hpp"
@@ -31,11 +32,13 @@ namespace gridcast::membership {
 // In the last two, another row that is mostly idle comes last, so that it stays whole for the
 // second.
 //
+// If enough idle nodes have listened for a replay, only those that have listened longest count.
+//
 // If the idle are too few, ranks go only home, unless that would break invariant 4. The job must
 // wait for a repair anyway, and a machine that then returns finds its ranks not scattered over the
 // others. Before all that, `seats` move ranks to idle nodes, even from a home that lives. Only a
 // first map may have any, or it would break invariant 2.
 void give_out_ranks(Decision& decision, const Map& last, const Placement& placement,
-                    const Holders::Moves& seats);
+                    const Holders::Moves& seats, const HeardSince& heard_since = {});
 
 }  // namespace gridcast::membership

@@ -11,6 +11,7 @@
 #include "runtime/meetings.hpp"
 #include "runtime/message_queue.hpp"
 #include "runtime/rank_operations.hpp"
+#include "runtime/record_shelf.hpp"
 
 namespace gridcast::runtime {
 
@@ -56,6 +57,8 @@ class LocalRanks final : public ThreadedMemory {
                                                 bool combines, std::size_t output_size) override;
   engine::Combined start_combining(engine::Slot slot, const engine::CollectiveArgs& call,
                                    const engine::Operands& operands) override;
+  Payload allocate_for_record(std::size_t size) override { return shelf_.allocate(size); }
+  void shelve(const Payload& bytes) override { shelf_.shelve(bytes); }
 
  private:
   // What a node with several ranks shares with them.
@@ -117,6 +120,7 @@ class LocalRanks final : public ThreadedMemory {
   Time next_look_;
   std::map<std::pair<engine::Slot, engine::CommunicatorId>, Combining> combining_;
   RankOperations first_ranks_operations_;
+  RecordShelf shelf_{config::Log::of_node(settings_), RecordShelf::usual_folder()};
 };
 
 }  // namespace gridcast::runtime

@@ -16,6 +16,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model holders 6 4 0)
   add_test(NAME model.LeavesNoRankWithoutAHolderThoughMoreNodesAreIdleThanSpare
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model holders 7 6 2)
+  add_test(NAME model.RanksGoToSparesThatHaveTheWholeRecord
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model holders 6 4 1)
   add_test(NAME model.AStreamSurvivesTwoLossesOrNewMaps
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model stream 3 2 2)
   add_test(NAME model.RestoresTheNewestCheckpointThroughTwoDeaths

@@ -11,11 +11,16 @@
 // 4. The idle are fewer than the holders, and so never a quorum alone.
 // 5. If all the ranks of a row lose their holders and cannot go home, and a whole row is idle, then
 //    they stay in one row, each in its column, unless ranks must wait. Rows have two nodes.
+// 6. With -DSTEADY=1, idle nodes listen. If enough of them have the whole record for all the ranks
+//    that need a holder, only those take ranks.
 //
 // -DBUG plants one of these. Beside each are the nodes, ranks and steady nodes that show it.
 mtype = {
   row_takes_the_nearest_nodes,    // 7 4 0
   row_takes_nodes_that_are_dead,  // 7 4 0
+  home_comes_before_a_listener,   // 5 3 1
+  any_listener_will_do,           // 5 3 1
+  late_listeners_are_ruled_out,   // 5 3 1
   no_bug
 };
 #ifndef BUG
@@ -35,7 +40,8 @@ mtype = {
 byte live = EVERY;
 byte holder[RANKS], acts_as[NODES] = NONE;
 byte ended;  // The nodes whose process of the last map is gone.
-hidden byte node, rank, vacant, orphans, takers, from, to, lost_rows, idle_rows;
+byte whole, late;  // Idle nodes that have listened since the last save, and for less long.
+hidden byte could_replay, node, rank, vacant, orphans, takers, from, to, lost_rows, idle_rows;
 
 inline offer(suits) {
   for (rank : 0 .. RANKS - 1) {
@@ -83,6 +89,21 @@ inline give_out_ranks() {
     :: else -> orphans = orphans | 1 << rank
     fi
   }
+  whole = whole & live & ~ended; late = late & live & ~ended;
+  could_replay = count(whole) >= count(orphans);
+  if
+  :: planted(home_comes_before_a_listener) -> offer(node == rank && has(live, node))
+  :: else
+  fi;
+  if
+  :: count(whole) >= count(orphans) && !planted(any_listener_will_do) ||
+     whole && planted(late_listeners_are_ruled_out) -> vacant = whole
+  :: else ->
+     if
+     :: count(whole | late) >= count(orphans) -> vacant = whole | late
+     :: else
+     fi
+  fi;
   offer(node == rank && has(live, node));
   if
   :: count(orphans) <= count(vacant & live) || 2 * count(vacant & live) >= count(live) ->
@@ -113,6 +134,9 @@ inline install() {
   }
   for (node : 0 .. NODES - 1) { assert(!has(vacant, node) || acts_as[node] == NONE) }
   assert(live == 0 || count(live & vacant) < count(live & ~vacant));
+  assert(!could_replay || (takers & ~whole) == 0);
+  whole = whole & vacant;
+  late = (STEADY == 1 -> vacant & live & ~whole : 0);
   ended = EVERY ^ live
 }
 
@@ -122,5 +146,6 @@ active proctype job() {
   do
   :: atomic { select(which : STEADY .. NODES - 1); live = live ^ 1 << which; ended = ended | 1 << which; which = 0 }
   :: d_step { give_out_ranks(); install() }
+  :: d_step { late -> whole = whole | late; late = 0 }  // A save.
   od
 }
