@@ -40,7 +40,10 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
   }
   awaits_holders_ =
       context.unheld_homes > 0 && calls.front().issue->collective != Collective::leave;
-  if (!commit_.calls_differ() && !awaits_holders_) open(calls);
+  if (!commit_.calls_differ() && !awaits_holders_) {
+    digests_.begin(waves_, calls);
+    open(calls);
+  }
   if (!census_) commit_.use_rounds_if_any(*calls.front().issue);
   if (!context.grid_is_shared) context.router.pass_only(waves_.label, fence.has_value());
 }
@@ -111,6 +114,8 @@ void Attempt::on_packet(fabric::Packet&& packet) {
     case Opcode::resend:
       if (transfer_) transfer_->on_packet(std::move(packet));
       return;
+    case Opcode::digest:
+      return digests_.on_packet(packet);
     case Opcode::clear_links:
       return lease_.on_clear_links();
     case Opcode::links_cleared:
@@ -152,7 +157,8 @@ bool Attempt::advance_call() {
     awaits_match = awaits_seat ? !commit_.matched() : transfer_->awaits_match();
     more = !awaits_seat && !awaits_match && transfer_->run();
   }
-  if ((!transfer_ || transfer_->done()) && lease_.is_held() && !commit_.delivered())
+  if ((!transfer_ || transfer_->done()) && lease_.is_held() && digests_.has_all() &&
+      !commit_.delivered())
     commit_.on_delivered();
   commit_.advance();
   return more || (awaits_match && commit_.matched());

@@ -1,9 +1,10 @@
-// One try at one sequence number under one map. It joins four parts that know nothing of each
+// One try at one sequence number under one map. It joins five parts that know nothing of each
 // other, and has no messages of its own:
 //
 //   Census      what an exchange's plan needs to know, if its pattern is new   (census.hpp)
 //   Transfer    the plan and the data, if the call moves any   (transfer.hpp)
 //   LinkLease   the right to other nodes' links, if the plan borrows any   (link_lease.hpp)
+//   DigestKeeping   what a replay would check a newcomer's call by   (digest_keeping.hpp)
 //   Commit      the waves that decide the outcome   (commit.hpp)
 //
 // Invariants:
@@ -11,12 +12,13 @@
 // 1. Until its plan is made, an attempt only keeps what comes for it. To the other members it is
 //    like one whose ranks are late. Only a census goes on meanwhile.
 // 2. Of another call's packets, only `called` reaches a part, which is how a mismatch is found.
-// 3. The commit hears of delivery only when the transfer is done and the lease is held. So no `go`
-//    is still awaited when the commit ends the lease.
+// 3. The commit hears of delivery only when the transfer is done, the digests have come and the
+//    lease is held. So no `go` is still awaited when the commit ends the lease.
 #pragma once
 
 #include "engine/census.hpp"
 #include "engine/commit.hpp"
+#include "engine/digest_keeping.hpp"
 #include "engine/link_lease.hpp"
 #include "engine/recovery_report.hpp"
 #include "engine/transfer.hpp"
@@ -63,6 +65,7 @@ class Attempt final : Commit::Listener {
   // other, so that all fail alike even if their calls differ, and the commit then gives this error.
   Error error() const { return error_; }
   Finished outcome() const;
+  KeptDigests digests_kept_by(Slot slot) const { return digests_.kept_by(slot); }
   Failure failure(const LocalCall& call) const;  // That error, as a batch's.
   // Of an exchange that has no error. Otherwise null.
   const std::shared_ptr<const plan::Trades>& trades() const { return trades_; }
@@ -87,6 +90,7 @@ class Attempt final : Commit::Listener {
   Waves waves_;
   Commit commit_;
   LinkLease lease_;
+  DigestKeeping digests_;
   std::optional<Transfer> transfer_;
   std::unique_ptr<OperationSeats::Claim> claim_;  // Null if its data needs no seat.
   std::vector<fabric::Packet> before_plan_;       // At most a window from each channel.

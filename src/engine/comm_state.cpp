@@ -101,7 +101,7 @@ void CommState::on_packet(fabric::Packet&& packet) {
 }
 
 bool CommState::advance() {
-  if (stands_still()) return false;
+  if (stands_still() || is_held()) return false;
   if (is_pending_subgroup()) {
     if (!untold_.empty()) return false;
     if (!idle() && !std::exchange(said_inviting_, true)) tell_neighbours_in_tree(Opcode::inviting);
@@ -191,6 +191,11 @@ void CommState::succeed() {
   if (inside_ && attempt->error() != Error::none) return fail(attempt->failure(first_call()));
   const Collective collective = first_call().issue->collective;
   const Finished outcome = attempt->outcome();
+  std::map<Slot, KeptDigests> digests;
+  if (first_call().issue->recorded) {
+    for (const Caller& caller : callers_)
+      digests[caller.slot] = attempt->digests_kept_by(caller.slot);
+  }
   if (batch_) patterns_->on_batch_agreed();
   if (attempt->trades()) patterns_->on_success(first_calls(), attempt->trades());
   std::map<Slot, Opened> children;
@@ -203,6 +208,7 @@ void CommState::succeed() {
     ++successes_;
     ++context_.successes;
     if (first_call().issue->ends_job) keeper_.on_end_of_job();
+    if (first_call().issue->frees_world) keeper_.free_world();
     if (first_call().issue->settles_names()) keeper_.on_checkpoint(*first_call().issue);
     if (first_call().issue->confirms_checkpoint) {
       note_checkpoint(context_, map());
@@ -220,6 +226,7 @@ void CommState::succeed() {
   ended_ = collective == Collective::leave;
   for (Caller& caller : callers_) {
     Finished own = outcome;
+    if (!digests.empty()) own.kept_digests = std::move(digests.at(caller.slot));
     if (const auto child = children.find(caller.slot); child != children.end()) {
       own.created = std::move(child->second);
     }
@@ -353,6 +360,7 @@ bool CommState::waits_for_a_stopped_rank() const {
 }
 
 Time CommState::decision_due() const {
+  if (is_held()) return kNever;
   if (stands_still()) return inside_.value().failure && !ended_ ? context_.now : kNever;
   const bool holds_links = context_.router.lent_to() == static_cast<std::uint64_t>(id());
   if (holds_links && waits_for_a_stopped_rank()) return context_.now;

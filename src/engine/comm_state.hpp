@@ -45,6 +45,7 @@ class CommState {
     virtual std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) = 0;
     virtual void on_outcome(const CommState& comm, Collective collective, Error error) = 0;
     virtual void on_end_of_job() = 0;  // A call that `ends_job` has succeeded.
+    virtual void free_world() = 0;     // So has one that `frees_world`.
     virtual Register& job_register() = 0;
     // The last step of a save or a restore has succeeded, and the ranks are about to hear that.
     virtual void on_checkpoint(const CollectiveArgs& step) = 0;
@@ -140,6 +141,10 @@ class CommState {
                const Failure* spent);
   // In place of move_to(), for a decision that has begun an era (see era.hpp).
   void end_era(const Map& map);
+  // Likewise, for one that holds the world (see replay.hpp). Only the side's calls fail.
+  void hold(const Map& map);
+  void withdraw(Slot slot);
+  void begin_deadlines_anew();
   // What a call of an earlier era gets.
   Failure stale_failure(Sequence sequence) const;
   void evict(Error why);
@@ -188,6 +193,7 @@ class CommState {
     return !call.refusal.empty() && (call.place || call.outer_batch);
   }
   bool stands_still() const { return inside_ && (inside_->failure || !is_in_turn()); }
+  bool is_held() const { return context_.holds_world && id() != CommunicatorId::side; }
   bool may_await_a_member() const;
   bool has_inner_calls() const;                  // Of `next_`, and without their results.
   void end_inner_calls(const Failure& failure);  // Of all numbers below `next_`.
@@ -220,6 +226,8 @@ class CommState {
   void succeed();
   void fail(Failure failure);
   void end_work();
+  void begin_afresh_on(const Map& map);
+  void fail_all_and_go_on_at(Sequence next, Error error);
   void hand_out_failures();
   void hand_out(Caller& caller, const Failure& failure);
   void finish(Caller& caller, Finished&& outcome);

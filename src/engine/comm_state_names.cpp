@@ -26,6 +26,7 @@ SplitRecord CommState::record_of_split() const {
 
 std::string CommState::path() const {
   if (inside_) return inside_->path;
+  if (id() == CommunicatorId::side) return "replay";
   return split_record_ ? split_record_->path : std::string(kWorldPath);
 }
 

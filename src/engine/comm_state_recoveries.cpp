@@ -73,7 +73,7 @@ CommProgress CommState::report(Time surveyed) {
         caller.rank);
     progress.latest_caller =
         std::min(progress.latest_caller, {surveyed - first.issued, caller.rank});
-    if (first.deadline <= context_.now) {
+    if (first.deadline <= context_.now && !is_held()) {
       const std::optional halfway(context_.now - first.issued - first.call.deadline.value() / 2);
       progress.missed_deadline = std::max(progress.missed_deadline, halfway);
       progress.overdue = std::max(progress.overdue, context_.now - first.deadline);
@@ -121,6 +121,7 @@ void CommState::settle(const CommProgress* verdict) {
 void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
                         const CommProgress* verdict, const Failure* spent) {
   if (ended_ || end_with_batch()) return;
+  if (is_held()) verdict = nullptr;  // The open number must stay so until all have caught up.
   if (verdict && verdict->next == next_ && verdict->some_begun) {
     if (!resumption_) resumption_ = {view_.rank_map};
     if (attempt_) resumption_->execution = std::move(*attempt_).suspend();
@@ -194,23 +195,57 @@ std::optional<Failure> CommState::fate_of_subgroup(const std::optional<Failure>&
   return spent ? std::optional(name_is_spent(rank_map.world_ranks.size())) : std::nullopt;
 }
 
-void CommState::end_era(const Map& map) {
-  if (ended_ || end_with_batch()) return;
+void CommState::begin_afresh_on(const Map& map) {
   end_work();
   early_.clear();
   early_bytes_.give_back();
   patterns_->on_change_of_members();
   last_changes_.clear();
   if (map != view_.rank_map->map) view_ = view_on(map, id(), view_.rank_map->roster);
+}
+
+void CommState::end_era(const Map& map) {
+  if (ended_ || end_with_batch()) return;
+  begin_afresh_on(map);
   ++context_.failures;
   context_.announce(EventKind::failed, id(), next_,
                     static_cast<std::uint32_t>(Error::restore_needed));
-  ended_ = is_pending_subgroup();
+  ended_ = is_pending_subgroup() || id() == CommunicatorId::side;
   may_get_stale_calls_ = true;
-  next_ = first_number_of(context_.era);
-  end_inner_calls({Error::restore_needed});
+  fail_all_and_go_on_at(first_number_of(context_.era), Error::restore_needed);
+}
+
+// A newcomer knows no pattern, and would take a census alone.
+void CommState::hold(const Map& map) {
+  if (ended_ || end_with_batch()) return;
+  begin_afresh_on(map);
+  for (const auto& [communicator, patterns] : inner_patterns_) patterns->on_change_of_members();
+  if (id() == CommunicatorId::side)
+    fail_all_and_go_on_at(first_side_number_of(context_.replay), Error::membership_changed);
+}
+
+void CommState::withdraw(Slot slot) {
+  Caller* const caller = caller_in(slot);
+  if (caller == nullptr || caller->has_given_up) return;
+  caller->issued = caller->first_number();
+  while (!caller->queue.empty()) finish(*caller, {.error = Error::restore_needed});
+}
+
+void CommState::begin_deadlines_anew() {
   for (Caller& caller : callers_) {
-    while (!caller.queue.empty()) finish(caller, {.error = Error::restore_needed});
+    for (Queued& queued : caller.queue) {
+      queued.issued = context_.now;
+      queued.deadline = queued.call.deadline ? context_.now + *queued.call.deadline : kNever;
+      queued.expired_in_queue = false;
+    }
+  }
+}
+
+void CommState::fail_all_and_go_on_at(Sequence next, Error error) {
+  next_ = next;
+  end_inner_calls({error});
+  for (Caller& caller : callers_) {
+    while (!caller.queue.empty()) finish(caller, {.error = error});
     caller.issued = next_;
   }
   hand_out_failures();

@@ -64,6 +64,7 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
                                                .culprits = failure->culprits,
                                                .reason = failure->reason});
   }
+  if (call.declares_replay && context_.config.keeps_checkpoints) open_side();
   CommState* comm = find(call.communicator);
   if (!comm)
     return context_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
@@ -73,6 +74,7 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
 }
 
 std::optional<Failure> CommTable::failure_at_once(Slot slot, const CollectiveArgs& call) {
+  if (call.communicator == CommunicatorId::side) return failure_on_side(call);
   const std::optional<OuterBatch>& batch = call.outer_batch;
   const CommunicatorId numbered = batch ? batch->outer : call.communicator;
   if (call.era == context_.era &&
@@ -280,7 +282,8 @@ CommTable::Needs CommTable::advance() {
   }
   decision_due = std::max(decision_due, cool_down_ends_);
   needs.wake_at = std::min(needs.wake_at, decision_due);
-  needs.decision = decision_due <= context_.now || has_early_leaver_ || asks_to_end_;
+  needs.decision =
+      decision_due <= context_.now || has_early_leaver_ || asks_to_end_ || wants_to_go_back();
   if (std::ranges::any_of(active_, &CommState::has_ended)) drop_ended();
   // One that has just finished a call may have a `leave` to begin.
   std::erase_if(active_, [&](const CommState* comm) {

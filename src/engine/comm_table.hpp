@@ -63,6 +63,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void go_back(GoBack&& wish) {
     if (wish.era == context_.era) context_.wish_to_go_back = std::move(wish.reason);
   }
+  void withdraw(Slot slot);
   void on_packet(fabric::Packet&& packet);
   Needs advance();
 
@@ -119,6 +120,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   std::map<Slot, Opened> adopt(SplitRecord split_record, const Map& map) override;
   void on_outcome(const CommState& comm, Collective collective, Error error) override;
   void on_end_of_job() override { has_ended_job_ = true; }
+  void free_world() override;
   Register& job_register() override { return register_; }
   void on_checkpoint(const CollectiveArgs& step) override;
   void keep_failure(CommunicatorId id, const Failure& failure) override;
@@ -153,7 +155,19 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
                const RecoveryReport& verdicts);
   bool end_job_by(const RecoveryReport& verdicts);
   void end_era(const Map& map);
-  void admit(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts);
+  void admit(const membership::Decision& decision, const Map& map, const RecoveryReport& verdicts,
+             bool holds);
+  // These are for replay.hpp.
+  void open_side();
+  std::optional<Failure> failure_on_side(const CollectiveArgs& call);
+  bool wants_to_go_back() const;
+  ReplayProgress report_replay();
+  std::string why_not_held(const RecoveryReport& verdicts, const Map& map) const;
+  void hold_world(const membership::Decision& decision, const Map& map,
+                  const RecoveryReport& verdicts);
+  void stop_holding();
+  void forget_replays();
+
   void activate_all();
   void drop_ended();
 

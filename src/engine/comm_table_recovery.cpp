@@ -36,10 +36,10 @@ bool has_ended_job(const RecoveryReport& verdicts) {
   return verdicts.has_ended_job || (world && world->all_prepared && world->is_prepared_to_end_job);
 }
 
-// A newcomer starts after the collectives that its own coming fails. Returns false for a
-// communicator that has ended.
+// A newcomer starts after the collectives that its own coming fails, which is none if it `holds`
+// the world. Returns false for a communicator that has ended.
 bool catch_up(CommState::Start& start, const membership::Decision& decision,
-              const RecoveryReport& verdicts) {
+              const RecoveryReport& verdicts, bool holds) {
   const CommProgress* verdict = verdict_on(verdicts, start.id);
   if (!verdict) {
     // Nobody knows what numbers were used.
@@ -48,7 +48,7 @@ bool catch_up(CommState::Start& start, const membership::Decision& decision,
     const auto family = verdicts.families.find(start.split_record->child(0));
     return family != verdicts.families.end() && family->second.children.contains(start.id);
   }
-  start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + 1;
+  start.next = verdict->next + (verdict->all_prepared ? 1 : 0) + (holds ? 0 : 1);
   start.successes =
       verdict->successes + (verdict->all_prepared && !verdict->commits_an_error ? 1 : 0);
   return !verdict->all_prepared || !verdict->is_last;
@@ -70,7 +70,8 @@ base::Bytes CommTable::report(const base::Bytes& below) {
                           .name_history = register_.history(),
                           .era = context_.era,
                           .unheld_homes = static_cast<std::uint32_t>(context_.unheld_homes),
-                          .has_ended_job = has_ended_job_};
+                          .has_ended_job = has_ended_job_,
+                          .replay = report_replay()};
   for (const auto& comm : comms_) {
     context_.host.keep_in_touch();
     if (!comm->is_in_turn()) continue;
@@ -139,17 +140,24 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   tell_of_takeovers(context_, decision, map);
   const auto& newcomers = map.holders().has_spares() ? decision.takers : decision.admitted;
   const std::size_t unheld_homes = awaited_homes(context_.config, map).size();
-  const bool ends_era = context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
-                        (!newcomers.empty() || unheld_homes > verdicts.unheld_homes);
+  const bool needs_states = context_.config.keeps_checkpoints && decision.epoch != Epoch{1} &&
+                            (!newcomers.empty() || unheld_homes > verdicts.unheld_homes ||
+                             verdicts.replay.wish_to_go_back);
+  const bool may_hold = needs_states && verdicts.replay.is_declared && !has_ended_job(verdicts);
+  const std::string obstacle = may_hold ? why_not_held(verdicts, map) : "";
+  const bool holds = may_hold && obstacle.empty();
+  const bool ends_era = needs_states && !holds;
+  if (!obstacle.empty()) tell_why_not_replayed(context_, map, obstacle);
   const Era era = verdicts.era + (ends_era ? 1 : 0);
   asks_to_end_ = false;
   if (verdicts.staller)
     std::tie(staller_, staller_named_at_) = std::pair(verdicts.staller, context_.now);
-  if (ends_era) staller_.reset();
+  if (needs_states) staller_.reset();
   context_.epoch = decision.epoch;
   context_.ranks = context_.config.ranks_on(map);
   context_.unheld_homes = unheld_homes;
   context_.lender.move_to(map);
+  context_.routes_to_keepers.clear();
   if (verdicts.grid_is_shared) share_grid();
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
   recent_maps_.emplace_back(decision.epoch, context_.now);
@@ -161,8 +169,9 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   if (map.holders().home_held_by(context_.config.node)) {
     const bool is_newcomer = comms_.empty();
     if (ends_era || is_newcomer) tell_ranks_of_era(context_, era, map);
-    is_newcomer ? admit(decision, map, verdicts) : settle(verdicts);
-    if (!is_newcomer && !ends_era) move_to(map, newcomers, verdicts);
+    is_newcomer ? admit(decision, map, verdicts, holds) : settle(verdicts);
+    if (!is_newcomer && holds) hold_world(decision, map, verdicts);
+    if (!is_newcomer && !needs_states) move_to(map, newcomers, verdicts);
   }
   context_.era = era;
   if (ends_era) end_era(map);
@@ -179,7 +188,8 @@ bool CommTable::ask_for_turn_to_end() {
   // The one that was named may have changed its mind.
   constexpr Duration kTurn = std::chrono::seconds(10);
   const Duration age = context_.now - staller_named_at_;
-  if (frozen_since_ || comms_.empty() || comms_.front()->awaits_restore()) return false;
+  if (frozen_since_ || comms_.empty() || context_.holds_world || comms_.front()->awaits_restore())
+    return false;
   if (staller_ && age < 2 * kTurn) return staller_ == context_.config.node && age < kTurn;
   asks_to_end_ = true;
   return false;
@@ -227,6 +237,7 @@ void CommTable::settle(const RecoveryReport& verdicts) {
 
 void CommTable::end_era(const Map& map) {
   recalls_.fail_all(Error::restore_needed);
+  forget_replays();
   if (CommState* const world = find(CommunicatorId::world)) {
     for (const Slot slot : may_return_) world->take_up_again(slot);
   }
@@ -258,7 +269,8 @@ void CommTable::start_cool_down() {
 }
 
 void CommTable::admit(const membership::Decision& decision, const Map& map,
-                      const RecoveryReport& verdicts) {
+                      const RecoveryReport& verdicts, bool holds) {
+  if (holds) context_.era = verdicts.era;
   std::vector<Rank> everyone(world_size());
   std::iota(everyone.begin(), everyone.end(), 0);
   std::vector<CommState::Start> starts;
@@ -285,9 +297,9 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
                                          {},
                                          map.holders().spares()});
   for (CommState::Start& start : starts) {
-    const bool is_open = !job_was_running || catch_up(start, decision, verdicts);
+    const bool is_open = !job_was_running || catch_up(start, decision, verdicts, holds);
     if (!is_open && start.split_record) continue;
-    start.is_newcomer = job_was_running;
+    start.is_newcomer = job_was_running && !holds;
     if (start.split_record && start.split_record->is_subgroup())
       subgroups_.note_admission(start.id);
     CommState& comm = open(start, map);
@@ -300,6 +312,7 @@ void CommTable::admit(const membership::Decision& decision, const Map& map,
       }
     }
   }
+  if (holds) hold_world(decision, map, verdicts);
   for (Slot slot = 0; slot < slots; ++slot) {
     has_ended_job_ ? give_up_all(slot, std::nullopt)
                    : context_.host.notify(slot, std::move(welcomes[slot]));
@@ -311,6 +324,7 @@ void CommTable::evict(Error why) {
   asks_to_end_ = false;
   context_.era = 0;
   recalls_.fail_all(why);
+  forget_replays();
   for (const auto& comm : comms_) comm->evict(why);
   active_.clear();
   by_id_.clear();

@@ -274,8 +274,14 @@ struct Post {
   auto fields() { return std::tie(envelope); }
 };
 
+// While the world is held, the rank takes back its open calls on it, and their numbers. They end
+// with `restore_needed`, though the era goes on.
+struct Withdraw {
+  auto fields() { return std::tie(); }
+};
+
 using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
-                             OfferToLeave, RequestWait, DigestKeepers, GoBack, Post>;
+                             OfferToLeave, RequestWait, DigestKeepers, GoBack, Withdraw, Post>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -295,7 +301,7 @@ struct Opened {
 };
 
 // Only in a job that keeps checkpoints, and before Admitted too. See era.hpp. No call succeeds in
-// this era with the ranks anywhere else.
+// this era with the ranks anywhere else, until there is TakeoverNews.
 struct NewEra {
   Era number = 0;
   Holders::Moves moves;

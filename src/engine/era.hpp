@@ -1,7 +1,8 @@
 // How a job that keeps checkpoints stops every rank from running ahead of one that lost its state.
 //
 // Its time is divided into *eras*, from 0. Each decision by which a rank loses its holder, or gains
-// one, begins the next. There is no new message between nodes: a verdict carries the present era,
+// one, begins the next, unless it holds the world (replay.hpp). So does one that a rank has asked
+// for. There is no new message between nodes: a verdict carries the present era,
 // so that newcomers learn it. Between a node and its ranks (commands.hpp):
 //
 //   NewEra               the node tells its ranks, before any call fails because of it

@@ -111,8 +111,8 @@ std::optional<HangWatch::Hung> HangWatch::hung_rank(const Map& map,
     const auto lacks_it = [&](const auto& stuck) {
       return is_member(slot, CommunicatorId{stuck.first}) && !rank.requests.contains(stuck.first);
     };
-    if (rank.silent_for >= timeout_ && std::ranges::any_of(stuck_communicators_, lacks_it) &&
-        most_are_stuck(map, rank)) {
+    if (rank.silent_for >= timeout_ + allowed_ &&
+        std::ranges::any_of(stuck_communicators_, lacks_it) && most_are_stuck(map, rank)) {
       return Hung{config_.ranks_on(map).rank_of({config_.node, slot}).value(), rank.silent_for};
     }
   }

@@ -45,6 +45,8 @@ class HangWatch {
 
   void on_command(Slot slot, const Command& command, Time now);
   void hear(const membership::Stuck& word, Time now);
+  // A rank may be silent for this much longer, while the world is held.
+  void allow(Duration more) { allowed_ = more; }
   // Returns what to tell the neighbours.
   std::optional<membership::Stuck> sample(const Sample& sample, Time now);
   std::optional<Hung> hung_rank(const Map& map, const IsMember& is_member) const;
@@ -65,6 +67,7 @@ class HangWatch {
 
   const NodeConfig& config_;
   const Duration timeout_;
+  Duration allowed_{};
   std::vector<Local> ranks_;  // By slot.
   LastSeen stuck_nodes_;
   LastSeen stuck_communicators_;

@@ -137,7 +137,7 @@ void Node::Parts::watch_stragglers() {
   const auto doing = [this](Slot slot) {
     using enum StragglerWatch::Doing;
     if (asked_[slot] == NodeRequest::leave) return leaving;
-    return comms_.has_call_from(slot) ? calling : computing;
+    return context_.holds_world || comms_.has_call_from(slot) ? calling : computing;
   };
   const Duration since_save = context_.checkpoint_clock.age(context_.now).value_or(Duration());
   const auto word = watch.sample(
@@ -273,6 +273,7 @@ void Node::Parts::obey(Slot slot, Command&& command) {
   if (auto* keepers = std::get_if<DigestKeepers>(&command))
     return comms_.set_keepers(slot, std::move(*keepers));
   if (auto* wish = std::get_if<GoBack>(&command)) return comms_.go_back(std::move(*wish));
+  if (std::holds_alternative<Withdraw>(command)) return comms_.withdraw(slot);
   on_ask(slot, std::get<NodeRequest>(command));
 }
 

@@ -59,6 +59,7 @@ struct NodeContext {
   bool holds_world = false;
   HeardResults heard{config, host};
   std::map<Slot, DigestKeepers> digest_keepers;
+  std::map<NodeId, Route> routes_to_keepers;   // On this map.
   std::optional<std::string> wish_to_go_back;  // A rank's reason, in this era.
 
   void list_working_set(base::WorkingSet& set) const {

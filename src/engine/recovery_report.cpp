@@ -216,7 +216,16 @@ RecoveryReport RecoveryReport::decode(const base::Bytes& bytes, int world_size) 
   return {};
 }
 
+void ReplayProgress::add(const ReplayProgress& other) {
+  number = std::max(number, other.number);
+  is_declared = is_declared || other.is_declared;
+  has_leaver = has_leaver || other.has_leaver;
+  wish_to_go_back = std::max(wish_to_go_back, other.wish_to_go_back);
+  checkpoint_age = std::max(checkpoint_age, other.checkpoint_age);
+}
+
 void RecoveryReport::add(RecoveryReport other) {
+  replay.add(other.replay);
   std::tie(era, unheld_homes) =
       std::max(std::pair(era, unheld_homes), std::pair(other.era, other.unheld_homes));
   has_ended_job = has_ended_job || other.has_ended_job;

@@ -131,6 +131,20 @@ struct CommProgress {
   }
 };
 
+// See replay.hpp.
+struct ReplayProgress {
+  ReplayNumber number = 0;
+  bool is_declared = false;  // Some timestep of this era, by some rank.
+  bool has_leaver = false;
+  std::optional<std::string> wish_to_go_back;  // One of the reasons.
+  Duration checkpoint_age{};
+
+  void add(const ReplayProgress& other);
+  auto fields() {
+    return std::tie(number, is_declared, has_leaver, wish_to_go_back, checkpoint_age);
+  }
+};
+
 struct RecoveryReport {
   bool grid_is_shared = false;
   std::map<CommunicatorId, CommProgress> communicators;
@@ -150,6 +164,7 @@ struct RecoveryReport {
   RankList early_leavers;
   bool has_ended_job = false;     // A call that `ends_job` has succeeded on some node.
   std::optional<NodeId> staller;  // The highest node that asks to end itself. Only that one may.
+  ReplayProgress replay;
 
   // Empty if the bytes make no sense in a job of this many ranks.
   static RecoveryReport decode(const base::Bytes& bytes, int world_size);
@@ -161,7 +176,7 @@ struct RecoveryReport {
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, name_history,
                     pending_subgroups, spent_subgroups, era, unheld_homes, early_leavers,
-                    has_ended_job, staller);
+                    has_ended_job, staller, replay);
   }
 };
 

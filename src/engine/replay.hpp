@@ -9,8 +9,12 @@
 //   DigestKeepers    who keeps whose digests of the calls that are `recorded` (digest_keeping.hpp)
 //   TakeoverNews     the world is held. It comes before any side call fails because of that.
 //   is_recall        a newcomer's call of a number that is over, which its node answers alone
+//   Withdraw         a rank takes back its open call, as it does the step of a save
 //   frees_world      the side call whose success ends the replay
 //   GoBack           a rank asks for the era's end, since the replay cannot be proved right
+//
+// While the world is held, every communicator but the side stands still. When it is freed, each
+// open call has its whole deadline again.
 //
 // The side communicator has the world's ranks, and only the library calls on it. Its calls bear the
 // era and the replay. Those of an earlier replay fail with `membership_changed`.

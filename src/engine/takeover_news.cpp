@@ -24,9 +24,9 @@ std::string why_calls_wait(const NodeContext& context, const Map& map) {
                      idle == 0 ? "" : ". The spares take the other lost ranks only then");
 }
 
-void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map) {
-  const NodeConfig& config = context.config;
-  if (!config.keeps_checkpoints) return;
+namespace {
+
+NewEra places_on(const Map& map, const NodeConfig& config, Era era) {
   NewEra news{
       .number = era, .moves = map.holders().moves(), .dead = map.dead_nodes(), .cuts = map.cuts()};
   const Placement& machines = config.machines.is_known() ? config.machines : config.placement;
@@ -37,7 +37,38 @@ void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map) {
   }
   news.ports = static_cast<std::uint8_t>(ports_of(config.forwarding));
   news.has_every_rank = awaited_homes(config, map).empty();
-  for (Slot slot = 0; slot < config.ranks_per_node; ++slot) context.host.notify(slot, news);
+  return news;
+}
+
+void tell_ranks(const NodeContext& context, const auto& news) {
+  for (Slot slot = 0; slot < context.config.ranks_per_node; ++slot) context.host.notify(slot, news);
+}
+
+}  // namespace
+
+void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map) {
+  if (context.config.keeps_checkpoints) tell_ranks(context, places_on(map, context.config, era));
+}
+
+void tell_ranks_of_replay(const NodeContext& context, const Opened& world,
+                          const membership::Decision& decision, const Map& map) {
+  std::vector<Rank> taken_over;
+  for (const NodeId taker : decision.takers) {
+    for (Slot slot = 0; slot < context.config.ranks_per_node; ++slot)
+      taken_over.push_back(context.ranks.rank_of({taker, slot}).value());
+  }
+  std::ranges::sort(taken_over);
+  tell_ranks(context, TakeoverNews{.replay = context.replay,
+                                   .next = world.next,
+                                   .successes = world.successes,
+                                   .since = context.heard.since(),
+                                   .taken_over = RankList(taken_over),
+                                   .places = places_on(map, context.config, context.era)});
+}
+
+void tell_why_not_replayed(const NodeContext& context, const Map& map, std::string_view why) {
+  if (context.config.node == map.live_nodes().front())
+    context.host.warn(fmt::format("all ranks go back to the checkpoint, since {}", why));
 }
 
 void note_checkpoint(NodeContext& context, const Map& map) {

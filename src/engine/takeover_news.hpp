@@ -19,5 +19,9 @@ std::string why_calls_wait(const NodeContext& context, const Map& map);
 
 // `map` is the era's first. See era.hpp.
 void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map);
+// See replay.hpp.
+void tell_ranks_of_replay(const NodeContext& context, const Opened& world,
+                          const membership::Decision& decision, const Map& map);
+void tell_why_not_replayed(const NodeContext& context, const Map& map, std::string_view why);
 
 }  // namespace gridcast::engine

@@ -42,14 +42,18 @@ enum class EventKind : std::uint8_t {
   slow_rank,       // `subject` is a rank here, for which the others wait `number`% of the time.
   hung_rank,       // `subject` has made no call for `number` ms while they waited. The node ends.
   behind,          // At a checkpoint, by `number` ms, or no longer. Only the lowest node says so.
+  // Of a replay, whose number is `detail`. `number` is the world's open call.
+  held,
+  freed,
 };
 
-inline constexpr std::array<std::string_view, 28> kEventNames = {
-    "started",   "resumed",     "matched",   "borrowed",  "delivered",       "prepared",
-    "committed", "failed",      "link_up",   "link_down", "link_distrusted", "frozen",
-    "reported",  "proposed",    "accepted",  "decided",   "installed",       "admitted",
-    "evicted",   "no_majority", "isolated",  "leaving",   "waits_for_node",  "took_ranks",
-    "moved",     "slow_rank",   "hung_rank", "behind"};
+inline constexpr std::array<std::string_view, 30> kEventNames = {
+    "started",         "resumed",   "matched",        "borrowed",   "delivered",
+    "prepared",        "committed", "failed",         "link_up",    "link_down",
+    "link_distrusted", "frozen",    "reported",       "proposed",   "accepted",
+    "decided",         "installed", "admitted",       "evicted",    "no_majority",
+    "isolated",        "leaving",   "waits_for_node", "took_ranks", "moved",
+    "slow_rank",       "hung_rank", "behind",         "held",       "freed"};
 
 constexpr std::uint64_t kBetweenSaves = 2;  // The `number` of a `moved` that waited for no save.
 

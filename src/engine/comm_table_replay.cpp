@@ -1,0 +1,105 @@
+// The part of CommTable that holds the world for a replay, and frees it (replay.hpp).
+#include <algorithm>
+#include <ranges>
+
+#include "engine/comm_table.hpp"
+#include "engine/takeover_news.hpp"
+
+namespace gridcast::engine {
+
+// Its ranks make no call on it before all have declared, and so before every node has it.
+void CommTable::open_side() {
+  const CommState* const world = find(CommunicatorId::world);
+  if (world == nullptr || find(CommunicatorId::side) != nullptr) return;
+  open({.id = CommunicatorId::side,
+        .roster = world->rank_map().roster,
+        .next = first_side_number_of(context_.replay)},
+       world->map());
+  replay_for_unborn();
+}
+
+std::optional<Failure> CommTable::failure_on_side(const CollectiveArgs& call) {
+  if (comms_.empty()) return std::nullopt;
+  if (call.era != context_.era) return Failure{Error::restore_needed};
+  if (call.replay != context_.replay) return Failure{Error::membership_changed};
+  if (find(CommunicatorId::side) != nullptr) return std::nullopt;
+  return Failure{.error = Error::refused, .reason = "no timestep has been declared replayable"};
+}
+
+void CommTable::withdraw(Slot slot) {
+  CommState* const world = find(CommunicatorId::world);
+  if (world != nullptr && context_.holds_world) world->withdraw(slot);
+}
+
+// A rank that has left takes no part in a replay, which would wait for it for ever.
+bool CommTable::wants_to_go_back() const {
+  return context_.wish_to_go_back || (context_.holds_world && !leavers_.empty());
+}
+
+ReplayProgress CommTable::report_replay() {
+  ReplayProgress progress{.number = context_.replay,
+                          .is_declared = find(CommunicatorId::side) != nullptr,
+                          .has_leaver = !leavers_.empty()};
+  if (wants_to_go_back())
+    progress.wish_to_go_back = context_.wish_to_go_back.value_or("a rank has left");
+  if (progress.is_declared)
+    progress.checkpoint_age = context_.checkpoint_clock.age(context_.now).value_or(Duration());
+  return progress;
+}
+
+// To hold in vain is safe, since the ranks' survey then asks to go back. So this names only what
+// they could not even begin with. It is empty if the world may be held.
+std::string CommTable::why_not_held(const RecoveryReport& verdicts, const Map& map) const {
+  const auto is_in_batch = [](const CommProgress& progress) {
+    return progress.batch || progress.inner;
+  };
+  if (verdicts.replay.wish_to_go_back) return *verdicts.replay.wish_to_go_back;
+  if (!map.holders().has_spares()) return "the job has no spares";
+  if (!awaited_homes(context_.config, map).empty()) return "no spare is left";
+  if (verdicts.replay.has_leaver) return "a rank has left";
+  if (std::ranges::any_of(verdicts.communicators | std::views::values, is_in_batch))
+    return "a batch was open";
+  if (!verdicts.pending_subgroups.empty()) return "a subgroup was being opened";
+  return {};
+}
+
+// After settle(), or after a newcomer has opened its communicators.
+void CommTable::hold_world(const membership::Decision& decision, const Map& map,
+                           const RecoveryReport& verdicts) {
+  context_.replay = verdicts.replay.number + 1;
+  open_side();
+  context_.holds_world = true;
+  // A newcomer computes while all others wait, but never for longer than the dead rank did.
+  if (context_.hangs) context_.hangs->allow(2 * verdicts.replay.checkpoint_age);
+  const Opened world = comms_.front()->opened().begin()->second;
+  context_.announce(EventKind::held, CommunicatorId::world, world.next, context_.replay);
+  tell_ranks_of_replay(context_, world, decision, map);
+  for (const auto& comm : comms_) {
+    context_.host.keep_in_touch();
+    comm->hold(map);
+  }
+}
+
+void CommTable::free_world() {
+  context_.announce(EventKind::freed, CommunicatorId::world,
+                    comms_.front()->opened().begin()->second.next, context_.replay);
+  stop_holding();
+  for (const auto& comm : comms_) {
+    comm->begin_deadlines_anew();
+    activate(*comm);
+  }
+}
+
+void CommTable::stop_holding() {
+  context_.holds_world = false;
+  if (context_.hangs) context_.hangs->allow({});
+}
+
+void CommTable::forget_replays() {
+  stop_holding();
+  context_.replay = 0;
+  context_.digest_keepers.clear();
+  context_.wish_to_go_back.reset();
+}
+
+}  // namespace gridcast::engine
