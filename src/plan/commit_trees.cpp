@@ -68,6 +68,18 @@ MembersRounds rounds_of(const Map& map, const std::vector<NodeId>& members) {
 
 }  // namespace
 
+Leaf Leaf::nearest(const Map& map, const std::vector<NodeId>& members, NodeId node) {
+  const auto is_member = [&](NodeId other) { return std::ranges::binary_search(members, other); };
+  for (const Direction hop : kDirections) {
+    const std::optional<NodeId> next = map.across(node, hop);
+    if (next && is_member(*next) && map.rates().of({node, *next}) == Share::full)
+      return {node, *next, Route(hop)};
+  }
+  const Paths paths(without_slow_links(map), node);
+  const NodeId parent = *std::ranges::find_if(paths.order(), is_member);
+  return {node, parent, paths.route(parent)};
+}
+
 // The member nearest to the middle of the members' bounding box. Cuts play no part in the choice,
 // since a reduction's order may follow from it.
 NodeId CommitTrees::call_root(const Map& map, const std::vector<NodeId>& members) {

@@ -19,6 +19,16 @@ struct Branch {
   std::vector<Route> shortcuts;
 };
 
+// A node that is no member, and hangs below one in both trees.
+struct Leaf {
+  NodeId node{};
+  NodeId parent{};
+  Route to_parent;
+
+  // Below the nearest of these members, which are ascending.
+  static Leaf nearest(const Map& map, const std::vector<NodeId>& members, NodeId node);
+};
+
 struct Partner {
   NodeId node{};
   Direction link{};

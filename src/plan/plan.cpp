@@ -26,6 +26,10 @@ Flow subflow(Flow flow, std::size_t number) {
   return static_cast<Flow>(tag);
 }
 
+std::optional<std::size_t> Plan::declared_flow(std::uint32_t tag) {
+  return tag < kFirstLocal ? std::optional(without_subflow(tag)) : std::nullopt;
+}
+
 Plan::Plan(const PlanContext& context, const Problem& problem, std::size_t packet_bytes,
            NodeId self, const Routing* routing, const PlanContext* actual)
     : context_(context),

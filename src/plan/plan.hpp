@@ -8,7 +8,7 @@
 #include "plan/homes.hpp"
 #include "plan/patterns/stripes.hpp"
 #include "plan/program.hpp"
-#include "plan/routing.hpp"
+#include "plan/taps.hpp"
 
 namespace gridcast::plan {
 
@@ -76,6 +76,7 @@ class Plan {
   void limit_packet_bytes(std::size_t most);
   void allow_halvings(std::size_t count) { program_.halvings = count; }  // Before any limit.
   void allow_split_relays() { demand_.splits_relays = true; }
+  void hand_links_over() { demand_.hands_links_over = true; }  // If any step awaits delivery.
   Range whole() const { return {0, problem_.bytes}; }
   Range block(NodeId member) const { return problem_.blocks[context_.place(member)]; }
 
@@ -108,6 +109,8 @@ class Plan {
 
   // Once it is written, for a plan whose nodes were places.
   void carry_to_holders(const Homes& homes);
+  // After that, for a plan that shows host_of() this node. It then shows the node itself.
+  void add_taps(const Taps& taps, NodeId node);
   const Demand& demand() const& { return demand_; }
   Demand demand() && { return std::move(demand_); }
   Program finish(std::string_view algorithm, const Routing& routing) &&;
@@ -117,6 +120,8 @@ class Plan {
 
   std::uint32_t end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends);
   Step step_of(const FlowStep& move);
+  static std::optional<std::size_t> declared_flow(std::uint32_t tag);  // Nothing for a local one.
+  void follow(const Tap& tap, Flow first, NodeId node);
 
   const PlanContext& context_;
   const PlanContext& actual_;

@@ -17,6 +17,8 @@ namespace {
 constexpr std::size_t kDecisionsKept = 4;
 // About what a broadcast loses by stepping round holes.
 constexpr double kWorthAnotherPlan = 1.1;
+// Listeners are there in every timestep, and should cost next to nothing.
+constexpr double kWorthListenersAsMembers = 1.005;
 
 std::string reason_for(const PlanContext& context, const Problem& problem,
                        const std::vector<Estimate>& estimates, std::string_view asked) {
@@ -52,6 +54,7 @@ struct Decision {
   std::optional<Routing> routing;
   std::optional<std::pair<Map, Routing>> rerouting;  // For the latest other map.
   std::optional<bool> ignores_homes;                 // Once that has been weighed.
+  Taps taps;
 
   bool borrows_on(const CommTopology& topology) const {
     return estimate.cost && estimate.cost->borrows && topology.may_borrow();
@@ -65,7 +68,9 @@ struct Reductions {
   std::deque<std::pair<Problem, Estimate>> estimates;  // The latest first.
 
   const Estimate& estimate(Problem problem) {
-    problem.is_in_batch = false;  // Or a batch might have another winner, and other bits.
+    // Or these might have another winner, and other bits.
+    problem.is_in_batch = false;
+    problem.listeners.clear();
     const auto known = std::ranges::find(estimates, problem, &std::pair<Problem, Estimate>::first);
     if (known != estimates.end()) return known->second;
     if (estimates.size() == kDecisionsKept) estimates.pop_back();
@@ -73,8 +78,10 @@ struct Reductions {
   }
 };
 
-CommTopology as_if_no_spares(CommTopology topology) {
+CommTopology as_they_lie(CommTopology topology, const std::vector<NodeId>& listeners) {
   topology.map.set_holders({});
+  topology.members.insert(topology.members.end(), listeners.begin(), listeners.end());
+  std::ranges::sort(topology.members);
   return topology;
 }
 
@@ -97,7 +104,9 @@ struct Planner::State {
   std::optional<CommTopology> on_holders;
   mutable KnownRoutes routes;  // Over topology().
   ExchangePlanner exchanges;
-  std::unique_ptr<Planner> without_homes;  // Made when it is first needed.
+  // Each is made when it is first needed. In the second, listeners are members.
+  std::unique_ptr<Planner> without_homes;
+  std::unique_ptr<Planner> with_listeners;
 
   const CommTopology& topology() const { return on_holders ? *on_holders : real.topology(); }
 
@@ -118,12 +127,25 @@ struct Planner::State {
                                                               : winning_estimate(real, problem));
     if (&context(problem) == &real && !homes && !problem.is_in_batch)
       decision.routing = std::move(decision.estimate.routing);
+    lay_taps(decision);
     if (!topology().map.rates().slow_links().empty()) spare_bottlenecks(decision);
     return decision;
   }
 
-  Plan write(const Decision& decision, NodeId member, const Routing* routing) const {
+  void lay_taps(Decision& decision) const {
+    if (decision.problem.listeners.empty()) return;
+    Problem problem = decision.problem;
+    if (homes) problem.root = homes->holder_of(problem.root);
+    if (!topology().map.live(problem.root)) problem.root = topology().members.front();
+    const Plan plan = write(decision, topology().members.front(), nullptr);
+    decision.taps =
+        choose_taps(topology(), problem, plan.demand(), decision.borrows_on(topology()));
+    decision.routing.reset();
+  }
+
+  Plan write(const Decision& decision, NodeId node, const Routing* routing) const {
     const Problem& problem = decision.problem;
+    const NodeId member = host_of(decision.taps, node);
     const PlanContext& unspared = combines(problem.collective) ? *real_for_sums : real;
     const PlanContext& actual = decision.sparing ? *decision.sparing : unspared;
     Plan plan(combines(problem.collective) ? context(problem) : actual, problem,
@@ -132,6 +154,7 @@ struct Planner::State {
     plan.allow_halvings(decision.estimate.prediction.halvings);
     decision.estimate.algorithm->write(plan);
     if (homes) plan.carry_to_holders(*homes);
+    if (!decision.taps.empty()) plan.add_taps(decision.taps, node);
     return plan;
   }
 
@@ -148,30 +171,44 @@ struct Planner::State {
     return plan::predict(decision.estimate.cost.value(), topology, decision.problem, routed);
   }
 
-  // With its blocks in the order of their holders, and no longer end to end.
+  // With its blocks in the order of their holders, and no longer end to end. A listener is a member
+  // whose block is empty.
   Problem as_held(Problem problem) const {
-    const std::vector<Range> by_home = problem.blocks;
-    for (std::size_t i = 0; i < by_home.size(); ++i)
-      problem.blocks[i] = by_home[real.place(homes.value().place_held_by(topology().members[i]))];
+    const std::vector<NodeId> listeners = std::exchange(problem.listeners, {});
+    const std::vector<Range> by_home = std::exchange(problem.blocks, {});
+    if (by_home.empty()) return problem;
+    for (const NodeId node : as_they_lie(topology(), listeners).members) {
+      problem.blocks.push_back(std::ranges::binary_search(listeners, node)
+                                   ? Range{}
+                                   : by_home[real.place(homes.value().place_held_by(node))]);
+    }
     return problem;
   }
 
-  // A broadcast or an allgather has no order to keep. So where moved ranks' flows cost it much,
-  // it is also planned on the nodes as they lie. Gives the planner for that, if it is the faster.
+  // A broadcast or an allgather has no order to keep. So where moved ranks' flows or listeners cost
+  // it much, it is also planned on the nodes as they lie. Gives the planner for that, if it is the
+  // faster.
   Planner* faster_planner(const Problem& problem) {
     const bool is_free =
         problem.collective == Collective::broadcast ||
         (problem.collective == Collective::allgather && !topology().has_four_ports());
-    if (!is_free || topology().map.holders().moves().empty()) return nullptr;
+    const bool is_heard = !problem.listeners.empty();
+    if (!is_free || (topology().map.holders().moves().empty() && !is_heard)) return nullptr;
     Decision& decision = decide(problem);
+    const auto rival = [&] {
+      std::unique_ptr<Planner>& planner = is_heard ? with_listeners : without_homes;
+      CommTopology lying = as_they_lie(topology(), problem.listeners);
+      if (!planner || planner->topology().members != lying.members)
+        planner = std::make_unique<Planner>(std::move(lying));
+      return planner.get();
+    };
     if (!decision.ignores_homes) {
       const double score = route(decision).score();
-      const bool is_dear = score > kWorthAnotherPlan * decision.estimate.score();
-      if (is_dear && !without_homes)
-        without_homes = std::make_unique<Planner>(as_if_no_spares(topology()));
-      decision.ignores_homes = is_dear && without_homes->predict(as_held(problem)).score() < score;
+      const double worth = is_heard ? kWorthListenersAsMembers : kWorthAnotherPlan;
+      decision.ignores_homes = score > worth * decision.estimate.score() &&
+                               rival()->predict(as_held(problem)).score() < score;
     }
-    return *decision.ignores_homes ? without_homes.get() : nullptr;
+    return *decision.ignores_homes ? rival() : nullptr;
   }
 
   // Where routes alone cannot relieve some slow links, the plan is made again as if those were cut,
@@ -192,6 +229,7 @@ struct Planner::State {
                    std::make_shared<PlanContext>(std::move(topology))};
     if (!combines(rival.problem.collective))
       rival.estimate = winning_estimate(*rival.sparing, rival.problem);
+    lay_taps(rival);
     if (route(rival).score() < score) decision = std::move(rival);
   }
 };
@@ -228,7 +266,8 @@ Planner::~Planner() = default;
 const CommTopology& Planner::topology() const { return state_->topology(); }
 
 Program Planner::program(const Problem& problem, NodeId member) {
-  GRIDCAST_ASSERT(problem.bytes > 0 && std::ranges::binary_search(topology().members, member));
+  GRIDCAST_ASSERT(problem.bytes > 0 && (std::ranges::binary_search(topology().members, member) ||
+                                        std::ranges::binary_search(problem.listeners, member)));
   if (problem.trades) return state_->exchanges.program(topology(), topology(), problem, member);
   if (Planner* faster = state_->faster_planner(problem))
     return faster->program(state_->as_held(problem), member);
@@ -244,7 +283,8 @@ Program Planner::program(const Problem& problem, NodeId member) {
 
 Program Planner::rerouted(const Problem& problem, NodeId member, const CommTopology& later) {
   if (Planner* faster = state_->faster_planner(problem))
-    return faster->rerouted(state_->as_held(problem), member, as_if_no_spares(later));
+    return faster->rerouted(state_->as_held(problem), member,
+                            as_they_lie(later, problem.listeners));
   const CommTopology now = as_planned(later);
   GRIDCAST_ASSERT(now.members == topology().members);
   if (problem.trades) return state_->exchanges.program(topology(), now, problem, member);

@@ -35,6 +35,7 @@ class Planner {
   ~Planner();
 
   const CommTopology& topology() const;  // See as_planned().
+  // For a member, or one of the problem's listeners.
   Program program(const Problem& problem, NodeId member);
   // The same lanes and channels as program() gives, with routes for another map that has the same
   // members. A collective that is under way goes on with this.

@@ -69,6 +69,12 @@ struct CommTopology {
   bool operator==(const CommTopology&) const = default;
 };
 
+// Whether it may have listeners.
+constexpr bool can_be_heard(Collective collective) {
+  return collective == Collective::broadcast || collective == Collective::allgather ||
+         collective == Collective::allreduce || collective == Collective::reduce;
+}
+
 // Every collective works on one vector of `bytes`:
 //
 //   collective      a node's input holds       its output must hold
@@ -99,13 +105,16 @@ struct Problem {
   // Of an allreduce by the program's own operation. That need not give every node the
   // same bytes, as in a struct's padding, so no two nodes may both work out a part of the result.
   bool is_custom = false;
+  // Idle nodes, ascending, whose outputs must hold the whole result too. They have no input.
+  std::vector<NodeId> listeners;
 
   bool operator==(const Problem& other) const {
     // The binding stops compiling when a member is added.
     const auto plain_members = [](const Problem& of) {
-      const auto& [collective, bytes, element, root, blocks, trades, unit, is_in_batch, is_custom] =
-          of;
-      return std::tie(collective, bytes, element, root, unit, is_in_batch, is_custom, blocks);
+      const auto& [collective, bytes, element, root, blocks, trades, unit, is_in_batch, is_custom,
+                   listeners] = of;
+      return std::tie(collective, bytes, element, root, unit, is_in_batch, is_custom, blocks,
+                      listeners);
     };
     return plain_members(*this) == plain_members(other) && are_equal(trades, other.trades);
   }

@@ -14,9 +14,10 @@ struct Demand {
   struct Ends {
     NodeId from{};
     NodeId to{};
-    std::size_t bytes = 0;   // In the whole collective, over all its subflows.
-    bool light = false;      // It gives way to other flows, and may be given a forwarder.
-    std::size_t window = 0;  // In bytes, of each subflow.
+    std::size_t bytes = 0;         // In the whole collective, over all its subflows.
+    bool light = false;            // It gives way to other flows, and may be given a forwarder.
+    std::size_t window = 0;        // In bytes, of each subflow.
+    bool leaves_listener = false;  // Which cannot be another flow's forwarder.
   };
 
   std::vector<Ends> flows;
@@ -29,6 +30,7 @@ struct Demand {
   std::size_t packet_bytes = 1;
   // Whether the plan has enough in flight to gain by long ways round. See split_relays.hpp.
   bool splits_relays = false;
+  bool hands_links_over = false;  // So a writer must hear from its reader itself.
 };
 
 // In order of preference, a flow takes: the route that was laid or chosen for it, if that is alive

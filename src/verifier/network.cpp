@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "verifier/specification.hpp"
+
 namespace gridcast::verifier {
 namespace {
 
 void check_agreement(const plan::CommTopology& topology, const plan::Problem& problem,
                      std::span<const plan::Program> programs) {
-  if (programs.empty() || programs.size() != topology.members.size()) {
-    reject(Flaw::malformed, "{} programs for {} members", programs.size(), topology.members.size());
+  const std::vector<NodeId> nodes = nodes_with_programs(topology, problem);
+  if (programs.empty() || programs.size() != nodes.size()) {
+    reject(Flaw::malformed, "{} programs for {} members", programs.size(), nodes.size());
   }
   const plan::Program& first = programs.front();
   if (first.packet_bytes == 0 || first.packet_bytes > plan::kMaxPacketBytes ||
@@ -21,8 +24,8 @@ void check_agreement(const plan::CommTopology& topology, const plan::Problem& pr
     if (other.algorithm != first.algorithm || other.packet_bytes != first.packet_bytes ||
         other.borrows_links != first.borrows_links) {
       reject(Flaw::malformed, "{} and {} disagree on the algorithm, the packet size or borrowing",
-             topology.map.shape().describe(topology.members.front()),
-             topology.map.shape().describe(topology.members[member]));
+             topology.map.shape().describe(nodes.front()),
+             topology.map.shape().describe(nodes[member]));
     }
   }
 }
@@ -68,7 +71,8 @@ ProcessNetwork::ProcessNetwork(const plan::CommTopology& topology, const plan::P
     : map_(topology.map) {
   check_agreement(topology, problem, programs);
   packet_bytes_ = programs.front().packet_bytes;
-  for (const NodeId node : topology.members) members_.push_back({.node = node});
+  for (const NodeId node : nodes_with_programs(topology, problem))
+    members_.push_back({.node = node});
 
   Directory unclaimed;
   for (std::size_t i = 0; i < programs.size(); ++i)

@@ -28,9 +28,23 @@ void check_problem(const plan::CommTopology& topology, const plan::Problem& prob
     reject(Flaw::malformed, "{} blocks for {} members", problem.blocks.size(),
            topology.members.size());
   }
+  for (const NodeId listener : problem.listeners) {
+    if (!is_one_of({broadcast, allgather, allreduce, reduce}))
+      reject(Flaw::malformed, "this collective has no result to listen to");
+    if (!topology.map.live(listener) || topology.map.holders().home_held_by(listener))
+      reject(Flaw::malformed, "{} listens, but is not idle",
+             topology.map.shape().describe(listener));
+  }
 }
 
 }  // namespace
+
+std::vector<NodeId> nodes_with_programs(const plan::CommTopology& topology,
+                                        const plan::Problem& problem) {
+  std::vector<NodeId> nodes = topology.members;
+  nodes.insert(nodes.end(), problem.listeners.begin(), problem.listeners.end());
+  return nodes;
+}
 
 // The one combined value of each byte, as the first member that holds it has it.
 class Specification::Results {
@@ -85,7 +99,7 @@ class Specification::Results {
 };
 
 Specification::Specification(const plan::CommTopology& topology, const plan::Problem& problem)
-    : topology_(topology), problem_(problem) {
+    : topology_(topology), problem_(problem), nodes_(nodes_with_programs(topology, problem)) {
   check_problem(topology, problem);
   for (const NodeId member : topology.members) {
     const std::optional<NodeId> home = topology.map.holders().home_held_by(member);
@@ -101,12 +115,13 @@ Specification::Specification(const plan::CommTopology& topology, const plan::Pro
   }
   if (problem.trades) lay_out_trades();
   if (problem.collective == Collective::halo) check_sides();
-  for (std::size_t member = 0; member < topology.members.size(); ++member) {
+  for (std::size_t member = 0; member < nodes_.size(); ++member) {
     room_.push_back(room(member));
   }
 }
 
 bool Specification::holds(std::size_t member, plan::Range range) const {
+  if (is_listener(member)) return false;
   if (problem_.trades) return contains({0, input_bytes_[member]}, range);
   switch (problem_.collective) {
     case Collective::broadcast:
@@ -164,7 +179,7 @@ std::vector<Specification::Demand> Specification::demands(std::size_t member) co
     case Collective::allgather:
       return all_blocks();
     case Collective::reduce:
-      return is_root(member) ? Demands{{whole()}} : Demands{};
+      return is_root(member) || is_listener(member) ? Demands{{whole()}} : Demands{};
     case Collective::allreduce:
       return {{whole()}};
     default:  // reduce_scatter
@@ -244,7 +259,7 @@ void Specification::check(std::size_t member, const Demand& demand, const Output
   const Shape& shape = topology_.map.shape();
   const auto fail = [&](plan::Range range, std::string_view what) {
     reject(Flaw::wrong_output, "{} of the output of {} {}", describe(range),
-           shape.describe(topology_.members[member]), what);
+           shape.describe(nodes_[member]), what);
   };
   for (plan::Range rest = demand.range; rest.size > 0;) {
     const auto found = output.read(rest);

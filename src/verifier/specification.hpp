@@ -5,6 +5,10 @@
 
 namespace gridcast::verifier {
 
+// The members, and then the listeners. Wherever a member is given by its number, it counts these.
+std::vector<NodeId> nodes_with_programs(const plan::CommTopology& topology,
+                                        const plan::Problem& problem);
+
 class Specification {
  public:
   Specification(const plan::CommTopology& topology, const plan::Problem& problem);
@@ -25,7 +29,8 @@ class Specification {
   };
   class Results;
 
-  bool is_root(std::size_t member) const { return topology_.members[member] == problem_.root; }
+  bool is_root(std::size_t member) const { return nodes_[member] == problem_.root; }
+  bool is_listener(std::size_t member) const { return member >= topology_.members.size(); }
   plan::Range whole() const { return {0, problem_.bytes}; }
   std::optional<std::size_t> member_at(std::optional<NodeId> node) const;
   std::optional<std::size_t> member_behind(std::size_t member, Direction direction) const;
@@ -39,6 +44,7 @@ class Specification {
 
   const plan::CommTopology& topology_;
   const plan::Problem& problem_;
+  std::vector<NodeId> nodes_;
   std::vector<NodeId> homes_;
   std::vector<plan::Range> blocks_;  // By member.
   std::vector<std::vector<plan::Range>> room_;

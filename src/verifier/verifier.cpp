@@ -87,6 +87,21 @@ void check_borrowing(const plan::CommTopology& topology, const ProcessNetwork& n
   }
 }
 
+// A listener's memory may lend out what has been written. All of its output is known to be right.
+void check_listeners_write_once(const plan::CommTopology& topology, const plan::Problem& problem,
+                                std::span<const plan::Program> programs) {
+  for (std::size_t i = 0; i < problem.listeners.size(); ++i) {
+    std::size_t kept = 0;
+    for (const plan::Lane& lane : programs[topology.members.size() + i].lanes) {
+      for (const plan::Step& step : lane.steps)
+        kept += step.keep ? step.bytes_over(lane.rounds) : 0;
+    }
+    if (kept == problem.bytes) continue;
+    reject(Flaw::race, "{} listens, and writes some bytes twice",
+           topology.map.shape().describe(problem.listeners[i]));
+  }
+}
+
 }  // namespace
 
 std::uint64_t Traffic::busiest_port(std::size_t ports) const {
@@ -116,6 +131,7 @@ Verification verify(const plan::CommTopology& topology, const plan::Problem& pro
     LinkTurns turns(network);
     const SymbolicRun run(network, specification, terms, turns);
     verdict.combining_order = specification.check(run.outputs(), terms);
+    check_listeners_write_once(topology, problem, programs);
     verdict.traffic = count_traffic(network, run);
     check_borrowing(topology, network, run, programs.front().borrows_links);
     turns.check();

@@ -19,7 +19,7 @@ enum class Flaw : std::uint8_t {
   bad_route,      // It takes a dead link, or does not end at the peer.
   bad_window,     // Smaller than a packet, unequal at the two ends, or too much for one node.
   out_of_bounds,  // Bytes that the node does not hold, has no room for, or the lane has not kept.
-  race,           // Two lanes write the same bytes of the output.
+  race,           // Two lanes write the same bytes of the output, or a listener writes any twice.
   deadlock,
   undrained,     // Bytes are written to a channel and never read.
   wrong_output,  // Missing, misplaced, or not each input once in the same order on all nodes.
@@ -72,7 +72,8 @@ struct Verification {
   explicit operator bool() const { return flaw == Flaw::none; }
 };
 
-// `programs` holds one for each of CommTopology::members, in that order.
+// `programs` holds one for each of CommTopology::members, in that order, and then one for each of
+// Problem::listeners.
 Verification verify(const plan::CommTopology& topology, const plan::Problem& problem,
                     std::span<const plan::Program> programs);
 

@@ -92,6 +92,7 @@ inline std::vector<Program> programs_for(const CommTopology& topology, const Pro
   std::vector<Program> programs;
   programs.reserve(topology.members.size());
   for (const NodeId node : topology.members) programs.push_back(planner.program(problem, node));
+  for (const NodeId node : problem.listeners) programs.push_back(planner.program(problem, node));
   return programs;
 }
 

@@ -53,6 +53,7 @@ FlowStep reduce_move(const TreeFlows& up, Flows own) {
 }
 
 void store_and_forward(Plan& plan, const Edges& edges) {
+  plan.hand_links_over();
   const TreeFlows down = flows_down(plan, edges, plan.problem().bytes);
   Plan::LaneWriter lane = plan.lane(plan.self());
   if (down.parent) lane.add({.range = plan.whole(), .from = {*down.parent}, .keep = true});

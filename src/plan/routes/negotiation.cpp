@@ -172,7 +172,7 @@ bool Negotiation::find_forwarder(std::size_t flow) {
   Demand::Ends& ends = flows_[flow];
   take_steps(flows_.size() / kFlowsLookedAtInAStep);
   const auto heavy = std::ranges::find_if(flows_, [&](const Demand::Ends& other) {
-    return !other.light && other.to == ends.to && other.from != ends.from;
+    return !other.light && !other.leaves_listener && other.to == ends.to && other.from != ends.from;
   });
   if (!ends.light || ways_[flow].goes_on_with || heavy == flows_.end()) return false;
   ways_.own(flow).goes_on_with = heavy - flows_.begin();
