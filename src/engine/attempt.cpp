@@ -38,6 +38,8 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
     waves_.announce(resumption && resumption->execution ? EventKind::resumed : EventKind::started,
                     static_cast<std::uint32_t>(calls.front().issue->collective));
   }
+  if (!view.listeners.empty())
+    announcement_ = std::make_unique<Announcement>(waves_, *calls.front().issue);
   awaits_holders_ =
       context.unheld_homes > 0 && calls.front().issue->collective != Collective::leave;
   if (!commit_.calls_differ() && !awaits_holders_) {
@@ -103,6 +105,8 @@ void Attempt::take_kept_packets() {
 void Attempt::on_packet(fabric::Packet&& packet) {
   const Opcode opcode = opcode_of(packet);
   if (packet.label.check != waves_.label.check && !tells_of_a_call(opcode)) return;
+  if (announcement_ && Announcement::wants(packet))
+    return announcement_->on_packet(std::move(packet));
   if (census_ && census_->wants(packet)) return census_->on_packet(std::move(packet));
   if (awaits_census_ || awaits_plan()) return before_plan_.push_back(std::move(packet));
   switch (opcode) {

@@ -16,6 +16,7 @@
 //    lease is held. So no `go` is still awaited when the commit ends the lease.
 #pragma once
 
+#include "engine/announcement.hpp"
 #include "engine/census.hpp"
 #include "engine/commit.hpp"
 #include "engine/digest_keeping.hpp"
@@ -51,7 +52,10 @@ class Attempt final : Commit::Listener {
 
   void on_packet(fabric::Packet&& packet);
   // Returns whether more could be done at once.
-  bool advance() { return census_ ? advance_census() : advance_call(); }
+  bool advance() {
+    const bool announces = announcement_ && announcement_->run();
+    return (census_ ? advance_census() : advance_call()) || announces;
+  }
 
   const Commit& commit() const { return awaits_census_ ? census_->matching() : commit_; }
   Time wake_at() const { return awaits_plan() ? kNever : commit_.wake_at(); }
@@ -96,6 +100,7 @@ class Attempt final : Commit::Listener {
   std::vector<fabric::Packet> before_plan_;       // At most a window from each channel.
   Time started_at_;
   std::unique_ptr<Census> census_;
+  std::unique_ptr<Announcement> announcement_;  // If listeners hang below this node.
   std::shared_ptr<const plan::Trades> trades_;
   bool awaits_census_ = false;
   // The job is out of spares, so nothing moves or commits under this map. The calls are still

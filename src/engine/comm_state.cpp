@@ -146,7 +146,8 @@ bool CommState::try_to_start() {
                           [](const LocalCall& call) { return call.issue->place.has_value(); })) {
     batch_ = std::make_unique<BatchRun>(context_, view_, next_, *patterns_);
   } else {
-    attempt_.emplace(context_, view_, next_, calls, resumption_ ? &*resumption_ : nullptr,
+    attempt_.emplace(context_, view_.for_call(*calls.front().issue), next_, calls,
+                     resumption_ ? &*resumption_ : nullptr,
                      patterns_->trades_of(*calls.front().issue));
   }
   early_bytes_.give_back();

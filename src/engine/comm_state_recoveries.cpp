@@ -3,6 +3,7 @@
 
 #include "engine/comm_state.hpp"
 #include "engine/inner_calls.hpp"
+#include "engine/problem.hpp"
 #include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
@@ -49,6 +50,8 @@ CommProgress CommState::report(Time surveyed) {
       .is_last = last != nullptr && !busy()};
   progress.is_prepared_to_end_job =
       last != nullptr && last->commit().prepared() && first_call().issue->ends_job;
+  progress.is_heard =
+      attempt_ ? is_heard(*first_call().issue) : resumption_ && resumption_->is_heard;
   progress.untold = RankList({untold_.begin(), untold_.end()});
   progress.some_came_back = is_pending_subgroup() && context_.came_back;
   if (context_.grid_is_shared) report_for_inner_calls(progress);
@@ -125,6 +128,8 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   if (verdict && verdict->next == next_ && verdict->some_begun) {
     if (!resumption_) resumption_ = {view_.rank_map};
     if (attempt_) resumption_->execution = std::move(*attempt_).suspend();
+    resumption_->is_heard = verdict->is_heard;
+    if (verdict->is_heard && !context_.keeps_listeners) resumption_.reset();
   }
   inquest_.reset();
   attempt_.reset();

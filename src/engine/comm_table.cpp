@@ -241,6 +241,8 @@ void CommTable::on_packet(fabric::Packet&& packet) {
     if (comm->is_at_rest()) activate(*comm);
     return comm->on_packet(std::move(packet));
   }
+  if (listening_.listens() && CommunicatorId{packet.label.owner} == CommunicatorId::world)
+    return listening_.on_packet(std::move(packet));
   if (opcode_of(packet) == Opcode::inviting) {
     invitations_.insert(static_cast<CommunicatorId>(packet.label.owner));
     return;
@@ -273,6 +275,10 @@ CommTable::Needs CommTable::advance() {
     busy = busy || comm->busy();
     needs.wake_at = std::min(needs.wake_at, comm->wake_at());
     needs.awaits_plan = needs.awaits_plan || comm->awaits_plan();
+  }
+  if (comms_.empty()) {
+    has_more = listening_.advance() || has_more;
+    needs.awaits_plan = listening_.awaits_plan();
   }
   has_more = context_.operation_seats.take_news() || has_more;
   needs.wake_at = std::min({needs.wake_at, has_more ? context_.now : kNever, look_at_blocked()});

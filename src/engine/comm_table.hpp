@@ -31,6 +31,7 @@
 #include <unordered_map>
 
 #include "engine/comm_state.hpp"
+#include "engine/listening.hpp"
 #include "engine/recalls.hpp"
 #include "engine/subgroup_ledger.hpp"
 #include "membership/open_collectives.hpp"
@@ -181,6 +182,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   Quota::Share unborn_bytes_{context_.early_bytes};
   std::deque<CommunicatorId> ended_inner_;  // The latest few, whose late packets are for nobody.
   SubgroupLedger subgroups_;
+  Listening listening_{context_};
   Recalls recalls_{context_};
   Register register_;
   // Under this map: subgroups that others wait for, and that this node does not have open.

@@ -86,6 +86,7 @@ base::Bytes CommTable::report(const base::Bytes& below) {
     }
   }
   report_blocked(recovery);
+  recovery.heard_below = listening_.report();
   if (asks_to_end_) recovery.staller = context_.config.node;
   if (has_early_leaver_) recovery.early_leavers = RankList({world_rank(*leavers_.begin())});
   for (const CommunicatorId id : invitations_) {
@@ -166,6 +167,7 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   context_.slowdown_reporter.on_map(map, context_.now);
   invitations_.clear();
   note_judged(verdicts);
+  listening_.install(decision, map, verdict_on(verdicts, CommunicatorId::world));
   if (map.holders().home_held_by(context_.config.node)) {
     const bool is_newcomer = comms_.empty();
     if (ends_era || is_newcomer) tell_ranks_of_era(context_, era, map);
@@ -236,6 +238,7 @@ void CommTable::settle(const RecoveryReport& verdicts) {
 }
 
 void CommTable::end_era(const Map& map) {
+  listening_.begin_era();
   recalls_.fail_all(Error::restore_needed);
   forget_replays();
   if (CommState* const world = find(CommunicatorId::world)) {
@@ -325,6 +328,7 @@ void CommTable::evict(Error why) {
   context_.era = 0;
   recalls_.fail_all(why);
   forget_replays();
+  listening_.evict();
   for (const auto& comm : comms_) comm->evict(why);
   active_.clear();
   by_id_.clear();

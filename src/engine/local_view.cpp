@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.hpp"
+#include "engine/problem.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -25,6 +26,31 @@ LocalView::LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeI
       calls(this->rank_map->trees.calls(self)),
       commits(this->rank_map->trees.commits(self)) {
   if (this->rank_map->topology->prefers_rounds()) rounds = this->rank_map->trees.rounds(self);
+}
+
+LocalView LocalView::of_listener(std::shared_ptr<RankMap> world, NodeId self) {
+  const auto listener = std::ranges::find(world->listeners(), self, &plan::Leaf::node);
+  LocalView view(CommunicatorId::world, std::move(world), listener->parent);
+  view.self = self;
+  view.calls = view.commits = {.parent = listener->to_parent};
+  view.rounds.reset();
+  return view;
+}
+
+LocalView& LocalView::for_call(const CollectiveArgs& call) {
+  if (!is_heard(call) || !rank_map->is_whole() || rank_map->listeners().empty()) return *this;
+  if (!with_listeners) {
+    auto wider = std::make_shared<LocalView>(*this);
+    wider->rounds.reset();
+    for (const plan::Leaf& listener : rank_map->listeners()) {
+      if (listener.parent != self) continue;
+      for (auto* routes : {&wider->listeners, &wider->calls.children, &wider->commits.children})
+        routes->push_back(listener.to_parent.reversed());
+    }
+    with_listeners = std::move(wider);
+  }
+  with_listeners->stalls_in = stalls_in;
+  return *with_listeners;
 }
 
 PlannedProgram LocalView::program(const std::shared_ptr<const plan::Problem>& problem, Host& host) {

@@ -20,6 +20,9 @@ struct PlanHashes {
 
 struct LocalView {
   LocalView(CommunicatorId id, std::shared_ptr<RankMap> rank_map, NodeId self);
+  static LocalView of_listener(std::shared_ptr<RankMap> world, NodeId self);
+  // If the call is heard, the same with the listeners as leaves of both trees (listening.hpp).
+  LocalView& for_call(const CollectiveArgs& call);
   PlannedProgram program(const std::shared_ptr<const plan::Problem>& problem, Host& host);
   // That of an earlier map, with this one's routes. A batch may need the same one many times.
   PlannedProgram rerouted(const std::shared_ptr<RankMap>& planned_on, const plan::Problem& problem,
@@ -37,7 +40,9 @@ struct LocalView {
   plan::Branch calls;
   plan::Branch commits;
   std::optional<std::vector<plan::Partners>> rounds;
-  std::optional<Sequence> stalls_in;  // A number that borrows no more (see link_lease.hpp).
+  std::vector<Route> listeners;               // Those of its children that are.
+  std::shared_ptr<LocalView> with_listeners;  // Made by the first call that is heard.
+  std::optional<Sequence> stalls_in;          // A number that borrows no more (see link_lease.hpp).
   // Each with all that it was planned from. The latest first. Copies of a view share them.
   using Programs = std::vector<std::pair<std::shared_ptr<const plan::Problem>, PlannedProgram>>;
   std::shared_ptr<Programs> programs = std::make_shared<Programs>();

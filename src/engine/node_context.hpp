@@ -57,6 +57,7 @@ struct NodeContext {
   // See replay.hpp.
   ReplayNumber replay = 0;
   bool holds_world = false;
+  bool keeps_listeners = false;  // The last decision changed neither those nor any holder.
   HeardResults heard{config, host};
   std::map<Slot, DigestKeepers> digest_keepers;
   std::map<NodeId, Route> routes_to_keepers;   // On this map.

@@ -46,8 +46,7 @@ enum class Opcode : std::uint32_t {
   // To the partners of a round (see rounds.hpp). The first carries what `called` does.
   called_in_round,
   prepared_in_round,
-  digest,     // From a rank's node to its keeper's (see digest_keeping.hpp).
-  announced,  // From the call root to the idle spares, which listen.
+  digest,  // From a rank's node to its keeper's (see digest_keeping.hpp).
 };
 
 inline constexpr std::uint32_t kOpcodeBits = 0xff;

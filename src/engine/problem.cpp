@@ -25,6 +25,7 @@ CallLayout lay_out(const CollectiveArgs& call, const RankMap& rank_map) {
                              .root = call.root,
                              .count = call.count,
                              .counts = call.counts},
+                    .is_heard = is_heard(call),
                     .problem = std::make_shared<plan::Problem>(problem_of(call, rank_map)),
                     .offsets = std::vector<std::size_t>(ranks + 1),
                     .places = std::vector<std::size_t>(ranks)};
@@ -40,6 +41,12 @@ CallLayout lay_out(const CollectiveArgs& call, const RankMap& rank_map) {
 
 }  // namespace
 
+bool is_heard(const CollectiveArgs& call) {
+  return call.recorded && plan::can_be_heard(call.collective) &&
+         call.communicator == CommunicatorId::world && !call.place && call.refusal.empty() &&
+         (call.counts.empty() ? call.count > 0 : std::ranges::max(call.counts) > 0);
+}
+
 plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
   if (call.collective == Collective::halo)
     return problem_of(call, rank_map.halo_trades(), rank_map.table.per_node());
@@ -47,6 +54,10 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
       .collective = call.collective == Collective::split ? Collective::allgather : call.collective,
       .element = reduces(call.collective) ? call.element : std::gcd(call.element, 8U),
       .root = has_root(call.collective) ? rank_map.node_of(call.root) : rank_map.nodes().front()};
+  if (is_heard(call)) {
+    for (const plan::Leaf& listener : rank_map.listeners())
+      problem.listeners.push_back(listener.node);
+  }
   if (!has_blocks(problem.collective)) {
     problem.is_in_batch = call.place && call.collective == Collective::allreduce;
     problem.is_custom = call.op == Op::custom && call.collective == Collective::allreduce;
@@ -65,8 +76,9 @@ plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {
 
 std::shared_ptr<const CallLayout> layout_of(const CollectiveArgs& call, const RankMap& rank_map) {
   auto& recent = rank_map.recent_layouts;
-  auto found = std::ranges::find_if(
-      recent, [&](const auto& layout) { return has_same_blocks(layout->call, call); });
+  auto found = std::ranges::find_if(recent, [&](const auto& layout) {
+    return has_same_blocks(layout->call, call) && layout->is_heard == is_heard(call);
+  });
   if (found == recent.end()) {
     if (recent.size() == kLayoutsKept) recent.pop_back();
     found = recent.insert(recent.end(), std::make_shared<CallLayout>(lay_out(call, rank_map)));

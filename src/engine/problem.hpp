@@ -6,13 +6,17 @@
 
 namespace gridcast::engine {
 
+// Whether idle spares listen to it, if there are any (listening.hpp).
+bool is_heard(const CollectiveArgs& call);
+
 // Blocks lie in the order of RankMap::by_node, so a node's ranks share one, and absent ranks have
 // none. The call's root is live.
 plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map);
 
 // The problem of a call that has blocks, and where each rank's block lies.
 struct CallLayout {
-  CollectiveArgs call;                           // Only what the rest follows from.
+  CollectiveArgs call;  // Only what the rest follows from.
+  bool is_heard = false;
   std::shared_ptr<const plan::Problem> problem;  // Its plan keeps it for longer.
   std::vector<std::size_t> offsets;  // In a caller's whole vector, by rank. Then where it ends.
   std::vector<std::size_t> places;   // In the plan's vector, by rank.

@@ -7,6 +7,7 @@
 #include "base/codec.hpp"
 
 #include "plan/exchange/halo.hpp"
+#include "plan/taps.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -66,6 +67,16 @@ RankMap::RankMap(const NodeConfig& config, const Map& map, const RankList& roste
 const std::shared_ptr<const plan::Trades>& RankMap::halo_trades() const {
   if (!halo_trades_) halo_trades_ = plan::halo_trades(*topology);
   return halo_trades_;
+}
+
+const std::vector<plan::Leaf>& RankMap::listeners() const {
+  if (!listeners_) {
+    std::vector<plan::Leaf> leaves;
+    for (const NodeId node : plan::listeners_on(map))
+      leaves.push_back(plan::Leaf::nearest(map, nodes(), node));
+    listeners_ = std::move(leaves);
+  }
+  return *listeners_;
 }
 
 std::span<const Rank> RankMap::ranks_on(NodeId node) const {

@@ -21,6 +21,8 @@ struct RankMap {
   // Those that this node holds, ascending.
   std::span<const Rank> ranks_on(NodeId node) const;
   const std::shared_ptr<const plan::Trades>& halo_trades() const;
+  bool is_whole() const { return by_node.size() == world_ranks.size(); }  // No rank is absent.
+  const std::vector<plan::Leaf>& listeners() const;  // Of the world. Ascending.
 
   // The agreed map itself. The planner and the trees each work on a changed copy of their own.
   Map map;
@@ -38,6 +40,8 @@ struct RankMap {
 
  private:
   mutable std::shared_ptr<const plan::Trades> halo_trades_;  // Made by the first halo.
+  mutable std::optional<std::vector<plan::Leaf>>
+      listeners_;  // And by the first call that is heard.
 };
 
 class RankMapCache {

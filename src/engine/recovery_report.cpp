@@ -158,6 +158,7 @@ void CommProgress::add(CommProgress other) {
     return;
   }
   all.some_lag = all.some_lag || other.some_lag;
+  all.is_heard = all.is_heard || other.is_heard;
   all.some_begun = all.some_begun || other.some_begun;
   all.waits_for_a_stopped_rank = all.waits_for_a_stopped_rank || other.waits_for_a_stopped_rank;
   all.some_have_not_called = all.some_have_not_called || other.some_have_not_called;
@@ -229,6 +230,8 @@ void RecoveryReport::add(RecoveryReport other) {
   std::tie(era, unheld_homes) =
       std::max(std::pair(era, unheld_homes), std::pair(other.era, other.unheld_homes));
   has_ended_job = has_ended_job || other.has_ended_job;
+  if (other.heard_below)
+    heard_below = std::min(heard_below.value_or(*other.heard_below), *other.heard_below);
   staller = std::max(staller, other.staller);
   early_leavers = united(early_leavers, other.early_leavers);
   grid_is_shared = grid_is_shared || other.grid_is_shared;
@@ -243,6 +246,13 @@ void RecoveryReport::add(RecoveryReport other) {
 }
 
 void RecoveryReport::conclude(bool admits_anyone, Duration survey) {
+  if (const auto world = communicators.find(CommunicatorId::world); world != communicators.end()) {
+    CommProgress& progress = world->second;
+    // Listeners have no part in an inquest.
+    if (progress.is_heard && !progress.commits_an_error && heard_below &&
+        *heard_below <= progress.next)
+      progress.all_prepared = false;
+  }
   const auto is_unmade = [&](const SplitRecord& split_record) {
     const CommProgress* const maker = maker_of(split_record, *this);
     return maker != nullptr && !maker->all_prepared;

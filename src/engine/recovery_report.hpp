@@ -70,6 +70,7 @@ struct CommProgress {
   bool waits_for_a_stopped_rank = false;  // To move its bytes. See link_lease.hpp.
   bool some_have_not_called = false;
   bool all_prepared = false;
+  bool is_heard = false;          // So the listeners must be prepared too (listening.hpp).
   bool commits_an_error = false;  // See Attempt::error().
   bool is_prepared_to_end_job = false;
   bool is_last = false;  // `next` is the communicator's `leave`.
@@ -127,7 +128,7 @@ struct CommProgress {
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
                     is_deadlocked, batch, waits_for_a_stopped_rank, inner, beyond, abandoners,
-                    inner_calls_wait, inner_failure, late_caller);
+                    inner_calls_wait, inner_failure, late_caller, is_heard);
   }
 };
 
@@ -162,6 +163,8 @@ struct RecoveryReport {
   std::uint32_t unheld_homes = 0;
   // World ranks whose leaving has met another call. Any makes this map the last (comm_table.hpp).
   RankList early_leavers;
+  // The world's lowest number for which some listener is not prepared.
+  std::optional<Sequence> heard_below;
   bool has_ended_job = false;     // A call that `ends_job` has succeeded on some node.
   std::optional<NodeId> staller;  // The highest node that asks to end itself. Only that one may.
   ReplayProgress replay;
@@ -176,7 +179,7 @@ struct RecoveryReport {
   auto fields() {
     return std::tie(grid_is_shared, communicators, split_records, families, name_history,
                     pending_subgroups, spent_subgroups, era, unheld_homes, early_leavers,
-                    has_ended_job, staller, replay);
+                    has_ended_job, staller, replay, heard_below);
   }
 };
 

@@ -29,6 +29,7 @@ namespace gridcast::engine {
 struct Resumption {
   std::shared_ptr<RankMap> planned_on;
   std::unique_ptr<Execution> execution;  // If this node had begun.
+  bool is_heard = false;                 // It then lasts only as long as the listeners do.
 };
 
 // Whether a late node would have to hold too much for others, unless all wait for `matched`.
