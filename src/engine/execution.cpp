@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/invariant.hpp"
-#include "engine/opcodes.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -12,13 +11,6 @@ namespace {
 // Keeps heartbeats and the router going through a long local copy.
 constexpr std::size_t kWorkPerRun = 2 << 20;
 constexpr std::size_t kWorkPerFragment = 512;
-
-// Less than a batch is ever read and not yet credited, so the writer's allowance leaves it the
-// whole window that the verifier assumed.
-std::size_t credit_batch(const plan::ChannelEnd& channel) { return (channel.window + 1) / 2; }
-std::size_t allowance(const plan::ChannelEnd& channel) {
-  return channel.window + credit_batch(channel);
-}
 
 }  // namespace
 
@@ -37,7 +29,7 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
         std::make_unique<ReadAhead>(program_, buffers_, context.host, context.config.emulated);
   for (Index i = 0; i < recv_channels_.size() && program_->borrows_links; ++i) {
     // The first credit tells the writer that the route delivers.
-    if (program_->recv_channels[i].route.hops() > 1) recv_channels_[i].awaited = 1;
+    if (program_->recv_channels[i].route.hops() > 1) recv_channels_[i].reader.credit_first_byte();
   }
   for (Index lane = 0; lane < cursors_.size(); ++lane) {
     seek(lane);
@@ -62,14 +54,8 @@ void Execution::resume(std::shared_ptr<const plan::Program> rerouted) {
   borrows_no_links_ = false;
   note_routes();
   outboxes_.clear();
-  ahead_.clear();
-  for (SendChannel& send_channel : send_channels_) send_channel.awaits_resend = true;
-  for (Index recv_channel = 0; recv_channel < recv_channels_.size(); ++recv_channel) {
-    if (program_->recv_channels[recv_channel].peer == self_) continue;
-    if (recv_channels_[recv_channel].read > 0) send_credit(recv_channel, {});
-    if (recv_channels_[recv_channel].received < recv_channels_[recv_channel].total)
-      ask_to_resend(recv_channel, recv_channels_[recv_channel].received);
-  }
+  for (SendChannel& send_channel : send_channels_) send_channel.writer.on_new_map();
+  for (Index i = 0; i < recv_channels_.size(); ++i) recv_channels_[i].reader.on_new_map(inlet(i));
 }
 
 // Moves on to the first step, from the cursor's own, that has any bytes.
@@ -94,7 +80,7 @@ bool Execution::can_fire(Index lane) {
   if (cursor.combined) return cursor.combined->has_value();
   if (cursor.awaiting) {
     const auto is_read = [&](Index sink) {
-      return send_channels_[sink].credited == send_channels_[sink].written;
+      return send_channels_[sink].writer.credited() == send_channels_[sink].written;
     };
     const plan::Step& step = program_->lanes[lane].steps[*cursor.awaiting];
     if (!std::ranges::all_of(step.sinks, is_read)) return false;
@@ -106,11 +92,11 @@ bool Execution::can_fire(Index lane) {
   }
   const std::size_t size = std::min(cursor.rest.size, program_->packet_bytes);
   const auto has_bytes = [&](plan::Source source) {
-    return source < 0 || recv_channels_[source].received - recv_channels_[source].read >= size;
+    return source < 0 || recv_channels_[source].reader.readable() >= size;
   };
   const auto has_room = [&](Index sink) {
-    return send_channels_[sink].written + size - send_channels_[sink].credited <=
-           allowance(program_->send_channels[sink]);
+    const SendChannel& channel = send_channels_[sink];
+    return channel.writer.has_room(program_->send_channels[sink], channel.written + size);
   };
   const plan::Step& step = step_of(lane);
   return std::ranges::all_of(step.sources, has_bytes) &&
@@ -189,7 +175,7 @@ bool Execution::run() {
   return true;
 }
 
-void Execution::post(Index send_channel, Kept packet) {
+void Execution::post(Index send_channel, KeptPacket packet) {
   const plan::ChannelEnd& channel = program_->send_channels[send_channel];
   const Route* route = &channel.route;
   Index path = 0;
@@ -207,7 +193,7 @@ void Execution::post(Index send_channel, Kept packet) {
 // With four ports. Of the lanes with the highest priority, the stream that is furthest behind goes
 // first, so that all end together. In the order of arrival, a tree's leaves, which always have a
 // window ready, would hold up the packets that others are waiting for.
-std::uint64_t Execution::rank_of(Index to, const Kept& packet) const {
+std::uint64_t Execution::rank_of(Index to, const KeptPacket& packet) const {
   constexpr std::uint64_t kWhole = 1ULL << 32U;
   const SendChannel& send_channel = send_channels_[to];
   const double progress =
@@ -217,14 +203,14 @@ std::uint64_t Execution::rank_of(Index to, const Kept& packet) const {
 }
 
 // See fabric::Packet::progress. A lane that has priority waits for no other.
-std::uint8_t Execution::progress_of(Index to, const Kept& packet) const {
+std::uint8_t Execution::progress_of(Index to, const KeptPacket& packet) const {
   const SendChannel& send_channel = send_channels_[to];
   if (program_->lanes[send_channel.lane].priority > 0) return 0;
   return packet.position * (UINT8_MAX + 1) / send_channel.total;
 }
 
 // Paths are dealt in the order of sending, so those that wait are dealt theirs again.
-void Execution::post_first(Index send_channel, Kept packet) {
+void Execution::post_first(Index send_channel, KeptPacket packet) {
   std::vector<Outgoing> waiting;
   outboxes_.offer([&](Direction /*link*/, Outgoing& outgoing) {
     if (const auto split = program_->send_channels[outgoing.send_channel].split)
@@ -247,7 +233,8 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
   const plan::ChannelEnd& channel = program_->send_channels[send_channel];
   const plan::SplitPath* path = channel.split ? &program_->splits[*channel.split][turn] : nullptr;
   const Route& route = path ? path->route : channel.route;
-  const bool is_untried = send_channels_[send_channel].credited == 0 && route.hops() > 1;
+  ChannelWriter& writer = send_channels_[send_channel].writer;
+  const bool is_untried = writer.credited() == 0 && route.hops() > 1;
   const bool has_four_ports = router_.ports() > 1;
   const std::uint8_t progress = has_four_ports ? progress_of(send_channel, packet) : 0;
   if (has_four_ports) router_.send_relays_before({label_, progress}, link);
@@ -256,9 +243,7 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
 
   if (is_untried)
     bytes_for_untried_routes_ -= std::min(bytes_for_untried_routes_, packet.payload.size);
-  std::size_t& left_port = send_channels_[send_channel].left_port;
-  if (packet.position < left_port) context_.resent_bytes += packet.payload.size;
-  left_port = std::max(left_port, packet.position + packet.payload.size);
+  writer.count(context_, packet);
   const bool relayed =
       (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
   std::optional<Payload> coded =
@@ -271,7 +256,7 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
   router_.send_data({.kind = relayed ? fabric::Kind::relayed : fabric::Kind::data,
                      .is_bulk = is_bulk(),
                      .progress = progress,
-                     .label = label_of(send_channel, packet, coded.has_value()),
+                     .label = packet.label(outlet(send_channel), coded.has_value()),
                      .route = route,
                      .payload = std::move(payload)});
   return fabric::kNoLinks;
@@ -374,56 +359,13 @@ Payload Execution::read(Index lane, plan::Source source, plan::Range range) {
 }
 
 Payload Execution::take(Index from, std::size_t size) {
-  RecvChannel& recv_channel = recv_channels_[from];
+  ChannelReader& reader = recv_channels_[from].reader;
   boost::container::small_vector<Payload, 2> parts;
-  for (std::size_t wanted = size; wanted > 0; wanted -= parts.back().size) {
-    Payload& front = recv_channel.waiting.front();
-    if (front.size <= wanted) {
-      parts.push_back(recv_channel.waiting.pop_front());
-    } else {
-      parts.push_back(front.slice(0, wanted));
-      front = front.slice(wanted, front.size - wanted);
-    }
-  }
-  recv_channel.read += size;
-  return_credit(from);
+  for (std::size_t wanted = size; wanted > 0; wanted -= parts.back().size)
+    parts.push_back(reader.read(wanted));
+  if (const auto own = reader.return_credit(inlet(from), program_->packet_bytes))
+    grant(self_, *own);
   return buffers_.join({parts.data(), parts.size()});
-}
-
-void Execution::return_credit(Index to) {
-  RecvChannel& recv_channel = recv_channels_[to];
-  const plan::ChannelEnd& channel = program_->recv_channels[to];
-  const bool is_awaited =
-      recv_channel.credited < recv_channel.awaited && recv_channel.awaited <= recv_channel.read;
-  if (!is_awaited && recv_channel.read - recv_channel.credited < credit_batch(channel)) return;
-
-  // Near the end of a stream the writer needs no more room, but credit lets it drop what it keeps.
-  const bool needs_room = recv_channel.credited + allowance(channel) < recv_channel.total;
-  // On a real link, that is not worth a write for a short one.
-  if (!is_awaited && !needs_room && recv_channel.total <= plan::kMaxPacketBytes &&
-      !context_.config.emulated) {
-    return;
-  }
-  const bool is_urgent =
-      is_awaited || (needs_room && recv_channel.received - recv_channel.credited >= channel.window);
-  send_credit(to, is_urgent ? Duration{} : router_.transmission(program_->packet_bytes));
-}
-
-void Execution::send_credit(Index to, Duration patience) {
-  RecvChannel& recv_channel = recv_channels_[to];
-  const plan::ChannelEnd& channel = program_->recv_channels[to];
-  recv_channel.credited = recv_channel.read;
-  const fabric::Label label = labelled(label_, Opcode::credit, channel.tag, recv_channel.read);
-  if (channel.peer == self_) return grant(self_, label);
-  router_.send_control({.kind = fabric::Kind::control, .label = label, .route = channel.route},
-                       patience);
-}
-
-void Execution::ask_to_resend(Index recv_channel, std::size_t position) {
-  const plan::ChannelEnd& channel = program_->recv_channels[recv_channel];
-  router_.send_control({.kind = fabric::Kind::control,
-                        .label = labelled(label_, Opcode::resend, channel.tag, position),
-                        .route = channel.route});
 }
 
 // A sum may write over a partial result that it has sent. Only one lane ever writes these bytes.
@@ -437,17 +379,17 @@ void Execution::write_output(Index lane, plan::Range range, const Payload& value
   if (is_new) return buffers_.write_output(range.offset, value);
   for (const Index to : cursor.send_channels) {
     SendChannel& send_channel = send_channels_[to];
-    if (overlaps(send_channel.unsent_output_offset, send_channel.written - send_channel.sent))
+    if (overlaps(send_channel.unsent_output_offset, send_channel.unsent_bytes()))
       send_channel.unsent_output_offset.reset();
     if (range.offset >= send_channel.kept_output_end) continue;
-    for (Kept& kept : send_channel.kept) {
+    for (KeptPacket& kept : send_channel.writer.kept()) {
       if (overlaps(kept.output_offset, kept.payload.size)) kept = with_its_bytes(kept);
     }
   }
   buffers_.write_output(range.offset, value);
 }
 
-Execution::Kept Execution::with_its_bytes(const Kept& kept) {
+KeptPacket Execution::with_its_bytes(const KeptPacket& kept) {
   if (!kept.output_offset) return kept;
   return {.payload = buffers_.read_output({*kept.output_offset, kept.payload.size}),
           .position = kept.position,
@@ -457,16 +399,16 @@ Execution::Kept Execution::with_its_bytes(const Kept& kept) {
 void Execution::write(Index to, const Payload& payload, std::optional<std::size_t> output_offset,
                       bool awaited) {
   SendChannel& send_channel = send_channels_[to];
-  if (send_channel.written - send_channel.sent + payload.size > program_->packet_bytes) flush(to);
+  if (send_channel.unsent_bytes() + payload.size > program_->packet_bytes) flush(to);
   std::optional<std::size_t>& first = send_channel.unsent_output_offset;
   if (send_channel.unsent.empty()) {
     first = output_offset;
-  } else if (first && output_offset != *first + (send_channel.written - send_channel.sent)) {
+  } else if (first && output_offset != *first + send_channel.unsent_bytes()) {
     first.reset();
   }
   send_channel.written += payload.size;
   send_channel.awaited = awaited;
-  const bool is_due = awaited || send_channel.written - send_channel.sent == program_->packet_bytes;
+  const bool is_due = awaited || send_channel.unsent_bytes() == program_->packet_bytes;
   if (is_due && send_channel.unsent.empty()) return send(to, payload);
   send_channel.unsent.push_back(payload);
   if (is_due) return flush(to);
@@ -484,28 +426,18 @@ void Execution::flush(Index to) {
 // All that has been written and not yet sent.
 void Execution::send(Index to, Payload payload) {
   SendChannel& send_channel = send_channels_[to];
-  Kept packet{.payload = std::move(payload),
-              .position = send_channel.sent,
-              .awaited = send_channel.awaited};
-  send_channel.sent = send_channel.written;
+  KeptPacket packet = send_channel.writer.next_packet(std::move(payload), send_channel.awaited);
   if (program_->send_channels[to].peer == self_)
-    return deliver(self_, label_of(to, packet), packet.payload);
+    return deliver(self_, packet.label(outlet(to)), packet.payload);
   if (outlives_buffers_) packet.payload = packet.payload.owned();
-  if (!send_channel.awaits_resend) post(to, packet);
+  if (!send_channel.writer.awaits_resend()) post(to, packet);
   if (!outlives_buffers_) packet.output_offset = send_channel.unsent_output_offset;
   if (packet.output_offset) {
     packet.payload = {.size = packet.payload.size};
     send_channel.kept_output_end =
         std::max(send_channel.kept_output_end, *packet.output_offset + packet.payload.size);
   }
-  send_channel.kept.push_back(std::move(packet));
-}
-
-fabric::Label Execution::label_of(Index send_channel, const Kept& packet, bool is_coded) const {
-  const Opcode raw = packet.awaited ? Opcode::data_awaited : Opcode::data;
-  const Opcode coded = packet.awaited ? Opcode::coded_awaited : Opcode::coded;
-  return labelled(label_, is_coded ? coded : raw, program_->send_channels[send_channel].tag,
-                  packet.position);
+  send_channel.writer.kept().push_back(std::move(packet));
 }
 
 void Execution::on_packet(fabric::Packet&& packet) {
@@ -518,60 +450,26 @@ void Execution::on_packet(fabric::Packet&& packet) {
 void Execution::deliver(NodeId from, const fabric::Label& label, Payload payload) {
   const auto found = recv_channel_by_name_.find(channel_name(from, label.tag));
   if (found == recv_channel_by_name_.end()) return;
-  const Index to = found->second;
-  RecvChannel& recv_channel = recv_channels_[to];
-  const std::uint32_t lead = label.amount - static_cast<std::uint32_t>(recv_channel.received);
-  const std::size_t position = recv_channel.received + lead;
-  const std::size_t limit =
-      std::min(recv_channel.total, recv_channel.read + allowance(program_->recv_channels[to]));
-  if (position + std::max<std::size_t>(payload.size, 1) > limit) return;
-  if (payload.size > 0 && is_coded(opcode_of(label)))
-    payload = context_.coder.decode(std::move(payload), limit - position);
-  if (payload.size == 0) return ask_to_resend(to, position);
-  Arrived packet{std::move(payload), is_awaited(opcode_of(label))};
-  if (lead > 0) return void(ahead_.try_emplace({to, position}, std::move(packet)));
-  for (;;) {
-    recv_channel.received += packet.payload.size;
-    recv_channel.waiting.push_back(std::move(packet.payload));
-    if (packet.awaited) recv_channel.awaited = recv_channel.received;
-    auto next = ahead_.extract({to, recv_channel.received});
-    if (!next) return wake(recv_channel.lane);
-    packet = std::move(next.mapped());
-  }
+  auto& [lane, reader] = recv_channels_[found->second];
+  if (reader.on_data(inlet(found->second), label, std::move(payload))) wake(lane);
 }
 
 void Execution::grant(NodeId from, const fabric::Label& label) {
   const auto found = send_channel_by_name_.find(channel_name(from, label.tag));
   if (found == send_channel_by_name_.end()) return;
   SendChannel& send_channel = send_channels_[found->second];
-  const std::uint32_t more = label.amount - static_cast<std::uint32_t>(send_channel.credited);
-  if (more > send_channel.sent - send_channel.credited) return;
-  send_channel.credited += more;
-  while (!send_channel.kept.empty() &&
-         send_channel.kept.front().position + send_channel.kept.front().payload.size <=
-             send_channel.credited) {
-    send_channel.kept.pop_front();
-  }
-  wake(send_channel.lane);
+  if (send_channel.writer.on_credit(label)) wake(send_channel.lane);
 }
 
 void Execution::on_resend(const fabric::Packet& packet) {
   const auto found = send_channel_by_name_.find(channel_name(packet.source, packet.label.tag));
   if (found == send_channel_by_name_.end()) return;
   const Index to = found->second;
-  SendChannel& send_channel = send_channels_[to];
-  const std::uint32_t uncredited =
-      packet.label.amount - static_cast<std::uint32_t>(send_channel.credited);
-  const std::size_t position = send_channel.credited + uncredited;
-
-  const bool lost_all = std::exchange(send_channel.awaits_resend, false);
-  for (const Kept& kept : send_channel.kept) {
-    if (lost_all && kept.position >= position) post(to, with_its_bytes(kept));
-    if (lost_all || kept.position != position) continue;
-    Kept again = with_its_bytes(kept);
-    again.goes_raw = true;
-    post_first(to, std::move(again));
-  }
+  send_channels_[to].writer.on_resend(packet.label, [&](const KeptPacket& kept, bool is_alone) {
+    KeptPacket again = with_its_bytes(kept);
+    again.goes_raw = is_alone;
+    is_alone ? post_first(to, std::move(again)) : post(to, std::move(again));
+  });
 }
 
 void Execution::note_routes() {
@@ -589,7 +487,7 @@ void Execution::note_next_uses(Index lane) {
   NextUse use{.lane = lane, .steps = base::lines_of(&step, steps * sizeof(step))};
   if (!step.sinks.empty()) {
     use.send_channel = step.sinks.front();
-    use.kept = send_channels_[use.send_channel].kept.next_place();
+    use.kept = send_channels_[use.send_channel].writer.kept().next_place();
   }
   for (const plan::Source source : step.sources) {
     if (source >= 0) next_uses_[source] = use;

@@ -1,35 +1,11 @@
-// The one executor of all plans: it runs a node's Program, and keeps its channels' credit.
+// The one executor of all plans: it runs a node's Program over its channels (channel.hpp).
 //
 // A program cannot observe timing, so it gives the same bits however often its streams are
-// interrupted, as long as each byte arrives once and in order. To that end a writer keeps what it
-// has sent until it is credited, which is one window at most, and sends it again when its
-// reader says so:
-//
-//   A link lost a packet. The packet's header arrives in its place (see fabric::LinkSession). The
-//   reader answers with `resend`, and the writer sends that one packet again.
-//
-//   A node that had not begun the call had no room for a packet. It keeps the header, likewise.
-//
-//   A coded packet did not give the bytes that its checksum stands for. It counts as lost. Whatever
-//   is asked for in these three ways goes raw.
-//
-//   A new map dropped all packets. Every reader says `resend`, and every writer waits for that
-//   and goes on from there.
-//
-// A packet is coded as the port takes it, and decoded as it arrives. All else here counts plain
-// bytes.
-//
-// A packet may overtake others, after a loss or where a flow is split among several paths. The
-// reader then keeps it, within the same window, until its turn comes.
+// interrupted, as long as each byte arrives once and in order.
 //
 // Most bytes that a node passes on, it also writes to its output. It then notes where, and holds no
-// second copy, which would push the next packets out of the cache.
-//
-// A reader asks only for bytes that can no longer come, so only one copy of a packet is ever on its
-// way. Once a reader has all its bytes no copy of them is left on any link, to meet a later plan's.
+// second copy for its channel's writer, which would push the next packets out of the cache.
 #pragma once
-
-#include <map>
 
 #include "engine/buffers.hpp"
 #include "engine/execution_tables.hpp"
@@ -75,6 +51,9 @@ class Execution : ExecutionTables {
     return unfinished_lanes_ == 0 && outboxes_.empty() &&
            (!read_ahead_ || buffers_.staging()->has_delivered_all());
   }
+  // After a run. If neither holds, only a packet or a new map can give it more to do.
+  bool awaits_port() const { return !outboxes_.empty() || !ready_for_port_.empty(); }
+  bool is_staged() const { return read_ahead_ != nullptr; }
   const plan::Program& program() const { return *program_; }
   const plan::Problem& problem() const { return buffers_.problem(); }
   void list_working_set(base::WorkingSet& set) const;
@@ -95,23 +74,25 @@ class Execution : ExecutionTables {
   std::optional<Payload> value_of(Index lane, plan::Range range);
   Payload read(Index lane, plan::Source source, plan::Range range);
   Payload take(Index recv_channel, std::size_t size);
-  void return_credit(Index recv_channel);
-  void send_credit(Index recv_channel, Duration patience);
-  void ask_to_resend(Index recv_channel, std::size_t position);
+  ChannelSetting inlet(Index recv_channel) const {
+    return {context_, label_, program_->recv_channels[recv_channel]};
+  }
+  ChannelSetting outlet(Index send_channel) const {
+    return {context_, label_, program_->send_channels[send_channel]};
+  }
   void write(Index send_channel, const Payload& payload, std::optional<std::size_t> output_offset,
              bool awaited);
   void write_output(Index lane, plan::Range range, const Payload& value);
-  Kept with_its_bytes(const Kept& kept);
+  KeptPacket with_its_bytes(const KeptPacket& kept);
   void flush(Index send_channel);
   void send(Index send_channel, Payload payload);
   void deliver(NodeId from, const fabric::Label& label, Payload payload);
   void on_resend(const fabric::Packet& packet);
   void grant(NodeId from, const fabric::Label& label);
-  fabric::Label label_of(Index send_channel, const Kept& packet, bool is_coded = false) const;
-  void post(Index send_channel, Kept packet);
-  std::uint64_t rank_of(Index send_channel, const Kept& packet) const;
-  std::uint8_t progress_of(Index send_channel, const Kept& packet) const;
-  void post_first(Index send_channel, Kept packet);
+  void post(Index send_channel, KeptPacket packet);
+  std::uint64_t rank_of(Index send_channel, const KeptPacket& packet) const;
+  std::uint8_t progress_of(Index send_channel, const KeptPacket& packet) const;
+  void post_first(Index send_channel, KeptPacket packet);
   bool empty_outboxes();
   fabric::LinkSet try_to_send(Direction link, Outgoing& outgoing);
   bool is_bulk() const;
@@ -126,7 +107,6 @@ class Execution : ExecutionTables {
   fabric::Router& router_;
   Quota::Share head_start_{context_.head_starts};
 
-  std::map<std::pair<Index, std::size_t>, Arrived> ahead_;  // Of their turn, by inlet and position.
   std::size_t unfinished_lanes_;
 
   Time started_ = kNever;

@@ -31,7 +31,7 @@ void ExecutionTables::survey_lane(Index lane) {
     for (const plan::Source source : step.sources) {
       if (source < 0) continue;
       recv_channels_[source].lane = lane;
-      recv_channels_[source].total += step.bytes_over(loop.rounds);
+      recv_channels_[source].reader.lengthen(step.bytes_over(loop.rounds));
     }
   }
 }
@@ -49,19 +49,16 @@ bool ExecutionTables::are_small() const {
   constexpr std::size_t kMostParts = 256;
   std::size_t bytes = 0;
   for (const SendChannel& channel : send_channels_) bytes += channel.total;
-  for (const RecvChannel& channel : recv_channels_) bytes += channel.total;
+  for (const RecvChannel& channel : recv_channels_) bytes += channel.reader.total();
   return bytes <= kMostBytes &&
          send_channels_.size() + recv_channels_.size() + cursors_.size() <= kMostParts;
 }
 
 void ExecutionTables::rewind() {
-  for (RecvChannel& channel : recv_channels_) {
-    channel.waiting.clear();
-    channel = {.lane = channel.lane, .waiting = std::move(channel.waiting), .total = channel.total};
-  }
+  for (RecvChannel& channel : recv_channels_) channel.reader.rewind();
   for (SendChannel& channel : send_channels_) {
-    channel.kept.clear();
-    channel = {.lane = channel.lane, .kept = std::move(channel.kept), .total = channel.total};
+    channel.writer.rewind();
+    channel = {.lane = channel.lane, .writer = std::move(channel.writer), .total = channel.total};
   }
   for (Cursor& cursor : cursors_) cursor = {.send_channels = std::move(cursor.send_channels)};
   ready_for_port_.clear();

@@ -6,9 +6,8 @@
 
 #include <boost/container/flat_map.hpp>
 
-#include "engine/memory.hpp"
+#include "engine/channel.hpp"
 #include "fabric/outboxes.hpp"
-#include "plan/program.hpp"
 
 namespace gridcast::engine {
 
@@ -33,43 +32,24 @@ class ExecutionTables {
   };
   struct RecvChannel {
     Index lane = 0;
-    base::Fifo<Payload> waiting;
-    std::size_t total = 0;  // That the stream will ever carry.
-    std::size_t received = 0;
-    std::size_t read = 0;
-    std::size_t credited = 0;
-    std::size_t awaited = 0;  // The writer wants to hear when this much has been read.
-  };
-  struct Arrived {
-    Payload payload;
-    bool awaited = false;
-  };
-  struct Kept {
-    Payload payload;  // Only its size counts if the bytes are in the output.
-    std::size_t position = 0;
-    std::optional<std::size_t> output_offset;
-    bool awaited = false;
-    bool goes_raw = false;  // Its reader may have failed to decode it.
+    ChannelReader reader;
   };
   struct SendChannel {
     Index lane = 0;
     boost::container::small_vector<Payload, 1> unsent;
     std::optional<std::size_t> unsent_output_offset;  // If the output holds them all, in a row.
-    base::Fifo<Kept>
-        kept;  // A packet each, up to `sent`. Those that are wholly credited are dropped.
+    ChannelWriter writer;
     std::size_t total = 0;            // That the stream will ever carry.
-    std::size_t left_port = 0;        // The furthest position that has ever gone out.
-    std::size_t kept_output_end = 0;  // Nothing in `kept` stands for the output beyond this.
-    bool awaits_resend = false;
+    std::size_t kept_output_end = 0;  // Nothing that is kept stands for the output beyond this.
     std::size_t written = 0;
-    std::size_t sent = 0;
-    std::size_t credited = 0;
     bool awaited = false;
+
+    std::size_t unsent_bytes() const { return written - writer.sent(); }
   };
   struct Outgoing {
     Index send_channel = 0;
     Index path = 0;  // If the channel is split.
-    Kept packet;
+    KeptPacket packet;
   };
   struct Cursor {
     std::size_t round = 0;

@@ -1,10 +1,6 @@
 // The plan and the data of one call, on one node, under one map.
 //
-// Its messages go between the two ends of a channel (see execution.hpp):
-//
-//   data, data_awaited   from the writer, as far as its credit reaches
-//   credit               from the reader, for bytes that it has used
-//   resend               from the reader, for bytes that can no longer come
+// Its messages go between the two ends of a channel (see channel.hpp).
 //
 // Invariants:
 //

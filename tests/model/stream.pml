@@ -1,4 +1,4 @@
-/* One stream of one collective, across lost packets and new maps, after src/engine/execution.cpp,
+/* One stream of one collective, across lost packets and new maps, after src/engine/channel.cpp,
  * src/engine/transfer.cpp and src/fabric/link_session.cpp. recovery.pml has the agreement itself, so
  * here a new map is only this: both nodes freeze, there is a verdict, and each installs it.
  *
