@@ -148,7 +148,7 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   const std::string obstacle = may_hold ? why_not_held(verdicts, map) : "";
   const bool holds = may_hold && obstacle.empty();
   const bool ends_era = needs_states && !holds;
-  if (!obstacle.empty()) tell_why_not_replayed(context_, map, obstacle);
+  if (ends_era) tell_why_not_replayed(context_, map, obstacle);
   const Era era = verdicts.era + (ends_era ? 1 : 0);
   asks_to_end_ = false;
   if (verdicts.staller)

@@ -69,6 +69,7 @@ void CommTable::hold_world(const membership::Decision& decision, const Map& map,
   context_.replay = verdicts.replay.number + 1;
   open_side();
   context_.holds_world = true;
+  context_.replay_log.on_held(context_.now);
   // A newcomer computes while all others wait, but never for longer than the dead rank did.
   if (context_.hangs) context_.hangs->allow(2 * verdicts.replay.checkpoint_age);
   const Opened world = comms_.front()->opened().begin()->second;
@@ -81,6 +82,7 @@ void CommTable::hold_world(const membership::Decision& decision, const Map& map,
 }
 
 void CommTable::free_world() {
+  context_.replay_log.on_freed(context_.now);
   context_.announce(EventKind::freed, CommunicatorId::world,
                     comms_.front()->opened().begin()->second.next, context_.replay);
   stop_holding();

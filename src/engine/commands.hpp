@@ -280,8 +280,24 @@ struct Withdraw {
   auto fields() { return std::tie(); }
 };
 
-using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
-                             OfferToLeave, RequestWait, DigestKeepers, GoBack, Withdraw, Post>;
+// These two are only for the operator (replay_log.hpp). A rank posts this one when it changes.
+struct ReplayOutlook {
+  std::string obstacle;  // Why its record allows no replay, as a clause. Empty if it does.
+  std::optional<Sequence> first_heard;  // The first call since the save whose result spares keep.
+  bool operator==(const ReplayOutlook&) const = default;
+  auto fields() { return std::tie(obstacle, first_heard); }
+};
+
+// Only with a `timestep-window`.
+struct TimestepBegun {
+  Duration behind{};  // The job's clock.
+  Duration window{};
+  auto fields() { return std::tie(behind, window); }
+};
+
+using Command =
+    std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met, OfferToLeave,
+                 RequestWait, DigestKeepers, GoBack, Withdraw, Post, ReplayOutlook, TimestepBegun>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/comm_table.hpp"
+#include "engine/takeover_news.hpp"
 #include "membership/agreement.hpp"
 
 namespace gridcast::engine {
@@ -272,6 +273,10 @@ void Node::Parts::obey(Slot slot, Command&& command) {
   if (const auto* offer = std::get_if<OfferToLeave>(&command)) return leave(slot, offer->era);
   if (auto* keepers = std::get_if<DigestKeepers>(&command))
     return comms_.set_keepers(slot, std::move(*keepers));
+  if (auto* outlook = std::get_if<ReplayOutlook>(&command))
+    return context_.replay_log.on_outlook(slot, std::move(*outlook));
+  if (const auto* begun = std::get_if<TimestepBegun>(&command))
+    return note_timestep(context_, agreement_.map(), *begun);
   if (auto* wish = std::get_if<GoBack>(&command)) return comms_.go_back(std::move(*wish));
   if (std::holds_alternative<Withdraw>(command)) return comms_.withdraw(slot);
   on_ask(slot, std::get<NodeRequest>(command));
@@ -455,6 +460,7 @@ Status Node::Parts::status() const {
       .slow_rank = context_.stragglers.slow_rank(),
       .checkpoint_age = context_.checkpoint_clock.age(context_.now),
       .behind = context_.checkpoint_clock.most_behind(context_.now),
+      .replay = context_.replay_log.status(context_.now),
       .weaknesses = context_.slowdown_reporter.status(),
       .communicators = comms_.status(),
       .successes = context_.successes,
@@ -465,6 +471,8 @@ Status Node::Parts::status() const {
       .sent_bytes = context_.coder.sent_bytes(),
       .port_time_lost = router_.port_time_lost()};
   status.dead = map.dead_nodes();
+  status.replay.heard_since = context_.heard.since();
+  status.replay.record_bytes = context_.heard.bytes();
   const membership::Neighbours& neighbours = agreement_.neighbours();
   for (const Direction link : kDirections) {
     if (const auto node = map.shape().neighbour(config_.node, link)) {

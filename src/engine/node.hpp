@@ -71,8 +71,9 @@ class Host : public fabric::Wire, public EventSink {
   // Whether the node has lately spent much of its time waiting for a core.
   virtual bool is_short_of_cpu() { return false; }
   virtual Memory& memory() = 0;
-  virtual void warn(std::string_view text) = 0;  // For the job's log.
-  virtual void checkpoint_confirmed() {}         // Before any of the node's ranks hears of it.
+  virtual void warn(std::string_view text) = 0;      // For the job's log.
+  virtual void remark(std::string_view /*text*/) {}  // For its story.
+  virtual void checkpoint_confirmed() {}             // Before any of the node's ranks hears of it.
   // Ends all the node's processes, as a crash would.
   virtual void end_node(const std::string& /*why*/) {}
 

@@ -59,6 +59,7 @@ struct NodeContext {
   bool holds_world = false;
   bool keeps_listeners = false;  // The last decision changed neither those nor any holder.
   HeardResults heard{config, host};
+  ReplayLog replay_log;
   std::map<Slot, DigestKeepers> digest_keepers;
   std::map<NodeId, Route> routes_to_keepers;   // On this map.
   std::optional<std::string> wish_to_go_back;  // A rank's reason, in this era.

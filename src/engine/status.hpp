@@ -1,7 +1,7 @@
 // What a node can say about itself at any moment, even while the job is stuck.
 #pragma once
 
-#include "engine/commands.hpp"
+#include "engine/replay_log.hpp"
 #include "grid/weak_spots.hpp"
 
 namespace gridcast::engine {
@@ -75,6 +75,7 @@ struct Status {
   std::optional<SlowRank> slow_rank;
   std::optional<Duration> checkpoint_age;
   std::optional<Duration> behind;  // See checkpoint_clock.hpp.
+  ReplayStatus replay;
   std::vector<Weakness> weaknesses;
   std::vector<Neighbour> neighbours;
   std::vector<Open> communicators;
@@ -96,7 +97,7 @@ struct Status {
                     needs_majority, leaving, dead, cuts, rates, weaknesses, neighbours,
                     communicators, successes, failures, relayed_bytes, resent_bytes, plain_bytes,
                     sent_bytes, port_time_lost, late, run_queue_wait, stolen, moves, wish,
-                    slow_rank, checkpoint_age, behind);
+                    slow_rank, checkpoint_age, behind, replay);
   }
 };
 

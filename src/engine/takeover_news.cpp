@@ -44,6 +44,17 @@ void tell_ranks(const NodeContext& context, const auto& news) {
   for (Slot slot = 0; slot < context.config.ranks_per_node; ++slot) context.host.notify(slot, news);
 }
 
+// A newcomer knows only of the time since it came.
+void tell_how_far_behind(const NodeContext& context, const Map& map, std::uint32_t when) {
+  const auto founder = [&](NodeId node) { return map.holders().home_held_by(node) == node; };
+  const std::vector<NodeId> nodes = map.live_nodes();
+  const auto speaker = std::ranges::find_if(nodes, founder);
+  if (speaker == nodes.end() || *speaker != context.config.node) return;
+  const Duration behind = context.checkpoint_clock.most_behind(context.now).value_or(Duration());
+  context.host.observe({EventKind::behind, context.epoch, 0,
+                        static_cast<std::uint64_t>(behind / std::chrono::milliseconds(1)), when});
+}
+
 }  // namespace
 
 void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map) {
@@ -66,22 +77,24 @@ void tell_ranks_of_replay(const NodeContext& context, const Opened& world,
                                    .places = places_on(map, context.config, context.era)});
 }
 
-void tell_why_not_replayed(const NodeContext& context, const Map& map, std::string_view why) {
+void tell_why_not_replayed(NodeContext& context, const Map& map, std::string_view why) {
+  const Duration age = context.checkpoint_clock.age(context.now).value_or(Duration());
+  context.replay_log.on_going_back(
+      context.now, age, std::string(why.empty() ? "no timestep was declared replayable" : why));
+  if (why.empty()) return;
+  context.host.remark(fmt::format("went back to the checkpoint, since {}", why));
   if (context.config.node == map.live_nodes().front())
     context.host.warn(fmt::format("all ranks go back to the checkpoint, since {}", why));
 }
 
 void note_checkpoint(NodeContext& context, const Map& map) {
   context.host.checkpoint_confirmed();
-  if (!context.checkpoint_clock.on_checkpoint(context.now)) return;
-  // A newcomer knows only of the time since it came.
-  const auto founder = [&](NodeId node) { return map.holders().home_held_by(node) == node; };
-  const std::vector<NodeId> nodes = map.live_nodes();
-  const auto speaker = std::ranges::find_if(nodes, founder);
-  if (speaker == nodes.end() || *speaker != context.config.node) return;
-  const Duration behind = context.checkpoint_clock.most_behind(context.now).value_or(Duration());
-  context.host.observe({EventKind::behind, context.epoch, 0,
-                        static_cast<std::uint64_t>(behind / std::chrono::milliseconds(1))});
+  if (context.checkpoint_clock.on_checkpoint(context.now)) tell_how_far_behind(context, map, 0);
+}
+
+void note_timestep(NodeContext& context, const Map& map, const TimestepBegun& begun) {
+  if (context.checkpoint_clock.on_timestep(begun.behind, begun.window, context.now))
+    tell_how_far_behind(context, map, kAtATimestep);
 }
 
 void tell_of_takeovers(const NodeContext& context, const membership::Decision& decision,

@@ -11,6 +11,7 @@ void tell_of_takeovers(const NodeContext& context, const membership::Decision& d
                        const Map& map);
 
 void note_checkpoint(NodeContext& context, const Map& map);
+void note_timestep(NodeContext& context, const Map& map, const TimestepBegun& begun);
 
 // The homes whose ranks have no holder, in a job that needs every rank.
 std::vector<NodeId> awaited_homes(const NodeConfig& config, const Map& map);
@@ -22,6 +23,7 @@ void tell_ranks_of_era(const NodeContext& context, Era era, const Map& map);
 // See replay.hpp.
 void tell_ranks_of_replay(const NodeContext& context, const Opened& world,
                           const membership::Decision& decision, const Map& map);
-void tell_why_not_replayed(const NodeContext& context, const Map& map, std::string_view why);
+// `why` is empty if no timestep was declared replayable.
+void tell_why_not_replayed(NodeContext& context, const Map& map, std::string_view why);
 
 }  // namespace gridcast::engine

@@ -57,6 +57,8 @@ inline constexpr std::array<std::string_view, 30> kEventNames = {
 
 constexpr std::uint64_t kBetweenSaves = 2;  // The `number` of a `moved` that waited for no save.
 
+constexpr std::uint32_t kAtATimestep = 1;  // The `detail` of a `behind` that is of no checkpoint.
+
 struct Event {
   EventKind kind{};
   Epoch epoch{};

@@ -50,6 +50,7 @@ class Examination {
       if (answer.status && answer.status->member) blame_slow_rank(*answer.status);
     }
     found_.delays = find_delays(survey_);
+    found_.replay = find_replay_prospect(survey_, found_.map);
     std::ranges::stable_sort(found_.links, {}, &LinkRate::bytes_per_second);
     for (const LinkRate& rate : found_.links) blame_if_slow(rate);
     for (const auto& [link, health] : distrusted_) blame_distrusted(link, health);

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "observe/survey.hpp"
+#include "observe/replay_prospect.hpp"
 
 namespace gridcast::observe {
 
@@ -76,6 +76,7 @@ struct Diagnosis {
   std::vector<NodeId> retired;    // They are out on purpose, and so no culprits.
   std::optional<Duration> checkpoint_age;
   std::optional<Duration> behind;
+  std::optional<ReplayProspect> replay;
 
   RankTable ranks() const { return {map, ranks_per_node}; }
 };

@@ -34,6 +34,11 @@ void EventRing::observe(const Event& event, Time now) {
   (event.kind <= EventKind::failed ? routine_ : incidents_).push_back({event, now});
 }
 
+void EventRing::remark(std::string_view text, Time now) {
+  if (blank_.remarks.size() == kFailures) blank_.remarks.erase(blank_.remarks.begin());
+  blank_.remarks.emplace_back(now, text);
+}
+
 void EventRing::issued(engine::Slot slot, const engine::CollectiveArgs& issue, Time now) {
   calls_.push_back({.slot = slot,
                     .collective = issue.collective,

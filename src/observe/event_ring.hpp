@@ -16,6 +16,7 @@ class EventRing {
   EventRing(Recording blank, std::size_t length);
 
   void observe(const Event& event, Time now);
+  void remark(std::string_view text, Time now);
   void issued(engine::Slot slot, const engine::CollectiveArgs& issue, Time now);
   void finished(engine::Slot slot, const engine::Finished& outcome, Time now);
   void opened(const engine::Opened& communicator);

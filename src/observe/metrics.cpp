@@ -69,6 +69,20 @@ constexpr std::array<Metric<End>, 10> kLinkMetrics = {{
      [](const End& end) -> double { return end.sent.conflicts; }, true},
 }};
 
+using Replay = ReplayProspect;
+constexpr std::array<Metric<Replay>, 5> kReplayMetrics = {{
+    {"replay_ready", "Whether a death would now be replayed, and not send all ranks back.",
+     [](const Replay& all) -> double { return all.obstacle.empty() ? 1 : 0; }},
+    {"replay_ready_spares", "Idle spares that have heard all results since the last save.",
+     [](const Replay& all) -> double { return all.ready.size(); }},
+    {"replays_total", "Takeovers that were replayed.",
+     [](const Replay& all) -> double { return all.replays; }},
+    {"rollbacks_total", "Takeovers that sent all ranks back.",
+     [](const Replay& all) -> double { return all.goings_back; }},
+    {"last_takeover_seconds", "For how long it held the job, or how far back it sent it.",
+     [](const Replay& all) { return all.last ? seconds(all.last->cost) : 0; }},
+}};
+
 class Exposition {
  public:
   void begin(std::string_view name, std::string_view help) {
@@ -99,6 +113,16 @@ void add_verdicts(Exposition& out, const Diagnosis& diagnosis) {
     ++counts[fmt::format(R"({},kind="{}")", label(culprit.node), name(culprit.kind))];
   }
   for (const auto& [labels, count] : counts) out.add(labels, count);
+
+  if (diagnosis.behind) {
+    out.begin("behind_seconds", "How far the job is behind its clock.");
+    out.add("", seconds(*diagnosis.behind));
+  }
+  if (!diagnosis.replay) return;
+  for (const auto& [name, help, value, needs_emulation] : kReplayMetrics) {
+    out.begin(name, help);
+    out.add("", value(*diagnosis.replay));
+  }
 }
 
 // Samples of `node_up` come next.

@@ -13,10 +13,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFirstLine = "gridcast flight recording 5\n";
+constexpr std::string_view kFirstLine = "gridcast flight recording 6\n";
 // How many of the last fields each version lacks. A zero byte stands for such a field, if empty.
 constexpr std::pair<std::string_view, std::size_t> kFieldsLacking[] = {
-    {kFirstLine, 0}, {"gridcast flight recording 4\n", 1}, {"gridcast flight recording 3\n", 3}};
+    {kFirstLine, 0},
+    {"gridcast flight recording 5\n", 1},
+    {"gridcast flight recording 4\n", 2},
+    {"gridcast flight recording 3\n", 4}};
 constexpr std::string_view kExtension = ".flight";
 constexpr std::size_t kMostRanksOnANode = 1024;
 constexpr std::size_t kIncarnationsKept = 4;

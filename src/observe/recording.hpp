@@ -64,6 +64,7 @@ struct Recording {
   std::vector<NodeId> spares;
   std::optional<NodeId> home;           // With spares: that of the node's ranks, once it has any.
   std::optional<AttemptOfRun> attempt;  // In a named run.
+  std::vector<std::pair<Time, std::string>> remarks;  // What no event can say.
 
   Duration since_1970(Time time) const { return time.time_since_epoch() + calendar_offset; }
   RankTable ranks() const { return {shape, ranks_per_node, Holders(spares)}; }
@@ -74,7 +75,7 @@ struct Recording {
   auto fields() {
     return std::tie(shape.rows, shape.columns, shape.wrap, node, ranks_per_node, calendar_offset,
                     began, taken, communicators, moments, calls, bursts, ended_by, job_name, spares,
-                    home, attempt);
+                    home, attempt, remarks);
   }
 };
 

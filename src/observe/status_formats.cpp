@@ -178,6 +178,21 @@ ordered_json spares_json(const Diagnosis& diagnosis) {
           {"ranks_without_a_holder", ranks_from(diagnosis.map.unheld_homes(), table)}};
 }
 
+ordered_json replay_json(const ReplayProspect& prospect) {
+  ordered_json all = {{"would_replay", prospect.obstacle.empty()},
+                      {"ready_spares", prospect.ready},
+                      {"record_bytes", prospect.record_bytes},
+                      {"replayed", prospect.replays},
+                      {"went_back", prospect.goings_back}};
+  if (!prospect.obstacle.empty()) all["why_not"] = prospect.obstacle;
+  if (prospect.held_for) all["seconds_under_way"] = seconds(*prospect.held_for);
+  if (!prospect.last) return all;
+  const auto& [age, cost, why_not] = *prospect.last;
+  all["last"] = {{"seconds_ago", seconds(age)}, {"replayed", !why_not}, {"seconds", seconds(cost)}};
+  if (why_not) all["last"]["why_not"] = *why_not;
+  return all;
+}
+
 template <class Item>
 std::vector<Item> first_few(const std::vector<Item>& all) {
   return {all.begin(), all.begin() + std::min(all.size(), kSlowestShown)};
@@ -207,6 +222,7 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
   text += fmt::format("{:12}{}: {}\n", "Map", map, describe_damage(diagnosis.map));
   if (advice.standby) text += standby_text(*advice.standby);
   text += spares_text(diagnosis) + checkpoint_text(diagnosis);
+  if (diagnosis.replay) text += section("Replay", describe(*diagnosis.replay), std::identity());
   text += fmt::format("{:12}{}", "Answers", counted(diagnosis.answered, "node"));
   if (diagnosis.recovering > 0) text += fmt::format(", {} in a recovery", diagnosis.recovering);
   if (!diagnosis.unanswered_but_heard.empty()) {
@@ -265,6 +281,7 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
   if (diagnosis.checkpoint_age)
     all["seconds_since_checkpoint"] = seconds(*diagnosis.checkpoint_age);
   if (diagnosis.behind) all["seconds_behind"] = seconds(*diagnosis.behind);
+  if (diagnosis.replay) all["replay"] = replay_json(*diagnosis.replay);
   if (diagnosis.link_conflicts) all["link_conflicts"] = *diagnosis.link_conflicts;
   for (const CollectiveProgress& progress : diagnosis.collectives) {
     all["collectives"].push_back({{"communicator", progress.communicator},

@@ -20,6 +20,7 @@ struct Report {
   int who = 0;
   std::string_view noun;
   std::string what;
+  Duration took{};  // Of a replay. It differs from node to node, so it is no part of `what`.
 };
 
 std::string name_ranks(const Recording& recording, const engine::RankList& list, bool in_world,
@@ -63,6 +64,13 @@ std::string describe_failure(const Recording& recording, const RecordedCall& cal
     blame(outcome.culprits, "had not called");
   }
   return text;
+}
+
+std::string describe_lag(const Event& event) {
+  const char* const deed = event.detail == kAtATimestep ? "began a timestep" : "saved";
+  if (event.number == 0) return fmt::format("{}, and had caught up with the clock", deed);
+  return fmt::format("{}, {} behind the clock", deed,
+                     short_time(std::chrono::milliseconds(event.number)));
 }
 
 // Follows one recording, and leaves out how the job started and ended, when links also come and go.
@@ -110,9 +118,12 @@ class Listener {
         return fmt::format("ended, since rank {} had made no call for {}", moment.subject,
                            short_time(std::chrono::milliseconds(moment.number)));
       case EventKind::behind:
-        if (moment.number == 0) return "saved, and had caught up with the clock";
-        return fmt::format("saved, {} behind the clock",
-                           short_time(std::chrono::milliseconds(moment.number)));
+        return describe_lag(moment);
+      case EventKind::held:
+        if (moment.detail == 1 || !held_at_) held_at_ = moment.at;
+        return fmt::format("held collective {} of world, for a replay", moment.number);
+      case EventKind::freed:
+        return "went on, with no rank sent back, after a replay";
       case EventKind::evicted:
         return fmt::format("evicted: left out of map {}", epoch);
       case EventKind::no_majority:
@@ -124,6 +135,11 @@ class Listener {
     }
   }
 
+  Duration take_length_of_replay(const TimedEvent& moment) {
+    if (moment.kind != EventKind::freed) return {};
+    return moment.at - std::exchange(held_at_, std::nullopt).value_or(moment.at);
+  }
+
  private:
   std::string ranks_from(const TimedEvent& moment) const {
     return recording_.ranks().describe_ranks_from(node_id(moment.subject));
@@ -132,6 +148,7 @@ class Listener {
   const Recording& recording_;
   const Hosts& hosts_;
   std::set<std::uint64_t> lost_;
+  std::optional<Time> held_at_;
 };
 
 // Where a signal found each rank. In a job that hung, that shows who had not made the call.
@@ -162,8 +179,10 @@ void add_reports(const Recording& recording, const Hosts& hosts, std::vector<Rep
     std::string what = listener.hear(moment);
     if (what.empty()) continue;
     reports.push_back({recording.since_1970(moment.at), static_cast<int>(recording.node), "node",
-                       std::move(what)});
+                       std::move(what), listener.take_length_of_replay(moment)});
   }
+  for (const auto& [at, text] : recording.remarks)
+    reports.push_back({recording.since_1970(at), static_cast<int>(recording.node), "node", text});
   for (const RecordedCall& call : recording.calls) {
     if (!call.returned || !is_news(call.outcome.error)) continue;
     reports.push_back({recording.since_1970(*call.returned), recording.rank(call.slot), "rank",
@@ -187,8 +206,10 @@ std::vector<Occasion> merge(std::vector<Report> reports) {
       entry->second = occasions.size();
       occasions.push_back({.first = report});
     }
-    occasions[entry->second].last = report.at;
-    occasions[entry->second].who.push_back(report.who);
+    Occasion& occasion = occasions[entry->second];
+    occasion.last = report.at;
+    occasion.first.took = std::max(occasion.first.took, report.took);
+    occasion.who.push_back(report.who);
   }
   return occasions;
 }
@@ -208,9 +229,10 @@ std::vector<std::string> tell_story(std::span<const Recording> recordings, const
   std::vector<std::string> lines;
   for (const auto& [first, last, who] : merge(std::move(reports))) {
     const std::string spread = last > first.at ? ", within " + short_time(last - first.at) : "";
+    const std::string took = first.took > Duration() ? " of " + short_time(first.took) : "";
     lines.push_back(fmt::format("{} UTC {:+9.3f} s  {} [{}{}]", clock_time(first.at),
-                                seconds(first.at - start), first.what, listed(first.noun, who),
-                                spread));
+                                seconds(first.at - start), first.what + took,
+                                listed(first.noun, who), spread));
   }
   return lines;
 }

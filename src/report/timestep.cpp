@@ -58,12 +58,16 @@ double nominal_seconds(const Schedule& schedule, const LinkSpeed& speed) {
 std::optional<Saves> forecast_saves(const workload::Workload& workload,
                                     const ScheduleSeconds& seconds_of) {
   const std::optional<Schedule> save = rehearse_save(workload);
-  // Saves that only the library times take what slack there is.
-  if (!save || workload.checkpoints.value().every == 0) return std::nullopt;
-  return Saves{seconds_of(*save), workload.checkpoints.value().every};
+  if (!save) return std::nullopt;
+  return Saves{seconds_of(*save), workload.most_timesteps_between_saves()};
 }
 
 std::string describe(const Saves& saves) {
+  if (saves.every == 0) {
+    return fmt::format(
+        "no saves: the library makes them in the slack, and each takes about {:.3g} s",
+        saves.seconds);
+  }
   return fmt::format("a save of about {:.3g} s in every {}", saves.seconds,
                      saves.every == 1 ? "timestep" : observe::counted(saves.every, "timestep"));
 }

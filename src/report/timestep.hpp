@@ -26,12 +26,12 @@ using ScheduleSeconds = std::function<double(const Schedule&)>;
 
 struct Saves {
   double seconds = 0;       // Of each.
-  std::uint32_t every = 1;  // So many timesteps.
+  std::uint32_t every = 1;  // So many timesteps, or 0 if they need come only when there is slack.
 };
 std::optional<Saves> forecast_saves(const workload::Workload& workload,
                                     const ScheduleSeconds& seconds_of);
 inline double share_of_timestep(const std::optional<Saves>& saves) {
-  return saves ? saves->seconds / saves->every : 0;
+  return saves && saves->every != 0 ? saves->seconds / saves->every : 0;
 }
 // "a save of about 2.1 s in every 4 timesteps"
 std::string describe(const Saves& saves);

@@ -68,12 +68,14 @@ void FlightRecorder::observe(const Event& event) {
   const bool lost_link = event.kind == EventKind::link_down && event.epoch > Epoch{0};
   if (!leaving_ && (lost_link || event.kind == EventKind::link_distrusted)) save();
   if (event.kind == EventKind::no_majority || event.kind == EventKind::slow_rank ||
-      event.kind == EventKind::behind)
+      event.kind == EventKind::behind || event.kind == EventKind::freed)
     save();
   if (event.kind == EventKind::evicted || event.kind == EventKind::isolated ||
       event.kind == EventKind::moved || event.kind == EventKind::hung_rank)
     save_and_wait();
 }
+
+void FlightRecorder::remark(std::string_view text) { ring_.remark(text, os::clock_now()); }
 
 void FlightRecorder::catch_up() {
   if (map_unsaved_ || failure_unsaved_) save();

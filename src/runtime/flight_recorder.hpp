@@ -21,6 +21,7 @@ class FlightRecorder : public EventSink {
   bool has_unsaved_failure() const { return failure_unsaved_; }
   // Just before `signal` ends the process.
   void save_last(int signal);
+  void remark(std::string_view text);
   void command(engine::Slot slot, const engine::Command& command);
   // Before the rank hears it, since a program may well exit on a failure.
   void notice(engine::Slot slot, const engine::Notice& notice);

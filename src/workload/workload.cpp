@@ -306,6 +306,17 @@ std::vector<std::string> Workload::data_files() const {
   return files;
 }
 
+std::uint32_t Workload::most_timesteps_between_saves() const {
+  const std::uint32_t every = checkpoints.value().every;
+  std::size_t heard = 0;
+  for (const WorkloadStep& step : steps) {
+    if (step.combines() || step.op == StepOp::broadcast || step.op == StepOp::allgather)
+      heard += step.result_bytes() * step.repeat;
+  }
+  if (!checkpoints->replay || !map.holders().has_spares() || heard == 0) return every;
+  return std::clamp<std::size_t>(record_bytes / heard, 1, every != 0 ? every : UINT32_MAX);
+}
+
 void Workload::take_grid(const config::Settings& settings) {
   map = settings.first_map();
   if (settings.spares.has_spares() && !settings.dead.empty()) {

@@ -50,6 +50,8 @@ struct Workload {
 
   // Of its steps and its checkpoints, in that order.
   std::vector<std::string> data_files() const;
+  // By `every`, and with `replay` by what a spare can keep. 0 for any number.
+  std::uint32_t most_timesteps_between_saves() const;
   void take_grid(const config::Settings& settings);
   RankTable ranks() const { return {map, static_cast<std::size_t>(ranks_per_node)}; }
   std::size_t working_nodes() const { return map.live_count() - map.idle_nodes().size(); }

@@ -106,6 +106,24 @@ TEST_F(Judgement, CountsSavesAtTheRateOfThePathsThatTheyCross) {
   EXPECT_THAT(scant.text(), AllOf(HasSubstr("missed window"), HasSubstr("with 1 finding")));
 }
 
+TEST_F(Judgement, CountsAsManyTimedSavesAsASparesRecordNeeds) {
+  config::SettingTexts texts = {{"grid", "8x8"}, {"spares", "column"}};
+  const auto text = [&] {
+    workload::Workload workload =
+        workload::read_workload(GRIDCAST_SOURCE "/workloads/outages.toml",
+                                {.scale = 10, .timesteps = 1, .settings = texts});
+    workload.checkpoints = {.bytes = 25'600'000, .every = 0, .replay = true};
+    workload.placement = workload.placement.with_machines_of(Placement::spread(shape_, 8));
+    return CheckReport(found_, config::read_settings(texts), workload).text();
+  };
+  deal(8, 200, 1000);
+  EXPECT_THAT(text(), HasSubstr("in every 4 timesteps"));
+  texts["record-size"] = "800MB";
+  EXPECT_THAT(text(), HasSubstr("in every 2 timesteps"));
+  texts["spares"] = "0";
+  EXPECT_THAT(text(), HasSubstr("no saves: the library makes them in the slack"));
+}
+
 TEST_F(Judgement, SaysWhetherTheWindowOutlastsADeadNode) {
   deal(64, 200);
   EXPECT_THAT(verdict(false).text(), testing::ContainsRegex("one node dead: .* keeps the window"));
