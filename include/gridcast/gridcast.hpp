@@ -36,8 +36,8 @@ struct PendingCall;
 struct OutcomeData;
 }  // namespace client
 
-// How a collective ended. It is the same on every live rank. A failure is logged unless the program
-// looks at some copy of it: as a bool, with error() or message(), or by printing it.
+// How a call ended. A collective's is the same on every live rank. A failure is logged unless the
+// program looks at some copy of it: as a bool, with error() or message(), or by printing it.
 class [[nodiscard]] GRIDCAST_API Outcome {
  public:
   Outcome();  // A success, of no call.
@@ -65,6 +65,12 @@ class [[nodiscard]] GRIDCAST_API Outcome {
   bool saved() const;
   // The schedule that carried a success, such as "fences".
   const std::string& algorithm() const;
+  // Of a send, and of a receive or a probe that has found a message, even one that is too long.
+  // peer() is the rank at the other end, and bytes() is the whole message's size.
+  Rank peer() const;
+  Tag tag() const;
+  std::size_t bytes() const;
+  std::uint64_t note() const;
   // "collective 812 (allreduce) failed: rank 530 at (16,18) left"
   std::string message() const;
 
@@ -75,8 +81,8 @@ class [[nodiscard]] GRIDCAST_API Outcome {
 
 GRIDCAST_API std::ostream& operator<<(std::ostream& out, const Outcome& outcome);
 
-// A collective in flight. Its buffers belong to the library until wait() or test() gives an outcome
-// of any kind. Destroying an open request is a mistake: it does what abandon() does, and logs it.
+// A call in flight. Its buffers belong to the library until wait() or test() gives an outcome of
+// any kind. Destroying an open request is a mistake: it does what abandon() does, and logs it.
 // It works on copies, so that an exception may destroy it and its buffers in any order: start()
 // reads the input, and the output is written as the outcome is given. See Call::zero_copy.
 class [[nodiscard]] GRIDCAST_API Request {
@@ -92,7 +98,11 @@ class [[nodiscard]] GRIDCAST_API Request {
   // Takes the buffers back without waiting for other ranks, as after Ctrl-C. One rank cannot cancel
   // a collective, so if it is still open this ends the node's incarnation: all the calls of all the
   // node's ranks give `evicted`. If it has finished, this only writes its output.
+  // The same goes for a send or a receive, unless cancel() can end it.
   void abandon();
+  // Ends a receive or a probe that no message has matched, whose outcome is then `refused`. For any
+  // other request it returns false and does nothing.
+  bool cancel();
 
  private:
   friend struct client::Access;
@@ -184,6 +194,27 @@ struct [[gnu::abi_tag("v3")]] Call {
            (collective == Collective::reduce || collective == Collective::allreduce ||
             collective == Collective::reduce_scatter);
   }
+};
+
+// A send, spelled out. docs/messages.md is the guide.
+struct SendCall {
+  std::span<const std::byte> data;
+  Rank to = 0;
+  Tag tag = 0;
+  std::uint64_t note = 0;        // It goes along, and has no part in matching.
+  bool waits_for_match = false;  // However short it is, it ends only once a receive has taken it.
+  bool zero_copy = false;        // These two are as in a Call.
+  std::string refusal = {};
+};
+
+// A receive, spelled out. A message may be shorter than `room`.
+struct ReceiveCall {
+  std::span<std::byte> room;
+  Rank from = any_rank;
+  Tags tags = any_tag;
+  bool only_probes = false;  // It ignores `room`, and leaves the message for a later receive.
+  bool zero_copy = false;    // These two are as in a Call.
+  std::string refusal = {};
 };
 
 template <class T>
@@ -290,11 +321,36 @@ class GRIDCAST_API Communicator {
   }
   Outcome barrier() { return run(Call{}); }
 
+  // A message between two ranks, which takes no number: see docs/messages.md. It arrives once,
+  // whole, and in the order sent. A send's success means only that its buffer is free, and it may
+  // wait for the receive. A message that is longer than `room` is dropped, and its receive refused.
+  //
+  // After a change of members, these fail until this rank has had the outcome of a collective that
+  // failed for it, or has restored. Earlier messages are dropped. A wait for a rank that has left
+  // or is absent gives `mismatch`. No deadline applies.
+  Outcome send(Buffer auto&& data, Rank to, Tag tag = 0) { return send({bytes_in(data), to, tag}); }
+  Outcome receive(Buffer auto&& room, Rank from, Tags tags = 0) {
+    return receive({room_in(room), from, tags});
+  }
+  Request start_send(Buffer auto&& data, Rank to, Tag tag = 0) {
+    return start_send({bytes_in(data), to, tag});
+  }
+  Request start_receive(Buffer auto&& room, Rank from, Tags tags = 0) {
+    return start_receive({room_in(room), from, tags});
+  }
+  // Tells of the message that such a receive would take. The second gives nothing if none has come.
+  Outcome probe(Rank from, Tags tags = 0) { return receive({{}, from, tags, true}); }
+  [[nodiscard]] std::optional<Outcome> try_probe(Rank from, Tags tags = 0);
+  Outcome send(const SendCall& call);
+  Outcome receive(const ReceiveCall& call);
+  Request start_send(const SendCall& call);
+  Request start_receive(const ReceiveCall& call);
+
   // Makes all the calls that `body` makes one collective, with one number and one outcome. Each
   // returns as soon as this rank holds its result, which is provisional. After a failure the rest
   // fail at once, so never repeat one inside: redo the batch from its starting state. An exception
-  // abandons it. A split, a save or a restore inside is refused, and so is a call on a communicator
-  // that has other ranks. See docs/batches.md.
+  // abandons it. A split, a save, a restore or a message inside is refused, and so is a call on a
+  // communicator that has other ranks. See docs/batches.md.
   Outcome batch(std::invocable auto&& body) { return batch({}, body); }
   // Likewise, with other threads' calls on the `claimed` communicators.
   Outcome batch(const std::vector<Communicator>& claimed, std::invocable auto&& body) {
@@ -465,6 +521,15 @@ class GRIDCAST_API Communicator {
   friend struct client::FortranAccess;  // It explains the next two.
   Request start_with(const Call& call, bool may_be_packed);
   Outcome run_with(const Call& call, bool may_be_packed);
+
+  static std::span<const std::byte> bytes_in(Buffer auto&& data) {
+    type_of<std::ranges::range_value_t<decltype(data)>>();  // It checks the elements.
+    return std::as_bytes(std::span(data));
+  }
+  static std::span<std::byte> room_in(Buffer auto&& room) {
+    type_of<std::ranges::range_value_t<decltype(room)>>();
+    return std::as_writable_bytes(std::span(room));
+  }
 
   Communicator() = default;
   std::shared_ptr<client::CommHandle> handle_;

@@ -43,7 +43,24 @@ enum class Collective : std::uint8_t {
   batch,    // Its end.
   finish,
   begin_timestep,
+  send,     // These two are no collectives, but their outcomes name them.
+  receive,  // Also a probe.
 };
+
+// What a sender marks a message with, and a receive picks it by.
+using Tag = std::uint64_t;
+
+// The tags that a receive takes: those that equal `tag` in all bits but the `ignored` ones.
+struct Tags {
+  constexpr Tags(Tag tag = 0, Tag ignored = 0) : tag(tag), ignored(ignored) {}  // NOLINT: implicit.
+  constexpr bool has(Tag other) const { return ((other ^ tag) & ~ignored) == 0; }
+
+  Tag tag;
+  Tag ignored;
+};
+
+inline constexpr Tags any_tag{0, ~Tag{0}};
+inline constexpr Rank any_rank = -1;
 
 // So many elements, to or from one rank.
 struct PeerCount {

@@ -67,7 +67,8 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
   std::array<std::uint32_t, 3> own{};
   std::array<std::uint32_t, 3> any{};
   Outcome outcome =
-      step("agenda", [&](PendingCall& /*pending*/) {
+      step("agenda", [&](PendingCall& pending) {
+        pending.parts_messages = true;
         if (image().size() >= kStop) throw std::bad_alloc();
         const Petition petition = own_petition();
         agenda.own_wish = petition.wish;
@@ -182,6 +183,7 @@ Request CheckpointSteps::start_save_of_any_size() {
   store_.may_lack_room_for_forms = false;
   store_.has_saved_by_request = true;
   request = step("request", [&](PendingCall& pending) {
+    pending.parts_messages = true;
     return copy(pending, sizes_, {0, 1}, false);
   });
   store_.note_request(Access::shared_pending(request));
@@ -203,6 +205,7 @@ Request CheckpointSteps::start_save() {
           "start_save() needs a state of the last checkpoint's size: use save() for the first "
           "checkpoint, and when the size changes");
     }
+    pending.parts_messages = true;
     store_.has_saved_by_request = true;
     store_.era_of_request = era_;
     return copy(pending, store_.sizes, {0, 1}, false);

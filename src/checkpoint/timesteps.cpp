@@ -20,7 +20,8 @@ bool CheckpointSteps::needs_save_at_once() {
 Outcome CheckpointSteps::begin_timestep(Timestep declared) {
   SaveTimer::Reading own;
   SaveTimer::Reading all;
-  const auto spell = [&](PendingCall& /*pending*/) {
+  const auto spell = [&](PendingCall& pending) {
+    pending.parts_messages = true;
     session_.require_no_request("a timestep cannot begin");
     image();
     const bool must_save = needs_save_at_once();

@@ -12,6 +12,8 @@
 
 namespace gridcast::client {
 
+class LocalMail;
+
 // Memory that is touched for the first time is slow, so a rank hands this from call to call.
 struct ScratchBuffer {
   std::shared_ptr<std::byte[]> bytes;
@@ -48,6 +50,8 @@ class Endpoint {
   // the node. Otherwise it has on none, and is to be posted. It waits only for a moment.
   virtual bool holds_meetings() const { return false; }
   virtual bool meet(const Meeting& /*meeting*/) { return false; }
+  // Null if messages between the node's own ranks go by way of the node too.
+  virtual LocalMail* local_mail() { return nullptr; }
   // For a node that has not answered NodeRequest::retire. If this is true, it never touches the
   // buffers of an open call again, and all their outcomes come without it.
   virtual bool take_calls_back() { return false; }

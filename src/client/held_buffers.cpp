@@ -12,15 +12,18 @@ namespace {
 
 std::invalid_argument overlap_with(const PendingCall& holder) {
   return std::invalid_argument(
-      fmt::format("a buffer overlaps the output of the request of collective {} of {}: wait "
-                  "for that first",
-                  holder.report.sequence, holder.report.identity->name));
+      fmt::format("a buffer overlaps the output of the request of {} of {}: wait for that first",
+                  name_of_call(holder.report), holder.report.identity->name));
 }
 
 }  // namespace
 
 void HeldBuffers::hold(PendingCall& pending, engine::CollectiveArgs& call) {
   refuse_if_held(pending, call);
+  hold(pending);
+}
+
+void HeldBuffers::hold(PendingCall& pending) {
   pending.holds_buffers = pending.style != CallStyle::blocking;
   if (pending.holds_buffers && !pending.buffers.output().empty()) {
     held_outputs_[pending.buffers.output().data()] = &pending;

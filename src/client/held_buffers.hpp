@@ -15,6 +15,7 @@ class HeldBuffers {
 
   // As a call is issued. `call` becomes a refusal if it uses the output of an open request.
   void hold(PendingCall& pending, engine::CollectiveArgs& call);
+  void hold(PendingCall& pending);  // One whose buffers have passed require_unheld().
   // Leaves the program's buffers as the call's outcome promises.
   void settle(PendingCall& pending);
   // As the program is given a request's outcome. With none yet, it does nothing.

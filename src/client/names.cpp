@@ -29,6 +29,7 @@ std::shared_ptr<CommStatus> Names::open(const engine::Opened& opened,
                         .homes = relative.homes,
                         .roster = opened.roster.expand(),
                         .rank = opened.rank};
+  identity.first_life = opened.next;
   identity.size = static_cast<int>(identity.roster.size());
   if (opened.id == engine::CommunicatorId::world) identity.roster = std::vector<Rank>();
   identity.holds_whole_nodes = holds_whole_nodes(identity.roster, identity.homes);
@@ -205,6 +206,7 @@ void Names::on_closing(engine::CommunicatorId id) {
       by_path_, [&](const auto& it) { return it.second.status->identity->id == id; });
   if (entry == by_path_.end()) return;
   const Named named = entry->second;
+  named.status->is_closed = expects_restores_;
   if (expects_restores_) by_path_.erase(entry);
   if (named.is_unopened || named.is_set_aside()) leave(*named.status);
 }

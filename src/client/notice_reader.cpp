@@ -39,7 +39,7 @@ std::uint64_t NoticeReader::ask_for_counts() {
 }
 
 void NoticeReader::hear(engine::Notice&& notice) noexcept {
-  ++notices_heard_;
+  if (!std::holds_alternative<engine::RingsHaveNews>(notice)) ++notices_heard_;
   auto* const counted = std::get_if<engine::NodeCounters>(&notice);
   if (counted == nullptr) return on_notice_(std::move(notice));
   latest_counts_ = std::move(*counted);

@@ -123,6 +123,7 @@ void OpenBatches::number(CommStatus& status, Outermost& outer, engine::Collectiv
 void OpenBatches::end(CommStatus& status, engine::CollectiveArgs& call) {
   const OpenBatch& batch = status.batch.value();
   std::erase_if(open_, [&](const auto& it) { return it.get() == &status; });
+  if (batch.outermost->has_refused_a_message) refuse(call, "a message was sent or received in it");
   if (batch.is_inner) {
     batch.outermost->has_lost_a_batch |= !call.refusal.empty();
   } else if (std::ranges::any_of(

@@ -37,6 +37,7 @@ class OpenCalls {
   bool any_has_custom_operation() const;
   // Those of earlier calls that the program still holds, and has not looked at.
   void log_unchecked_failures();
+  void watch(OutcomeData& failure);  // Makes it one of those.
 
  private:
   using Key = decltype(PendingCall::key);
@@ -46,7 +47,6 @@ class OpenCalls {
   void conclude_calls_in_line(engine::CommunicatorId communicator) noexcept;
   // An outcome cannot be had twice, so if memory runs out here the rank dies.
   void conclude(PendingCall& pending, engine::Finished finished) noexcept;
-  void watch(OutcomeData& failure);
 
   Endpoint& endpoint_;
   const Standing& standing_;

@@ -73,6 +73,12 @@ std::string explain(const client::OutcomeData& report) {
   return "has no outcome here: this node was too long without a majority; rejoin() or exit";
 }
 
+std::string explain_message(const client::OutcomeData& report) {
+  if (report.error == Error::none) return fmt::format("succeeded, with {} bytes", report.bytes);
+  if (report.error == Error::refused) return "was refused: " + report.reason;
+  return report.error == Error::mismatch ? "failed: " + report.reason : explain(report);
+}
+
 // It takes no memory from the heap, and outlasts exit().
 const client::OutcomeData& success_of_no_call() {
   static const union Lasting {
@@ -113,10 +119,25 @@ const std::string& Outcome::reason() const { return report_->reason; }
 bool Outcome::provisional() const { return report_->is_provisional(); }
 bool Outcome::saved() const { return report_->saved; }
 const std::string& Outcome::algorithm() const { return report_->algorithm; }
+Rank Outcome::peer() const { return report_->peer; }
+Tag Outcome::tag() const { return report_->tag; }
+std::size_t Outcome::bytes() const { return report_->bytes; }
+std::uint64_t Outcome::note() const { return report_->note; }
+
+std::string client::name_of_call(const OutcomeData& report) {
+  if (!is_message(report.collective)) return fmt::format("collective {}", report.sequence);
+  if (report.collective == Collective::send) return fmt::format("the send to rank {}", report.peer);
+  return report.peer == any_rank ? "the receive from any rank"
+                                 : fmt::format("the receive from rank {}", report.peer);
+}
 
 std::string client::describe(const OutcomeData& report) {
   const CommIdentity& communicator = *report.identity;
   const bool is_world = communicator.id == engine::CommunicatorId::world;
+  if (is_message(report.collective)) {
+    return fmt::format("{}{} {}", name_of_call(report), is_world ? "" : " of " + communicator.name,
+                       explain_message(report));
+  }
   return fmt::format("collective {} ({}{}){} {}", report.sequence, name(report.collective),
                      report.is_provisional() ? " in a batch" : "",
                      is_world ? "" : " of " + communicator.name, explain(report));

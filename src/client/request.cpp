@@ -34,6 +34,8 @@ std::optional<Outcome> Request::wait_for(std::chrono::nanoseconds timeout) {
 
 void Request::abandon() { pending_->session->abandon(*pending_); }
 
+bool Request::cancel() { return pending_->session->cancel(*pending_); }
+
 Sequence Request::sequence() const { return pending_->report.sequence; }
 
 Request client::Access::request(std::shared_ptr<PendingCall> pending) {

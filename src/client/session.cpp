@@ -5,6 +5,7 @@
 #include <exception>
 #include <utility>
 
+#include "client/rank_mail.hpp"
 #include "os/idle_team.hpp"
 #include "os/library_thread.hpp"
 
@@ -27,7 +28,7 @@ void Session::leave() noexcept {
     // exit() destroys no local variable, so a failure that one holds is logged now.
     calls_.log_unchecked_failures();
     const bool is_end_of_job = endings_.end_of_job().has_value();
-    if ((!calls_.empty() && !is_end_of_job) || has_left_) return;
+    if (((!calls_.empty() || !mail_->is_idle()) && !is_end_of_job) || has_left_) return;
     fail_open_batches();
     standing_.leaving = true;
     const bool is_outsider = !is_end_of_job && endings_.is_over(standing_.incarnation);
@@ -62,7 +63,7 @@ void Session::fail_open_batches() {
 }
 
 void Session::leave_now() {
-  if (const Lock lock(mutex_); !calls_.empty()) {
+  if (const Lock lock(mutex_); !calls_.empty() || !mail_->is_idle()) {
     throw std::invalid_argument("a rank cannot leave with a call open: wait for that first");
   }
   require_no_batch("a rank cannot leave");
@@ -77,7 +78,7 @@ void Session::halt_if_a_call_is_open() {
   if (serving_thread_.load() != std::thread::id()) return;  // Its buffers are the library's own.
   if (endings_.end_of_job() && has_left_) {
     standing_.halted = true;  // The node has ended, so this is no death.
-  } else if (!calls_.all_outlive_exit() || buffers_.has_output_to_write()) {
+  } else if (!calls_.all_outlive_exit() || !mail_->is_idle() || buffers_.has_output_to_write()) {
     halt();
   }
 }
@@ -88,6 +89,7 @@ void Session::halt() {
 }
 
 void Session::on_notice(engine::Notice&& notice) noexcept {
+  if (mail_->hear(notice)) return;
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
     if (finished->error != Error::none && !standing_.leaving) has_only_succeeded_ = false;
     if (!standing_.halted) calls_.finish(std::move(*finished));
@@ -118,12 +120,14 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     standing_.ended = true;
     calls_.fail_all(has_moved ? Error::moved : Error::evicted);
   }
+  mail_->keep_up();
 }
 
 // As abandon() does, but without a wait. If the leader wakes, the node can rejoin.
 void Session::give_up_on_leader() {
   const bool is_over = endings_.is_over(standing_.incarnation);
-  if (calls_.empty() || standing_.halted || is_over || !endpoint_->take_calls_back()) return;
+  const bool is_idle = calls_.empty() && mail_->is_idle();
+  if (is_idle || standing_.halted || is_over || !endpoint_->take_calls_back()) return;
   endpoint_->post(NodeRequest::retire);
   endings_.note(standing_.incarnation, Error::evicted);
   endpoint_->warn("calls now fail, since this node's leader has not run for `isolation-timeout`");
@@ -251,6 +255,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   set_open(pending, pending.style != CallStyle::blocking);
   const bool is_restoring = pending.part_of == Collective::restore && pending.status == world_;
   numbering_.number(pending, call, is_restoring);
+  if (pending.part_of) mail_->mark_step(pending, call);
   pending.part_of ? mark_as_step(pending, call) : names_.date(call);
   if (!calls_.add(pending) || standing_.halted) return;
   calls_.send(pending, std::move(call));
@@ -258,6 +263,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
 
 std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
                                                   std::optional<Duration> timeout, Asker asker) {
+  if (is_message(pending.report.collective)) return await_message(pending, timeout);
   if (ProcessMutex::interrupted()) return evicted_outcome(pending.report);
   Lock lock(mutex_);
   if (!pending.outcome && !standing_.halted && goes_on_by(pending)) names_.give_up_dropped();
@@ -274,6 +280,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
   pending.is_told = pending.outcome != nullptr;
+  RankMail::note_if_told(pending);
   if (pending.is_told && asker == Asker::request) set_open(pending, false);
   return pending.outcome;
 }
@@ -356,6 +363,7 @@ bool Session::note_if_blocked(const PendingCall& pending) {
 }
 
 void Session::abandon(PendingCall& pending) {
+  if (is_message(pending.report.collective)) return drop_message(pending, /*is_destroyed=*/false);
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   retire_if_open(lock, pending);
@@ -366,6 +374,7 @@ void Session::abandon(PendingCall& pending) {
 // Waiting for the outcome instead could hang the job, since the others may be waiting for this rank
 // in a call that it will now never make.
 void Session::discard(PendingCall& pending) noexcept {
+  if (is_message(pending.report.collective)) return drop_message(pending, /*is_destroyed=*/true);
   if (out_of_reach()) return;
   Lock lock(mutex_);
   set_open(pending, false);
@@ -429,6 +438,7 @@ void Session::retire(Lock& lock, const CommIdentity& communicator) {
   }
   // Every call may have finished first, and then no outcome has told of the ending.
   endings_.note(communicator.incarnation, Error::evicted);
+  mail_->keep_up();
 }
 
 void Session::retire(const CommIdentity& communicator) {
@@ -486,6 +496,7 @@ bool Session::finish_restore(CommStatus& world, const std::function<void()>& wri
   if (!standing_.ended && !endpoint_->may_lend_buffers()) halt();
   if (standing_.halted) return false;
   write_state();
+  mail_->note_restore();
   if (&world == world_.get()) numbering_.finish_restore(world);
   has_only_succeeded_ = true;
   return true;

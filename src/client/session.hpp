@@ -18,6 +18,9 @@
 
 namespace gridcast::client {
 
+class RankMail;
+struct PendingMessage;
+
 class Session : public std::enable_shared_from_this<Session> {
  public:
   Session(std::unique_ptr<Endpoint> endpoint, std::unique_ptr<CheckpointLayer> checkpoints)
@@ -92,6 +95,11 @@ class Session : public std::enable_shared_from_this<Session> {
   engine::NodeCounters counters();
   void post_bulletin(std::string_view text);
 
+  // See session_messages.cpp. await(), abandon() and discard() take a message's request too.
+  void begin_message(PendingMessage& message, std::string_view refusal);
+  bool cancel(PendingCall& pending);
+  void require_no_message(const CommStatus& status);  // Throws std::invalid_argument.
+
   // The rest are for the layer above.
   CheckpointLayer& checkpoints() { return *checkpoints_; }
   void under_lock(std::invocable auto&& work) {
@@ -127,6 +135,11 @@ class Session : public std::enable_shared_from_this<Session> {
   void on_notice(engine::Notice&& notice) noexcept;
   void give_up_on_leader();
   std::shared_ptr<CommHandle> admission(Lock& lock);
+  std::shared_ptr<RankMail> make_mail();
+  std::shared_ptr<const OutcomeData> await_message(PendingCall& pending,
+                                                   std::optional<Duration> timeout);
+  void wait_for_message(Lock& lock, PendingMessage& message, std::optional<Duration> timeout);
+  void drop_message(PendingCall& pending, bool is_destroyed) noexcept;
 
   std::unique_ptr<CheckpointLayer> checkpoints_;  // It outlives the node, which may use its memory.
   std::unique_ptr<Endpoint> endpoint_;
@@ -144,6 +157,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Names names_{*endpoint_, standing_};
   HeldBuffers buffers_{*endpoint_, standing_};
   OpenCalls calls_{*endpoint_, standing_, endings_, buffers_, numbering_.news()};
+  const std::shared_ptr<RankMail> mail_ = make_mail();
 
   int open_requests_ = 0;
   Heir heir_;

@@ -160,6 +160,7 @@ void Communicator::leave() {
   client::Session& session = *handle_->session;
   if (session.out_of_reach()) return;
   if (handle_->identity().id == engine::CommunicatorId::world) return session.leave_now();
+  session.require_no_message(*handle_->status);
   session.with_names([&](Names& names) {
     if (handle_->status->batch)
       throw std::invalid_argument("a communicator cannot be closed inside its batch");

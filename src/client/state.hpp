@@ -24,6 +24,7 @@ struct CommIdentity {
   int size = 0;
   Rank rank = 0;
   bool holds_whole_nodes = false;
+  engine::Life first_life = 0;
 
   Rank world_rank(Rank of) const { return roster.empty() ? of : roster[of]; }
   Position position(Rank of) const {
@@ -45,6 +46,7 @@ struct Outermost {
   Sequence sequence = 0;
   std::map<engine::CommunicatorId, Sequence> inner_calls;  // So many have been made on each.
   bool has_lost_a_batch = false;                           // One inside it was abandoned.
+  bool has_refused_a_message = false;
 };
 
 struct OpenBatch {
@@ -75,7 +77,9 @@ struct CommStatus {
   std::map<Sequence, MemberList> members_after;
   bool has_lost_name = false;
   bool is_unused_since_restore = false;
-  bool has_left = false;  // The node takes no more calls on it from this rank.
+  bool has_left = false;   // The node takes no more calls on it from this rank.
+  bool is_closed = false;  // By a save or a restore.
+  Sequence told = 0;       // The program has been given the outcome of the number before this.
 
   void require_open() const {
     if (has_left) throw std::invalid_argument("this rank has left " + identity->name);
@@ -111,6 +115,10 @@ struct OutcomeData {
   EraNews news;
   bool is_inner = false;  // Its number is then its batch's.
   bool saved = false;
+  Rank peer = any_rank;  // These four are a message's.
+  Tag tag = 0;
+  std::size_t bytes = 0;
+  std::uint64_t note = 0;
 
   void note_look() const {
     if (unchecked) unchecked->dismiss();
@@ -120,6 +128,10 @@ struct OutcomeData {
 };
 
 std::string describe(const OutcomeData& report);
+std::string name_of_call(const OutcomeData& report);  // "collective 812", "the send to rank 3".
+constexpr bool is_message(Collective call) {
+  return call == Collective::send || call == Collective::receive;
+}
 
 // For a call that exit() has overtaken. It reads only what no other thread writes.
 inline std::shared_ptr<const OutcomeData> evicted_outcome(const OutcomeData& call) {
@@ -155,6 +167,7 @@ struct PendingCall {
   std::optional<JobEnd> ends_job;  // If it succeeds.
   Sequence goes_back_to = 0;       // See engine::CollectiveArgs.
   base::Bytes stored_names;        // Likewise.
+  bool parts_messages = false;     // The step is refused if a message crosses it.
 
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;

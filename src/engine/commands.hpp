@@ -469,6 +469,11 @@ struct LeaderIsSilent {
   auto fields() { return std::tie(); }
 };
 
+// Nor does any send this, which is not counted as a notice. See client/local_mail.hpp.
+struct RingsHaveNews {
+  auto fields() { return std::tie(); }
+};
+
 // As a notice, it comes just before the success of a call that confirms a checkpoint, and is of the
 // map under which all were prepared for that (commit.hpp). So every rank gets the same.
 struct GridDamage {
@@ -495,8 +500,8 @@ struct NewLife {
   auto fields() { return std::tie(communicator, life, error, left, came); }
 };
 
-using Notice =
-    std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left, LeaderIsSilent, NewEra,
-                 GridDamage, NamesRestored, NamesToStore, TakeoverNews, Delivered, NewLife>;
+using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left,
+                            LeaderIsSilent, NewEra, GridDamage, NamesRestored, NamesToStore,
+                            TakeoverNews, Delivered, NewLife, RingsHaveNews>;
 
 }  // namespace gridcast::engine

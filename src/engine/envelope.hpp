@@ -43,7 +43,8 @@ struct Envelope {
     // Answer with `last` once you have given this communicator up. The node does that for its
     // rank. An offer asks the same, and its send then gives `mismatch`. Both last for one life.
     watch,
-    last,  // `from` has given it up, and nothing follows in this life.
+    last,   // `from` has given it up, and nothing follows in this life.
+    piece,  // Of a body, in a ring. No node sees one (client/local_mail.hpp).
   };
 
   Kind kind = Kind::whole;
@@ -51,15 +52,17 @@ struct Envelope {
   Life life = 0;
   Rank from = 0;  // Both are world ranks.
   Rank to = 0;
-  std::int64_t tag = 0;
+  Tag tag = 0;
   std::uint64_t size = 0;
   std::uint64_t number = 0;   // Of an offer: the `sequence` of its sender's call.
-  std::uint64_t saves = 0;    // That its sender has called. Nodes do not read these last three.
+  std::uint64_t saves = 0;    // That its sender has called. Nodes do not read these last four.
   std::uint64_t account = 0;  // Of the sender's credit, which begins afresh with a new process.
+  std::uint64_t note = 0;     // The program's own.
   base::Bytes bytes;
 
   auto fields() {
-    return std::tie(kind, communicator, life, from, to, tag, size, number, saves, account, bytes);
+    return std::tie(kind, communicator, life, from, to, tag, size, number, saves, account, note,
+                    bytes);
   }
 };
 

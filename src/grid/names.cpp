@@ -20,10 +20,11 @@ std::string_view name(Error error) {
 }
 
 std::string_view name(Collective collective) {
-  constexpr std::array<std::string_view, 19> kNames = {
-      "broadcast", "scatter", "gather", "allgather", "reduce",        "allreduce", "reduce_scatter",
-      "barrier",   "halo",    "split",  "leave",     "exchange",      "alltoall",  "alltoallv",
-      "save",      "restore", "batch",  "finish",    "begin_timestep"};
+  constexpr std::array<std::string_view, 21> kNames = {
+      "broadcast",      "scatter",   "gather", "allgather", "reduce", "allreduce",
+      "reduce_scatter", "barrier",   "halo",   "split",     "leave",  "exchange",
+      "alltoall",       "alltoallv", "save",   "restore",   "batch",  "finish",
+      "begin_timestep", "send",      "receive"};
   return look_up(kNames, collective);
 }
 

@@ -122,15 +122,15 @@ void Driver::wait_and_work(Time latest, base::WorkingSet& set) {
   work();
 }
 
-bool Driver::spin_and_work(Time latest, os::Spinner& spinner) {
+bool Driver::spin_and_work(Time latest, os::Spinner& spinner, const Inbox& inbox) {
   ranks_.stay_awake();
   // The poller's word is taken soon in any case, so that neither busy ranks nor one busy link can
   // keep the others unheard.
   constexpr int kMostUnpolled = 8;
-  const auto has_news = [this] {
+  const auto has_news = [&] {
     if (++unpolled_ <= kMostUnpolled && links_.deliver_answers(node_.value())) return true;
     unpolled_ = 0;
-    return poller_.look() || ranks_.has_news() || has_work();
+    return poller_.look() || ranks_.has_news() || has_work() || !inbox.empty();
   };
   if (!spinner.spin(latest, has_news)) return false;
   poller_.run_tasks();

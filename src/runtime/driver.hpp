@@ -30,7 +30,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   // `set` lists what the caller itself will need after the wait.
   void wait_and_work(Time latest, base::WorkingSet& set);
   // The same, if there is work within a moment, which is spent awake. Otherwise returns false.
-  bool spin_and_work(Time latest, os::Spinner& spinner);
+  bool spin_and_work(Time latest, os::Spinner& spinner, const Inbox& inbox);
   // Has the poller's file show when there is work again, for whichever thread drives next.
   void set_timer() {
     ranks_.ask_for_wake_up();
@@ -43,6 +43,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
 
   std::shared_ptr<MeetingRoom> meeting_room() const { return ranks_.meeting_room(); }
   std::shared_ptr<checkpoint::SharedChoice> shared_choice() const { return ranks_.shared_choice(); }
+  std::shared_ptr<HeapView> heap_with_rings() const { return ranks_.heap_with_rings(); }
   void stop() { stopping_ = true; }
 
  private:

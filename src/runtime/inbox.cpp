@@ -1,6 +1,7 @@
 #include "runtime/inbox.hpp"
 
 #include "os/poller.hpp"
+#include "runtime/mail_rings.hpp"
 
 namespace gridcast::runtime {
 
@@ -20,6 +21,17 @@ void Inbox::put(engine::Notice&& notice) {
   }
   ::sem_post(&waiting_);
   if (os::Bell* const bell = bell_) bell->ring();
+}
+
+bool Inbox::rings_have_news() const { return rings_->has_news(); }
+
+bool Inbox::may_sleep() const {
+  if (rings_ != nullptr) rings_->bell().arm();
+  return empty();
+}
+
+void Inbox::note_awake() const {
+  if (rings_ != nullptr) rings_->bell().disarm();
 }
 
 bool Inbox::claim_one(Time latest) {

@@ -14,6 +14,8 @@
 
 namespace gridcast::runtime {
 
+class MailRings;
+
 class Inbox {
  public:
   Inbox() { ::sem_init(&waiting_, 0, 0); }
@@ -27,7 +29,14 @@ class Inbox {
   // For a thread that waits for other things too. Null for none.
   void also_ring(os::Bell* bell) { bell_ = bell; }
 
-  bool empty() const { return count_ == taken_; }
+  // Their news ends a wait as a notice does, and so counts against empty(). Null for none.
+  void also_watch(const MailRings* rings) { rings_ = rings; }
+  // For a leader that sleeps in its poller: has the rings' writers wake that, until it is awake.
+  bool may_sleep() const;
+  void note_awake() const;
+
+  bool has_notice() const { return count_ != taken_; }
+  bool empty() const { return !has_notice() && (rings_ == nullptr || !rings_have_news()); }
   std::uint64_t count() const { return count_; }  // Of all that were ever put in.
 
  private:
@@ -36,6 +45,7 @@ class Inbox {
     std::unique_ptr<Item> next;
   };
 
+  bool rings_have_news() const;
   bool claim_one(Time latest);
   engine::Notice take_claimed() noexcept;
 
@@ -46,6 +56,7 @@ class Inbox {
   std::atomic<std::uint64_t> taken_ = 0;
   std::atomic<std::uint64_t> count_ = 0;
   std::atomic<os::Bell*> bell_ = nullptr;
+  const MailRings* rings_ = nullptr;  // Only the program's threads read it.
 };
 
 }  // namespace gridcast::runtime

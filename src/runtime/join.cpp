@@ -19,6 +19,7 @@
 #include "runtime/checkpoint_settings.hpp"
 #include "runtime/departure.hpp"
 #include "runtime/exit_guard.hpp"
+#include "runtime/mail_rings.hpp"
 #include "runtime/meetings.hpp"
 #include "runtime/node_client.hpp"
 #include "runtime/prefault.hpp"
@@ -82,6 +83,8 @@ class RankEndpoint final : public client::Endpoint {
     if (settings.slot() == 0) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
     if (auto room = node_->meeting_room()) meetings_.emplace(std::move(room));
+    rings_ = node_->open_mail_rings();
+    inbox_.also_watch(rings_.get());
     choices.share_with(node_->shared_choice());
     exit_halt_ = std::make_unique<ExitHalt>(settings, *node_, inbox_);
   }
@@ -95,11 +98,13 @@ class RankEndpoint final : public client::Endpoint {
     if (meetings_.value().should_tell()) tell_of_meetings();
     return meetings_.value().meet(meeting);
   }
+  client::LocalMail* local_mail() override { return rings_.get(); }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
+    if (rings_ && rings_->has_news()) return take(Time());
     node_->stop_helping();
     node_->collect_notices();
-    return noted(inbox_.take(Time()));
+    return take(Time());
   }
   std::optional<engine::Notice> receive_within(Duration timeout) override {
     return receive_by(os::clock_now() + timeout);
@@ -163,7 +168,16 @@ class RankEndpoint final : public client::Endpoint {
   }
 
   std::optional<engine::Notice> receive_by(Time latest) {
+    if (rings_ && !inbox_.has_notice() && rings_->expect_news()) return take(Time());
     node_->help_until(latest);
+    return take(latest);
+  }
+
+  // Busy rings must not keep the node unheard.
+  std::optional<engine::Notice> take(Time latest) {
+    constexpr unsigned kTurnsOfRings = 32;
+    if (rings_ && ++turns_ % kTurnsOfRings == 0) node_->collect_notices();
+    if (rings_ && !inbox_.has_notice() && rings_->has_news()) return engine::RingsHaveNews{};
     return noted(inbox_.take(latest));
   }
 
@@ -195,6 +209,8 @@ class RankEndpoint final : public client::Endpoint {
   client::Warn warn_;
   Inbox inbox_;
   std::unique_ptr<NodeClient> node_;
+  std::unique_ptr<MailRings> rings_;
+  unsigned turns_ = 0;
   std::optional<Meetings> meetings_;
   std::unique_ptr<ExitHalt> exit_halt_;
 };

@@ -15,6 +15,7 @@
 #include "os/poller.hpp"
 #include "os/touched_buffers.hpp"
 #include "runtime/leader_line.hpp"
+#include "runtime/mail_rings.hpp"
 #include "runtime/meetings.hpp"
 #include "runtime/node_client.hpp"
 #include "runtime/rank_loans.hpp"
@@ -66,6 +67,11 @@ class LocalRank final : public NodeClient {
   std::shared_ptr<MeetingRoom> meeting_room() override {
     if (node_.board.meeting_room == 0) return nullptr;
     return {leader_.nodes_heap, &node_.heap.as<MeetingRoom>(node_.board.meeting_room)};
+  }
+  std::unique_ptr<MailRings> open_mail_rings() override {
+    if (node_.board.mail_rings == 0) return nullptr;
+    return std::make_unique<MailRings>(leader_.nodes_heap, settings_.ranks_per_node,
+                                       settings_.slot(), [this] { os::ring(leader_.wake_fd); });
   }
   void lend(const client::Loan& loan) override { next_loan_ = loan; }
 
@@ -301,6 +307,8 @@ class LocalRank final : public NodeClient {
       if (!std::holds_alternative<engine::Closing>(notice) &&
           !std::holds_alternative<engine::NamesRestored>(notice) &&
           !std::holds_alternative<engine::NamesToStore>(notice) &&
+          !std::holds_alternative<engine::Delivered>(notice) &&
+          !std::holds_alternative<engine::NewLife>(notice) &&
           !std::holds_alternative<engine::NewEra>(notice) &&
           !std::holds_alternative<engine::TakeoverNews>(notice) &&
           !std::holds_alternative<engine::GridDamage>(notice)) {

@@ -8,6 +8,7 @@
 #include "bootstrap/cores.hpp"
 #include "config/log.hpp"
 #include "os/process_handle.hpp"
+#include "runtime/mail_rings.hpp"
 
 namespace gridcast::runtime {
 
@@ -24,6 +25,10 @@ LocalRanks::LocalRanks(const config::Settings& settings, os::Poller& poller,
   if (settings.ranks_per_node == 1) return;
   Shared& shared = shared_.emplace(settings.ranks_per_node, poller, *this);
   shared.board.ranks_may_spin = bootstrap::may_spin(settings);
+  if (const std::size_t bytes = MailRings::bytes_for(settings.ranks_per_node)) {
+    shared.mail_rings = shared.heap->allocate(bytes);
+    shared.board.mail_rings = shared.mail_rings->offset;
+  }
   if (settings.keeps_checkpoints) {
     const auto block = shared.heap->allocate(checkpoint::SharedChoice::bytes_for(settings.ranks()));
     shared.choice = {block, new (block->bytes.data()) checkpoint::SharedChoice(settings.ranks())};
@@ -82,6 +87,7 @@ void LocalRanks::Attached::send(const ToRank& message) {
   const auto* const notice = std::get_if<engine::Notice>(&message);
   const bool can_wait =
       notice != nullptr && (std::holds_alternative<engine::Finished>(*notice) ||
+                            std::holds_alternative<engine::Delivered>(*notice) ||
                             std::holds_alternative<engine::NamesToStore>(*notice) ||
                             std::holds_alternative<engine::GridDamage>(*notice));
   if (!can_wait && !seat.is_attended) line.nudge();

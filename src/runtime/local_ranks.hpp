@@ -45,6 +45,9 @@ class LocalRanks final : public ThreadedMemory {
   std::shared_ptr<checkpoint::SharedChoice> shared_choice() const {
     return shared_ ? shared_->choice : nullptr;
   }
+  std::shared_ptr<HeapView> heap_with_rings() const {
+    return shared_ && shared_->mail_rings ? shared_->heap : nullptr;
+  }
   void observe(const Event& happened);
   // These three are engine::Host's.
   bool is_silent(engine::Slot slot) const;
@@ -73,6 +76,7 @@ class LocalRanks final : public ThreadedMemory {
     LocalStages stages;
     std::shared_ptr<MeetingRoom> room;
     std::shared_ptr<checkpoint::SharedChoice> choice;  // Only with checkpoints.
+    std::shared_ptr<SharedBlock> mail_rings;
   };
   struct Attached {
     Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller, Shared& shared,

@@ -34,6 +34,7 @@ struct NodeBoard {
   bool ranks_may_spin = false;
   HeapOffset meeting_room = 0;                               // 0 if there is none.
   HeapOffset shared_choice = 0;                              // Likewise.
+  HeapOffset mail_rings = 0;                                 // Likewise.
   alignas(kApart) std::atomic<bool> moves_are_done = false;  // Some that the node waits for.
 };
 

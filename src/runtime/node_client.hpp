@@ -11,6 +11,7 @@
 
 namespace gridcast::runtime {
 
+class MailRings;
 struct MeetingRoom;
 
 // Takes a rank's commands to its node, whose notices come back through an Inbox.
@@ -27,6 +28,7 @@ class NodeClient {
   // Null if there is none. It lasts as long as this does.
   virtual std::shared_ptr<MeetingRoom> meeting_room() = 0;
   virtual std::shared_ptr<checkpoint::SharedChoice> shared_choice() = 0;  // Likewise.
+  virtual std::unique_ptr<MailRings> open_mail_rings() = 0;               // Likewise.
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
   // The program has other things to do, though a call may be open.

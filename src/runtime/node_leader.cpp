@@ -18,6 +18,7 @@
 #include "os/library_thread.hpp"
 #include "os/short_slice.hpp"
 #include "runtime/driver.hpp"
+#include "runtime/mail_rings.hpp"
 #include "runtime/node_client.hpp"
 
 namespace gridcast::runtime {
@@ -45,6 +46,13 @@ class NodeLeader final : public NodeClient {
 
   std::shared_ptr<MeetingRoom> meeting_room() override { return meeting_room_; }
   std::shared_ptr<checkpoint::SharedChoice> shared_choice() override { return shared_choice_; }
+  std::unique_ptr<MailRings> open_mail_rings() override {
+    if (!heap_with_rings_) return nullptr;
+    return std::make_unique<MailRings>(heap_with_rings_, job_.settings.ranks_per_node, 0, [this] {
+      const os::BlockedSignals blocked;
+      poller_.post([] {});
+    });
+  }
 
   void hang_up() override {
     if (!thread_.joinable()) return;
@@ -62,7 +70,7 @@ class NodeLeader final : public NodeClient {
     const Time came = os::clock_now();
     work();
     // The call may be over already, and then nobody will wait for it.
-    if (!inbox_.empty()) return stop_driving(came);
+    if (inbox_.has_notice()) return stop_driving(came);
     if (!keeps_node_ || !running()) hand_node_back();
   }
 
@@ -117,7 +125,7 @@ class NodeLeader final : public NodeClient {
   }
 
   bool spin_and_work(Time latest) noexcept try {
-    return may_spin_ && driver_->spin_and_work(latest, spinner_);
+    return may_spin_ && driver_->spin_and_work(latest, spinner_, inbox_);
   } catch (engine::Refused& loss) {
     lose_node(std::move(loss));
     return true;
@@ -160,7 +168,8 @@ class NodeLeader final : public NodeClient {
       const bool has_worked = spin_and_work(latest);
       if ((!has_worked || short_slices) && std::exchange(may_have_missed_signal, false))
         signalled = blocked.holds_any_back();
-      if (!has_worked && !signalled) wait_and_work(latest);
+      if (!has_worked && !signalled && inbox_.may_sleep()) wait_and_work(latest);
+      inbox_.note_awake();
       signalled = signalled || (signal_watch_.take_fired() && blocked.holds_any_back());
     }
     // A handler may take any time.
@@ -259,6 +268,7 @@ class NodeLeader final : public NodeClient {
   std::unique_ptr<Driver> driver_;
   const std::shared_ptr<MeetingRoom> meeting_room_ = driver_->meeting_room();
   const std::shared_ptr<checkpoint::SharedChoice> shared_choice_ = driver_->shared_choice();
+  const std::shared_ptr<HeapView> heap_with_rings_ = driver_->heap_with_rings();
   std::thread thread_;
 };
 

@@ -1,0 +1,91 @@
+// The public calls for messages.
+#include "client/checked_call.hpp"
+#include "client/pending_message.hpp"
+#include "client/session.hpp"
+
+namespace gridcast {
+namespace {
+
+using client::Access;
+using client::CallStyle;
+using client::CommHandle;
+using client::PendingMessage;
+
+enum class Waits : bool { no, yes };
+
+template <class Spell>
+Request begin(const std::shared_ptr<CommHandle>& handle, const auto& call, Rank peer, Waits waits,
+              Spell spell) {
+  auto message = std::make_shared<PendingMessage>();
+  const client::CommIdentity& communicator = handle->identity();
+  message->session = handle->session;
+  message->status = handle->status;
+  message->handle = handle;
+  message->report.identity = handle->status->identity;
+  message->report.peer = peer;
+  message->is_awaited = waits == Waits::yes;
+  message->is_zero_copy =
+      call.zero_copy || handle->zero_copy || !handle->session->can_copy_buffers();
+  if (waits == Waits::no) {
+    message->style =
+        message->is_zero_copy ? CallStyle::zero_copy_request : CallStyle::copying_request;
+  }
+  spell(*message);
+  std::string refusal = call.refusal;
+  if (refusal.empty() && (peer != any_rank || message->is_send())) {
+    try {
+      client::check_rank(peer, "rank", communicator);
+      message->peer = communicator.world_rank(peer);
+    } catch (const std::invalid_argument& error) {
+      refusal = error.what();
+    }
+  }
+  handle->session->begin_message(*message, refusal);
+  return Access::request(std::move(message));
+}
+
+Request begin_send(const std::shared_ptr<CommHandle>& handle, const SendCall& call, Waits waits) {
+  return begin(handle, call, call.to, waits, [&](PendingMessage& send) {
+    send.report.collective = Collective::send;
+    send.report.tag = call.tag;
+    send.report.note = call.note;
+    send.report.bytes = call.data.size();
+    send.buffers = {call.data, {}};
+    send.waits_for_match = call.waits_for_match;
+  });
+}
+
+Request begin_receive(const std::shared_ptr<CommHandle>& handle, const ReceiveCall& call,
+                      Waits waits) {
+  return begin(handle, call, call.from, waits, [&](PendingMessage& receive) {
+    receive.report.collective = Collective::receive;
+    receive.tags = call.tags;
+    receive.only_probes = call.only_probes;
+    if (!call.only_probes) receive.buffers = {{}, call.room};
+  });
+}
+
+}  // namespace
+
+Outcome Communicator::send(const SendCall& call) {
+  return begin_send(handle_, call, Waits::yes).wait();
+}
+
+Outcome Communicator::receive(const ReceiveCall& call) {
+  return begin_receive(handle_, call, Waits::yes).wait();
+}
+
+Request Communicator::start_send(const SendCall& call) {
+  return begin_send(handle_, call, Waits::no);
+}
+
+Request Communicator::start_receive(const ReceiveCall& call) {
+  return begin_receive(handle_, call, Waits::no);
+}
+
+std::optional<Outcome> Communicator::try_probe(Rank from, Tags tags) {
+  Request probe = start_receive({.from = from, .tags = tags, .only_probes = true});
+  return probe.test();
+}
+
+}  // namespace gridcast

@@ -1,0 +1,145 @@
+// The part of a session that begins, awaits and drops messages. RankMail does the rest.
+#include <fmt/format.h>
+
+#include "client/rank_mail.hpp"
+#include "client/session.hpp"
+
+namespace gridcast::client {
+namespace {
+
+PendingMessage& message_of(PendingCall& pending) { return static_cast<PendingMessage&>(pending); }
+
+// A signal handler may throw out of a wait.
+struct Attending {
+  PendingMessage& message;
+  ~Attending() { message.is_awaited = false; }
+};
+
+}  // namespace
+
+std::shared_ptr<RankMail> Session::make_mail() {
+  const auto may_be_destroyed = [this](std::size_t size) { return buffers_may_be_destroyed(size); };
+  return std::make_shared<RankMail>(
+      RankMail::Parts{*endpoint_, standing_, endings_, numbering_, calls_, may_be_destroyed});
+}
+
+void Session::begin_message(PendingMessage& message, std::string_view refusal) {
+  if (ProcessMutex::interrupted()) return;
+  Lock lock(mutex_);
+  // Other threads run on during exit(), but the node takes nothing after the rank's last call.
+  reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving; });
+  if (!message.buffers.empty() && !endpoint_->may_lend_buffers() && !standing_.ended) halt();
+  names_.on_call(*message.status);
+  if (goes_on_by(message)) names_.give_up_dropped();
+  if (message.is_send() && mail_->lacks_credit_for(message))
+    reader_.wait_until(lock, Duration(), [&] { return !mail_->lacks_credit_for(message); });
+  std::string overlap;
+  try {
+    buffers_.require_unheld(message.is_send() ? message.buffers.input() : message.buffers.output());
+  } catch (const std::invalid_argument& error) {
+    if (refusal.empty()) refusal = overlap = error.what();
+  }
+  if (const std::shared_ptr<Outermost> batch = numbering_.batches().around(*message.status)) {
+    batch->has_refused_a_message = true;
+    refusal = "a batch may be done again, so it can have no message: use exchange(), or end it";
+  }
+  if (!refusal.empty()) message.buffers = {};
+  buffers_.hold(message);
+  set_open(message, true);
+  // A message cannot be sent or had twice, so if memory runs out here the rank dies.
+  try {
+    mail_->begin(message, refusal);
+  } catch (const std::bad_alloc&) {
+    std::terminate();
+  }
+}
+
+std::shared_ptr<const OutcomeData> Session::await_message(PendingCall& pending,
+                                                          std::optional<Duration> timeout) {
+  if (ProcessMutex::interrupted()) return evicted_outcome(pending.report);
+  PendingMessage& message = message_of(pending);
+  Lock lock(mutex_);
+  if (!message.outcome) wait_for_message(lock, message, timeout);
+  if (!message.outcome || std::exchange(message.is_told, true)) return message.outcome;
+  const bool had_output = message.has_output_to_write();
+  buffers_.release(message);
+  set_open(message, false);
+  mail_->hand_back(message, /*writes=*/!standing_.halted);
+  // exit() may have destroyed the buffer, and without it this is no success.
+  if (had_output && standing_.halted) message.outcome = evicted_outcome(message.report);
+  return message.outcome;
+}
+
+void Session::wait_for_message(Lock& lock, PendingMessage& message,
+                               std::optional<Duration> timeout) {
+  if (!standing_.halted && goes_on_by(message)) names_.give_up_dropped();
+  const Awaiting awaiting{++standing_.awaited_calls};
+  const Attending attending{message};
+  message.is_awaited = !timeout;
+  // A rank that is not bound to this wait may yet send to itself.
+  bool may_send = timeout.has_value();
+  const auto is_settled = [&] {
+    return message.outcome != nullptr || (!may_send && mail_->is_forsaken(message));
+  };
+  while (reader_.wait_until(lock, timeout, is_settled) && !message.outcome) {
+    may_send = has_other_threads();
+    if (!may_send) mail_->fail_forsaken(message);
+  }
+}
+
+bool Session::cancel(PendingCall& pending) {
+  if (!is_message(pending.report.collective) || ProcessMutex::interrupted()) return false;
+  const Lock lock(mutex_);
+  return mail_->cancel(message_of(pending));
+}
+
+// The other end may be waiting for a message that has begun. So like a collective, it can be
+// stopped only by ending the incarnation.
+void Session::drop_message(PendingCall& pending, bool is_destroyed) noexcept {
+  PendingMessage& message = message_of(pending);
+  if (message.is_told || out_of_reach()) return;
+  Lock lock(mutex_);
+  const auto is_over = [&] { return message.outcome != nullptr; };
+  const auto log_mistake = [&](std::string_view consequence) {
+    if (!is_destroyed) return;
+    endpoint_->warn(fmt::format(
+        "rank {} destroyed the request of {}, which {}: wait for a request first, or abandon() it",
+        world_ ? world_->identity->rank : 0, name_of_call(message.report), consequence));
+  };
+  try {
+    mail_->cancel(message);
+    if (standing_.halted) {
+      halt();  // An interrupted thread may have only just begun it.
+    } else if (!endpoint_->abandoned() && !is_over() &&
+               message.stage != PendingMessage::Stage::over) {
+      reader_.hear_outcomes_so_far(lock);
+      constexpr Duration kWaitForTheNode = std::chrono::seconds(3);
+      reader_.wait_until(lock, mail_->is_doomed(message) ? kWaitForTheNode : Duration(), is_over);
+      if (!is_over()) {
+        retire(lock, *message.report.identity);
+        reader_.wait_until(lock, std::nullopt, is_over);
+        log_mistake("ends its node's incarnation");
+      }
+      if (message.report.unchecked) message.report.unchecked->dismiss();
+    }
+    if (is_over() && !message.is_send() && message.has_message &&
+        message.report.error == Error::none) {
+      log_mistake("loses the message");
+    }
+  } catch (...) {
+    if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffer.
+  }
+  buffers_.release(message);
+  set_open(message, false);
+  message.is_told = is_over();
+  is_over() ? mail_->hand_back(message, !is_destroyed && !standing_.halted)
+            : mail_->forget(message);
+}
+
+void Session::require_no_message(const CommStatus& status) {
+  const Lock lock(mutex_);
+  if (!mail_->is_idle_on(status))
+    throw std::invalid_argument("a communicator cannot be closed while a message is open on it");
+}
+
+}  // namespace gridcast::client

@@ -1,0 +1,333 @@
+// Scenes with sends and receives, for messages_test.py. Each needs at least three ranks, checks
+// itself, and has every rank that lives say "passed".
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <gridcast/gridcast.hpp>
+#include <iostream>
+#include <numeric>
+#include <random>
+#include <thread>
+
+namespace {
+
+using namespace std::chrono_literals;
+using gridcast::any_rank;
+using gridcast::any_tag;
+using gridcast::Communicator;
+using gridcast::Error;
+using gridcast::Outcome;
+using gridcast::Rank;
+using gridcast::Request;
+using Words = std::vector<std::uint32_t>;
+
+constexpr std::size_t kLong = 300'000;
+
+void check(bool holds, int line = __builtin_LINE()) {
+  if (holds) return;
+  std::cerr << "the check in line " << line << " fails" << std::endl;
+  gridcast::abort(3);
+}
+
+const Outcome& expect(const Outcome& outcome, Error error = Error::none,
+                      int line = __builtin_LINE()) {
+  if (outcome.error() != error) std::cerr << outcome << '\n';
+  check(outcome.error() == error, line);
+  return outcome;
+}
+
+Words words(std::size_t count, std::uint32_t first) {
+  Words made(count);
+  std::iota(made.begin(), made.end(), first * 7919);
+  return made;
+}
+
+void send(Communicator& group, std::size_t count, std::uint32_t first, Rank to,
+          gridcast::Tag tag = 0, int line = __builtin_LINE()) {
+  const Words data = words(count, first);
+  expect(group.send(data, to, tag), Error::none, line);
+}
+
+gridcast::Tag receive(Communicator& group, std::size_t count, std::uint32_t first, Rank from,
+                      gridcast::Tags tags = 0, int line = __builtin_LINE()) {
+  Words room(count + 2, 5);
+  const Outcome outcome = expect(group.receive(room, from, tags), Error::none, line);
+  Words wanted = words(count, first);
+  wanted.insert(wanted.end(), {5, 5});
+  check(room == wanted && outcome.bytes() == 4 * count, line);
+  return outcome.tag();
+}
+
+void say(const std::string& line) { std::cout << line + '\n' << std::flush; }
+
+void await_file(const char* name) {
+  while (!std::filesystem::exists(name)) std::this_thread::sleep_for(10ms);
+}
+
+// Each rank sends every rank, itself too, the same list of sizes, which it then takes by wildcards.
+void all_to_all(Communicator& group, std::uint32_t round, std::size_t longest) {
+  std::mt19937 random(round);
+  std::vector<std::size_t> sizes = {0, 1};
+  while (sizes.size() < 12) sizes.push_back(random() % longest >> random() % 14);
+  std::vector<Request> sends;
+  for (std::uint32_t at = 0; at < sizes.size(); ++at) {
+    const Words data = words(sizes[at], round + at + group.rank());
+    for (Rank to = 0; to < group.size(); ++to) sends.push_back(group.start_send(data, to, round));
+  }
+  std::vector<std::uint32_t> next(group.size());
+  Words room(longest);
+  for (std::size_t count = 0; count < sends.size(); ++count) {
+    const Outcome got = expect(round % 2 == 0 ? group.receive(room, any_rank, round)
+                                              : group.start_receive(room, any_rank, round).wait());
+    const std::uint32_t at = next.at(got.peer())++;
+    check(got.bytes() == 4 * sizes.at(at));
+    check(std::ranges::equal(words(sizes[at], round + at + got.peer()),
+                             std::span(room).first(sizes[at])));
+  }
+  for (Request& request : sends) expect(request.wait());
+}
+
+void order(Communicator& world) {
+  for (std::uint32_t round = 0; round < 4; ++round) all_to_all(world, round, kLong);
+  auto reversed = world.split("reversed", 0, -world.rank()).communicator.value();
+  all_to_all(reversed, 4, kLong);
+}
+
+void threads(Communicator& world) {
+  std::vector<Communicator> groups;
+  for (const char* name : {"a", "b", "c"}) groups.push_back(*world.duplicate(name).communicator);
+  std::vector<std::jthread> all;
+  all.reserve(groups.size());
+  for (Communicator& group : groups) {
+    all.emplace_back([&group] {
+      for (std::uint32_t round = 0; round < 6; ++round) {
+        all_to_all(group, round, kLong / 4);
+        expect(group.barrier());
+      }
+    });
+  }
+}
+
+// Until the file `stop` appears, with sums between.
+void traffic(Communicator& world) {
+  for (std::uint32_t round = 0;; ++round) {
+    all_to_all(world, round, kLong / 4);
+    std::array stops = {static_cast<int>(std::filesystem::exists("stop"))};
+    expect(world.allreduce(stops, stops, gridcast::Op::max));
+    if (stops[0] != 0) return;
+    if (world.rank() == 0) say("round " + std::to_string(round) + '.');
+  }
+}
+
+void tags(Communicator& world) {
+  const Rank last = world.size() - 1;
+  constexpr gridcast::Tag kWide = 0xf000'0000'0000'0001;
+  if (world.rank() == last) {
+    const Words data = words(kLong, 1);
+    Request first = world.start_send(data, 0, 1);
+    send(world, 3, 2, 0, kWide);
+    send(world, 3, 3, 0, 7);
+    expect(world.send({.to = 0, .tag = 8, .note = 99}));
+    expect(first.wait());
+  } else if (world.rank() == 0) {
+    const Outcome probed = expect(world.probe(any_rank, any_tag));
+    check(probed.peer() == last && probed.tag() == 1 && probed.bytes() == 4 * kLong);
+    check(expect(world.receive({.from = last, .tags = 8})).note() == 99);
+    check(world.try_probe(last, 7).has_value() && !world.try_probe(last, 6));
+    check(receive(world, 3, 2, last, {kWide - 1, 0xff}) == kWide);
+    receive(world, kLong, 1, any_rank, any_tag);
+    receive(world, 3, 3, last, any_tag);
+  }
+}
+
+void cancels(Communicator& world) {
+  const Rank last = world.size() - 1;
+  Words room(4, 5);
+  if (world.rank() == 0) {
+    Request cancelled = world.start_receive(room, last);
+    check(!cancelled.test() && cancelled.cancel());
+    expect(cancelled.wait(), Error::refused);
+    const Request destroyed = world.start_receive(room, any_rank);
+  }
+  expect(world.barrier());
+  if (world.rank() == last) {
+    Request held = world.start_send({.to = 0, .tag = 1, .waits_for_match = true});
+    send(world, 2, 1, 0);
+    check(!held.wait_for(50ms) && !held.cancel());
+    expect(world.barrier());
+    expect(held.wait());
+    return;
+  }
+  expect(world.barrier());
+  if (world.rank() != 0) return;
+  receive(world, 2, 1, last);
+  receive(world, 0, 0, last, 1);
+  check(room == Words(4, 5));
+}
+
+void mistakes(Communicator& world) {
+  const Rank last = world.size() - 1;
+  Words room(4, 5);
+  expect(world.send(room, world.size()), Error::refused);
+  expect(world.send(room, any_rank), Error::refused);
+  expect(world.receive(room, -2), Error::refused);
+  for (const std::size_t count : {std::size_t{5}, kLong}) {
+    if (world.rank() == last) send(world, count, 1, 0);
+    if (world.rank() != 0) continue;
+    check(expect(world.receive(room, last), Error::refused).bytes() == 4 * count);
+    check(room == Words(4, 5));
+  }
+  Request open = world.start_receive(room, last, 3);
+  expect(world.send(room, 0), Error::refused);
+  expect(world.allreduce(room, room, gridcast::Op::sum), Error::refused);
+  check(open.cancel());
+  expect(open.wait(), Error::refused);
+  const auto in_batch = [&] {
+    if (world.rank() == 1) expect(world.send(room, 0), Error::refused);
+  };
+  check(expect(world.batch(in_batch), Error::refused).culprits() == std::vector{1});
+  all_to_all(world, 0, 100);
+}
+
+// The long send must end before its rank can call the barrier.
+void beside_a_collective(Communicator& world) {
+  const Rank last = world.size() - 1;
+  Words room(kLong);
+  std::optional<Request> open;
+  if (world.rank() == 0) open = world.start_receive(room, last);
+  if (world.rank() == last) send(world, kLong, 1, 0);
+  expect(world.barrier());
+  if (open) check(expect(open->wait()) && room == words(kLong, 1));
+}
+
+void leavers(Communicator& world) {
+  Words room(kLong);
+  std::optional<Communicator> group = world.duplicate("group").communicator;
+  for (Communicator* const each : {&*group, &world}) {
+    if (world.rank() != 0) {
+      send(*each, 2, world.rank(), 0);
+      each->leave();
+      continue;
+    }
+    expect(each->send(room, 1), Error::mismatch);
+    expect(each->receive(room, 2, 1), Error::mismatch);
+    for (Rank from = 1; from < world.size(); ++from) receive(*each, 2, from, from);
+    send(*each, 2, 0, 0);
+    receive(*each, 2, 0, any_rank);
+    check(expect(each->receive(room, 1), Error::mismatch).culprits() == std::vector{1});
+    expect(each->receive(room, any_rank), Error::mismatch);
+    say("all have left.");
+  }
+}
+
+// The last node dies while rank 0 waits for it, with a message of rank 1's unreceived.
+void death(Communicator& world) {
+  const Rank last = world.size() - 1;
+  Words room(kLong);
+  if (world.rank() == 1) send(world, 2, 1, 0);
+  expect(world.barrier());
+  if (world.rank() == last) std::raise(SIGKILL);
+  const Outcome failed = world.rank() == 1 ? world.send(room, 0, 1) : world.receive(room, last);
+  check(expect(failed, Error::membership_changed).left().back() == last);
+  expect(world.send(std::span(room).first(1), 0), Error::membership_changed);
+  expect(world.barrier(), Error::membership_changed);
+  expect(world.receive(room, last), Error::mismatch);
+  if (world.rank() == 1) send(world, kLong, 2, 0, 2);
+  if (world.rank() == 0) receive(world, kLong, 2, 1, any_tag);
+  expect(world.barrier());
+}
+
+void saves(Communicator& world) {
+  const Rank last = world.size() - 1;
+  int step = 0;
+  const gridcast::RankState state{{"step", step}};
+  expect(world.save(state));
+  if (world.rank() == last) send(world, 2, 1, 0);
+  expect(world.save(state), Error::refused);
+  expect(world.begin_timestep(state), Error::refused);
+  expect(world.flush());
+  if (world.rank() == 0) receive(world, 2, 1, last);
+  expect(world.begin_timestep(state));
+
+  // The counts add up, since one message crosses each way.
+  if (world.rank() == 1) send(world, 2, 2, 0);
+  if (world.rank() == 0) receive(world, 2, 3, last);
+  Request save = world.start_save(state);
+  if (world.rank() == last) send(world, 2, 3, 0);
+  expect(save.wait(), Error::refused);
+
+  Words room(1);
+  std::optional<Request> open;
+  if (world.rank() == 0) open = world.start_receive(room, last);
+  expect(world.begin_timestep(state), Error::refused);
+  expect(world.restore(state), Error::refused);
+  open.reset();
+  expect(world.restore(state));
+  if (world.rank() == 1) send(world, 2, 4, 0);
+  if (world.rank() == 0) receive(world, 2, 4, 1);
+  expect(world.save(state));
+}
+
+long peak_kilobytes() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_maxrss;
+}
+
+// Rank 0 is in the library, so it takes whatever comes, but it receives only once the flood stalls.
+void flood(Communicator& world, std::uint32_t count) {
+  const Rank last = world.size() - 1;
+  all_to_all(world, 0, 100);
+  const long before = peak_kilobytes();
+  if (world.rank() == 0) {
+    Words room(1);
+    check(!world.start_receive(room, last, 1).wait_for(500ms));
+    send(world, 1, 1, 1);
+  }
+  if (world.rank() == 1) receive(world, 1, 1, 0);
+  for (std::uint32_t at = 0; at < count; ++at) {
+    if (world.rank() == last) send(world, 60, at, 0);
+    if (world.rank() == 0) receive(world, 60, at, last);
+  }
+  expect(world.barrier());
+  say("grew by " + std::to_string(peak_kilobytes() - before) + " KiB.");
+}
+
+// All pass a token round, until rank 1 keeps it for as long as there is no file `go`.
+void token(Communicator& world) {
+  const Rank next = (world.rank() + 1) % world.size();
+  const Rank before = (world.rank() + world.size() - 1) % world.size();
+  Words room(1);
+  Outcome outcome;
+  for (int round = 0; outcome && round < 4; ++round) {
+    if (world.rank() == 0) outcome = world.send(room, next);
+    if (outcome) outcome = world.receive(room, before);
+    if (world.rank() == 1 && round == 2) say("holds."), await_file("go");
+    if (outcome && world.rank() != 0) outcome = world.send(room, next);
+  }
+  if (!outcome) say(outcome.message());
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::map<std::string, std::function<void(Communicator&)>> scenes = {
+      {"order", order},
+      {"threads", threads},
+      {"traffic", traffic},
+      {"tags", tags},
+      {"cancels", cancels},
+      {"mistakes", mistakes},
+      {"beside_a_collective", beside_a_collective},
+      {"leavers", leavers},
+      {"death", death},
+      {"saves", saves},
+      {"token", token},
+      {"flood", [&](Communicator& world) { flood(world, std::stoul(argv[argc - 1])); }},
+  };
+  Communicator world = gridcast::join();
+  scenes.at(argv[1])(world);
+  say("passed.");
+}
