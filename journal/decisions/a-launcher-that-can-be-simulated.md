@@ -43,7 +43,7 @@ Each of these first showed as a complaint. The first three are in the manual's l
 
 - A run whose only disk is lost before its first attempt is gone.
 - A host with no record of the run waits for a machine that is gone for ever, before it believes the end.
-- A host that was away waits for another's `resume` if the messengers died with their machines or disks, or it exited with 69 after its letter. So it does if its disk has the claim of an attempt that was never won, which it cannot tell
+- A host that was away waits for another's `resume` if all who saw the end went down with their machines or disks, or it went down itself after it had heard. [A wider excuse hid bugs](../bugs/a-host-misses-the-end.md). So it does if its disk has the claim of an attempt that was never won, which it cannot tell
   from a run that was created again, or if a shared folder failed between the finish's record and its confirmation.
 - Once a host has exited with 2 for an unmounted folder, the others exit on its last report, even if the folder is back by then.
 - A paused founder may start ranks of an old attempt after the end. They can confirm nothing.

@@ -155,6 +155,8 @@ void HostMachine::enter_closed() {
                             " (this one, which was frozen)"};
   }
   if (named_ == nullptr) return;
+  // The others' last words may tell that most disks have the finish after all.
+  if (named_->unrecorded_finish && launch_->attempt->end) launch_->attempt->end->note_if_recorded();
   launch_->attempt->spoilers.conclude();
   held.actions.show({named_->command.name, "its attempt has ended"});
   // The next launcher gets what this one was asked too late. A stop at a checkpoint is kept so only

@@ -165,7 +165,7 @@ struct AttemptStatus {
   bool is_ending = false;        // `disk` is from after it learned that the run is to end,
   bool has_ended = false;        // and now from after it has tried to record that.
   bool is_end_recorded = false;  // On a majority of the disks. All repeat it.
-  bool knows_the_end = false;    // By whatever way. Until then, a finish keeps its host waiting.
+  bool knows_the_end = false;  // Even after a reboot. Until then, a finish keeps its host waiting.
   InputSupply input = InputSupply::will_do;
   bool had_no_input = false;    // For rank 0. In a job with no name, as of `has_tried_disk`.
   std::uint64_t own_input = 0;  // Likewise: a checksum of this machine's, or 0 if it has none.

@@ -79,8 +79,9 @@ void RunEnding::note_if_recorded() {
   const HeardOffer* heard = launcher_.gossip.newest_offer();
   if (own.is_end_recorded || (heard && heard->offer.run == run_ && heard->offer.state == state_))
     named.state = state_;
-  own.knows_the_end = named.state == state_;
-  if (own.knows_the_end) named.unrecorded_finish.reset();
+  const DiskReport& disk = disk_.view().report;
+  own.knows_the_end = named.state == state_ && disk.state() == state_ && !disk.is_provisional;
+  if (named.state == state_) named.unrecorded_finish.reset();
 }
 
 void RunEnding::tick(bool must_end) {

@@ -33,11 +33,11 @@ class RunEnding {
   // Machines that never heard of a finish may have begun the next attempt, which then settles it.
   bool is_overtaken() const;
   bool is_over() const { return step_ == Step::over; }
+  void note_if_recorded();  // Each tick does that too, until it is over.
 
  private:
   enum class Step : std::uint8_t { beginning, reading, writing, waiting, over };
 
-  void note_if_recorded();
   bool may_write();
   bool has_written(const LauncherStatus& status) const;
   bool is_on_a_majority() const;

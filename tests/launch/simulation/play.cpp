@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "resume.hpp"
 
 namespace gridcast::launch::simulation {
@@ -16,7 +18,8 @@ constexpr Duration kPatience = 1min;
 // Each machine runs `resume` when it starts, and again after a failure, as under the systemd unit.
 class Play {
  public:
-  explicit Play(const Scene& scene) : site_(scene), machines_(scene.machines()) {
+  explicit Play(const Scene& scene)
+      : site_(scene), machines_(scene.machines()), mail_(scene.machines()) {
     site_.on_state = [this](HostState state) {
       if (next_ < events_.size() && events_[next_].when == state && !std::exchange(is_due_, true))
         strike_soon();
@@ -48,6 +51,12 @@ class Play {
     std::shared_ptr<EndLetter> letter;  // While its messenger runs.
   };
 
+  struct Mail {  // It outlives a reboot.
+    bool has_had_letter = false;
+    bool has_told_the_end = false;
+    std::optional<Time> lost_at;  // When the machine, its disk or its `resume` last went down.
+  };
+
   void resume(std::size_t at) {
     if (machines_[at].command || world_.is_down(at) || world_.has(at, Blow::shut_down)) return;
     machines_[at].exit_code.reset();
@@ -63,10 +72,11 @@ class Play {
     world_.tell(at, fmt::format("exits with {}", code));
     site_.promises.note_exit(at, code);
     machine.exit_code = code;
+    if (code == 0 || code == StopOrder::kStopped) mail_[at].has_told_the_end = true;
     first_exit_at_ = std::min(first_exit_at_, world_.now());
     if (letter) deliver(at, machine.letter = std::make_shared<EndLetter>(*letter));
     machine.restarts_soon = code == StopOrder::kUnavailable;
-    if (machine.restarts_soon) may_lose_letters_at_ = world_.now();
+    if (machine.restarts_soon) mail_[at].lost_at = world_.now();
     world_.after(10s, [this, at] { machines_[at].restarts_soon ? resume(at) : void(); });
   }
 
@@ -79,7 +89,8 @@ class Play {
       const auto call =
           site_.wires.call(at, {machine_named(host), port}, {[](auto, auto) {}, next});
       call->finish();
-      world_.after(2s, [call, letter, name = host] {
+      world_.after(2s, [this, call, letter, name = host] {
+        if (call->proven()) mail_[machine_named(name)].has_had_letter = true;
         if (call->proven() && !call->open()) letter->ports.erase(name);
         call->close();
       });
@@ -107,12 +118,12 @@ class Play {
     if (event.blow < Blow::replace_disk) world_.begin(event);
     const bool was_calm = passing_ == 0 && world_.now() > world_.changed_at + 20s;
     world_.changed_at = world_.now();
-    if (event.blow <= Blow::shut_down || event.blow == Blow::break_disk)
-      may_lose_letters_at_ = world_.now();
     asked_.reset();
     for (const std::size_t at : event.machines) {
       Machine& machine = machines_[at];
       site_.promises.note_blow(event.blow, at);
+      if (event.blow <= Blow::shut_down || event.blow == Blow::break_disk)
+        mail_[at].lost_at = world_.now();
       if (event.blow == Blow::replace_disk) site_.folders.replace(at);
       if (event.blow == Blow::reboot) machine = {};
       if (event.blow == Blow::shut_down) machine.letter.reset();
@@ -192,17 +203,25 @@ class Play {
     const RunState state = site_.promises.recorded_state();
     const int code = state == RunState::finished ? 0 : StopOrder::kStopped;
     const auto has_told = [=](const Machine& it) { return it.exit_code == code; };
-    if (state == RunState::open || may_lose_letters_at_ > site_.ranks.computed_at() - 3s ||
-        std::ranges::none_of(machines_, has_told))
-      return;
+    const auto has_lost = [this](std::size_t at) {
+      return mail_[at].lost_at > site_.ranks.computed_at() - 3s;
+    };
+    const auto places = std::views::iota(std::size_t{0}, machines_.size());
+    const auto first_hand = std::ranges::find_if(places, [&](std::size_t at) {
+      return has_told(machines_[at]) && !has_lost(at) && !mail_[at].has_had_letter;
+    });
+    if (state == RunState::open || first_hand == places.end()) return;
+    const std::size_t teller = *first_hand;
     run_until_all_have_exited(kPatience);
-    const auto teller = std::ranges::find_if(machines_, has_told) - machines_.begin();
     const storage::AttemptId ended_in =
         site_.folders.mounted_on(teller).report(false).listing.newest_run_record.attempt;
     for (std::size_t at = 0; at < machines_.size(); ++at) {
       const Folder& own = site_.folders.mounted_on(at);
       const bool has_no_messenger = world_.scene.shares_folder && own.report(false).is_provisional;
-      if (machines_[at].command && own.run_record && own.claim <= ended_in && !has_no_messenger)
+      const bool has_forgotten =
+          (mail_[at].has_had_letter || mail_[at].has_told_the_end) && has_lost(at);
+      if (machines_[at].command && own.run_record && own.claim <= ended_in && !has_no_messenger &&
+          !has_forgotten)
         world_.complain("a host that was away never heard of the end");
     }
   }
@@ -229,10 +248,10 @@ class Play {
   World& world_ = site_.world;
   const std::vector<TimedBlow>& events_ = world_.scene.events;
   std::vector<Machine> machines_;
+  std::vector<Mail> mail_;
   std::size_t next_ = 0;  // Of the events,
   bool is_due_ = false;   // and whether its time is set.
   int passing_ = 0;       // Blows that last now, but not for ever.
-  Time may_lose_letters_at_;
   Time first_exit_at_ = kNever;
   std::optional<Blow> asked_;  // The last blow, if it asked a healthy run to stop.
 };

@@ -5,8 +5,9 @@
 // 10. If no blow follows a stop, the run stands still within 4 s, and every host exits within a
 //     minute. After `gridcast stop` the run stays stopped.
 // 11. Once the run has ended, every host exits by itself. One that was away then may not, if its
-//     folder has no record, a newer claim or a shared finish that is still provisional, or if a
-//     machine, a disk or a `resume` has gone down since.
+//     folder has no record, a newer claim or a shared finish that is still provisional, if it had
+//     heard, and its machine, disk or `resume` then went down, or if that befell all who saw the
+//     end.
 // 12. After any other end, the next `resume` on all machines goes on, and then gives 0 on all.
 #pragma once
 
