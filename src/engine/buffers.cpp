@@ -76,6 +76,15 @@ Buffers::Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades
   measure_output();
 }
 
+Buffers::Buffers(const LocalCall& call, Memory& memory) : memory_(memory), first_(call) {
+  note_calls({&call, 1});
+  const Envelope& body = call.issue->body.value();
+  const bool sends = body.kind == Envelope::Kind::offer;
+  (sends ? inputs_ : outputs_)
+      .push_back({{{0, body.size}, call.slot, sends ? call.issue->input : call.issue->output}});
+  measure_output();
+}
+
 Buffers::Buffers(std::span<std::byte> bytes, LocalMemory& memory)
     : memory_(memory),
       inputs_{{Extent{{0, bytes.size()}, 0, reinterpret_cast<Address>(bytes.data())}}},

@@ -16,13 +16,15 @@ class Buffers {
   // For an exchange or an all-to-all.
   Buffers(const MessageLayout& layout, std::shared_ptr<const plan::Trades> trades,
           std::span<const LocalCall> calls, Host& host);
+  // For one end of a message's body.
+  Buffers(const LocalCall& call, Memory& memory);
   // Bytes of the node's own, which are both the input and the output.
   Buffers(std::span<std::byte> bytes, LocalMemory& memory);
   Buffers(Buffers&&) = default;
   ~Buffers();
 
   bool are_the_nodes_own() const { return first_.issue == nullptr; }
-  // Not for bytes of the node's own.
+  // Only for a collective.
   const plan::Problem& problem() const { return *problem_; }
   const std::shared_ptr<const plan::Problem>& shared_problem() const { return problem_; }
 

@@ -19,7 +19,8 @@ Census::Census(const Waves& waves, std::span<const LocalCall> calls)
 bool Census::wants(const fabric::Packet& packet) const {
   const Opcode opcode = opcode_of(packet);
   return RoundTrip::wants(packet) ||
-         (!matching_.matched() && (opcode == Opcode::called || opcode == Opcode::matched));
+         (!matching_.matched() &&
+          (opcode == Opcode::called || opcode == Opcode::counted || opcode == Opcode::matched));
 }
 
 void Census::on_packet(fabric::Packet&& packet) {

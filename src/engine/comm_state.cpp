@@ -6,6 +6,7 @@
 
 #include "base/invariant.hpp"
 #include "engine/long_work.hpp"
+#include "engine/mail.hpp"
 #include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
@@ -77,11 +78,13 @@ void CommState::note_met(Slot slot, Sequence next) {
 void CommState::give_up(Slot slot) {
   if (inside_) return;  // Its batch fails instead.
   if (Caller* caller = caller_in(slot)) caller->has_given_up = true;
+  context_.mail->give_up(id(), slot);
   hand_out_failures();
 }
 
 void CommState::take_up_again(Slot slot) {
   if (Caller* caller = caller_in(slot)) caller->has_given_up = false;
+  context_.mail->take_up_again(id(), slot);
 }
 
 void CommState::on_packet(fabric::Packet&& packet) {

@@ -225,6 +225,7 @@ class CommState {
                                           const CommProgress* verdict, const Failure* spent);
   void succeed();
   void fail(Failure failure);
+  void begin_life(Life life, const Failure& why);  // See envelope.hpp.
   void end_work();
   void begin_afresh_on(const Map& map);
   void fail_all_and_go_on_at(Sequence next, Error error);

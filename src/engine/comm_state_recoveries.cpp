@@ -3,6 +3,7 @@
 
 #include "engine/comm_state.hpp"
 #include "engine/inner_calls.hpp"
+#include "engine/mail.hpp"
 #include "engine/problem.hpp"
 #include "engine/takeover_news.hpp"
 
@@ -137,6 +138,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   early_bytes_.give_back();
 
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, newcomers);
+  if (failure) begin_life(next_ + 1, *failure);
   said_inviting_ = false;
   if (is_pending_subgroup()) {
     was_named_ = was_named_ || verdict != nullptr;
@@ -215,6 +217,7 @@ void CommState::end_era(const Map& map) {
   ++context_.failures;
   context_.announce(EventKind::failed, id(), next_,
                     static_cast<std::uint32_t>(Error::restore_needed));
+  begin_life(first_number_of(context_.era), {Error::restore_needed});
   ended_ = is_pending_subgroup() || id() == CommunicatorId::side;
   may_get_stale_calls_ = true;
   fail_all_and_go_on_at(first_number_of(context_.era), Error::restore_needed);
@@ -261,7 +264,15 @@ Failure CommState::stale_failure(Sequence sequence) const {
   return failures_.has(sequence) ? failures_.at(sequence) : Failure{Error::restore_needed};
 }
 
+void CommState::begin_life(Life life, const Failure& why) {
+  if (inside_ || is_pending_subgroup() || id() == CommunicatorId::side) return;
+  std::vector<Slot> members;
+  std::ranges::transform(callers_, std::back_inserter(members), &Caller::slot);
+  context_.mail->begin_life({id(), life, why.error, why.left, why.came}, members);
+}
+
 void CommState::evict(Error why) {
+  begin_life(kNoLife, {why});
   end_work();
   for (Caller& caller : callers_) {
     while (!caller.queue.empty()) finish(caller, {.error = why});

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "engine/inner_calls.hpp"
+#include "engine/mail.hpp"
 
 namespace gridcast::engine {
 namespace {
@@ -307,6 +308,7 @@ void CommTable::drop_ended() {
     if (!comm->has_ended()) continue;
     if (comm->outer_batch() == nullptr) {
       for (const auto& outer : comms_) outer->forget_patterns_of(comm->id());
+      context_.mail->forget(comm->id());
       continue;
     }
     if (ended_inner_.size() == kRemembered) ended_inner_.pop_front();

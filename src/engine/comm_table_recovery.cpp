@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "engine/comm_table.hpp"
+#include "engine/mail.hpp"
 #include "engine/takeover_news.hpp"
 
 namespace gridcast::engine {
@@ -65,7 +66,7 @@ void CommTable::freeze() {
 
 base::Bytes CommTable::report(const base::Bytes& below) {
   survey_.answered = context_.now;
-  RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared,
+  RecoveryReport recovery{.grid_is_shared = context_.grid_is_shared || context_.wants_shared_grid,
                           .families = register_.families(),
                           .name_history = register_.history(),
                           .era = context_.era,
@@ -158,6 +159,7 @@ void CommTable::install(const membership::Decision& decision, const Map& map) {
   context_.ranks = context_.config.ranks_on(map);
   context_.unheld_homes = unheld_homes;
   context_.lender.move_to(map);
+  context_.mail->move_to(decision, map);
   context_.routes_to_keepers.clear();
   if (verdicts.grid_is_shared) share_grid();
   if (recent_maps_.size() == kRecentMaps) recent_maps_.erase(recent_maps_.begin());
@@ -330,6 +332,7 @@ void CommTable::evict(Error why) {
   forget_replays();
   listening_.evict();
   for (const auto& comm : comms_) comm->evict(why);
+  context_.mail->evict(why);
   active_.clear();
   by_id_.clear();
   comms_.clear();

@@ -34,7 +34,10 @@ Commit::Commit(const Waves& waves, Listener& listener, std::span<const LocalCall
       needs_register_((makes_communicators(*calls.front().issue) && waves.at_call_root()) ||
                       calls.front().issue->settles_names() ||
                       calls.front().issue->collective == Collective::leave),
-      differ_(engine::calls_differ(calls)) {}
+      differ_(engine::calls_differ(calls)) {
+  for (const LocalCall& call : calls) unreceived_ += call.issue->mail.balance;
+  rounds_of_calls_.count(unreceived_);
+}
 
 // The register needs the call root, and a batch compares its calls along the tree.
 void Commit::use_rounds_if_any(const CollectiveArgs& call) {
@@ -61,6 +64,11 @@ void Commit::on_packet(const fabric::Packet& packet) {
       return on_called(packet);
     case Opcode::called_in_round:
       return on_called_in_round(packet);
+    case Opcode::counted:
+      unreceived_ += packet.label.amount;
+      break;
+    case Opcode::counted_in_round:
+      return rounds_of_calls_.on_counted(waves_, packet.source, packet.label.amount);
     case Opcode::prepared_in_round:
       return rounds_of_prepared_.on_heard(waves_, packet.source);
     case Opcode::root_holds:
@@ -100,6 +108,7 @@ void Commit::advance_rounds_of_calls() {
   rounds_differ_ = rounds_differ_ || differ_;
   const std::optional<std::uint32_t> of_all =
       rounds_of_calls_.advance(waves_, plan_hash_, channels_hash_, rounds_differ_ ? kDiffer : 0);
+  if (of_all && rounds_of_calls_.sum_of_counts() != 0) rounds_differ_ = true;
   rounds_agree_ = of_all == 0U && !rounds_differ_;  // All members' channels cancel out.
   if (!rounds_agree_ && (of_all || rounds_differ_ || waves_.context.now >= turns_to_tree_at_))
     uses_call_tree_ = true;
@@ -117,6 +126,8 @@ void Commit::advance_call() {
   if (uses_rounds_ && !rounds_agree_) advance_rounds_of_calls();
   if (!uses_call_tree_ || said_called_ || !all_called()) return;
   said_called_ = true;
+  if (unreceived_ != 0 && !waves_.send_up(call_tree(), Opcode::counted, 0, unreceived_))
+    differ_ = true;
   const std::uint32_t amount = (channels_hash_ ^ channels_hash_below_) | (differ_ ? kDiffer : 0);
   const bool is_root = !waves_.send_up(call_tree(), Opcode::called, plan_hash_, amount);
   if (is_root && !differ_ && amount != 0) on_plans_differ("some nodes");

@@ -13,6 +13,8 @@
 //   root_holds, result_is_held   In a gather or a reduce, up the call tree and back down. If the
 //               root is nearer to the top of the commit tree, the two trees swap this part and the
 //               last two waves, which saves up to one crossing.
+//   counted     Ahead of `called`, in a save that a message may cross. If the counts do not cancel
+//               out, the calls count as differing.
 //
 // A few nodes that are all close together use two Rounds instead (rounds.hpp): one of calls, after
 // which each knows that they match, and one of being prepared. A call that has not matched within
@@ -119,6 +121,7 @@ class Commit {
   std::uint32_t plan_hash_ = 0;
   std::uint32_t channels_hash_ = 0;
   std::uint32_t channels_hash_below_ = 0;  // Of the subtrees that have called.
+  std::uint32_t unreceived_ = 0;           // Messages, by the counts of those and of this node.
   std::uint32_t generation_ = 0;
   std::uint32_t children_called_ = 0;
   std::uint32_t children_prepared_ = 0;

@@ -9,7 +9,8 @@
 //
 //   call(offer)        ------------->    Delivered(offer)
 //                      <--matched----    call(matched), or Post(unwanted)
-//   Finished           =====body====>    Finished
+//                      =====body====>    Finished
+//   Finished           <--unwanted---
 //
 // Such a call is a CollectiveArgs with a `body`, which lends a buffer as any call does
 // (commands.hpp). Whatever one rank posts to another, in either way, is delivered once and in that
@@ -34,11 +35,13 @@ using Life = Sequence;
 inline constexpr Life kNoLife = UINT64_MAX;  // The node is no member any more.
 
 struct Envelope {
+  static constexpr std::size_t kLongestWhole = 32 << 10;
+
   enum class Kind : std::uint8_t {
     whole,     // A short message within its sender's credit, with its `bytes`.
     offer,     // Any other message, of `size` bytes.
     matched,   // Back: send the body of the offer with this `number`. Only its node hears this.
-    unwanted,  // Likewise: it was too long, so its send succeeds with no body.
+    unwanted,  // Likewise: no more of its body is wanted, so its send succeeds.
     credit,    // Back: `size` bytes of this `account` are free again.
     // Answer with `last` once you have given this communicator up. The node does that for its
     // rank. An offer asks the same, and its send then gives `mismatch`. Both last for one life.

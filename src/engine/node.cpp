@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "engine/comm_table.hpp"
+#include "engine/mail.hpp"
 #include "engine/takeover_news.hpp"
 #include "membership/agreement.hpp"
 
@@ -40,6 +41,7 @@ class Node::Parts {
         agreement_(config_.first_map, config_.placement, config_.node, timers_, config_.nonce,
                    router_, comms_, host),
         asked_(config_.ranks_per_node) {
+    context_.mail = &mail_;
     agreement_.begin_without(config_.absent);
     agreement_.begin_with(config_.seats);
     agreement_.share(config_.casting_votes);
@@ -61,6 +63,8 @@ class Node::Parts {
  private:
   Time work(Time now);
   void take_events();
+  CommTable::Needs take_turns();
+  void issue(Slot slot, CollectiveArgs&& call);
   void obey(Slot slot, Command&& command);
   void on_ask(Slot slot, NodeRequest ask);
   void leave(Slot slot, std::optional<Era> only_in);
@@ -90,6 +94,7 @@ class Node::Parts {
   membership::Timers timers_{config_.timeouts};
   fabric::Router router_;
   NodeContext context_;
+  Mail mail_{context_};
   CommTable comms_;
   membership::Agreement agreement_;
 
@@ -101,6 +106,7 @@ class Node::Parts {
   Epoch told_wish_under_{};
   Era told_wish_in_ = 0;
   bool is_told_to_retire_ = false;
+  bool mail_goes_first_ = true;
   bool finished_ = false;
 };
 
@@ -114,9 +120,10 @@ Time Node::Parts::work(Time now) {
   if (finished_) return kNever;
 
   agreement_.advance();
-  const CommTable::Needs needs = comms_.advance();
+  CommTable::Needs needs = mail_.has_work() ? take_turns() : comms_.advance();
+  if (mail_.has_news() && !comms_.frozen_since()) needs.wake_at = now;
   const auto before = std::pair(agreement_.recovering(), agreement_.member_state());
-  if (needs.decision) agreement_.recover();
+  if (needs.decision || context_.wants_shared_grid) agreement_.recover();
   agreement_.consider_changes(needs.is_between_collectives, needs.awaits_plan);
   if (agreement_.member_state() == MemberState::member && !agreement_.recovering())
     context_.slowdown_reporter.advance(measured(), now);
@@ -127,6 +134,20 @@ Time Node::Parts::work(Time now) {
   const Time watch_wake = agreement_.wake_at();
   const bool watch_waits = config_.merges_wake_ups && work_wake - watch_wake < timers_.tick() / 4;
   return std::max(now, watch_waits ? work_wake : std::min(work_wake, watch_wake));
+}
+
+// Whichever of the messages and the collectives has sent last is the second at the port.
+CommTable::Needs Node::Parts::take_turns() {
+  CommTable::Needs needs;
+  bool has_more = false;
+  for (const bool is_mail : {mail_goes_first_, !mail_goes_first_}) {
+    const std::uint64_t sent = context_.coder.plain_bytes();
+    if (!is_mail) needs = comms_.advance();
+    if (is_mail && !comms_.frozen_since()) has_more = mail_.advance();
+    if (context_.coder.plain_bytes() != sent) mail_goes_first_ = !is_mail;
+  }
+  if (has_more) needs.wake_at = context_.now;
+  return needs;
 }
 
 void Node::Parts::watch_stragglers() {
@@ -249,7 +270,8 @@ void Node::Parts::take_events() {
     context_.host.keep_in_touch();
     auto* packet = std::get_if<fabric::Packet>(&arrival->what);
     if (packet && packet->kind >= fabric::Kind::control) {
-      comms_.on_packet(std::move(*packet));
+      Mail::wants(*packet) ? mail_.on_packet(std::move(*packet))
+                           : comms_.on_packet(std::move(*packet));
     } else {
       agreement_.on_arrival(*arrival);
     }
@@ -259,9 +281,12 @@ void Node::Parts::take_events() {
 void Node::Parts::obey(Slot slot, Command&& command) {
   if (context_.hangs) context_.hangs->on_command(slot, command, context_.now);
   if (std::holds_alternative<RequestWait>(command)) return;
-  if (auto* call = std::get_if<CollectiveArgs>(&command))
-    return comms_.issue(slot, std::move(*call));
-  if (const auto* give_up = std::get_if<GiveUp>(&command)) return comms_.give_up(slot, *give_up);
+  if (auto* call = std::get_if<CollectiveArgs>(&command)) return issue(slot, std::move(*call));
+  if (auto* post = std::get_if<Post>(&command)) return mail_.post(std::move(post->envelope));
+  if (const auto* give_up = std::get_if<GiveUp>(&command)) {
+    if (give_up->until_restore) mail_.give_up(give_up->communicator, slot, /*until_restore=*/true);
+    return comms_.give_up(slot, *give_up);
+  }
   if (const auto* met = std::get_if<Met>(&command)) return comms_.note_met(slot, *met);
   if (const auto* bulletin = std::get_if<BulletinPost>(&command)) {
     static_assert(BulletinPost::kLongest == membership::Bulletin::kLongest);
@@ -280,6 +305,14 @@ void Node::Parts::obey(Slot slot, Command&& command) {
   if (auto* wish = std::get_if<GoBack>(&command)) return comms_.go_back(std::move(*wish));
   if (std::holds_alternative<Withdraw>(command)) return comms_.withdraw(slot);
   on_ask(slot, std::get<NodeRequest>(command));
+}
+
+void Node::Parts::issue(Slot slot, CollectiveArgs&& call) {
+  if (call.body) return mail_.open_body(slot, std::move(call));
+  if (call.goes_back_to != 0) mail_.on_restore(slot);
+  if (call.mail.has_later_one && call.refusal.empty())
+    call.refusal = "a message that was sent after this save has been received before it";
+  comms_.issue(slot, std::move(call));
 }
 
 void Node::Parts::on_ask(Slot slot, NodeRequest ask) {
@@ -494,6 +527,7 @@ void Node::Parts::list_working_set(base::WorkingSet& set) const {
   agreement_.list_working_set(set);
   set.add_items(asked_);
   comms_.list_working_set(set);
+  mail_.list_working_set(set);
 }
 
 Node::Node(NodeConfig config, Host& host, Time now)

@@ -18,6 +18,8 @@
 
 namespace gridcast::engine {
 
+class Mail;
+
 struct NodeContext {
   const NodeConfig& config;
   Host& host;
@@ -33,7 +35,8 @@ struct NodeContext {
   // Whether the world has ever been split, or there are spares. Otherwise every node takes part in
   // every call, and no other data can be on the grid.
   bool grid_is_shared = false;
-  bool came_back = false;  // To a running job, so it has forgotten how subgroups ended.
+  bool wants_shared_grid = false;  // For a message, until the next decision.
+  bool came_back = false;          // To a running job, so it has forgotten how subgroups ended.
   // Higher than that of any split that this node has listed. See SplitRecord::generation.
   std::uint32_t generation = 0;
   std::uint64_t successes = 0;
@@ -47,6 +50,7 @@ struct NodeContext {
   Quota early_bytes{64 << 20};  // Kept for calls that this node has not begun.
   OperationSeats operation_seats;
   SpareTables spare_tables;
+  Mail* mail = nullptr;  // The node sets it before anything happens.
   PacketCoder coder{config, host};
   Lender lender{config.node, router};
   SlowdownReporter slowdown_reporter{config, host};

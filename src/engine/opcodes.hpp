@@ -47,6 +47,10 @@ enum class Opcode : std::uint32_t {
   called_in_round,
   prepared_in_round,
   digest,  // From a rank's node to its keeper's (see digest_keeping.hpp).
+  // Just ahead of `called` and `called_in_round`, unless `amount` is 0: the sum of the ranks'
+  // MailCount::balance.
+  counted,
+  counted_in_round,
 };
 
 inline constexpr std::uint32_t kOpcodeBits = 0xff;

@@ -1,5 +1,7 @@
 #include "engine/recovery_report.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <numeric>
 #include <utility>
@@ -170,6 +172,7 @@ void CommProgress::add(CommProgress other) {
   all.late_caller = std::max(all.late_caller, other.late_caller);
   all.forms.merge(other.forms);
   all.refusals.add(other.refusals);
+  all.unreceived += other.unreceived;
   all.untold = united(all.untold, other.untold);
   all.some_came_back = all.some_came_back || other.some_came_back;
   if (other.inner && (!all.inner || !all.inner->failure)) all.inner = std::move(other.inner);
@@ -187,6 +190,7 @@ void CommProgress::add(CommProgress other) {
 std::uint64_t CommProgress::note_call(Rank rank, const CollectiveArgs& call) {
   const std::uint64_t key = fingerprint(call);
   forms[key] = CallSummary::of(call);
+  unreceived += call.mail.balance;
   if (!call.refusal.empty()) refusals.add({RankList({rank}), call.refusal, call.due_change});
   return key;
 }
@@ -323,6 +327,12 @@ std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& m
   // This waits for every member's call too, so that all who were refused are named.
   if (late.empty() && !verdict.refusals.ranks.empty()) return failure_by(verdict.refusals, members);
   if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);
+  if (late.empty() && verdict.unreceived != 0) {
+    return Failure{.error = Error::refused,
+                   .reason = fmt::format("no message may cross a save, but {} sent before it had "
+                                         "not been received",
+                                         verdict.unreceived)};
+  }
   if (late.empty() && verdict.plans_differ) {
     return Failure{.error = Error::mismatch,
                    .reason = "the nodes made different plans for the same call, which is a bug"};

@@ -86,7 +86,8 @@ struct CommProgress {
   std::pair<Duration, Rank> latest_caller{Duration::max(), 0};
   // One that some node knows to have called in a deadline's second half. See find_late_caller().
   std::optional<Rank> late_caller;
-  Refusals refusals;  // Among the callers.
+  Refusals refusals;            // Among the callers.
+  std::int64_t unreceived = 0;  // Messages, by their MailCount.
   // Of a pending subgroup: the members of whose leaving or coming some caller had not been told.
   RankList untold;
   // Also of one: some node that holds it has come back, and some has seen a decision name it.
@@ -128,7 +129,7 @@ struct CommProgress {
                     all_reported_after_deadline, callers, forms, latest_caller, refusals,
                     plans_differ, untold, some_came_back, was_named, blocked, blocked_elsewhere,
                     is_deadlocked, batch, waits_for_a_stopped_rank, inner, beyond, abandoners,
-                    inner_calls_wait, inner_failure, late_caller, is_heard);
+                    inner_calls_wait, inner_failure, late_caller, is_heard, unreceived);
   }
 };
 

@@ -1,6 +1,7 @@
 #include "engine/rounds.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace gridcast::engine {
 
@@ -24,6 +25,15 @@ void Rounds::on_heard(const Waves& waves, NodeId partner, std::uint32_t hash) {
   }
 }
 
+void Rounds::on_counted(const Waves& waves, NodeId partner, std::uint32_t count) {
+  if (const std::optional<std::size_t> round = round_of(waves, partner))
+    counts_.at(*round) += count;
+}
+
+std::uint32_t Rounds::sum_of_counts(std::size_t rounds) const {
+  return std::accumulate(counts_.begin(), counts_.begin() + rounds, own_count_);
+}
+
 void Rounds::pass_on(const Waves& waves, Opcode opcode, NodeId source) {
   const std::optional<std::size_t> heard_in = round_of(waves, source);
   for (const auto& group :
@@ -38,8 +48,12 @@ std::optional<std::uint32_t> Rounds::advance(const Waves& waves, std::uint32_t t
   for (std::size_t round = 0; const plan::Partners& group : waves.view.rounds.value()) {
     if (round == told_) {
       ++told_;
-      for (const plan::Partner& partner : group)
-        waves.send(Route(partner.link), labelled(waves.label, opcode_, tag, hash | flags));
+      const std::uint32_t count = sum_of_counts(round);
+      for (const plan::Partner& partner : group) {
+        const Route link(partner.link);
+        if (count != 0) waves.send(link, labelled(waves.label, Opcode::counted_in_round, 0, count));
+        waves.send(link, labelled(waves.label, opcode_, tag, hash | flags));
+      }
     }
     if (heard_.at(round) != group.size()) return std::nullopt;
     hash ^= hashes_[round++];

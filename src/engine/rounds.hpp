@@ -23,6 +23,10 @@ class Rounds {
 
   // Each partner is in one round only.
   void on_heard(const Waves& waves, NodeId partner, std::uint32_t hash = 0);
+  // A count that is added up on the way (see Opcode::counted). The node's own comes first.
+  void count(std::uint32_t own) { own_count_ = own; }
+  void on_counted(const Waves& waves, NodeId partner, std::uint32_t count);
+  std::uint32_t sum_of_counts(std::size_t rounds = kMost) const;
   // For a node that has its own word to give. A message's amount is `flags` and the exclusive or of
   // the hashes that it speaks for. Returns that of all members, once it is through.
   std::optional<std::uint32_t> advance(const Waves& waves, std::uint32_t tag = 0,
@@ -38,6 +42,8 @@ class Rounds {
   std::uint8_t told_ = 0;
   std::array<std::uint8_t, kMost> heard_{};
   std::array<std::uint32_t, kMost> hashes_{};
+  std::uint32_t own_count_ = 0;
+  std::array<std::uint32_t, kMost> counts_{};
 };
 
 }  // namespace gridcast::engine
