@@ -163,7 +163,8 @@ class SimulatedJob::Fiber final : public RankEnvironment {
   ProcessId process() const override { return process_.id(); }
   Communicator join() override {
     if (workload_.checkpoints)
-      process_.checkpoints.timing = {workload_.window, workload_.checkpoints->every};
+      process_.checkpoints.timing = {workload_.window, workload_.checkpoints->every,
+                                     workload_.record_bytes};
     return process_.join();
   }
   void lost_rank() override { has_lost_rank_ = true; }

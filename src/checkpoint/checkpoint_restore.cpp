@@ -7,11 +7,11 @@ namespace gridcast::checkpoint {
 
 // Memory has the newest, unless the job has just begun or has lost both of some rank's images.
 Outcome CheckpointSteps::find_checkpoint() {
-  if (!disk_) return survey();
+  if (!disk_) return survey().wait();
   Outcome outcome = disk_->meet().wait();
   if (failed(outcome)) return outcome;
   if (disk_->is_open()) {
-    outcome = survey();
+    outcome = survey().wait();
     if (!finds_no_state(error_of(outcome))) return outcome;
   }
   outcome = disk_->load(&state_).wait();
@@ -19,21 +19,15 @@ Outcome CheckpointSteps::find_checkpoint() {
   // attempt can seat them again, or wait for the machines.
   if (error_of(outcome) == Error::refused && session_.latest_era()->number != 0)
     store_.settings.leave_to_next_attempt(outcome.reason());
-  return failed(outcome) ? outcome : survey();
+  return failed(outcome) ? outcome : survey().wait();
 }
 
 Outcome CheckpointSteps::restore() {
   if (is_world()) store_.flush_beside_leavers.reset();
   Outcome outcome = find_checkpoint();
-  for (const auto& [kept, kept_on] : {std::pair(&CheckpointShare::copies, &Holding::copy_on),
-                                      std::pair(&CheckpointShare::seconds, &Holding::second_on),
-                                      std::pair(&CheckpointShare::escrow, &Holding::escrow_on)}) {
-    const auto is_found = [on = kept_on](const Holding& it) { return it.is_to_fetch(on); };
-    if (!failed(outcome) && std::ranges::any_of(holdings_, is_found))
-      outcome = fetch(kept, kept_on);
-  }
-  if (!failed(outcome) && !second_partners().empty()) outcome = remake_second_copies();
-  if (!failed(outcome)) outcome = remake();
+  if (!failed(outcome)) outcome = fetch_lost_images().wait();
+  if (!failed(outcome)) outcome = remake_lost_copies().wait();
+  if (!failed(outcome)) outcome = end_restore(std::move(outcome));
   if (disk_ && !failed(outcome)) store_.may_lack_room_for_forms = true;
   if (disk_) disk_->end_restore(outcome);
   const auto is_leaving = [](const Holding& it) { return it.is_leaving != 0; };
@@ -51,24 +45,24 @@ void CheckpointSteps::flush_beside_leavers() {
 
 // In memory, a node's ranks have had the same outcomes, and so hold the same nodes' images. One
 // entry then stands for all of them, unless sizes differ. A disk may lose a single rank's part.
-Outcome CheckpointSteps::survey() {
-  const Rank group = disk_ ? 1 : static_cast<Rank>(handle_.identity().homes.per_node());
+StepSequence CheckpointSteps::survey() {
+  const Rank group = uses_disks() ? 1 : static_cast<Rank>(handle_.identity().homes.per_node());
   std::vector<Holding> held;
   Request request = survey_in_groups(group, held);
-  Outcome outcome = request.wait();
-  if (failed(outcome)) return outcome;
+  Outcome outcome = co_await request;
+  if (failed(outcome)) co_return outcome;
   store_.confirmed.save = holdings_.back().size;
   const bool was_confirmed = holdings_.back().knows_of_checkpoint != 0;
   holdings_.pop_back();
   if (group > 1 && !spread_over_groups(group)) {
     request = survey_in_groups(1, held);
-    outcome = request.wait();
-    if (failed(outcome)) return outcome;
+    outcome = co_await request;
+    if (failed(outcome)) co_return outcome;
     holdings_.pop_back();
   }
   const auto is_lost = [](const Holding& holding) { return holding.size == 0; };
-  if (std::ranges::none_of(holdings_, is_lost)) return outcome;
-  return no_state(Access::pending(request).report, was_confirmed);
+  if (std::ranges::none_of(holdings_, is_lost)) co_return outcome;
+  co_return no_state(Access::pending(request).report, was_confirmed);
 }
 
 // For groups of several, two more entries have the greatest size, and the greatest complement of
@@ -139,7 +133,7 @@ bool CheckpointSteps::each_has_one_partner() {
 // A disk gets its copies from the partners. A request cannot go in pieces.
 bool CheckpointSteps::may_rely_on_stand_ins() {
   const auto by_request = [](const Holding& holding) { return holding.has_saved_by_request != 0; };
-  return !disk_ && std::ranges::none_of(holdings_, by_request) && each_has_one_partner();
+  return !uses_disks() && std::ranges::none_of(holdings_, by_request) && each_has_one_partner();
 }
 
 // By rank: where its image has a copy that is as safe as with its partner, or else null.
@@ -191,8 +185,22 @@ std::vector<ThirdCopy> CheckpointSteps::stand_ins_beside(const std::vector<bool>
                                        std::move(is_busy));
 }
 
+StepSequence CheckpointSteps::fetch_lost_images() {
+  static constexpr std::array kSources = {std::pair(&CheckpointShare::copies, &Holding::copy_on),
+                                          std::pair(&CheckpointShare::seconds, &Holding::second_on),
+                                          std::pair(&CheckpointShare::escrow, &Holding::escrow_on)};
+  Outcome outcome;
+  for (const auto& source : kSources) {
+    const auto is_found = [&source](const Holding& it) { return it.is_to_fetch(source.second); };
+    if (failed(outcome) || std::ranges::none_of(holdings_, is_found)) continue;
+    StepSequence one = fetch(source.first, source.second);
+    outcome = co_await one;
+  }
+  co_return outcome;
+}
+
 // A rank's copies lie end to end, so one that has several sends none, or all that are asked of it.
-Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, Holding::Place place) {
+StepSequence CheckpointSteps::fetch(Images CheckpointShare::*kept, Holding::Place place) {
   const Holding& own = holdings_[self_];
   std::vector<ThirdCopy> stand_ins;
   Images going;
@@ -225,27 +233,39 @@ Outcome CheckpointSteps::fetch(Images CheckpointShare::*kept, Holding::Place pla
     pattern_.name = pattern_name(with_damage("fetch").c_str(), holdings_);
     return exchange(input, output);
   };
-  Outcome outcome = step("fetch", spell).wait();
-  if (failed(outcome)) return outcome;
+  Request request = step("fetch", spell);
+  Outcome outcome = co_await request;
+  if (failed(outcome)) co_return outcome;
   if (own.is_to_fetch(place)) std::swap(store_.confirmed.own, store_.draft.own);
   for (Holding& holding : holdings_) holding.has_own |= holding.is_to_fetch(place) ? 1 : 0;
   for (const ThirdCopy& copy : stand_ins) {
     holdings_[copy.of].escrow_on = static_cast<std::uint32_t>(copy.to) + 1;
     if (copy.to == self_) std::swap(store_.confirmed.escrow, store_.draft.own);
   }
-  return outcome;
+  co_return outcome;
+}
+
+StepSequence CheckpointSteps::remake_lost_copies() {
+  if (!second_partners().empty()) {
+    StepSequence seconds = remake_second_copies();
+    if (Outcome outcome = co_await seconds; failed(outcome)) co_return outcome;
+  }
+  StepSequence firsts = remake();
+  co_return co_await firsts;
 }
 
 // Likewise, a rank whose copies are not just those that it should keep gets them all again.
-Outcome CheckpointSteps::remake() {
+StepSequence CheckpointSteps::remake() {
   const std::span<const std::byte> own = store_.confirmed.own.bytes();
   std::vector<bool> receives;
   bool stands_in = false;
   Request request = step("remake", [&](PendingCall& pending) {
-    pending.goes_back_to = std::max(store_.confirmed.save, engine::Moment::kUnknownSave);
-    if (store_.confirmed.save == 0 && store_.disk.record)
-      pending.stored_names = store_.disk.record->names;
-    if (!session_.serves_newcomers()) image().require_fit(own);
+    if (is_world()) {
+      pending.goes_back_to = std::max(store_.confirmed.save, engine::Moment::kUnknownSave);
+      if (store_.confirmed.save == 0 && store_.disk.record)
+        pending.stored_names = store_.disk.record->names;
+      if (!session_.serves_newcomers()) image().require_fit(own);
+    }
     receives.resize(ranks_);
     for (const Holding& holding : holdings_) sizes_.push_back(holding.size);
     if (const auto places = safe_places(); std::ranges::count(places, Holding::Place()) == 0) {
@@ -270,18 +290,23 @@ Outcome CheckpointSteps::remake() {
     pattern_.name = pattern_name(with_damage("remake").c_str(), holdings_);
     return exchange(own.first(pattern_.sends.empty() ? 0 : own.size()), output);
   });
-  Outcome outcome = request.wait();
-  if (failed(outcome)) return outcome;
+  Outcome outcome = co_await request;
+  if (failed(outcome)) co_return outcome;
   if (receives[self_]) std::swap(store_.confirmed.copies, store_.draft.copies);
   if (!stands_in) store_.confirmed.escrow = {};
+  co_return outcome;
+}
+
+Outcome CheckpointSteps::end_restore(Outcome remade) {
   store_.confirm_names();
   store_.sizes = std::move(sizes_);
+  session_.under_lock([this] { store_.replay.note_restore(); });
   store_.timer.note_going_back();
   store_.wish_in_last_save = Wish::stay;
   store_.is_declared_replayable = false;
   const auto write_state = [this] { image().unpack(store_.confirmed.own.bytes()); };
-  if (session_.finish_restore(*handle_.status, write_state)) return outcome;
-  return Access::outcome(client::evicted_outcome(Access::pending(request).report));
+  if (session_.finish_restore(*handle_.status, write_state)) return remade;
+  return Access::outcome(client::evicted_outcome(Access::report(remade)));
 }
 
 }  // namespace gridcast::checkpoint

@@ -17,15 +17,20 @@ Outcome stopped_outcome(const OutcomeData& end) noexcept {
 
 }  // namespace
 
+bool CheckpointSteps::may_state_be_destroyed() const {
+  std::size_t bytes = 0;
+  for (const RankState::Part& part : state_.parts) bytes += part.bytes.size();
+  return !handle_.zero_copy && session_.buffers_may_be_destroyed(bytes);
+}
+
 // While this thread waits, another's exception may destroy the state. So it is read before any
 // wait, even that for an earlier request. If that fails, the step that needs the image is refused.
 void CheckpointSteps::pack_if_threads_run_on() try {
-  std::size_t bytes = 0;
-  for (const RankState::Part& part : state_.parts) bytes += part.bytes.size();
-  if (handle_.zero_copy || !session_.buffers_may_be_destroyed(bytes)) return;
+  if (!may_state_be_destroyed()) return;
   check_call();
   const std::size_t size = image().size();
-  Images own = store_.has_open_request() ? Images() : std::exchange(store_.unused().own, {});
+  const bool is_draft_in_use = store_.has_open_request() || session_.is_in_replay();
+  Images own = is_draft_in_use ? Images() : std::exchange(store_.unused().own, {});
   own.make_room_for({{self_, size}}, memory_);
   image().pack(own.bytes());
   packed_ = std::move(own);
@@ -42,6 +47,7 @@ Outcome CheckpointSteps::save() {
   const Time began = store_.settings.now();  // No rank is waited for from here on.
   if (!failed(outcome)) outcome = copy_in_pieces(agenda.has_stand_ins ? kPiecesWithStandIns : 1);
   if (failed(outcome)) return outcome;
+  note_confirmation();
   const Time now = store_.settings.now();
   store_.timer.note_save(now - began, now);
   store_.wish_in_last_save = agenda.own_wish;
@@ -86,6 +92,9 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
   const auto [has_news, has_stand_ins, damage_size] = any;
   // New partners may give a rank two copies, which cannot come in pieces.
   agenda.has_stand_ins = has_stand_ins != 0 && damage_size == 0;
+  // So may those of a replay that this step has waited for.
+  if (agenda.has_stand_ins && !failed(outcome) && (era_ = session_.latest_era())->replay != 0)
+    agenda.has_stand_ins = each_has_one_partner();
   if (!failed(outcome) && damage_size != 0)
     outcome = hear_of_damage(std::move(damage), damage_size);
   if (failed(outcome) || has_news == 0) return outcome;

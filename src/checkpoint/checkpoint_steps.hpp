@@ -54,8 +54,11 @@ class CheckpointSteps {
         ranks_(handle.identity().size) {
     if (is_world() && saves != Saves::nothing) {
       store_.is_declared_replayable = false;
-      pack_if_threads_run_on();
+      if (whole != Collective::begin_timestep) pack_if_threads_run_on();
     }
+    if (is_world() && (saves == Saves::by_request || whole == Collective::restore))
+      session_.forgo_replay(whole == Collective::restore ? "restore() was called"
+                                                         : "start_save() was called");
     if (is_world() && !session_.out_of_reach()) store_.catch_up(handle.identity().incarnation);
     if (is_world() && store_.settings.uses_disks()) disk_.emplace(handle, whole);
   }
@@ -68,12 +71,17 @@ class CheckpointSteps {
   Outcome flush_and_end(JobEnd end);
 
  private:
+  friend class ReplaySteps;
+
   Request start_save_of_any_size();
   template <class Spell>
   Request step(const char* name, Spell spell);
   bool is_world() const { return handle_.identity().id == engine::CommunicatorId::world; }
+  bool is_side() const { return handle_.identity().id == engine::CommunicatorId::side; }
+  bool uses_disks() const { return store_.settings.uses_disks(); }
   void check_call();
   const StateImage& image();
+  bool may_state_be_destroyed() const;
   void pack_if_threads_run_on();
   static Call maximum(std::span<const std::byte> own, std::span<std::byte> all);
   Call exchange(std::span<const std::byte> input, std::span<std::byte> output) const;
@@ -113,18 +121,21 @@ class CheckpointSteps {
   void add_second_partners(const std::function<std::size_t(Rank)>& size_of);
   std::span<std::byte> lay_out(const Images& held, Images& room, std::optional<Rank> image = {});
   Call copy_with_second_partners(PendingCall& pending, const std::vector<std::size_t>& sizes);
-  Outcome remake_second_copies();
+  StepSequence remake_second_copies();
   Outcome stop(Outcome saved);
   Outcome find_checkpoint();
-  Outcome survey();
+  StepSequence survey();
   Request survey_in_groups(Rank group, std::vector<Holding>& held);
   bool spread_over_groups(Rank group);
-  Outcome fetch(Images CheckpointShare::*kept, Holding::Place place);
+  StepSequence fetch_lost_images();
+  StepSequence fetch(Images CheckpointShare::*kept, Holding::Place place);
   bool each_has_one_partner();
   bool may_rely_on_stand_ins();
   std::vector<Holding::Place> safe_places();
   std::vector<ThirdCopy> stand_ins_beside(const std::vector<bool>& sends, Holding::Place place);
-  Outcome remake();
+  StepSequence remake_lost_copies();
+  StepSequence remake();
+  Outcome end_restore(Outcome remade);
   void flush_beside_leavers();
   Outcome no_state(const OutcomeData& survey, bool was_confirmed) const noexcept;
 
@@ -136,8 +147,19 @@ class CheckpointSteps {
     std::uint8_t cuts = 0;  // A bit for each Direction.
   };
 
+  // These are in timesteps.cpp.
+  std::optional<Outcome> begin_timestep_again();
+  std::string difference_from_dead_rank(bool is_at_base);
+  Outcome begin_timestep_with_all();
+  struct Timing;
+  bool has_new_wish();
+  Timing own_timing();
+  Outcome agree_on_timing(Timing& all);
+  Outcome save_through_replays(std::optional<Outcome> last_try);
+  void note_confirmation() noexcept;
+  engine::DigestKeepers digest_keepers();
+
   Petition own_petition();
-  bool needs_save_at_once();
   Outcome hand_over(const std::vector<Petition>& petitions, Outcome saved);
   Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<NodeInMove>& nodes);
   Outcome entrust(const std::vector<NodeInMove>& nodes);
@@ -165,6 +187,8 @@ class CheckpointSteps {
   Pattern pattern_;
   std::vector<std::size_t> sizes_;
   std::vector<Holding> holdings_;
+  bool declares_ = false;         // This rank, of the timestep that begins.
+  std::optional<Sequence> base_;  // The number of that call, if all have declared it.
 };
 
 template <class Spell>

@@ -103,11 +103,11 @@ FailureDomains CheckpointStore::domains(const engine::NewEra& era) const {
 }
 
 const Keepers& CheckpointStore::keepers(const engine::NewEra& era, const RankTable& homes) {
-  if (!keepers_ || partners_era_ != era.number) {
+  if (!keepers_ || partners_era_ != era.version()) {
     const FailureDomains present = domains(era);
     harmless_damage_ = {present.dead, present.cuts};
     keepers_ = choices_->keepers(ranks_in(era, homes), present, era.ports);
-    partners_era_ = era.number;
+    partners_era_ = era.version();
   }
   return *keepers_;
 }
@@ -126,7 +126,7 @@ bool CheckpointStore::would_change_partners(const GridDamage& damage, const engi
 
 void CheckpointStore::choose_partners_by(base::Bytes damage, const engine::NewEra& era) noexcept {
   agreed_damage_ = std::move(damage);
-  damage_era_ = era.number;
+  damage_era_ = era.version();
   keepers_.reset();
 }
 

@@ -10,6 +10,7 @@
 #include "checkpoint/disk_state.hpp"
 #include "checkpoint/image_memory.hpp"
 #include "checkpoint/partner_choices.hpp"
+#include "checkpoint/replay.hpp"
 
 namespace gridcast::checkpoint {
 
@@ -59,6 +60,7 @@ class CheckpointStore final : public client::CheckpointLayer {
   // Once the step that they were noted for has succeeded.
   void confirm_names() { confirmed.names = std::exchange(noted_names_, {}); }
   Outcome restore_for_newcomers(CommHandle& world) override;
+  client::ReplayLayer& replay_layer() override { return replay; }
 
   // First in every save and restore. It waits for a save that is open as a request. A new
   // incarnation holds nothing, since it cannot know what was confirmed while it was out.
@@ -89,7 +91,7 @@ class CheckpointStore final : public client::CheckpointLayer {
                              const RankTable& homes);
   void choose_partners_by(base::Bytes damage, const engine::NewEra& era) noexcept;
   base::Bytes agreed_damage(const engine::NewEra& era) const {
-    return damage_era_ == era.number ? agreed_damage_ : base::Bytes();
+    return damage_era_ == era.version() ? agreed_damage_ : base::Bytes();
   }
 
   const CheckpointSettings settings;
@@ -107,6 +109,8 @@ class CheckpointStore final : public client::CheckpointLayer {
   Images outgoing;                 // A rank with two partners sends its image twice from here.
   std::vector<std::size_t> sizes;  // Of every rank's confirmed image. Empty if unknown.
   SaveTimer timer{settings.timing};
+  Replay replay{settings, memory};
+  bool is_save_put_off = false;         // Since some rank had not read its state in time.
   Wish wish_in_last_save = Wish::stay;  // Since the last restore.
   bool is_declared_replayable = false;  // The timestep that this rank is in.
   bool has_saved_by_request = false;
@@ -117,6 +121,8 @@ class CheckpointStore final : public client::CheckpointLayer {
       false;  // With disks, from a restore to the next save. Alike on all.
 
  private:
+  using EraVersion = std::pair<engine::Era, engine::ReplayNumber>;
+
   void follow_map_of_request(const engine::NewEra& era) noexcept;
 
   int incarnation_ = 0;
@@ -127,10 +133,10 @@ class CheckpointStore final : public client::CheckpointLayer {
   std::weak_ptr<PendingCall> request_;
   std::shared_ptr<PartnerChoices> choices_;
   std::shared_ptr<const Keepers> keepers_;
-  engine::Era partners_era_ = 0;
+  EraVersion partners_era_;
   GridDamage harmless_damage_;  // It is known to give `keepers_`.
   base::Bytes agreed_damage_;   // If there is any, it replaces that of this era's first map:
-  engine::Era damage_era_ = 0;
+  EraVersion damage_era_;
 };
 
 }  // namespace gridcast::checkpoint

@@ -32,6 +32,7 @@
 //
 // checkpoint_save.cpp and checkpoint_restore.cpp have the steps, and this file what both share.
 // timesteps.cpp has the step by which begin_timestep() finds whether to save.
+// replay.hpp has those by which a newcomer restores alone.
 // engine/era.hpp says how other calls are held back until a restore has succeeded.
 // disk_steps.hpp has the steps that a job with checkpoints on disk makes before these.
 // second_copies.cpp has what is added where some ranks have two partners.
@@ -39,6 +40,7 @@
 #include <iostream>
 
 #include "checkpoint/checkpoint_steps.hpp"
+#include "checkpoint/restore_alone.hpp"
 
 namespace gridcast {
 namespace checkpoint {
@@ -53,7 +55,7 @@ Call CheckpointSteps::maximum(std::span<const std::byte> own, std::span<std::byt
 
 void CheckpointSteps::check_call() {
   session_.require_no_batch("a checkpoint cannot be saved or restored");
-  if (!is_world())
+  if (!is_world() && !is_side())
     throw std::invalid_argument("a checkpoint is of the whole job: call this on the world");
   // It may be newer than the era that the step bears, but then the step fails.
   era_ = session_.latest_era();
@@ -94,6 +96,7 @@ Outcome CheckpointStore::restore_for_newcomers(CommHandle& world) {
 
 using checkpoint::CheckpointSteps;
 using checkpoint::CheckpointStore;
+using checkpoint::restore_alone;
 using Saves = CheckpointSteps::Saves;
 
 Outcome Communicator::save(const RankState& state) {
@@ -127,9 +130,11 @@ void Communicator::before_stop(std::function<void()> tidy_up) {
 Outcome Communicator::restore(const RankState& state) {
   const os::StandardArithmetic arithmetic;
   const CheckpointStore& store = CheckpointStore::of(*handle_);
+  const bool is_world = handle_->identity().id == engine::CommunicatorId::world;
+  if (std::optional<Outcome> alone = is_world ? restore_alone(*handle_, state) : std::nullopt)
+    return std::move(*alone);
   for (;;) {
-    const bool holds_checkpoint =
-        handle_->identity().id == engine::CommunicatorId::world && !store.sizes.empty();
+    const bool holds_checkpoint = is_world && !store.sizes.empty();
     const bool may_succeed = handle_->session->begin_restore(handle_->identity(), holds_checkpoint);
     Outcome outcome = CheckpointSteps(*handle_, state, Collective::restore).restore();
     const Error error = client::error_of(outcome);

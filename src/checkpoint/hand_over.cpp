@@ -69,6 +69,12 @@ Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outco
   if (moves(self_)) session_.hand_over(petitions[ranks.rank_from(ranks.home(self_))].wish);
   Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
   outcome = request.wait();
+  if (Access::report(outcome).was_withdrawn) {
+    if (session_.serve_replay([] { return false; })) return put_off(outcome);
+    dismiss(outcome);
+    request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
+    outcome = request.wait();
+  }
   if (error_of(outcome) != Error::restore_needed) return put_off(outcome);
   dismiss(outcome);
   const auto report = std::make_shared<OutcomeData>(Access::pending(request).report);

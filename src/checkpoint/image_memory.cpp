@@ -1,5 +1,8 @@
 #include "checkpoint/image_memory.hpp"
 
+#include <cstring>
+
+#include "base/checksum.hpp"
 #include "fabric/payload.hpp"
 #include "os/huge_pages.hpp"
 
@@ -18,6 +21,14 @@ std::shared_ptr<std::byte[]> ImageMemory::allocate(std::size_t size) {
 
 void ImageMemory::copy(std::span<const std::byte> from, std::byte* to) {
   fabric::copy_bytes(from, to);
+}
+
+std::uint64_t ImageMemory::checksum(std::span<const std::byte> bytes) {
+  return base::checksum(bytes);
+}
+
+bool ImageMemory::is_copy_of(std::span<const std::byte> original, const std::byte* copy) {
+  return original.empty() || std::memcmp(original.data(), copy, original.size()) == 0;
 }
 
 }  // namespace gridcast::checkpoint

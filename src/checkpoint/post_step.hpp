@@ -14,6 +14,7 @@ template <class Spell>
 Request post_step(CommHandle& handle, Collective whole, const char* name, Spell spell) {
   return client::post(handle, {}, [&](PendingCall& pending) {
     pending.part_of = whole;
+    pending.yields_to_replay = whole == Collective::begin_timestep;
     Call call = spell(pending);
     call.signature = fmt::format("gridcast {} {}", gridcast::name(whole), name);
     client::CheckedCall checked = client::check(call, handle.identity());

@@ -1,7 +1,6 @@
 #include "checkpoint/save_timer.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace gridcast::checkpoint {
@@ -21,7 +20,9 @@ Seconds time_between_deaths(const SaveTimer::Reading& all) {
 
 }  // namespace
 
-SaveTimer::Reading SaveTimer::read(Time now, std::int64_t deaths, bool must_save) const {
+SaveTimer::Reading SaveTimer::read(Time now, std::int64_t deaths, bool must_save,
+                                   Duration spared) const {
+  const Duration since_save = now - saved_at_.value_or(now);
   const bool has_made_most =
       timing_.most_timesteps != 0 && std::cmp_greater_equal(timesteps_, timing_.most_timesteps);
   return {.must_save = must_save || has_made_most ? 1 : 0,
@@ -30,35 +31,44 @@ SaveTimer::Reading SaveTimer::read(Time now, std::int64_t deaths, bool must_save
           .window = timing_.window.value_or(Duration()),
           .lag = due_ ? now - *due_ : Duration::min(),
           .greatest_lag = greatest_lag_,
-          .since_save = now - saved_at_.value_or(now),
+          .since_save = since_save,
+          .at_risk = std::max(since_save - spared, Duration()),
           .age = now - born_at_.value_or(now),
           .cost = cost_};
 }
 
 bool SaveTimer::agree(const Reading& all, Time now) {
   window_ = all.window;
+  is_starting_ = all.lag == Duration::min();
   lag_ = std::max(all.lag, Duration());
   greatest_lag_ = std::max(all.greatest_lag, lag_);
   // Slack that was not used is gone.
   due_ = due_ ? *due_ + std::min(all.lag, Duration()) : now - lag_;
   if (!saved_at_) saved_at_ = now - all.since_save;
   if (!born_at_) born_at_ = now - all.age;
+  return is_due(all);
+}
+
+bool SaveTimer::is_due(const Reading& all) {
   if (all.must_save != 0) return true;
   if (all.timesteps == 0) return false;
-  const bool has_slack = window_ > Duration() && lag_ <= std::max(window_ / kWindowsToATolerance,
-                                                                  greatest_lag_ - all.cost * 3 / 2);
-  return has_slack ||
-         Seconds(all.since_save).count() >=
-             std::sqrt(2 * Seconds(all.cost).count() * time_between_deaths(all).count());
+  const bool is_worth_slack = all.at_risk >= std::min(all.cost, all.since_save);
+  const bool has_slack = all.lag <= all.window / kWindowsToATolerance ||
+                         (is_worth_slack && all.lag <= all.greatest_lag - all.cost * 3 / 2);
+  return (all.window > Duration() && has_slack) ||
+         Seconds(all.since_save).count() * Seconds(all.at_risk).count() >=
+             2 * Seconds(all.cost).count() * time_between_deaths(all).count();
 }
 
 void SaveTimer::note_timestep_begun() {
   ++timesteps_;
+  is_starting_ = false;
   if (due_) *due_ += window_;
 }
 
 void SaveTimer::note_save(Duration cost, Time now) {
   cost_ = std::min(cost, std::exchange(last_cost_, cost));
+  if (std::exchange(is_starting_, false)) due_ = now;
   greatest_lag_ = lag_ + cost_;
   saved_at_ = now;
   timesteps_ = 0;

@@ -6,11 +6,14 @@
 //
 // 1. The job is on time by its `timestep-window`, so the save uses only slack.
 // 2. It is behind, but has made up one and a half times a save's cost. So saves take two thirds of
-//    the slack, and the rest catches up.
-// 3. The work at risk has reached sqrt(2 x a save's cost x the mean time between deaths). That
-//    wastes least on saves and deaths together (Young, "A first order approximation to the optimum
-//    checkpoint interval", 1974).
+//    the slack, and the rest catches up. But not while a death would cost less than the save.
+// 3. The time since the save, times the work at risk, has reached 2 x a save's cost x the mean time
+//    between deaths. That wastes least on saves and deaths together (Young, "A first order
+//    approximation to the optimum checkpoint interval", 1974).
 // 4. `save-every` timesteps have been made.
+//
+// All the time since the save is at risk if a death would send all back. If it would be replayed,
+// only that is which the rank has spent outside its calls.
 //
 // journal/decisions/timed-saves.md has the timers that were tried.
 #pragma once
@@ -18,12 +21,14 @@
 #include <optional>
 
 #include "base/time.hpp"
+#include "grid/record_bytes.hpp"
 
 namespace gridcast::checkpoint {
 
 struct SaveTiming {
   std::optional<Duration> window;    // The time that the job's clock allows a timestep.
   std::uint64_t most_timesteps = 0;  // Between saves, or 0 for any number.
+  std::size_t record_bytes = kRecordBytes;
 };
 
 class SaveTimer {
@@ -38,13 +43,16 @@ class SaveTimer {
         Duration::min();      // Behind the job's clock. It is negative for a rank that is early.
     Duration greatest_lag{};  // Since the last save.
     Duration since_save{};
+    Duration at_risk{};  // What a death would cost of that.
     Duration age{};
     Duration cost{};  // Of a save.
   };
 
   explicit SaveTimer(const SaveTiming& timing) : timing_(timing) {}
 
-  Reading read(Time now, std::int64_t deaths, bool must_save) const;
+  // A replay would be `spared` so much of the time since the last save.
+  Reading read(Time now, std::int64_t deaths, bool must_save, Duration spared) const;
+  static bool is_due(const Reading& all);
   // Takes the maximum of all ranks' readings, and returns whether a save is due.
   bool agree(const Reading& all, Time now);
   void note_timestep_begun();
@@ -57,7 +65,8 @@ class SaveTimer {
   SaveTiming timing_;
   std::int64_t timesteps_ = 0;  // That have begun since the last save or restore.
   Duration window_{};
-  std::optional<Time> due_;  // When the next timestep should begin.
+  std::optional<Time> due_;   // When the next timestep should begin.
+  bool is_starting_ = false;  // The job's clock starts after any save of its first timestep.
   Duration lag_{};
   Duration greatest_lag_{};
   std::optional<Time> saved_at_;

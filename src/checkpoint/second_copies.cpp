@@ -57,7 +57,7 @@ Call CheckpointSteps::copy_with_second_partners(PendingCall& pending,
 }
 
 // Every rank has its own image by now.
-Outcome CheckpointSteps::remake_second_copies() {
+StepSequence CheckpointSteps::remake_second_copies() {
   Images going;
   Images coming;
   const auto spell = [&](PendingCall& /*pending*/) {
@@ -69,9 +69,10 @@ Outcome CheckpointSteps::remake_second_copies() {
     }
     return exchange(lay_out(store_.confirmed.own, going, self_), coming.bytes());
   };
-  Outcome outcome = step("seconds", spell).wait();
+  Request request = step("seconds", spell);
+  Outcome outcome = co_await request;
   if (!failed(outcome)) store_.confirmed.seconds = std::move(coming);
-  return outcome;
+  co_return outcome;
 }
 
 }  // namespace gridcast::checkpoint

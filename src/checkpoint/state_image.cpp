@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <stdexcept>
 
@@ -159,6 +160,15 @@ void StateImage::unpack(std::span<const std::byte> image) const {
     memory_.copy(image.subspan(next, part.bytes.size()), part.bytes.data());
     next += part.bytes.size();
   }
+}
+
+bool StateImage::is_held_by(std::span<const std::byte> image) const {
+  std::size_t end = image.size();
+  return std::ranges::all_of(state_.parts | std::views::reverse, [&](const RankState::Part& part) {
+    if (part.name == kModules && &part == state_.parts.data()) return true;
+    end -= part.bytes.size();
+    return memory_.is_copy_of(part.bytes, image.data() + end);
+  });
 }
 
 }  // namespace gridcast::checkpoint

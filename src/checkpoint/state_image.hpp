@@ -24,6 +24,8 @@ class StateImage {
   void require_fit(std::span<const std::byte> image) const;
   // This takes one that fits.
   void unpack(std::span<const std::byte> image) const;
+  // Likewise. Whether unpack() would change none of the program's parts.
+  bool is_held_by(std::span<const std::byte> image) const;
 
  private:
   void begin_with(base::Bytes contents);

@@ -3,6 +3,7 @@
 // may use its memory.
 #pragma once
 
+#include "client/replay_layer.hpp"
 #include "engine/commands.hpp"
 #include "gridcast/gridcast.hpp"
 
@@ -19,6 +20,7 @@ class CheckpointLayer {
   virtual void note_names(base::Bytes names) noexcept = 0;
   // For a rank that has offered to leave, and so has no state. See session_leaving.cpp.
   virtual Outcome restore_for_newcomers(CommHandle& world) = 0;
+  virtual ReplayLayer& replay_layer() = 0;
 };
 
 }  // namespace gridcast::client

@@ -55,6 +55,7 @@ class Names {
   void on_closing(engine::CommunicatorId id);  // Another member or the nodes have closed it.
   void give_up_dropped();                      // The rank calls or waits, but not to restore.
   void on_restored(engine::NamesRestored&& restored);
+  void take_over(engine::Moment of_survivors) { moment_ = of_survivors; }  // In a replay.
   void date(engine::CollectiveArgs& call);  // Once it has its number.
   // Throws if the rank has left it.
   void on_call(CommStatus& status, bool makes_communicator = false);

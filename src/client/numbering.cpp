@@ -4,7 +4,8 @@ namespace gridcast::client {
 
 void Numbering::number(PendingCall& pending, engine::CollectiveArgs& call,
                        bool is_step_of_restore) {
-  const std::shared_ptr<Outermost> outer = batches_.around(*pending.status);
+  const std::shared_ptr<Outermost> outer =
+      pending.is_outside_batches ? nullptr : batches_.around(*pending.status);
   outer ? batches_.number(*pending.status, *outer, call)
         : number_outside(*pending.status, call, is_step_of_restore);
   pending.key = {call.communicator, call.sequence, call.place.value_or(0)};

@@ -46,6 +46,18 @@ PendingCall* OpenCalls::first_of(engine::CommunicatorId communicator) const {
                                                                             : nullptr;
 }
 
+PendingCall* OpenCalls::oldest_of(engine::CommunicatorId communicator, Sequence sequence) const {
+  const auto oldest = calls_.lower_bound({communicator, sequence, 0});
+  return oldest != calls_.end() && oldest->first < Key(communicator, sequence + 1, 0)
+             ? oldest->second
+             : nullptr;
+}
+
+bool OpenCalls::all_are_on(engine::CommunicatorId communicator) const {
+  return std::ranges::all_of(
+      calls_, [&](const auto& open) { return std::get<0>(open.first) == communicator; });
+}
+
 bool OpenCalls::add(PendingCall& pending) {
   const CommIdentity& communicator = *pending.status->identity;
   if (standing_.ended) endings_.note(communicator.incarnation, Error::evicted);
@@ -78,10 +90,9 @@ void OpenCalls::add_unawaited(PendingCall&& end) {
 
 void OpenCalls::finish(engine::Finished&& finished) noexcept {
   const engine::CommunicatorId id = finished.communicator;
-  const auto oldest = calls_.lower_bound({id, finished.sequence, 0});
-  if (oldest != calls_.end() && oldest->first < Key(id, finished.sequence + 1, 0)) {
-    PendingCall& pending = *calls_.extract(oldest).mapped();
-    conclude(pending, std::move(finished));
+  if (PendingCall* const oldest = oldest_of(id, finished.sequence)) {
+    forget(*oldest);
+    conclude(*oldest, std::move(finished));
     conclude_calls_in_line(id);
   } else if (auto end = unawaited_.extract({id, finished.sequence})) {
     conclude(end.mapped(), std::move(finished));

@@ -31,7 +31,10 @@ class OpenCalls {
   void fail_all(Error ending) noexcept;                        // The node has ended.
   void forget(const PendingCall& pending);  // It is destroyed with no outcome, as the rank dies.
 
+  // The call to which the next outcome of that number belongs, or null.
+  PendingCall* oldest_of(engine::CommunicatorId communicator, Sequence sequence) const;
   bool empty() const { return calls_.empty(); }
+  bool all_are_on(engine::CommunicatorId communicator) const;
   bool has_unawaited() const { return !unawaited_.empty(); }
   bool all_outlive_exit() const;
   bool any_has_custom_operation() const;

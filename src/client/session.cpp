@@ -27,6 +27,7 @@ void Session::leave() noexcept {
     if (!has_joined_) return;
     // exit() destroys no local variable, so a failure that one holds is logged now.
     calls_.log_unchecked_failures();
+    if (calls_.all_are_on(engine::CommunicatorId::side)) forgo_replay(lock, "a rank left the job");
     const bool is_end_of_job = endings_.end_of_job().has_value();
     if (((!calls_.empty() || !mail_->is_idle()) && !is_end_of_job) || has_left_) return;
     fail_open_batches();
@@ -91,7 +92,7 @@ void Session::halt() {
 void Session::on_notice(engine::Notice&& notice) noexcept {
   if (mail_->hear(notice)) return;
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
-    if (finished->error != Error::none && !standing_.leaving) has_only_succeeded_ = false;
+    note_for_replay(*finished);
     if (!standing_.halted) calls_.finish(std::move(*finished));
   } else if (auto* admitted = std::get_if<engine::Admitted>(&notice)) {
     world_ = names_.admit(*admitted);
@@ -102,6 +103,11 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     latest_era_ = std::make_shared<engine::NewEra>(std::move(*era));
     numbering_.note_era(latest_era_->number);
     names_.expect_restores();
+    replay_.on_new_era();
+    if (hold_.news && world_) world_->successes = hold_.news->successes;  // Of a newcomer.
+    end_hold();
+  } else if (auto* takeover = std::get_if<engine::TakeoverNews>(&notice)) {
+    on_takeover(std::move(*takeover));
   } else if (auto* damage = std::get_if<engine::GridDamage>(&notice)) {
     checkpoints_->note_map_of_save(std::move(*damage));
   } else if (auto* to_store = std::get_if<engine::NamesToStore>(&notice)) {
@@ -118,6 +124,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     if (refused != nullptr) refusal_ = refused->reason;
     if (has_moved) endings_.note(standing_.incarnation, Error::moved);
     standing_.ended = true;
+    end_hold();
     calls_.fail_all(has_moved ? Error::moved : Error::evicted);
   }
   mail_->keep_up();
@@ -130,6 +137,7 @@ void Session::give_up_on_leader() {
   if (is_idle || standing_.halted || is_over || !endpoint_->take_calls_back()) return;
   endpoint_->post(NodeRequest::retire);
   endings_.note(standing_.incarnation, Error::evicted);
+  end_hold();
   endpoint_->warn("calls now fail, since this node's leader has not run for `isolation-timeout`");
 }
 
@@ -253,6 +261,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   if (goes_on_by(pending)) names_.give_up_dropped();
   buffers_.hold(pending, call);
   set_open(pending, pending.style != CallStyle::blocking);
+  pass_to_replay(lock, pending, call);
   const bool is_restoring = pending.part_of == Collective::restore && pending.status == world_;
   numbering_.number(pending, call, is_restoring);
   if (pending.part_of) mail_->mark_step(pending, call);
@@ -271,7 +280,11 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
     const Awaiting awaiting{++standing_.awaited_calls};
     const bool is_timed = !pending.outcome && pending.may_be_request() && endpoint_->times_waits();
     if (is_timed && !standing_.ended) request_waits_.begin(*endpoint_, timeout);
-    reader_.wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
+    if (pending.status == world_) {
+      await_on_world(lock, pending, timeout);
+    } else {
+      reader_.wait_until(lock, timeout, [&] { return pending.outcome != nullptr; });
+    }
     if (is_timed && !standing_.ended) request_waits_.end(*endpoint_, timeout);
   }
   // The node may have sent the outcome and begun a later call, whose bytes the caller could see.
@@ -287,8 +300,9 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
 
 void Session::begin_batch(const std::shared_ptr<CommStatus>& status) {
   if (ProcessMutex::interrupted()) return;
-  const Lock lock(mutex_);
+  Lock lock(mutex_);
   status->require_open();
+  forgo_replay(lock, kBeganBatch);
   if (status->batch)
     throw std::invalid_argument(status->identity->name + " has a batch open already");
   numbering_.begin_batch(status);
@@ -324,6 +338,13 @@ void Session::require_no_batch(std::string_view what) {
   const Lock lock(mutex_);
   if (!numbering_.batches().all().empty())
     throw std::invalid_argument(fmt::format("{} inside a batch: end that first", what));
+}
+
+bool Session::is_inside_other_batch(const CommStatus& status) {
+  if (out_of_reach()) return false;
+  const Lock lock(mutex_);
+  const std::shared_ptr<Outermost> outer = numbering_.batches().around(status);
+  return outer && outer->status.get() != &status;
 }
 
 void Session::set_open(PendingCall& request, bool is_open) {

@@ -27,7 +27,10 @@ class Session : public std::enable_shared_from_this<Session> {
       : checkpoints_(std::move(checkpoints)), endpoint_(std::move(endpoint)) {}
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  ~Session() { leave(); }
+  ~Session() {
+    leave();
+    replay_.drop_steps();
+  }
 
   // Whether this is a forked child's copy, or exit() has interrupted this thread in here. It is
   // then never destroyed. What would reach the node does nothing if destructors call it, and
@@ -119,6 +122,23 @@ class Session : public std::enable_shared_from_this<Session> {
   void forget_failures();  // Those of calls that the program did not make.
   // Whether this thread makes the calls of a rank that has offered to leave. It has no state.
   bool serves_newcomers() const { return serving_thread_.load() == std::this_thread::get_id(); }
+  // Whether this thread's next call on it would be an inner call of another communicator's batch.
+  bool is_inside_other_batch(const CommStatus& status);
+
+  // These are in session_replay.cpp. The first two are ReplayLayer::spoil(). If the world is held,
+  // both ask to go back, and the second waits for that.
+  void spoil_record(std::string_view cause);
+  void forgo_replay(std::string_view cause);
+  void change_record(const std::function<void()>& change);  // Under the lock. It may spoil that.
+  // Makes the replay's steps until it is over, or `until` holds, which is asked under the lock.
+  // Returns false if the replay has failed.
+  bool serve_replay(const std::function<bool()>& until);
+  bool is_in_replay();
+  bool has_calls_beside_world();
+  engine::Moment moment();
+  void tell_keepers(engine::DigestKeepers keepers);
+  // As finish_restore(), for a newcomer that goes on alone from the call `base`.
+  bool take_over(Sequence base, engine::Moment moment, const std::function<void()>& write_state);
 
  private:
   using Lock = ProcessMutex::Lock;
@@ -141,8 +161,24 @@ class Session : public std::enable_shared_from_this<Session> {
   void wait_for_message(Lock& lock, PendingMessage& message, std::optional<Duration> timeout);
   void drop_message(PendingCall& pending, bool is_destroyed) noexcept;
 
+  void on_takeover(engine::TakeoverNews&& news);
+  void end_hold();
+  void go_back_if_spoilt();
+  void await_going_back(Lock& lock);
+  void forgo_replay(Lock& lock, std::string_view cause);
+  void pass_to_replay(Lock& lock, PendingCall& pending, engine::CollectiveArgs& call);
+  void note_for_replay(engine::Finished& finished);
+  bool has_replay_work(bool may_begin) const;
+  std::unique_ptr<CommHandle> side_handle();
+  void advance_replay(Lock& lock) noexcept;
+  void wait_and_replay(Lock& lock, std::optional<Duration> timeout,
+                       const std::function<bool()>& done);
+  void await_on_world(Lock& lock, PendingCall& pending, std::optional<Duration> timeout);
+
   std::unique_ptr<CheckpointLayer> checkpoints_;  // It outlives the node, which may use its memory.
   std::unique_ptr<Endpoint> endpoint_;
+  ReplayLayer& replay_ = checkpoints_->replay_layer();
+  Hold hold_;
   RequestWaits request_waits_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   const os::ThreadCounter threads_;

@@ -37,7 +37,7 @@ std::shared_ptr<const OutcomeData> Session::meet(CommStatus& status, const Call&
   if (!checked) return nullptr;
   const auto outcome = std::make_shared<OutcomeData>();
   const Lock lock(mutex_);
-  if (!calls_.empty() || calls_.has_unawaited() || status.change_is_due_at ||
+  if (!calls_.empty() || hold_.news || calls_.has_unawaited() || status.change_is_due_at ||
       buffers_.holds_any_output() || standing_.leaving || standing_.halted ||
       !standing_.is_current(communicator) || endings_.is_over(communicator.incarnation) ||
       numbering_.batches().around(status) || !endpoint_->may_lend_buffers()) {

@@ -66,8 +66,9 @@ struct CommStatus {
   MemberList members;
   Sequence next = 0;
   std::uint64_t successes = 0;
-  engine::Era era = 0;  // To which `next` belongs.
-  int handles = 0;      // See names.hpp.
+  engine::Era era = 0;              // To which `next` belongs.
+  engine::ReplayNumber replay = 0;  // Likewise, on the side communicator.
+  int handles = 0;                  // See names.hpp.
   std::optional<OpenBatch> batch;
   std::optional<Sequence> last_failed_batch;
   engine::DueChange due_change;  // Of dropped requests. The next call takes it to the node.
@@ -119,6 +120,7 @@ struct OutcomeData {
   Tag tag = 0;
   std::size_t bytes = 0;
   std::uint64_t note = 0;
+  bool was_withdrawn = false;  // See PendingCall::yields_to_replay.
 
   void note_look() const {
     if (unchecked) unchecked->dismiss();
@@ -168,6 +170,12 @@ struct PendingCall {
   Sequence goes_back_to = 0;       // See engine::CollectiveArgs.
   base::Bytes stored_names;        // Likewise.
   bool parts_messages = false;     // The step is refused if a message crosses it.
+  bool frees_world = false;        // Likewise.
+  bool declares_replay = false;    // Likewise.
+  // If a takeover holds the world, it is withdrawn: it fails, and the next call takes its number.
+  bool yields_to_replay = false;
+  bool is_recall = false;
+  bool is_outside_batches = false;  // It takes its communicator's own number, whatever is open.
 
   // Of a call that was begun after its incarnation's end, and that the node therefore never gets.
   std::optional<Error> due;

@@ -327,7 +327,9 @@ struct NewEra {
   std::vector<NodeId> dead;                     // These two are of the era's first map.
   std::vector<Link> cuts;
   bool has_every_rank = false;
+  ReplayNumber replay = 0;  // A rank notes here which takeover of the era it has these from.
 
+  std::pair<Era, ReplayNumber> version() const { return {number, replay}; }
   auto fields() {
     return std::tie(number, moves, machines, ports, planned_machines, dead, cuts, has_every_rank);
   }

@@ -49,7 +49,8 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
   const auto witness = std::make_shared<CheckpointWitness>(settings);
   const auto knows_of_one = std::bind_front(&CheckpointWitness::knows_of_one, witness);
   const auto on_restored = std::bind_front(&CheckpointWitness::on_confirmed, witness);
-  const checkpoint::SaveTiming timing{settings.timestep_window, settings.save_every};
+  const checkpoint::SaveTiming timing{settings.timestep_window, settings.save_every,
+                                      settings.record_bytes};
   const Mailbox launcher(settings.mailbox);
   const auto named = bootstrap::AttemptNote::read(launcher).value_or(bootstrap::AttemptNote());
   if (!settings.checkpoints_on_disk) {

@@ -299,6 +299,17 @@ void Provenance::copy(std::span<const std::byte> from, std::byte* to) {
   }
 }
 
+std::uint64_t Provenance::checksum(std::span<const std::byte> bytes) {
+  return reserved(bytes.data()) ? digest(bytes) : ImageMemory::checksum(bytes);
+}
+
+bool Provenance::is_copy_of(std::span<const std::byte> original, const std::byte* copy) {
+  if (reserved(original.data())) return digest(original) == digest({copy, original.size()});
+  base::Bytes bytes(original.size());
+  this->copy({copy, original.size()}, bytes.data());
+  return ImageMemory::is_copy_of(original, bytes.data());
+}
+
 Payload Provenance::read(engine::Slot slot, Address address, std::size_t size) {
   if (!reserved(reinterpret_cast<void*>(address))) return LocalMemory::read(slot, address, size);
   auto story = std::make_shared<Story>();

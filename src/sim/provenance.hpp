@@ -60,6 +60,8 @@ class Provenance final : public engine::LocalMemory, public checkpoint::ImageMem
   // Saved state is reserved. The few real bytes that are copied into it can be copied out again.
   std::shared_ptr<std::byte[]> allocate(std::size_t size) override;
   void copy(std::span<const std::byte> from, std::byte* to) override;
+  std::uint64_t checksum(std::span<const std::byte> bytes) override;
+  bool is_copy_of(std::span<const std::byte> original, const std::byte* copy) override;
 
   fabric::Payload read(engine::Slot slot, engine::Address address, std::size_t size) override;
   void write(engine::Slot slot, engine::Address address, const fabric::Payload& payload,

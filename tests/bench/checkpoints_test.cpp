@@ -119,7 +119,7 @@ TEST(WorkloadWithCheckpoints, LetsTheLibraryTimeItsSaves) {
     return after;
   };
   const Result calm = timed("", "1.3s", "");
-  EXPECT_THAT(saves(calm), ElementsAre(0, 2, 4, 6, 7));
+  EXPECT_THAT(saves(calm), ElementsAre(0, 2, 5, 7));
   EXPECT_THAT(saves(timed("", "0.5s", ", every = 3")), ElementsAre(2, 5, 7));
   for (const char* after : {"500ms", "1300ms"}) {
     const std::string death =

@@ -197,6 +197,21 @@ TEST(BeginTimestep, IsRefusedInABatchOnAnotherCommunicatorAndWithAWrongState) {
   });
 }
 
+TEST(BeginTimestep, IsRefusedOnAllThoughOnlyOneRowIsInABatch) {
+  with_a_checkpoint([](Communicator& world, const RankState& state) {
+    Communicator rows = world.split_rows().communicator.value();
+    Outcome outcome;
+    const auto begin = [&] { outcome = world.begin_timestep(state); };
+    if (world.rank() < 2) {
+      EXPECT_EQ(rows.batch(begin).error(), Error::refused);
+    } else {
+      begin();
+    }
+    expect_refusal(outcome, "inside a batch");
+    EXPECT_THAT(outcome.culprits(), ElementsAre(0, 1));
+  });
+}
+
 TEST(BeginTimestep, IsRefusedInAJobWithoutCheckpoints) {
   simulate({.first_map = Map({2, 2})}, [](Communicator& world) {
     expect_refusal(world.begin_timestep({}, replayable), "keeps no checkpoints");

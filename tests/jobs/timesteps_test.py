@@ -67,8 +67,9 @@ class Model:
         status = GRIDCAST, "status", "--patience", "300ms", "state"
         self.test.assertTrue(within(PATIENCE, lambda: "Next save" in self.test.assertEnds(self.test.spawn(*status))))
         output = self.release(job)
-        self.test.assertEqual((said("from", output), 6 in said("saved", output)), ([0, 6], True), output)
+        self.test.assertEqual((said("from", output), 6 in said("saved", output)), ([0], True), output)
         self.test.assertIn("node 1 has retired", output)
+        self.test.assertNotIn("go back", output)
 
     def outlives_all(self) -> None:
         self.goes_back_to_its_last_save_after_a_death()
@@ -91,7 +92,19 @@ class Timesteps(JobTest):
     def test_are_all_saved_if_the_window_has_room(self) -> None:
         model = Model(self, self.program("timesteps"))
         output = model.release(model.start("--checkpoints", "memory", "--timestep-window", "600s"))
-        self.assertEqual(said("saved", output), list(range(1, 12)))
+        self.assertEqual(said("saved", output), list(range(12)))
+
+    def test_read_no_state_beside_another_thread_unless_a_save_is_due(self) -> None:
+        job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--save-every", 4, "--",
+                          self.program("unread_state"))
+        self.assertEqual(said("saved", self.assertEnds(job)), [0, 4, 8])
+
+    @unsanitized
+    def test_read_no_state_in_python_unless_a_save_is_due(self) -> None:
+        self.built("python")
+        job = self.launch("--grid", "2x2", "--checkpoints", "memory", "--save-every", 4, "--",
+                          sys.executable, SOURCE / "tests/jobs/python/unread_state.py")
+        self.assertEqual(said("saved", self.assertEnds(job)), [0, 4, 8])
 
     def test_refuse_settings_that_make_no_sense(self) -> None:
         for flags, why in ((("--save-every", 0), "at least 1"), (("--timestep-window", "0s"), "under 1ms")):

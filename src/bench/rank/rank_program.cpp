@@ -14,6 +14,8 @@ namespace gridcast::bench {
 namespace {
 
 constexpr auto kSignOfLife = std::chrono::seconds(10);
+// Each going back begins a new range of numbers. A replay does not.
+constexpr Sequence kNumbersOfAnEra = 1'000'000'000'000;
 
 struct Stopped {};  // At a checkpoint.
 
@@ -68,6 +70,7 @@ class Stay {
         gauges_(gauges),
         state_(state),
         rank_(world.rank()),
+        successes_at_entry_(world.successes()),
         history_writer_(rank_, gauges.admitted(world.statistics()), history_writer()) {
     if (const RankTable ranks = environment.ranks(); ranks.holders().has_spares())
       history_writer_.joined_with_spares(environment.process(), ranks);
@@ -159,7 +162,7 @@ class Stay {
     } while (outcome.error() == Error::restore_needed);
     throw_unless_usual(outcome);
     untimed_from_ = environment_.now();
-    next_lap_ = outcome.sequence();
+    next_lap_ = outcome.sequence() / kNumbersOfAnEra;
     for (auto& [over, team] : teams_) team.go_on_from_checkpoint();
   }
 
@@ -251,7 +254,17 @@ class Stay {
     run_timed(opens, buffer_bytes);
     // Checking starts only once nobody is being timed, since ranks share cores.
     world().barrier(Return::kClosing, totals_);
-    close_part(buffer_bytes);
+    const bool was_replayed = state_ && world().communicator().successes() <= successes_at_entry_;
+    was_replayed ? judge_replayed_part() : close_part(buffer_bytes);
+  }
+
+  // It was the dead rank's to report. Only what this one finds wrong counts, with the next part.
+  void judge_replayed_part() {
+    environment_.compute_untimed([this] { judge(); });
+    turns_.clear();
+    totals_ = {.counters = {.wrong_results = totals_.counters.wrong_results,
+                            .order_violations = totals_.counters.order_violations}};
+    send({});
   }
 
   void close_part(std::size_t buffer_bytes) {
@@ -466,6 +479,7 @@ class Stay {
   Gauges& gauges_;
   ModelState* state_;  // Null without checkpoints.
   Rank rank_;
+  std::uint64_t successes_at_entry_;
   HistoryWriter history_writer_;
   std::map<workload::Over, BenchCommunicator> teams_;
   workload::PartNumber number_ = 0;

@@ -71,7 +71,7 @@ struct PartKey {
   // NOLINTNEXTLINE(google-explicit-constructor): without checkpoints there is one lap.
   PartKey(workload::PartNumber part = 0, Sequence in_lap = 0) : lap(in_lap), number(part) {}
 
-  Sequence lap;  // The number of that restore.
+  Sequence lap;  // It grows with each restore of all ranks.
   workload::PartNumber number;
 
   auto operator<=>(const PartKey&) const = default;

@@ -368,6 +368,10 @@ auto without_state(Outcome (Communicator::*method)()) {
 Outcome begin_timestep(Communicator& world, const NamedArrays& arrays, const std::string& refusal,
                        bool is_replayable) {
   const BorrowedState held(arrays, refusal);
+  // No thread can destroy arrays that are held, so they are read only if a save is due.
+  world.set_zero_copy(true);
+  const auto copy_again = [](Communicator* it) { it->set_zero_copy(false); };
+  const std::unique_ptr<Communicator, decltype(copy_again)> until_return(&world, copy_again);
   return run_as_own(world, [&] {
     return world.begin_timestep(held.state, is_replayable ? replayable : Timestep::ordinary);
   });

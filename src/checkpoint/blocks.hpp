@@ -1,0 +1,26 @@
+// The parts of a call's buffers that go from one rank to one rank of another node: a scatter's and
+// a gather's blocks, a halo's sides, and the messages of an exchange or an all-to-all. No spare
+// hears those, so their senders keep them. What a node's ranks send each other, it trades again.
+#pragma once
+
+#include <vector>
+
+#include "client/state.hpp"
+
+namespace gridcast::checkpoint {
+
+struct Block {
+  Rank peer = 0;
+  std::size_t offset = 0;  // In the input or the output, in bytes.
+  std::size_t size = 0;
+};
+
+// Of a call of the world. Both ends list what one sends the other in the same order.
+std::vector<Block> blocks_sent(const engine::CollectiveArgs& call,
+                               const client::CommIdentity& world);
+std::vector<Block> blocks_received(const engine::CollectiveArgs& call,
+                                   const client::CommIdentity& world);
+// The size of its result, if idle spares listen to that, and otherwise 0.
+std::size_t heard_bytes(const engine::CollectiveArgs& call, const client::CommIdentity& world);
+
+}  // namespace gridcast::checkpoint

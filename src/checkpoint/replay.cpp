@@ -1,0 +1,158 @@
+#include "checkpoint/replay.hpp"
+
+#include <fmt/format.h>
+
+#include "checkpoint/replay_steps.hpp"
+#include "engine/problem.hpp"
+
+namespace gridcast::checkpoint {
+namespace {
+
+constexpr std::string_view kNoBase = "no begin_timestep() has saved since the last restore";
+
+// The stand-in of an input that is used in place may have yet to be filled.
+std::span<const std::byte> input_of(const PendingCall& pending) {
+  const CallBuffers& buffers = pending.buffers;
+  return buffers.unfinished_copy() != nullptr ? buffers.input() : buffers.node_input();
+}
+
+}  // namespace
+
+void Replay::on_call(const PendingCall& pending, engine::CollectiveArgs& call) noexcept try {
+  call.declares_replay = pending.declares_replay;
+  const bool is_collective = !pending.part_of && call.collective != Collective::split;
+  const Rank rank = pending.status->identity->rank;
+  if (newcomer != Newcomer::no && newcomer != Newcomer::has_restored)
+    return spoil(fmt::format("the newcomer of rank {} made a call before restore()", rank));
+  if (!replayer || !replayer->has_calls_left()) {
+    if (is_recording && is_collective && call.refusal.empty()) record_call(pending, call);
+  } else if (!is_collective) {
+    spoil(fmt::format("the newcomer of rank {} differs: the dead rank made no {} as collective {}",
+                      rank, name(pending.report.collective), pending.status->next));
+  } else if (why_spoilt().empty()) {
+    replayer->recall(call, input_of(pending), *pending.status);
+  }
+} catch (const std::bad_alloc&) {
+  spoil(client::kLackedMemory);
+}
+
+// The call is marked even if this rank's record is spoilt, since that decides its plan.
+void Replay::record_call(const PendingCall& pending, engine::CollectiveArgs& call) {
+  const client::CommStatus& world = *pending.status;
+  const bool is_kept = why_spoilt().empty();
+  const std::uint64_t digest = is_kept ? record.digest_of(call, input_of(pending)) : 0;
+  call.recorded = {base, digest};
+  if (!is_kept) return;
+  const bool is_heard = engine::is_heard(call);
+  if (!is_heard && heard_bytes(call, *world.identity) > 0)
+    return spoil(fmt::format("spares do not listen to a {}", name(call.collective)));
+  record.keep_blocks(call, input_of(pending), world);
+  record.open({.sequence = world.next, .is_heard = is_heard}, digest);
+}
+
+// begin_timestep() itself says what its successes mean for the record.
+void Replay::on_finished(PendingCall& pending, engine::Finished& finished) noexcept try {
+  const bool has_succeeded = finished.error == Error::none;
+  if (has_succeeded && pending.is_recall && replayer) {
+    replayer->complete(pending.node_output(), finished);
+    return note_progress_of_newcomer();
+  }
+  if (!why_spoilt().empty() || pending.report.was_withdrawn) return;
+  if (has_succeeded && (pending.part_of == Collective::begin_timestep || record.commit(finished)))
+    return;
+  const std::string call =
+      fmt::format("collective {} ({})", finished.sequence, name(pending.report.collective));
+  spoil(has_succeeded       ? call + " cannot be replayed"
+        : pending.is_recall ? fmt::format("{} could not be recalled: {}", call, finished.reason)
+                            : fmt::format("{} failed with {}", call, name(finished.error)));
+} catch (const std::bad_alloc&) {
+  spoil(client::kLackedMemory);
+}
+
+void Replay::note_progress_of_newcomer() {
+  if (!replayer.value().is_done()) return;
+  replayer.reset();
+  newcomer = Newcomer::no;
+}
+
+void Replay::on_wait(bool has_begun) noexcept {
+  if (!is_recording) return;
+  const Time now = settings_.now();
+  if (waits_since_) waited += now - *waits_since_;
+  waits_since_ = has_begun ? std::optional(now) : std::nullopt;
+}
+
+void Replay::on_takeover(bool is_newcomer) noexcept {
+  ++takeovers;
+  if (!is_newcomer) return;
+  newcomer = Newcomer::lacks_image;
+  record.forget();
+}
+
+// A recall that is still open fails, so the replayer is needed no more.
+void Replay::on_new_era() noexcept {
+  newcomer = Newcomer::no;
+  replayer.reset();
+  takeovers = 0;
+  spoil(kNoBase);
+}
+
+void Replay::note_restore() noexcept {
+  record.forget();
+  stop_recording(kNoBase);
+  wants_base = true;
+}
+
+void Replay::stop_recording(std::string_view cause) noexcept {
+  is_recording = false;
+  spoil(cause);
+}
+
+void Replay::begin_record(Sequence call, Rank self, const std::vector<Rank>& kept) {
+  record.begin(call, self, kept);
+  base = call;
+  is_recording = true;
+  wants_base = false;
+  waited = {};
+  waits_since_.reset();
+}
+
+PendingCall* Replay::begin_steps(std::unique_ptr<CommHandle> side,
+                                 std::shared_ptr<const engine::TakeoverNews> news) noexcept {
+  drop_steps();
+  side_ = std::move(side);
+  steps_.emplace(ReplaySteps::until_remade(*side_, std::move(news)));
+  return go_on();
+}
+
+PendingCall* Replay::say_caught_up() noexcept {
+  steps_.emplace(ReplaySteps::caught_up(*side_));
+  return go_on();
+}
+
+// A step of a replay that a further takeover has ended fails with `membership_changed`.
+PendingCall* Replay::go_on() noexcept {
+  const os::StandardArithmetic arithmetic;
+  if (PendingCall* const step = steps_.value().resume()) return step;
+  const Outcome outcome = steps_->wait();
+  steps_.reset();
+  dismiss(outcome);
+  const Error error = error_of(outcome);
+  const std::vector<Rank>& culprits = Access::report(outcome).culprits;
+  if (finds_no_state(error)) {
+    side_->session->spoil_record(fmt::format(
+        "the checkpoint of rank {} was lost with it and with its keeper", culprits.front()));
+  } else if (error != Error::none && error != Error::membership_changed &&
+             error != Error::restore_needed) {
+    side_->session->spoil_record("a step of the replay failed: " +
+                                 client::describe(Access::report(outcome)));
+  }
+  return nullptr;
+}
+
+void Replay::drop_steps() noexcept {
+  steps_.reset();
+  side_.reset();
+}
+
+}  // namespace gridcast::checkpoint

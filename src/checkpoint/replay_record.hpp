@@ -1,0 +1,90 @@
+// What one rank keeps so that a dead rank's timesteps can be made again. It begins at the *base*,
+// the begin_timestep() that made the confirmed checkpoint, and has for each later call of the
+// world:
+//
+//   its number, and what all ranks know of its outcome
+//   this rank's digest of it, and those of the ranks whose keeper this one is
+//   the blocks that this rank sent in it
+//
+// It is guarded by the session's lock.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "checkpoint/sent_blocks.hpp"
+
+namespace gridcast::checkpoint {
+
+// The same on all ranks.
+struct RecordedCall {
+  Sequence sequence = 0;
+  bool begins_timestep = false;  // It then has no digest: all ranks declared the timestep.
+  bool is_heard = false;         // By idle spares.
+  std::string algorithm;
+
+  auto fields() { return std::tie(sequence, begins_timestep, is_heard, algorithm); }
+};
+
+// Of one rank: one for each call that does not begin a timestep.
+using Digests = std::vector<std::uint64_t>;
+
+class ReplayRecord {
+ public:
+  // A rank may keep this share of what a spare may, since it has its checkpoints to keep too.
+  static constexpr std::size_t kRanksToASpare = 6;
+
+  ReplayRecord(ImageMemory& memory, std::size_t spares_bound);
+
+  void begin(Sequence base, Rank self, const std::vector<Rank>& kept);
+  // For a newcomer, which makes the blocks again as it goes.
+  void adopt(std::vector<RecordedCall> calls, Rank self, Digests own);
+  void forget() noexcept;  // It is then empty, and not spoilt.
+  void spoil(std::string_view cause) noexcept;
+  const std::string& why_spoilt() const { return why_spoilt_; }
+
+  std::uint64_t digest_of(const engine::CollectiveArgs& call,
+                          std::span<const std::byte> input) const;
+  // These two are for a call as it is issued. Beyond its bound, the record is spoilt.
+  void keep_blocks(const engine::CollectiveArgs& call, std::span<const std::byte> input,
+                   const client::CommStatus& world);
+  void open(RecordedCall call, std::uint64_t digest);
+  // Returns false unless it is of the oldest open call.
+  bool commit(const engine::Finished& success);
+  void add_timestep(Sequence call);
+  void count_timestep();  // For a newcomer, whose record has it already.
+  // Whether another timestep like the last would pass a bound, which it would not by itself.
+  bool is_nearly_full() const { return heard_.is_nearly_full() || own_.is_nearly_full(); }
+
+  const std::vector<RecordedCall>& calls() const { return calls_; }
+  const SentBlocks& sent() const { return sent_; }
+  std::size_t count_digests() const;
+  // Null unless it has all of them.
+  const Digests* digests_of(Rank rank) const;
+  void keep_digests(Rank rank, Digests digests) { digests_[rank] = std::move(digests); }
+  void keep_digests_only_of(const std::vector<Rank>& kept);
+
+ private:
+  struct Room {
+    std::size_t bound = 0;
+    std::size_t used = 0;
+    std::size_t used_before_timestep = 0;
+
+    bool is_nearly_full() const {
+      const std::size_t of_timestep = used - used_before_timestep;
+      return used + of_timestep > bound && of_timestep <= bound;
+    }
+  };
+
+  ImageMemory& memory_;
+  std::string why_spoilt_;
+  Rank self_ = 0;
+  std::vector<RecordedCall> calls_;
+  std::deque<std::pair<RecordedCall, std::uint64_t>> open_;
+  std::map<Rank, Digests> digests_;
+  SentBlocks sent_{memory_};
+  Room heard_;  // On each spare.
+  Room own_;
+};
+
+}  // namespace gridcast::checkpoint

@@ -1,0 +1,201 @@
+#include "checkpoint/replay_steps.hpp"
+
+#include <algorithm>
+
+namespace gridcast::checkpoint {
+
+ReplaySteps::ReplaySteps(CommHandle& side, const engine::TakeoverNews& news)
+    : images_(side, no_state_, Collective::restore),
+      session_(*side.session),
+      store_(CheckpointStore::of(side)),
+      replay_(store_.replay),
+      news_(news),
+      self_(side.identity().rank),
+      ranks_(static_cast<std::size_t>(side.identity().size)) {
+  images_.arithmetic_.reset();  // The program runs between the steps.
+}
+
+// The frame keeps `news` alive.
+// NOLINTNEXTLINE(performance-unnecessary-value-param)
+StepSequence ReplaySteps::until_remade(CommHandle& side,
+                                       std::shared_ptr<const engine::TakeoverNews> news) {
+  ReplaySteps steps(side, *news);
+  StepSequence survey = steps.images_.survey();
+  Outcome outcome = co_await survey;
+  StepSequence tally = steps.tally();
+  if (!failed(outcome)) outcome = co_await tally;
+  StepSequence records = steps.trade_records();
+  if (!failed(outcome)) outcome = co_await records;
+  StepSequence fetches = steps.images_.fetch_lost_images();
+  if (!failed(outcome)) outcome = co_await fetches;
+  if (failed(outcome)) co_return outcome;
+  steps.store_.sizes.clear();
+  for (const Holding& holding : steps.images_.holdings_) steps.store_.sizes.push_back(holding.size);
+  steps.session_.under_lock([&replay = steps.replay_] {
+    if (replay.newcomer == Replay::Newcomer::lacks_image)
+      replay.newcomer = Replay::Newcomer::has_image;
+  });
+  StepSequence remakes = steps.images_.remake_lost_copies();
+  co_return co_await remakes;
+}
+
+StepSequence ReplaySteps::caught_up(CommHandle& side) {
+  Request request = post_step(side, Collective::restore, "caught up", [](PendingCall& pending) {
+    pending.frees_world = true;
+    return Call();
+  });
+  co_return co_await request;
+}
+
+StepSequence ReplaySteps::tally() {
+  std::vector<std::uint64_t> own;
+  Request request = images_.step("tally", [&](PendingCall& /*pending*/) {
+    for (std::size_t rank = 0; rank < ranks_; ++rank) {
+      if (images_.holdings_[rank].has_own == 0) newcomers_.push_back(static_cast<Rank>(rank));
+    }
+    own = own_tally();
+    tally_.resize(own.size());
+    Call call = CheckpointSteps::maximum(std::as_bytes(std::span(own)),
+                                         std::as_writable_bytes(std::span(tally_)));
+    call.type = Type::u64;
+    return call;
+  });
+  co_return co_await request;
+}
+
+std::vector<std::uint64_t> ReplaySteps::own_tally() {
+  std::vector<std::uint64_t> own(first_row + (1 + newcomers_.size()) * ranks_);
+  if (std::ranges::binary_search(newcomers_, self_)) return own;
+  const engine::Moment moment = session_.moment();
+  session_.under_lock([&] {
+    const ReplayRecord& record = replay_.record;
+    calls_ = base::encode(record.calls());
+    own[bytes_of_calls] = calls_.size();
+    own[digests] = record.count_digests();
+    own[is_saving] = replay_.is_saving ? 1 : 0;
+    own[last_save] = moment.save;
+    own[last_restore] = moment.restore;
+    own[takeovers] = static_cast<std::uint64_t>(replay_.takeovers);
+    for (Rank rank = 0; std::cmp_less(rank, ranks_); ++rank) {
+      if (rank != self_ && record.digests_of(rank) != nullptr) own[first_row + rank] = self_ + 1;
+    }
+    for (std::size_t row = 1; const Rank newcomer : newcomers_) {
+      std::uint64_t& bytes = own[first_row + row++ * ranks_ + self_];
+      for (const auto block : record.sent().sent_to(newcomer, news_.next)) bytes += block.size();
+    }
+  });
+  return own;
+}
+
+// Those that this rank sends or receives.
+std::vector<ReplaySteps::Message> ReplaySteps::messages() {
+  std::vector<Message> list;
+  const auto add = [&](const Message& message) {
+    if (message.size > 0 && (message.from == self_ || message.to == self_)) list.push_back(message);
+  };
+  const std::size_t bytes_of_digests = tally_[digests] * sizeof(std::uint64_t);
+  for (std::size_t row = 1; const Rank newcomer : newcomers_) {
+    const Rank keeper = keeper_of(newcomer);
+    if (keeper < 0)
+      throw std::runtime_error(
+          fmt::format("the digests of rank {} died with their keeper", newcomer));
+    add({Message::Kind::calls, keeper, newcomer, 0, tally_[bytes_of_calls]});
+    add({Message::Kind::digests, keeper, newcomer, newcomer, bytes_of_digests});
+    const std::span sizes = std::span(tally_).subspan(first_row + row++ * ranks_, ranks_);
+    for (Rank from = 0; const std::size_t size : sizes)
+      add({Message::Kind::blocks, from++, newcomer, 0, size});
+  }
+  for (Rank rank = 0; const Rank partner : images_.partners()) {
+    const Rank from = std::ranges::binary_search(newcomers_, rank) ? keeper_of(rank) : rank;
+    if (keeper_of(rank) != partner && partner != rank)
+      add({Message::Kind::digests, from, partner, rank, bytes_of_digests});
+    ++rank;
+  }
+  return list;
+}
+
+void ReplaySteps::pack(const Message& message, std::byte* to) const {
+  ImageMemory& memory = store_.memory;
+  const ReplayRecord& record = replay_.record;
+  if (message.kind == Message::Kind::calls) return memory.copy(calls_, to);
+  if (message.kind == Message::Kind::digests)
+    return memory.copy(std::as_bytes(std::span(*record.digests_of(message.of))), to);
+  for (const auto block : record.sent().sent_to(message.to, news_.next))
+    memory.copy(block, std::exchange(to, to + block.size()));
+}
+
+StepSequence ReplaySteps::trade_records() {
+  std::vector<Message> sent;
+  std::vector<Message> received;
+  Images going;
+  Images coming;
+  Request request = images_.step("records", [&](PendingCall& /*pending*/) {
+    Pattern& pattern = images_.pattern_;
+    for (const Message& message : messages()) {
+      (message.from == self_ ? sent : received).push_back(message);
+      (message.from == self_ ? pattern.sends : pattern.receives)
+          .push_back({message.from == self_ ? message.to : message.from, message.size});
+    }
+    pattern.name = pattern_name("records", tally_);
+    going.make_room_for(pattern.sends, store_.memory);
+    coming.make_room_for(pattern.receives, store_.memory);
+    session_.under_lock([&] {
+      for (std::byte* next = going.bytes().data(); const Message& message : sent)
+        pack(message, std::exchange(next, next + message.size));
+    });
+    return images_.exchange(going.bytes(), coming.bytes());
+  });
+  Outcome outcome = co_await request;
+  if (failed(outcome)) co_return outcome;
+  const engine::DigestKeepers keepers = images_.digest_keepers();
+  session_.under_lock([&] {
+    take_records(received, coming);
+    replay_.record.keep_digests_only_of(keepers.kept);
+  });
+  session_.tell_keepers(keepers);
+  check_what_was_heard();
+  co_return outcome;
+}
+
+void ReplaySteps::take_records(const std::vector<Message>& received, const Images& bytes) {
+  ReplayRecord& record = replay_.record;
+  const bool is_newcomer = replay_.newcomer == Replay::Newcomer::lacks_image;
+  Replayer::Fetched fetched{std::make_shared<Images>(bytes)};
+  std::span<const std::byte> rest = bytes.bytes();
+  for (const Message& message : received) {
+    const std::span part = std::exchange(rest, rest.subspan(message.size)).first(message.size);
+    if (message.kind == Message::Kind::blocks) {
+      fetched.from[message.from] = part;
+    } else if (message.kind == Message::Kind::digests) {
+      Digests kept(tally_[digests]);
+      store_.memory.copy(part, reinterpret_cast<std::byte*>(kept.data()));
+      record.keep_digests(message.of, std::move(kept));
+    } else if (is_newcomer && record.why_spoilt().empty()) {
+      calls_.resize(part.size());
+      store_.memory.copy(part, calls_.data());
+      record.adopt(base::decode<std::vector<RecordedCall>>(calls_).value(), self_, {});
+    }
+  }
+  if (!is_newcomer || !record.why_spoilt().empty()) return;
+  replay_.base = record.calls().front().sequence;
+  replay_.takeovers = static_cast<std::int64_t>(tally_[takeovers]);
+  const Replayer::Front front{
+      news_.next, {tally_[last_save], tally_[last_restore]}, tally_[is_saving] != 0};
+  replay_.replayer.emplace(record, store_.memory, std::move(fetched), front);
+}
+
+// The node would refuse the recall, but only after the image had come in vain.
+void ReplaySteps::check_what_was_heard() {
+  bool lacks_results = false;
+  session_.under_lock([&] {
+    const std::vector<RecordedCall>& calls = replay_.record.calls();
+    const auto first = std::ranges::find_if(calls, &RecordedCall::is_heard);
+    lacks_results = replay_.newcomer == Replay::Newcomer::lacks_image && first != calls.end() &&
+                    news_.since.value_or(UINT64_MAX) > first->sequence;
+  });
+  if (!lacks_results) return;
+  session_.spoil_record(fmt::format(
+      "the spare that took rank {} came after the last save, or had reached `record-size`", self_));
+}
+
+}  // namespace gridcast::checkpoint

@@ -1,0 +1,62 @@
+// One rank's steps of one replay. replay.hpp lists them, with their invariants.
+#pragma once
+
+#include "checkpoint/checkpoint_steps.hpp"
+
+namespace gridcast::checkpoint {
+
+class ReplaySteps {
+ public:
+  static StepSequence until_remade(CommHandle& side,
+                                   std::shared_ptr<const engine::TakeoverNews> news);
+  static StepSequence caught_up(CommHandle& side);
+
+ private:
+  // The tally is the maximum of each word over all ranks. It has these, and then rows with a word
+  // for each rank. The first row has 1 + the rank that keeps its digests. Each newcomer has a
+  // further row, with the bytes of the blocks that the rank has sent it.
+  enum Word : std::uint8_t {
+    bytes_of_calls,
+    digests,
+    is_saving,
+    last_save,
+    last_restore,
+    takeovers,
+    first_row
+  };
+  // One of the `records` step. Those between two ranks go in the order of messages().
+  struct Message {
+    enum class Kind : std::uint8_t { calls, blocks, digests };
+
+    Kind kind{};
+    Rank from = 0;
+    Rank to = 0;
+    Rank of = 0;  // Whose digests.
+    std::size_t size = 0;
+  };
+
+  ReplaySteps(CommHandle& side, const engine::TakeoverNews& news);
+
+  StepSequence tally();
+  std::vector<std::uint64_t> own_tally();
+  Rank keeper_of(Rank rank) const { return static_cast<Rank>(tally_[first_row + rank]) - 1; }
+  StepSequence trade_records();
+  std::vector<Message> messages();
+  void pack(const Message& message, std::byte* to) const;
+  void take_records(const std::vector<Message>& received, const Images& bytes);
+  void check_what_was_heard();
+
+  const RankState no_state_;
+  CheckpointSteps images_;
+  Session& session_;
+  CheckpointStore& store_;
+  Replay& replay_;
+  const engine::TakeoverNews& news_;
+  const Rank self_;
+  const std::size_t ranks_;
+  std::vector<Rank> newcomers_;  // The ranks that lack their images.
+  base::Bytes calls_;            // The record's, encoded.
+  std::vector<std::uint64_t> tally_;
+};
+
+}  // namespace gridcast::checkpoint

@@ -1,0 +1,52 @@
+#include "checkpoint/sent_blocks.hpp"
+
+#include <algorithm>
+
+namespace gridcast::checkpoint {
+
+std::size_t SentBlocks::bytes_to_keep(const std::vector<Block>& blocks) {
+  std::size_t bytes = 0;
+  for (const Block& block : blocks) bytes += sizeof(Kept) + block.size;
+  return bytes;
+}
+
+// Timesteps are mostly alike, so the chunks fit again in the order in which they were made.
+std::byte* SentBlocks::take(std::size_t size) {
+  constexpr std::size_t kLeastChunk = 64 << 10;
+  if (chunks_.empty() || chunks_.back().size - chunks_.back().used < size) {
+    const std::size_t room = std::max(size, kLeastChunk);
+    while (!unused_.empty() && (unused_.back().size < room || unused_.back().size / 2 > room))
+      unused_.pop_back();
+    if (unused_.empty()) unused_.push_back({memory_.allocate(room), room});
+    chunks_.push_back({std::move(unused_.back().bytes), unused_.back().size});
+    unused_.pop_back();
+  }
+  Chunk& chunk = chunks_.back();
+  return chunk.bytes.get() + std::exchange(chunk.used, chunk.used + size);
+}
+
+void SentBlocks::keep(Sequence call, std::span<const std::byte> input,
+                      const std::vector<Block>& blocks) {
+  if (blocks.empty()) return;
+  std::byte* next = take(bytes_to_keep(blocks) - blocks.size() * sizeof(Kept));
+  for (const auto& [peer, offset, size] : blocks) {
+    memory_.copy(input.subspan(offset, size), next);
+    kept_.push_back({call, peer, {std::exchange(next, next + size), size}});
+  }
+}
+
+std::vector<std::span<const std::byte>> SentBlocks::sent_to(Rank rank, Sequence end) const {
+  std::vector<std::span<const std::byte>> blocks;
+  for (const Kept& kept : kept_) {
+    if (kept.to == rank && kept.call < end) blocks.push_back(kept.bytes);
+  }
+  return blocks;
+}
+
+void SentBlocks::clear() {
+  kept_.clear();
+  unused_ = std::exchange(chunks_, {});
+  std::ranges::reverse(unused_);
+}
+
+}  // namespace gridcast::checkpoint

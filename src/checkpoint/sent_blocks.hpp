@@ -1,0 +1,40 @@
+// Copies of the blocks (blocks.hpp) that a rank has sent since its record's base.
+#pragma once
+
+#include "checkpoint/blocks.hpp"
+#include "checkpoint/image_memory.hpp"
+
+namespace gridcast::checkpoint {
+
+class SentBlocks {
+ public:
+  explicit SentBlocks(ImageMemory& memory) : memory_(memory) {}
+
+  static std::size_t bytes_to_keep(const std::vector<Block>& blocks);
+  void keep(Sequence call, std::span<const std::byte> input, const std::vector<Block>& blocks);
+  // Those of the calls below `end`, in the order sent.
+  std::vector<std::span<const std::byte>> sent_to(Rank rank, Sequence end) const;
+  // The memory that was in use is used again, since fresh pages are slow.
+  void clear();
+
+ private:
+  struct Kept {
+    Sequence call = 0;
+    Rank to = 0;
+    std::span<const std::byte> bytes;
+  };
+  struct Chunk {
+    std::shared_ptr<std::byte[]> bytes;
+    std::size_t size = 0;
+    std::size_t used = 0;
+  };
+
+  std::byte* take(std::size_t size);
+
+  ImageMemory& memory_;
+  std::vector<Kept> kept_;
+  std::vector<Chunk> chunks_;
+  std::vector<Chunk> unused_;  // The last is the first to be used again.
+};
+
+}  // namespace gridcast::checkpoint
