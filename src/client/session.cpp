@@ -108,6 +108,8 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     end_hold();
   } else if (auto* takeover = std::get_if<engine::TakeoverNews>(&notice)) {
     on_takeover(std::move(*takeover));
+  } else if (std::holds_alternative<engine::HoldEnded>(notice)) {
+    end_hold();
   } else if (auto* damage = std::get_if<engine::GridDamage>(&notice)) {
     checkpoints_->note_map_of_save(std::move(*damage));
   } else if (auto* to_store = std::get_if<engine::NamesToStore>(&notice)) {

@@ -329,10 +329,12 @@ void CommTable::evict(Error why) {
   asks_to_end_ = false;
   context_.era = 0;
   recalls_.fail_all(why);
-  forget_replays();
   listening_.evict();
   for (const auto& comm : comms_) comm->evict(why);
   context_.mail->evict(why);
+  for (Slot slot = 0; context_.holds_world && slot < context_.config.ranks_per_node; ++slot)
+    context_.host.notify(slot, HoldEnded{});
+  forget_replays();
   active_.clear();
   by_id_.clear();
   comms_.clear();

@@ -347,6 +347,11 @@ struct TakeoverNews {
   auto fields() { return std::tie(replay, next, successes, since, taken_over, places); }
 };
 
+// The node is out of the map, and the world was held. A rank may be waiting with no call open.
+struct HoldEnded {
+  auto fields() { return std::tie(); }
+};
+
 // A rank's join() waits for this. The world comes first, and then all that have a name for it.
 struct Admitted {
   int rows = 1;
@@ -504,6 +509,6 @@ struct NewLife {
 
 using Notice = std::variant<Admitted, Refused, Finished, Closing, NodeCounters, Left,
                             LeaderIsSilent, NewEra, GridDamage, NamesRestored, NamesToStore,
-                            TakeoverNews, Delivered, NewLife, RingsHaveNews>;
+                            TakeoverNews, HoldEnded, Delivered, NewLife, RingsHaveNews>;
 
 }  // namespace gridcast::engine

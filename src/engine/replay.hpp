@@ -12,6 +12,7 @@
 //   Withdraw         a rank takes back its open call, as it does the step of a save
 //   frees_world      the side call whose success ends the replay
 //   GoBack           a rank asks for the era's end, since the replay cannot be proved right
+//   HoldEnded        the node has been left out meanwhile
 //
 // While the world is held, every communicator but the side stands still. When it is freed, each
 // open call has its whole deadline again.

@@ -311,6 +311,7 @@ class LocalRank final : public NodeClient {
           !std::holds_alternative<engine::NewLife>(notice) &&
           !std::holds_alternative<engine::NewEra>(notice) &&
           !std::holds_alternative<engine::TakeoverNews>(notice) &&
+          !std::holds_alternative<engine::HoldEnded>(notice) &&
           !std::holds_alternative<engine::GridDamage>(notice)) {
         --answers_owed_;
         answers_forgone_ = std::max(0, answers_forgone_ - 1);
