@@ -35,13 +35,13 @@ void HeardResult::shelve() const {
 }
 
 std::shared_ptr<HeardResult> HeardResults::open(std::size_t size) {
+  has_heard_any_ = true;  // Not at its commit, which may be by the decision that asks this.
   while (!kept_.empty() && bytes_ + size > bound_) drop_before(kept_.begin()->first + 1);
   return std::make_shared<HeardResult>(host_.memory(), size);
 }
 
 void HeardResults::keep(Sequence sequence, std::shared_ptr<HeardResult> result) {
   start_at(sequence);
-  has_heard_any_ = true;
   if (sequence < since_ || !kept_.emplace(sequence, result).second) return;
   bytes_ += result->size();
   if (bytes_ <= bound_) return result->shelve();
