@@ -19,6 +19,12 @@ struct CheckpointLines {
   Outcome restored(int step, const RankState& state, const Outcome& outcome) const {
     return line("restored", step, outcome, digest(state));
   }
+  // For a program that may be replayed.
+  Outcome restored(const Communicator& world, int step, const RankState& state,
+                   const Outcome& outcome) const {
+    const bool is_alone = outcome && world.next_sequence() <= outcome.sequence();
+    return line("restored", step, outcome, digest(state) + (is_alone ? " alone=1" : ""));
+  }
   Outcome finished(int step, const Outcome& outcome) const {
     return line("finished", step, outcome, "");
   }

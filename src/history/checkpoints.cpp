@@ -20,7 +20,7 @@ void CheckpointHistory::read(const HistoryLine& line) {
 void CheckpointHistory::note_call(const HistoryLine& line) {
   Call call{std::string(line.kind()), std::string(line.word("error"))};
   if (call.error == "evicted" || call.error == "isolated" || call.error == "moved") return;
-  const std::pair name(std::string(line.find("comm").value_or("world")), line.number("seq"));
+  const Name name(std::string(line.find("comm").value_or("world")), line.number("seq"));
   const auto breach = [&](Promise promise, std::string_view what) {
     breaches_.push_back({promise, fmt::format("{} {} on world rank {}: {}", name.first, name.second,
                                               line.word("rank"), what)});
@@ -34,6 +34,20 @@ void CheckpointHistory::note_call(const HistoryLine& line) {
     breach(Promise::spares, "it succeeded after `restore_needed`, with no restore");
   if (call.error == "restore_needed") must_restore_.insert(life);
 
+  if (has_succeeded && differs_from_other_life(line, name))
+    breach(Promise::spares, "it was replayed with another input or output");
+  const bool is_first_call = lives_.insert(life).second;
+  if (has_succeeded && line.find("alone")) {
+    if (!is_first_call) breach(Promise::spares, "it went back alone, though it was no newcomer");
+    may_be_behind_[life] = line.number("step");
+    call.kind = "saved";
+  } else if (const auto behind = may_be_behind_.find(life); behind != may_be_behind_.end()) {
+    // A replay that is given up fails numbers that had succeeded.
+    if (call.error == "restore_needed") return;
+    if (call.kind == "restored" || (call.kind == "saved" && line.number("step") != behind->second))
+      may_be_behind_.erase(behind);
+  }
+
   // Ranks may make different calls, and different numbers of them, while all fail so.
   if (call.error == "restore_needed") call.kind.clear();
   if (line.find("moved") || (call.kind == "saved" && call.error == "stopped"))
@@ -45,6 +59,12 @@ void CheckpointHistory::note_call(const HistoryLine& line) {
   } else if (first.step != call.step) {
     breach(Promise::spares, fmt::format("it mixes steps {} and {}", first.step, call.step));
   }
+}
+
+bool CheckpointHistory::differs_from_other_life(const HistoryLine& line, const Name& call) {
+  if (!line.find("gave")) return false;
+  const std::string own = fmt::format("{} {}", line.word("gave"), line.find("got").value_or(""));
+  return buffers_.try_emplace({call, line.number("rank")}, own).first->second != own;
 }
 
 std::vector<Breach> CheckpointHistory::breaches() const {

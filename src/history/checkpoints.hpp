@@ -13,6 +13,8 @@ class CheckpointHistory {
   void count_outcomes(std::map<std::string, std::size_t>& by_error) const;
 
  private:
+  using Name = std::pair<std::string, std::uint64_t>;  // A communicator and a number.
+
   // What the first rank to report a call said. All others must say the same.
   struct Call {
     std::string kind;
@@ -23,11 +25,15 @@ class CheckpointHistory {
   };
 
   void note_call(const HistoryLine& line);
+  bool differs_from_other_life(const HistoryLine& line, const Name& call);
 
-  std::map<std::pair<std::string, std::uint64_t>, Call> calls_;  // By communicator and number.
+  std::map<Name, Call> calls_;
+  std::map<std::pair<Name, std::uint64_t>, std::string> buffers_;  // By call and rank.
   // By step and rank.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::set<std::string>> offered_, restored_;
-  std::set<std::string> must_restore_;  // Lives.
+  std::set<std::string> lives_;
+  std::set<std::string> must_restore_;
+  std::map<std::string, std::uint64_t> may_be_behind_;  // Since a restore of this step.
   std::vector<Breach> breaches_;
 };
 

@@ -88,6 +88,7 @@ void Incarnation::transmit(Direction direction, fabric::Packet packet, Time need
   --packets_left_;
   context_.prefetch_part();
   if (context_.setup.tamper) context_.setup.tamper(packet);
+  if (context_.setup.watch) context_.setup.watch(node_, direction, packet);
   context_.network.send(node_, direction, std::move(packet), needed_by);
 }
 

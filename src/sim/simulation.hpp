@@ -63,7 +63,8 @@ struct Setup {
   engine::Memory* memory = nullptr;                 // Real bytes unless given.
   checkpoint::ImageMemory* image_memory = nullptr;  // Likewise, for saved state.
   std::function<void(fabric::Packet&)> tamper;      // May change each packet as it is sent.
-  std::function<void(std::string_view)> warn;       // Takes the warnings for the job's log.
+  std::function<void(NodeId, Direction, const fabric::Packet&)> watch;  // Only sees it, and where.
+  std::function<void(std::string_view)> warn;  // Takes the warnings for the job's log.
 
   RankTable ranks() const { return {first_map, ranks_per_node}; }
 };

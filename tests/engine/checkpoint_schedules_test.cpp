@@ -182,7 +182,7 @@ class Trial {
 
   // A rank's calls may overlap those of its predecessor, which has a model of its own.
   CheckpointLines lines(const Communicator& comm, const Model& model) {
-    return {comm.world_rank(comm.rank()), reinterpret_cast<long>(&model),
+    return {comm.world_rank(comm.rank()), lives_.at(&model),
             [this](const std::string& line) { checker_.read(line); }};
   }
 
@@ -273,7 +273,7 @@ class Trial {
   Outcome recover(Communicator& world, Model& model) {
     last_began_ = simulation_.now();
     Outcome outcome = noted(world, world.restore(model.state()));
-    lines(world, model).restored(model.step, model.state(), outcome).error();
+    lines(world, model).restored(world, model.step, model.state(), outcome).error();
     if (outcome) {
       EXPECT_EQ(model.field, witness_.saved.at({model.step, world.rank()}));
       const auto [first, is_new] = witness_.restored.emplace(outcome.sequence(), model.step);
@@ -335,6 +335,7 @@ class Trial {
     if (setup_.seed % 3 == 0) process.checkpoints.timing.most_timesteps = 3;
     Communicator world = process.join();
     Model model(world.rank());
+    lives_[&model] = ++last_life_;
     Parts parts;
     for (;;) {
       // As a program does that empties its file. One that wakes from a pause may have been given
@@ -367,6 +368,8 @@ class Trial {
   int countdown_ = 0;
   std::size_t moves_ = 0;
   std::set<NodeId> struck_;
+  std::map<const Model*, long> lives_;  // A later life may have the same address.
+  long last_life_ = 0;
   Witness witness_;
   history::Checker checker_;
   sim::Simulation simulation_;

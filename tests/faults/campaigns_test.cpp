@@ -43,6 +43,21 @@ TEST_P(CommunicatorSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, CommunicatorSchedules, testing::Range<std::uint64_t>(0, 20));
 
+class ReplaySchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(ReplaySchedules, GoBackOnlyForACauseAndKeepEveryPromise) {
+  const std::uint64_t first = kFirstReplaySchedule + GetParam() * 25;
+  std::size_t replayed = 0;
+  for (std::uint64_t seed = first; seed < first + 25; ++seed) {
+    Verdict verdict = run_schedule(seed);
+    EXPECT_THAT(verdict.complaints, IsEmpty()) << "see: fault-schedules " << seed;
+    replayed += verdict.tally["deaths.replayed"];
+  }
+  EXPECT_GE(replayed, 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, ReplaySchedules, testing::Range<std::uint64_t>(0, 6));
+
 class SpareSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(SpareSchedules, KeepEveryPromiseThroughTakeovers) {

@@ -12,6 +12,7 @@
 #include "placements.hpp"
 #include "plan/algorithm.hpp"
 #include "relapses.hpp"
+#include "replay_trial.hpp"
 #include "saboteur.hpp"
 #include "values.hpp"
 
@@ -340,6 +341,7 @@ Verdict run_sabotage(std::uint64_t seed, std::ostream* story, Duration planning_
 
 Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_step) {
   if (seed - kFirstBlightSchedule < 1'000'000'000) return run_blight(seed, story);
+  if (seed - kFirstReplaySchedule < 1'000'000'000) return run_replays(seed, story);
   if (const std::uint64_t place = seed - kFirstExchangeSchedule; place < 1'000'000'000)
     return run_sabotage(place % 3 * kFirstLinkSchedule + place, story, planning_step,
                         Exchanges::most);

@@ -28,6 +28,8 @@ inline constexpr std::uint64_t kFirstLowerHalfSchedule = 9'900'000'000;
 // For a thousand million from this one, most calls are in batches. The seeds take turns at the
 // faults and the programs of the first three kinds and of those with spares.
 inline constexpr std::uint64_t kFirstBatchSchedule = 12'000'000'000;
+// For as many from this one, the program's timesteps are replayable (replay_trial.hpp).
+inline constexpr std::uint64_t kFirstReplaySchedule = 13'000'000'000;
 
 // Planning is free unless it has a `planning_step` (see sim::Setup).
 Verdict run_schedule(std::uint64_t seed, std::ostream* story = nullptr,

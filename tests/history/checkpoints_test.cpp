@@ -36,6 +36,23 @@ std::string breaches_with(const std::string& text, const std::string& replacemen
   return all;
 }
 
+TEST(CheckpointHistory, LetsOnlyANewcomerReplayAndOnlyTheDeadRanksCalls) {
+  using testing::HasSubstr;
+  const auto with_replay = [](const std::string& life, const std::string& outcome) {
+    const std::string next = "offered rank=0 step=3";
+    std::string lines = "computed rank=1 life=a seq=4 error=none step=2 gave=x got=y\n";
+    lines += "restored rank=1 seq=3 error=none step=2 state=d alone=1 life=" + life + '\n';
+    lines += "computed rank=1 seq=4 step=2 life=" + life + ' ' + outcome + '\n';
+    return breaches_with(next, lines + next);
+  };
+  EXPECT_EQ(with_replay("new", "error=none gave=x got=y"), "");
+  EXPECT_EQ(with_replay("new", "error=restore_needed"), "");
+  EXPECT_THAT(with_replay("new", "error=mismatch"), HasSubstr("mismatch here"));
+  EXPECT_THAT(with_replay("new", "error=none gave=z got=y"), HasSubstr("another input or output"));
+  EXPECT_THAT(with_replay("new", "error=none gave=x got=z"), HasSubstr("another input or output"));
+  EXPECT_THAT(with_replay("a", "error=none gave=x got=y"), HasSubstr("no newcomer"));
+}
+
 TEST(CheckpointHistory, ShowsEachBrokenPromise) {
   using testing::HasSubstr;
   EXPECT_EQ(breaches_with("", ""), "");

@@ -1,0 +1,235 @@
+#include "replay_causes.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "engine/commands.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+constexpr auto kSide = static_cast<std::uint64_t>(engine::CommunicatorId::side);
+
+Sequence era_of(Sequence number) { return number / engine::first_number_of(1); }
+
+}  // namespace
+
+ReplayCauses::ReplayCauses(const ReplayScript& script, RankTable first, bool is_record_short,
+                           Verdict& verdict)
+    : script_(script),
+      first_(std::move(first)),
+      is_record_short_(is_record_short),
+      verdict_(verdict) {
+  for (Rank rank = 0; rank < first_.size(); ++rank)
+    home_held_by_[first_.home(rank)] = first_.home(rank);
+}
+
+void ReplayCauses::on_struck(NodeId node) { lose(node, false); }
+
+void ReplayCauses::lose(NodeId node, bool is_move) {
+  idle_since_.erase(node);
+  const auto held = home_held_by_.extract(node);
+  if (held) losses_.push_back({held.mapped(), is_move});
+}
+
+void ReplayCauses::on_event(NodeId node, const Event& event, Time now) {
+  const std::pair replay(era_of(event.number), event.detail);
+  switch (event.kind) {
+    case EventKind::admitted:
+      if (!home_held_by_.contains(node)) idle_since_[node] = now;
+      return;
+    case EventKind::moved:
+      return lose(node, true);
+    case EventKind::took_ranks:
+      return on_taken(node, node_id(event.subject), event.epoch);
+    case EventKind::held:
+      replays_.emplace(replay, event.epoch);
+      return;
+    case EventKind::freed:
+      return on_freed(replays_.at(replay));
+    case EventKind::committed:
+      // The third step of a replay gives the digests to keepers that no packet has shown yet.
+      if (event.subject == kSide && event.number % engine::first_number_of(1) == 2)
+        keepers_.clear();
+      return;
+    case EventKind::failed:
+      if (event.subject == 0 && static_cast<Error>(event.detail) == Error::restore_needed)
+        on_going_back(era_of(event.number));
+      return;
+    default:
+      return;
+  }
+}
+
+void ReplayCauses::on_taken(NodeId node, NodeId home, Epoch epoch) {
+  // A holder that was struck before it had said so took the ranks with it.
+  if (epoch > Epoch{1} && std::ranges::none_of(losses_, [&](const Loss& loss) {
+        return loss.home == home && !loss.taken_in;
+      })) {
+    losses_.push_back({home});
+  }
+  const auto idle = idle_since_.extract(node);
+  for (Loss& loss : losses_) {
+    if (loss.home != home || loss.taken_in) continue;
+    loss.taken_in = epoch;
+    loss.was_heard = idle && base_ && idle.mapped() <= base_->began;
+  }
+  std::erase_if(home_held_by_, [&](const auto& held) { return held.second == home; });
+  home_held_by_[node] = home;
+}
+
+void ReplayCauses::on_freed(Epoch epoch) {
+  const std::size_t mended = std::erase_if(losses_, [&](const Loss& loss) {
+    const bool is_mended = loss.taken_in && loss.taken_in <= epoch;
+    if (is_mended) ++verdict_.tally[loss.is_move ? "moves.replayed" : "deaths.replayed"];
+    return is_mended;
+  });
+  if (mended > 1) ++verdict_.tally["replays.of_several_deaths"];
+  if (mended > 0) keepers_.clear();
+}
+
+void ReplayCauses::on_going_back(Sequence era) {
+  if (era < era_) return;
+  const std::string_view why = cause();
+  if (why.empty()) {
+    verdict_.complaints.push_back(
+        fmt::format("all went back in era {} for no cause, with {} lost, from a base at step {}",
+                    era, losses_.size(), base_.value().step));
+  }
+  ++verdict_.tally[fmt::format("went_back.{}", why)];
+  era_ = era + 1;
+  is_restored_ = false;
+  base_.reset();
+  beginnings_.clear();
+}
+
+void ReplayCauses::on_digest(NodeId from, NodeId to) {
+  if (home_held_by_.contains(from) && home_held_by_.contains(to))
+    keepers_[home_held_by_.at(from)].insert(home_held_by_.at(to));
+}
+
+void ReplayCauses::on_beginning(int step, Time now) {
+  if (is_restored_) beginnings_.emplace(step, now);
+}
+
+void ReplayCauses::on_begun(int step, const Outcome& outcome) {
+  if (!outcome.saved() || era_of(outcome.sequence()) != era_ || !beginnings_.contains(step)) return;
+  if (base_ && base_->step >= step) return;
+  base_ = {step, outcome.sequence(), beginnings_.at(step)};
+  keepers_.clear();
+}
+
+// A replay's restore comes when the era has had its own.
+void ReplayCauses::on_restored(const Outcome& outcome) {
+  if (is_restored_ || era_of(outcome.sequence()) != era_) return;
+  if (outcome.error() == Error::state_lost && lost_homes().size() < 2)
+    verdict_.complaints.emplace_back("the checkpoint was lost with one node's ranks");
+  if (!outcome) return;
+  is_restored_ = true;
+  std::erase_if(losses_, [&](const Loss& loss) {
+    if (loss.taken_in) ++verdict_.tally[loss.is_move ? "moves.restored" : "deaths.restored"];
+    return loss.taken_in.has_value();
+  });
+}
+
+// Those that excuse least come last, so the tally shows what a replay could never have done.
+std::string_view ReplayCauses::cause() const {
+  if (!base_) return "no_timestep_had_saved";
+  if (beginnings_.contains(static_cast<int>(script_.timesteps.size())))
+    return "the_timesteps_were_over";
+  const auto is_spoilt = [](const DrawnTimestep& step) { return step.spoiler != Spoiler::none; };
+  if (losses_.empty()) return {};
+  if (std::ranges::any_of(timesteps_since_base(), is_spoilt)) return "a_timestep_was_spoilt";
+  const auto is_unheard = [](const DrawnTimestep& step) {
+    return std::ranges::count(step.calls, Collective::reduce_scatter, &TimestepCall::collective) >
+           0;
+  };
+  if (std::ranges::any_of(timesteps_since_base(), is_unheard)) return "a_reduce_scatter";
+  if (script_.calls_after_restore) return "a_call_after_the_restore";
+  if (script_.changes_state_after_restore) return "a_change_after_the_restore";
+  const std::set<NodeId> homes = lost_homes();
+  const std::optional<Rank> random = script_.rank_with_random_inputs;
+  if (random && homes.contains(first_.home(*random))) return "random_inputs";
+  if (lacks_listeners()) return "no_spare_had_listened";
+  if (traded_blocks(homes)) return "a_sender_died_too";
+  for (const NodeId home : homes) {
+    if (std::ranges::any_of(homes, [&](NodeId other) { return may_keep(other, home); }))
+      return "a_keeper_died_too";
+  }
+  return is_record_short_ ? "the_record_was_at_its_bound" : "";
+}
+
+std::set<NodeId> ReplayCauses::lost_homes() const {
+  std::set<NodeId> homes;
+  for (const Loss& loss : losses_) homes.insert(loss.home);
+  return homes;
+}
+
+// A spare that came later may copy what it lacks, but need not have done so yet.
+bool ReplayCauses::lacks_listeners() const {
+  const auto listeners = std::ranges::count_if(
+      idle_since_, [this](const auto& idle) { return idle.second <= base_.value().began; });
+  const auto needs_one = [](const Loss& loss) { return !loss.was_heard && !loss.is_move; };
+  return listeners < std::ranges::count_if(losses_, needs_one);
+}
+
+bool ReplayCauses::may_keep(NodeId keeper, NodeId home) const {
+  return keeper != home && (!keepers_.contains(home) || keepers_.at(home).contains(keeper));
+}
+
+bool ReplayCauses::traded_blocks(const std::set<NodeId>& homes) const {
+  using enum Collective;
+  const auto trades = [&](const TimestepCall& call) {
+    if (call.collective == scatter || call.collective == gather)
+      return homes.contains(first_.home(call.root));
+    return call.collective == halo || call.collective == exchange || call.collective == alltoall ||
+           call.collective == alltoallv;
+  };
+  return homes.size() > 1 && std::ranges::any_of(timesteps_since_base(), [&](const auto& step) {
+           return std::ranges::any_of(step.calls, trades);
+         });
+}
+
+std::span<const DrawnTimestep> ReplayCauses::timesteps_since_base() const {
+  const int first = base_.value().step;
+  return std::span(script_.timesteps).subspan(first, beginnings_.rbegin()->first + 1 - first);
+}
+
+std::optional<NodeId> ReplayCauses::holder_of(NodeId home) const {
+  for (const auto& [node, held] : home_held_by_) {
+    if (held == home) return node;
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> ReplayCauses::holders() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, home] : home_held_by_) nodes.push_back(node);
+  return nodes;
+}
+
+std::vector<NodeId> ReplayCauses::idle_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, since] : idle_since_) nodes.push_back(node);
+  return nodes;
+}
+
+std::vector<NodeId> ReplayCauses::newcomers() const {
+  std::vector<NodeId> nodes;
+  for (const NodeId home : lost_homes()) {
+    if (const std::optional<NodeId> node = holder_of(home)) nodes.push_back(*node);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> ReplayCauses::keepers_of_the_lost() const {
+  std::vector<NodeId> nodes;
+  for (const NodeId home : lost_homes()) {
+    if (!keepers_.contains(home)) continue;
+    if (const auto node = holder_of(*keepers_.at(home).begin())) nodes.push_back(*node);
+  }
+  return nodes;
+}
+
+}  // namespace gridcast::faults

@@ -1,0 +1,270 @@
+#include "replay_program.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "base/checksum.hpp"
+#include "sim/random.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using namespace std::chrono_literals;
+using Way = TimestepCall::Way;
+
+std::uint64_t digest_of(const std::vector<double>& values) {
+  return base::checksum(std::as_bytes(std::span(values)));
+}
+
+std::size_t sum_of(const std::vector<std::size_t>& counts) {
+  return std::reduce(counts.begin(), counts.end());
+}
+
+}  // namespace
+
+// A Call, and all that it points to.
+struct ReplayProgram::OpenCall {
+  std::vector<double> input;
+  std::vector<double> output;
+  std::vector<std::size_t> counts;
+  std::vector<std::size_t> receive_counts;
+  Pattern pattern;
+  Call call;
+  std::optional<Request> request;
+};
+
+ReplayProgram::ReplayProgram(const ReplayScript& script, Communicator& world, Stage& stage,
+                             long life)
+    : script_(script),
+      world_(world),
+      stage_(stage),
+      lines_{world.rank(), life, std::bind_front(&Stage::write, &stage)},
+      model_(first_model()) {}
+
+RankState ReplayProgram::state() {
+  return {{"step", model_.step},
+          {"digest", model_.digest},
+          {"restores", model_.restores},
+          {"field", model_.field}};
+}
+
+ReplayProgram::Model ReplayProgram::first_model() const {
+  return {.digest = sim::scramble(world_.rank()),
+          .field = std::vector<std::uint64_t>(500 + 37 * world_.rank())};
+}
+
+Outcome ReplayProgram::run() {
+  if (world_.rejoined()) stage_.sleep(script_.newcomers_delay);
+  for (;;) {
+    Outcome outcome = recover();
+    if (outcome) outcome = work();
+    if (outcome) outcome = lines_.finished(model_.step, world_.finish());
+    if (outcome.error() != Error::restore_needed) return outcome;
+  }
+}
+
+Outcome ReplayProgram::recover() {
+  Outcome outcome = world_.restore(state());
+  stage_.on_restored(lines_.restored(world_, model_.step, state(), outcome));
+  if (outcome.error() == Error::no_checkpoint || outcome.error() == Error::state_lost) {
+    model_ = first_model();
+    lines_.offered(0, state());
+    outcome = lines_.saved(0, world_.start_over(state()));
+    stage_.on_restored(outcome);
+  }
+  if (!outcome) return outcome;
+  if (script_.changes_state_after_restore) ++model_.restores;
+  if (!script_.calls_after_restore) return outcome;
+  const auto open = spell(script_.timesteps.front().calls.front());
+  return lines_.computed(world_, model_.step, world_.run(open->call));
+}
+
+Outcome ReplayProgram::work() {
+  for (; model_.step < std::ssize(script_.timesteps); ++model_.step) {
+    const DrawnTimestep& timestep = script_.timesteps[model_.step];
+    Outcome outcome = begin_timestep(timestep);
+    if (!outcome) return outcome;
+    stage_.sleep(timestep.computing);
+    world_.set_deadline(script_.deadline);
+    outcome = make_calls(timestep);
+    world_.set_deadline(std::nullopt);
+    if (outcome && script_.rank_with_random_inputs) outcome = share_random_numbers();
+    if (outcome) outcome = spoil(timestep.spoiler);
+    if (!outcome) return outcome;
+    for (std::uint64_t& cell : model_.field) cell = sim::scramble(cell, model_.digest);
+  }
+  stage_.on_beginning(model_.step);
+  lines_.offered(model_.step, state());
+  const Outcome saved = lines_.saved(model_.step, world_.save(state()));
+  stage_.on_begun(model_.step, saved);
+  if (!saved) return saved;
+  stage_.on_result(world_.rank(), base::checksum(std::as_bytes(std::span(model_.field))),
+                   model_.restores);
+  for (const Statistics::Link& link : world_.statistics().links) {
+    if (link.conflicts > 0) stage_.complain("a link has had a conflict");
+  }
+  return saved;
+}
+
+Outcome ReplayProgram::begin_timestep(const DrawnTimestep& timestep) {
+  const bool declares =
+      timestep.spoiler != Spoiler::undeclared || timestep.undeclared_on != world_.rank();
+  stage_.on_beginning(model_.step);
+  lines_.offered(model_.step, state());
+  const Outcome outcome =
+      world_.begin_timestep(state(), declares ? replayable : Timestep::ordinary);
+  stage_.on_begun(model_.step, outcome);
+  return outcome.saved() ? lines_.saved(model_.step, outcome)
+                         : lines_.computed(world_, model_.step, outcome);
+}
+
+// One request may stay open while the later calls are made.
+Outcome ReplayProgram::make_calls(const DrawnTimestep& timestep) {
+  std::unique_ptr<OpenCall> left_open;
+  Outcome outcome;
+  for (const TimestepCall& drawn : timestep.calls) {
+    std::unique_ptr<OpenCall> open = spell(drawn);
+    if (drawn.way == Way::left_open && !left_open) {
+      open->request = world_.start(open->call);
+      left_open = std::move(open);
+      continue;
+    }
+    outcome = take_in(*open, make(*open, drawn.way));
+    if (!outcome) break;
+  }
+  if (!left_open) return outcome;
+  const Outcome earlier = left_open->request.value().wait();
+  return outcome ? take_in(*left_open, earlier) : outcome;
+}
+
+Outcome ReplayProgram::make(OpenCall& open, Way way) {
+  if (way == Way::blocking || way == Way::in_place) return world_.run(open.call);
+  Request request = world_.start(open.call);
+  if (way != Way::polled) return request.wait();
+  for (Duration pause = 100us;; pause = std::min<Duration>(2 * pause, 50ms)) {
+    if (const std::optional<Outcome> outcome = request.test()) return *outcome;
+    stage_.sleep(pause);
+  }
+}
+
+Outcome ReplayProgram::take_in(const OpenCall& open, const Outcome& outcome) {
+  const std::uint64_t output = digest_of(open.output);
+  model_.digest = sim::scramble(model_.digest, output);
+  return lines_.line("computed", model_.step, outcome,
+                     fmt::format(" gave={} got={}", digest_of(open.input), output));
+}
+
+// The numbers stay out of the state, which must still come out as in any other run.
+Outcome ReplayProgram::share_random_numbers() {
+  const bool is_random = world_.rank() == script_.rank_with_random_inputs;
+  const std::array mine{is_random ? sim::scramble(lines_.life, model_.step) : 0};
+  std::vector<std::uint64_t> all(world_.size());
+  const Outcome outcome = world_.allgather(mine, all);
+  if (outcome && all[world_.rank()] != mine[0])
+    stage_.complain(fmt::format("rank {} got the result of another life's input", world_.rank()));
+  return lines_.line("computed", model_.step, outcome, fmt::format(" gave={}", mine[0]));
+}
+
+Outcome ReplayProgram::spoil(Spoiler spoiler) {
+  std::array total{model_.digest};
+  Outcome outcome;
+  if (spoiler == Spoiler::batch) {
+    outcome = world_.batch([&] {
+      for (int round = 0; round < 2; ++round) (void)world_.allreduce(total, total, Op::sum);
+    });
+    lines_.computed(world_, model_.step, outcome).error();
+  } else if (spoiler == Spoiler::other_communicator) {
+    row_ = world_.reopen("rows");
+    if (!row_) {
+      const Split made = world_.split_rows();
+      if (!made.outcome) return made.outcome;
+      row_ = made.communicator;
+    }
+    outcome =
+        lines_.computed(row_.value(), model_.step, row_.value().allreduce(total, total, Op::sum));
+  }
+  model_.digest = sim::scramble(model_.digest, total[0]);
+  return outcome;
+}
+
+std::unique_ptr<ReplayProgram::OpenCall> ReplayProgram::spell(const TimestepCall& drawn) const {
+  using enum Collective;
+  auto open = std::make_unique<OpenCall>();
+  const Rank rank = world_.rank();
+  const Rank size = world_.size();
+  const auto block = [&](Rank one, Rank other = 0) -> std::size_t {
+    return drawn.is_uneven ? drawn.count * ((one + 2 * other) % 3) : drawn.count;
+  };
+  const auto size_blocks = [&] {
+    for (Rank other = 0; other < size; ++other) open->counts.push_back(block(other));
+    return sum_of(open->counts);
+  };
+  const auto at_root = [&](std::size_t count) { return rank == drawn.root ? count : 0; };
+  std::pair<std::size_t, std::size_t> lengths;
+  switch (drawn.collective) {
+    case broadcast:
+    case allreduce:
+      lengths = {drawn.count, drawn.count};
+      break;
+    case reduce:
+      lengths = {drawn.count, at_root(drawn.count)};
+      break;
+    case scatter:
+      lengths = {at_root(size_blocks()), block(rank)};
+      break;
+    case gather:
+      lengths = {block(rank), at_root(size_blocks())};
+      break;
+    case allgather:
+      lengths = {block(rank), size_blocks()};
+      break;
+    case reduce_scatter:
+      lengths = {size_blocks(), block(rank)};
+      break;
+    case halo:
+      lengths = {4 * drawn.count, 4 * drawn.count};
+      break;
+    case alltoall:
+      lengths = {size * drawn.count, size * drawn.count};
+      break;
+    case alltoallv:
+      for (Rank other = 0; other < size; ++other) {
+        open->counts.push_back(block(rank, other));
+        open->receive_counts.push_back(block(other, rank));
+      }
+      lengths = {sum_of(open->counts), sum_of(open->receive_counts)};
+      break;
+    case exchange:
+      if (drawn.is_named) open->pattern.name = fmt::format("{} {}", drawn.count, drawn.is_uneven);
+      for (const Rank apart : {1, size / 2, 1}) {
+        const Rank from = (rank + size - apart) % size;
+        open->pattern.sends.push_back({(rank + apart) % size, block(rank)});
+        open->pattern.receives.push_back({from, block(from)});
+        lengths = {lengths.first + block(rank), lengths.second + block(from)};
+      }
+      break;
+    default:
+      return open;
+  }
+  sim::Random random(model_.digest);
+  open->input.resize(lengths.first);
+  for (double& value : open->input)
+    value = rank == script_.rank_of_zeros ? 0 : static_cast<double>(random.next()) * 0x1p-60;
+  const bool is_in_place = drawn.collective == broadcast ||
+                           (drawn.way == Way::in_place && lengths.first == lengths.second);
+  open->output = is_in_place ? open->input : std::vector<double>(lengths.second);
+  const std::span<double> input = is_in_place ? open->output : open->input;
+  const auto larger = [](double one, double other) { return std::max(one, other); };
+  const bool has_root = drawn.collective == broadcast || drawn.collective == reduce ||
+                        drawn.collective == scatter || drawn.collective == gather;
+  open->call =
+      drawn.collective == exchange
+          ? Communicator::typed(open->pattern, input, open->output)
+          : Communicator::typed(drawn.collective, input, open->output, has_root ? drawn.root : 0,
+                                open->counts, drawn.is_custom ? custom<double>(larger) : Op::sum);
+  open->call.receive_counts = open->receive_counts;
+  return open;
+}
+
+}  // namespace gridcast::faults

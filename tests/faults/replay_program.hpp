@@ -1,0 +1,64 @@
+// One life of one rank of a ReplayScript, on the public API. It writes a history.
+//
+// Every input follows from the state, and every output goes into it. So a wrong replay shows in the
+// last state, which is compared with an undisturbed run's.
+#pragma once
+
+#include "../checkpoint_lines.hpp"
+#include "replay_script.hpp"
+
+namespace gridcast::faults {
+
+class ReplayProgram {
+ public:
+  // What the program has of the world around it, and tells whoever tests it.
+  class Stage {
+   public:
+    virtual ~Stage() = default;
+    virtual void write(const std::string& line) = 0;
+    virtual void sleep(Duration duration) = 0;
+    virtual void complain(const std::string& complaint) = 0;
+    // Past the last timestep, `step` is their number, and the call is a plain save.
+    virtual void on_beginning(int /*step*/) {}
+    virtual void on_begun(int /*step*/, const Outcome& /*outcome*/) {}
+    virtual void on_restored(const Outcome& /*outcome*/) {}
+    // `restores` must be the same on all ranks, though it depends on the faults.
+    virtual void on_result(Rank rank, std::uint64_t digest, std::uint64_t restores) = 0;
+  };
+
+  // `life` is new for each process.
+  ReplayProgram(const ReplayScript& script, Communicator& world, Stage& stage, long life);
+
+  // Gives the outcome of finish(), or the first that no restore mends.
+  Outcome run();
+
+ private:
+  struct OpenCall;
+  struct Model {
+    int step = 0;
+    std::uint64_t digest = 0;
+    std::uint64_t restores = 0;
+    std::vector<std::uint64_t> field;
+  };
+
+  RankState state();
+  Model first_model() const;
+  Outcome recover();
+  Outcome work();
+  Outcome begin_timestep(const DrawnTimestep& timestep);
+  Outcome make_calls(const DrawnTimestep& timestep);
+  Outcome spoil(Spoiler spoiler);
+  Outcome share_random_numbers();
+  std::unique_ptr<OpenCall> spell(const TimestepCall& drawn) const;
+  Outcome make(OpenCall& open, TimestepCall::Way way);
+  Outcome take_in(const OpenCall& open, const Outcome& outcome);
+
+  const ReplayScript& script_;
+  Communicator& world_;
+  Stage& stage_;
+  CheckpointLines lines_;
+  Model model_;
+  std::optional<Communicator> row_;
+};
+
+}  // namespace gridcast::faults

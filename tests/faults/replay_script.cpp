@@ -1,0 +1,58 @@
+#include "replay_script.hpp"
+
+#include "sim/random.hpp"
+
+namespace gridcast::faults {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Collective;
+
+TimestepCall draw_call(sim::Random& random, std::span<const Collective> kinds, int ranks) {
+  using enum TimestepCall::Way;
+  TimestepCall call{
+      .collective = random.pick(kinds),
+      .root = random.percent(70) ? 0 : random.between(0, ranks - 1),
+      .count = random.pick(std::array<std::size_t, 6>{0, 1, 3, 40, 40, 600}),
+      .is_uneven = random.percent(30),
+      .is_custom = random.percent(20),
+      .is_named = random.percent(70),
+      .way = random.pick(std::array{blocking, blocking, in_place, awaited, polled, left_open})};
+  const bool is_whole = call.collective == broadcast || call.collective == allreduce;
+  if (is_whole && random.percent(10)) call.count = 30'000;
+  return call;
+}
+
+}  // namespace
+
+ReplayScript::ReplayScript(std::uint64_t seed, int ranks, std::optional<int> length) {
+  sim::Random random(sim::scramble(seed, 1));
+  // The earlier kinds need no sender's record, so they let more deaths at once be replayed.
+  constexpr std::array kKinds = {allreduce, broadcast,      allgather, barrier,
+                                 reduce,    reduce_scatter, scatter,   gather,
+                                 halo,      exchange,       alltoall,  alltoallv};
+  const auto kinds = std::span(kKinds).first(random.pick(std::array{1, 4, 6, 8, 8, 12, 12, 12}));
+  const bool has_spoilers = random.percent(20);
+  const bool is_monotonous = random.percent(15);
+  const TimestepCall only_call = draw_call(random, kinds, ranks);
+  timesteps.resize(length.value_or(random.between(8, 14)));
+  for (DrawnTimestep& timestep : timesteps) {
+    for (int left = random.between(1, 4); left > 0; --left)
+      timestep.calls.push_back(is_monotonous ? only_call : draw_call(random, kinds, ranks));
+    if (has_spoilers && random.percent(25)) {
+      timestep.spoiler =
+          random.pick(std::array{Spoiler::undeclared, Spoiler::other_communicator, Spoiler::batch});
+    }
+    timestep.undeclared_on = random.between(0, ranks - 1);
+    timestep.computing = random.up_to(400ms);
+  }
+  if (random.percent(10)) rank_with_random_inputs = random.pick(std::array{0, ranks / 2});
+  calls_after_restore = random.percent(is_monotonous ? 30 : 3);
+  changes_state_after_restore = random.percent(5);
+  if (calls_after_restore || changes_state_after_restore || random.percent(10))
+    rank_of_zeros = random.pick(std::array{0, ranks / 2});
+  if (random.percent(20)) deadline = 30s;
+  if (random.percent(deadline ? 70 : 15)) newcomers_delay = random.up_to(deadline ? 60s : 3s);
+}
+
+}  // namespace gridcast::faults

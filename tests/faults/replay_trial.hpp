@@ -1,0 +1,12 @@
+// A program of replayable timesteps in the simulator, once with faults and once without.
+#pragma once
+
+#include <ostream>
+
+#include "verdict.hpp"
+
+namespace gridcast::faults {
+
+Verdict run_replays(std::uint64_t seed, std::ostream* story);
+
+}  // namespace gridcast::faults
