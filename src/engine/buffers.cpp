@@ -14,6 +14,11 @@ namespace {
 
 using plan::Range;
 
+Role role_in(Collective collective, const LocalCall& call) {
+  if (call.rank == Buffers::kListener) return {.output = Holds::all};
+  return role_of(collective, call.rank == call.issue->root);
+}
+
 // Calls visit(extent's slot, address, part of the range) for each piece that the mapping covers.
 template <class Mapping, class Visit>
 void for_each_piece(const Mapping& mapping, Range range, Visit visit) {
@@ -114,7 +119,7 @@ void Buffers::map_vectors(std::span<const LocalCall> calls) {
   inputs_.reserve(calls.size());
   outputs_.reserve(calls.size());
   for (const auto& [slot, rank, call] : calls) {
-    const Role role = role_of(call->collective, rank == call->root);
+    const Role role = role_in(call->collective, {slot, rank, call});
     if (role.input != Holds::nothing) inputs_.push_back({{all, slot, call->input}});
     if (role.output != Holds::nothing) outputs_.push_back({{all, slot, call->output}});
   }
@@ -140,7 +145,7 @@ void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> cal
     }
   };
   for (const LocalCall& call : calls) {
-    const Role role = role_of(problem_->collective, call.rank == call.issue->root);
+    const Role role = role_in(problem_->collective, call);
     add(inputs_, role.input, call, call.issue->input);
     add(outputs_, role.output, call, call.issue->output);
   }

@@ -11,6 +11,8 @@ struct MessageLayout;
 // In the plan's vector, blocks lie in the order of their nodes, and absent ranks have none.
 class Buffers {
  public:
+  static constexpr Rank kListener = -1;  // As a call's rank: its output is the whole result.
+
   // The calls agree, and are in rank order. Their root is live.
   Buffers(const RankMap& rank_map, std::span<const LocalCall> calls, Memory& memory);
   // For an exchange or an all-to-all.

@@ -10,12 +10,6 @@
 namespace gridcast::engine {
 namespace {
 
-// A rank whose output is the whole result.
-Rank receiver_of(const CollectiveArgs& call) {
-  if (call.collective == Collective::broadcast) return call.root + 1;
-  return has_root(call.collective) ? call.root : 0;
-}
-
 std::size_t result_bytes(const CollectiveArgs& call, const RankMap& rank_map) {
   return has_blocks(call.collective) ? layout_of(call, rank_map)->offsets.back()
                                      : call.count * call.element;
@@ -41,7 +35,7 @@ class Listening::Hearing final : Commit::Listener {
   std::unique_ptr<Execution> suspend() && { return std::move(transfer_.value()).suspend(); }
 
   void begin(OpenCall& open, Resumption* resumption) {
-    const LocalCall call{0, receiver_of(open.call), &open.call};
+    const LocalCall call{0, Buffers::kListener, &open.call};
     const RankMap& rank_map = *view_.rank_map;
     waves_.sequence = open.call.sequence;
     Commit::Listener& self = *this;

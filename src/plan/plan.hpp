@@ -107,6 +107,8 @@ class Plan {
   Duration time_for(std::size_t packets, const Stripe& stripe) const;
   LaneWriter lane(NodeId node, std::size_t rounds = 1, Duration pace = {});
 
+  // Once a reduce-scatter is written, if it has listeners: the totals also go to the root.
+  void gather_for_listeners();
   // Once it is written, for a plan whose nodes were places.
   void carry_to_holders(const Homes& homes);
   // After that, for a plan that shows host_of() this node. It then shows the node itself.
@@ -131,6 +133,7 @@ class Plan {
   Demand demand_;
   std::unordered_map<Flow, std::size_t> windows_;  // Of the flows that touch the local node.
   std::int32_t locals_ = 0;
+  std::optional<std::size_t> gathering_lane_;  // What it keeps is only for the listeners.
   Ends recv_channels_;
   Ends send_channels_;
   Program program_;

@@ -153,6 +153,8 @@ struct Planner::State {
               homes ? homes->place_held_by(member) : member, routing, &actual);
     plan.allow_halvings(decision.estimate.prediction.halvings);
     decision.estimate.algorithm->write(plan);
+    if (problem.collective == Collective::reduce_scatter && !problem.listeners.empty())
+      plan.gather_for_listeners();
     if (homes) plan.carry_to_holders(*homes);
     if (!decision.taps.empty()) plan.add_taps(decision.taps, node);
     return plan;

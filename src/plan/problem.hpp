@@ -72,7 +72,8 @@ struct CommTopology {
 // Whether it may have listeners.
 constexpr bool can_be_heard(Collective collective) {
   return collective == Collective::broadcast || collective == Collective::allgather ||
-         collective == Collective::allreduce || collective == Collective::reduce;
+         collective == Collective::allreduce || collective == Collective::reduce ||
+         collective == Collective::reduce_scatter;
 }
 
 // Every collective works on one vector of `bytes`:

@@ -55,7 +55,10 @@ class TapChooser {
   }
 
  private:
-  bool has_one_result() const { return problem_.collective == Collective::reduce; }
+  bool has_one_result() const {
+    return problem_.collective == Collective::reduce ||
+           problem_.collective == Collective::reduce_scatter;
+  }
 
   // Half of what an allreduce sends is not yet a total.
   Tap diverting(NodeId host) const {

@@ -10,7 +10,8 @@
 //                                                      ↓   ↑
 //                                                      L → L
 //
-// A host whose port has room feeds them with no such detour. In a reduce, that is the root.
+// A host whose port has room feeds them with no such detour. In a reduce, that is the root. No
+// member has the whole result of a reduce-scatter, so its blocks are first gathered to one.
 //
 // A listener waits only where its host would have waited for the same reader, so a plan that cannot
 // deadlock stays so.

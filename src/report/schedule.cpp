@@ -35,9 +35,13 @@ engine::RankList roster_of(const workload::RankGroup& group) {
   return engine::RankList(world_ranks);
 }
 
-plan::Problem problem_of(const workload::CallParams& call, const engine::RankMap& rank_map) {
-  if (call.step().op != workload::StepOp::exchange)
-    return engine::problem_of(call.issue(), rank_map);
+plan::Problem problem_of(const workload::CallParams& call, const engine::RankMap& rank_map,
+                         bool is_recorded) {
+  if (call.step().op != workload::StepOp::exchange) {
+    engine::CollectiveArgs issue = call.issue();
+    if (is_recorded) issue.recorded.emplace();
+    return engine::problem_of(issue, rank_map);
+  }
   const Holders& holders = rank_map.map.holders();
   std::vector<plan::Trade> list;
   workload::ExchangePeers(call).for_each_trade(
@@ -62,6 +66,7 @@ verifier::Verification verify_all(plan::Planner& planner, const plan::Problem& p
   std::vector<plan::Program> programs;
   for (const NodeId node : planner.topology().members)
     programs.push_back(planner.program(problem, node));
+  for (const NodeId node : problem.listeners) programs.push_back(planner.program(problem, node));
   return verifier::verify(planner.topology(), problem, programs);
 }
 
@@ -121,11 +126,13 @@ Schedule rehearse(const workload::Workload& workload, workload::CallIndex cue,
   schedule.ports = ports_of(workload.forwarding);
   schedule.verdict.traffic.nodes.resize(workload.map.shape().size());
   const engine::NodeConfig config = config_of(workload, algorithms);
+  const bool is_recorded = workload.checkpoints && workload.checkpoints->replay &&
+                           schedule.step.over == workload::Over::all;
   for (const workload::RankGroup& group : groups(workload, schedule.step.over)) {
     engine::RankMap rank_map(config, config.first_map, roster_of(group));
     const std::vector<Rank> ranks = rank_map.members.expand();
     const workload::CallParams call{script, cue, group, ranks};
-    const plan::Problem problem = problem_of(call, rank_map);
+    const plan::Problem problem = problem_of(call, rank_map, is_recorded);
     plan::Planner& planner = rank_map.planner;
     if (schedule.choice.candidates.empty()) {
       schedule.planning_seconds = time_planning(planner.topology(), problem);

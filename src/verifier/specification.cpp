@@ -29,7 +29,7 @@ void check_problem(const plan::CommTopology& topology, const plan::Problem& prob
            topology.members.size());
   }
   for (const NodeId listener : problem.listeners) {
-    if (!is_one_of({broadcast, allgather, allreduce, reduce}))
+    if (!is_one_of({broadcast, allgather, allreduce, reduce, reduce_scatter}))
       reject(Flaw::malformed, "this collective has no result to listen to");
     if (!topology.map.live(listener) || topology.map.holders().home_held_by(listener))
       reject(Flaw::malformed, "{} listens, but is not idle",
@@ -183,7 +183,7 @@ std::vector<Specification::Demand> Specification::demands(std::size_t member) co
     case Collective::allreduce:
       return {{whole()}};
     default:  // reduce_scatter
-      return {{blocks_[member]}};
+      return {{is_listener(member) ? whole() : blocks_[member]}};
   }
 }
 

@@ -5,7 +5,7 @@ namespace gridcast::plan::proofs {
 namespace {
 
 constexpr std::array kHeard = {Collective::broadcast, Collective::allgather, Collective::allreduce,
-                               Collective::reduce};
+                               Collective::reduce, Collective::reduce_scatter};
 
 Problem heard(Problem problem, const Map& map) {
   problem.listeners = listeners_on(map);
@@ -83,6 +83,7 @@ TEST(Listeners, ASpareColumnOrRowAddsLittleToTheBusiestPort) {
     for (const Forwarding forwarding : {Forwarding::router}) {
       const CommTopology world = on_one_machine(holders_of(all_homes(map), map, forwarding));
       for (const Collective collective : kHeard) {
+        if (collective == Collective::reduce_scatter) continue;  // It is gathered as well.
         const Problem problem = rooted_at_first_home(world, collective, 4'000'000);
         const auto busiest = [&](const Problem& of) {
           const verifier::Verification verdict = prove(world, of).verdict;

@@ -90,9 +90,10 @@ std::size_t NearestTree::largest_packet() const {
   return kBytesForChildren / (window() * std::max<std::size_t>(widest, 1));
 }
 
-void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree) {
+void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree,
+                  std::optional<std::size_t> window) {
   const TreeFlows up = flows_up(plan, tree.edges, bytes_below(plan, tree, plan.problem().blocks),
-                                window_for_blocks(plan, tree));
+                                window.value_or(window_for_blocks(plan, tree)));
   const Flows to = up.parent ? Flows{*up.parent} : Flows{};
   for (const Leg& leg : legs_of(plan, tree, up, tree.order, plan.problem().blocks)) {
     lane.add({.range = leg.range,

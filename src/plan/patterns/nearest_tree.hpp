@@ -23,7 +23,8 @@ struct NearestTree {
 
 // Many senders cannot share a link, so each node passes on its subtree's blocks. All nodes follow
 // one `order` of the members, which is why none waits for ever. `blocks` go by PlanContext::place.
-void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree);
+void gather_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree,
+                  std::optional<std::size_t> window = {});
 // The root combines `sources` to make each block.
 void scatter_along(Plan& plan, Plan::LaneWriter& lane, const NearestTree& tree,
                    const std::vector<NodeId>& order, const std::vector<Range>& blocks,
