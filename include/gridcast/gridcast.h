@@ -74,11 +74,13 @@ typedef enum gridcast_collective GRIDCAST_ANY_NUMBER {
   GRIDCAST_EXCHANGE = 11,
   GRIDCAST_ALLTOALL = 12,
   GRIDCAST_ALLTOALLV = 13,
-  GRIDCAST_SAVE = 14, /* These five are only in outcomes. */
+  GRIDCAST_SAVE = 14, /* The rest are only in outcomes. */
   GRIDCAST_RESTORE = 15,
   GRIDCAST_BATCH = 16,
   GRIDCAST_FINISH = 17,
-  GRIDCAST_BEGIN_TIMESTEP = 18
+  GRIDCAST_BEGIN_TIMESTEP = 18,
+  GRIDCAST_SEND = 19,
+  GRIDCAST_RECEIVE = 20
 } gridcast_collective;
 
 typedef enum gridcast_type GRIDCAST_ANY_NUMBER {
@@ -300,6 +302,58 @@ GRIDCAST_NODISCARD gridcast_status gridcast_test(gridcast_request** request);
 /* For an error path: takes the buffers back at once, and sets the request to NULL. If it is still
  * open, that is logged and ends the node's incarnation, so later calls give GRIDCAST_EVICTED. */
 void gridcast_request_free(gridcast_request** request);
+
+/* Messages between two ranks: see docs/messages.md. A send's success means only that its buffer is
+ * free. A message may be shorter than its receive's `bytes`, and one that is longer is refused. */
+#define GRIDCAST_ANY_RANK (-1)
+#define GRIDCAST_ANY_TAG UINT64_MAX
+GRIDCAST_NODISCARD gridcast_status gridcast_send(gridcast_comm* comm, const void* data,
+                                                 size_t bytes, int to, uint64_t tag);
+GRIDCAST_NODISCARD gridcast_status gridcast_receive(gridcast_comm* comm, void* room, size_t bytes,
+                                                    int from, uint64_t tag);
+/* These work on copies, as gridcast_start() does. */
+GRIDCAST_NODISCARD gridcast_status gridcast_start_send(gridcast_comm* comm, const void* data,
+                                                       size_t bytes, int to, uint64_t tag,
+                                                       gridcast_request** request);
+GRIDCAST_NODISCARD gridcast_status gridcast_start_receive(gridcast_comm* comm, void* room,
+                                                          size_t bytes, int from, uint64_t tag,
+                                                          gridcast_request** request);
+/* Waits for a message that such a receive would take, and leaves it for one. */
+GRIDCAST_NODISCARD gridcast_status gridcast_probe(gridcast_comm* comm, int from, uint64_t tag);
+/* If it is a receive or a probe that no message has matched, this frees it, sets it to NULL and
+ * returns 1. Otherwise it does nothing. */
+int gridcast_cancel(gridcast_request** request);
+
+typedef struct gridcast_envelope {
+  int peer;
+  uint64_t tag;
+  size_t bytes; /* Of the whole message, even one that was too long. */
+  uint64_t note;
+} gridcast_envelope;
+
+/* Of the message whose status this thread was given last. */
+gridcast_envelope gridcast_last_envelope(void);
+
+/* A send or a receive, spelled out like gridcast::SendCall and ReceiveCall. */
+enum { GRIDCAST_WAITS_FOR_MATCH = 4, GRIDCAST_ONLY_PROBES = 8 };
+typedef struct gridcast_message {
+  void* data;
+  size_t bytes;
+  int peer;
+  unsigned flags; /* Those two, and GRIDCAST_ZERO_COPY. */
+  uint64_t tag;
+  uint64_t ignored; /* The bits of the tag that a receive does not compare. */
+  uint64_t note;
+  const char* refusal; /* For a wrapper with checks of its own, or NULL. */
+} gridcast_message;
+
+/* With a `request`, these only start. */
+GRIDCAST_NODISCARD gridcast_status gridcast_send_with(gridcast_comm* comm,
+                                                      const gridcast_message* message,
+                                                      gridcast_request** request);
+GRIDCAST_NODISCARD gridcast_status gridcast_receive_with(gridcast_comm* comm,
+                                                         const gridcast_message* message,
+                                                         gridcast_request** request);
 
 /* All calls of this thread, and all on `comm`, between these two are one collective: see
  * docs/batches.md. Each returns as soon as this rank holds its result, which counts only if the end

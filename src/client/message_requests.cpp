@@ -2,6 +2,7 @@
 #include "client/checked_call.hpp"
 #include "client/pending_message.hpp"
 #include "client/session.hpp"
+#include "gridcast/wait_alone.hpp"
 
 namespace gridcast {
 namespace {
@@ -86,6 +87,16 @@ Request Communicator::start_receive(const ReceiveCall& call) {
 std::optional<Outcome> Communicator::try_probe(Rank from, Tags tags) {
   Request probe = start_receive({.from = from, .tags = tags, .only_probes = true});
   return probe.test();
+}
+
+std::optional<Outcome> wait_alone_for(Request& request, std::chrono::nanoseconds slice) {
+  client::PendingCall& pending = Access::pending(request);
+  if (!client::is_message(pending.report.collective)) return request.wait_for(slice);
+  bool& is_only_call = static_cast<PendingMessage&>(pending).is_only_call;
+  is_only_call = true;
+  std::optional<Outcome> outcome = request.wait_for(slice);
+  is_only_call = false;
+  return outcome;
 }
 
 }  // namespace gridcast

@@ -26,6 +26,7 @@ struct PendingMessage : PendingCall {
   // does for now, since a thread waits for the outcome and will not return without it.
   bool is_zero_copy = false;
   bool is_awaited = false;
+  bool is_only_call = false;  // See gridcast/wait_alone.hpp.
 
   Stage stage = Stage::over;
   std::uint64_t number = 0;        // It rises with each that this process begins.

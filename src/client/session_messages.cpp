@@ -78,12 +78,12 @@ void Session::wait_for_message(Lock& lock, PendingMessage& message,
   const Attending attending{message};
   message.is_awaited = !timeout;
   // A rank that is not bound to this wait may yet send to itself.
-  bool may_send = timeout.has_value();
+  bool may_send = timeout && !message.is_only_call;
   const auto is_settled = [&] {
     return message.outcome != nullptr || (!may_send && mail_->is_forsaken(message));
   };
   while (reader_.wait_until(lock, timeout, is_settled) && !message.outcome) {
-    may_send = has_other_threads();
+    may_send = !message.is_only_call && has_other_threads();
     if (!may_send) mail_->fail_forsaken(message);
   }
 }

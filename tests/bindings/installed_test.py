@@ -85,7 +85,8 @@ class Exports(ProcessTest):
     def test_the_library_exports_no_cpp_but_its_api(self):
         public = (r"(typeinfo for |typeinfo name for |vtable for )?gridcast::"
                   r"(Communicator::|Batch::|Outcome::|Request::|JoinError|join\(|abort\(|name\(|operator<<"
-                  r"|signature_of\b|preview\(|without_nodes\b|try_within_node\b|compared_run\b|Standby::)")
+                  r"|signature_of\b|preview\(|without_nodes\b|try_within_node\b|compared_run\b|Standby::"
+                  r"|wait_alone_for\b)")
         self.assertEqual([name for name in self.exported("libgridcast.so")
                           if "::" in name and not re.match(public, name)], [])
 

@@ -16,6 +16,7 @@ module gridcast
   use gridcast_buffers
   use gridcast_c
   use gridcast_calls
+  use gridcast_messages
   use gridcast_outcomes
   use gridcast_patterns
   use gridcast_states
@@ -31,7 +32,8 @@ module gridcast
     gridcast_halo, gridcast_split, gridcast_exchange, gridcast_alltoall, gridcast_alltoallv
   public :: gridcast_state, gridcast_save, gridcast_restore, gridcast_restore_needed, &
     gridcast_no_checkpoint, gridcast_moved, gridcast_state_lost, gridcast_stopped, gridcast_finish
-  public :: gridcast_begin_timestep
+  public :: gridcast_begin_timestep, gridcast_send, gridcast_receive, gridcast_any_rank, &
+    gridcast_any_tag
   public :: gridcast_batch, gridcast_abort, gridcast_sum, gridcast_prod, gridcast_min, gridcast_max
 
   type(exact_op), parameter, public :: gridcast_exact = exact_op()
@@ -47,7 +49,7 @@ module gridcast
     type(c_ptr), private :: handle = c_null_ptr
     type(c_ticket), private :: ticket
   contains
-    procedure :: wait, test
+    procedure :: wait, test, cancel
     final :: require_closed
   end type
 
@@ -63,7 +65,7 @@ module gridcast
     generic :: start => start_any, start_exact_sum
     procedure :: split, split_rows, split_columns, duplicate, leave
     procedure :: save => save_state, start_save, restore, start_over, flush => flush_checkpoint
-    procedure :: begin_timestep
+    procedure :: begin_timestep, start_send, start_receive, probe
     procedure :: finish, stopped, survive
     procedure :: set_deadline, set_zero_copy, rejoin, rejoined, reopen, next_sequence, successes
   end type
@@ -241,6 +243,47 @@ contains
       zero_copy=zero_copy)
   end subroutine
 
+  ! See docs/messages.md. These two take their buffers as start() does.
+  subroutine start_send(comm, data, to, request, tag, outcome, zero_copy)
+    class(gridcast_comm), intent(in) :: comm
+    type(c_buffer), target, intent(in) :: data
+    integer, intent(in) :: to
+    type(gridcast_request), intent(out) :: request
+    integer, intent(in), optional :: tag
+    type(gridcast_outcome), intent(out), optional :: outcome
+    logical, intent(in), optional :: zero_copy
+    call post(held(comm), gridcast_send, data, to, tag, outcome, request%handle, zero_copy)
+    request%ticket = ticket_for(request%handle)
+  end subroutine
+
+  subroutine start_receive(comm, room, from, request, tag, outcome, zero_copy)
+    class(gridcast_comm), intent(in) :: comm
+    type(c_buffer), target, intent(in) :: room
+    integer, intent(in) :: from
+    type(gridcast_request), intent(out) :: request
+    integer, intent(in), optional :: tag
+    type(gridcast_outcome), intent(out), optional :: outcome
+    logical, intent(in), optional :: zero_copy
+    call post(held(comm), gridcast_receive, room, from, tag, outcome, request%handle, zero_copy)
+    request%ticket = ticket_for(request%handle)
+  end subroutine
+
+  ! Waits for a message that such a receive would take, and leaves it for one.
+  subroutine probe(comm, from, tag, outcome)
+    class(gridcast_comm), intent(in) :: comm
+    integer, intent(in) :: from
+    integer, intent(in), optional :: tag
+    type(gridcast_outcome), intent(out), optional :: outcome
+    call post(held(comm), gridcast_receive, c_buffer(), from, tag, outcome, flags=only_probes)
+  end subroutine
+
+  ! Closes a receive that no message has matched. Any other request stays open.
+  subroutine cancel(request, is_cancelled)
+    class(gridcast_request), intent(inout) :: request
+    logical, intent(out) :: is_cancelled
+    is_cancelled = polled(request, c_cancel) /= 0
+  end subroutine
+
   impure elemental subroutine require_closed(request)
     type(gridcast_request), intent(inout) :: request
     if (c_associated(request%handle)) call die_of_open_request()
@@ -259,18 +302,24 @@ contains
     call collect(request, c_test, outcome)
   end subroutine
 
-  subroutine collect(request, poll, outcome)
+  integer(c_int) function polled(request, poll) result(status)
     class(gridcast_request), intent(inout) :: request
     procedure(of_request) :: poll
-    type(gridcast_outcome), intent(out), optional :: outcome
     type(c_ptr) :: handle
-    integer(c_int) :: status
     handle = request%handle
     if (is_stale(request%ticket, handle)) then
       call stop_with("this request is a copy of one that has already given its outcome")
     end if
     status = poll(request%handle)
     if (.not. c_associated(request%handle)) call void_ticket(request%ticket, handle)
+  end function
+
+  subroutine collect(request, poll, outcome)
+    class(gridcast_request), intent(inout) :: request
+    procedure(of_request) :: poll
+    type(gridcast_outcome), intent(out), optional :: outcome
+    integer(c_int) :: status
+    status = polled(request, poll)
     call report(status, outcome)
     ! Another call may have failed while this request was open.
     if (.not. present(outcome)) call leave_failed_body()

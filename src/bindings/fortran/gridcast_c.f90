@@ -15,7 +15,7 @@ module gridcast_c
       gridcast_reduce, gridcast_allreduce, gridcast_reduce_scatter, gridcast_barrier, &
       gridcast_halo, gridcast_split, gridcast_exchange = 11, gridcast_alltoall, &
       gridcast_alltoallv, gridcast_save, gridcast_restore, gridcast_batch, gridcast_finish, &
-      gridcast_begin_timestep
+      gridcast_begin_timestep, gridcast_send, gridcast_receive
   end enum
   enum, bind(c)
     enumerator :: gridcast_sum = 0, gridcast_prod, gridcast_min, gridcast_max, exact = 5
@@ -40,6 +40,13 @@ module gridcast_c
     type(c_ranks) :: members, left, came, culprits
     type(c_ptr) :: algorithm, message, reason
     integer(c_int) :: provisional, saved
+  end type
+
+  type, bind(c) :: c_envelope
+    integer(c_int) :: peer
+    integer(c_int64_t) :: tag
+    integer(c_size_t) :: bytes
+    integer(c_int64_t) :: note
   end type
 
   type, bind(c) :: c_call
@@ -133,6 +140,9 @@ module gridcast_c
 
   interface
     type(c_ptr) function c_last_outcome() bind(c, name="gridcast_last_outcome")
+      import
+    end function
+    type(c_envelope) function c_last_envelope() bind(c, name="gridcast_last_envelope")
       import
     end function
     subroutine gridcast_abort(code) bind(c, name="gridcast_abort")

@@ -7,7 +7,7 @@ module gridcast_calls
   use gridcast_patterns
   implicit none
   private
-  public :: issue
+  public :: issue, find_flaw
 
   integer(c_int), parameter :: uncopied = 1  ! See gridcast_issue_packed().
 
@@ -125,18 +125,26 @@ contains
     is_exact_sum = what%collective == gridcast_allreduce .and. what%op == exact
   end function
 
+  subroutine find_flaw(flaws, flaw)
+    integer(c_int), intent(in) :: flaws(:)
+    character(:), allocatable, intent(inout) :: flaw
+    if (any(flaws == unallocated)) then
+      flaw = "a buffer is not allocated, or is a null pointer"
+    else if (any(flaws == assumed_size)) then
+      flaw = "an assumed-size array has no length: pass a section, such as a(1:n). An empty "// &
+        "part or expression, or a(5:3), can look like one: pass a(1:0)"
+    else if (any(flaws == strided)) then
+      flaw = "a buffer is not contiguous: copy the section into an array of its own"
+    end if
+  end subroutine
+
   subroutine attach(what, input, output, flaw)
     type(c_call), intent(inout) :: what
     type(c_buffer), target, intent(in) :: input, output
     character(:), allocatable, intent(inout) :: flaw
-    if (any([input%flaw, output%flaw] == unallocated)) then
-      flaw = "a buffer is not allocated, or is a null pointer"
-    else if (any([input%flaw, output%flaw] == assumed_size)) then
-      flaw = "an assumed-size array has no length: pass a section, such as a(1:n). An empty "// &
-        "part or expression, or a(5:3), can look like one: pass a(1:0)"
-    else if (any([input%flaw, output%flaw] == strided)) then
-      flaw = "a buffer is not contiguous: copy the section into an array of its own"
-    else if (input%type /= output%type .or. input%element_size /= output%element_size) then
+    call find_flaw([input%flaw, output%flaw], flaw)
+    if (allocated(flaw)) return
+    if (input%type /= output%type .or. input%element_size /= output%element_size) then
       flaw = "the input and the output differ in type, kind or string length"
     else
       what%type = input%type

@@ -11,6 +11,8 @@ module gridcast_outcomes
     character(:), allocatable :: algorithm, message, reason
     logical :: provisional = .false.  ! The call was inside a batch.
     logical :: saved = .false.  ! It has confirmed a checkpoint.
+    integer :: peer = -1, tag = 0  ! These three are a message's.
+    integer(c_size_t) :: bytes = 0
   contains
     procedure :: ok
   end type
@@ -27,6 +29,7 @@ contains
     integer(c_int), intent(in) :: status
     type(gridcast_outcome), intent(out), optional :: outcome
     type(c_outcome), pointer :: last
+    type(c_envelope) :: envelope
     if (status == gridcast_ok .and. .not. present(outcome)) return
     if (.not. present(outcome)) then
       if (leave_failure_to_batch() /= 0) then
@@ -48,6 +51,10 @@ contains
     outcome%reason = text_at(last%reason)
     outcome%provisional = last%provisional /= 0
     outcome%saved = last%saved /= 0
+    envelope = c_last_envelope()
+    outcome%peer = envelope%peer
+    outcome%tag = int(envelope%tag)
+    outcome%bytes = envelope%bytes
   end subroutine
 
   ! For a failure that the program has given no `outcome` for.

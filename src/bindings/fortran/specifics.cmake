@@ -21,7 +21,7 @@ foreach(template ${templates})
 endforeach()
 
 set(bound_in_collectives broadcast scatter gather allgather reduce reduce_in_place allreduce
-                         allreduce_in_place reduce_scatter halo exchange alltoall alltoallv)
+                         allreduce_in_place reduce_scatter halo exchange alltoall alltoallv send receive)
 set(bound_in_exact_sum allreduce allreduce_in_place)
 
 macro(fill_in template)

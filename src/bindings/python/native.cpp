@@ -13,6 +13,7 @@
 #include "../c/fortran_access.hpp"
 #include "gridcast/compared_run.hpp"
 #include "gridcast/gridcast.hpp"
+#include "gridcast/wait_alone.hpp"
 #include "gridcast/within_node.hpp"
 
 namespace gridcast::python {
@@ -76,6 +77,7 @@ struct Held {
   BorrowedBytes input;
   BorrowedBytes output;
   std::unique_ptr<Request, DeleteWithoutGil> request;
+  bool is_wildcard = false;
 
   Call call(Collective collective, Type type, std::size_t element_size, Op op, Rank root,
             std::string signature) const {
@@ -121,6 +123,22 @@ Held start(Communicator& communicator, Collective collective, const py::object& 
   return held;
 }
 
+Held start_message(Communicator& communicator, Collective what, const py::object& input,
+                   const py::object& output, Rank peer, Tag tag, Tag ignored, bool only_probes,
+                   const std::string& refusal) {
+  Held held{{input, PyBUF_SIMPLE}, {output, PyBUF_WRITABLE}, nullptr};
+  const SendCall send{held.input.bytes(), peer, tag, 0, false, /*zero_copy=*/true, refusal};
+  const ReceiveCall receive{held.output.bytes(), peer,   {tag, ignored}, only_probes,
+                            /*zero_copy=*/true,  refusal};
+  {
+    const GilReleased release;
+    held.request.reset(new Request(what == Collective::send ? communicator.start_send(send)
+                                                            : communicator.start_receive(receive)));
+  }
+  held.is_wildcard = what == Collective::receive && peer == any_rank;
+  return held;
+}
+
 void run_signal_handlers() {
   if (PyErr_CheckSignals() != 0) throw py::error_already_set();
 }
@@ -151,7 +169,11 @@ void await(const std::future<Result>& result) {
 }
 
 Outcome wait(Held& held) {
-  return wait_in_slices([&](auto slice) { return held.request->wait_for(slice); });
+  const bool is_alone =
+      held.is_wildcard && py::module_::import("threading").attr("active_count")().cast<int>() == 1;
+  return wait_in_slices([&](auto slice) {
+    return is_alone ? wait_alone_for(*held.request, slice) : held.request->wait_for(slice);
+  });
 }
 
 // The rest of a blocking call, which must have its arrays back before it raises anything. This is
@@ -182,7 +204,7 @@ Outcome run(Communicator& communicator, Collective collective, const py::object&
 
 void define_words(py::module_& module) {
   py::enum_<Collective> collectives(module, "Collective");
-  for (int i = 0; i <= int(Collective::begin_timestep); ++i) {
+  for (int i = 0; i <= int(Collective::receive); ++i) {
     collectives.value(std::string(name(Collective(i))).c_str(), Collective(i));
   }
   py::enum_<Op>(module, "Op")
@@ -218,6 +240,9 @@ void define_words(py::module_& module) {
       .def_property_readonly("algorithm", &Outcome::algorithm)
       .def_property_readonly("provisional", &Outcome::provisional)
       .def_property_readonly("saved", &Outcome::saved)
+      .def_property_readonly("peer", &Outcome::peer)
+      .def_property_readonly("tag", &Outcome::tag)
+      .def_property_readonly("bytes", &Outcome::bytes)
       .def("__bool__", [](const Outcome& it) { return bool(it); })
       .def("__repr__", &Outcome::message);
 }
@@ -481,6 +506,7 @@ void define_communicator(py::module_& module) {
       .def("world_rank", &Communicator::world_rank)
       .def("start", start)
       .def("run", run)
+      .def("start_message", start_message)
       .def("split", as_pair(&Communicator::split))
       .def("split_rows", as_pair(&Communicator::split_rows))
       .def("split_columns", as_pair(&Communicator::split_columns))
@@ -516,6 +542,8 @@ PYBIND11_MODULE(_native, module) {
   define_communicator(module);
   py::class_<Held>(module, "Request")
       .def("sequence", [](Held& it) { return it.request->sequence(); })
+      .def(
+          "cancel", [](Held& it) { return it.request->cancel(); }, WithoutGil())
       .def("wait", wait)
       .def("wait_or_abandon", wait_or_abandon)
       .def(

@@ -13,11 +13,12 @@ from .batches import Batch
 from .communicator import EAST, NORTH, SOUTH, WEST, Communicator, Request, abort, join
 from .failures import (DeadlineMissed, Evicted, Failure, Isolated, MembershipChanged, Mismatch,
                        Moved, NoCheckpoint, Refused, RestoreNeeded, RootGone, StateLost, Stopped)
+from .messages import ANY_RANK, ANY_TAG
 from .patterns import Pattern
 
 __all__ = [
     "join", "abort", "Communicator", "Request", "Outcome", "Grid", "EAST", "SOUTH", "WEST", "NORTH",
     "JoinError", "Failure", "MembershipChanged", "RootGone", "Mismatch", "DeadlineMissed",
     "Refused", "Evicted", "Isolated", "Pattern", "RestoreNeeded", "NoCheckpoint", "Moved",
-    "Batch", "StateLost", "Stopped",
+    "Batch", "StateLost", "Stopped", "ANY_RANK", "ANY_TAG",
 ]

@@ -4,12 +4,13 @@ import inspect
 import os
 import sys
 import weakref
-from typing import Any, Callable, Iterable, TypeVar, Union
+from typing import Any, Callable, Iterable, Optional, TypeVar, Union
 
 from . import _native, arrays, held_modules, modules, standard_input, states
 from .batches import Batch
 from .calls import Call, int32, split_name
 from .failures import OUTCOMES, NoCheckpoint, RestoreNeeded, Stopped, successful
+from .messages import Message
 from .patterns import Pattern
 
 EAST, SOUTH, WEST, NORTH = range(4)
@@ -66,6 +67,13 @@ class Request:
         """Like wait(), but returns None at once if the collective is still running."""
         return self._collect(self._native.test)
 
+    def cancel(self) -> bool:
+        """Ends a receive or a probe that no message has matched. For any other request it gives False."""
+        is_cancelled = bool(self._native.cancel())
+        if is_cancelled:
+            self._call.finish(self._native.wait())
+        return is_cancelled
+
     def _collect(self, poll: Callable[[], Any]) -> Any:
         try:
             self._lost_with = None
@@ -113,11 +121,12 @@ def _collective(describe):
 
     Any error in that refuses the call, even Python's own for a missing argument.
     """
+    kind = Message if describe.__name__ in ("send", "receive", "probe") else Call
 
     @functools.wraps(describe)
     @_in_step
     def method(self, *arguments, wait=True, **named):
-        call = Call(describe.__name__)
+        call = kind(describe.__name__)
         try:
             describe(self, call, *arguments, **named)
             wait = bool(wait)
@@ -269,6 +278,21 @@ class Communicator:
     def alltoallv(self, call: Call, to_all: Any, send_counts: Iterable[int], from_all: Any,
                   receive_counts: Iterable[int]) -> None:
         call.fill(to_all, from_all, counts=send_counts).expect(receive_counts)
+
+    @_collective
+    def send(self, call: Message, data: Any, to: int, tag: int = 0) -> None:
+        """Sends an array's bytes to one rank: see docs/messages.md. Only this rank hears of a failure."""
+        call.spell_send(data, to, tag)
+
+    @_collective
+    def receive(self, call: Message, room: Any, source: int, tag: Optional[int] = 0, ignored: int = 0) -> None:
+        """`source` may be ANY_RANK, and `tag` ANY_TAG. The outcome has the message's `peer`, `tag` and `bytes`."""
+        call.spell_receive(room, source, tag, ignored)
+
+    @_collective
+    def probe(self, call: Message, source: int, tag: Optional[int] = 0, ignored: int = 0) -> None:
+        """Tells of the message that such a receive would take, and leaves it for one."""
+        call.spell_receive(bytearray(), source, tag, ignored)
 
     @_split
     def split(self, name, colour, key=0):

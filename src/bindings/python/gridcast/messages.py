@@ -1,0 +1,42 @@
+"""Turns the arguments of a send, a receive or a probe into the native ones, or into a refusal."""
+import operator
+from typing import Any, Optional
+
+from .calls import Call, int32
+
+ANY_RANK = -1
+ANY_TAG = None
+_ALL_BITS = 2**64 - 1
+
+
+def _bits(number: int, role: str) -> int:
+    number = operator.index(number)
+    if not 0 <= number <= _ALL_BITS:
+        raise ValueError(f"{role} is a number from 0 to 2**64 - 1")
+    return number
+
+
+class Message(Call):
+    """The arguments of the native start_message(). `root` is the other rank."""
+
+    tag = ignored = 0
+
+    def __init__(self, name: str) -> None:
+        super().__init__("send" if name == "send" else "receive")
+        self.only_probes = name == "probe"
+
+    def spell_send(self, data: Any, to: int, tag: int) -> None:
+        self.fill_elementwise(data, None, int32(to, "the rank"))
+        self.tag = _bits(tag, "a tag")
+
+    def spell_receive(self, room: Any, source: int, tag: Optional[int], ignored: int) -> None:
+        self.fill_elementwise(None, room, int32(source, "the rank"))
+        self.ignored = _ALL_BITS if tag is None else _bits(ignored, "`ignored`")
+        self.tag = 0 if tag is None else _bits(tag, "a tag")
+
+    def run_on(self, native: Any) -> Any:
+        return self.start_on(native).wait_or_abandon()
+
+    def start_on(self, native: Any) -> Any:
+        return native.start_message(self.collective, self.source, self.target, self.root, self.tag, self.ignored,
+                                    self.only_probes, self.refusal)
