@@ -17,6 +17,7 @@
 #include "client/local_mail.hpp"
 #include "client/mail_credit.hpp"
 #include "client/matcher.hpp"
+#include "client/message_waits.hpp"
 #include "client/numbering.hpp"
 #include "client/open_calls.hpp"
 
@@ -52,6 +53,7 @@ class RankMail {
   void hand_back(PendingMessage& message, bool writes);
   void forget(PendingMessage& message);  // It is destroyed with no outcome, as the rank dies.
 
+  WaitReporter& waits() { return waits_; }
   bool is_idle() const { return open_ == 0; }
   bool is_idle_on(const CommStatus& status) const;
 
@@ -122,6 +124,7 @@ class RankMail {
   Parts parts_;
   LocalMail* const rings_;
   std::optional<LocalOutbox> outbox_;
+  WaitReporter waits_{parts_.endpoint, parts_.standing};
   MailCredit credit_;
   Rank self_ = 0;
   int slots_ = 1;

@@ -66,6 +66,7 @@ std::shared_ptr<const OutcomeData> Session::await_message(PendingCall& pending,
   buffers_.release(message);
   set_open(message, false);
   mail_->hand_back(message, /*writes=*/!standing_.halted);
+  if (message.report.error == Error::none) mail_->waits().note_success();
   // exit() may have destroyed the buffer, and without it this is no success.
   if (had_output && standing_.halted) message.outcome = evicted_outcome(message.report);
   return message.outcome;
@@ -82,10 +83,19 @@ void Session::wait_for_message(Lock& lock, PendingMessage& message,
   const auto is_settled = [&] {
     return message.outcome != nullptr || (!may_send && mail_->is_forsaken(message));
   };
-  while (reader_.wait_until(lock, timeout, is_settled) && !message.outcome) {
-    may_send = !message.is_only_call && has_other_threads();
-    if (!may_send) mail_->fail_forsaken(message);
-  }
+  const auto wait = [&](std::optional<Duration> longest) {
+    while (reader_.wait_until(lock, longest, is_settled) && !message.outcome) {
+      may_send = !message.is_only_call && has_other_threads();
+      if (!may_send) mail_->fail_forsaken(message);
+    }
+  };
+  if (!endpoint_->may_have_threads()) return wait(timeout);  // A simulation has no clock here.
+  constexpr Duration kPatience = WaitReporter::kPatience;
+  wait(std::min(timeout.value_or(kPatience), kPatience));
+  if (message.outcome) return;
+  if (timeout && *timeout <= kPatience) return mail_->waits().note_test(message);
+  const WaitReporter::Lasting lasting(mail_->waits(), message);
+  wait(timeout ? std::optional(*timeout - kPatience) : std::nullopt);
 }
 
 bool Session::cancel(PendingCall& pending) {

@@ -295,9 +295,28 @@ struct TimestepBegun {
   auto fields() { return std::tie(behind, window); }
 };
 
-using Command =
-    std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met, OfferToLeave,
-                 RequestWait, DigestKeepers, GoBack, Withdraw, Post, ReplayOutlook, TimestepBegun>;
+struct MessageWait {
+  CommunicatorId communicator{};
+  Rank peer = any_rank;  // A world rank.
+  bool is_send = false;
+
+  bool operator==(const MessageWait&) const = default;
+  auto fields() { return std::tie(communicator, peer, is_send); }
+};
+
+// See awaited_messages.hpp.
+struct MessageWaits {
+  static constexpr Duration kPatience = std::chrono::milliseconds(250);
+
+  std::vector<MessageWait> lasting;   // For longer than that, one for each thread.
+  std::optional<MessageWait> tested;  // Just now, in vain.
+  bool has_progressed = false;        // Some message has succeeded since the rank's last word.
+  auto fields() { return std::tie(lasting, tested, has_progressed); }
+};
+
+using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
+                             OfferToLeave, RequestWait, MessageWaits, DigestKeepers, GoBack,
+                             Withdraw, Post, ReplayOutlook, TimestepBegun>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {

@@ -17,6 +17,9 @@ void HangWatch::on_command(Slot slot, const Command& command, Time now) {
   if (const auto* wait = std::get_if<RequestWait>(&command)) {
     rank.threads_waiting = wait->threads;
     if (wait->is_test) rank.tested_at = now;
+  } else if (const auto* messages = std::get_if<MessageWaits>(&command)) {
+    rank.silent_for = {};
+    if (messages->has_progressed) rank.waited = {};
   } else if (std::holds_alternative<CollectiveArgs>(command) ||
              std::holds_alternative<Met>(command)) {
     rank.silent_for = {};

@@ -1,7 +1,8 @@
 // Finds a rank that has hung, for `rank-timeout`.
 //
-// A rank *waits* while it is in a blocking call, or waits for a request or keeps testing it. A node
-// is *stuck* once its ranks have waited for the timeout with no success. A rank has hung if
+// A rank *waits* while it is in a blocking call, or waits for a request or keeps testing it. Sends
+// and receives count as calls. A node is *stuck* once its ranks have waited for the timeout with no
+// success. A rank has hung if
 //
 // 1. it has neither made a call nor waited for that long, and
 // 2. half of its peers (see straggler_watch.hpp) and at least two are stuck, or half of the other

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "engine/awaited_messages.hpp"
 #include "engine/comm_table.hpp"
 #include "engine/mail.hpp"
 #include "engine/takeover_news.hpp"
@@ -84,6 +85,10 @@ class Node::Parts {
   void rejoin();
   bool hopeless() const;
   bool needs_majority() const;
+  bool waits(Slot slot) const {
+    return comms_.has_call_from(slot) || !awaited_.of(slot, context_.now).empty();
+  }
+  std::vector<Status::AwaitedMessage> awaited_messages() const;
   std::string why_not_admitted() const;
   void finish(const std::string& refusal);
   SlowdownReporter::Measured measured() const;
@@ -101,6 +106,7 @@ class Node::Parts {
   std::vector<fabric::Arrival> inbox_;
   std::vector<std::pair<Slot, Command>> commands_;
   std::vector<std::optional<NodeRequest>> asked_;  // To leave or to rejoin, by slot.
+  AwaitedMessages awaited_{config_.ranks_per_node};
   Time joining_since_;
   Time wakes_at_ = kNever;
   Epoch told_wish_under_{};
@@ -159,7 +165,7 @@ void Node::Parts::watch_stragglers() {
   const auto doing = [this](Slot slot) {
     using enum StragglerWatch::Doing;
     if (asked_[slot] == NodeRequest::leave) return leaving;
-    return context_.holds_world || comms_.has_call_from(slot) ? calling : computing;
+    return context_.holds_world || waits(slot) ? calling : computing;
   };
   const Duration since_save = context_.checkpoint_clock.age(context_.now).value_or(Duration());
   const auto word = watch.sample(
@@ -173,8 +179,12 @@ void Node::Parts::watch_stragglers() {
 
 void Node::Parts::watch_for_hangs(HangWatch& watch) {
   const Map& map = agreement_.map();
-  const auto word =
-      watch.sample({map, context_.successes, comms_.open_calls(), asked_}, context_.now);
+  std::vector<HangWatch::OpenCall> calls = comms_.open_calls();
+  for (Slot slot = 0; slot < asked_.size(); ++slot) {
+    for (const MessageWait& wait : awaited_.of(slot, context_.now))
+      calls.push_back({slot, wait.communicator});
+  }
+  const auto word = watch.sample({map, context_.successes, std::move(calls), asked_}, context_.now);
   if (word) agreement_.tell_neighbours(*word);
   const auto is_member = std::bind_front(&CommTable::has_member, &comms_);
   const std::optional<HangWatch::Hung> hung = word ? watch.hung_rank(map, is_member) : std::nullopt;
@@ -281,6 +291,8 @@ void Node::Parts::take_events() {
 void Node::Parts::obey(Slot slot, Command&& command) {
   if (context_.hangs) context_.hangs->on_command(slot, command, context_.now);
   if (std::holds_alternative<RequestWait>(command)) return;
+  if (auto* word = std::get_if<MessageWaits>(&command))
+    return awaited_.hear(slot, std::move(*word), context_.now);
   if (auto* call = std::get_if<CollectiveArgs>(&command)) return issue(slot, std::move(*call));
   if (auto* post = std::get_if<Post>(&command)) return mail_.post(std::move(post->envelope));
   if (const auto* give_up = std::get_if<GiveUp>(&command)) {
@@ -411,7 +423,7 @@ bool Node::Parts::needs_majority() const {
   if (agreement_.member_state() != MemberState::member)
     return agreement_.member_state() == MemberState::joiner;
   for (Slot slot = 0; slot < asked_.size() && !awaits_ranks(); ++slot) {
-    if (asked_[slot] != NodeRequest::leave && !comms_.has_call_from(slot)) return false;
+    if (asked_[slot] != NodeRequest::leave && !waits(slot)) return false;
   }
   return agreement_.lacks_majority();
 }
@@ -474,6 +486,18 @@ NodeCounters Node::Parts::counted() const {
   return counted;
 }
 
+std::vector<Status::AwaitedMessage> Node::Parts::awaited_messages() const {
+  std::vector<Status::AwaitedMessage> all;
+  for (Slot slot = 0; slot < asked_.size(); ++slot) {
+    const std::optional<Rank> rank = context_.ranks.rank_of({config_.node, slot});
+    const Duration waited = awaited_.waited(slot, context_.now);
+    if (!rank || waited < MessageWaits::kPatience) continue;
+    for (const MessageWait& wait : awaited_.of(slot, context_.now))
+      all.push_back({*rank, wait, waited});
+  }
+  return all;
+}
+
 Status Node::Parts::status() const {
   const Map& map = agreement_.map();
   Status status{
@@ -496,6 +520,7 @@ Status Node::Parts::status() const {
       .replay = context_.replay_log.status(context_.now),
       .weaknesses = context_.slowdown_reporter.status(),
       .communicators = comms_.status(),
+      .messages = awaited_messages(),
       .successes = context_.successes,
       .failures = context_.failures,
       .relayed_bytes = router_.relayed_bytes(),

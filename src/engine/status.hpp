@@ -54,6 +54,14 @@ struct Status {
     auto fields() { return std::tie(kind, node, with, without, text); }
   };
 
+  // One that a rank of this node has waited for, with no other succeeding meanwhile.
+  struct AwaitedMessage {
+    Rank rank = 0;
+    MessageWait wait;
+    Duration waited{};
+    auto fields() { return std::tie(rank, wait, waited); }
+  };
+
   NodeId node{};
   bool emulated = false;  // Otherwise its links count no conflicts.
   Epoch epoch{};
@@ -79,6 +87,7 @@ struct Status {
   std::vector<Weakness> weaknesses;
   std::vector<Neighbour> neighbours;
   std::vector<Open> communicators;
+  std::vector<AwaitedMessage> messages;
   std::uint64_t successes = 0;
   std::uint64_t failures = 0;
   std::uint64_t relayed_bytes = 0;
@@ -97,7 +106,7 @@ struct Status {
                     needs_majority, leaving, dead, cuts, rates, weaknesses, neighbours,
                     communicators, successes, failures, relayed_bytes, resent_bytes, plain_bytes,
                     sent_bytes, port_time_lost, late, run_queue_wait, stolen, moves, wish,
-                    slow_rank, checkpoint_age, behind, replay);
+                    slow_rank, checkpoint_age, behind, replay, messages);
   }
 };
 

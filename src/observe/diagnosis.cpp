@@ -45,6 +45,7 @@ class Examination {
     }
     for (const NodeId node : survey_.first_map.live_nodes()) examine_node(node);
     find_stalled_hosts();
+    std::ranges::stable_sort(found_.messages, std::greater(), &Status::AwaitedMessage::waited);
     blame_ranks();
     for (const Answer& answer : survey_.latest) {
       if (answer.status && answer.status->member) blame_slow_rank(*answer.status);
@@ -89,6 +90,7 @@ class Examination {
     }
     if (!status.member) return;
     std::ranges::copy(status.weaknesses, std::back_inserter(found_.weaknesses));
+    std::ranges::copy(status.messages, std::back_inserter(found_.messages));
     found_.recovering += status.recovering ? 1 : 0;
     if (status.wish != Wish::stay) found_.wishes[status.node] = status.wish;
     // A node that came later has missed some of the past.
@@ -292,18 +294,33 @@ class Examination {
       (open.progress.waiting_for.empty() ? working : waiting)
           .insert(open.inside.begin(), open.inside.end());
     }
-    std::map<Rank, const CollectiveProgress*> awaited;
+    std::map<Rank, std::string> awaited;  // With what each has failed to do.
     for (const auto& [key, open] : open_) {
-      for (const Rank rank : open.progress.waiting_for) awaited.try_emplace(rank, &open.progress);
+      const CollectiveProgress& progress = open.progress;
+      for (const Rank rank : progress.waiting_for) {
+        awaited.try_emplace(
+            rank, fmt::format("has not called collective {} ({}) of {} after {}", progress.sequence,
+                              name(progress.collective), progress.communicator,
+                              short_time(progress.running_for)));
+      }
+    }
+    for (const auto& [rank, wait, waited] : found_.messages) {
+      // Nothing says whom a wildcard waits for.
+      const bool has_peer = wait.peer >= 0 && wait.peer < found_.ranks().size();
+      (has_peer ? waiting : working).insert(rank);
+      if (!has_peer) continue;
+      awaited.try_emplace(wait.peer,
+                          fmt::format("has kept rank {}'s {} waiting for {}", rank,
+                                      wait.is_send ? "send" : "receive", short_time(waited)));
     }
     const bool crossed = std::ranges::all_of(awaited, [&](const auto& entry) {
       return waiting.contains(entry.first) && !working.contains(entry.first);
     });
-    for (const auto& [rank, progress] : awaited) {
+    for (const auto& [rank, lapse] : awaited) {
       if (crossed) {
-        blame_rank(Culprit::Kind::crossed_calls, rank, *progress, ", and waits in another");
+        blame_rank(Culprit::Kind::crossed_calls, rank, lapse + ", and waits in another");
       } else if (!waiting.contains(rank) && !working.contains(rank)) {
-        blame_rank(Culprit::Kind::late_rank, rank, *progress, "");
+        blame_rank(Culprit::Kind::late_rank, rank, lapse);
       }
     }
   }
@@ -334,13 +351,9 @@ class Examination {
     found_.culprits.back().toward = link.second;
   }
 
-  void blame_rank(Culprit::Kind kind, Rank rank, const CollectiveProgress& progress,
-                  std::string_view more) {
+  void blame_rank(Culprit::Kind kind, Rank rank, std::string_view lapse) {
     const NodeId node = found_.ranks().holder(rank);
-    blame(kind, node,
-          fmt::format("rank {} on {} has not called collective {} ({}) of {} after {}{}", rank,
-                      describe(node), progress.sequence, name(progress.collective),
-                      progress.communicator, short_time(progress.running_for), more));
+    blame(kind, node, fmt::format("rank {} on {} {}", rank, describe(node), lapse));
     found_.culprits.back().rank = rank;
   }
 
@@ -353,6 +366,13 @@ class Examination {
 }  // namespace
 
 Diagnosis diagnose(const JobStatus& survey) { return Examination(survey).run(); }
+
+std::string describe(const Status::AwaitedMessage& message) {
+  const Rank peer = message.wait.peer;
+  return fmt::format("rank {} has waited {} to {} {}", message.rank, short_time(message.waited),
+                     message.wait.is_send ? "send to" : "receive from",
+                     peer == any_rank ? "any rank" : fmt::format("rank {}", peer));
+}
 
 std::string_view name(Culprit::Kind kind) {
   constexpr std::array kNames = {"silent_node",    "left_out",      "no_vote",   "late_rank",

@@ -60,8 +60,9 @@ struct Diagnosis {
   Epoch epoch{};
   std::size_t answered = 0;
   std::size_t recovering = 0;
-  std::vector<NodeId> unanswered_but_heard;     // By a neighbour, so they still run.
-  std::vector<CollectiveProgress> collectives;  // The longest running first.
+  std::vector<NodeId> unanswered_but_heard;              // By a neighbour, so they still run.
+  std::vector<CollectiveProgress> collectives;           // The longest running first.
+  std::vector<engine::Status::AwaitedMessage> messages;  // Likewise.
   std::vector<LinkRate> links;                  // Those that have carried data, the slowest first.
   std::optional<std::uint64_t> link_conflicts;  // Nothing with emulation off.
   std::uint64_t plain_bytes = 0;                // Of all that answered. See Statistics.
@@ -83,6 +84,8 @@ struct Diagnosis {
 
 std::vector<Delay> find_delays(const JobStatus& survey);
 Diagnosis diagnose(const JobStatus& survey);
+// "rank 3 has waited 2 s to receive from rank 1"
+std::string describe(const engine::Status::AwaitedMessage& message);
 std::string_view name(Culprit::Kind kind);
 
 }  // namespace gridcast::observe

@@ -147,6 +147,11 @@ std::string spares_text(const Diagnosis& diagnosis) {
                 }));
 }
 
+std::string messages_text(const Diagnosis& diagnosis) {
+  if (diagnosis.messages.empty()) return {};
+  return section("Messages", diagnosis.messages, [](const auto& it) { return describe(it); });
+}
+
 std::string checkpoint_text(const Diagnosis& diagnosis) {
   if (!diagnosis.checkpoint_age) return {};
   std::string text =
@@ -230,6 +235,7 @@ std::string status_text(const Diagnosis& diagnosis, const RunAdvice& advice) {
                         listed_nodes(diagnosis.unanswered_but_heard));
   }
   return text + '\n' + section("Running", diagnosis.collectives, progress_text) +
+         messages_text(diagnosis) +
          section("Slowest", first_few(diagnosis.links),
                  [](const LinkRate& rate) {
                    return fmt::format("link {}>{} at {}/s", index(rate.link.first),
@@ -292,6 +298,12 @@ std::string status_json(const Diagnosis& diagnosis, const RunAdvice& advice) {
                                   {"nodes_called", progress.nodes_called},
                                   {"nodes_delivered", progress.nodes_delivered},
                                   {"waiting_for", progress.waiting_for}});
+  }
+  for (const auto& [rank, wait, waited] : diagnosis.messages) {
+    all["messages"].push_back({{"rank", rank},
+                               {"op", wait.is_send ? "send" : "receive"},
+                               {"peer", wait.peer},
+                               {"seconds", seconds(waited)}});
   }
   for (const auto& [link, rate] : first_few(diagnosis.links)) {
     all["slowest_links"].push_back(

@@ -80,6 +80,10 @@ class LocalRank final : public NodeClient {
     os::end_if_forked_from(process_);
     const Lock lock = enter();
     if (is_answered(command)) ++answers_owed_;
+    if (const auto* const waits = std::get_if<engine::MessageWaits>(&command)) {
+      const Time now = os::clock_now();
+      awaits_message_until_ = !waits->lasting.empty() ? kNever : waits->tested ? now + 2s : now;
+    }
     if (auto* const call = std::get_if<engine::CollectiveArgs>(&command)) {
       if (shares_clock_) call->issued_at = os::clock_now();
       loans_.open(*call, std::exchange(next_loan_, {}));
@@ -279,9 +283,12 @@ class LocalRank final : public NodeClient {
   void bear_silence(Duration more) {
     const Timeouts& timeouts = settings_.timeouts;
     const Duration before = std::exchange(silence_, silence_ + more);
-    if (!timeouts.evicts_silent_nodes || answers_owed_ == answers_forgone_) return;
+    const bool awaits_message = os::clock_now() < awaits_message_until_;
+    const bool waits = awaits_message || answers_owed_ != answers_forgone_;
+    if (!timeouts.evicts_silent_nodes || !waits) return;
     if (before < timeouts.suspicion + timeouts.isolation) return;
-    if (std::exchange(has_told_of_silence_, true) || loans_.empty() || has_taken_calls_back_) {
+    const bool has_call = awaits_message || !loans_.empty();
+    if (std::exchange(has_told_of_silence_, true) || !has_call || has_taken_calls_back_) {
       die_with_node(settings_, "its node's leader has not run for `isolation-timeout`");
     }
     silence_ = Duration();
@@ -366,6 +373,7 @@ class LocalRank final : public NodeClient {
   std::vector<engine::CommunicatorId> unanswered_;
   int answers_owed_ = 1;     // The first is admission.
   int answers_forgone_ = 0;  // Of those that are owed. Nothing waits for them.
+  Time awaits_message_until_;
   bool listening_ = true;
   bool has_moved_ = false;
   Duration silence_{};
