@@ -29,3 +29,6 @@ target_link_libraries(time-saves PRIVATE gridcast)
 
 add_executable(time-exact-sum time_exact_sum.cpp)
 target_link_libraries(time-exact-sum PRIVATE gridcast_base)
+
+add_executable(time-messages peers/messages.cpp)
+target_link_libraries(time-messages PRIVATE gridcast)

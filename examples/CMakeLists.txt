@@ -18,6 +18,9 @@ target_link_libraries(survive PRIVATE gridcast::gridcast)
 add_executable(checkpoints checkpoints.cpp)
 target_link_libraries(checkpoints PRIVATE gridcast::gridcast)
 
+add_executable(heat heat.cpp)
+target_link_libraries(heat PRIVATE gridcast::gridcast)
+
 add_executable(solver solver.cpp)
 target_link_libraries(solver PRIVATE gridcast::gridcast)
 

@@ -271,7 +271,9 @@ enum {
   GRIDCAST_ZERO_COPY = 1, /* As in gridcast_start_zero_copy(). */
   /* The program's word that all that the operation refers to stays unchanged until the outcome,
    * however the program ends. Otherwise other ranks may get wrong results. */
-  GRIDCAST_BORROWS = 2
+  GRIDCAST_BORROWS = 2,
+  GRIDCAST_WAITS_FOR_MATCH = 4, /* These two are for a gridcast_message. */
+  GRIDCAST_ONLY_PROBES = 8
 };
 /* gridcast_start() with those flags. Unless `context_bytes` is 0, the operation is given a copy of
  * so many bytes of `context`, which is made now. What they point to is not copied. */
@@ -335,12 +337,11 @@ typedef struct gridcast_envelope {
 gridcast_envelope gridcast_last_envelope(void);
 
 /* A send or a receive, spelled out like gridcast::SendCall and ReceiveCall. */
-enum { GRIDCAST_WAITS_FOR_MATCH = 4, GRIDCAST_ONLY_PROBES = 8 };
 typedef struct gridcast_message {
   void* data;
   size_t bytes;
   int peer;
-  unsigned flags; /* Those two, and GRIDCAST_ZERO_COPY. */
+  unsigned flags; /* GRIDCAST_ZERO_COPY, and GRIDCAST_WAITS_FOR_MATCH or GRIDCAST_ONLY_PROBES. */
   uint64_t tag;
   uint64_t ignored; /* The bits of the tag that a receive does not compare. */
   uint64_t note;

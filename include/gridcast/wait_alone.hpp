@@ -8,6 +8,7 @@ namespace gridcast {
 
 // Request::wait_for(), with the binding's word that the rank makes no other call until this request
 // is over. So a receive from any rank gives `mismatch` once all the others have left.
-GRIDCAST_API std::optional<Outcome> wait_alone_for(Request& request, std::chrono::nanoseconds slice);
+GRIDCAST_API std::optional<Outcome> wait_alone_for(Request& request,
+                                                   std::chrono::nanoseconds slice);
 
 }  // namespace gridcast
