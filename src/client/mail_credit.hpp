@@ -19,7 +19,7 @@ class MailCredit {
   void begin(int world_size, std::uint64_t account) {
     constexpr std::size_t kOfPair = 64 << 10;
     constexpr std::size_t kOfAllPairs = 64 << 20;
-    whole_ = std::min(kOfPair, kOfAllPairs / static_cast<std::size_t>(world_size));
+    whole_ = std::min(kOfPair, kOfAllPairs / static_cast<std::size_t>(std::max(world_size, 1)));
     first_account_ = account;
     spent_.clear();
   }

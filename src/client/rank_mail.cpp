@@ -154,8 +154,9 @@ bool RankMail::hear(engine::Notice& notice) noexcept {
   return true;
 }
 
+// Another rank of the node may be admitted, and send, a moment before this one knows its own rank.
 void RankMail::read_rings() {
-  if (rings_ == nullptr) return;
+  if (rings_ == nullptr || world_size_ == 0) return;
   while (LocalMail::Record* const record = rings_->next()) {
     record->envelope.from = self_ - self_ % slots_ + static_cast<Rank>(record->from);
     record->envelope.to = self_;
@@ -176,11 +177,9 @@ void RankMail::take(Envelope&& envelope, Bytes bytes) {
 }
 
 void RankMail::take_in(Box& box, Envelope&& envelope, Bytes bytes) {
-  const bool is_last = envelope.kind == Kind::last;
-  if (envelope.life < box.life || (!is_last && envelope.saves < restored_))
-    return return_credit(envelope);
+  if (envelope.life < box.life || envelope.saves < restored_) return return_credit(envelope);
   const bool is_early = !box.identity || envelope.life > box.life;
-  if (is_last && !is_early) return hear_last(box, envelope.from);
+  if (envelope.kind == Kind::last && !is_early) return hear_last(box, envelope.from);
   while (PendingMessage* const receive =
              is_early ? nullptr : box.matcher.take_receive(envelope.from, envelope.tag)) {
     match(box, *receive, envelope, bytes);

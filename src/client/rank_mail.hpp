@@ -57,7 +57,7 @@ class RankMail {
   bool is_idle() const { return open_ == 0; }
   bool is_idle_on(const CommStatus& status) const;
 
-  static void note_if_told(const PendingCall& collective);
+  void note_if_told(const PendingCall& collective);
   // For a step of a save or a restore, once it has its number.
   void mark_step(const PendingCall& step, engine::CollectiveArgs& call);
   void note_restore();
@@ -128,7 +128,7 @@ class RankMail {
   MailCredit credit_;
   Rank self_ = 0;
   int slots_ = 1;
-  int world_size_ = 1;
+  int world_size_ = 0;  // Until the first admission.
 
   std::unordered_map<engine::CommunicatorId, Box> boxes_;
   std::size_t boxes_in_use_ = 0;  // As of the last drop_unused_boxes().
@@ -144,8 +144,9 @@ class RankMail {
 
   std::uint64_t count_ = 0;
   std::int64_t balance_ = 0;
-  std::uint64_t last_save_ = 0;     // These four are as in Envelope::saves.
-  std::uint64_t senders_save_ = 0;  // The latest among the messages received.
+  std::int64_t balance_in_step_ = 0;  // The last that a message may not cross.
+  std::uint64_t last_save_ = 0;       // These four are as in Envelope::saves.
+  std::uint64_t senders_save_ = 0;    // The latest among the messages received.
   std::uint64_t restoring_ = 0;
   std::uint64_t restored_ = 0;
 };

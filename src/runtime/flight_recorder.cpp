@@ -88,12 +88,13 @@ void FlightRecorder::save_last(int signal) {
 }
 
 void FlightRecorder::command(engine::Slot slot, const engine::Command& command) {
-  if (const auto* issue = std::get_if<engine::CollectiveArgs>(&command))
-    ring_.issued(slot, *issue, os::clock_now());
+  const auto* issue = std::get_if<engine::CollectiveArgs>(&command);
+  if (issue != nullptr && !issue->body) ring_.issued(slot, *issue, os::clock_now());
 }
 
 void FlightRecorder::notice(engine::Slot slot, const engine::Notice& notice) {
   if (const auto* finished = std::get_if<engine::Finished>(&notice)) {
+    if (finished->communicator == engine::kBodies) return;
     ring_.finished(slot, *finished, os::clock_now());
     if (observe::is_news(finished->error) && folder_.kept()) save_failure();
   } else if (const auto* admitted = std::get_if<engine::Admitted>(&notice)) {

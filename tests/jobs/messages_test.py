@@ -59,12 +59,18 @@ class Messages(SceneTest):
         for per_node in 1, 2:
             self.assertOutlivesADeath(self.program("messages"), "death", per_node=per_node)
 
+    def test_in_an_earlier_timestep_do_not_prevent_a_replay(self) -> None:
+        output = self.assertEnds(self.start("before_a_replay", "--grid", "2x2", "--spares", 1, "--checkpoints",
+                                            "memory", "--save-every", 4))
+        self.assertEqual(re.findall(r"from (\d+)", output), ["0"], output)
+
     def test_outlive_cut_reset_and_corrupt_links(self) -> None:
         events = self.folder / "events"
         job = self.start("traffic", "--grid", "2x3", "--ranks-per-node", 2, "--random-faults", 1, "--fault-kinds",
                          "cut,reset,corrupt", "--fault-gap", "500ms", "--fault-count", 6, "--event-log", events)
         job.must_say("round 0.")
-        wait_until(lambda: events.read_text().count('"fault"') >= 6 or job.popen.poll() is not None, "the faults")
+        wait_until(lambda: len(re.findall(r'"event":"(cut|reset|corrupt)"', events.read_text())) == 6
+                   or job.popen.poll() is not None, "the faults")
         (self.folder / "stop").touch()
         self.assertEqual(self.assertEnds(job).count("passed."), 12)
 
@@ -98,7 +104,7 @@ class WaitsForMessages(SceneTest):
         job.must_say("holds.")
 
         def status(*flags: str) -> str:
-            return str(self.assertEnds(self.spawn(GRIDCAST, "status", *flags, "state"), 1))
+            return str(self.assertEnds(self.spawn(GRIDCAST, "status", *flags, "state")))
 
         def has_all_waits() -> bool:
             answer = self.spawn(GRIDCAST, "status", "--json", "state")

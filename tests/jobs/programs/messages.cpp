@@ -270,6 +270,27 @@ void saves(Communicator& world) {
   expect(world.save(state));
 }
 
+// The last rank sends in the first timestep, and dies in a later one that is replayed.
+void before_a_replay(Communicator& world) {
+  const Rank last = world.size() - 1;
+  int step = 0;
+  const auto state = [&] { return gridcast::RankState{{"step", step}}; };
+  const auto work = [&] {
+    if (world.rank() == 0) say("from " + std::to_string(step) + '.');
+    Outcome outcome;
+    for (; outcome && step < 12; ++step) {
+      outcome = world.begin_timestep(state(), gridcast::replayable);
+      if (outcome && step % 11 == 0 && world.rank() == last) send(world, 2, step, 0);
+      if (outcome && step % 11 == 0 && world.rank() == 0) receive(world, 2, step, last);
+      if (outcome) outcome = world.barrier();
+      if (step == 6 && world.rank() == last && !world.rejoined()) std::raise(SIGKILL);
+    }
+    return outcome ? world.save(state()) : outcome;
+  };
+  const auto begin = [] {};
+  expect(world.survive(state, begin, work));
+}
+
 long peak_kilobytes() {
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
@@ -324,6 +345,7 @@ int main(int argc, char** argv) {
       {"leavers", leavers},
       {"death", death},
       {"saves", saves},
+      {"before_a_replay", before_a_replay},
       {"token", token},
       {"flood", [&](Communicator& world) { flood(world, std::stoul(argv[argc - 1])); }},
   };
