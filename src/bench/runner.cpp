@@ -267,7 +267,7 @@ Result BenchRunner::conclude(RunInfo run_info) {
   Result result = results_.conclude();
   result.run_info = std::move(run_info);
   timeline_.conclude(result);
-  result.takeovers = find_takeovers(result, config_.workload.ranks());
+  result.takeovers = find_takeovers(result, config_.workload);
   result.run_info.emulated = config_.emulated;
   result.run_info.algorithms = config_.algorithms;
   result.loads = std::move(rest_.loads);

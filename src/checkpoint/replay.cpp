@@ -69,6 +69,13 @@ void Replay::on_finished(PendingCall& pending, engine::Finished& finished) noexc
   spoil(client::kLackedMemory);
 }
 
+const engine::ReplayOutlook* Replay::take_new_outlook() {
+  if (!has_begun_timesteps ||
+      (outlook_ && outlook_->base == base && outlook_->obstacle == why_spoilt()))
+    return nullptr;
+  return &outlook_.emplace(engine::ReplayOutlook{why_spoilt(), base});
+}
+
 void Replay::note_progress_of_newcomer() {
   if (!replayer.value().is_done()) return;
   replayer.reset();

@@ -49,6 +49,7 @@ class Replay final : public client::ReplayLayer {
   void on_new_era() noexcept override;
   void spoil(std::string_view cause) noexcept override { record.spoil(cause); }
   const std::string& why_spoilt() const noexcept override { return record.why_spoilt(); }
+  const engine::ReplayOutlook* take_new_outlook() override;
   bool is_behind() const noexcept override { return newcomer != Newcomer::no; }
   PendingCall* begin_steps(std::unique_ptr<CommHandle> side,
                            std::shared_ptr<const engine::TakeoverNews> news) noexcept override;
@@ -65,6 +66,7 @@ class Replay final : public client::ReplayLayer {
   ReplayRecord record;
   // Whether the world's calls are recorded. It changes only by outcomes, so it is alike on all.
   bool is_recording = false;
+  bool has_begun_timesteps = false;
   Sequence base = 0;
   bool wants_base = true;  // No begin_timestep() has saved since the last restore.
   bool is_saving = false;  // This rank waits to make a begin_timestep()'s save again.
@@ -78,6 +80,7 @@ class Replay final : public client::ReplayLayer {
 
   const CheckpointSettings& settings_;
   std::optional<Time> waits_since_;
+  std::optional<engine::ReplayOutlook> outlook_;
   // Only the thread that makes the steps uses these.
   std::unique_ptr<CommHandle> side_;
   std::optional<StepSequence> steps_;

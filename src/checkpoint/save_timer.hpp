@@ -55,6 +55,7 @@ class SaveTimer {
   static bool is_due(const Reading& all);
   // Takes the maximum of all ranks' readings, and returns whether a save is due.
   bool agree(const Reading& all, Time now);
+  Duration lag() const { return lag_; }  // As last agreed.
   void note_timestep_begun();
   void note_save(Duration cost, Time now);
   // The timesteps since the last save are to be made again, and the job's clock does not wait.

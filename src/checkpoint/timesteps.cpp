@@ -112,6 +112,7 @@ Outcome CheckpointSteps::begin_timestep(Timestep declared) {
   if (!outcome) outcome = begin_timestep_with_all();
   if (failed(*outcome)) return std::move(*outcome);
   store_.timer.note_timestep_begun();
+  session_.change_record([this] { store_.replay.has_begun_timesteps = true; });
   store_.is_declared_replayable = declared == Timestep::replayable;
   return std::move(*outcome);
 }
@@ -127,6 +128,10 @@ Outcome CheckpointSteps::begin_timestep_with_all() {
     if (replay.is_recording) replay.record.add_timestep(*base_);
   });
   const bool is_due = store_.timer.agree(all.with_wish_for_base(), store_.settings.now());
+  if (all.reading.window > Duration()) {
+    const engine::TimestepBegun news{store_.timer.lag(), all.reading.window};
+    session_.change_record([&] { session_.tell_operator(news); });
+  }
   store_.is_save_put_off = is_due && all.has_unread_state != 0;
   if (is_due && !store_.is_save_put_off) return save_through_replays(save());
   if (packed_) store_.draft.own = std::move(*packed_);  // Its pages are warm.

@@ -42,6 +42,8 @@ class ReplayLayer {
   // No death can be replayed until begin_timestep() has saved again. The first cause counts.
   virtual void spoil(std::string_view cause) noexcept = 0;
   virtual const std::string& why_spoilt() const noexcept = 0;  // Empty if it is not.
+  // For the operator. Null unless it has changed, and a timestep has begun.
+  virtual const engine::ReplayOutlook* take_new_outlook() = 0;
   // Whether this is a newcomer that has yet to have the record's last outcome.
   virtual bool is_behind() const noexcept = 0;
 

@@ -136,6 +136,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_in_replay();
   bool has_calls_beside_world();
   engine::Moment moment();
+  void tell_operator(engine::Command&& news);  // Under the lock.
   void tell_keepers(engine::DigestKeepers keepers);
   // As finish_restore(), for a newcomer that goes on alone from the call `base`.
   bool take_over(Sequence base, engine::Moment moment, const std::function<void()>& write_state);

@@ -28,7 +28,13 @@ void Session::end_hold() {
   hold_.has_asked_to_go_back = false;
 }
 
+void Session::tell_operator(engine::Command&& news) {
+  if (!standing_.ended && !standing_.halted && !standing_.leaving) endpoint_->post(std::move(news));
+}
+
 void Session::go_back_if_spoilt() {
+  if (const engine::ReplayOutlook* const outlook = replay_.take_new_outlook())
+    tell_operator(*outlook);
   if (!hold_.news || replay_.why_spoilt().empty() || standing_.ended || standing_.halted ||
       std::exchange(hold_.has_asked_to_go_back, true))
     return;

@@ -283,9 +283,8 @@ struct Withdraw {
 // These two are only for the operator (replay_log.hpp). A rank posts this one when it changes.
 struct ReplayOutlook {
   std::string obstacle;  // Why its record allows no replay, as a clause. Empty if it does.
-  std::optional<Sequence> first_heard;  // The first call since the save whose result spares keep.
-  bool operator==(const ReplayOutlook&) const = default;
-  auto fields() { return std::tie(obstacle, first_heard); }
+  Sequence base = 0;
+  auto fields() { return std::tie(obstacle, base); }
 };
 
 // Only with a `timestep-window`.

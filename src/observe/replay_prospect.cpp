@@ -21,24 +21,26 @@ void add_past(ReplayProspect& all, const engine::ReplayStatus& node) {
 
 std::optional<ReplayProspect> find_replay_prospect(const JobStatus& survey, const Map& map) {
   ReplayProspect found;
-  bool begins_timesteps = false;
-  std::optional<Sequence> first_heard;
+  std::optional<Sequence> base;
+  std::map<std::string, int> obstacles;
   for (const Answer& answer : survey.latest) {
     if (!answer.status || !answer.status->member) continue;
     const engine::ReplayStatus& node = answer.status->replay;
     add_past(found, node);
     if (!node.outlook) continue;
-    begins_timesteps = true;
-    if (found.obstacle.empty()) found.obstacle = node.outlook->obstacle;
-    first_heard = std::max(first_heard, node.outlook->first_heard);
+    if (!node.outlook->obstacle.empty()) ++obstacles[node.outlook->obstacle];
+    base = std::max(base, {node.outlook->base});
   }
-  if (!begins_timesteps) return std::nullopt;
+  if (!base) return std::nullopt;
+  // Most nodes may know only that some other has found a cause.
+  const auto rarest = std::ranges::min_element(obstacles, {}, [](auto& it) { return it.second; });
+  if (rarest != obstacles.end()) found.obstacle = rarest->first;
   const std::vector<NodeId> idle = map.idle_nodes();
   for (const NodeId node : idle) {
     const std::optional<engine::Status>& status = survey.latest[index(node)].status;
     if (!status) continue;
     const std::optional<Sequence> since = status->replay.heard_since;
-    if (first_heard && (!since || since > first_heard)) continue;
+    if (!since || since > base) continue;
     found.ready.push_back(node);
     found.record_bytes = std::max(found.record_bytes, status->replay.record_bytes);
   }

@@ -35,6 +35,7 @@ json takeover_json(const json& takeover, const RankTable& ranks) {
           {"cause", takeover.at("cause").get<std::string>()},
           {"ranks", observe::listed("rank", moved)},
           {"holders", observe::listed_nodes(holders)},
+          {"replayed", takeover.value("replayed", false)},
           {"lost", takeover.at("seconds_lost").get<double>()}};
 }
 

@@ -76,6 +76,7 @@ struct Takeover {
   std::vector<Rank> ranks;
   std::vector<NodeId> holders;  // Their new ones.
   double seconds_lost = 0;
+  bool was_replayed = false;  // Otherwise all ranks went back.
 };
 
 struct MapInUse {

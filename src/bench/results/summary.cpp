@@ -99,9 +99,10 @@ void print_recoveries(const Result& result) {
 
 void print_takeovers(const Result& result) {
   for (const Takeover& takeover : result.takeovers | std::views::take(kMostListed)) {
-    fmt::print("{} moved to {} (cause: {}, in timestep {}), which lost {}\n",
+    fmt::print("{} moved to {} (cause: {}, in timestep {}), which {}lost {}\n",
                observe::listed("rank", takeover.ranks), observe::listed_nodes(takeover.holders),
-               takeover.cause, takeover.timestep, time_text(takeover.seconds_lost));
+               takeover.cause, takeover.timestep, takeover.was_replayed ? "was replayed and " : "",
+               time_text(takeover.seconds_lost));
   }
   if (result.takeovers.size() > kMostListed) fmt::print("and more, which --json lists\n");
   const Map& last = result.maps.back().map;

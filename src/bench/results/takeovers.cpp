@@ -44,9 +44,17 @@ double seconds_beyond(double usual, const Result& result, std::uint32_t from, st
   return std::max(lost, 0.0);
 }
 
+bool went_back(const Result& result, std::uint32_t from, std::uint32_t to) {
+  return std::ranges::any_of(result.timesteps, [&](const TimestepResult& timestep) {
+    return timestep.timestep >= from && timestep.timestep <= to && timestep.lost_seconds > 0;
+  });
+}
+
 }  // namespace
 
-std::vector<Takeover> find_takeovers(const Result& result, const RankTable& ranks) {
+std::vector<Takeover> find_takeovers(const Result& result, const workload::Workload& workload) {
+  const RankTable ranks = workload.ranks();
+  const bool may_replay = workload.checkpoints && workload.checkpoints->replay;
   std::vector<Takeover> all;
   std::map<const InjectedFault*, std::size_t> place_of;
   const double usual = usual_seconds(result);
@@ -69,9 +77,10 @@ std::vector<Takeover> find_takeovers(const Result& result, const RankTable& rank
       }
       Takeover& takeover = all[place_of.at(cause)];
       takeover.ranks.push_back(rank);
-      if (ranks.slot(rank) == 0) takeover.holders.push_back(holder);
-      if (ranks.slot(rank) == 0)
-        takeover.seconds_lost = seconds_beyond(usual, result, takeover.timestep, map.timestep);
+      if (ranks.slot(rank) != 0) continue;
+      takeover.holders.push_back(holder);
+      takeover.seconds_lost = seconds_beyond(usual, result, takeover.timestep, map.timestep);
+      takeover.was_replayed = may_replay && !went_back(result, takeover.timestep, map.timestep);
     }
   }
   return all;

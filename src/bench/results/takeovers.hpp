@@ -5,6 +5,6 @@
 
 namespace gridcast::bench {
 
-std::vector<Takeover> find_takeovers(const Result& result, const RankTable& ranks);
+std::vector<Takeover> find_takeovers(const Result& result, const workload::Workload& workload);
 
 }  // namespace gridcast::bench

@@ -32,8 +32,9 @@ function sparesPanel({spares, grid: shape}) {
                                                   .map(move => `holds ${move.ranks}`));
   const zoom = zoomControls(grid, show);
   const table = takeovers.length === 0 ? "" : element("div", {className: "machines"}, element("table", {},
-    tableRow("th", "timestep", "cause", "moved", "to", "lost"),
-    ...takeovers.map(one => tableRow("td", one.timestep, one.cause, one.ranks, one.holders, time(one.lost)))));
+    tableRow("th", "timestep", "cause", "moved", "to", "lost", "the others"),
+    ...takeovers.map(one => tableRow("td", one.timestep, one.cause, one.ranks, one.holders, time(one.lost),
+                                     one.replayed ? "waited for a replay" : "went back or on"))));
   return [element("div", {className: "panels"},
     element("div", {}, grid.canvas, zoom,
             key(["○", INK, "spare"], ["●", BLUE, "holds moved ranks"], ["╍", BLUE, "from their home"],
