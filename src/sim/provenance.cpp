@@ -16,7 +16,7 @@ using fabric::Payload;
 
 constexpr std::size_t kArenaBytes = std::size_t{1} << 45U;
 constexpr std::size_t kGranuleBytes = 16 << 20;
-// As Run::inputs: the run is real bytes, which Run::order holds. No mark() is even.
+// As Run::inputs: the run is real bytes, of which Run::order is the key. No mark() is even.
 constexpr std::uint64_t kLiteral = 2;
 
 struct Story final : fabric::Block {
@@ -284,16 +284,18 @@ std::shared_ptr<std::byte[]> Provenance::allocate(std::size_t size) {
 
 void Provenance::copy(std::span<const std::byte> from, std::byte* to) {
   Runs copied = reserved(from.data()) ? runs(from) : Runs();
-  for (std::size_t at = 0; !reserved(from.data()) && at < from.size(); at += sizeof(Run::order)) {
-    Run& run = copied.emplace_back(Run{std::min(sizeof(Run::order), from.size() - at), kLiteral});
-    std::memcpy(&run.order, from.data() + at, run.size);
+  if (!reserved(from.data()) && !from.empty()) {
+    if (!reserved(to)) return ImageMemory::copy(from, to);
+    const std::uint64_t key = scramble(ImageMemory::checksum(from), from.size());
+    literals_.try_emplace(key, from.begin(), from.end());
+    copied.push_back({.size = from.size(), .inputs = kLiteral, .order = key});
   }
   for (const Run& run : copied) {
     if (reserved(to)) {
       buffer(address_of(to)).write(address_of(to), run);
     } else {
       GRIDCAST_ASSERT(run.inputs == kLiteral);
-      std::memcpy(to, reinterpret_cast<const std::byte*>(&run.order) + run.offset, run.size);
+      std::memcpy(to, literals_.at(run.order).data() + run.offset, run.size);
     }
     to += run.size;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <map>
 
 #include "checkpoint/image_memory.hpp"
 #include "engine/memory.hpp"
@@ -57,7 +58,7 @@ class Provenance final : public engine::LocalMemory, public checkpoint::ImageMem
   // Equal for two stretches that would hold the same bits.
   std::uint64_t digest(std::span<const std::byte> bytes) const;
 
-  // Saved state is reserved. The few real bytes that are copied into it can be copied out again.
+  // Saved state is reserved. Real bytes that are copied into it are kept, to be copied out again.
   std::shared_ptr<std::byte[]> allocate(std::size_t size) override;
   void copy(std::span<const std::byte> from, std::byte* to) override;
   std::uint64_t checksum(std::span<const std::byte> bytes) override;
@@ -80,6 +81,7 @@ class Provenance final : public engine::LocalMemory, public checkpoint::ImageMem
   double coded_size(const Run& run) const;
 
   std::vector<std::vector<double>> textures_;  // The share that is sent of each piece of a sample.
+  std::map<std::uint64_t, base::Bytes> literals_;
   std::byte* arena_;
   mutable std::vector<Buffer> buffers_;  // Reading one carries out the writes that were put off.
   std::vector<std::uint32_t> granules_;  // The buffer in each stretch of the arena.
