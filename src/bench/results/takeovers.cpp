@@ -25,12 +25,14 @@ const InjectedFault* cause_of_move(const Result& result, const MapInUse& map, No
   return on_a_node != nullptr ? on_a_node : last;
 }
 
-// The median of the timesteps before the first fault, or of all if there are none.
-double usual_seconds(const Result& result) {
+// The median of the timesteps before the first fault, or of all if there are none. Saves that the
+// library times may be in most of them, and are left out.
+double usual_seconds(const Result& result, bool times_saves) {
   const std::uint32_t first_fault = result.strikes.empty() ? 0 : result.strikes.front().timestep;
   std::vector<double> all;
   for (const TimestepResult& timestep : result.timesteps) {
-    if (first_fault == 0 || timestep.timestep < first_fault) all.push_back(timestep.seconds);
+    if (first_fault == 0 || timestep.timestep < first_fault)
+      all.push_back(timestep.seconds - (times_saves ? timestep.save_seconds : 0));
   }
   std::ranges::sort(all);
   return all.empty() ? 0 : all[(all.size() - 1) / 2];
@@ -57,7 +59,7 @@ std::vector<Takeover> find_takeovers(const Result& result, const workload::Workl
   const bool may_replay = workload.checkpoints && workload.checkpoints->replay;
   std::vector<Takeover> all;
   std::map<const InjectedFault*, std::size_t> place_of;
-  const double usual = usual_seconds(result);
+  const double usual = usual_seconds(result, may_replay);
   for (std::size_t at = 1; at < result.maps.size() && ranks.holders().has_spares(); ++at) {
     const MapInUse& map = result.maps[at];
     const Holders& before = result.maps[at - 1].map.holders();
