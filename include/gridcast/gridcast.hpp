@@ -422,7 +422,7 @@ class GRIDCAST_API Communicator {
   // `replayable` declares that what this rank now does depends only on `state`, on what its calls
   // return and on files that do not change, and that it writes no file that another rank uses. That
   // holds until the next begin_timestep(), save or restore, and finish() is `refused` meanwhile.
-  // Today a death sends all ranks back in either case.
+  // A spare can then replay a dead rank alone, while the others wait: see docs/checkpoints.md.
   Outcome begin_timestep(const RankState& state, Timestep declared = Timestep::ordinary);
   // For a benchmark, between its calls on the world: the timing of saves leaves this time out.
   void discount_time(std::chrono::nanoseconds time);

@@ -44,7 +44,9 @@ StepSequence ReplaySteps::caught_up(CommHandle& side) {
     pending.frees_world = true;
     return Call();
   });
-  co_return co_await request;
+  Outcome outcome = co_await request;
+  if (!failed(outcome)) CheckpointStore::of(side).confirm_names();
+  co_return outcome;
 }
 
 StepSequence ReplaySteps::tally() {

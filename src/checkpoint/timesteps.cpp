@@ -226,7 +226,7 @@ void CheckpointSteps::note_confirmation() noexcept {
   const engine::DigestKeepers keepers = digest_keepers();
   session_.tell_keepers(keepers);
   session_.under_lock([&] { replay.begin_record(*base_, self_, keepers.kept); });
-  if (session_.has_calls_beside_world()) session_.spoil_record(client::kMadeOtherCall);
+  session_.spoil_for_what_outlasts_saves();
 }
 
 }  // namespace checkpoint

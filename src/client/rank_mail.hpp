@@ -61,6 +61,7 @@ class RankMail {
   // For a step of a save or a restore, once it has its number.
   void mark_step(const PendingCall& step, engine::CollectiveArgs& call);
   void note_restore();
+  void take_over(Sequence base) { last_save_ = base + 1; }  // A newcomer that replays from there.
 
  private:
   using Envelope = engine::Envelope;

@@ -64,9 +64,10 @@ struct Hold {
   std::shared_ptr<const engine::TakeoverNews> news;  // Null unless the world is held.
   Next next = Next::steps;
   bool has_asked_to_go_back = false;
-  PendingCall* step = nullptr;  // It may be of a replay that is over.
-  bool is_advancing = false;    // Some thread is in the layer.
-  int waiting_threads = 0;      // For calls of the world.
+  PendingCall* step = nullptr;          // It may be of a replay that is over.
+  bool is_advancing = false;            // Some thread is in the layer.
+  int waiting_threads = 0;              // For calls of the world.
+  std::optional<std::string> bulletin;  // The last that a newcomer has posted while it was behind.
 };
 
 }  // namespace gridcast::client

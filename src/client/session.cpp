@@ -90,6 +90,7 @@ void Session::halt() {
 }
 
 void Session::on_notice(engine::Notice&& notice) noexcept {
+  if (std::holds_alternative<engine::Delivered>(notice)) note_message();
   if (mail_->hear(notice)) return;
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
     note_for_replay(*finished);
@@ -104,6 +105,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     numbering_.note_era(latest_era_->number);
     names_.expect_restores();
     replay_.on_new_era();
+    has_used_messages_ = false;
     if (hold_.news && world_) world_->successes = hold_.news->successes;  // Of a newcomer.
     end_hold();
   } else if (auto* takeover = std::get_if<engine::TakeoverNews>(&notice)) {
@@ -474,8 +476,14 @@ void Session::post_bulletin(std::string_view text) {
     throw std::invalid_argument("a bulletin has at most 128 bytes");
   }
   const Lock lock(mutex_);
-  if (!standing_.ended && !standing_.halted && !standing_.leaving)
-    endpoint_->post(engine::BulletinPost{std::string(text)});
+  hold_.bulletin = text;
+  if (!replay_.is_behind()) post_held_bulletin();
+}
+
+void Session::post_held_bulletin() {
+  std::optional<std::string> text = std::exchange(hold_.bulletin, std::nullopt);
+  if (text && !standing_.ended && !standing_.halted && !standing_.leaving)
+    endpoint_->post(engine::BulletinPost{std::move(*text)});
 }
 
 std::shared_ptr<const engine::NewEra> Session::latest_era() {

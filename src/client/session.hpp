@@ -134,7 +134,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // Returns false if the replay has failed.
   bool serve_replay(const std::function<bool()>& until);
   bool is_in_replay();
-  bool has_calls_beside_world();
+  void spoil_for_what_outlasts_saves();
   engine::Moment moment();
   void tell_operator(engine::Command&& news);  // Under the lock.
   void tell_keepers(engine::DigestKeepers keepers);
@@ -164,6 +164,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void on_takeover(engine::TakeoverNews&& news);
   void end_hold();
+  void post_held_bulletin();
+  void note_message();
   void go_back_if_spoilt();
   void await_going_back(Lock& lock);
   void forgo_replay(Lock& lock, std::string_view cause);
@@ -180,6 +182,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<Endpoint> endpoint_;
   ReplayLayer& replay_ = checkpoints_->replay_layer();
   Hold hold_;
+  bool has_used_messages_ = false;  // In this era.
   RequestWaits request_waits_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   const os::ThreadCounter threads_;

@@ -30,7 +30,8 @@ void Session::begin_message(PendingMessage& message, std::string_view refusal) {
   reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving; });
   if (!message.buffers.empty() && !endpoint_->may_lend_buffers() && !standing_.ended) halt();
   names_.on_call(*message.status);
-  forgo_replay(lock, kUsedMessage);
+  note_message();
+  await_going_back(lock);
   if (goes_on_by(message)) names_.give_up_dropped();
   if (message.is_send() && mail_->lacks_credit_for(message))
     reader_.wait_until(lock, Duration(), [&] { return !mail_->lacks_credit_for(message); });

@@ -10,6 +10,7 @@
 //    has acted on every earlier outcome, and no step of a save is using the draft.
 // 2. A rank whose record is spoilt asks to go back as soon as it knows that the world is held. It
 //    then posts no call until the era has ended, so nothing of a newcomer's reaches a survivor.
+#include "client/rank_mail.hpp"
 #include "client/session.hpp"
 
 namespace gridcast::client {
@@ -24,6 +25,7 @@ void Session::on_takeover(engine::TakeoverNews&& news) {
 }
 
 void Session::end_hold() {
+  post_held_bulletin();
   hold_.news.reset();
   hold_.has_asked_to_go_back = false;
 }
@@ -184,9 +186,19 @@ bool Session::is_in_replay() {
   return hold_.news || hold_.step != nullptr || hold_.is_advancing;
 }
 
-bool Session::has_calls_beside_world() {
-  const Lock lock(mutex_);
-  return !calls_.all_are_on(engine::CommunicatorId::world);
+// A rank's credit and its count of messages last until the era ends, and no newcomer has them.
+void Session::spoil_for_what_outlasts_saves() {
+  change_record([this] {
+    if (has_used_messages_) replay_.spoil(kUsedMessage);
+    if (!calls_.all_are_on(engine::CommunicatorId::world)) replay_.spoil(kMadeOtherCall);
+  });
+}
+
+// The dead rank may have sent one that is yet to be received, and its newcomer would send it again.
+void Session::note_message() {
+  has_used_messages_ = true;
+  replay_.spoil(kUsedMessage);
+  go_back_if_spoilt();
 }
 
 engine::Moment Session::moment() {
@@ -212,6 +224,7 @@ bool Session::take_over(Sequence base, engine::Moment moment,
   if (!finish_restore(*world_, write_state)) return false;
   const Lock lock(mutex_);
   names_.take_over(moment);
+  mail_->take_over(base);
   world_->era = news->places.number;
   world_->next = base;
   world_->successes = news->successes - (news->next - base);

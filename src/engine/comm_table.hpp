@@ -124,6 +124,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
   void free_world() override;
   Register& job_register() override { return register_; }
   void on_checkpoint(const CollectiveArgs& step) override;
+  void tell_names_to_store();
   void keep_failure(CommunicatorId id, const Failure& failure) override;
 
   bool needs_every_rank() const;

@@ -57,15 +57,19 @@ bool CommTable::close_if_deserted(const CommState& comm) {
   return true;
 }
 
-void CommTable::on_checkpoint(const CollectiveArgs& step) {
-  register_.on_checkpoint({step.moment.save, step.goes_back_to, step.stored_names});
-  tell_of_closings();
-  const Slot slots = context_.config.ranks_per_node;
-  for (Slot slot = 0; slot < slots; ++slot) {
+void CommTable::tell_names_to_store() {
+  for (Slot slot = 0; slot < context_.config.ranks_per_node; ++slot) {
     if (world_rank(slot) != 0) continue;
     const StoredNames names = StoredNames::of(register_.families(), register_.history());
     if (!names.spent.empty()) context_.host.notify(slot, NamesToStore{base::encode(names)});
   }
+}
+
+void CommTable::on_checkpoint(const CollectiveArgs& step) {
+  register_.on_checkpoint({step.moment.save, step.goes_back_to, step.stored_names});
+  tell_of_closings();
+  tell_names_to_store();
+  const Slot slots = context_.config.ranks_per_node;
   if (step.goes_back_to == 0) return;
   for (const auto& comm : comms_) {
     if (!register_.has_taken_back(comm->id(), comm->path())) continue;

@@ -86,6 +86,7 @@ void CommTable::free_world() {
   context_.announce(EventKind::freed, CommunicatorId::world,
                     comms_.front()->opened().begin()->second.next, context_.replay);
   stop_holding();
+  tell_names_to_store();  // Rank 0 may be a newcomer.
   for (const auto& comm : comms_) {
     comm->begin_deadlines_anew();
     activate(*comm);

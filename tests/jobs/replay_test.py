@@ -1,8 +1,11 @@
 """Deaths at chosen moments of replayable timesteps, on real processes. See programs/replayed.cpp."""
+import contextlib
+import os
 import re
+import signal
 from collections import defaultdict
 
-from harness import JobTest, main
+from harness import GRIDCAST, JobTest, Process, main
 
 GRID = "--grid", "3x4", "--spares", "column", "--save-every", 3
 
@@ -18,8 +21,20 @@ def said(word: str, output: str) -> dict[int, list[int]]:
 class ReplayTest(JobTest):
     flags: tuple[object, ...] = ("--checkpoints", "memory")
 
-    def command(self) -> list[object]:
-        return [self.program("replayed")]
+    def start(self, *words: object) -> Process:
+        if "--job-name" not in words:
+            return self.launch(*words)
+        self.assertEnds(self.spawn(GRIDCAST, "create", *words))
+        return self.spawn(GRIDCAST, "resume", *words)
+
+    @staticmethod
+    def wake_once_taken_over(job: Process) -> None:
+        job.must_say(" stops ")
+        with contextlib.suppress(ProcessLookupError), contextlib.ExitStack() as stack:
+            stopped = os.pidfd_open(said("stops", job.output()).popitem()[1][0])
+            stack.callback(os.close, stopped)
+            job.must_say("takes over")
+            signal.pidfd_send_signal(stopped, signal.SIGCONT)
 
     def play(self, *words: str, flags: tuple[object, ...] = ()) -> str:
         """The output of a run that has ended with the bits of an undisturbed one."""
@@ -27,7 +42,10 @@ class ReplayTest(JobTest):
         outputs = []
         for run, arguments in enumerate((habits, words)):
             own = [str(flag).replace("RUN", f"run-{self.spawned}-{run}") for flag in (*self.flags, *flags)]
-            outputs.append(str(self.assertEnds(self.launch(*GRID, *own, "--", *self.command(), *arguments))))
+            job = self.start(*GRID, *own, "--", self.program("replayed"), *arguments)
+            if any(word.endswith("?") for word in arguments):
+                self.wake_once_taken_over(job)
+            outputs.append(str(self.assertEnds(job)))
         wanted, output = outputs
         self.assertEqual(len(said("result", wanted)), len(said("from", wanted)), wanted)
         self.assertEqual({rank: results[-1:] for rank, results in said("result", output).items()},
@@ -60,6 +78,17 @@ class ADeathIsReplayed(ReplayTest):
     def test_just_after_a_save_and_just_before_one(self) -> None:
         self.assertReplayed(self.play("4@3.1", "7@6.0"), {4: [3], 7: [3]})
 
+    def test_in_a_save_which_is_then_made_again(self) -> None:
+        output = self.play("4@6.0!", "5@7.1")
+        self.assertReplayed(output, {4: [3], 5: [6]})
+        self.assertEqual(said("saved", output)[0], [0, 3, 6])
+
+    def test_that_is_silent_and_whose_node_wakes_again(self) -> None:
+        output = self.play("4@4.3?")
+        starts = said("from", output)[4]
+        self.assertEqual(starts[1], 3, output)
+        self.assertReplayed(output, {4: starts[1:]})  # The rank may go home again.
+
     def test_before_the_save_that_ends_the_run(self) -> None:
         self.assertReplayed(self.play("5@8.0"), {5: [6]})
 
@@ -82,9 +111,17 @@ class ADeathIsReplayed(ReplayTest):
     def test_of_two_ranks_at_once(self) -> None:
         self.assertReplayed(self.play("only_with_the_root", "4@4.3", "5@4.3"), {4: [3], 5: [3]})
 
+    def test_and_its_newcomer_then_sends_a_message_to_ranks_that_have_restored(self) -> None:
+        output = self.play("undeclared", "message_at_7", "1@5.3", "4@7.2")
+        self.assertEqual((said("from", output)[8], said("from", output)[4]), ([0, 3], [0, 3, 6]), output)
+
     def test_with_checkpoints_on_disk(self) -> None:
         self.flags = "--checkpoints", "disk", "--checkpoint-folder", "RUN", "--disk-interval", "0s"
         self.assertReplayed(self.play("0@4.3", "4@7.1"), {0: [3], 4: [6]})
+
+    def test_in_a_named_run_and_in_a_save_to_disk(self) -> None:
+        self.flags = "--job-name", "RUN", "--checkpoint-folder", "RUN", "--disk-interval", "0s"
+        self.assertReplayed(self.play("0@6.0!"), {0: [3]})
 
 
 class AllGoBack(ReplayTest):
@@ -109,6 +146,9 @@ class AllGoBack(ReplayTest):
 
     def test_if_one_timestep_passes_the_bound_on_records(self) -> None:
         self.assertWentBack(self.play("4@4.3", flags=("--record-size", "100kB")), 3, "record-size")
+
+    def test_if_a_message_was_sent_since_the_last_restore_even_before_the_save(self) -> None:
+        self.assertWentBack(self.play("message_at_1", "4@4.3"), 3, "a message")
 
     def test_and_the_next_death_is_replayed_again(self) -> None:
         output = self.play("undeclared", "4@5.3", "1@7.2")

@@ -54,6 +54,15 @@ class Model:
         self.test.assertLessEqual(max(later - earlier for earlier, later in zip(saves, saves[1:])), 4, output)
         self.test.assertIn(2, said("refused", output))
 
+    def replays_a_death_if_all_timesteps_are_declared(self) -> None:
+        (self.test.folder / "declare").touch()
+        job = self.start_and_hold("--checkpoints", "memory", "--save-every", 4)
+        self.signal_node_1(signal.SIGKILL)
+        output = self.release(job)
+        (self.test.folder / "declare").unlink()
+        self.test.assertEqual(said("from", output), [0], output)
+        self.test.assertIn("takes over rank 1", output)
+
     def stops_and_resumes_at_the_next_timestep(self) -> None:
         flags = "--checkpoints", "disk", "--checkpoint-folder", "sea", "--stop-signal", "USR1"
         job = self.start_and_hold(*flags)
@@ -73,6 +82,7 @@ class Model:
 
     def outlives_all(self) -> None:
         self.goes_back_to_its_last_save_after_a_death()
+        self.replays_a_death_if_all_timesteps_are_declared()
         self.stops_and_resumes_at_the_next_timestep()
         self.moves_a_rank_at_the_next_timestep()
 

@@ -32,7 +32,8 @@ contains
     type(gridcast_outcome), intent(out) :: outcome
     type(gridcast_outcome) :: ending
     integer :: total
-    logical :: is_held
+    logical :: is_held, declares_all
+    inquire (file="declare", exist=declares_all)
     call say("from", step)
     do while (step < 12)
       is_held = step == 6
@@ -41,7 +42,7 @@ contains
         call usleep(5000)
         inquire (file="hold", exist=is_held)
       end do
-      if (mod(step, 2) == 0) then
+      if (mod(step, 2) == 0 .or. (declares_all .and. step < 11)) then
         call world%begin_timestep(state, .true., outcome)
       else
         call world%begin_timestep(state, outcome=outcome)

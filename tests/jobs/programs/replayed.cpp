@@ -2,11 +2,15 @@
 //
 //   RANK@STEP.CALL   that rank dies once, just before that call. Call 0 is begin_timestep().
 //   +RANK@STEP.CALL  likewise, but it is the rank's newcomer that dies
+//   RANK@STEP.0!     it dies in the middle of that call's save, as the library reads its state
+//   RANK@STEP.CALL?  it only stops there
 //   any other word   a habit, which has() names below
 //
 // Each life says where it begins and with what it ends. The result is a hash of all that the rank
 // was given.
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,6 +32,14 @@ constexpr int kTimesteps = 8;
 
 void sleep_until_stopped(const std::stop_token& stop) {
   while (!stop.stop_requested()) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+}
+
+void booby_trap(void* address) {
+  const auto page = static_cast<std::size_t>(::getpagesize());
+  (void)std::signal(SIGSEGV, SIG_DFL);
+  ::prctl(PR_SET_DUMPABLE, 0);
+  ::mprotect(static_cast<char*>(address) - reinterpret_cast<std::uintptr_t>(address) % page, page,
+             PROT_NONE);
 }
 
 class Model {
@@ -56,11 +68,14 @@ class Model {
   void pass_moment() {
     const std::string moment = (world_.rejoined() ? "+" : "") + std::to_string(world_.rank()) +
                                "@" + std::to_string(step_) + "." + std::to_string(call_++);
-    if (has(moment) && ::open(moment.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600) >= 0)
-      std::raise(SIGKILL);
-    if (!has("hold" + moment)) return;
-    say("holds");
-    while (::access("hold", F_OK) == 0) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    const auto is_due = [this](const std::string& word) {
+      return has(word) && ::open(word.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600) >= 0;
+    };
+    if (is_due(moment)) (void)std::raise(SIGKILL);
+    if (is_due(moment + "!")) booby_trap(&field_[field_.size() * 3 / 4]);
+    if (!is_due(moment + "?")) return;
+    say("stops " + std::to_string(::getpid()));
+    ::kill(::getpid(), SIGSTOP);
   }
 
   Words input(std::size_t count) const {
@@ -115,7 +130,7 @@ class Model {
                                  gridcast::custom<std::uint64_t>(either));
     });
     call(0, 0, [](Words& /*in*/, Words& /*out*/) { return Call(); });
-    if (has("reduce_scatter")) plain(Collective::reduce_scatter, 40 * ranks, 40);
+    plain(Collective::reduce_scatter, 40 * ranks, 40);
   }
 
   void blocks() {
@@ -134,6 +149,16 @@ class Model {
     call(13, 13, [&](Words& in, Words& out) { return Communicator::typed(ring, in, out); });
   }
 
+  // From rank 4 to rank 5, which receives it only after a call of the world.
+  void pass_a_message() {
+    Words word = input(1);
+    if (!outcome_) return;
+    if (world_.rank() == 4) outcome_ = world_.send(word, 5);
+    if (outcome_) outcome_ = world_.barrier();
+    if (outcome_ && world_.rank() == 5) outcome_ = world_.receive(word, 4);
+    if (outcome_) absorb(word);
+  }
+
   void timestep() {
     call_ = 0;
     pass_moment();
@@ -142,6 +167,7 @@ class Model {
         state(), declares ? gridcast::replayable : gridcast::Timestep::ordinary);
     if (outcome_.saved() && world_.rank() == 0) say("saved " + std::to_string(step_));
     shared_results();
+    if (has("message_at_" + std::to_string(step_))) pass_a_message();
     blocks();
     if (outcome_ && has("batch")) outcome_ = world_.batch([this] { (void)world_.barrier(); });
     if (outcome_ && has("rows")) outcome_ = world_.split_rows().outcome;

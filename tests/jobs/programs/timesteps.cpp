@@ -1,5 +1,6 @@
-// Twelve timesteps, of which the even ones are replayable. Before timestep 6 it waits for as long
-// as the file `hold` exists. timesteps_test.py has the same program in the other languages.
+// Twelve timesteps, of which the even ones are replayable, or 11 if there is a file `declare`.
+// Before timestep 6 it waits for as long as the file `hold` exists. timesteps_test.py has the same
+// program in the other languages.
 #include <array>
 #include <filesystem>
 #include <gridcast/gridcast.hpp>
@@ -22,8 +23,9 @@ int main() {
       if (step == 6) say("holds", step);
       while (step == 6 && std::filesystem::exists("hold"))
         std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      const bool declares = step % 2 == 0 || (step < 11 && std::filesystem::exists("declare"));
       gridcast::Outcome outcome = world.begin_timestep(
-          state(), step % 2 == 0 ? gridcast::replayable : gridcast::Timestep::ordinary);
+          state(), declares ? gridcast::replayable : gridcast::Timestep::ordinary);
       if (outcome.saved()) say("saved", step);
       if (outcome && step == 2 && world.finish().error() == Error::refused) say("refused", step);
       std::array<int, 1> total{};

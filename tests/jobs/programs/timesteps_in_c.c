@@ -24,8 +24,9 @@ static gridcast_status work(void* context) {
   for (; step < 12; ++step) {
     if (step == 6) say("holds", step);
     while (step == 6 && access("hold", F_OK) == 0) usleep(5000);
+    const int declares = step % 2 == 0 || (step < 11 && access("declare", F_OK) == 0);
     gridcast_status status =
-        gridcast_begin_timestep(world, kState, 2, step % 2 == 0 ? GRIDCAST_REPLAYABLE : 0);
+        gridcast_begin_timestep(world, kState, 2, declares ? GRIDCAST_REPLAYABLE : 0);
     if (gridcast_last_outcome()->saved) say("saved", step);
     if (status == GRIDCAST_OK && step == 2 && gridcast_finish(world) == GRIDCAST_REFUSED)
       say("refused", step);

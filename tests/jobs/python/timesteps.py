@@ -27,8 +27,9 @@ def is_refused(call: Callable[[], object]) -> bool:
 
 
 def begin_timestep() -> None:
+    declares = step % 2 == 0 or (step < 11 and os.path.exists("declare"))
     try:
-        outcome = world.begin_timestep(state, replayable=True) if step % 2 == 0 else world.begin_timestep(state)
+        outcome = world.begin_timestep(state, replayable=True) if declares else world.begin_timestep(state)
     except (gridcast.Failure, gridcast.Stopped) as failure:
         outcome = failure.outcome
         raise
