@@ -165,6 +165,8 @@ class SimulatedJob::Fiber final : public RankEnvironment {
     if (workload_.checkpoints)
       process_.checkpoints.timing = {workload_.window, workload_.checkpoints->every,
                                      workload_.record_bytes};
+    if (!job_.steps_without_bits_.empty())
+      process_.checkpoints.record_memory = &job_.pool_.provenance;
     return process_.join();
   }
   void lost_rank() override { has_lost_rank_ = true; }

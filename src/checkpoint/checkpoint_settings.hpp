@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "checkpoint/idle_disks.hpp"
+#include "checkpoint/image_memory.hpp"
 #include "checkpoint/save_timer.hpp"
 #include "grid/placement.hpp"
 #include "os/poller.hpp"
@@ -16,6 +17,7 @@ namespace gridcast::checkpoint {
 struct CheckpointSettings {
   Placement racks;  // Each counts as one "machine".
   SaveTiming timing;
+  ImageMemory* record_memory = &ImageMemory::real();  // It must reach the buffers of calls.
   std::filesystem::path folder;  // Empty if they are kept only in memory.
   Duration disk_interval{};
   Duration disk_timeout = std::chrono::minutes(10);

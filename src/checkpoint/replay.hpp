@@ -39,8 +39,8 @@ class Replay final : public client::ReplayLayer {
  public:
   enum class Newcomer : std::uint8_t { no, lacks_image, has_image, has_restored };
 
-  Replay(const CheckpointSettings& settings, ImageMemory& memory)
-      : record(memory, settings.timing.record_bytes), settings_(settings) {}
+  explicit Replay(const CheckpointSettings& settings)
+      : record(*settings.record_memory, settings.timing.record_bytes), settings_(settings) {}
 
   void on_call(const PendingCall& pending, engine::CollectiveArgs& call) noexcept override;
   void on_finished(PendingCall& pending, engine::Finished& finished) noexcept override;

@@ -9,6 +9,7 @@ ReplaySteps::ReplaySteps(CommHandle& side, const engine::TakeoverNews& news)
       session_(*side.session),
       store_(CheckpointStore::of(side)),
       replay_(store_.replay),
+      memory_(*store_.settings.record_memory),
       news_(news),
       self_(side.identity().rank),
       ranks_(static_cast<std::size_t>(side.identity().size)) {
@@ -117,13 +118,12 @@ std::vector<ReplaySteps::Message> ReplaySteps::messages() {
 }
 
 void ReplaySteps::pack(const Message& message, std::byte* to) const {
-  ImageMemory& memory = store_.memory;
   const ReplayRecord& record = replay_.record;
-  if (message.kind == Message::Kind::calls) return memory.copy(calls_, to);
+  if (message.kind == Message::Kind::calls) return memory_.copy(calls_, to);
   if (message.kind == Message::Kind::digests)
-    return memory.copy(std::as_bytes(std::span(*record.digests_of(message.of))), to);
+    return memory_.copy(std::as_bytes(std::span(*record.digests_of(message.of))), to);
   for (const auto block : record.sent().sent_to(message.to, news_.next))
-    memory.copy(block, std::exchange(to, to + block.size()));
+    memory_.copy(block, std::exchange(to, to + block.size()));
 }
 
 StepSequence ReplaySteps::trade_records() {
@@ -139,8 +139,8 @@ StepSequence ReplaySteps::trade_records() {
           .push_back({message.from == self_ ? message.to : message.from, message.size});
     }
     pattern.name = pattern_name("records", tally_);
-    going.make_room_for(pattern.sends, store_.memory);
-    coming.make_room_for(pattern.receives, store_.memory);
+    going.make_room_for(pattern.sends, memory_);
+    coming.make_room_for(pattern.receives, memory_);
     session_.under_lock([&] {
       for (std::byte* next = going.bytes().data(); const Message& message : sent)
         pack(message, std::exchange(next, next + message.size));
@@ -170,11 +170,11 @@ void ReplaySteps::take_records(const std::vector<Message>& received, const Image
       fetched.from[message.from] = part;
     } else if (message.kind == Message::Kind::digests) {
       Digests kept(tally_[digests]);
-      store_.memory.copy(part, reinterpret_cast<std::byte*>(kept.data()));
+      memory_.copy(part, reinterpret_cast<std::byte*>(kept.data()));
       record.keep_digests(message.of, std::move(kept));
     } else if (is_newcomer && record.why_spoilt().empty()) {
       calls_.resize(part.size());
-      store_.memory.copy(part, calls_.data());
+      memory_.copy(part, calls_.data());
       record.adopt(base::decode<std::vector<RecordedCall>>(calls_).value(), self_, {});
     }
   }
@@ -183,7 +183,7 @@ void ReplaySteps::take_records(const std::vector<Message>& received, const Image
   replay_.takeovers = static_cast<std::int64_t>(tally_[takeovers]);
   const Replayer::Front front{
       news_.next, {tally_[last_save], tally_[last_restore]}, tally_[is_saving] != 0};
-  replay_.replayer.emplace(record, store_.memory, std::move(fetched), front);
+  replay_.replayer.emplace(record, memory_, std::move(fetched), front);
 }
 
 // The node would refuse the recall, but only after the image had come in vain.

@@ -51,6 +51,7 @@ class ReplaySteps {
   Session& session_;
   CheckpointStore& store_;
   Replay& replay_;
+  ImageMemory& memory_;
   const engine::TakeoverNews& news_;
   const Rank self_;
   const std::size_t ranks_;

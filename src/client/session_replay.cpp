@@ -63,6 +63,7 @@ void Session::pass_to_replay(Lock& lock, PendingCall& pending, engine::Collectiv
     call.frees_world = pending.frees_world;
     return;
   }
+  if (standing_.halted || standing_.ended) return;  // Its buffers may be gone.
   if (pending.status != world_) return forgo_replay(lock, kMadeOtherCall);
   if (!numbering_.batches().around(*world_)) replay_.on_call(pending, call);
   pending.is_recall = call.is_recall;

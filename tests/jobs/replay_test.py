@@ -63,6 +63,10 @@ class ReplayTest(JobTest):
         self.assertEqual(starts, {rank: [0, *newcomers.get(rank, [])] for rank in starts}, output)
         self.assertNotIn("go back", output)
 
+    def assertReplayedAndPerhapsHome(self, output: str, rank: int, step: int) -> None:
+        """For a node that is restarted, and so may get its rank back before the end."""
+        self.assertReplayed(output, {rank: [step, *said("from", output)[rank][2:3]]})
+
     def assertWentBack(self, output: str, step: int, cause: str) -> None:
         self.assertEqual(said("from", output)[8], [0, step], output)
         self.assertRegex(output, f"all ranks go back to the checkpoint, since .*{cause}")
@@ -84,10 +88,7 @@ class ADeathIsReplayed(ReplayTest):
         self.assertEqual(said("saved", output)[0], [0, 3, 6])
 
     def test_that_is_silent_and_whose_node_wakes_again(self) -> None:
-        output = self.play("4@4.3?")
-        starts = said("from", output)[4]
-        self.assertEqual(starts[1], 3, output)
-        self.assertReplayed(output, {4: starts[1:]})  # The rank may go home again.
+        self.assertReplayedAndPerhapsHome(self.play("4@4.3?"), 4, 3)
 
     def test_before_the_save_that_ends_the_run(self) -> None:
         self.assertReplayed(self.play("5@8.0"), {5: [6]})
@@ -121,7 +122,7 @@ class ADeathIsReplayed(ReplayTest):
 
     def test_in_a_named_run_and_in_a_save_to_disk(self) -> None:
         self.flags = "--job-name", "RUN", "--checkpoint-folder", "RUN", "--disk-interval", "0s"
-        self.assertReplayed(self.play("0@6.0!"), {0: [3]})
+        self.assertReplayedAndPerhapsHome(self.play("0@6.0!"), 0, 3)
 
 
 class AllGoBack(ReplayTest):
