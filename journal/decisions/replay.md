@@ -1,6 +1,6 @@
 # Replay on listening spares
 
-**It is not built**, but for [`begin_timestep()`](timed-saves.md). This is its design, which [a Spin model](../../tests/model/replay.pml) has checked, and a plan for building it. Nothing here was timed.
+This is the design, which [a Spin model](../../tests/model/replay.pml) has checked, and [how the ranks' side was built](#as-it-was-built). [The manual](../../docs/checkpoints.md#replay) has its rules.
 
 **The problem.** A death sends every rank back to the checkpoint, which leaves the target [over 30 s behind](cost-of-a-late-death.md). But all ranks get the same broadcast and the same sum.
 So an idle spare can hold those results beforehand, and redo a dead rank's timesteps alone while the survivors wait in their open call.
@@ -28,9 +28,9 @@ A spare or a sender that reaches its bound drops records, and says so when asked
 1. It settles the open call as today, and counts the spares among the survivors.
 2. It gives the ranks to the idle spare with the lowest `since`. With too few spares, the era ends as today.
 3. It holds the world. The open call keeps its number, and will begin again from its first byte. So it does whenever the listeners change.
-4. It cancels an open save, which `begin_timestep()` later makes again from its first step.
+4. The ranks withdraw an open save, which `begin_timestep()` later makes again from its first step.
 
-**The replay** is four collectives of all holders, on a *side communicator* of the library's own. Survivors make them from within the call that waits. A further takeover fails the open one, and all begin again at the survey.
+**The replay** is four stages of collectives of all holders, on a *side communicator* of the library's own. Survivors make them from within the call that waits. A further takeover fails the open one, and all begin again at the survey.
 
 | step | what it does |
 | --- | --- |
@@ -97,65 +97,44 @@ These rules are reasoned only.
 
 - **Time.** While the world is held, deadlines and `rank-timeout` stand still.
 - **Several ranks a node.** What they sent each other died with them, so the newcomer's node trades those blocks again. Two dead *nodes* that traded blocks send all back.
-- **`reduce` and `reduce_scatter`**, whose outputs no sender can give again. Spares listen to a `reduce`. A `reduce_scatter`'s block goes to the keeper with the digest, or else the call spoils the record.
-- **What spoils a record** until the next save: a failed call, a call on another communicator, a split, a message, a batch, or leaving. A survivor says so in the survey. During a replay, any of these asks for the era's end.
-  A takeover drops all undelivered messages, or the newcomer would send the dead rank's last ones twice.
+- **`reduce` and `reduce_scatter`**, whose outputs no sender can give again. Spares listen to the whole vector of both.
+- **What spoils a record** until the next save: a failed call, a call on another communicator, a split, a batch, or leaving. A rank that has one asks for the era's end as soon as it hears of a takeover.
+  A message that is sent, received or merely delivered spoils it until the next era. Otherwise the newcomer could send the dead rank's last one twice, and it would lack that rank's credit.
 - **What follows going back**, which `checkpoints.pml` has. The record is then spoilt, so the first `begin_timestep()` after a restore saves.
 - **The agreement and the packets.** A decision is one step, and an old epoch's packets are dropped. `recovery.pml` and `stream.pml` check those. The steps of a replay commit at once.
-- **Stand-ins, second partners, disks and moves.** A move is a death just after a save, with its third copies. It needs only the base's outcome, so let the survey carry that, and a home that never listened can take its ranks.
+- **Stand-ins, second partners, disks and moves.** A move is a death just after a save, with its third copies. Its record has only the base, so a home that never listened can take its ranks.
 - **Batches are not designed.** Survivors have used a dead rank's provisional data, so an open batch cannot begin again. Each call's digest would have to reach the keeper before any survivor uses that data. Model that first.
 
-## How to build it
+## As it was built
 
-**First, one small commit** that the four pieces share, in `engine/commands.hpp`, `opcodes.hpp` and `node_context.hpp`:
+`src/checkpoint/replay.hpp` lists the ranks' steps, and `src/engine/replay.hpp` what a node does. The first real death was replayed at the first try, and the first 1,000 simulated schedules gave no wrong result.
+They found one hang: a rank that had asked to go back, and had no call open, never heard that its node was left out. These are the places where the plan changed.
 
-| addition | meaning |
+| the plan | what was built, and why |
 | --- | --- |
-| `CommunicatorId::side` | The side communicator. Its calls bear the number of the replay as well as the era. |
-| `CollectiveArgs::recorded` | The base and this rank's digest. Unset outside a declared timestep, so other programs see no change. |
-| `Finished::kept_digests` | Those of the ranks whose keeper this one is. |
-| Command `Keepers` | This rank's keeper, and whose it is. It is posted after each save and each remake. A save may change them, so compare the base by its declaration alone. |
-| Command `Recall`, and `GoBack` with a reason | A replayed call, with its buffers. A wish for the next era, as `asked_era` was in `05d548f0`. |
-| Notice `Takeover` | The replay's number, the world's next number, the node's `since`, and where ranks now are, as in `NewEra`. A newcomer gets it before `Admitted`. |
-| `NodeContext::replay`, `::holds_world` | That number, and whether its last step has yet to commit. |
-| Opcodes `digest` and `announced` | To a keeper, and to the spares. |
+| A save's steps move to the side communicator | They stay on the world. Names, `status` and the disks' stamps all go by a save's numbers there. A rank *withdraws* its open step, which gives the number back. I first meant the newcomer to refuse that step instead, which needs nothing of the engine. But the step would have held the draft, and the fetch a sixth image. |
+| `begin_timestep()`'s allreduce is recorded and heard | It is neither. All ranks declared it, or there would be no record, so its digest is a constant. The survivors say whether its save is still to be made. So the first timestep needs no listener, and nor does a move. |
+| The survey agrees whether a replay is possible | Whichever rank finds an obstacle asks to go back, and the world is never freed without it. That needs no agreement, and each cause is in the words of the rank that knows it. |
+| The fetch brings image and record together | The record comes first. So a rank that has its image has its record, and a second replay needs only the restore's own survey to know who lacks what. |
+| Steps as a state machine | The restore's own survey, fetch and remake became coroutines, which a restore waits for and a replay resumes from any wait or test. So stand-ins and second partners needed no code of their own. |
+| A sender at its bound drops blocks | It spoils its record. Nothing is ever dropped, so nothing can be dropped after the survey. |
 
-Then A, B and C can be built at once, and D against their interfaces. Each can land alone, since nothing is replayed until D does.
+Two newcomers that have traded blocks find that only at the call that needs them, since the record has digests and no lists. That costs a fetch in vain.
 
-**A. `begin_timestep()` and the rank's record** (`include/gridcast`, the bindings, and new `client/timesteps.*`, `save_timer.*` and `replay_record.*`).
-1. It is one short allreduce on the world: whether all declare, whether any refuses, and whether a save is due. Then `CheckpointSteps::save()` if so. Land that first.
-   Its input holds times, so its digest covers the declaration alone.
-2. `ReplayRecord` holds the table's last two rows, and why the record is spoilt. `Session::issue` fills it, and `CheckpointStore::catch_up` empties it when a draft is confirmed.
-   Hash the copy of an input that is used in place. Hash at issue at first, and measure: only the keeper's *prepared* needs the digest, so it may be made while the data moves.
-3. Once C has landed, the save's steps run on the side communicator, and begin again when a takeover fails them.
+**Hashing** is XXH3, at issue and on the rank's own thread. It took 16 ms of CPU time for 256 MB, on a loaded machine. So the target's root adds about 28 ms to a timestep of 4.8 s, and any other rank 8 ms. That was not worth overlapping with the data.
 
-*It shows* saves at the same timesteps on all ranks, and a record within its bound.
+**The timer** counts as at risk only the time outside the world's calls, if a death would be replayed. A job that is behind then spends no slack on a save that protects less than it costs.
+`begin_timestep()` also saves when another timestep like the last would pass a bound, and after each restore, since a restored checkpoint has no record.
 
-**B. Listening** (`src/plan`, `src/verifier`, new `engine/listener.*` and `heard_results.*`, and `membership/takeover.cpp`).
-1. `plan::Problem` gets listeners: nodes that only receive the whole output of a broadcast, an allgather or an allreduce. They join the spreading half of a plan, never the combining half, so no bit changes.
-   Begin with a neighbour that forwards its output, which is right but costs its port the bytes again. Then put them into the rings and chains. **This is the largest risk to the 2% that listening may cost.**
-2. An idle node's `CommTable` has no communicator today. `Listener` runs an `Attempt` for each announced call, with memory from `HeardResults`. `LocalView`'s commit tree takes the listeners in.
-   They report `next` and `all_prepared` in the world's `CommProgress`. A change of listeners drops the `Resumption`.
-3. Each idle node reports `since`, and `give_out_ranks` prefers the lowest to the nearest, and even to a restarted home. Extend `holders.pml` for that. A late spare copies by `Parcel`.
-4. `HeardResults` serves `Recall` through `Memory` and `Staging`, trades the node's own blocks, and frees each result once it is used.
-   Four timesteps are 1.5 GB, which do not fit beside a newcomer's image, state and buffers. So older ones go to a file, or the bound forces a save. That choice is open.
+**A program with threads** had copied its state in every `begin_timestep()`, since another thread may destroy it during the wait. It now copies only if its own reading of the timer says that a save is due.
+A save that it did not foresee is put off by a timestep. Python holds its arrays, so it needs no copy and no delay.
 
-*It shows* the same bits with no, one and many listeners, no link conflict, and the timestep's cost.
+## What a move costs
 
-**C. Holding the world** (`engine/comm_table*`, `comm_state*`, `recovery_report.*`, `commit.*`, `takeover_news.*`, and a new `digest_keeping.*`).
-1. `DigestKeeping` is one more part of an `Attempt`. `Commit` waits for it as it does for `needs_register_`.
-2. `RecoveryReport` gets the replay's number, whether the world is held, whether any rank has called `begin_timestep()` in this era, and whether any has left or asked to go back.
-   `CommTable::install` holds the world in place of `ends_era` if that call was made, every home has a holder, and nobody has left or asked. To hold in vain is safe, since the survey judges.
-3. `CommState::hold()` stands beside `end_era()`. It ends the attempt, drops the resumption, and **empties `KnownPatterns`**, or the newcomer would take a census alone. It fails nothing, and `may_begin()` is then false.
-   `catch_up()` starts a newcomer at the open number, and not after it. The side communicator gets `end_era()` with the replay's number.
-4. `decision_due()` and `HangWatch` pause. `era.hpp` and `NewEra` say that ranks stay where they are throughout an era, which no longer holds.
+A repair in `workloads/replay.toml`, simulated on 4x5, loses 4.1 s besides the save in which it happens. The aim was 3 s. Half is the third copies, and half the fetch, and each is one state through one port.
 
-*It shows*, in the simulator and with ranks that answer `Takeover` by `GoBack`, that every campaign ends as today.
-
-**D. The replay** (new `client/replay_steps.*` and `replayer.*`; `session.cpp`; `src/observe`; the campaigns).
-1. `ReplaySteps` uses the restore's `survey`, `fetch` and `remake` with the side's handle, and adds the record to each. Partners are cached by era today, and must be by replay too.
-   It writes no survivor's state, and closes no name. Write it as steps that `Session::await` and `test()` both advance, since a survivor may only poll, and a simulated rank has no second thread.
-2. A newcomer's `restore()` makes those steps and writes the state. `Replayer` then takes its calls from `Session::issue`: it compares, fills in the fetched blocks, and posts `Recall`.
-   It also sets `Numbering` and `successes()` to the base's. After `GoBack` the newcomer is a rank like any other, which holds a checkpoint and gets `restore_needed`.
-3. Each `GoBack` has its cause, for `story` and `status`. `src/runtime` must carry the new commands to local ranks, and lend a `Recall`'s buffers as it does a call's.
-4. The campaigns check invariant 3 too. Without it, a replay that always goes back would pass them.
+| way | loses, s | why not |
+| --- | --- | --- |
+| The holder simply leaves, as if it had died | 2.05, calculated | For those 2 s two images would have one copy each. A move is promised to outlive the loss of a row, a column or a machine. |
+| The third copies go in stripes from all three holders | 3.4, calculated | A restore would have to fetch an image from several ranks, and it still misses. |
+| The save's copy passes through many stand-ins on its way | about 2.3, calculated | It is the way to 3 s, but a new kind of copy, which needs its own model. |

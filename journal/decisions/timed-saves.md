@@ -53,7 +53,7 @@ Python makes the call on a thread of its own, as it does a save, so that Ctrl-C 
 - **Each rank keeps the time at which its next timestep is due**, and all agree on the greatest lag. Summing the timesteps' lengths would miss a pause within the allreduce itself, or else count each rank that is late in turn.
 - **The time at risk runs on through a restore.** Otherwise a job whose deaths come sooner than its saves would make no progress until some 60 deaths had lowered the mean.
 - **A wish to move forces one save**, and one more after each restore. A node may wish for a move that has no spare, and would otherwise force a save in every timestep.
-- **A program with threads copies its state in every call.** Another thread may destroy the state while this one waits in the allreduce, so it must be read before. Deciding one timestep ahead would save that copy, but delay stops and moves by a timestep.
+- **A program with threads copied its state in every call**, [until replay was built](replay.md#as-it-was-built). Another thread may destroy the state while this one waits in the allreduce, so it must be read before. Deciding one timestep ahead would save that copy, but delay stops and moves by a timestep.
 - **The declaration is each rank's own.** Only `finish()` reads it today, and one rank's refusal reaches all. The replay must add "all have declared" to the allreduce, and a save after each restore.
 - **`gridcast bench` stops its clock** while ranks check their buffers, so it tells the library by `discount_time()`. It calls `begin_timestep()` where it would have saved, so a save still counts in the timestep before it.
 - **The ocean keeps its own saves.** It draws pictures within its timesteps, and its restarts from steps of 25 are what its tests compare.

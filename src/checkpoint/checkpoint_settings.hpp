@@ -18,7 +18,7 @@ struct CheckpointSettings {
   Placement racks;  // Each counts as one "machine".
   SaveTiming timing;
   ImageMemory* record_memory = &ImageMemory::real();  // It must reach the buffers of calls.
-  std::filesystem::path folder;  // Empty if they are kept only in memory.
+  std::filesystem::path folder;                       // Empty if they are kept only in memory.
   Duration disk_interval{};
   Duration disk_timeout = std::chrono::minutes(10);
   bool lost_disks = false;

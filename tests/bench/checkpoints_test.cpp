@@ -119,13 +119,28 @@ TEST(WorkloadWithCheckpoints, LetsTheLibraryTimeItsSaves) {
     return after;
   };
   const Result calm = timed("", "1.3s", "");
-  EXPECT_THAT(saves(calm), ElementsAre(0, 2, 5, 7));
+  EXPECT_THAT(saves(calm), ElementsAre(0, 2, 4, 6, 7));
   EXPECT_THAT(saves(timed("", "0.5s", ", every = 3")), ElementsAre(2, 5, 7));
   for (const char* after : {"500ms", "1300ms"}) {
     const std::string death =
         fmt::format("{{kind = 'kill', timestep = 4, after = '{}', nodes = [6]}}", after);
     expect_same_digests(timed(death.c_str(), "1.3s", ""), calm);
   }
+}
+
+TEST(WorkloadWithCheckpoints, ReplaysTheRootThoughOnlyItsStateAndItsScatterHaveRealBytes) {
+  const auto play = [](const char* faults) {
+    const std::string steps = fmt::format("{{op = 'scatter', bytes = '8kB'}}, {}", kSecondLongSum);
+    return rehearse(workload_text(kGrid, steps, faults, 5) +
+                        "checkpoint = {bytes = '1kB', replay = true, every = 4}\n",
+                    {.memory = 1'000'000});
+  };
+  const Result result = play("{kind = 'kill', timestep = 2, after = '500ms', nodes = [0]}");
+  expect_same_digests(result, play(""));
+  EXPECT_THAT(result.run_info.steps_without_bits, ElementsAre(1));
+  ASSERT_EQ(result.takeovers.size(), 1U);
+  EXPECT_LT(result.timesteps[2].seconds, 2 * result.timesteps[1].seconds);
+  EXPECT_EQ(result.timesteps[2].lost_seconds, 0);
 }
 
 TEST(WorkloadWithCheckpoints, IsRefusedIfItCouldNotRun) {
