@@ -90,7 +90,7 @@ void RankMail::begin_send(Box& box, PendingMessage& send) {
   envelope.account = account.value_or(0);
   ++balance_;
   send.has_message = true;
-  if (send.peer == self_) ++sent_to_self_;
+  if (send.peer == self_) ++box.sent_to_self;
   if (account && is_local) {
     if (outbox_->put(slot_of(send.peer), envelope, data, &send)) return succeed(send);
   } else if (account) {
@@ -169,7 +169,9 @@ void RankMail::read_rings() {
 void RankMail::take(Envelope&& envelope, Bytes bytes) {
   if (envelope.kind == Kind::credit) return credit_.take_back(envelope);
   if (envelope.kind == Kind::whole || envelope.kind == Kind::offer) {
-    if (envelope.from == self_ && sent_to_self_ > 0) --sent_to_self_;
+    Box& box = box_of(envelope.communicator);
+    if (envelope.from == self_ && envelope.life == box.life && box.sent_to_self > 0)
+      --box.sent_to_self;
   } else if (envelope.kind != Kind::last) {
     return take_answer(envelope, bytes);
   }

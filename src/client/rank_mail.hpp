@@ -80,6 +80,7 @@ class RankMail {
     Matcher matcher;
     std::vector<Envelope> early;  // Of what may be a later life.
     // The rest are of this life. The sets have world ranks.
+    int sent_to_self = 0;  // And still on their way.
     std::unordered_set<Rank> watched;
     std::unordered_set<Rank> gone;
     std::size_t members_gone = 0;  // So many of the first can send nothing to a wildcard.
@@ -136,7 +137,6 @@ class RankMail {
   std::unordered_map<std::uint64_t, PendingMessage*> under_way_;  // In the rings or at the node.
   std::uint64_t last_number_ = 0;
   int open_ = 0;
-  int sent_to_self_ = 0;  // And still on their way.
   std::vector<ScratchBuffer> spares_;
 
   bool has_eras_ = false;

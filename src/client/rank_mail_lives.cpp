@@ -97,7 +97,6 @@ void RankMail::keep_up() noexcept {
     for (auto& [id, box] : boxes_) {
       box = {.life = box.life, .open = box.open};
     }
-    sent_to_self_ = 0;
     begin_count();
   }
   if (era_ == parts_.numbering.news().era) return;
@@ -108,6 +107,7 @@ void RankMail::keep_up() noexcept {
 }
 
 void RankMail::begin_life(Box& box, engine::Life life) {
+  if (life > box.life) box.sent_to_self = 0;  // An offer of an ended life may never come.
   box.life = std::max(box.life, life);
   fail_open_messages(box);
   sort_again(box);
@@ -180,7 +180,8 @@ void RankMail::hear_last(Box& box, Rank leaver) {
 }
 
 bool RankMail::is_forsaken(const PendingMessage& message) {
-  return message.stage == Stage::unmatched && message.peer == any_rank && sent_to_self_ == 0 &&
+  return message.stage == Stage::unmatched && message.peer == any_rank &&
+         box_of(message).sent_to_self == 0 &&
          box_of(message).members_gone + 1 >= message.status->members->size();
 }
 
