@@ -1,4 +1,4 @@
-// Sends and receives between ranks: journal/decisions/messages.md. They are not built yet.
+// Sends and receives between ranks: journal/decisions/messages.md. See src/engine/envelope.hpp.
 //
 // Rank 0 is on one node, and sends to ranks 1 and 2 on another, by way of a third that relays. Rank 2
 // sends to rank 1 in shared memory. The two nodes share one stream of envelopes, whose packets may be
@@ -60,6 +60,8 @@ mtype = {
   leaving_passes_the_change,                 // leaves+changes 1
   one_leaver_fails_a_wildcard,               // leaves 1
   receive_waits_for_a_leaver,                // leaves 1
+  early_watch_is_forgotten,                  // leaves 1
+  watch_is_not_renewed_after_a_change,       // leaves+changes 1
   send_waits_for_a_leaver,                   // leaves 1
   router_passes_only_the_collective,         // borrows 1
   message_does_not_share_the_grid_first,     // borrows 1
@@ -78,8 +80,12 @@ mtype = {
 #define ANY 3
 #define NONE 255
 #define CREDIT 1
-#define LAST 254  // An envelope that says: rank 0 has left, and that was all.
+#define LAST 252  // An envelope that says: rank 0 has left, and that was all. It adds its life.
+#if IN(leaves) && IN(changes)
+#define POSITIONS (MESSAGES + 2)
+#else
 #define POSITIONS (MESSAGES + 1)
+#endif
 #define ALL(test) (test(0) && test(1) && test(2))
 #define has(set, i) (((set) >> (i)) & 1)
 #define each(i) for (i : 0 .. MESSAGES - 1)
@@ -123,7 +129,8 @@ byte heard[RANKS], had[RANKS];  // The life of which a rank has heard, and whose
 short balance[RANKS];         // Sent less received.
 bool has_saved[RANKS], heard_later_save[RANKS], refuses_save, is_save_over;
 short balance_at_save;
-bool has_left[RANKS], said_last, got_last;
+bool has_left[RANKS], is_watched, said_last;  // The last two are of rank 0, in this life.
+byte asked_in[RANKS], got_last;               // Sets of lives.
 bool is_late, has_stopped;
 byte faults;
 
@@ -283,7 +290,7 @@ inline new_map() {
 
 inline take_envelope(position) {
   if
-  :: stream[position] == LAST -> got_last = true
+  :: stream[position] >= LAST -> got_last = got_last | 1 << (stream[position] - LAST)
   :: else -> m = stream[position]; arrive(m)
   fi
 }
@@ -319,7 +326,7 @@ end:
 // A rank knows that another has left only once it has read all that came before that word.
 // The word bears the leaver's life, as a message does.
 #define COUNTS(leaver, q) (heard[leaver] <= heard[posted[q].by] || planted(leaving_passes_the_change))
-#define FIRST_HAS_LEFT(q) (got_last && COUNTS(0, q) && !planted(receive_waits_for_a_leaver))
+#define FIRST_HAS_LEFT(q) (has(got_last, heard[posted[q].by]) && !planted(receive_waits_for_a_leaver))
 #define HAS_NO_SENDER(q) (read[posted[q].by] == arrivals[posted[q].by] && FIRST_HAS_LEFT(q) && \
   (posted[q].from == 0 || has_left[2] && COUNTS(2, q) || planted(one_leaver_fails_a_wildcard)))
 #define WANTS_BODY(q, m) (posted[q].takes == m && (posted[q].state == MATCHED || \
@@ -344,7 +351,13 @@ end:
               assert(posted[self].state == MATCHED && !(sent[m].is_long && posted[self].is_small));
               sent[m].body = 0; sent[m].is_open = false; end_receive(self, m) }
 
-  // The node of a rank that has left declines its offers, and their sends give `mismatch`.
+  // A receive that waits asks to hear of rank 0's leaving, once in a life.
+  :: d_step { IN(leaves) && posted[self].state == OPEN && MATCHES(posted[self].by) &&
+              !has(asked_in[posted[self].by], heard[posted[self].by]) ->
+              p = posted[self].by;
+              asked_in[p] = asked_in[p] | (planted(watch_is_not_renewed_after_a_change) -> 3 : 1 << heard[p]);
+              is_watched = is_watched || heard[p] == life && (has_left[0] || !planted(early_watch_is_forgotten)) }
+  // An offer asks the same of its receiver, and the answer makes its send give `mismatch`.
   :: d_step { sent[self].is_open && sent[self].arrival && has_left[sent[self].to] &&
               !planted(send_waits_for_a_leaver) -> sent[self].is_open = false }
   :: d_step { posted[self].state == OPEN && MATCHES(posted[self].by) && HAS_NO_SENDER(self) ->
@@ -418,6 +431,7 @@ end:
 
 inline change_members() {
   life++; balance_at_save = 0; refuses_save = false; is_save_over = false;
+  is_watched = false; said_last = false;
   new_map()
 }
 
@@ -456,10 +470,13 @@ end:
               }
               assert((count > 0) == (refuses_save || balance_at_save != 0 && !planted(save_does_not_count)));
               is_save_over = true }
-  // All nodes hear that a rank has left, and those that wait for it ask. The answer follows its messages.
-  :: d_step { has_left[0] && !said_last ->
+  // The answer follows the leaver's messages.
+  :: d_step { has_left[0] && is_watched && !said_last ->
               said_last = true;
-              if :: planted(leaving_passes_the_last_message) -> got_last = true :: else -> append(LAST) fi }
+              if
+              :: planted(leaving_passes_the_last_message) -> got_last = got_last | 1 << life
+              :: else -> append(LAST + life)
+              fi }
 
   // The first message that would cross a link asks for a decision.
   :: d_step { !is_shared && written > 0 && !planted(router_passes_only_the_collective) &&
