@@ -1,7 +1,7 @@
 // A model as the documents tell users to write one: timesteps, in batches or not, with saves and
 // restores. It records every outcome, and digests of what it got, saved and was given back.
 //
-// usage: stepper FOLDER KEY=VALUE...
+// usage: stepper FOLDER KEY=VALUE...   With messages=1, it runs the model of courier.hpp instead.
 #include <fcntl.h>
 
 #include <deque>
@@ -10,6 +10,7 @@
 #include <map>
 #include <thread>
 
+#include "courier.hpp"
 #include "line.hpp"
 #include "step_call.hpp"
 
@@ -311,6 +312,7 @@ class Stepper {
   bool stops_ = false;
 };
 
+template <class Model>
 int take_part(const StepperOptions& options, const std::string& process) {
   int start = 0;
   const auto path = [&] {
@@ -325,7 +327,7 @@ int take_part(const StepperOptions& options, const std::string& process) {
     for (Communicator world = gridcast::join(join);; world = world.rejoin()) {
       AuditLine(file, "joined")("rejoined", world.rejoined())("me", world.rank())("pid",
                                                                                   ::getpid());
-      Stepper stepper(world, options, file);
+      Model stepper(world, options, file);
       const Error error = options.number("state_words") != 0 ? stepper.run_with_checkpoints()
                                                              : stepper.run_without_checkpoints();
       AuditLine(file, "ended")("error", name(error))("pid", ::getpid());
@@ -349,5 +351,7 @@ int main(int argc, char** argv) {
     options.values[argument.substr(0, equals)] = argument.substr(equals + 1);
   }
   const char* process = std::getenv("GRIDCAST_PROCESS");
-  return audit::take_part(options, process != nullptr ? process : std::getenv("GRIDCAST_RANK"));
+  if (process == nullptr) process = std::getenv("GRIDCAST_RANK");
+  return options.number("messages") != 0 ? audit::take_part<audit::Courier>(options, process)
+                                         : audit::take_part<audit::Stepper>(options, process);
 }

@@ -1,0 +1,1 @@
+"""Jobs of client/courier.hpp: sends and receives, under the faults of steps/."""
