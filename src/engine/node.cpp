@@ -65,6 +65,7 @@ class Node::Parts {
   Time work(Time now);
   void take_events();
   CommTable::Needs take_turns();
+  bool is_open_to_mail() const { return !comms_.frozen_since() && !comms_.job_is_over(); }
   void issue(Slot slot, CollectiveArgs&& call);
   void obey(Slot slot, Command&& command);
   void on_ask(Slot slot, NodeRequest ask);
@@ -127,7 +128,7 @@ Time Node::Parts::work(Time now) {
 
   agreement_.advance();
   CommTable::Needs needs = mail_.has_work() ? take_turns() : comms_.advance();
-  if (mail_.has_news() && !comms_.frozen_since()) needs.wake_at = now;
+  if (mail_.has_news() && is_open_to_mail()) needs.wake_at = now;
   const auto before = std::pair(agreement_.recovering(), agreement_.member_state());
   if (needs.decision || context_.wants_shared_grid) agreement_.recover();
   agreement_.consider_changes(needs.is_between_collectives, needs.awaits_plan);
@@ -149,7 +150,7 @@ CommTable::Needs Node::Parts::take_turns() {
   for (const bool is_mail : {mail_goes_first_, !mail_goes_first_}) {
     const std::uint64_t sent = context_.coder.plain_bytes();
     if (!is_mail) needs = comms_.advance();
-    if (is_mail && !comms_.frozen_since()) has_more = mail_.advance();
+    if (is_mail && is_open_to_mail()) has_more = mail_.advance();
     if (context_.coder.plain_bytes() != sent) mail_goes_first_ = !is_mail;
   }
   if (has_more) needs.wake_at = context_.now;

@@ -28,6 +28,7 @@ void Checker::read(std::string_view text) {
   const HistoryLine line(text);
   const std::string_view kind = line.kind();
   checkpoints_.read(line);
+  messages_.read(line);
   if (kind == "opened") {
     opened(line);
   } else if (kind == "called") {
@@ -266,6 +267,7 @@ std::vector<Breach> Checker::breaches() const {
   std::vector<Breach> all = breaches_;
   std::ranges::move(check_collectives(record_), std::back_inserter(all));
   std::ranges::move(checkpoints_.breaches(), std::back_inserter(all));
+  std::ranges::move(messages_.breaches(), std::back_inserter(all));
 
   std::map<int, int> cut_short;
   std::map<int, int> evictions;
@@ -289,6 +291,7 @@ std::vector<Breach> Checker::breaches() const {
 std::map<std::string, std::size_t> Checker::outcomes() const {
   std::map<std::string, std::size_t> counts;
   checkpoints_.count_outcomes(counts);
+  messages_.count_outcomes(counts);
   for (const auto& [name, shared] : record_.communicators) {
     for (const auto& [sequence, collective] : shared.collectives) {
       if (collective.outcome) ++counts[collective.outcome->error];

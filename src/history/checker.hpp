@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "history/checkpoints.hpp"
+#include "history/messages.hpp"
 
 namespace gridcast::history {
 
@@ -19,7 +20,7 @@ class Checker {
 
   // Of the history so far, taken as complete.
   std::vector<Breach> breaches() const;
-  // How many collectives ended in each way, by the error's name.
+  // How many collectives and messages ended in each way, by the error's name.
   std::map<std::string, std::size_t> outcomes() const;
   // Results that were compared with an earlier one from the same inputs.
   std::size_t repeated_results() const { return repeated_results_; }
@@ -65,6 +66,7 @@ class Checker {
 
   Record record_;
   CheckpointHistory checkpoints_;
+  MessageHistory messages_;
   std::unordered_map<std::string, Life> lives_;
   std::unordered_map<std::string, std::string> known_bits_;
   std::size_t repeated_results_ = 0;

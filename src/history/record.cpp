@@ -334,9 +334,10 @@ class Walk {
 }  // namespace
 
 std::string Breach::describe() const {
-  constexpr std::array kNames = {
-      "one outcome",         "nothing partial", "exactly once", "same bits", "order",
-      "no silent shrinking", "one map",         "no hangs",     "batches",   "spares"};
+  constexpr std::array kNames = {"one outcome", "nothing partial", "exactly once",
+                                 "same bits",   "order",           "no silent shrinking",
+                                 "one map",     "no hangs",        "batches",
+                                 "spares",      "messages"};
   const auto number = static_cast<std::size_t>(promise);
   return fmt::format("promise {} ({}): {}", number, kNames.at(number - 1), what);
 }

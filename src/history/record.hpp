@@ -20,6 +20,7 @@ enum class Promise : std::uint8_t {
   no_hangs,
   batches,
   spares,
+  messages,
 };
 
 struct Breach {

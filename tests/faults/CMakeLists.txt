@@ -1,5 +1,5 @@
 add_library(random_client STATIC client.cpp drawn_pattern.cpp recorder.cpp replay_program.cpp
-            replay_script.cpp script.cpp specimen.cpp values.cpp)
+            replay_script.cpp script.cpp specimen.cpp trade.cpp values.cpp)
 target_link_libraries(random_client PUBLIC gridcast_sim gridcast_history)
 
 add_library(fault_schedules STATIC alibis.cpp ballots.cpp blight.cpp bottlenecks.cpp cpu_limit.cpp damage.cpp

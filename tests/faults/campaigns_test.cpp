@@ -173,6 +173,21 @@ TEST_P(BatchSchedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Share, BatchSchedules, testing::Range<std::uint64_t>(0, 10));
 
+class MessageSchedules : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MessageSchedules, KeepEveryPromise) {
+  const std::uint64_t first = kFirstMessageSchedule + GetParam() * 8;
+  std::size_t received = 0;
+  for (std::uint64_t seed = first; seed < first + 8; ++seed) {
+    Verdict verdict = run_schedule(seed);
+    EXPECT_THAT(verdict.complaints, IsEmpty()) << "see: fault-schedules " << seed;
+    received += verdict.tally["outcomes.of_receives.none"];
+  }
+  EXPECT_GT(received, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, MessageSchedules, testing::Range<std::uint64_t>(0, 5));
+
 class RecurringSchedules : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RecurringSchedules, KeepEveryPromise) {
@@ -288,6 +303,11 @@ TEST(RealProcesses, KeepEveryPromiseInExchangesAndAllToAlls) {
 TEST(RealProcesses, KeepEveryPromiseInBatches) {
   expect_every_promise_kept(
       {.shape = {3, 4}, .ranks_per_node = 2, .mix = {.seed = 9}, .batches = true});
+}
+
+TEST(RealProcesses, KeepEveryPromiseWithMessages) {
+  expect_every_promise_kept(
+      {.shape = {3, 3}, .ranks_per_node = 2, .mix = {.seed = 11}, .messages = true});
 }
 
 TEST(RealProcesses, KeepEveryPromiseOverSharedMemory) {

@@ -7,6 +7,7 @@
 #include <stdexcept>
 
 #include "recorder.hpp"
+#include "trade.hpp"
 
 namespace gridcast::faults {
 namespace {
@@ -94,6 +95,7 @@ class Life {
         surroundings_(surroundings),
         recorder_(surroundings, world.rank(), rejoins, former_life) {
     channels_[0] = recorder_.opened(world);
+    trader_.is_new = world.rejoined();
   }
 
   const std::string& word() const { return recorder_.life(); }
@@ -101,13 +103,18 @@ class Life {
   // Returns whether the job is over. A rank that came back skips all that was decided without it.
   bool run() {
     for (std::size_t phase = 0; !stopping_ && !recorder_.evicted(); ++phase) {
-      for (const ClientStep& step : script_.phase(phase)) {
+      const std::vector<ClientStep> steps = script_.phase(phase);
+      for (const ClientStep& step : steps) {
         if (!recorder_.evicted()) take(step);
       }
       recorder_.wait_for_all();
       recorder_.release_buffers();
-      std::fill(channels_.begin() + 1, channels_.end(), std::nullopt);
+      for (std::size_t place = 1; place < channels_.size(); ++place) {
+        if (channels_[place]) part(*channels_[place], scramble(steps.back().draw, place));
+        channels_[place].reset();
+      }
     }
+    if (stopping_) part(world(), 0);
     record_counts();
     if (stopping_) recorder_.called(world(), "call=leave");
     channels_[0].reset();
@@ -139,11 +146,39 @@ class Life {
       subgroup(step, *on);
     } else if (step.task == Task::split) {
       decided ? reopen(step, *on) : split(step, *on);
-    } else if (!decided && step.task == Task::batch) {
-      batch(step, *on);
     } else if (!decided) {
-      step.task == Task::call ? call(step, *on) : vote();
+      call_amid_messages(step, *on);
     }
+  }
+
+  // Messages may stay open during the call. All members know each other as of the call before.
+  void call_amid_messages(const ClientStep& step, Channel& on) {
+    sim::Random random(scramble(step.draw, step.position));
+    std::optional<Trade> trade;
+    if (script_.has_messages() && random.percent(50)) {
+      recorder_.wait_for_all();
+      trade.emplace(trader_, on.communicator, on.name, random.next());
+    }
+    if (trade && random.percent(50)) {
+      (void)trade->finish().error();
+      trade.reset();
+    }
+    if (step.task == Task::batch) {
+      batch(step, on);
+    } else {
+      step.task == Task::call ? call(step, on) : vote();
+    }
+    if (trade) (void)trade->finish().error();
+  }
+
+  void part(Channel& from, std::uint64_t draw) {
+    if (!script_.has_messages()) return;
+    if (draw % 2 == 0 && !recorder_.evicted()) {
+      (void)Trade(trader_, from.communicator, from.name, draw, Trade::Kind::parting)
+          .finish()
+          .error();
+    }
+    recorder_.write("parted", "comm=" + from.name);
   }
 
   static bool is_odd(const ClientStep& step, const Communicator& on) {
@@ -281,6 +316,7 @@ class Life {
     recorder_.called(world(), "call=allreduce args=vote");
     const Outcome outcome = all.allreduce(std::span(votes), std::span(votes), Op::min);
     recorder_.returned(world(), outcome, outcome ? fmt::format(" bits={}", votes[0]) : "");
+    if (outcome) trader_.is_new = false;
     stopping_ = outcome && votes[0] == 1;
     if (outcome && !stopping_) surroundings_.rest();
   }
@@ -295,6 +331,10 @@ class Life {
   const ClientScript& script_;
   ClientEnvironment& surroundings_;
   Recorder recorder_;
+  Trader trader_{std::bind_front(&Recorder::write, &recorder_),
+                 std::bind_front(&ClientEnvironment::sleep, &surroundings_),
+                 sim::Random(scramble(sim::Random(recorder_.random()).next(), 1)),
+                 script_.most_bytes()};
   std::array<std::optional<Channel>, ClientScript::kCommunicators> channels_;
   std::map<std::size_t, std::string> paths_;  // Of the channels, below the world.
   bool stopping_ = false;

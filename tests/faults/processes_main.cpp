@@ -35,6 +35,7 @@ int main(int count, char** arguments) {
       ->check(CLI::IsMember({"outages", "links", "all"}));
   command.add_flag("--exchanges", trial.exchanges, "Most calls are exchanges and all-to-alls");
   command.add_flag("--batches", trial.batches, "Most calls are in batches");
+  command.add_flag("--messages", trial.messages, "Ranks trade messages too");
   command.add_option("--seed", trial.mix.seed);
   command.add_option("--history", trial.history, "A file to keep the history in");
   CLI11_PARSE(command, count, arguments);

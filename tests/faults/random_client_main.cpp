@@ -1,5 +1,5 @@
-// random-client SEED MOST_BYTES WHEN [exchanges] [batches]: a rank that prints its history. The job
-// stops after WHEN seconds, or once the file WHEN exists.
+// random-client SEED MOST_BYTES WHEN [exchanges] [batches] [messages]: a rank that prints its
+// history. The job stops after WHEN seconds, or once the file WHEN exists.
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -45,15 +45,17 @@ class RealProcess final : public gridcast::faults::ClientEnvironment {
 int main(int count, char** arguments) {
   using namespace gridcast::faults;
   if (count < 4) {
-    std::fputs("usage: random-client SEED MOST_BYTES SECONDS|STOP_FILE [exchanges] [batches]\n",
-               stderr);
+    std::fputs(
+        "usage: random-client SEED MOST_BYTES SECONDS|STOP_FILE [exchanges] [batches] [messages]\n",
+        stderr);
     return 2;
   }
   const std::set<std::string_view> kinds(arguments + 4, arguments + count);
   RealProcess process(arguments[3]);
-  const ClientScript script(std::stoull(arguments[1]), std::stoull(arguments[2]), Twists::some,
-                            Communicators::few,
-                            kinds.contains("exchanges") ? Exchanges::most : Exchanges::none,
-                            kinds.contains("batches") ? Batches::most : Batches::none);
+  ClientScript script(std::stoull(arguments[1]), std::stoull(arguments[2]), Twists::some,
+                      Communicators::few,
+                      kinds.contains("exchanges") ? Exchanges::most : Exchanges::none,
+                      kinds.contains("batches") ? Batches::most : Batches::none);
+  if (kinds.contains("messages")) script.add_messages();
   return run_client(script, process) == ClientEnding::left ? 0 : 1;
 }

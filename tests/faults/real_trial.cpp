@@ -92,6 +92,7 @@ class Referee final : public launch::LauncherObserver {
                                std::to_string(trial_.most_bytes), stop_file_});
     if (trial_.exchanges) words.emplace_back("exchanges");
     if (trial_.batches) words.emplace_back("batches");
+    if (trial_.messages) words.emplace_back("messages");
     return words;
   }
 

@@ -28,6 +28,7 @@ struct RealTrial {
   bool judges_links = false;
   bool exchanges = false;  // Whether most calls are exchanges and all-to-alls.
   bool batches = false;    // Whether most are in batches.
+  bool messages = false;   // Whether ranks trade messages too.
   Holders spares;
 };
 

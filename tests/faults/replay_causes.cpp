@@ -141,6 +141,10 @@ std::string_view ReplayCauses::cause() const {
   const auto is_spoilt = [](const DrawnTimestep& step) { return step.spoiler != Spoiler::none; };
   if (losses_.empty()) return {};
   if (std::ranges::any_of(timesteps_since_base(), is_spoilt)) return "a_timestep_was_spoilt";
+  const auto has_messages = [this](const auto& begun) {
+    return script_.timesteps.at(begun.first).spoiler >= Spoiler::messages;
+  };
+  if (std::ranges::any_of(beginnings_, has_messages)) return "a_message_since_the_restore";
   const auto is_unheard = [](const DrawnTimestep& step) {
     return std::ranges::count(step.calls, Collective::reduce_scatter, &TimestepCall::collective) >
            0;

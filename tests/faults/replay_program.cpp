@@ -40,6 +40,12 @@ ReplayProgram::ReplayProgram(const ReplayScript& script, Communicator& world, St
       world_(world),
       stage_(stage),
       lines_{world.rank(), life, std::bind_front(&Stage::write, &stage)},
+      trader_{[this](std::string_view kind, std::string_view fields) {
+                stage_.write(
+                    fmt::format("{} rank={} life={} {}", kind, lines_.rank, lines_.life, fields));
+              },
+              std::bind_front(&Stage::sleep, &stage),
+              sim::Random(sim::scramble(life, world.rank())), 100'000},
       model_(first_model()) {}
 
 RankState ReplayProgram::state() {
@@ -166,7 +172,18 @@ Outcome ReplayProgram::share_random_numbers() {
   return lines_.line("computed", model_.step, outcome, fmt::format(" gave={}", mine[0]));
 }
 
+// A timestep that is done again has the same tags, so a message of its earlier try would fit.
+Outcome ReplayProgram::trade(bool crosses_a_save) {
+  Trade messages(trader_, world_, "world", sim::scramble(model_.step, world_.size()),
+                 crosses_a_save ? Trade::Kind::unreceived : Trade::Kind::ordinary);
+  const Outcome save = crosses_a_save ? world_.save(state()) : Outcome();
+  if (crosses_a_save && save) stage_.complain("a message has crossed a save");
+  Outcome outcome = messages.finish();
+  return save.error() == Error::none || save.error() == Error::refused ? outcome : save;
+}
+
 Outcome ReplayProgram::spoil(Spoiler spoiler) {
+  if (spoiler >= Spoiler::messages) return trade(spoiler == Spoiler::crossed_save);
   std::array total{model_.digest};
   Outcome outcome;
   if (spoiler == Spoiler::batch) {

@@ -6,6 +6,7 @@
 
 #include "../checkpoint_lines.hpp"
 #include "replay_script.hpp"
+#include "trade.hpp"
 
 namespace gridcast::faults {
 
@@ -48,6 +49,7 @@ class ReplayProgram {
   Outcome begin_timestep(const DrawnTimestep& timestep);
   Outcome make_calls(const DrawnTimestep& timestep);
   Outcome spoil(Spoiler spoiler);
+  Outcome trade(bool crosses_a_save);
   Outcome share_random_numbers();
   std::unique_ptr<OpenCall> spell(const TimestepCall& drawn) const;
   Outcome make(OpenCall& open, TimestepCall::Way way);
@@ -57,6 +59,7 @@ class ReplayProgram {
   Communicator& world_;
   Stage& stage_;
   CheckpointLines lines_;
+  Trader trader_;
   Model model_;
   std::optional<Communicator> row_;
 };

@@ -55,4 +55,13 @@ ReplayScript::ReplayScript(std::uint64_t seed, int ranks, std::optional<int> len
   if (random.percent(deadline ? 70 : 15)) newcomers_delay = random.up_to(deadline ? 60s : 3s);
 }
 
+void ReplayScript::add_messages(std::uint64_t seed) {
+  sim::Random random(sim::scramble(seed, 2));
+  const std::size_t percent = random.pick(std::array{15, 40, 100});
+  for (DrawnTimestep& timestep : timesteps) {
+    if (random.percent(percent))
+      timestep.spoiler = random.percent(20) ? Spoiler::crossed_save : Spoiler::messages;
+  }
+}
+
 }  // namespace gridcast::faults

@@ -20,7 +20,14 @@ struct TimestepCall {
 };
 
 // What keeps a timestep from being replayed.
-enum class Spoiler : std::uint8_t { none, undeclared, other_communicator, batch };
+enum class Spoiler : std::uint8_t {
+  none,
+  undeclared,
+  other_communicator,
+  batch,
+  messages,
+  crossed_save
+};
 
 struct DrawnTimestep {
   std::vector<TimestepCall> calls;
@@ -32,6 +39,8 @@ struct DrawnTimestep {
 struct ReplayScript {
   // With no `length`, it draws a short one.
   ReplayScript(std::uint64_t seed, int ranks, std::optional<int> length = {});
+
+  void add_messages(std::uint64_t seed);  // To some timesteps, or to all.
 
   std::vector<DrawnTimestep> timesteps;
   // These three break the declaration, or put a newcomer at another place. None may be replayed.

@@ -42,12 +42,13 @@ sim::Setup draw_setup(std::uint64_t seed) {
 
 class ReplayTrial {
  public:
-  ReplayTrial(std::uint64_t seed, bool has_faults, std::ostream* story)
+  ReplayTrial(std::uint64_t seed, bool has_faults, bool has_messages, std::ostream* story)
       : story_(story),
         setup_(watched(draw_setup(seed))),
         script_(seed, setup_.ranks().size()),
         causes_(script_, setup_.ranks(), setup_.record_bytes == kShortRecord, verdict_),
         simulation_(setup_, [this](sim::Process& process) { play(process); }) {
+    if (has_messages) script_.add_messages(seed);
     if (has_faults) saboteur_.emplace(simulation_, setup_, causes_, verdict_);
     simulation_.observe([this](NodeId node, const Event& event) { on_event(node, event); });
   }
@@ -169,14 +170,14 @@ class ReplayTrial {
 
 }  // namespace
 
-Verdict run_replays(std::uint64_t seed, std::ostream* story) {
-  ReplayTrial undisturbed(seed, false, nullptr);
+Verdict run_replays(std::uint64_t seed, std::ostream* story, bool has_messages) {
+  ReplayTrial undisturbed(seed, false, has_messages, nullptr);
   if (Verdict verdict = undisturbed.run(); !verdict.complaints.empty()) {
-    if (story != nullptr) ReplayTrial(seed, false, story).run();
+    if (story != nullptr) ReplayTrial(seed, false, has_messages, story).run();
     verdict.complaints.front().insert(0, "without faults: ");
     return verdict;
   }
-  ReplayTrial disturbed(seed, true, story);
+  ReplayTrial disturbed(seed, true, has_messages, story);
   Verdict verdict = disturbed.run();
   if (verdict.complaints.empty() && disturbed.results() != undisturbed.results())
     verdict.complaints.emplace_back("the results differ from those of a run without faults");

@@ -7,6 +7,6 @@
 
 namespace gridcast::faults {
 
-Verdict run_replays(std::uint64_t seed, std::ostream* story);
+Verdict run_replays(std::uint64_t seed, std::ostream* story, bool has_messages = false);
 
 }  // namespace gridcast::faults

@@ -272,7 +272,7 @@ Holders draw_spares(const Shape& shape, Random& random) {
 }
 
 Verdict run_with_spares(std::uint64_t seed, std::ostream* story, Duration planning_step,
-                        Batches batches = Batches::none) {
+                        Batches batches = Batches::none, bool has_messages = false) {
   Random random(seed);
   const int longest = random.percent(20) ? 7 : 4;
   const Shape shape{random.between(1, longest), random.between(3, longest + 1), random.percent(60)};
@@ -284,9 +284,10 @@ Verdict run_with_spares(std::uint64_t seed, std::ostream* story, Duration planni
   if (story) *story << describe(setup) << "spares " << config::spares_text(spares, shape) << '\n';
   const std::size_t all_bytes = random.pick(std::array{32 << 10, 256 << 10, 2 << 20});
   const std::size_t most_bytes = std::max<std::size_t>(all_bytes / setup.ranks().size(), 1 << 10);
-  const ClientScript script(seed, most_bytes, Twists::some,
-                            random.percent(30) ? Communicators::many : Communicators::few,
-                            seed % 4 == 0 ? Exchanges::most : Exchanges::none, batches);
+  ClientScript script(seed, most_bytes, Twists::some,
+                      random.percent(30) ? Communicators::many : Communicators::few,
+                      seed % 4 == 0 ? Exchanges::most : Exchanges::none, batches);
+  if (has_messages) script.add_messages();
   std::optional<LinkFocus> focus;
   if (random.percent(20)) focus = {setup.speed.transmission(most_bytes)};
 
@@ -300,7 +301,8 @@ Verdict run_with_spares(std::uint64_t seed, std::ostream* story, Duration planni
 }
 
 Verdict run_sabotage(std::uint64_t seed, std::ostream* story, Duration planning_step,
-                     Exchanges exchanges, Batches batches = Batches::none) {
+                     Exchanges exchanges, Batches batches = Batches::none,
+                     bool has_messages = false) {
   Random random(seed);
   sim::Setup setup = draw_setup(seed, random);
   setup.planning_step = planning_step;
@@ -314,9 +316,10 @@ Verdict run_sabotage(std::uint64_t seed, std::ostream* story, Duration planning_
     all_bytes = std::max<std::size_t>(all_bytes, random.pick(std::array{1, 2, 4}) << 20);
   const std::size_t most_bytes = std::max<std::size_t>(all_bytes / ranks, 1 << 10);
   const bool on_communicators = seed >= kFirstCommunicatorSchedule;
-  const ClientScript script(seed, most_bytes, Twists::some,
-                            on_communicators ? Communicators::many : Communicators::few, exchanges,
-                            batches);
+  ClientScript script(seed, most_bytes, Twists::some,
+                      on_communicators ? Communicators::many : Communicators::few, exchanges,
+                      batches);
+  if (has_messages) script.add_messages();
   Malice malice = random.pick(std::array{Malice::harmless, Malice::minority, Malice::minority,
                                          Malice::minority, Malice::unbounded});
   if (on_links && random.percent(30)) malice = Malice::harmless;
@@ -349,6 +352,14 @@ Verdict run_schedule(std::uint64_t seed, std::ostream* story, Duration planning_
     if (place % 4 == 3) return run_with_spares(place / 4, story, planning_step, Batches::most);
     return run_sabotage(place % 4 * kFirstLinkSchedule + place, story, planning_step,
                         place % 3 == 0 ? Exchanges::most : Exchanges::none, Batches::most);
+  }
+  if (const std::uint64_t place = seed - kFirstMessageSchedule; place < 1'000'000'000) {
+    if (place % 5 == 4) return run_replays(place, story, true);
+    const Batches batches = place % 7 == 0 ? Batches::most : Batches::none;
+    if (place % 8 >= 6) return run_with_spares(place, story, planning_step, batches, true);
+    const std::uint64_t kind = std::array{0, 0, 0, 1, 1, 2}.at(place % 8);
+    return run_sabotage(kind * kFirstLinkSchedule + place, story, planning_step, Exchanges::none,
+                        batches, true);
   }
   if (seed - kFirstSpareSchedule < 1'000'000'000)
     return run_with_spares(seed, story, planning_step);

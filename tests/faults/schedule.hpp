@@ -30,6 +30,9 @@ inline constexpr std::uint64_t kFirstLowerHalfSchedule = 9'900'000'000;
 inline constexpr std::uint64_t kFirstBatchSchedule = 12'000'000'000;
 // For as many from this one, the program's timesteps are replayable (replay_trial.hpp).
 inline constexpr std::uint64_t kFirstReplaySchedule = 13'000'000'000;
+// For as many from this one, ranks trade messages too. The seeds take turns at the first three
+// kinds, those with spares, with batches, and with replayable timesteps.
+inline constexpr std::uint64_t kFirstMessageSchedule = 14'000'000'000;
 
 // Planning is free unless it has a `planning_step` (see sim::Setup).
 Verdict run_schedule(std::uint64_t seed, std::ostream* story = nullptr,

@@ -197,7 +197,7 @@ std::vector<ClientStep> ClientScript::phase(std::size_t number) const {
     }
     add(std::move(step));
   }
-  add({.task = Task::vote_on_stopping});
+  add({.task = Task::vote_on_stopping, .draw = random.next()});
   return steps;
 }
 

@@ -66,6 +66,11 @@ class ClientScript {
                Communicators communicators = Communicators::few,
                Exchanges exchanges = Exchanges::none, Batches batches = Batches::none);
 
+  // From now on, ranks trade messages before some calls, and as they give communicators up.
+  void add_messages() { has_messages_ = true; }
+  bool has_messages() const { return has_messages_; }
+  std::size_t most_bytes() const { return most_bytes_; }
+
   // The world's calls in each phase are equally many, and the last is the vote.
   std::vector<ClientStep> phase(std::size_t number) const;
   // What the odd ranks call in a Twist::mismatch.
@@ -82,6 +87,7 @@ class ClientScript {
   Communicators communicators_;
   Exchanges exchanges_;
   Batches batches_;
+  bool has_messages_ = false;
   std::size_t world_calls_;
   std::size_t splits_;
   std::size_t percent_nonblocking_;
