@@ -1,8 +1,8 @@
 # Messages between ranks
 
-**They are not built.** This is their design, which [a Spin model](../../tests/model/messages.pml) has checked, and a plan for building them. Nothing here was timed.
+This is their design, which [a Spin model](../../tests/model/messages.pml) checked before it was built, and what building it changed. [The manual](../../docs/messages.md) has the promise.
 
-**The problem.** Real models trade their halos by sends and receives, with tags and wildcards, and Gridcast has only collectives. A message has no number and no commit.
+**The problem.** Real models trade their halos by sends and receives, with tags and wildcards, and Gridcast had only collectives. A message has no number and no commit.
 Yet it must outlive cut links, never cross a death or a save, stay within bounded memory, and share links with plans that borrow them.
 
 ## The protocol
@@ -15,12 +15,13 @@ A rank of the same node writes to a ring itself.
 
 | envelope | meaning |
 | --- | --- |
-| `short` | A whole message, within its sender's credit. The send is over at once, and the node keeps the bytes until the other node has them. |
+| `whole` | A short message, within its sender's credit. The send is over at once, and the node keeps the bytes until the other node has them. |
 | `offer` | Any other message, without its bytes. It goes at once, behind the sender's earlier envelopes. Its send stays open, so offers cost a fixed amount for each open request. |
-| `matched` | Back: send the body. It goes on **a channel of its own**, into the receive's buffer. For a message that is too long, it says that none is wanted. |
-| `declined` | Back: the rank has left, so the send gives `mismatch`. Its node says this. |
+| `matched` | Back: send the body. It goes on **a channel of its own**, into the receive's buffer. |
+| `unwanted` | Back: the body has all come, or the message was too long. That ends the send. |
 | `credit` | Back: a short message was received, **or dropped**. Credit is between two processes, so none goes to a dead sender's successor. |
-| `last` | The sender has left, and that was all. It answers a node that has heard so, and has a receive waiting. |
+| `watch` | From a receive that has to wait, once in a life: say when you have left. An offer asks the same. |
+| `last` | The answer, from the leaver's node: that was all. Receives from that rank, and offers to it, give `mismatch`. |
 
 The first two bear the communicator, both ranks, the tag, the size, and two stamps: the sender's *life*, and how many saves it has called.
 
@@ -31,9 +32,9 @@ A new map only reroutes a stream. A new process at either end begins it afresh.
 **Saves.** Each rank counts what it has sent less what it has received, in this life. A message is received when its receive has its outcome. A save adds the counts up.
 It is refused if the sum is not 0, or if any rank has received a message whose sender had already called this save.
 
-**Leaving.** A receive gives `mismatch` once every rank that it could take from has said `last`, and the ring is read up to there. That word bears a life too, and one of a later life does not count yet.
+**Leaving.** A receive gives `mismatch` once every rank that it could take from has said `last`, and the ring is read up to there. That word counts only in the life in which it was asked for.
 
-**Links.** Envelopes and bodies are relayed data, which borrows nothing. Before a job's first message crosses a link, its node asks for a decision, which makes the grid shared for good.
+**Links.** Envelopes and bodies are relayed data, which borrows nothing. Before a job's first message crosses a link, its node asks for a decision, which makes the grid shared for good. Real links without routers need none.
 Messages then wait during a lease, as other communicators' data does. A lease begins only once all members have called, so it ends whatever messages do.
 
 **Invariants**, which the model checks:
@@ -65,7 +66,7 @@ The longest took 153 s. All cases but `late` at once, with one message, **did no
 ## Wrong designs
 
 **The model refuted my own design once**, when I combined two cases. A rank's word that it has left bore no life. Rank 2 has the outcome of a change, sends, and leaves. Its word crosses shared memory before rank 1 has heard of the change.
-So rank 1's wildcard gives `mismatch`, with a message waiting, where it should give the change. That is now one of 38 planted bugs, each of which `tools/check-model bugs messages` finds.
+So rank 1's wildcard gives `mismatch`, with a message waiting, where it should give the change. That is now one of 40 planted bugs, each of which `tools/check-model bugs messages` finds.
 I read the assertion that each breaks. The table has the plainest case, which need not be the first that Spin meets.
 
 | design | counter-example |
@@ -77,7 +78,7 @@ I read the assertion that each breaks. The table has the plainest case, which ne
 | Bodies share the stream, or the stream waits for a rank's ring | A stopped rank does not copy its bytes, and the other rank of its node gets nothing. |
 | Short messages need no credit, or a body moves before its match | A late receiver holds any amount. |
 | A rank matches only while it waits for a message | It posts a receive and enters a collective. The sender's long send must end before it can call. |
-| Routers pass only their own collective's data, **as today** | A node has begun the collective, and holds back the message that another rank needs in order to call it. |
+| Routers pass only their own collective's data, as they do until the grid is shared | A node has begun the collective, and holds back the message that another rank needs in order to call it. |
 | Messages just go, without that decision | With only the world, a plan borrows links without asking. It meets the message there. |
 | Links are lent before all have called; messages ignore a lease; or the borrower does not wait for empty links | The same deadlock, and the same conflict. |
 | A change drops all that is there, and no message bears a life | A quicker rank's new message is dropped. Or one that was on its way is received in the next life. An open receive may also take one from the next. |
@@ -97,40 +98,28 @@ I read the assertion that each breaks. The table has the plainest case, which ne
 - A send or a receive inside a batch is `refused` by its own rank, and fails the batch. A message spoils [a replay's record](replay.md).
 - Probing and cancelling, which MPI needs. Both act on the receiving rank's own lists, which is another reason to match there.
 
-## How to build it
+## What building the node's side changed
 
-**First, one small commit** that the four pieces share: `engine/envelope.hpp` with the table above; the commands `Post` (an envelope) and `OpenBody` and `CloseBody` (a buffer, as a call lends one);
-the notices `Delivered`, `BodyDone` and `NewLife`; and the opcodes `mail` and `body`. A life is the number of the collective that the change failed, or the era's first number. All members have that already.
-A, C and D can then be built at once. B needs A's interface.
+| the plan | what was built, and why |
+| --- | --- |
+| New commands lend a body's buffer | A body is an ordinary call on no communicator. So loans, staging and taking buffers back from a stopped leader needed no change. The send lends its buffer with the offer, so the body moves while its sender computes. |
+| Leaving is spread to all nodes | Only those who wait ask. Every job ends with all ranks leaving, which would have cost the square of their number. A wildcard asks one member at a time, since one that stays is enough. |
+| A `declined` envelope | `last` does that too. |
+| The body's last credit ends the send | A new map may drop that credit after the reader has gone. `unwanted` is in the stream, which sends it again. |
+| After a new map every writer waits for its reader | A reader that never got a stream's first packet does not know of it. So a writer with no credit yet goes on by itself. A packet may then come twice, which is harmless where nothing is borrowed. |
+| A save's count is in `called` | Its label is full. Its 23 spare bits would have let 8,388,608 unreceived messages pass. So a packet of its own goes ahead of it, up the tree or in the rounds, and only where the count is not 0. |
+| Every stream and body runs in each advance | Only those that have had a packet, or whose turn it is at the port. Messages and collectives take turns at it by who sent last, since turns by advance can fall into step with wake-ups that send nothing. |
 
-**A. One channel** (new `engine/channel.*`; `execution.*` and `execution_tables.*`). Move `SendChannel`, `RecvChannel`, `Kept` and `ahead_` out of `Execution`, with `deliver`, `grant`, `on_resend`, `ask_to_resend`,
-the credit's batching and their part of `resume`. `ChannelWriter` and `ChannelReader` know a label, a window and a route, and no plan. `total` becomes optional, since a stream has no end.
-Packets that are kept as places in the output stay `Execution`'s, behind a callback. *It shows* the same `HASH_PACKETS=1 build/fault-schedules` before and after, and no slower a short call.
+A stream asks for credit every 64 packets. By bytes alone, its writer would keep thousands of short packets for each idle peer.
 
-**B. The node's mail** (new `engine/mail.*`, `mail_stream.*` and `mail_body.*`; a few lines of `node.cpp` and `comm_table*`).
-1. `Mail` stands beside `CommTable`. It opens a `MailStream` on first use, routes it by `Paths` to the rank's holder as `Kind::relayed`, and packs all waiting envelopes into one packet.
-   `MailBody` is an `Execution` of one channel, as in `Parcel`, over the rank's buffer. So staging and link threads serve it as they are.
-2. While `grid_is_shared` is false, `Mail` keeps its envelopes, asks for a decision, and reports the flag as set. `CommTable::install` already shares the grid by the verdict.
-3. At each decision it resumes its streams, forgets those to the dead and to newcomers, and drops queued envelopes of ended lives. `CommState::fail` and `end_era` send `NewLife`, ahead of any outcome.
-4. `GiveUp` and leaving are spread to all nodes, as the register's news is. The node answers with `last` and `declined`, and lives on until all have left, as today.
-5. A save's count and its flag go up with `called`, in the first step. The call root treats a crossing as it does calls that differ, and the inquest gives `refused`. A request is one collective, so no step can be added.
+**One channel.** Moving resending and credit out of `Execution` changed no packet in 180 schedules of three families, and added 0.1% to the instructions of twelve.
+Two builds' `HASH_PACKETS` differ wherever a custom operation runs, since its signature hashes the function's place. I first took that for a change, and had to fix the signature in both builds to compare them.
 
-*It shows*, in the simulator, each message once and in order under the link schedules, with no conflict.
+**What the campaign found.** Its ranks draw the same messages, and receive them in ways that cannot deadlock, so any hang counts.
 
-**C. The rank's matching** (new `client/matcher.*`, `mailbox.*` and `message_requests.*`; `include/gridcast`; then the bindings).
-1. `Matcher` is the two lists, of open receives and of unmatched envelopes, with no input or output. It follows the model's `post_receive`, `read_ring` and `match`, and can be tested against them alone.
-   Index both by sender, or a million waiting offers make each receive slow.
-2. `Mailbox` has credit, lives and the save's counts. Each pair starts with 64 KiB, or with 64 MiB over the number of ranks if that is less. A sender counts an envelope's own size too.
-3. `Session::await` and `test()` advance it, whatever they wait for. A message's request is no `PendingCall` with a number, but holds and copies its buffer by the same rules (`HeldBuffers`).
+- A node sent mail after its farewell, and broke an assertion.
+- An offer to oneself was still counted as coming after its life had ended, so a later wildcard never gave `mismatch`.
+- After a replay, the newcomer's messages bore no save and were dropped, and its count of 0 refused every later save.
 
-*It shows* the promise with a real client in the simulator, where `Post` carries even a node's own messages.
-
-**D. Shared memory and the checks** (new `runtime/mail_rings.*`; `client/endpoint.hpp`; `src/history`; `tests/faults`).
-1. Each rank has a ring from each rank of its node, and one from the node, as in `transport/shm_ring`. `Endpoint` gets `post_mail` and `take_mail`, whose defaults use commands and notices.
-   A sender whose ring is full keeps its envelopes in order, and their sends stay open. They must not go by the node instead, which would change their order.
-   A local body is copied through a window, as a long call is.
-2. `NewLife` and the rings may pass each other, which the stamps allow for. A local `last` goes in the ring. A waiting rank must wake for either.
-3. `HangWatch` and `status` count a rank that waits for a message as waiting.
-4. The history gets sends and receives, and the checker invariants 1, 3, 4 and 5. The random client gets wildcards, late receivers and leavers.
-
-*It shows* the latency within a node, and the memory that a million messages to a late receiver take.
+Three kinds of hang were the test's own, and a real program can make each. It put its receives off until after a collective, which then told of a change: the messages were gone.
+Newcomers waited with wildcards for ranks that had given the communicator up, and so for each other. And one did so while its fellow waited in a collective for it.
