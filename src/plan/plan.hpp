@@ -77,6 +77,9 @@ class Plan {
   void allow_halvings(std::size_t count) { program_.halvings = count; }  // Before any limit.
   void allow_split_relays() { demand_.splits_relays = true; }
   void hand_links_over() { demand_.hands_links_over = true; }  // If any step awaits delivery.
+  // The flows from this one to the latest are each written by a lane of one round, which never
+  // waits for a total. One other such lane writes all totals that go to the same node.
+  void end_before_totals(std::size_t first);
   Range whole() const { return {0, problem_.bytes}; }
   Range block(NodeId member) const { return problem_.blocks[context_.place(member)]; }
 
@@ -123,6 +126,9 @@ class Plan {
   std::uint32_t end_of(Flow flow, Ends& known, std::vector<ChannelEnd>& ends);
   Step step_of(const FlowStep& move);
   static std::optional<std::size_t> declared_flow(std::uint32_t tag);  // Nothing for a local one.
+  std::vector<bool> outlets_that(bool (Tap::*is_one)(const Demand::Ends&) const,
+                                 const Tap& tap) const;
+  void send_sums_first(const Tap& tap);
   void follow(const Tap& tap, Flow first, NodeId node);
 
   const PlanContext& context_;

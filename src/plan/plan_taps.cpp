@@ -1,6 +1,7 @@
 // The part of Plan that puts listeners into what an algorithm has written. See taps.hpp.
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <ranges>
 
 #include "plan/patterns/nearest_tree.hpp"
@@ -9,8 +10,8 @@
 namespace gridcast::plan {
 namespace {
 
-bool is_diverted(const std::vector<bool>& diverted, const Step& step) {
-  return std::ranges::any_of(step.sinks, [&](std::uint32_t sink) { return diverted[sink]; });
+bool writes_any(const std::vector<bool>& outlets, const Step& step) {
+  return std::ranges::any_of(step.sinks, [&](std::uint32_t sink) { return outlets[sink]; });
 }
 
 // The bytes of the vector that these steps of a lane work through, in order. Nothing unless all of
@@ -74,7 +75,7 @@ std::vector<std::vector<bool>> kept_by_listeners(const Program& host,
       return step.keep && by_writer[&step - writer->steps.data()];
     });
     const auto only_diverts = [&](const Step& step) {
-      return step.sources.size() == 1 && !step.keep && is_diverted(diverted, step);
+      return step.sources.size() == 1 && !step.keep && writes_any(diverted, step);
     };
     if (written.empty() || joined(written) != joined(stream_of(*reader, reads, only_diverts)))
       continue;
@@ -150,43 +151,88 @@ void Plan::gather_for_listeners() {
   }
 }
 
+void Plan::end_before_totals(std::size_t first) {
+  for (Demand::Ends& flow : std::span(demand_.flows).subspan(first)) flow.ends_before_totals = true;
+}
+
 void Plan::add_taps(const Taps& taps, NodeId node) {
   const std::size_t written = demand_.flows.size();
-  std::unordered_map<NodeId, const Tap*> tap_of;
+  std::map<std::size_t, Route> chosen;  // By flow. An empty one is left to routing.
+  std::unordered_map<NodeId, const Tap*> by_host;
   for (const Tap& tap : taps) {
-    tap_of[tap.host] = &tap;
-    const auto first = static_cast<std::int32_t>(demand_.flows.size());
-    for (NodeId from = tap.host; const NodeId to : tap.listeners) {
-      demand_.flows.push_back({.from = std::exchange(from, to),
-                               .to = to,
+    by_host[tap.host] = &tap;
+    const auto first = static_cast<Flow>(demand_.flows.size());
+    for (std::size_t leg = 0; leg < tap.listeners.size(); ++leg) {
+      if (!tap.way.empty()) chosen[demand_.flows.size()] = Route(tap.way[leg]);
+      demand_.flows.push_back({.from = leg == 0 ? tap.host : tap.listeners[leg - 1],
+                               .to = tap.listeners[leg],
                                .bytes = tap.bytes,
                                .window = wide_window() * packet_bytes()});
     }
-    if (shows(tap.host)) follow(tap, static_cast<Flow>(first), node);
+    if (node == tap.host && !tap.way.empty()) send_sums_first(tap);
+    if (shows(tap.host)) follow(tap, first, node);
   }
   for (std::size_t flow = 0; flow < written; ++flow) {
     Demand::Ends& ends = demand_.flows[flow];
-    const auto tap = tap_of.find(ends.from);
-    if (tap == tap_of.end() || !tap->second->diverts(ends)) continue;
-    ends.from = tap->second->listeners.back();
-    ends.leaves_listener = true;
+    const auto found = by_host.find(ends.from);
+    if (found == by_host.end()) continue;
+    const Tap& tap = *found->second;
+    if (tap.lets_by(ends)) {
+      for (const Direction hop : tap.way) chosen[flow].append(hop);
+    } else if (tap.diverts(ends)) {
+      chosen[flow] = tap.way.empty() ? Route() : Route(tap.way.back());
+      ends.from = tap.listeners.back();
+      ends.leaves_listener = true;
+    }
   }
-  const auto has_moved = [this](const auto& way) {
-    return demand_.flows[way.first].leaves_listener;
-  };
-  std::erase_if(demand_.chosen, has_moved);
-  std::erase_if(demand_.laid, has_moved);
+  const auto is_replaced = [&](const auto& way) { return chosen.contains(way.first); };
+  std::erase_if(demand_.chosen, is_replaced);
+  std::erase_if(demand_.laid, is_replaced);
+  std::ranges::copy_if(chosen, std::back_inserter(demand_.chosen),
+                       [](const auto& way) { return !way.second.empty(); });
   self_ = node;
+}
+
+// By outlet.
+std::vector<bool> Plan::outlets_that(bool (Tap::*is_one)(const Demand::Ends&) const,
+                                     const Tap& tap) const {
+  std::vector<bool> found;
+  for (const ChannelEnd& end : program_.send_channels) {
+    const std::optional<std::size_t> flow = declared_flow(end.tag);
+    found.push_back(flow && (tap.*is_one)(demand_.flows[*flow]));
+  }
+  return found;
+}
+
+// The host's sums cross the listeners' routers, on the links that those will send totals over. So
+// the lane of its totals first passes on its sums, and waits until they have all been read.
+void Plan::send_sums_first(const Tap& tap) {
+  const Flow queue = local(2);
+  const std::uint32_t writer = end_of(queue, send_channels_, program_.send_channels);
+  const std::vector<bool> of_sums = outlets_that(&Tap::lets_by, tap);
+  const std::vector<bool> of_totals = outlets_that(&Tap::diverts, tap);
+  const auto totals = std::ranges::find_if(program_.lanes, [&](const Lane& lane) {
+    return std::ranges::any_of(lane.steps, std::bind_front(writes_any, of_totals));
+  });
+  if (totals == program_.lanes.end()) return;
+  std::vector<Step> passing;
+  for (Lane& lane : program_.lanes) {
+    for (Step& step : lane.steps) {
+      if (!writes_any(of_sums, step)) continue;
+      const auto reader =
+          static_cast<Source>(end_of(queue, recv_channels_, program_.recv_channels));
+      passing.push_back({.range = step.in_round(0), .sources = {reader}, .sinks = step.sinks});
+      step.sinks = {writer};
+    }
+  }
+  if (!passing.empty()) passing.back().await_delivery = true;
+  totals->steps.insert(totals->steps.begin(), passing.begin(), passing.end());
 }
 
 // Each of the host's lanes that keeps or diverts anything has a subflow, and a lane on each
 // listener, with a step for each such step.
 void Plan::follow(const Tap& tap, Flow first, NodeId node) {
-  std::vector<bool> diverted;
-  for (const ChannelEnd& end : program_.send_channels) {
-    const std::optional<std::size_t> flow = declared_flow(end.tag);
-    diverted.push_back(flow && tap.diverts(demand_.flows[*flow]));
-  }
+  const std::vector<bool> diverted = outlets_that(&Tap::diverts, tap);
   std::vector<std::vector<bool>> kept = kept_by_listeners(program_, diverted);
   if (gathering_lane_) {
     for (std::size_t lane = 0; lane < *gathering_lane_; ++lane)
@@ -194,7 +240,7 @@ void Plan::follow(const Tap& tap, Flow first, NodeId node) {
     for (Step& step : program_.lanes[*gathering_lane_].steps) step.keep = false;
   }
   const auto is_passed = [&](std::size_t lane, std::size_t step) {
-    return kept[lane][step] || is_diverted(diverted, program_.lanes[lane].steps[step]);
+    return kept[lane][step] || writes_any(diverted, program_.lanes[lane].steps[step]);
   };
   std::vector<std::size_t> followed;
   for (std::size_t lane = 0; lane < kept.size(); ++lane) {

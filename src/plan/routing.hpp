@@ -14,10 +14,11 @@ struct Demand {
   struct Ends {
     NodeId from{};
     NodeId to{};
-    std::size_t bytes = 0;         // In the whole collective, over all its subflows.
-    bool light = false;            // It gives way to other flows, and may be given a forwarder.
-    std::size_t window = 0;        // In bytes, of each subflow.
-    bool leaves_listener = false;  // Which cannot be another flow's forwarder.
+    std::size_t bytes = 0;            // In the whole collective, over all its subflows.
+    bool light = false;               // It gives way to other flows, and may be given a forwarder.
+    std::size_t window = 0;           // In bytes, of each subflow.
+    bool ends_before_totals = false;  // See Plan::end_before_totals().
+    bool leaves_listener = false;     // Which cannot be another flow's forwarder.
   };
 
   std::vector<Ends> flows;

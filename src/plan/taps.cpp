@@ -38,7 +38,9 @@ class TapChooser {
       if (flow.from == flow.to) continue;
       Sender& sender = senders_[index(flow.from)];
       fullest_ = std::max(fullest_, sender.bytes += flow.bytes);
-      if (flow.light || demand.hands_links_over || has_one_result()) continue;
+      if (flow.ends_before_totals) has_sums_apart_ = true;
+      if (flow.light || flow.ends_before_totals || demand.hands_links_over || has_one_result())
+        continue;
       const std::size_t bytes = streams[{flow.from, flow.to}] += flow.bytes;
       if (bytes <= sender.to_heaviest) continue;
       sender.heaviest = flow.to;
@@ -64,7 +66,8 @@ class TapChooser {
   Tap diverting(NodeId host) const {
     const Sender& sender = senders_[index(host)];
     const std::size_t totals =
-        sender.to_heaviest / (problem_.collective == Collective::allreduce ? 2 : 1);
+        sender.to_heaviest /
+        (problem_.collective == Collective::allreduce && !has_sums_apart_ ? 2 : 1);
     return {.host = host,
             .reader = sender.heaviest,
             .bytes = sender.to_heaviest + problem_.bytes - std::min(problem_.bytes, totals)};
@@ -84,10 +87,21 @@ class TapChooser {
     for (std::size_t length = 1; length <= kMostOnTheWay; ++length) {
       if (!finds_way(tap, host, length)) continue;
       for (const NodeId listener : tap.listeners) waiting_.erase(listener);
+      if (has_sums_apart_ && !topology_.map.shape().direction(host, *tap.reader))
+        tap.way = hops_of(tap);
       taps_.push_back(std::move(tap));
       return true;
     }
     return false;
+  }
+
+  std::vector<Direction> hops_of(const Tap& tap) const {
+    std::vector<NodeId> stops = tap.listeners;
+    stops.push_back(tap.reader.value());
+    std::vector<Direction> hops;
+    for (NodeId from = tap.host; const NodeId to : stops)
+      hops.push_back(topology_.map.shape().direction(std::exchange(from, to), to).value());
+    return hops;
   }
 
   // To the tap's reader, through just so many more listeners.
@@ -161,6 +175,7 @@ class TapChooser {
       std::erase(hosts_, best.fresh->host);
       taps_.push_back(std::move(*best.fresh));
     }
+    taps_.at(best.tap).way.clear();
     std::vector<NodeId>& listeners = taps_.at(best.tap).listeners;
     listeners.insert(listeners.begin() + static_cast<std::ptrdiff_t>(best.place), listener);
   }
@@ -171,6 +186,7 @@ class TapChooser {
   bool borrows_;
   std::vector<Sender> senders_;  // By node.
   std::size_t fullest_ = 0;
+  bool has_sums_apart_ = false;
   std::vector<NodeId> hosts_;  // That have no tap yet.
   std::set<NodeId> waiting_;
   Taps taps_;

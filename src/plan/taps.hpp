@@ -29,9 +29,14 @@ struct Tap {
   std::vector<NodeId> listeners;  // In the order in which the bytes pass them.
   std::optional<NodeId> reader;   // The host's flows to this member go through the listeners.
   std::size_t bytes = 0;          // From the host to the first listener, by estimate.
+  // If the host's sums cut through the listeners' routers ahead of its totals, the hops of both.
+  std::vector<Direction> way;
 
   bool diverts(const Demand::Ends& flow) const {
-    return flow.from == host && flow.to == reader && !flow.light;
+    return flow.from == host && flow.to == reader && !flow.light && !flow.ends_before_totals;
+  }
+  bool lets_by(const Demand::Ends& flow) const {
+    return flow.from == host && flow.to == reader && flow.ends_before_totals;
   }
 };
 using Taps = std::vector<Tap>;

@@ -22,6 +22,17 @@ Map with_spare_row(Shape shape) {
   return map;
 }
 
+void expect_proved_across(const CommTopology& world, const CommTopology& later,
+                          const Problem& problem) {
+  Planner planner(world);
+  std::vector<Program> programs;
+  for (const auto* nodes : {&world.members, &problem.listeners}) {
+    for (const NodeId node : *nodes) programs.push_back(planner.rerouted(problem, node, later));
+  }
+  const verifier::Verification verdict = verifier::verify(later, problem, programs);
+  EXPECT_TRUE(verdict && hashes_agree(programs)) << verdict.complaint;
+}
+
 TEST(Listeners, EveryAlgorithmIsProvedWithThemAndKeepsItsBits) {
   constexpr std::array kMachines = {Forwarding::router, Forwarding::port, Forwarding::links};
   for (std::uint64_t seed = 0; seed < 45; ++seed) {
@@ -54,16 +65,29 @@ TEST(Listeners, ACallThatIsUnderWayKeepsThemAcrossACut) {
     CommTopology later = world;
     later.map = damaged(map, 0, 3, random);
     for (const Collective collective : kHeard) {
-      const Problem problem =
-          heard(rooted_at_first_home(world, collective, some_length(random)), map);
-      Planner planner(world);
-      std::vector<Program> programs;
-      for (const auto* nodes : {&world.members, &problem.listeners}) {
-        for (const NodeId node : *nodes) programs.push_back(planner.rerouted(problem, node, later));
-      }
-      const verifier::Verification verdict = verifier::verify(later, problem, programs);
-      EXPECT_TRUE(verdict && hashes_agree(programs)) << verdict.complaint;
+      expect_proved_across(
+          world, later, heard(rooted_at_first_home(world, collective, some_length(random)), map));
     }
+  }
+}
+
+// Its sums and its totals take turns on the links of the spares (see Plan::end_before_totals()).
+TEST(Listeners, ASumOfOneRoundIsProvedOnWornGrids) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    MapRandom random(seed);
+    const Map first = seed % 3 > 0 ? with_spare_column({8, 9}) : with_spare_row({9, 8});
+    const Map map = after_blows(first, seed % 8, random);
+    const CommTopology world = asking_for(holders_of(all_homes(map), map, Forwarding::router),
+                                          Collective::allreduce, "row-column");
+    CommTopology later = world;
+    later.map = damaged(map, 0, 6, random);
+    const Problem problem = rooted_at_first_home(world, Collective::allreduce,
+                                                 1 + random() % (seed % 2 == 0 ? 40 : 4'000));
+    const verifier::Verification verdict = prove(world, heard(problem, map)).verdict;
+    EXPECT_TRUE(verdict) << verdict.complaint;
+    EXPECT_EQ(verdict.combining_order, prove(world, problem).verdict.combining_order);
+    expect_proved_across(world, later, heard(problem, map));
   }
 }
 

@@ -148,6 +148,34 @@ RowEnds along_rows(Plan& plan, std::span<const Line> rows, Chunks pieces, std::s
   return ends;
 }
 
+// For a sum of one round that has listeners. A column that is one packet late finds its ports taken
+// by the other columns' totals, and ends dozens late. So a listener's stop must delay no column:
+//
+// 1. Sums have flows of their own, which need not stop.
+// 2. A node sends no total along its row until its column has passed all of its own.
+RowEnds along_rows_in_turn(Plan& plan, std::span<const Line> rows, const Chunks& pieces,
+                           std::size_t owned, const Pace& pace) {
+  const auto ring_for = [&](Collective phase) {
+    return LinePlace(plan, rows, {phase, [&](NodeId) { return owned; }}, 1, pace.window);
+  };
+  const std::size_t first = plan.demand().flows.size();
+  LinePlace sums = ring_for(Collective::reduce_scatter);
+  plan.end_before_totals(first);
+  RowEnds ends{.position = sums.position(), .sums = sums.reduce_scatter(pieces)};
+
+  const Flow copy = plan.local(2);
+  const Flow has_passed = plan.local(1);
+  const Range word{0, plan.problem().element};
+  plan.lane(plan.self())
+      .add(pieces[ends.position].front(), {.from = {copy}})
+      .add({.range = word, .from = {Flow::input}, .to = {has_passed}});
+  LinePlace totals = ring_for(Collective::allgather);
+  totals.lane_of_ring().add({.range = word, .from = {has_passed}});
+  ends.totals = totals.allgather(pieces);
+  ends.totals.push_back(copy);
+  return ends;
+}
+
 struct ColumnTrees {
   Edges sums;
   Edges totals;
@@ -425,7 +453,10 @@ void allreduce(Plan& plan, const Lattice& lattice, std::size_t part, std::size_t
   const auto [pieces, rounds] =
       pieces_and_rounds(plan, range, lattice.width(), pace.piece_packets * plan.packet_bytes());
   const std::size_t owned = range.size / lattice.width();
-  RowEnds row = is_relayed
+  const bool takes_turns =
+      has_rings && rounds == 1 && !plan.problem().listeners.empty() && plan.actual().may_borrow();
+  RowEnds row = takes_turns ? along_rows_in_turn(plan, lattice.rows, pieces, owned, pace)
+                : is_relayed
                     ? along_relayed_rings(plan, lattice.rows, pieces, owned, rounds, pace.window)
                     : along_rows(plan, lattice.rows, pieces, owned, rounds, pace);
   row.sums.push_back(Flow::input);
