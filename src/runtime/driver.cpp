@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "bootstrap/attempt_note.hpp"
+#include "bootstrap/cores.hpp"
 #include "bootstrap/mailbox.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
@@ -90,7 +91,8 @@ Driver::Driver(bootstrap::JobConfig& job, os::Poller& poller, LeaderCommands& co
       ranks_(settings_, poller, link_threads_, inbox),
       connector_(job, poller, link_threads_, *this),
       links_(settings_, poller, connector_),
-      planning_(poller) {
+      planning_(poller),
+      ranks_share_cores_(settings_.ranks_per_node > 1 && !bootstrap::may_spin(settings_)) {
   os::start_error_output();
 }
 
@@ -106,7 +108,7 @@ void Driver::start() {
 void Driver::wait_and_work(Time latest, base::WorkingSet& set) {
   set.add(node_, stopping_);
   set.add_bytes(&link_threads_, 1);
-  set.add(ranks_);
+  ranks_.list_working_set(set);
   set.add_methods(ranks_, 6);
   set.add_methods(*this, 20);
   set.add(__libc_single_threaded);  // Every shared_ptr reads it.
@@ -156,6 +158,7 @@ void Driver::work() {
   const Time wanted = node_->advance(now);
   if (std::exchange(wanted_, wanted) != wanted) rounded_ = os::round_up_wait(wanted, now);
   next_work_ = std::min(links_.settle(rounded_), ranks_.next_look());
+  ranks_.wake_movers();
   in_touch_at_ = std::max(in_touch_at_, now);
   if (save_map_at_ <= now) save_map();
   if (std::exchange(claims_are_of_, epoch_) != epoch_) {
@@ -342,6 +345,8 @@ void Driver::notify(engine::Slot slot, engine::Notice notice) {
   if (recorder_.has_unsaved_failure())
     save_map_at_ = std::min(save_map_at_, os::clock_now() + settings_.timeouts.heartbeat);
   link_threads_.let_go_of_buffers();
+  // A rank that is woken may take this thread's core, and the outcome's wave would wait for it.
+  if (ranks_share_cores_ && links_.has_unsettled_packets()) links_.settle({});
   ranks_.notify(slot, std::move(notice));
 }
 

@@ -136,6 +136,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
   bootstrap::Connector connector_;
   Links links_;
   PlanningThread planning_;  // It outlives the node, whose plans are then skipped.
+  const bool ranks_share_cores_;
   std::optional<engine::Node> node_;
   std::map<Direction, std::string> troubles_;
   std::set<std::string> strays_;

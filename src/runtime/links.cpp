@@ -183,6 +183,7 @@ void Links::send(Direction direction, const fabric::Packet& packet, Time needed_
   if (packet.kind == fabric::Kind::probe && packet.label.tag == membership::kIsATrial)
     side.connection->settle({});
   side.connection->send(packet, needed_by, damages(side, packet));
+  has_unsettled_packets_ = true;
   last_arrival_ = std::max(last_arrival_, packet.tail);
   if (packet.is_bulk && side.streams_asked_beside != side.number) note_bulk(direction, packet);
 }
@@ -333,6 +334,7 @@ bool Links::deliver_answers(engine::Node& node) {
 }
 
 Time Links::settle(Time until) {
+  has_unsettled_packets_ = false;
   for (const Side& side : sides_) {
     until = std::min(until, side.reset_at);
     if (side.stalled_until != Time()) until = std::min(until, side.stalled_until);

@@ -51,6 +51,7 @@ class Links {
   bool deliver_answers(engine::Node& node);
   // Before the thread sleeps `until`. Returns when it must wake, which may be sooner.
   Time settle(Time until);
+  bool has_unsettled_packets() const { return has_unsettled_packets_; }
   // Sends what is held back, and waits a moment for the neighbours to have it.
   void hang_up();
   std::size_t unacknowledged_bytes() const;
@@ -137,6 +138,7 @@ class Links {
   std::vector<fabric::Packet> arrivals_;
   std::uint64_t packets_heard_ = 0;
   Time last_arrival_;  // Of anything sent.
+  bool has_unsettled_packets_ = false;
   Time next_sample_;
   Time next_stall_sample_;
   double measured_rate_ = 0;

@@ -36,6 +36,11 @@ class LocalRanks final : public ThreadedMemory {
   // Has such news wake the poller, once. A driver that keeps looking for it needs no wake-up.
   void ask_for_wake_up();
   void stay_awake();
+  void wake_movers() {
+    if (shared_) shared_->stages.wake_movers();
+  }
+  using ThreadedMemory::list_working_set;
+  void list_working_set(base::WorkingSet& set) const { set.add(*this); }
   // When to call that again, if nothing comes.
   Time next_look() const { return ranks_.empty() ? kNever : next_look_; }
   // A rank hears an outcome only after its custom operations for that communicator have returned.

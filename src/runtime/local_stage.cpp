@@ -218,7 +218,7 @@ class LocalStages::Stage final : public engine::Staging {
       const bool is_urgent = (inward && (!follows || is_behind(*member))) || (was_full && outward);
       if (!is_urgent && member->unrung < least_to_ring) continue;
       member->unrung = 0;
-      all_.node_.board.seat(member->slot).bell.ring();
+      all_.wake(member->slot);
     }
     return has_ordered;
   }
@@ -271,6 +271,16 @@ std::shared_ptr<SharedBlock> LocalStages::take_sheet() {
   std::shared_ptr<SharedBlock> sheet = std::move(spare_sheets_.back());
   spare_sheets_.pop_back();
   return sheet;
+}
+
+void LocalStages::wake(engine::Slot slot) {
+  if (node_.board.ranks_may_spin) return node_.board.seat(slot).bell.ring();
+  if (std::ranges::count(to_wake_, slot) == 0) to_wake_.push_back(slot);
+}
+
+void LocalStages::wake_movers() {
+  for (const engine::Slot slot : to_wake_) node_.board.seat(slot).bell.ring();
+  to_wake_.clear();
 }
 
 void LocalStages::tidy() {

@@ -20,6 +20,10 @@ class LocalStages {
                                         std::size_t output_size, const Announce& announce);
   // Frees the memory of closed stages that no rank is still at work on.
   void tidy();
+  // Ranks that share cores are woken for their moves only by this, when the node has nothing more
+  // to send. They may take its core at once.
+  void wake_movers();
+  void list_working_set(base::WorkingSet& set) const { set.add(*this); }
 
  private:
   class Stage;
@@ -30,12 +34,14 @@ class LocalStages {
   };
 
   std::shared_ptr<SharedBlock> take_sheet();
+  void wake(engine::Slot slot);
 
   SharedHeap& heap_;
   NodeReach node_;
   engine::Slot slots_;
   ThreadedMemory& memory_;
   StageId last_id_ = 0;
+  std::vector<engine::Slot> to_wake_;
   std::vector<Closed> closed_;
   std::vector<std::shared_ptr<SharedBlock>> spare_sheets_;
 };
