@@ -187,7 +187,10 @@ Payload Buffers::read_output(Range range) {
 }
 
 void Buffers::write_output(std::size_t offset, const Payload& payload) {
-  if (staging_) return staging_->deliver(pieces_of(outputs_, {offset, payload.size}), payload);
+  if (staging_) {
+    const Pieces pieces = pieces_of(outputs_, {offset, payload.size});
+    return staging_->deliver({pieces.data(), pieces.size()}, payload);
+  }
   for (const Mapping& mapping : outputs_) {
     for_each_piece(mapping, {offset, payload.size}, [&](Slot slot, Address address, Range piece) {
       before_access(slot, address, piece.size);
@@ -238,8 +241,8 @@ bool Buffers::is_staged(Slot slot) const {
   return std::ranges::find(staged_calls_, slot, &LocalCall::slot)->issue->loan != 0;
 }
 
-std::vector<RankBytes> Buffers::pieces_of(std::span<const Mapping> mappings, Range range) {
-  std::vector<RankBytes> pieces;
+Buffers::Pieces Buffers::pieces_of(std::span<const Mapping> mappings, Range range) {
+  Pieces pieces;
   pieces.reserve(mappings.size());
   for (const Mapping& mapping : mappings) {
     for_each_piece(mapping, range, [&](Slot slot, Address address, Range piece) {
@@ -251,10 +254,10 @@ std::vector<RankBytes> Buffers::pieces_of(std::span<const Mapping> mappings, Ran
 }
 
 Combined Buffers::fetch(std::span<const Mapping> mappings, Range range, Staging::Source source) {
-  const std::vector<RankBytes> pieces = pieces_of(mappings, range);
+  const Pieces pieces = pieces_of(mappings, range);
   if (pieces.size() == 1 && source == Staging::Source::input && !is_staged(pieces[0].slot))
     return std::make_shared<std::optional<Payload>>(read(mappings.front(), range));
-  return staging_->fetch(pieces, range.size, source);
+  return staging_->fetch({pieces.data(), pieces.size()}, range.size, source);
 }
 
 std::size_t Buffers::fetches_of_input() const {
@@ -276,6 +279,11 @@ Combined Buffers::fetch_output(Range range) {
 }
 
 void Buffers::list_working_set(base::WorkingSet& set) const {
+  if (staging_) {
+    staging_->list_working_set(set);
+    set.add_items(outputs_);
+    return;
+  }
   for (const std::vector<Mapping>* mappings : {&inputs_, &outputs_}) {
     if (mappings->empty()) continue;
     set.add(mappings->front());

@@ -61,6 +61,7 @@ class Buffers {
     Address address = 0;
   };
   using Mapping = boost::container::small_vector<Extent, 1>;  // Ascending, and never overlapping.
+  using Pieces = boost::container::small_vector<RankBytes, 8>;
 
   void note_calls(std::span<const LocalCall> calls);
   void measure_output();
@@ -68,7 +69,7 @@ class Buffers {
   void map_blocks(const RankMap& rank_map, std::span<const LocalCall> calls);
   Payload read(const Mapping& mapping, plan::Range range);
   Combined fetch(std::span<const Mapping> mappings, plan::Range range, Staging::Source source);
-  std::vector<RankBytes> pieces_of(std::span<const Mapping> mappings, plan::Range range);
+  Pieces pieces_of(std::span<const Mapping> mappings, plan::Range range);
   bool is_staged(Slot slot) const;
   void before_access(Slot slot, Address address, std::size_t size);
 

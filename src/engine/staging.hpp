@@ -2,6 +2,7 @@
 // for it, so they come and go a little later. Each call that has such buffers gets one of these.
 #pragma once
 
+#include "base/working_set.hpp"
 #include "engine/commands.hpp"
 #include "fabric/payload.hpp"
 
@@ -41,6 +42,7 @@ class Staging {
   // Only this changes what the others have returned. If it returns false, the driver advances the
   // node when there is more: a fetch, room, or with `is_ending` the last delivery.
   virtual bool advance(bool is_ending) = 0;
+  virtual void list_working_set(base::WorkingSet& set) const = 0;
 };
 
 }  // namespace gridcast::engine

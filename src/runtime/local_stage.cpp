@@ -1,7 +1,12 @@
 #include "runtime/local_stage.hpp"
 
-#include <algorithm>
+#include <unistd.h>
 
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <ranges>
+
+#include "base/checksum.hpp"
 #include "base/fifo.hpp"
 
 namespace gridcast::runtime {
@@ -15,6 +20,15 @@ using fabric::Payload;
 constexpr std::size_t kMostUndelivered = 4 << 20;
 // A rank that sleeps is woken for no less, unless the node has to wait for it.
 constexpr std::size_t kDeliveredPerWake = 1 << 20;
+// A longer payload costs little besides its bytes.
+constexpr std::size_t kLongestBundled = 64 << 10;
+
+// A bundle stays in a core's own cache while all ranks take it. Its size differs from node to node,
+// or those of a core would all wake their ranks at once, and hold up each other's packets.
+std::size_t usual_bundle_bytes() {
+  constexpr std::size_t kLeast = 384 << 10;
+  return kLeast + base::checksum_of_numbers(::getpid()) % (kLeast * 2 / 3);
+}
 
 // A block, which is held until all its moves are done.
 struct Errand {
@@ -56,6 +70,14 @@ struct Delivery {
   std::vector<RankBytes> pieces;
 };
 
+// Ranks that sleep would not look at a short delivery anyway. So those are only laid one behind
+// another, and become one errand when the ranks are to be woken.
+struct Bundle {
+  std::shared_ptr<SharedBlock> block;
+  std::span<std::byte> room;  // What is left of it.
+  std::vector<RankBytes> pieces;
+};
+
 }  // namespace
 
 class LocalStages::Stage final : public engine::Staging {
@@ -68,7 +90,8 @@ class LocalStages::Stage final : public engine::Staging {
         block_(all.take_sheet()),
         sheet_(all.heap_.as<StageSheet>(block_->offset)),
         members_(std::make_shared<std::vector<Member>>(calls.size())),
-        by_slot_(all.slots_) {
+        by_slot_(all.slots_),
+        is_staged_(all.slots_) {
     sheet_.stations = calls.size();
     sheet_.is_chain = combines;
     sheet_.node_awaits_outward = false;
@@ -79,7 +102,7 @@ class LocalStages::Stage final : public engine::Staging {
       station.is_the_nodes = call->loan == 0;
       Member& member = *(by_slot_[slot] = &(*members_)[place]);
       member.slot = slot;
-      member.is_staged = !station.is_the_nodes;
+      member.is_staged = is_staged_[slot] = !station.is_the_nodes;
       member.inward.track = &station.inward;
       member.outward.track = &station.outward;
       if (combines && !member.is_staged)
@@ -100,6 +123,7 @@ class LocalStages::Stage final : public engine::Staging {
 
   Combined fetch(std::span<const RankBytes> pieces, std::size_t size, Source source) override {
     if (source == Source::output) {
+      close_bundle();
       for (const Delivery& earlier : deliveries_) earlier.errand->payload.block->await_making();
       order_deliveries();
     }
@@ -128,30 +152,23 @@ class LocalStages::Stage final : public engine::Staging {
 
   // The ranks' moves are ordered first, so that they work while the node does.
   void deliver(std::span<const RankBytes> pieces, const Payload& payload) override {
-    const auto is_staged = [&](const RankBytes& piece) { return by_slot_[piece.slot]->is_staged; };
-    Delivery delivery;
-    delivery.pieces.reserve(pieces.size());
-    std::ranges::copy_if(pieces, std::back_inserter(delivery.pieces), is_staged);
-    if (!delivery.pieces.empty()) {
-      delivery.errand = std::make_shared<Errand>(Errand{in_heap(payload)});
-      undelivered_ += payload.size;
-      deliveries_.push_back(std::move(delivery));
-    }
-    order_deliveries();
-    // Towards the end they are woken sooner, so that little is left to do after the last packet.
+    const bool is_bundled = bundles_ && payload.size <= kLongestBundled &&
+                            payload.thread() == fabric::kNoThread;
+    is_bundled ? add_to_bundle(pieces, payload) : deliver_at_once(pieces, payload);
     delivered_ = std::min(delivered_ + payload.size, output_size_);
-    publish(std::clamp<std::size_t>(output_size_ - delivered_, 1, kDeliveredPerWake));
     for (const RankBytes& piece : pieces) {
-      if (is_staged(piece)) continue;
+      if (is_staged_[piece.slot]) continue;
       all_.memory_.write(piece.slot, piece.address, payload.slice(piece.offset, piece.size),
                          output_size_);
     }
   }
 
   bool has_room() const override { return undelivered_ < kMostUndelivered; }
-  bool has_delivered_all() const override { return undelivered_ == 0; }
+  bool has_delivered_all() const override { return undelivered_ == 0 && !bundle_.block; }
 
   bool advance(bool is_ending) override {
+    if (is_ending) close_bundle();
+    if (open_moves_ == 0 && deliveries_.empty()) return false;
     order_deliveries();
     std::erase_if(outputs_awaited_, [](const auto& result) {
       return result.use_count() == 1 || result->has_value();
@@ -172,11 +189,86 @@ class LocalStages::Stage final : public engine::Staging {
     return publish(awaits ? 1 : kDeliveredPerWake) || has_changed;
   }
 
+  void list_working_set(base::WorkingSet& set) const override {
+    set.add(*this);
+    set.add_methods(*this, 8);
+    set.add_bytes(bundle_.pieces.data() + bundle_.pieces.size(), 2 * base::kCacheLine);
+    set.add_bytes(bundle_.room.data(), 1);
+  }
+
  private:
-  static void add(Ledger& ledger, const std::shared_ptr<Errand>& errand, Move move) {
+  void add(Ledger& ledger, const std::shared_ptr<Errand>& errand, Move move) {
     ledger.backlog.push_back(move);
     ledger.errands.push_back(errand);
     ++errand->moves_left;
+    ++open_moves_;
+  }
+
+  void deliver_at_once(std::span<const RankBytes> pieces, const Payload& payload) {
+    close_bundle();
+    Delivery delivery;
+    delivery.pieces.reserve(pieces.size());
+    std::ranges::copy_if(pieces, std::back_inserter(delivery.pieces),
+                         [&](const RankBytes& piece) { return is_staged_[piece.slot]; });
+    if (!delivery.pieces.empty()) {
+      delivery.errand = std::make_shared<Errand>(Errand{in_heap(payload)});
+      undelivered_ += payload.size;
+      deliveries_.push_back(std::move(delivery));
+    }
+    order_deliveries();
+    // Towards the end they are woken sooner, so that little is left to do after the last packet.
+    const std::size_t left = output_size_ - std::min(delivered_ + payload.size, output_size_);
+    publish(std::clamp<std::size_t>(left, 1, kDeliveredPerWake));
+  }
+
+  void add_to_bundle(std::span<const RankBytes> pieces, const Payload& payload) {
+    const auto is_staged = [&](const RankBytes& piece) { return is_staged_[piece.slot]; };
+    if (std::ranges::none_of(pieces, is_staged)) return;
+    if (bundle_.room.size() < payload.size) close_bundle();
+    if (!bundle_.block) open_bundle(payload.size);
+    const std::size_t offset = bundle_size_ - bundle_.room.size();
+    engine::copy_to_output(payload.bytes(), reinterpret_cast<engine::Address>(bundle_.room.data()),
+                           output_size_);
+    bundle_.room = bundle_.room.subspan(payload.size);
+    for (RankBytes piece : pieces | std::views::filter(is_staged)) {
+      piece.offset += offset;
+      bundle_.pieces.push_back(piece);
+    }
+  }
+
+  // Towards the end they are shorter, so that little is left to do after the last packet.
+  void open_bundle(std::size_t least) {
+    const std::size_t left = output_size_ - delivered_;
+    const std::size_t wanted = left <= 2 * kLongestBundled ? 2 * kLongestBundled : left / 4 * 3;
+    bundle_size_ = std::max(least, std::min(wanted, all_.bundle_bytes_));
+    bundle_.block = all_.heap_.allocate(bundle_size_);
+    bundle_.room = bundle_.block->bytes;
+  }
+
+  void close_bundle() {
+    if (!bundle_.block) return;
+    const Payload filled{bundle_.block, bundle_.block->bytes.data(), 0,
+                         bundle_size_ - bundle_.room.size()};
+    undelivered_ += filled.size;
+    deliveries_.push_back({std::make_shared<Errand>(Errand{filled}), joined(bundle_.pieces)});
+    bundle_.block.reset();
+    bundle_.room = {};
+    bundle_.pieces.clear();
+    order_deliveries();
+    publish(1);
+  }
+
+  // Each rank's pieces stay in their order, since a later one may write over an earlier.
+  static std::vector<RankBytes> joined(std::span<RankBytes> pieces) {
+    std::ranges::stable_sort(pieces, {}, &RankBytes::slot);
+    std::vector<RankBytes> runs;
+    for (const RankBytes& piece : pieces) {
+      const bool follows = !runs.empty() && runs.back().slot == piece.slot &&
+                           runs.back().address + runs.back().size == piece.address &&
+                           runs.back().offset + runs.back().size == piece.offset;
+      follows ? void(runs.back().size += piece.size) : runs.push_back(piece);
+    }
+    return runs;
   }
 
   Payload in_heap(const Payload& payload) const {
@@ -236,6 +328,7 @@ class LocalStages::Stage final : public engine::Staging {
     const std::uint64_t before = ledger.done;
     for (const std::uint64_t done = ledger.track->done; ledger.done < done; ++ledger.done) {
       const std::shared_ptr<Errand> errand = ledger.errands.pop_front();
+      --open_moves_;
       if (--errand->moves_left > 0) continue;
       if (errand->result) {
         *errand->result = std::move(errand->payload);
@@ -253,11 +346,24 @@ class LocalStages::Stage final : public engine::Staging {
   StageSheet& sheet_;
   std::shared_ptr<std::vector<Member>> members_;  // By station. They hold the blocks.
   std::vector<Member*> by_slot_;
+  boost::container::small_vector<bool, 32> is_staged_;  // By slot.
+  const bool bundles_ = !all_.node_.board.ranks_may_spin;
+  Bundle bundle_;
+  std::size_t bundle_size_ = 0;
+  std::size_t open_moves_ = 0;  // That are not known to be done.
   base::Fifo<Delivery> deliveries_;
   std::vector<Combined> outputs_awaited_;
   std::size_t undelivered_ = 0;
   std::size_t delivered_ = 0;  // Or begun to be.
 };
+
+LocalStages::LocalStages(SharedHeap& heap, NodeBoard& board, engine::Slot slots,
+                         ThreadedMemory& memory)
+    : heap_(heap),
+      node_{heap, board},
+      slots_(slots),
+      memory_(memory),
+      bundle_bytes_(usual_bundle_bytes()) {}
 
 std::unique_ptr<engine::Staging> LocalStages::open(std::span<const engine::LocalCall> calls,
                                                    bool combines, std::size_t output_size,

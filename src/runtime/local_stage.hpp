@@ -13,8 +13,7 @@ class LocalStages {
  public:
   using Announce = std::function<void(engine::Slot, const Staged&)>;
 
-  LocalStages(SharedHeap& heap, NodeBoard& board, engine::Slot slots, ThreadedMemory& memory)
-      : heap_(heap), node_{heap, board}, slots_(slots), memory_(memory) {}
+  LocalStages(SharedHeap& heap, NodeBoard& board, engine::Slot slots, ThreadedMemory& memory);
 
   std::unique_ptr<engine::Staging> open(std::span<const engine::LocalCall> calls, bool combines,
                                         std::size_t output_size, const Announce& announce);
@@ -23,7 +22,6 @@ class LocalStages {
   // Ranks that share cores are woken for their moves only by this, when the node has nothing more
   // to send. They may take its core at once.
   void wake_movers();
-  void list_working_set(base::WorkingSet& set) const { set.add(*this); }
 
  private:
   class Stage;
@@ -40,6 +38,7 @@ class LocalStages {
   NodeReach node_;
   engine::Slot slots_;
   ThreadedMemory& memory_;
+  const std::size_t bundle_bytes_;
   StageId last_id_ = 0;
   std::vector<engine::Slot> to_wake_;
   std::vector<Closed> closed_;

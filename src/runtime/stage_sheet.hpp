@@ -40,7 +40,7 @@ struct Move {
 };
 
 struct Track {
-  static constexpr std::size_t kLength = 64;
+  static constexpr std::size_t kLength = 128;
 
   alignas(kApart) std::atomic<std::uint64_t> ordered = 0;  // Moves so far. The node writes it.
   alignas(kApart) std::atomic<std::uint64_t> done = 0;
