@@ -413,9 +413,16 @@ Status::Open CommState::status() const {
 
 void CommState::list_working_set(base::WorkingSet& set) const {
   set.add(*this);
-  set.add(callers_.front());
+  set.add_items(callers_);
   if (!attempt_) return;
-  set.add(callers_.front().queue.front());
+  constexpr std::size_t kMostListed = 8;
+  for (const Caller& caller : std::span(callers_).first(std::min(callers_.size(), kMostListed))) {
+    const Queued& first = caller.queue.front();
+    set.add(first.call.collective, first.call.op);
+    set.add(first.call.refusal);
+    set.add(first.call.loan);
+    set.add(first.deadline);
+  }
   attempt_->list_working_set(set);
 }
 

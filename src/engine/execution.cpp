@@ -25,8 +25,7 @@ Execution::Execution(std::shared_ptr<const plan::Program> program, Buffers buffe
       unfinished_lanes_(cursors_.size()),
       real_bytes_to_send_(context.config.emulated ? 0 : bytes_to_others(self_)) {
   if (buffers_.open_staging())
-    read_ahead_ =
-        std::make_unique<ReadAhead>(program_, buffers_, context.host, context.config.emulated);
+    read_ahead_ = std::make_unique<ReadAhead>(program_, buffers_, context.host, context.config);
   for (Index i = 0; i < recv_channels_.size() && program_->borrows_links; ++i) {
     // The first credit tells the writer that the route delivers.
     if (program_->recv_channels[i].route.hops() > 1) recv_channels_[i].reader.credit_first_byte();
@@ -342,7 +341,7 @@ std::optional<Payload> Execution::value_of(Index lane, plan::Range range) {
     Operands operands;
     for (const plan::Source source : step.sources) {
       operands.push_back(source != plan::kInput ? std::vector{read(lane, source, range)}
-                         : read_ahead_          ? read_ahead_->take_input(lane)
+                         : read_ahead_          ? read_ahead_->take_each_input(lane, range.size)
                                                 : buffers_.read_each_input(range));
     }
     combined = buffers_.start_combining(operands);
@@ -352,7 +351,7 @@ std::optional<Payload> Execution::value_of(Index lane, plan::Range range) {
 
 Payload Execution::read(Index lane, plan::Source source, plan::Range range) {
   if (source == plan::kInput)
-    return read_ahead_ ? std::move(read_ahead_->take_input(lane)[0]) : buffers_.read_input(range);
+    return read_ahead_ ? read_ahead_->take_input(lane, range.size) : buffers_.read_input(range);
   if (source == plan::kOutput)
     return read_ahead_ ? read_ahead_->take_output(lane, range) : buffers_.read_output(range);
   return take(source, range.size);
@@ -514,6 +513,7 @@ void Execution::list_working_set(base::WorkingSet& set) const {
     set.add(program_->recv_channels[found->second]);
     set.add(cursors_[lane]);
     set.add(program_->lanes[lane]);
+    if (read_ahead_) read_ahead_->list_working_set(lane, set);
     set.add_lines(steps);
     set.add_lines(kept);
     if (send_channels_.empty()) continue;

@@ -14,28 +14,33 @@ namespace gridcast::engine {
 class ReadAhead {
  public:
   ReadAhead(std::shared_ptr<const plan::Program> program, Buffers& buffers, Host& host,
-            bool starts_small);
+            const NodeConfig& config);
 
   // Nothing is fetched before this, so a call that may not run yet holds no memory.
   void start();
   // For a lane's next fragment, when all else that it needs is there.
   bool is_ready(std::size_t lane, const plan::Step& step, plan::Range range);
-  // These two are for a fragment that is ready. The first gives what Buffers::fetch_input() does.
-  std::vector<Payload> take_input(std::size_t lane);
+  // These three are for a fragment that is ready. Only a custom operation needs the second.
+  Payload take_input(std::size_t lane, std::size_t size);
+  std::vector<Payload> take_each_input(std::size_t lane, std::size_t size);
   Payload take_output(std::size_t lane, plan::Range range);
+  void list_working_set(std::size_t lane, base::WorkingSet& set) const;
 
  private:
   struct Lane {
     std::size_t round = 0;
     std::size_t next_step = 0;
     plan::Range rest;  // Of the step before that.
-    base::Fifo<std::vector<Combined>> fragments;
-    std::size_t bytes = 0;  // Of those.
+    base::Fifo<std::vector<Combined>> fetches;  // Each is of one or more fragments.
+    // What is left of the fetch before those, which has come.
+    boost::container::small_vector<Payload, 1> inputs;
+    std::size_t bytes = 0;  // Of both.
     Combined output;
   };
 
   bool fetch_next(std::size_t lane);
-  void top_up(std::size_t lane);
+  bool has_input(std::size_t lane);
+  void note_taken(std::size_t lane, std::size_t size);
 
   std::shared_ptr<const plan::Program> program_;
   Buffers& buffers_;
@@ -44,6 +49,7 @@ class ReadAhead {
   std::size_t allowance_ = 0;       // Of each lane.
   std::size_t full_allowance_ = 0;  // To which it grows.
   std::size_t readers_ = 1;         // The lanes that read the input.
+  bool is_crowded_ = false;
   bool has_started_ = false;
 };
 

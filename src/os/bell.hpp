@@ -25,6 +25,8 @@ class Bell {
   void disarm() {
     if (is_armed()) state_.fetch_and(~kArmed);
   }
+  // Whether it has been rung or disarmed since arm() gave this.
+  bool has_changed(std::uint32_t ticket) const { return state_ != ticket; }
   // Returns at `latest`, or once it has rung since arm(), or sooner.
   void sleep(std::uint32_t ticket, Time latest);
 

@@ -39,8 +39,8 @@ void set_timer(const Descriptor& timer, Time time) {
 
 void ring(const Descriptor& wake_fd) { ::eventfd_write(wake_fd.get(), 1); }
 
-Poller::Watch::Watch(Poller& poller, const Descriptor& file, std::uint32_t events)
-    : poller_(poller.epoll_.get()), file_(file.get()), events_(events) {
+Poller::Watch::Watch(Poller& poller, const Descriptor& file, std::uint32_t events, bool* any_fired)
+    : poller_(poller.epoll_.get()), file_(file.get()), events_(events), any_fired_(any_fired) {
   checked(control(EPOLL_CTL_ADD), "epoll_ctl");
 }
 
@@ -81,7 +81,9 @@ int Poller::collect(int timeout, const base::WorkingSet* needed_next) {
     needed_next->prefetch();
   }
   for (const epoll_event& event : std::span(events).first(checked(count, "epoll_wait"))) {
-    static_cast<Watch*>(event.data.ptr)->fired_ = true;
+    Watch& watch = *static_cast<Watch*>(event.data.ptr);
+    watch.fired_ = true;
+    if (watch.any_fired_ != nullptr) *watch.any_fired_ = true;
   }
   return count;
 }

@@ -50,7 +50,8 @@ class Poller {
    public:
     static constexpr std::uint32_t kEachSignal = EPOLLIN | EPOLLET;  // For an alarm or a bell.
 
-    Watch(Poller& poller, const Descriptor& file, std::uint32_t events);
+    // It also sets `any_fired`, which spares the owner of many watches a look at each.
+    Watch(Poller& poller, const Descriptor& file, std::uint32_t events, bool* any_fired = nullptr);
     Watch(const Watch&) = delete;
     ~Watch();
 
@@ -65,6 +66,7 @@ class Poller {
     int file_;
     std::uint32_t events_;
     bool fired_ = false;
+    bool* any_fired_;
   };
 
   // Returns at `until`, or sooner if a watched file or a task is ready.

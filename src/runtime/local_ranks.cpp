@@ -63,8 +63,8 @@ LocalRanks::Attached::Attached(pid_t its_process, os::Descriptor socket, os::Pol
       line(std::move(socket)),
       seat(shared.board.seat(slot)),
       outgoing(*shared.heap),
-      watch(std::in_place, poller, line.socket(), EPOLLIN) {
-  if (process) end_watch.emplace(poller, process, EPOLLIN);
+      watch(std::in_place, poller, line.socket(), EPOLLIN, &shared.has_line_fired) {
+  if (process) end_watch.emplace(poller, process, EPOLLIN, &shared.has_line_fired);
   seat.messages = outgoing.start();
   line.send_file(shared.heap->file());
   line.send_file(shared.wake_fd);
@@ -97,10 +97,12 @@ std::span<LocalRanks::Order> LocalRanks::take_orders(Time now) {
   constexpr int kMostAtOnce = 1024;
   if (!shared_) return {};
   orders_.clear();
-  if (shared_->board.moves_are_done) shared_->board.moves_are_done = false;
   shared_->stages.tidy();
   const bool looks = now >= next_look_;
-  if (looks) next_look_ = now + kRankHeartbeat;
+  if (!std::exchange(shared_->has_line_fired, false) && !looks && is_quiet()) return {};
+  shared_->quiet_ticket.reset();
+  if (shared_->board.moves_are_done) shared_->board.moves_are_done = false;
+  if (looks) next_look_ = now + kRankHeartbeat, may_have_silent_ranks_ = false;
   for (auto& [slot, rank] : ranks_) {
     if (rank.end_watch && rank.end_watch->take_fired()) lose_rank(slot);
     if (rank.watch->take_fired()) read_socket(slot);
@@ -119,9 +121,15 @@ bool LocalRanks::has_news() const {
 }
 
 void LocalRanks::ask_for_wake_up() {
-  if (!shared_) return;
-  shared_->board.bell.arm();
-  if (has_news()) poller_.wake();
+  if (!shared_ || is_quiet()) return;
+  shared_->quiet_ticket = shared_->board.bell.arm();
+  if (!has_news()) return;
+  shared_->quiet_ticket.reset();
+  poller_.wake();
+}
+
+bool LocalRanks::is_quiet() const {
+  return shared_->quiet_ticket && !shared_->board.bell.has_changed(*shared_->quiet_ticket);
 }
 
 void LocalRanks::stay_awake() {
@@ -156,6 +164,7 @@ void LocalRanks::note_silence(Slot slot) {
   const Timeouts& timeouts = settings_.timeouts;
   Duration& silence = ranks_.at(slot).silence;
   const Duration before = std::exchange(silence, silence + kRankHeartbeat);
+  may_have_silent_ranks_ = true;
   if (timeouts.evicts_silent_nodes || before > timeouts.suspicion ||
       silence <= timeouts.suspicion) {
     return;
@@ -180,6 +189,7 @@ void LocalRanks::observe(const Event& happened) {
 }
 
 bool LocalRanks::is_silent(Slot slot) const {
+  if (!may_have_silent_ranks_) return false;
   const auto rank = ranks_.find(slot);
   return rank != ranks_.end() && rank->second.silence >= 2 * kRankHeartbeat;
 }

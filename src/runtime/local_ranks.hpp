@@ -40,7 +40,10 @@ class LocalRanks final : public ThreadedMemory {
     if (shared_) shared_->stages.wake_movers();
   }
   using ThreadedMemory::list_working_set;
-  void list_working_set(base::WorkingSet& set) const { set.add(*this); }
+  void list_working_set(base::WorkingSet& set) const {
+    set.add(*this);
+    if (shared_) set.add(shared_->board.bell);
+  }
   // When to call that again, if nothing comes.
   Time next_look() const { return ranks_.empty() ? kNever : next_look_; }
   // A rank hears an outcome only after its custom operations for that communicator have returned.
@@ -78,6 +81,9 @@ class LocalRanks final : public ThreadedMemory {
     NodeBoard& board;
     os::Descriptor wake_fd = os::make_wake_fd();
     os::Poller::Watch wake_watch;
+    // While the bell is as this left it, no rank has said or done anything new.
+    std::optional<std::uint32_t> quiet_ticket;
+    bool has_line_fired = false;
     LocalStages stages;
     std::shared_ptr<MeetingRoom> room;
     std::shared_ptr<checkpoint::SharedChoice> choice;  // Only with checkpoints.
@@ -108,6 +114,7 @@ class LocalRanks final : public ThreadedMemory {
     Time first_began;
   };
 
+  bool is_quiet() const;
   // Returns whether there was anything to hear.
   bool hear(engine::Slot slot, Attached& rank);
   void read_socket(engine::Slot slot);
@@ -124,6 +131,7 @@ class LocalRanks final : public ThreadedMemory {
   std::map<engine::Slot, Attached> seen_off_;
   std::vector<Order> orders_;
   bool lacks_descriptors_ = false;
+  bool may_have_silent_ranks_ = false;
   bool is_member_ = false;
   bool has_moved_ = false;
   Time next_look_;
