@@ -42,7 +42,7 @@ class TcpConnection final : public Connection {
   }
 
   bool receive(std::vector<fabric::Packet>& packets) override {
-    const bool is_expected = std::exchange(reads_unasked_, false);
+    const bool is_expected = std::exchange(reads_unasked_, false) || is_unwatched_;
     const bool is_sound = watch_.take_fired() || is_expected ? read(packets) : !broken_;
     return side_streams_.receive(has_ended_, packets) && is_sound;
   }
@@ -61,7 +61,9 @@ class TcpConnection final : public Connection {
     }
     const bool polls = held_by_window_ && window_->is_active();
     if (polls) until = std::min(until, window_->next_look(round_trip_, os::clock_now()));
-    watch_.change((has_ended_ ? 0U : EPOLLIN) | (backlog_.empty() || polls ? 0U : EPOLLOUT));
+    is_unwatched_ = can_wait_for(until);
+    watch_.change((has_ended_ || is_unwatched_ ? 0U : EPOLLIN) |
+                  (backlog_.empty() || polls ? 0U : EPOLLOUT));
     return std::min(until, side_streams_.next_look());
   }
 
@@ -133,6 +135,22 @@ class TcpConnection final : public Connection {
   // On a faster path a window fills only because acknowledgements are polled for, not with a queue.
   static constexpr Duration kFastRoundTrip = std::chrono::microseconds(200);
 
+  // An emulated link's bytes come early. While it still carries a packet that has been read, what
+  // follows is not worth a wake-up of its own, if the node soon wakes anyway.
+  bool can_wait_for(Time wake_up) const {
+    constexpr Duration kLongestWait = std::chrono::milliseconds(20);
+    if (carries_data_until_ == Time()) return false;
+    const Time now = os::clock_now();
+    return now < carries_data_until_ && wake_up <= std::min(now + kLongestWait, next_is_due_);
+  }
+
+  void note_arrival(const Packet& packet) {
+    if (packet.kind < fabric::Kind::data) return;
+    const bool is_early = packet.route.empty() && packet.tail > packet.head;
+    carries_data_until_ = is_early ? packet.tail : Time();
+    next_is_due_ = packet.tail + (packet.tail - packet.head);
+  }
+
   bool read(std::vector<Packet>& packets) {
     constexpr int kMostReads = 64;
     // Bytes that wait for more than these would be out of the cache when their turn came.
@@ -151,6 +169,7 @@ class TcpConnection final : public Connection {
       total += count;
       const Time arrival = line_.origin();
       while (auto packet = reader_.next(arrival)) {
+        note_arrival(*packet);
         if (packet->is_bulk) bulk += packet->payload.size;
         side_streams_.take_from_first_stream({std::move(*packet), reader_.place()}, packets);
       }
@@ -289,6 +308,9 @@ class TcpConnection final : public Connection {
   int low_water_mark_ = 1;
   int early_reads_left_ = 0;
   bool reads_unasked_ = false;
+  bool is_unwatched_ = false;  // For reading, which is then tried at every wake-up.
+  Time carries_data_until_;
+  Time next_is_due_;  // If a packet of the same size follows that one.
   bool broken_ = false;
   bool has_ended_ = false;  // The neighbour has closed this stream.
   std::optional<Time> apart_until_;
