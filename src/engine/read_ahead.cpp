@@ -20,7 +20,8 @@ std::size_t first_allowance_in_crowd(const NodeConfig& config) {
   constexpr double kMost = 1 << 20;
   constexpr std::size_t kTurns = 13;  // A prime, so that the nodes of a row or a column differ.
   const double share = 1 + static_cast<double>(index(config.node) % kTurns) / kTurns;
-  return static_cast<std::size_t>(std::min(kSeconds * share * config.speed.bytes_per_second, kMost));
+  return static_cast<std::size_t>(
+      std::min(kSeconds * share * config.speed.bytes_per_second, kMost));
 }
 
 bool has_come(const Combined& bytes) { return bytes->has_value(); }

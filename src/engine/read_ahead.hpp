@@ -30,7 +30,7 @@ class ReadAhead {
   struct Lane {
     std::size_t round = 0;
     std::size_t next_step = 0;
-    plan::Range rest;  // Of the step before that.
+    plan::Range rest;                           // Of the step before that.
     base::Fifo<std::vector<Combined>> fetches;  // Each is of one or more fragments.
     // What is left of the fetch before those, which has come.
     boost::container::small_vector<Payload, 1> inputs;

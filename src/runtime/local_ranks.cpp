@@ -62,6 +62,7 @@ LocalRanks::Attached::Attached(pid_t its_process, os::Descriptor socket, os::Pol
     : process(os::open_process_handle(its_process)),
       line(std::move(socket)),
       seat(shared.board.seat(slot)),
+      shares_core(!shared.board.ranks_may_spin),
       outgoing(*shared.heap),
       watch(std::in_place, poller, line.socket(), EPOLLIN, &shared.has_line_fired) {
   if (process) end_watch.emplace(poller, process, EPOLLIN, &shared.has_line_fired);
@@ -83,7 +84,9 @@ std::vector<Rank> LocalRanks::missing() const {
 // An outcome is of no use to a rank until its program asks for it.
 void LocalRanks::Attached::send(const ToRank& message) {
   outgoing.encode(message);
-  seat.bell.ring();
+  // A rank that shares its core is woken for a stage's first moves, and hears of it then.
+  const bool has_no_moves_yet = shares_core && std::holds_alternative<Staged>(message);
+  has_no_moves_yet ? std::atomic_thread_fence(std::memory_order_seq_cst) : seat.bell.ring();
   const auto* const notice = std::get_if<engine::Notice>(&message);
   const bool can_wait =
       notice != nullptr && (std::holds_alternative<engine::Finished>(*notice) ||

@@ -98,6 +98,7 @@ class LocalRanks final : public ThreadedMemory {
     os::Descriptor process;
     LocalRankSocket line;
     NodeBoard::Seat& seat;
+    const bool shares_core;
     QueueWriter outgoing;
     // Both once the rank has sent its heap.
     std::optional<HeapView> heap;

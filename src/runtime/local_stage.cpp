@@ -152,8 +152,8 @@ class LocalStages::Stage final : public engine::Staging {
 
   // The ranks' moves are ordered first, so that they work while the node does.
   void deliver(std::span<const RankBytes> pieces, const Payload& payload) override {
-    const bool is_bundled = bundles_ && payload.size <= kLongestBundled &&
-                            payload.thread() == fabric::kNoThread;
+    const bool is_bundled =
+        bundles_ && payload.size <= kLongestBundled && payload.thread() == fabric::kNoThread;
     is_bundled ? add_to_bundle(pieces, payload) : deliver_at_once(pieces, payload);
     delivered_ = std::min(delivered_ + payload.size, output_size_);
     for (const RankBytes& piece : pieces) {
