@@ -53,6 +53,12 @@ class RankMail {
   void hand_back(PendingMessage& message, bool writes);
   void forget(PendingMessage& message);  // It is destroyed with no outcome, as the rank dies.
 
+  void expect(const PendingMessage* awaited) {  // Null once the wait is over.
+    if (rings_ == nullptr) return;
+    rings_->expect_news(
+        awaited != nullptr &&
+        (awaited->peer == any_rank ? world_size_ == slots_ : is_in_rings(awaited->peer)));
+  }
   WaitReporter& waits() { return waits_; }
   bool is_idle() const { return open_ == 0; }
   bool is_idle_on(const CommStatus& status) const;

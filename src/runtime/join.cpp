@@ -168,7 +168,8 @@ class RankEndpoint final : public client::Endpoint {
   }
 
   std::optional<engine::Notice> receive_by(Time latest) {
-    if (rings_ && !inbox_.has_notice() && rings_->expect_news()) return take(Time());
+    const std::chrono::microseconds longest_spin(node_->keeps_node() ? 2 : 20);
+    if (rings_ && !inbox_.has_notice() && rings_->spin_for_news(longest_spin)) return take(Time());
     node_->help_until(latest);
     return take(latest);
   }

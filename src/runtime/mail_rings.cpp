@@ -148,7 +148,6 @@ bool MailRings::put(Slot to, const engine::Envelope& envelope, std::span<const s
   word_at(place).store(kind << kKindShift | bytes.size(), std::memory_order_release);
   if (skipped > 0) word_at(first).store(kWrap, std::memory_order_release);
   wake(to);
-  was_used_.store(true, std::memory_order_relaxed);
   return true;
 }
 
@@ -227,20 +226,18 @@ bool MailRings::has_news() const {
   });
 }
 
-// The usual wait blocks signals first, which takes longer than a message does. But meanwhile the
-// leader may leave its node unattended.
-bool MailRings::expect_news() {
-  using namespace std::chrono_literals;
+// The usual wait blocks signals first, which takes longer than a message does.
+bool MailRings::spin_for_news(Duration longest) {
   if (has_news()) return true;
-  if (!board_.ranks_may_spin || !was_used_.load(std::memory_order_relaxed)) return false;
+  if (!board_.ranks_may_spin || !is_news_likely_.load(std::memory_order_relaxed)) return false;
   constexpr int kLooksPerClock = 16;
-  const Time latest = os::clock_now() + (own_ == 0 ? 3us : 5us);
+  const Time latest = os::clock_now() + longest;
   do {
     for (int look = 0; look < kLooksPerClock; ++look) {
       if (has_news()) return true;
     }
   } while (os::clock_now() < latest);
-  was_used_.store(false, std::memory_order_relaxed);
+  expect_news(false);
   return false;
 }
 

@@ -31,6 +31,8 @@ class NodeClient {
   virtual std::unique_ptr<MailRings> open_mail_rings() = 0;               // Likewise.
   // The program has nothing to do until a notice comes, or until `latest`.
   virtual void help_until(Time /*latest*/) {}
+  // Whether the node stands still until this rank next helps.
+  virtual bool keeps_node() const { return false; }
   // The program has other things to do, though a call may be open.
   virtual void stop_helping() {}
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the

@@ -81,6 +81,8 @@ class NodeLeader final : public NodeClient {
     }
   }
 
+  bool keeps_node() const override { return keeps_node_; }
+
   void stop_helping() noexcept override {
     if (!keeps_node_) return;
     const os::BlockedSignals blocked;
