@@ -63,7 +63,7 @@ class RankMail {
   bool is_idle() const { return open_ == 0; }
   bool is_idle_on(const CommStatus& status) const;
 
-  void note_if_told(const PendingCall& collective);
+  static void note_if_told(const PendingCall& collective);
   // For a step of a save or a restore, once it has its number.
   void mark_step(const PendingCall& step, engine::CollectiveArgs& call);
   void note_restore();
@@ -151,9 +151,8 @@ class RankMail {
 
   std::uint64_t count_ = 0;
   std::int64_t balance_ = 0;
-  std::int64_t balance_in_step_ = 0;  // The last that a message may not cross.
-  std::uint64_t last_save_ = 0;       // These four are as in Envelope::saves.
-  std::uint64_t senders_save_ = 0;    // The latest among the messages received.
+  std::uint64_t last_save_ = 0;     // These four are as in Envelope::saves.
+  std::uint64_t senders_save_ = 0;  // The latest among the messages received.
   std::uint64_t restoring_ = 0;
   std::uint64_t restored_ = 0;
 };

@@ -32,12 +32,6 @@ void RankMail::drop_unused_boxes() {
 void RankMail::note_if_told(const PendingCall& collective) {
   if (!collective.is_told || collective.report.is_provisional()) return;
   collective.status->told = std::max(collective.status->told, collective.report.sequence + 1);
-  // The counts add up to 0, so all may start afresh, as one that replays a dead rank has to. A
-  // request's outcome is taken at another moment on each rank.
-  if (collective.parts_messages && collective.notes_success_in == nullptr &&
-      collective.report.error == Error::none) {
-    balance_ -= std::exchange(balance_in_step_, 0);
-  }
 }
 
 std::optional<engine::Finished> RankMail::failure_of(Box& box, const CommStatus& status) {
@@ -68,8 +62,6 @@ void RankMail::hear_in_passing(const engine::Notice& notice) {
     credit_.begin(world_size_, world.next);
   } else if (std::holds_alternative<engine::NewEra>(notice)) {
     has_eras_ = true;
-  } else if (const auto* const takeover = std::get_if<engine::TakeoverNews>(&notice)) {
-    credit_.begin(world_size_, takeover->next);
   }
 }
 
@@ -192,7 +184,7 @@ void RankMail::fail_forsaken(PendingMessage& receive) {
 
 void RankMail::begin_count() {
   ++count_;
-  balance_ = balance_in_step_ = 0;
+  balance_ = 0;
 }
 
 void RankMail::mark_step(const PendingCall& step, engine::CollectiveArgs& call) {
@@ -202,7 +194,6 @@ void RankMail::mark_step(const PendingCall& step, engine::CollectiveArgs& call) 
   if (!call.refusal.empty()) return;
   if (step.parts_messages) {
     call.mail = {balance_, senders_save_ >= mark};
-    balance_in_step_ = balance_;
     last_save_ = mark;
   } else if (step.part_of == Collective::restore && !is_idle() &&
              !parts_.numbering.needs_restore()) {

@@ -297,7 +297,7 @@ std::shared_ptr<const OutcomeData> Session::await(PendingCall& pending,
   if (!pending.outcome && has_successor) reader_.hear_outcomes_so_far(lock);
   buffers_.hand_back(pending);
   pending.is_told = pending.outcome != nullptr;
-  mail_->note_if_told(pending);
+  RankMail::note_if_told(pending);
   if (pending.is_told && asker == Asker::request) set_open(pending, false);
   return pending.outcome;
 }

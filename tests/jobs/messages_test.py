@@ -37,6 +37,22 @@ class Messages(SceneTest):
     def test_arrive_for_several_threads_at_once(self) -> None:
         self.play("threads")
 
+    def test_are_matched_however_many_precede_them(self) -> None:
+        self.play("backlog")
+
+    def test_arrive_through_the_small_rings_of_a_full_node(self) -> None:
+        for scene in "tags", "backlog":
+            self.assertEnds(self.start(scene, "--grid", "1x1", "--ranks-per-node", 24))
+
+    def test_go_by_way_of_the_node_where_there_are_no_rings(self) -> None:
+        for scene in "order", "leavers":
+            self.assertEnds(self.launch(*LAYOUTS[6], "--", "prlimit", "--fsize=1000000000000",
+                                        self.program("messages"), scene))
+
+    def test_cross_no_eviction_and_go_on_after_a_rejoin(self) -> None:
+        for ranks in 4, 6:
+            self.assertEqual(self.assertEnds(self.start("eviction", *LAYOUTS[ranks])).count("passed."), ranks)
+
     def test_are_picked_and_probed_by_tags(self) -> None:
         self.play("tags")
 
@@ -59,10 +75,12 @@ class Messages(SceneTest):
         for per_node in 1, 2:
             self.assertOutlivesADeath(self.program("messages"), "death", per_node=per_node)
 
-    def test_in_an_earlier_timestep_do_not_prevent_a_replay(self) -> None:
+    def test_send_all_back_instead_of_a_replay(self) -> None:
         output = self.assertEnds(self.start("before_a_replay", "--grid", "2x2", "--spares", 1, "--checkpoints",
                                             "memory", "--save-every", 4))
-        self.assertEqual(re.findall(r"from (\d+)", output), ["0"], output)
+        self.assertEqual(len(re.findall(r"from \d+\.", output)), 2, output)
+        self.assertIn("all ranks go back to the checkpoint, since a message was sent or received", output)
+        self.assertEqual(output.count("passed."), 3, output)
 
     def test_outlive_cut_reset_and_corrupt_links(self) -> None:
         events = self.folder / "events"

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <gridcast/gridcast.hpp>
 #include <iostream>
 #include <numeric>
@@ -239,6 +240,50 @@ void death(Communicator& world) {
   expect(world.barrier());
 }
 
+// The last rank takes a long send back, which evicts its node. All then trade again.
+void eviction(Communicator& world) {
+  const Rank last = world.size() - 1;
+  const bool stays = world.rank() + world.grid().ranks_per_node < world.size();
+  Words room(kLong);
+  all_to_all(world, 0, 100);
+  expect(world.barrier());
+  if (!stays) send(world, 0, 0, last);
+  for (int mate = 0; world.rank() == last && mate < world.grid().ranks_per_node; ++mate)
+    receive(world, 0, 0, any_rank);
+  if (world.rank() == last) world.start_send(room, 0, 1).abandon();
+  if (stays) {
+    expect(world.receive(room, last, 2), Error::membership_changed);
+    while (!world.barrier() || std::ssize(world.members()) < world.size()) {
+    }
+  } else {
+    expect(world.receive(room, 0, 2), Error::evicted);
+    Communicator old = std::exchange(world, world.rejoin());
+    expect(old.send(room, 0), Error::evicted);
+    while (!world.barrier()) {
+    }
+  }
+  if (world.rank() == 0) check(!world.try_probe(last, 1));
+  for (std::uint32_t round = 2; round < 4; ++round) all_to_all(world, round, kLong);
+}
+
+// More short messages than a ring or the credit has room for, which are then taken last first.
+void backlog(Communicator& world) {
+  constexpr std::uint32_t kCount = 3000;
+  const Rank last = world.size() - 1;
+  std::vector<Request> sends;
+  for (std::uint32_t at = 0; world.rank() == last && at < kCount; ++at) {
+    const Words data = words(at % 90, at);
+    sends.push_back(world.start_send(data, 0, at));
+  }
+  if (world.rank() == last) std::ofstream("sent") << "all";
+  await_file("sent");
+  for (std::uint32_t at = kCount; world.rank() == 0 && at-- > 0;)
+    receive(world, at % 90, at, any_rank, at);
+  for (Request& request : sends) expect(request.wait());
+  expect(world.barrier());
+  if (world.rank() == last) std::filesystem::remove("sent");
+}
+
 void saves(Communicator& world) {
   const Rank last = world.size() - 1;
   int step = 0;
@@ -270,7 +315,7 @@ void saves(Communicator& world) {
   expect(world.save(state));
 }
 
-// The last rank sends in the first timestep, and dies in a later one that is replayed.
+// The last rank sends in the first timestep, and dies in a later one that is declared replayable.
 void before_a_replay(Communicator& world) {
   const Rank last = world.size() - 1;
   int step = 0;
@@ -301,6 +346,7 @@ long peak_kilobytes() {
 void flood(Communicator& world, std::uint32_t count) {
   const Rank last = world.size() - 1;
   all_to_all(world, 0, 100);
+  expect(world.barrier());  // Or its wildcards could take the flood.
   const long before = peak_kilobytes();
   if (world.rank() == 0) {
     Words room(1);
@@ -346,6 +392,8 @@ int main(int argc, char** argv) {
       {"death", death},
       {"saves", saves},
       {"before_a_replay", before_a_replay},
+      {"eviction", eviction},
+      {"backlog", backlog},
       {"token", token},
       {"flood", [&](Communicator& world) { flood(world, std::stoul(argv[argc - 1])); }},
   };
