@@ -33,8 +33,8 @@ def whole_and_once(record: PostRecord) -> Breaches:
 def in_order(record: PostRecord) -> Breaches:
     """Every receive fits all of its sender's messages, so it must take the next of its round."""
     queues: dict[tuple[object, ...], list[int]] = collections.defaultdict(list)
-    for send in record.lines["send"]:
-        queues[send["life"], send["to"], send["round"]].append(send["id"])
+    for line in record.lines["send"]:
+        queues[line["life"], line["to"], line["round"]].append(line["id"])
     for send, got in _pairs(record):
         if send and (queue := queues[send["life"], send["to"], send["round"]]) and queue.pop(0) != got["id"]:
             yield f"{where(got)} passed an earlier message"

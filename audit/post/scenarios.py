@@ -12,7 +12,8 @@ from .jobs import PostJob
 
 def _with_messages(job: StepJob, name: str) -> PostJob:
     fields = {field.name: getattr(job, field.name) for field in dataclasses.fields(job)}
-    return PostJob(**fields | {"name": name, "expects": ()})
+    fields.update(name=name, expects=())
+    return PostJob(**fields)
 
 
 def drawn(draw: Callable[[int], StepJob], seed: int) -> PostJob:

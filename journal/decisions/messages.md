@@ -56,12 +56,12 @@ Its programs have no script. They send, receive, save, leave and call in any ord
 | --- | --- | --- | --- | --- |
 | `order` | 4,253,697 | | `changes` | 309,843 |
 | `losses` | 326,781 | | `changes+saves` | 6,787,147 |
-| `late` | 498,181 | | `leaves+changes` | 18,208,891 |
+| `late` | 498,181 | | `leaves+changes` | 22,738,251 |
 | `saves` | 1,476,889 | | `order+changes` | 6,657,079 |
-| `leaves` | 1,491,799 | | `late+changes`, `borrows+changes` | 3,554,879 and 3,432,397 |
+| `leaves` | 2,464,279 | | `late+changes`, `borrows+changes` | 3,554,879 and 3,432,397 |
 | `borrows` | 432,445 | | `losses+` each of `changes`, `leaves`, `order`, `late` and `borrows` | 119,903 to 926,519 |
 
-The longest took 153 s. All cases but `late` at once, with one message, **did not finish**: it had no error in the 21 million states that 3.5 GB held.
+All cases but `late` at once, with one message, **did not finish**: it had no error in the 21 million states that 3.5 GB held.
 
 ## Wrong designs
 

@@ -61,7 +61,7 @@ mtype = {
   one_leaver_fails_a_wildcard,               // leaves 1
   receive_waits_for_a_leaver,                // leaves 1
   early_watch_is_forgotten,                  // leaves 1
-  watch_is_not_renewed_after_a_change,       // leaves+changes 1
+  watch_is_not_renewed_after_a_change,       // leaves+changes 2
   send_waits_for_a_leaver,                   // leaves 1
   router_passes_only_the_collective,         // borrows 1
   message_does_not_share_the_grid_first,     // borrows 1
