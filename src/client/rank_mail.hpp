@@ -147,6 +147,7 @@ class RankMail {
 
   bool has_eras_ = false;
   engine::Era era_ = 0;
+  int admitted_in_ = -1;  // The incarnation.
   int endings_heard_ = 0;
 
   std::uint64_t count_ = 0;

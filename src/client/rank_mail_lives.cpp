@@ -56,6 +56,7 @@ bool RankMail::is_doomed(const PendingMessage& message) {
 void RankMail::hear_in_passing(const engine::Notice& notice) {
   if (const auto* const welcome = std::get_if<engine::Admitted>(&notice)) {
     const engine::Opened& world = welcome->communicators.front();
+    admitted_in_ = parts_.standing.incarnation;
     self_ = world.rank;
     slots_ = welcome->ranks_per_node;
     world_size_ = welcome->ranks().size();
@@ -67,7 +68,8 @@ void RankMail::hear_in_passing(const engine::Notice& notice) {
 
 void RankMail::hear_of(engine::NewLife&& change) {
   if (change.life == engine::kNoLife) {
-    parts_.endings.note(parts_.standing.incarnation, change.error);
+    // The rank may have ended that incarnation by itself, and asked for the next.
+    parts_.endings.note(admitted_in_, change.error);
     return keep_up();
   }
   if (change.error == Error::restore_needed) return;  // NewEra has said so.
