@@ -99,6 +99,7 @@ class TapChooser {
     std::vector<NodeId> stops = tap.listeners;
     stops.push_back(tap.reader.value());
     std::vector<Direction> hops;
+    hops.reserve(stops.size());
     for (NodeId from = tap.host; const NodeId to : stops)
       hops.push_back(topology_.map.shape().direction(std::exchange(from, to), to).value());
     return hops;
