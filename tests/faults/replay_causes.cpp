@@ -145,11 +145,6 @@ std::string_view ReplayCauses::cause() const {
     return script_.timesteps.at(begun.first).spoiler >= Spoiler::messages;
   };
   if (std::ranges::any_of(beginnings_, has_messages)) return "a_message_since_the_restore";
-  const auto is_unheard = [](const DrawnTimestep& step) {
-    return std::ranges::count(step.calls, Collective::reduce_scatter, &TimestepCall::collective) >
-           0;
-  };
-  if (std::ranges::any_of(timesteps_since_base(), is_unheard)) return "a_reduce_scatter";
   if (script_.calls_after_restore) return "a_call_after_the_restore";
   if (script_.changes_state_after_restore) return "a_change_after_the_restore";
   const std::set<NodeId> homes = lost_homes();
