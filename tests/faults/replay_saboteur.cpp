@@ -102,12 +102,20 @@ std::pair<std::string_view, std::vector<NodeId>> ReplaySaboteur::draw_victims(No
   }
 }
 
-// None of these may cost a rank. Only the cut makes a new map.
+// None of these may send a rank back, though some make a new map.
 bool ReplaySaboteur::trouble(NodeId node) {
   const auto neighbour = setup_.first_map.shape().neighbour(node, random_.pick(kDirections));
   if (!neighbour || away_.contains(node)) return false;
   const Link link{node, *neighbour};
-  switch (random_.below(3)) {
+  switch (random_.below(5)) {
+    case 3:
+      simulation_.slow(link, 0.2);
+      return true;
+    case 4:
+      // An idle spare would go at once, with no process to ask for its repair.
+      if (std::ranges::count(causes_.holders(), node) == 0) return false;
+      simulation_.retire(node);
+      return true;
     case 0:
       simulation_.pause(node, random_.up_to(500ms));
       return true;
