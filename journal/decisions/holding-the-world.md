@@ -1,0 +1,25 @@
+# Holding the world, and checking replay
+
+This is the node's side of [replay](replay.md), and the campaigns that check the whole.
+
+## Choices
+
+| question | chosen | not taken |
+| --- | --- | --- |
+| How a replayed call reaches the node | A flag on an ordinary call, so its buffers are lent as any are | A command of its own, which every driver would have to carry |
+| When the side communicator opens | At a rank's first declaration, until the era ends. Other programs never have one. | In every job with spares, which costs each recovery its trees |
+| Whether a report says that the world is held | No. The side's own commit frees it, and a verdict settles that like any call. | |
+| Where a keeper waits for its digests | In `Attempt`, as part of delivery, so `Commit` is unchanged | A further condition in `Commit` |
+| Deadlines | Each open call gets its whole deadline again, since it begins again | Adding the time held. A deadline may have passed while a silent death was being found. |
+| `rank-timeout` | It is longer by twice the checkpoint's age | To pause it, as designed. A newcomer that hung would then hold the job for ever. |
+
+## What the campaign found
+
+It first ran on a library that could not replay, and 129 of 300 schedules went back for no cause. With replay, its first 5,000 gave no wrong result, and found two bugs:
+
+- A rank that had asked to go back waited with no call open, and only an outcome told of an eviction. It waited for ever. `HoldEnded` now tells it.
+- A spare counted as a listener only once a result had committed. If the decision itself committed the first, a restarted home took the ranks instead, and all went back.
+
+Three complaints were the tester's own errors. A replay chooses keepers anew, which the tester could not see. A node that wakes once all its neighbours have been restarted and have ended
+waits for `isolation-timeout`, which was longer than the simulator's patience. And two real jobs never ended under endless faults, 0.7 s apart. I guessed that the first kept losing its state, but it kept falling back to its disk,
+whose writes each death gives up. The second did lose its state, 32 times. Both went on making calls. Their faults now end after 25.
