@@ -77,6 +77,10 @@ Three of those four were mended later, and each test then passed by its own chan
 | A wrong `bandwidth` | **Still open.** To hold a port to the whole measured peak, and not to 80% of it, named it. But with the first change, seed 7000000047 then blamed a healthy port, so the margin stays. |
 | A full intake | Acknowledgements waited behind it, and then came in a lump of 1.4 times the port's rate, which passed for room. A beat now counts for that rate at most, and together with the busy beats before it. To time the padding by the neighbours' clocks did not help. |
 
+The test of a full intake later failed when longer reports made the first map 12 µs later. It had passed by chance: with the fault up to 0.2 s later, and jitter of 0, 1 or 20 µs,
+the port was named in 21 of 30 runs before that, and in 10 after. In the failing run, the second test began just as a lump of acknowledgements came, and the busy beats before it were not counted.
+They now are, for up to 0.4 s. That names it in 18 of the 30, and 400 port schedules blamed nothing healthy. **The other 12 are open**, and were not traced. All have the fault 10 ms or more later.
+
 With all four changes, 2,000 port schedules blamed nothing healthy. With the first three, nor did 150 healthy jobs with long round trips and a `bandwidth` ten times too high. The real campaigns of `tools/slow-host` were not repeated.
 
 None of its 127 real jobs blamed anything healthy, and the 63 that were slow both ways named the port within 10 s, of the 16 s that `SlowHost` allows. 1,600 port schedules had no complaint.

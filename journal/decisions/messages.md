@@ -121,5 +121,6 @@ Two builds' `HASH_PACKETS` differ wherever a custom operation runs, since its si
 - An offer to oneself was still counted as coming after its life had ended, so a later wildcard never gave `mismatch`.
 - After a replay, the newcomer's messages bore no save and were dropped, and its count of 0 refused every later save.
 
+One schedule of 272 nodes ran over its limit of CPU time on a crowded host. Its profile was the test's own checking of collectives' buffers.
 Three kinds of hang were the test's own, and a real program can make each. It put its receives off until after a collective, which then told of a change: the messages were gone.
 Newcomers waited with wildcards for ranks that had given the communicator up, and so for each other. And one did so while its fellow waited in a collective for it.

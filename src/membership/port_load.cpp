@@ -37,7 +37,7 @@ bool PortLoad::Padding::was_held_up(Time now) const {
 }
 
 void PortLoad::begin(std::span<const Direction> links, double rate, Time now) {
-  last_beat_ = behind_intake_ = {};
+  last_beat_ = {};
   most_in_ = most_out_ = 0;
   // The second of two tests need not find the amounts afresh.
   const bool follows = now < full_until_;
@@ -54,6 +54,18 @@ void PortLoad::begin(std::span<const Direction> links, double rate, Time now) {
     padding = {.bytes = (follows ? padding.bytes : first) / 2, .ended_at = now};
   }
   send_round(links, now);
+}
+
+// Only the last few beats count, or hours of receiving would hide all that the test then sends.
+void PortLoad::watch(const IntakeTest::Beat& beat, double rate_out, double full_rate) {
+  constexpr Duration kRemembered = 300ms;
+  const Traffic before = std::exchange(behind_intake_, {});
+  if (beat.rate < kBusy * full_rate) return;
+  const Duration time = std::min(before.time, kRemembered);
+  const double earlier_rate = time > Duration() ? rate_of(before.out, before.time) : 0;
+  behind_intake_ = {
+      .out = earlier_rate * seconds(time) + std::min(rate_out, full_rate) * seconds(beat.time),
+      .time = time + beat.time};
 }
 
 IntakeTest::Load PortLoad::on_heartbeat(std::span<const Direction> links,

@@ -30,6 +30,8 @@ class PortLoad {
   void begin(std::span<const Direction> links, double rate, Time now);
   IntakeTest::Load on_heartbeat(std::span<const Direction> links, const IntakeTest::Beat& beat,
                                 double rate_out, double full_rate, Time now);
+  // At each heartbeat between tests. A test may begin with acknowledgements held up.
+  void watch(const IntakeTest::Beat& beat, double rate_out, double full_rate);
   void on_answer(Direction link, const Pong& pong, Time now);
 
  private:

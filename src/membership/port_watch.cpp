@@ -57,6 +57,7 @@ bool PortWatch::on_heartbeat(std::span<const Direction> links, Time now) {
                           router_.ports() == 1 && (was_loaded || has_backlog) &&
                           std::ranges::none_of(links, shares_network);
   const IntakeTest::Beat beat{rate, expected, is_pressed, time};
+  if (!was_loaded) load_.watch(beat, rate_out, full_rate());
   const auto result =
       test_.on_heartbeat(beat, now,
                          was_loaded ? load_.on_heartbeat(links, beat, rate_out, full_rate(), now)

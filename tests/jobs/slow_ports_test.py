@@ -43,6 +43,15 @@ class SlowPorts(JobTest):
     # journal/bugs/slow-port-gets-healthy-ones-blamed.md
     @known_issue(
         "wrong report",
+        trigger="With emulation off, a port sends at half its rate while the job keeps filling it inward.",
+        effect="In about one job of three the port is not named.",
+        way_round="Run `gridcast check`.")
+    def test_so_is_such_a_port_whenever_it_slows_down(self):
+        self.assertIn("was named", self.simulate("hidden_port", "outward", "later"))
+
+    # journal/bugs/slow-port-gets-healthy-ones-blamed.md
+    @known_issue(
+        "wrong report",
         trigger="With emulation off, a port is at 48 to 60% with a wrong `bandwidth`, or under about 30 kB/s.",
         effect="The port is not named.",
         way_round="Run `gridcast check`.")

@@ -3,6 +3,8 @@
 //   hidden_port crawling   it carries 50 kB/s, and would be named at 150
 //   hidden_port outward    it sends at half its rate, and would be named if no gather filled it
 //   hidden_port near       `bandwidth` is far too high; it carries 55%, and would be named at 35%
+//
+// With a further word, it slows down 0.1 s later.
 #include <iostream>
 #include <vector>
 
@@ -42,7 +44,7 @@ int main(int count, char** arguments) {
     const Rates rates = simulation.status(node).value_or(engine::Status()).rates;
     is_named |= rates.of(kSlowNode) < Share::full;
   });
-  simulation.after(300ms, [&] {
+  simulation.after(count > 2 ? 400ms : 300ms, [&] {
     if (way == "crawling") simulation.slow_port(kSlowNode, 0.01);
     if (way == "outward") simulation.slow_port(kSlowNode, 1, 0.5);
     if (way == "near") simulation.slow_port(kSlowNode, 0.55);
