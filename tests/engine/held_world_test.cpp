@@ -131,7 +131,7 @@ TEST_F(HeldWorld, GivesTheRanksToAListenerThoughTheirHomeIsBack) {
 
 // It learns of the replay only as it begins a batch, so it asks to go back with no call open.
 TEST_F(HeldWorld, TellsARankThatWaitsToGoBackOfItsEviction) {
-  constexpr NodeId kSleeper = node_id(7);
+  static constexpr NodeId kSleeper = node_id(7);  // Neither keeps the other's checkpoint.
   std::optional<Error> told;
   die_in(1);
   before_sum_ = [&, die = before_sum_](sim::Process& process, Communicator& world, int step) {
@@ -139,7 +139,7 @@ TEST_F(HeldWorld, TellsARankThatWaitsToGoBackOfItsEviction) {
     if (step != 1 || process.id().node != kSleeper) return;
     process.sleep(1s);
     (void)world.statistics();
-    simulation_->after(0s, [this, kSleeper] { simulation_->pause(kSleeper, 10s); });
+    simulation_->after(0s, [this] { simulation_->pause(kSleeper, 10s); });
     told = world.batch([] {}).error();
   };
   run();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "engine/commands.hpp"
 
@@ -203,15 +204,13 @@ std::optional<NodeId> ReplayCauses::holder_of(NodeId home) const {
 }
 
 std::vector<NodeId> ReplayCauses::holders() const {
-  std::vector<NodeId> nodes;
-  for (const auto& [node, home] : home_held_by_) nodes.push_back(node);
-  return nodes;
+  const auto nodes = home_held_by_ | std::views::keys;
+  return {nodes.begin(), nodes.end()};
 }
 
 std::vector<NodeId> ReplayCauses::idle_nodes() const {
-  std::vector<NodeId> nodes;
-  for (const auto& [node, since] : idle_since_) nodes.push_back(node);
-  return nodes;
+  const auto nodes = idle_since_ | std::views::keys;
+  return {nodes.begin(), nodes.end()};
 }
 
 std::vector<NodeId> ReplayCauses::newcomers() const {

@@ -102,7 +102,7 @@ Outcome ReplayProgram::work() {
   }
   stage_.on_beginning(model_.step);
   lines_.offered(model_.step, state());
-  const Outcome saved = lines_.saved(model_.step, world_.save(state()));
+  Outcome saved = lines_.saved(model_.step, world_.save(state()));
   stage_.on_begun(model_.step, saved);
   if (!saved) return saved;
   stage_.on_result(world_.rank(), base::checksum(std::as_bytes(std::span(model_.field))),
