@@ -95,7 +95,7 @@ before its call can match, and two newcomers can only be checked together, call 
 
 These rules are reasoned only.
 
-- **Time.** While the world is held, deadlines and `rank-timeout` stand still.
+- **Time.** While the world is held, deadlines stand still, and `rank-timeout` is longer by twice the checkpoint's age.
 - **Several ranks a node.** What they sent each other died with them, so the newcomer's node trades those blocks again. Two dead *nodes* that traded blocks send all back.
 - **`reduce` and `reduce_scatter`**, whose outputs no sender can give again. Spares listen to the whole vector of both.
 - **What spoils a record** until the next save: a failed call, a call on another communicator, a split, a batch, or leaving. A rank that has one asks for the era's end as soon as it hears of a takeover.

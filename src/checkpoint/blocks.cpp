@@ -15,10 +15,10 @@ std::size_t count_of(const CollectiveArgs& call, Rank rank) {
 }
 
 // What travels east arrives as the west side.
-std::vector<Block> sides(const CollectiveArgs& call, const CommIdentity& world, bool sent) {
+std::vector<PeerBlock> sides(const CollectiveArgs& call, const CommIdentity& world, bool sent) {
   const RankTable& homes = world.homes;
   const std::size_t size = call.count * call.element;
-  std::vector<Block> blocks;
+  std::vector<PeerBlock> blocks;
   for (const Direction travel : kDirections) {
     const Direction side = sent ? travel : opposite(travel);
     if (const auto home = homes.holders().beside(homes.shape(), homes.home(world.rank), side))
@@ -27,9 +27,10 @@ std::vector<Block> sides(const CollectiveArgs& call, const CommIdentity& world, 
   return blocks;
 }
 
-std::vector<Block> all_blocks(const CollectiveArgs& call, const CommIdentity& world, bool sent) {
+std::vector<PeerBlock> all_blocks(const CollectiveArgs& call, const CommIdentity& world,
+                                  bool sent) {
   if (call.collective == Collective::halo) return sides(call, world, sent);
-  std::vector<Block> blocks;
+  std::vector<PeerBlock> blocks;
   std::size_t offset = 0;
   const auto add = [&](Rank peer, std::size_t count) {
     blocks.push_back({peer, offset, count * call.element});
@@ -46,9 +47,9 @@ std::vector<Block> all_blocks(const CollectiveArgs& call, const CommIdentity& wo
   return blocks;
 }
 
-std::vector<Block> between_nodes(std::vector<Block> blocks, const CommIdentity& world) {
+std::vector<PeerBlock> between_nodes(std::vector<PeerBlock> blocks, const CommIdentity& world) {
   const auto per_node = static_cast<Rank>(world.homes.per_node());
-  std::erase_if(blocks, [&](const Block& block) {
+  std::erase_if(blocks, [&](const PeerBlock& block) {
     return block.size == 0 || block.peer / per_node == world.rank / per_node;
   });
   return blocks;
@@ -56,11 +57,11 @@ std::vector<Block> between_nodes(std::vector<Block> blocks, const CommIdentity& 
 
 }  // namespace
 
-std::vector<Block> blocks_sent(const CollectiveArgs& call, const CommIdentity& world) {
+std::vector<PeerBlock> blocks_sent(const CollectiveArgs& call, const CommIdentity& world) {
   return between_nodes(all_blocks(call, world, true), world);
 }
 
-std::vector<Block> blocks_received(const CollectiveArgs& call, const CommIdentity& world) {
+std::vector<PeerBlock> blocks_received(const CollectiveArgs& call, const CommIdentity& world) {
   return between_nodes(all_blocks(call, world, false), world);
 }
 

@@ -9,17 +9,17 @@
 
 namespace gridcast::checkpoint {
 
-struct Block {
+struct PeerBlock {
   Rank peer = 0;
   std::size_t offset = 0;  // In the input or the output, in bytes.
   std::size_t size = 0;
 };
 
 // Of a call of the world. Both ends list what one sends the other in the same order.
-std::vector<Block> blocks_sent(const engine::CollectiveArgs& call,
-                               const client::CommIdentity& world);
-std::vector<Block> blocks_received(const engine::CollectiveArgs& call,
+std::vector<PeerBlock> blocks_sent(const engine::CollectiveArgs& call,
                                    const client::CommIdentity& world);
+std::vector<PeerBlock> blocks_received(const engine::CollectiveArgs& call,
+                                       const client::CommIdentity& world);
 // The size of its result, if idle spares listen to that, and otherwise 0.
 std::size_t heard_bytes(const engine::CollectiveArgs& call, const client::CommIdentity& world);
 

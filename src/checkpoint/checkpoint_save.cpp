@@ -93,8 +93,10 @@ Outcome CheckpointSteps::agree_on(Agenda& agenda) {
   // New partners may give a rank two copies, which cannot come in pieces.
   agenda.has_stand_ins = has_stand_ins != 0 && damage_size == 0;
   // So may those of a replay that this step has waited for.
-  if (agenda.has_stand_ins && !failed(outcome) && (era_ = session_.latest_era())->replay != 0)
-    agenda.has_stand_ins = each_has_one_partner();
+  if (agenda.has_stand_ins && !failed(outcome)) {
+    era_ = session_.latest_era();
+    agenda.has_stand_ins = era_->replay == 0 || each_has_one_partner();
+  }
   if (!failed(outcome) && damage_size != 0)
     outcome = hear_of_damage(std::move(damage), damage_size);
   if (failed(outcome) || has_news == 0) return outcome;

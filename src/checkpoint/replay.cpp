@@ -149,6 +149,9 @@ PendingCall* Replay::go_on() noexcept {
   if (finds_no_state(error)) {
     side_->session->spoil_record(fmt::format(
         "the checkpoint of rank {} was lost with it and with its keeper", culprits.front()));
+  } else if (error == Error::refused) {
+    const std::string& reason = Access::report(outcome).reason;
+    side_->session->spoil_record(reason == "out of memory" ? client::kLackedMemory : reason);
   } else if (error != Error::none && error != Error::membership_changed &&
              error != Error::restore_needed) {
     side_->session->spoil_record("a step of the replay failed: " +

@@ -31,7 +31,7 @@ void ReplayRecord::begin(Sequence base, Rank self, const std::vector<Rank>& kept
   for (const Rank rank : kept) digests_[rank];
 }
 
-void ReplayRecord::adopt(std::vector<RecordedCall> calls, Rank self, Digests own) {
+void ReplayRecord::adopt(std::vector<CallInRecord> calls, Rank self, Digests own) {
   forget();
   self_ = self;
   calls_ = std::move(calls);
@@ -60,14 +60,14 @@ std::uint64_t ReplayRecord::digest_of(const engine::CollectiveArgs& call,
 
 void ReplayRecord::keep_blocks(const engine::CollectiveArgs& call, std::span<const std::byte> input,
                                const client::CommStatus& world) {
-  const std::vector<Block> blocks = blocks_sent(call, *world.identity);
+  const std::vector<PeerBlock> blocks = blocks_sent(call, *world.identity);
   heard_.used += heard_bytes(call, *world.identity);
   own_.used += kBytesOfACall + SentBlocks::bytes_to_keep(blocks);
   if (own_.used > own_.bound) return spoil(client::kReachedBound);
   sent_.keep(world.next, input, blocks);
 }
 
-void ReplayRecord::open(RecordedCall call, std::uint64_t digest) {
+void ReplayRecord::open(CallInRecord call, std::uint64_t digest) {
   open_.emplace_back(std::move(call), digest);
 }
 

@@ -17,7 +17,7 @@
 namespace gridcast::checkpoint {
 
 // The same on all ranks.
-struct RecordedCall {
+struct CallInRecord {
   Sequence sequence = 0;
   bool begins_timestep = false;  // It then has no digest: all ranks declared the timestep.
   bool is_heard = false;         // By idle spares.
@@ -38,7 +38,7 @@ class ReplayRecord {
 
   void begin(Sequence base, Rank self, const std::vector<Rank>& kept);
   // For a newcomer, which makes the blocks again as it goes.
-  void adopt(std::vector<RecordedCall> calls, Rank self, Digests own);
+  void adopt(std::vector<CallInRecord> calls, Rank self, Digests own);
   void forget() noexcept;  // It is then empty, and not spoilt.
   void spoil(std::string_view cause) noexcept;
   const std::string& why_spoilt() const { return why_spoilt_; }
@@ -48,7 +48,7 @@ class ReplayRecord {
   // These two are for a call as it is issued. Beyond its bound, the record is spoilt.
   void keep_blocks(const engine::CollectiveArgs& call, std::span<const std::byte> input,
                    const client::CommStatus& world);
-  void open(RecordedCall call, std::uint64_t digest);
+  void open(CallInRecord call, std::uint64_t digest);
   // Returns false unless it is of the oldest open call.
   bool commit(const engine::Finished& success);
   void add_timestep(Sequence call);
@@ -56,7 +56,7 @@ class ReplayRecord {
   // Whether another timestep like the last would pass a bound, which it would not by itself.
   bool is_nearly_full() const { return heard_.is_nearly_full() || own_.is_nearly_full(); }
 
-  const std::vector<RecordedCall>& calls() const { return calls_; }
+  const std::vector<CallInRecord>& calls() const { return calls_; }
   const SentBlocks& sent() const { return sent_; }
   std::size_t count_digests() const;
   // Null unless it has all of them.
@@ -79,8 +79,8 @@ class ReplayRecord {
   ImageMemory& memory_;
   std::string why_spoilt_;
   Rank self_ = 0;
-  std::vector<RecordedCall> calls_;
-  std::deque<std::pair<RecordedCall, std::uint64_t>> open_;
+  std::vector<CallInRecord> calls_;
+  std::deque<std::pair<CallInRecord, std::uint64_t>> open_;
   std::map<Rank, Digests> digests_;
   SentBlocks sent_{memory_};
   Room heard_;  // On each spare.

@@ -175,7 +175,7 @@ void ReplaySteps::take_records(const std::vector<Message>& received, const Image
     } else if (is_newcomer && record.why_spoilt().empty()) {
       calls_.resize(part.size());
       memory_.copy(part, calls_.data());
-      record.adopt(base::decode<std::vector<RecordedCall>>(calls_).value(), self_, {});
+      record.adopt(base::decode<std::vector<CallInRecord>>(calls_).value(), self_, {});
     }
   }
   if (!is_newcomer || !record.why_spoilt().empty()) return;
@@ -190,8 +190,8 @@ void ReplaySteps::take_records(const std::vector<Message>& received, const Image
 void ReplaySteps::check_what_was_heard() {
   bool lacks_results = false;
   session_.under_lock([&] {
-    const std::vector<RecordedCall>& calls = replay_.record.calls();
-    const auto first = std::ranges::find_if(calls, &RecordedCall::is_heard);
+    const std::vector<CallInRecord>& calls = replay_.record.calls();
+    const auto first = std::ranges::find_if(calls, &CallInRecord::is_heard);
     lacks_results = replay_.newcomer == Replay::Newcomer::lacks_image && first != calls.end() &&
                     news_.since.value_or(UINT64_MAX) > first->sequence;
   });

@@ -4,9 +4,9 @@
 
 namespace gridcast::checkpoint {
 
-std::size_t SentBlocks::bytes_to_keep(const std::vector<Block>& blocks) {
+std::size_t SentBlocks::bytes_to_keep(const std::vector<PeerBlock>& blocks) {
   std::size_t bytes = 0;
-  for (const Block& block : blocks) bytes += sizeof(Kept) + block.size;
+  for (const PeerBlock& block : blocks) bytes += sizeof(Kept) + block.size;
   return bytes;
 }
 
@@ -26,7 +26,7 @@ std::byte* SentBlocks::take(std::size_t size) {
 }
 
 void SentBlocks::keep(Sequence call, std::span<const std::byte> input,
-                      const std::vector<Block>& blocks) {
+                      const std::vector<PeerBlock>& blocks) {
   if (blocks.empty()) return;
   std::byte* next = take(bytes_to_keep(blocks) - blocks.size() * sizeof(Kept));
   for (const auto& [peer, offset, size] : blocks) {

@@ -10,8 +10,8 @@ class SentBlocks {
  public:
   explicit SentBlocks(ImageMemory& memory) : memory_(memory) {}
 
-  static std::size_t bytes_to_keep(const std::vector<Block>& blocks);
-  void keep(Sequence call, std::span<const std::byte> input, const std::vector<Block>& blocks);
+  static std::size_t bytes_to_keep(const std::vector<PeerBlock>& blocks);
+  void keep(Sequence call, std::span<const std::byte> input, const std::vector<PeerBlock>& blocks);
   // Those of the calls below `end`, in the order sent.
   std::vector<std::span<const std::byte>> sent_to(Rank rank, Sequence end) const;
   // The memory that was in use is used again, since fresh pages are slow.

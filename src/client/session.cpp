@@ -106,7 +106,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     names_.expect_restores();
     replay_.on_new_era();
     has_used_messages_ = false;
-    if (hold_.news && world_) world_->successes = hold_.news->successes;  // Of a newcomer.
+    if (hold_.news && world_) skip_to_open_call();
     end_hold();
   } else if (auto* takeover = std::get_if<engine::TakeoverNews>(&notice)) {
     on_takeover(std::move(*takeover));

@@ -164,6 +164,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   void on_takeover(engine::TakeoverNews&& news);
   void end_hold();
+  void skip_to_open_call();
   void post_held_bulletin();
   void note_message();
   void go_back_if_spoilt();

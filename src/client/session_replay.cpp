@@ -34,6 +34,12 @@ void Session::tell_operator(engine::Command&& news) {
   if (!standing_.ended && !standing_.halted && !standing_.leaving) endpoint_->post(std::move(news));
 }
 
+// A newcomer's calls now fail, which must not be under numbers that have succeeded.
+void Session::skip_to_open_call() {
+  world_->successes = hold_.news->successes;
+  world_->next = std::max(world_->next, hold_.news->next);
+}
+
 void Session::go_back_if_spoilt() {
   if (const engine::ReplayOutlook* const outlook = replay_.take_new_outlook())
     tell_operator(*outlook);

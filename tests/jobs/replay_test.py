@@ -127,7 +127,9 @@ class ADeathIsReplayed(ReplayTest):
 
 class AllGoBack(ReplayTest):
     def test_if_the_newcomers_input_differs(self) -> None:
-        self.assertWentBack(self.play("differs", "4@4.3"), 3, "rank 4 differs in collective .* \\(allreduce\\)")
+        output = self.play("differs", "4@4.3")
+        self.assertWentBack(output, 3, "rank 4 differs in collective .* \\(allreduce\\)")
+        self.assertEqual(said("failed in", output)[4], said("failed in", output)[8], output)
 
     def test_if_the_newcomer_changes_its_state(self) -> None:
         self.assertWentBack(self.play("changes_state", "4@4.3"), 3, "its state has changed since restore")

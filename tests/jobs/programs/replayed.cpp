@@ -105,6 +105,7 @@ class Model {
     if (newcomer_has("differs") && !has_restored_twice_) in.assign(inputs, 7);
     Words out(outputs.value_or(0));
     outcome_ = make(spell(in, outputs ? out : in));
+    if (!outcome_) say("failed in " + std::to_string(outcome_.sequence()));
     if (!outcome_) return;
     absorb(outputs ? out : in);
     if (outcome_.sequence() + 1 != world_.next_sequence()) say("is out of step");
