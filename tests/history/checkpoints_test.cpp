@@ -1,8 +1,6 @@
 #include <gmock/gmock.h>
 
-#include <sstream>
-
-#include "history/checker.hpp"
+#include "edited_history.hpp"
 
 namespace gridcast::history {
 namespace {
@@ -26,14 +24,7 @@ computed rank=1 life=b comm=pair seq=100 error=none step=2
 )";
 
 std::string breaches_with(const std::string& text, const std::string& replacement) {
-  std::string history(kSound);
-  history.replace(history.find(text), text.size(), replacement);
-  Checker checker;
-  std::istringstream lines(history);
-  for (std::string line; std::getline(lines, line);) checker.read(line);
-  std::string all;
-  for (const Breach& breach : checker.breaches()) all += breach.describe() + '\n';
-  return all;
+  return breaches_of(kSound, {{text, replacement}});
 }
 
 TEST(CheckpointHistory, LetsOnlyANewcomerReplayAndOnlyTheDeadRanksCalls) {

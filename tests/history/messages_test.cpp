@@ -1,8 +1,6 @@
 #include <gmock/gmock.h>
 
-#include <sstream>
-
-#include "history/checker.hpp"
+#include "edited_history.hpp"
 
 namespace gridcast::history {
 namespace {
@@ -40,20 +38,6 @@ receive rank=1 life=a comm=world id=r1 tag=0 room=1
 settled rank=1 life=a id=r1 error=none message=s1 from=0 tag=0 bytes=1 output=exact
 saved rank=1 life=a seq=2 error=none step=2
 )";
-
-using Edits = std::vector<std::pair<std::string, std::string>>;
-
-std::string breaches_of(std::string_view sound, const Edits& edits) {
-  std::string history(sound);
-  for (const auto& [text, replacement] : edits)
-    history.replace(history.find(text), text.size(), replacement);
-  Checker checker;
-  std::istringstream lines(history);
-  for (std::string line; std::getline(lines, line);) checker.read(line);
-  std::string all;
-  for (const Breach& breach : checker.breaches()) all += breach.describe() + '\n';
-  return all;
-}
 
 TEST(MessageHistory, ShowsEachBrokenPromise) {
   EXPECT_EQ(breaches_of(kSound, {}), "");
