@@ -116,6 +116,14 @@ class ADeathIsReplayed(ReplayTest):
         output = self.play("undeclared", "message_at_7", "1@5.3", "4@7.2")
         self.assertEqual((said("from", output)[8], said("from", output)[4]), ([0, 3], [0, 3, 6]), output)
 
+    def test_and_its_newcomer_then_reopens_a_communicator_that_was_used_before_the_save(self) -> None:
+        self.assertReplayed(self.play("columns_at_1_and_7", "4@4.3"), {4: [3]})
+        output = self.play("columns_at_1_and_7", "undeclared", "1@5.3", "4@6.2")
+        self.assertEqual((said("from", output)[8], said("from", output)[4]), ([0, 3], [0, 3, 6]), output)
+
+    def test_on_a_mesh_whose_edges_have_no_neighbours(self) -> None:
+        self.assertReplayed(self.play("6@4.11", flags=("--wrap", "off")), {6: [3]})
+
     def test_with_checkpoints_on_disk(self) -> None:
         self.flags = "--checkpoints", "disk", "--checkpoint-folder", "RUN", "--disk-interval", "0s"
         self.assertReplayed(self.play("0@4.3", "4@7.1"), {0: [3], 4: [6]})

@@ -160,6 +160,14 @@ class Model {
     if (outcome_) absorb(word);
   }
 
+  void sum_over_column() {
+    if (step_ > 1) columns_ = world_.reopen("columns");
+    if (step_ == 1) columns_ = world_.split_columns().communicator;
+    Words word = input(1);
+    outcome_ = columns_.value().allreduce(word, word, gridcast::Op::sum);
+    absorb(word);
+  }
+
   void timestep() {
     call_ = 0;
     pass_moment();
@@ -172,6 +180,7 @@ class Model {
     blocks();
     if (outcome_ && has("batch")) outcome_ = world_.batch([this] { (void)world_.barrier(); });
     if (outcome_ && has("rows")) outcome_ = world_.split_rows().outcome;
+    if (outcome_ && has("columns_at_1_and_7") && step_ % 6 == 1) sum_over_column();
   }
 
   Outcome work() {
@@ -201,6 +210,7 @@ class Model {
   bool has_restored_ = false;
   bool has_restored_twice_ = false;
   Outcome outcome_;
+  std::optional<Communicator> columns_;
 };
 
 }  // namespace
