@@ -11,6 +11,7 @@
 #include "coding/portable_kernel.hpp"
 #include "coding/stripe.hpp"
 #ifdef __x86_64__
+#include "coding/avx2_kernel.hpp"
 #include "coding/avx512_kernel.hpp"
 #endif
 
@@ -89,13 +90,12 @@ struct Coder {
 
 #ifdef __x86_64__
 // Flattening compiles all that they call for those instructions, and no copy that others share.
-[[gnu::target("avx2,bmi,bmi2,popcnt"), gnu::flatten]] std::byte* write_with_avx2(
-    std::span<const std::byte> plain, std::byte* out) {
-  return write_stripes<PortableKernel>(plain, out);
+[[GRIDCAST_AVX2, gnu::flatten]] std::byte* write_with_avx2(std::span<const std::byte> plain,
+                                                           std::byte* out) {
+  return write_stripes<Avx2Kernel>(plain, out);
 }
-[[gnu::target("avx2,bmi,bmi2,popcnt"), gnu::flatten]] bool read_with_avx2(
-    Reader in, std::span<std::byte> plain) {
-  return read_stripes<PortableKernel>(in, plain);
+[[GRIDCAST_AVX2, gnu::flatten]] bool read_with_avx2(Reader in, std::span<std::byte> plain) {
+  return read_stripes<Avx2Kernel>(in, plain);
 }
 [[GRIDCAST_AVX512, gnu::flatten]] std::byte* write_with_avx512(std::span<const std::byte> plain,
                                                                std::byte* out) {

@@ -14,14 +14,23 @@ using coding::Instructions;
 
 constexpr std::size_t kLongestPlain = 80'000;
 
+std::vector<Instructions> vector_instructions() {
+  std::vector<Instructions> all{Instructions::avx2, Instructions::avx512};
+  std::erase_if(all, [](Instructions some) { return some > coding::best_instructions(); });
+  return all;
+}
+
 // They must agree even on what they make of a packet that they refuse for its checksum.
 void decode_any(const Bytes& coded) {
   const std::optional<coding::Header> header = coding::header_of(coded);
   if (!header || header->size > kLongestPlain) return;
   Bytes portably(header->size);
   const bool is_taken = coding::decode(coded, portably, Instructions::portable);
-  Bytes by_vectors(header->size);
-  GRIDCAST_ASSERT(coding::decode(coded, by_vectors) == is_taken && by_vectors == portably);
+  for (const Instructions instructions : vector_instructions()) {
+    Bytes by_vectors(header->size);
+    GRIDCAST_ASSERT(coding::decode(coded, by_vectors, instructions) == is_taken &&
+                    by_vectors == portably);
+  }
 }
 
 Bytes encoded(const Bytes& plain, Instructions instructions) {
@@ -37,7 +46,8 @@ void go_round(const Bytes& input) {
   for (std::size_t at = 0; at < plain.size(); at += input.size())
     std::copy_n(input.begin(), std::min(input.size(), plain.size() - at), &plain[at]);
   Bytes coded = encoded(plain, Instructions::portable);
-  GRIDCAST_ASSERT(coded == encoded(plain, coding::best_instructions()));
+  for (const Instructions instructions : vector_instructions())
+    GRIDCAST_ASSERT(coded == encoded(plain, instructions));
   Bytes back(plain.size());
   GRIDCAST_ASSERT(coding::decode(coded, back) && back == plain);
   coded[number(2) % coded.size()] = input[3];
