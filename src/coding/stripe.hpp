@@ -15,6 +15,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "coding/words.hpp"
 
@@ -49,7 +50,7 @@ class StripeCoder {
 
   // Returns the end of what it wrote.
   static std::byte* encode(std::span<const std::byte> plain, Word land, std::byte* out) {
-    Room room;
+    Room<kStripeBytes / sizeof(Word)> room;
     Word* const wet = room.words();
     std::size_t count = 0;
     out = store(out, land);
@@ -77,22 +78,42 @@ class StripeCoder {
     return out;
   }
 
+  // A few groups at a time, so that their wet words take little of the cache, and `plain` comes
+  // into it meanwhile.
   static bool decode(Reader& in, std::span<std::byte> plain) {
     Word land = 0;
     if (!in.read(land)) return false;
-    std::array<Marks, kStripeBytes / kGroupBytes> groups;
-    std::size_t count = 0;
-    for (Marks& marks : std::span(groups).first(plain.size() / kGroupBytes)) {
+    std::array<Marks, kStripeBytes / kGroupBytes> all_groups;
+    std::span<Marks> groups = std::span(all_groups).first(plain.size() / kGroupBytes);
+    std::size_t unread = 0;  // Wet words.
+    for (Marks& marks : groups) {
       if (!read_marks(in, marks)) return false;
-      count += std::popcount(~marks.land);
+      unread += std::popcount(~marks.land);
     }
-    Room room;
+    std::uint8_t shift = 0;
+    if (!in.read(shift) || shift >= kBits<Word>) return false;
+
+    Room<kGroupsAtOnce * kGroup + kBlock> room;
     const Word* wet = room.words();
-    if (!read_blocks(in, {room.words(), count})) return false;
-    for (std::size_t at = 0; at < plain.size(); at += kGroupBytes) {
-      const Marks marks = groups[at / kGroupBytes];
-      Kernel::put_back(wet, marks, land, &plain[at]);
-      wet += std::popcount(~marks.land);
+    for (std::byte* out = plain.data(); !groups.empty();) {
+      const std::span<Marks> some = groups.first(std::min(groups.size(), kGroupsAtOnce));
+      groups = groups.subspan(some.size());
+      const Word* wanted = wet;
+      Word* end = room.words();
+      for (std::size_t group = 0; group < some.size(); ++group) {
+        prefetch_group(out + group * kGroupBytes);
+        for (wanted += std::popcount(~some[group].land); end < wanted; end += kBlock) {
+          const std::size_t count = std::min(unread, kBlock);
+          if (!read_block(in, count, shift, end)) return false;
+          unread -= count;
+        }
+      }
+      for (const Marks marks : some) {
+        Kernel::put_back(wet, marks, land, std::exchange(out, out + kGroupBytes));
+        wet += std::popcount(~marks.land);
+      }
+      std::memmove(room.words() - kBlock, end - kBlock, kBlock * sizeof(Word));
+      wet -= end - room.words();
     }
     return true;
   }
@@ -100,17 +121,19 @@ class StripeCoder {
  private:
   enum Coast : std::uint8_t { all_wet, all_land, coast, coast_with_flipped };
   static constexpr unsigned kHasSigns = 0x80;
+  static constexpr std::size_t kGroupsAtOnce = 4096 / kGroupBytes;
 
-  // For the wet words, with a zero before the first, and what kernels may touch after the last.
+  // For wet words, with a block of zeros before them, and what kernels may touch after the last.
+  template <std::size_t Words>
   class Room {
    public:
     // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): clearing it would cost as much as
     // coding.
-    Room() { all_[kBlock - 1] = 0; }
+    Room() { std::fill_n(all_.begin(), kBlock, 0); }
     Word* words() { return &all_[kBlock]; }
 
    private:
-    alignas(64) std::array<Word, kBlock + kStripeBytes / sizeof(Word) + kGroup> all_;
+    alignas(64) std::array<Word, kBlock + Words + kGroup> all_;
   };
 
   static std::uint16_t usual_signs(const Word* block) {
@@ -132,21 +155,19 @@ class StripeCoder {
     return kind != coast_with_flipped || in.read(marks.flipped);
   }
 
-  static bool read_blocks(Reader& in, std::span<Word> wet) {
-    std::uint8_t shift = 0;
-    if (!in.read(shift) || shift >= kBits<Word>) return false;
-    for (std::size_t at = 0; at < wet.size(); at += kBlock) {
-      std::uint8_t head = 0;
-      std::uint16_t signs = usual_signs(&wet[at]);
-      if (!in.read(head) || (head >= kHasSigns && !in.read(signs))) return false;
-      const unsigned width = head % kHasSigns;
-      if (width > kBits<Word> || kWidthFor<Word>[width] != width) return false;
-      const std::size_t count = std::min(wet.size() - at, kBlock);
-      const std::byte* steps = in.take((count * width + 7) / 8);
-      if (steps == nullptr) return false;
-      Kernel::unpack(steps, width, count, shift, signs, &wet[at]);
-    }
-    return true;
+  static bool read_block(Reader& in, std::size_t count, unsigned shift, Word* block) {
+    std::uint8_t head = 0;
+    std::uint16_t signs = usual_signs(block);
+    if (!in.read(head) || (head >= kHasSigns && !in.read(signs))) return false;
+    const unsigned width = head % kHasSigns;
+    if (width > kBits<Word> || kWidthFor<Word>[width] != width) return false;
+    const std::byte* steps = in.take((count * width + 7) / 8);
+    if (steps != nullptr) Kernel::unpack(steps, width, count, shift, signs, block);
+    return steps != nullptr;
+  }
+
+  static void prefetch_group(const std::byte* group) {
+    for (std::size_t at = 0; at < kGroupBytes; at += 64) __builtin_prefetch(group + at, 1);
   }
 };
 

@@ -1,12 +1,16 @@
 // LocalMemory's coding of real bytes.
 #include "coding/coder.hpp"
 #include "engine/memory.hpp"
+#include "fabric/packet_buffers.hpp"
 
 namespace gridcast::engine {
 namespace {
 
 struct Decoded final : fabric::Block {
-  Payload plain;
+  explicit Decoded(std::size_t size) : plain(fabric::take_buffer(size, thread())) {}
+  ~Decoded() override { fabric::give_back(std::move(plain), thread()); }
+
+  fabric::PacketBuffer plain;
   Payload coded;
   coding::Header header;
 };
@@ -23,9 +27,8 @@ std::optional<Payload> LocalMemory::encode(const Payload& plain) {
 Payload LocalMemory::decode(Payload coded, std::size_t most_bytes) {
   const std::optional<coding::Header> header = coding::header_of(coded.bytes());
   if (!header || header->size > most_bytes) return {};
-  auto block = std::make_shared<Decoded>();
-  std::span<std::byte> room;
-  block->plain = Payload::allocate(header->size, room);
+  auto block = std::make_shared<Decoded>(header->size);
+  const std::span room(block->plain.bytes.get(), header->size);
   if (!coding::decode(coded.bytes(), room)) return {};
   block->coded = coded.block ? std::move(coded) : coded.owned();
   block->header = *header;
@@ -34,10 +37,11 @@ Payload LocalMemory::decode(Payload coded, std::size_t most_bytes) {
 
 // A payload loses its checksum when it is sliced, or when a sum writes over it.
 std::optional<Payload> LocalMemory::coded_form(const Payload& plain) {
-  if (plain.checksum == 0) return std::nullopt;
-  const auto* const decoded = dynamic_cast<const Decoded*>(plain.block.get());
-  if (decoded == nullptr || decoded->header.checksum != plain.checksum) return std::nullopt;
-  return decoded->coded;
+  const fabric::Block* const block = plain.block.get();
+  if (plain.checksum == 0 || block == nullptr || typeid(*block) != typeid(Decoded))
+    return std::nullopt;
+  const auto& decoded = static_cast<const Decoded&>(*block);
+  return decoded.header.checksum == plain.checksum ? std::optional(decoded.coded) : std::nullopt;
 }
 
 }  // namespace gridcast::engine
