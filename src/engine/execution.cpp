@@ -246,7 +246,8 @@ fabric::LinkSet Execution::try_to_send(Direction link, Outgoing& outgoing) {
   const bool relayed =
       (path ? path->relayed : channel.relayed) || (borrows_no_links_ && route.hops() > 1);
   std::optional<Payload> coded =
-      packet.goes_raw ? std::nullopt : context_.coder.encode(packet.payload);
+      packet.goes_raw ? std::nullopt
+                      : context_.coder.encode(packet.payload, started_, router_.now());
   Payload& payload = coded ? *coded : packet.payload;
   plain_bytes_ += packet.payload.size;
   sent_bytes_ += payload.size;

@@ -1,10 +1,15 @@
 #include "engine/packet_coder.hpp"
 
+#include <limits>
+
 namespace gridcast::engine {
 namespace {
 
 constexpr std::size_t kMostUnseen = 15;
-constexpr std::size_t kLeastPartSaved = 32;  // One byte in so many.
+constexpr double kLeastShareSaved = 1.0 / 32;
+constexpr double kRateOfCoding = 4e9;  // Bytes a second that one core codes and decodes again.
+constexpr Duration kPaceMemory = std::chrono::milliseconds(200);
+constexpr double kFull = 0.9;  // Of a port's rate, what raw packets reach on a busy machine.
 // Well above what sockets take at once.
 constexpr std::size_t kSampleBytes = 4 << 20;
 // A late rank makes a fast port seem slow, so a rate is forgotten only over many samples.
@@ -14,22 +19,40 @@ constexpr double kMostGain = 4;
 
 }  // namespace
 
-bool PacketCoder::port_is_slow() const {
-  if (config_.speed.bytes_per_second > kFastestPort) return false;
-  return config_.emulated || (real_rate_ && *real_rate_ <= kFastestPort);
+double PacketCoder::port_rate() const {
+  const double setting = config_.speed.bytes_per_second;
+  if (config_.emulated || setting > kFastestPort) return setting;
+  return real_rate_.value_or(std::numeric_limits<double>::infinity());
 }
 
-std::optional<Payload> PacketCoder::encode(const Payload& plain) {
+void PacketCoder::note_pace(std::size_t plain_bytes, Time call_began, Time now) {
+  const Time last = std::exchange(last_packet_at_, now);
+  if (last < call_began) return;
+  paced_time_ += now - last;
+  paced_bytes_ += plain_bytes;
+  if (paced_time_ < kPaceMemory) return;
+  const double raw_bytes = std::chrono::duration<double>(paced_time_).count() * port_rate() *
+                           static_cast<double>(ports_of(config_.forwarding));
+  fills_raw_port_ = static_cast<double>(paced_bytes_) >= kFull * raw_bytes;
+  paced_time_ /= 2;
+  paced_bytes_ /= 2;
+}
+
+std::optional<Payload> PacketCoder::encode(const Payload& plain, Time call_began, Time now) {
   if (!config_.compresses || plain.size < kLeastBytes) return std::nullopt;
+  note_pace(plain.size, call_began, now);
   if (std::optional<Payload> as_it_came = host_.memory().coded_form(plain)) return as_it_came;
-  if (!port_is_slow()) return std::nullopt;
+  if (port_rate() > kFastestPort) return std::nullopt;
   if (unseen_ > 0) {
     --unseen_;
     return std::nullopt;
   }
-  if (host_.is_short_of_cpu()) return std::nullopt;
+  // Asking costs more than a look at bytes that will not shrink.
+  if (!fills_raw_port_ && next_unseen_ == 0 && host_.is_short_of_cpu()) return std::nullopt;
   std::optional<Payload> coded = host_.memory().encode(plain);
-  if (coded && coded->size <= plain.size - plain.size / kLeastPartSaved) {
+  const double least_saved = std::max(kLeastShareSaved, port_rate() / kRateOfCoding);
+  if (coded &&
+      static_cast<double>(coded->size) <= (1 - least_saved) * static_cast<double>(plain.size)) {
     next_unseen_ = 0;
     return coded;
   }

@@ -3,8 +3,10 @@
 // if:
 //
 //   1. the port is slow, so that coding a packet takes a small part of the time that it saves;
-//   2. the node gets a core when it wants one; and
-//   3. the bytes shrink. After some that do not, it looks at fewer and fewer, down to one in 16.
+//   2. the node sends about as many plain bytes as its port could carry raw, which proves that it
+//      loses nothing, or else it gets a core when it wants one; and
+//   3. the bytes shrink by enough to pay for that. After some that do not, it looks at fewer and
+//      fewer, down to one in 16.
 //
 // An emulated port's rate is its setting. A real one may be far faster than that, so it counts as
 // slow only once long calls have shown it to be. See journal/decisions/coding.md.
@@ -22,7 +24,7 @@ class PacketCoder {
   PacketCoder(const NodeConfig& config, Host& host) : config_(config), host_(host) {}
 
   // What to send in place of `plain`, if anything.
-  std::optional<Payload> encode(const Payload& plain);
+  std::optional<Payload> encode(const Payload& plain, Time call_began, Time now);
   // Empty unless it is a right packet of at most so many bytes.
   Payload decode(Payload coded, std::size_t most_bytes);
 
@@ -43,7 +45,8 @@ class PacketCoder {
     std::uint64_t sent = 0;
   };
 
-  bool port_is_slow() const;
+  double port_rate() const;  // In bytes a second. Infinite while a real port's is unknown.
+  void note_pace(std::size_t plain_bytes, Time call_began, Time now);
 
   const NodeConfig& config_;
   Host& host_;
@@ -54,6 +57,11 @@ class PacketCoder {
   Duration sample_time_{};
   Time timed_until_;
   std::optional<double> real_rate_;  // The highest of the recent samples.
+  // Between the packets of one call, so without the waits for its first byte and for its end.
+  Time last_packet_at_;
+  Duration paced_time_{};
+  std::size_t paced_bytes_ = 0;
+  bool fills_raw_port_ = false;
   bool has_warned_ = false;
 };
 

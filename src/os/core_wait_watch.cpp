@@ -10,11 +10,11 @@ namespace gridcast::os {
 namespace {
 
 // A longer gap holds a program's own work, which says nothing of the time within its calls.
-constexpr Duration kLongestPeriod = std::chrono::milliseconds(400);
+constexpr Duration kLongestPeriod = std::chrono::milliseconds(600);
 constexpr std::chrono::duration<double> kMemory = std::chrono::milliseconds(400);
 // Shares of the time. journal/decisions/coding.md has the measurements.
-constexpr double kStarved = 0.45;
-constexpr double kFed = 0.3;
+constexpr double kStarved = 0.2;
+constexpr double kFed = 0.1;
 
 }  // namespace
 

@@ -7,9 +7,10 @@ namespace gridcast::os {
 
 class CoreWaitWatch {
  public:
-  static constexpr Duration kPeriod = std::chrono::milliseconds(25);
-
-  bool wants_reading(Time now) const { return now - read_at_ >= kPeriod; }
+  // A reading costs as much as a packet or two, which a starved thread can least afford.
+  bool wants_reading(Time now) const {
+    return now - read_at_ >= std::chrono::milliseconds(is_starved_ ? 300 : 100);
+  }
   // `waited` is all the time so far for which the thread was ready to run, but had no core.
   void note(Time now, Duration waited);
   bool is_starved() const { return is_starved_; }

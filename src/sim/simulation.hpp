@@ -39,6 +39,7 @@ struct Setup {
   // Gains what the data allows, with no CPU time charged. Off so that figures are the schedule's.
   // Turn it on where the data means something. See journal/decisions/coding.md.
   bool compresses = false;
+  bool is_short_of_cpu = false;  // What every node is told. It is charged nothing for that.
   std::size_t record_bytes = kRecordBytes;
   // Stands for a launcher that outlives every fault. Without one, a vote ends with its node.
   std::shared_ptr<CastingVotes> casting_votes;

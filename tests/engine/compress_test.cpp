@@ -131,6 +131,41 @@ TEST(Compress, GoesByWhatARealPortCarriesAndNotByItsSetting) {
   }
 }
 
+TEST(Compress, GoesOnWhenShortOfCpuOnlyWhileRawBytesWouldFillThePort) {
+  for (const bool port_sets_the_pace : {true, false}) {
+    Job job{.count = 2'000'000};
+    job.setup.is_short_of_cpu = true;
+    job.setup.speed = {12.5e6, std::chrono::milliseconds(port_sets_the_pace ? 0 : 80)};
+    job.run();
+    EXPECT_EQ(job.share_sent() < 0.5, port_sets_the_pace) << job.share_sent();
+    EXPECT_EQ(job.share_sent() == 1, !port_sets_the_pace) << job.share_sent();
+  }
+}
+
+TEST(Compress, NeedsMoreSavedOnAFasterPort) {
+  const MakeField little_land = [](Rank rank, std::size_t count) {
+    Field field = noise(rank, count);
+    for (std::size_t i = 0; i < count; ++i) field[i] = i % 256 < 20 ? 0 : field[i];
+    return field;
+  };
+  for (const double rate : {125e6, 312e6}) {
+    Job job{.make = little_land, .sums = false};
+    job.setup.speed.bytes_per_second = rate;
+    job.run();
+    EXPECT_EQ(job.share_sent() < 1, rate < 2e8) << job.share_sent();
+  }
+}
+
+TEST(Compress, TakesNoPortForSlowWhoseTransportHasSeenItFast) {
+  Job job{.count = 2'000'000};
+  job.setup.emulated = false;
+  job.setup.forwarding = Forwarding::port;
+  job.setup.real_speed = LinkSpeed{125e6};  // As a host that steals the CPU makes it seem.
+  job.setup.measured_rate = [] { return 3e9; };
+  job.run();
+  EXPECT_EQ(job.memory.looks, 0);
+}
+
 // Links check only what they are given, so this stands for a bug in the coder.
 TEST(Compress, SendsAPacketThatDoesNotDecodeAgainRaw) {
   Job raw{.setup = uncompressed()};

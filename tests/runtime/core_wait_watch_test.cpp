@@ -18,7 +18,7 @@ struct Thread {
   }
 };
 
-TEST(CoreWaitWatch, CallsAThreadStarvedOnlyWhileItMostlyWaits) {
+TEST(CoreWaitWatch, CallsAThreadStarvedOnlyWhileItOftenWaits) {
   Thread thread;
   EXPECT_FALSE(thread.is_starved_after(100, 25ms, 3ms));
   EXPECT_FALSE(thread.is_starved_after(1, 25ms, 25ms));
