@@ -4,6 +4,7 @@ import math
 import re
 import zlib
 
+import coding_checks
 import communicator_checks
 import excuses
 import health_checks
@@ -385,6 +386,7 @@ def reached_its_aim(record):
     seen = {call.error for call in record.calls}
     seen |= {event for event, lines in record.lines.items() if lines}
     seen |= {"resent" for call in record.returned() if call.result["resent"]}
+    seen |= {"compressed" for call in record.returned() if call.result["compressed"]}
     seen |= {"slow" for call in record.returned() if call.result["slow"]}
     seen |= {f"{call.issue['op']}={call.result['algorithm']}" for call in record.returned()}
     basic = "claim" if record.scenario.corner else "none"
@@ -397,4 +399,5 @@ CHECKS = (one_outcome, all_called, exact_result, splits_as_asked, subgroups_agre
           late_named, only_delays, excuses.excuses_lapse, one_map,
           no_conflicts, no_reruns, majority_needed, admission, refusal_named, few_maps,
           claims_hold, no_hang, reached_its_aim, *long_checks.CHECKS, *life_checks.CHECKS,
-          *communicator_checks.CHECKS, *health_checks.CHECKS, *spare_checks.CHECKS)
+          *communicator_checks.CHECKS, *health_checks.CHECKS, *spare_checks.CHECKS,
+          *coding_checks.CHECKS)

@@ -2,6 +2,7 @@
 import dataclasses
 
 import checks
+import coding_checks
 import excuses
 import health_forgeries
 import long_checks
@@ -179,6 +180,7 @@ FORGERIES = (
     (checks.no_hang, lambda r: r.lines["left"].clear()),
     (checks.reached_its_aim, lambda r: _scenario(r, expects=("isolated",))),
     *health_forgeries.FORGERIES,
+    *coding_checks.FORGERIES,
 )
 
 

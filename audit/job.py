@@ -76,6 +76,7 @@ class Scenario:
     corner: bool = False  # Run client/corners.cpp's program of this name, up to a "+", instead.
     nests: bool = False  # Lasting communicators have brief splits and subgroups of their own.
     all_types: bool = False  # Every type with every operation. Not together with `nuisances`.
+    has_land: bool = False  # Stretches of the inputs are zero, and a run without faults is not compressed.
     trades: int = 0  # One call in so many is an exchange or an all-to-all.
     throws: int = 0  # Beside one request in so many, an exception is thrown and caught.
     window: int = 4  # One more than the most requests that stay open on a communicator.
@@ -124,12 +125,13 @@ class Scenario:
         steering = [self.settings.get(key) for key in ("bandwidth", "latency", "emulate",
                                                        "forwarding", "algorithms", "placement",
                                                        "ports")]
-        steering.append(self.spares)
+        steering += [self.spares, self.has_land]
         return self.rows, self.columns, self.ranks_per_node, self.wrap, self.machines, *steering
 
     def without_faults(self):
         """It is long enough for each of the calls that repeat, after those that split."""
-        return dataclasses.replace(self, faults=[], strikes={}, signals=(), bad_wires=False,
+        settings = self.settings | {"compress": "off"} if self.has_land else self.settings
+        return dataclasses.replace(self, faults=[], strikes={}, signals=(), bad_wires=False, settings=settings,
                                    calls=16, misuse=0, long_misuse=0, forks=False, orders=())
 
     def neighbour(self, node, step):
@@ -172,7 +174,7 @@ class Scenario:
                 "nuisances": int(self.nuisances), "bad_wires": int(self.bad_wires),
                 "nests": int(self.nests), "all_types": int(self.all_types), "throws": self.throws,
                 "trades": self.trades, "mixed_tags": int(self.mixed_tags),
-                "ranks_per_node": self.ranks_per_node,
+                "ranks_per_node": self.ranks_per_node, "has_land": int(self.has_land),
                 "window": self.window, "deadline_ms": self.deadline_ms, "orders": len(self.orders)}
         if self.dies_at_end is not None:
             keys["die_at_end"] = self.dies_at_end

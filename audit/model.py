@@ -50,10 +50,15 @@ def input_of(call):
             whole[(key // 2 % 2 + place // 2 + place) % 2 == 0] = 0
         return (whole + (words >> np.uint64(12)) * 2.0**-65).astype(lane).view(np.uint8)
     if lane is np.float64:
-        return ((words >> np.uint64(12)) | np.float64(1).view(np.uint64)).view(np.uint8)
+        words = ((words >> np.uint64(12)) | np.float64(1).view(np.uint64)).view(lane)
     if lane is np.float32:
         words = (words & np.uint64(255)) + np.uint64(1)
-    return words.astype(lane).view(np.uint8)
+    values = words.astype(lane)
+    if issue["land"] and operation is not np.multiply:
+        place = np.arange(len(values))
+        is_land = (place % 389 < 150) | (place % 20_011 < 5_000)
+        values[is_land] = np.where(place[is_land] % 3 == 0, -0.0, 0.0)
+    return values.view(np.uint8)
 
 
 def arena_before(call, sent):

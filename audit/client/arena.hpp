@@ -172,6 +172,13 @@ class Arena {
                                    : std::bit_cast<std::uint64_t>(value);
   }
 
+  // All ranks have one coast, so that sums shrink too. Some of a float's zeros are negative.
+  bool is_land(std::size_t lane) const {
+    const Element& element = *step_.element;
+    return step_.has_land && element.op != Op::prod && !element.is_noisy() &&
+           (lane % 389 < 150 || lane % 20'011 < 5'000);
+  }
+
   void fill(std::uint64_t key) {
     const Element& element = *step_.element;
     for (std::size_t lane = 0; lane < in_.bytes / element.lane_bytes; ++lane) {
@@ -184,6 +191,10 @@ class Arena {
         word = (word >> 12) | std::bit_cast<std::uint64_t>(1.0);
       } else if (element.type == Type::f32) {
         word = std::bit_cast<std::uint32_t>(float(1 + word % 256));
+      }
+      if (is_land(lane)) {
+        const bool has_sign = element.type == Type::f32 || element.type == Type::f64;
+        word = has_sign && lane % 3 == 0 ? 1ULL << (8 * element.lane_bytes - 1) : 0;
       }
       std::memcpy(&input()[lane * element.lane_bytes], &word, element.lane_bytes);
     }

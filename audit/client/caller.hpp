@@ -303,7 +303,8 @@ class AuditCaller {
         "salt", step.salt)("root", step.has_root() ? step.root : -1)("deviant", step.deviant)(
         "wrong", flaw(step))("deadline", step.late < 0 ? 0 : script_.deadline.count())(
         "in", region(open.arena.in()))("out", region(open.arena.out()))(
-        "arena", open.arena.all().size())("input", digest(open.arena.input()));
+        "arena", open.arena.all().size())("input", digest(open.arena.input()))("land",
+                                                                               int{step.has_land});
   }
 
   void record_return(std::unique_ptr<Open> open, const Outcome& outcome) {
@@ -352,6 +353,7 @@ class AuditCaller {
     line("conflicts", conflicts)("reruns", statistics.reruns)("cuts", statistics.cut_links);
     line("resent", statistics.resent_bytes)("moves", statistics.moves)("dead",
                                                                        statistics.dead_nodes);
+    line("compressed", int{statistics.sent_bytes < statistics.plain_bytes});
     line("epoch", statistics.maps.empty() ? 0 : static_cast<int>(statistics.maps.back().epoch));
   }
 

@@ -110,6 +110,7 @@ class Incarnation {
         .roots = options_.ranks("roots"),
         .halos = is_world || name.ends_with("/rows") || name.ends_with("/columns"),
         .all_types = options_.number("all_types") != 0,
+        .has_land = options_.number("has_land") != 0,
         .trade_odds = options_.number("trades"),
         .throw_odds = options_.number("throws"),
         .window = options_.number("window"),

@@ -103,6 +103,8 @@ struct AuditStep {
   Rank late = -1;       // Calls after the others' deadline.
   int wrong_every = 0;  // The calls of every so many ranks, `root` among them, are wrong. 0: none.
 
+  bool has_land = false;  // Stretches of the inputs are zero.
+
   bool deviates(Rank rank) const {
     return deviant >= 0 && (camp ? (rank - deviant) % 3 == 0 : rank == deviant);
   }
@@ -164,6 +166,7 @@ struct AuditScript {
   int size = 0;
   bool halos = false;
   bool all_types = false;
+  bool has_land = false;
   std::uint64_t trade_odds = 0;  // Of an exchange or an all-to-all.
   std::uint64_t throw_odds = 0;  // Of an exception that is thrown and caught beside a new request.
   std::uint64_t window = 0;      // One more than the most requests that stay open.
@@ -174,6 +177,7 @@ struct AuditScript {
     if (dice.one_in(split_odds)) return {.collective = Collective::split, .salt = sequence};
     AuditStep step = dice.one_in(5) && only.empty() ? recurring_sum(dice) : any_step(dice);
     step.camp = camps;
+    step.has_land = has_land;
     if (dice.one_in(misuse_odds)) {
       step.deviant = static_cast<Rank>(dice.below(size));
     } else if (dice.one_in(misuse_odds)) {
