@@ -135,7 +135,8 @@ TEST(Compress, GoesOnWhenShortOfCpuOnlyWhileRawBytesWouldFillThePort) {
   for (const bool port_sets_the_pace : {true, false}) {
     Job job{.count = 2'000'000};
     job.setup.is_short_of_cpu = true;
-    job.setup.speed = {12.5e6, std::chrono::milliseconds(port_sets_the_pace ? 0 : 80)};
+    job.setup.speed.bytes_per_second = 12.5e6;
+    if (!port_sets_the_pace) job.setup.jitter = std::chrono::milliseconds(150);
     job.run();
     EXPECT_EQ(job.share_sent() < 0.5, port_sets_the_pace) << job.share_sent();
     EXPECT_EQ(job.share_sent() == 1, !port_sets_the_pace) << job.share_sent();
