@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <fstream>
 #include <gridcast/gridcast.hpp>
+#include <random>
 #include <thread>
 #include <utility>
 
@@ -81,6 +82,7 @@ void held_output(Communicator world) {
 
 void timed_broadcast(Communicator world) {
   std::vector<char> data(2'000'000);
+  std::ranges::generate(data, std::mt19937());  // Zeros would be compressed to nothing.
   say(world.barrier());
   const double began = now();
   say(world.broadcast(data, 0));
@@ -139,7 +141,8 @@ void repeat(Communicator world, const std::string& what) {
 // Odd ranks fail as fast as they can, until the even ranks' long sum is over.
 void bystander(Communicator world) {
   Communicator half = *world.split("half", world.rank() % 2).communicator;
-  std::vector<double> mine(world.rank() % 2 ? world.rank() : 1'000'000, 1), total(mine.size());
+  std::vector<double> mine(world.rank() % 2 ? world.rank() : 1'000'000), total(mine.size());
+  std::ranges::generate(mine, [random = std::mt19937_64()]() mutable { return random(); });
   if (world.rank() % 2 == 0) say(half.allreduce(mine, total, Op::sum));
   gridcast::Request over = world.start({});
   while (world.rank() % 2) {

@@ -21,7 +21,7 @@ def held_output() -> None:
 
 @piece("H6")
 def bystander() -> None:
-    code, said = launch("--grid 3x4 --bandwidth 200Mbit/s --compress off", "bystander")
+    code, said = launch("--grid 3x4 --bandwidth 200Mbit/s", "bystander")
     expect(code == 0 and said.count("outcome none members 6") == 6, said)
 
 

@@ -10,8 +10,7 @@ from .rules import expect, piece
 def emulated_links() -> None:
     for algorithm in ("naive", "scatter-collect"):
         _, said = launch(
-            f"--grid 4x4 --bandwidth 16Mbit/s --compress off --algorithm broadcast={algorithm}",
-            "timed-broadcast"
+            f"--grid 4x4 --bandwidth 16Mbit/s --algorithm broadcast={algorithm}", "timed-broadcast"
         )
         expect(
             float(find(r"seconds (\S+)", said)[1]) >= 1,

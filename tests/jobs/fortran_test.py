@@ -110,7 +110,7 @@ class Fortran(FortranTest):
 
     def test_a_death_in_mid_call_leaves_the_output_as_it_was(self) -> None:
         for form in "separate", "overlapping":
-            for job in self.jobs(PROGRAMS / "cut_short.f90", form, grid="1x3", bandwidth="5Mbit/s", compress="off"):
+            for job in self.jobs(PROGRAMS / "cut_short.f90", form, grid="1x3", bandwidth="5Mbit/s"):
                 self.assertIsNotNone(job.exit_code(), job.output())
                 self.assertEqual(job.output().count("passed"), 2, job.output())
 

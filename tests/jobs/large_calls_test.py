@@ -43,8 +43,7 @@ class LargeCalls(JobTest):
     def test_a_pause_in_an_all_to_all_costs_no_memory(self) -> None:
         nodes, allowed = 32, 2 * 24 + 8  # MiB of packets each way, and spare ones. See docs/settings.md.
         job = self.launch("--grid", f"1x{nodes}", "--bandwidth", "200Mbit/s", "--forwarding", "port",
-                          "--compress", "off", "--suspicion-timeout", "300s", "--", self.program("large_calls"),
-                          "blocks", 512 << 10)
+                          "--suspicion-timeout", "300s", "--", self.program("large_calls"), "blocks", 512 << 10)
         wait_until(lambda: job.output().count("is process") == nodes, "the ranks' buffers")
         before = {pid: peak_megabytes(pid) for pid in re.findall(r"is process (\d+)", job.output())}
 
@@ -58,8 +57,8 @@ class LargeCalls(JobTest):
 
     @unsanitized
     def test_an_all_to_all_ends_within_the_bound_after_a_pause_of_2_s(self) -> None:
-        job = self.launch("--grid", "1x32", "--forwarding", "port", "--suspicion-timeout", "300s",
-                          "--compress", "off", "--", self.program("large_calls"), "blocks", 1 << 20)
+        job = self.launch("--grid", "1x32", "--forwarding", "port", "--suspicion-timeout", "300s", "--",
+                          self.program("large_calls"), "blocks", 1 << 20)
         (self.folder / "go").touch()
         job.must_say("pauses")
         paused = int(re.findall(r"\[31\] is process (\d+)", job.output())[0])

@@ -23,7 +23,7 @@ class SlowPorts(JobTest):
         if self.spawn("sh", "-c", f"unshare -rnmpf --mount-proc sh -c '{card}'").exit_code() != 0:
             self.skipTest("this needs network namespaces")
         job = self.spawn(SOURCE / "tools/slow-host", 9, "3x3", "40mbit", "40kbit", "--emulate", "off",
-                         "--bandwidth", "40Mbit/s", "--compress", "off", "--", BUILD / "tests/steady_model", 300000,
+                         "--bandwidth", "40Mbit/s", "--", BUILD / "tests/steady_model", 300000,
                          variables={"GRIDCAST": str(GRIDCAST), "GRIDCAST_LOG": "info"})
         job.must_say("timestep 0 ")
         self.assertFalse(job.says("has 8 nodes", seconds=120), "the node was left out")

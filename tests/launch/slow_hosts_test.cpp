@@ -22,8 +22,8 @@ class SlowHost : public Shell {
   void expect_named(const std::string& way, const std::string& arguments,
                     const std::string& finding) const {
     const std::string output =
-        run(fmt::format("WAY={} GRIDCAST=gridcast {}/tools/slow-host {} --bandwidth 40Mbit/s "
-                        "--compress off -- {}/tests/steady_model 300000 | tee all",
+        run(fmt::format("WAY={} GRIDCAST=gridcast {}/tools/slow-host {} --bandwidth 40Mbit/s -- "
+                        "{}/tests/steady_model 300000 | tee all",
                         way, GRIDCAST_SOURCE, arguments, GRIDCAST_BUILD))
             .output;
     SCOPED_TRACE(output);

@@ -5,12 +5,15 @@
 #include <iostream>
 #include <vector>
 
+#include "../rough_field.hpp"
+
 int main(int argc, char** argv) {
   gridcast::Communicator world = gridcast::join();
   const std::size_t cells = argc > 1 ? std::stoul(argv[1]) : 1 << 20;
-  std::vector<double> forcing(2 * cells);
+  std::vector<double> forcing = gridcast::rough_field(2 * cells);
   std::vector<double> field(cells);
   for (int timestep = 0, stop = 0; stop == 0; ++timestep) {
+    std::copy_n(forcing.begin(), cells, field.begin());
     const int asked = std::filesystem::exists("stop") ? 1 : 0;
     if (!world.broadcast(std::span(forcing), 0) ||
         !world.allreduce(std::span(field), std::span(field), gridcast::Op::sum) ||

@@ -19,7 +19,7 @@ class LiveJob : public launch::Shell {
       blamed() {{
         gridcast status --json | jq -r '[.culprits[] | "\(.kind) \(.node)"] | join(", ")'
       }}
-      gridcast run --grid $GRID --bandwidth 100Mbit/s --compress off {} -- {}/tests/patient & JOB=$!
+      gridcast run --grid $GRID --bandwidth 100Mbit/s {} -- {}/tests/patient & JOB=$!
       await '[[ $(cat pid.* 2>/dev/null | wc -l) == $N ]]'
       {{ {}; }} | sed "s/\b$V\b/V/g"
       touch stop; wait $JOB)sh";

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <thread>
 
+#include "../rough_field.hpp"
 #include "bootstrap/admin.hpp"
 #include "gridcast/gridcast.hpp"
 
@@ -34,13 +35,14 @@ int main() {
   Communicator world = join();
   Communicator row = world.split_rows().communicator.value();
   const auto own_file = [&](const char* name) { return fmt::format("{}.{}", name, world.rank()); };
-  std::vector<double> field(32768);
+  const std::vector<double> start = rough_field(32768);
   for (int round = 0, stop = 0; stop == 0; ++round) {
     std::this_thread::sleep_for(20ms);
     while (std::filesystem::exists(own_file("late"))) std::this_thread::sleep_for(20ms);
     if (std::filesystem::exists(own_file("slow")) && slow_own_link()) {
       std::filesystem::remove(own_file("slow"));
     }
+    std::vector<double> field = start;
     (void)row.allreduce(std::span(field), std::span(field), Op::sum);
     const int asked = world.rank() == 0 && std::filesystem::exists("stop") ? 1 : 0;
     (void)world.allreduce(std::span(&asked, 1), std::span(&stop, 1), Op::sum);

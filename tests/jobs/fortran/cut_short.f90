@@ -18,7 +18,7 @@ program cut_short
   type(gridcast_comm) :: world
   type(gridcast_request) :: request
   type(gridcast_outcome) :: outcome
-  real(8), allocatable, target :: blocks(:, :), separate(:)
+  real(8), allocatable, target :: blocks(:, :), separate(:), given(:)
   real(8), pointer, contiguous :: mine(:)
   real(8), pointer, volatile :: watched(:)
   character(16) :: form
@@ -31,7 +31,11 @@ program cut_short
   allocate (separate(length))
   mine => separate
   if (form == "overlapping") mine => blocks(:, 2)  ! Where rank 2's block is to land.
-  mine = rank + 1
+  allocate (given(length))
+  call random_number(given)  ! Constants would be compressed to nothing.
+  given(::1024) = 0
+  given = given + rank + 1
+  mine = given
   call world%allgather(own_process(), processes)
 
   call world%start(gridcast_allgather, request, gridcast_buffer(mine), gridcast_buffer(blocks), &
@@ -44,7 +48,7 @@ program cut_short
   end if
   call request%wait(outcome)
   if (outcome%status /= gridcast_membership_changed) error stop "FAILED: expected a loss"
-  if (any(mine /= rank + 1) .or. any(blocks(:, :1) /= -1)) error stop "FAILED: expected no change"
+  if (any(mine /= given) .or. any(blocks(:, :1) /= -1)) error stop "FAILED: expected no change"
   if (form == "separate" .and. any(blocks(:, 2) /= -1)) error stop "FAILED: expected no part of a block"
 
   call world%allgather(mine(1), blocks(:3, 2))

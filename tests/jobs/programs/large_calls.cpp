@@ -9,6 +9,8 @@
 #include <iostream>
 #include <map>
 
+#include "../../rough_field.hpp"
+
 namespace {
 
 bool is_sound(const gridcast::Outcome& outcome, bool is_exact) {
@@ -59,8 +61,11 @@ bool open_requests(gridcast::Communicator& world, int count) {
 
 // The last rank pauses as soon as it has sent a block's worth.
 bool trade_blocks(gridcast::Communicator& world, int bytes) {
-  const std::vector<char> sent(static_cast<std::size_t>(bytes) * world.size(), 1);
-  std::vector<char> received(sent.size(), 2);
+  std::vector<double> sent = gridcast::rough_field(bytes / sizeof(double));
+  const std::size_t block = sent.size();
+  sent.resize(block * world.size());
+  for (std::size_t at = block; at < sent.size(); ++at) sent[at] = sent[at - block];
+  std::vector<double> received(sent.size(), 2);
   std::cout << "is process " << ::getpid() << std::endl;
   while (::access("go", F_OK) != 0) ::usleep(10'000);
   gridcast::Call call = world.typed(gridcast::Collective::alltoall, sent, received);
@@ -73,7 +78,7 @@ bool trade_blocks(gridcast::Communicator& world, int bytes) {
     std::raise(SIGSTOP);
   }
   const gridcast::Outcome outcome = request.wait();
-  say_peak_beyond(2 * sent.size());
+  say_peak_beyond(2 * sent.size() * sizeof(double));
   return is_sound(outcome, received == sent);
 }
 
