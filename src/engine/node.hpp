@@ -70,6 +70,8 @@ class Host : public fabric::Wire, public EventSink {
   virtual bool is_silent(Slot /*slot*/) const { return false; }
   // Whether the node has lately spent much of its time waiting for a core.
   virtual bool is_short_of_cpu() { return false; }
+  // The most bytes a second that a real link has ever delivered for longer than a burst, or 0.
+  virtual double lasting_rate() const { return 0; }
   virtual Memory& memory() = 0;
   virtual void warn(std::string_view text) = 0;      // For the job's log.
   virtual void remark(std::string_view /*text*/) {}  // For its story.

@@ -14,6 +14,8 @@ constexpr double kFull = 0.9;  // Of a port's rate, what raw packets reach on a 
 constexpr std::size_t kSampleBytes = 4 << 20;
 // A late rank makes a fast port seem slow, so a rate is forgotten only over many samples.
 constexpr double kKeptOfRate = 0.875;
+// A token bucket lets a link exceed its rate by about a quarter, for as long as it is sampled.
+constexpr double kBelowBursts = 0.8;
 // Where the coder sets the pace, few bytes may be sent, though the port is fast.
 constexpr double kMostGain = 4;
 
@@ -31,8 +33,10 @@ void PacketCoder::note_pace(std::size_t plain_bytes, Time call_began, Time now) 
   paced_time_ += now - last;
   paced_bytes_ += plain_bytes;
   if (paced_time_ < kPaceMemory) return;
-  const double raw_bytes = std::chrono::duration<double>(paced_time_).count() * port_rate() *
-                           static_cast<double>(ports_of(config_.forwarding));
+  // A real port's rate was measured over all its links.
+  const std::size_t ports = config_.emulated ? ports_of(config_.forwarding) : 1;
+  const double raw_bytes =
+      std::chrono::duration<double>(paced_time_).count() * port_rate() * static_cast<double>(ports);
   fills_raw_port_ = static_cast<double>(paced_bytes_) >= kFull * raw_bytes;
   paced_time_ /= 2;
   paced_bytes_ /= 2;
@@ -81,8 +85,9 @@ void PacketCoder::time_port(std::size_t plain_bytes, std::size_t sent_bytes, Tim
   const double bytes = std::max(static_cast<double>(sent), static_cast<double>(plain) / kMostGain);
   // One sample that took no time must not count for ever.
   const double rate = std::min(bytes / time.count(), 32 * kFastestPort);
-  // A starved host makes every call slow, but the transport still sees how fast its bursts cross.
-  real_rate_ = std::max({rate, host_.measured_rate(), kKeptOfRate * real_rate_.value_or(0)});
+  // A starved host makes every call slow, but a link still shows its rate now and then.
+  real_rate_ =
+      std::max({rate, kBelowBursts * host_.lasting_rate(), kKeptOfRate * real_rate_.value_or(0)});
 }
 
 }  // namespace gridcast::engine

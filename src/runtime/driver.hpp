@@ -83,6 +83,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
     return ranks_.operation_began(slot, communicator);
   }
   bool is_silent(engine::Slot slot) const override { return ranks_.is_silent(slot); }
+  double lasting_rate() const override { return links_.lasting_rate(); }
   bool is_short_of_cpu() override { return os::thread_is_short_of_cpu(); }
   engine::Memory& memory() override { return ranks_; }
   void warn(std::string_view text) override { log_.warning(text); }

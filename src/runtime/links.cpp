@@ -392,7 +392,7 @@ void Links::watch_delivery(Time now) {
   measured_rate_ = std::min(measured_rate_, kMostBeyondLasting * lasting_rate_);
   constexpr double kRateOfMemory = 5e9;
   if (!settings_.emulate && std::ranges::any_of(sides_, &Side::is_in_memory))
-    measured_rate_ = kRateOfMemory;
+    measured_rate_ = lasting_rate_ = kRateOfMemory;
 }
 
 // A socket that closes with bytes unread is reset, which loses what it had still to send. So each

@@ -58,6 +58,7 @@ class Links {
   std::size_t unacknowledged_bytes(Direction direction) const;
   std::size_t backlog_bytes(Direction direction) const;
   double measured_rate() const { return measured_rate_; }
+  double lasting_rate() const { return lasting_rate_; }
   std::size_t bytes_arriving(Direction direction) const;
   void list_working_set(base::WorkingSet& set) const;
   // Samples the links' delivery, if that is due, and acts on their stalls.

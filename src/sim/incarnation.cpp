@@ -102,6 +102,8 @@ double Incarnation::measured_rate() const {
   return context_.setup.measured_rate ? context_.setup.measured_rate() : 0;
 }
 
+double Incarnation::lasting_rate() const { return context_.setup.lasting_rate; }
+
 bool Incarnation::is_short_of_cpu() { return context_.setup.is_short_of_cpu; }
 
 std::size_t Incarnation::unacknowledged_bytes_on(Direction link) const {

@@ -59,6 +59,7 @@ class Incarnation final : public engine::Host,
   std::size_t unacknowledged_bytes_on(Direction link) const override;
   std::size_t backlog_bytes_on(Direction link) const override;
   double measured_rate() const override;
+  double lasting_rate() const override;
   bool is_short_of_cpu() override;
   std::size_t bytes_arriving(Direction link) const override;
   bool shares_network(Direction link) const override;

@@ -32,6 +32,7 @@ struct Setup {
   std::optional<LinkSpeed> real_speed;
   // What a node takes its links to carry, each time that it asks. See plan::Program::halvings.
   std::function<double()> measured_rate;
+  double lasting_rate = 0;  // See engine::Host.
   Timeouts timeouts;
   std::map<Collective, std::string> algorithms;
   Placement placement;

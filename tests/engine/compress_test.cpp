@@ -157,14 +157,19 @@ TEST(Compress, NeedsMoreSavedOnAFasterPort) {
   }
 }
 
-TEST(Compress, TakesNoPortForSlowWhoseTransportHasSeenItFast) {
-  Job job{.count = 2'000'000};
-  job.setup.emulated = false;
-  job.setup.forwarding = Forwarding::port;
-  job.setup.real_speed = LinkSpeed{125e6};  // As a host that steals the CPU makes it seem.
-  job.setup.measured_rate = [] { return 3e9; };
-  job.run();
-  EXPECT_EQ(job.memory.looks, 0);
+// A token bucket passes bursts at any rate, and a host that steals the CPU makes any link seem
+// slow.
+TEST(Compress, GoesByTheRateThatALinkHasKeptUpAndNotByItsBursts) {
+  for (const double lasting : {128e6, 3e9}) {
+    Job job{.count = 2'000'000};
+    job.setup.emulated = false;
+    job.setup.forwarding = Forwarding::port;
+    job.setup.real_speed = LinkSpeed{125e6};
+    job.setup.measured_rate = [] { return 3e9; };
+    job.setup.lasting_rate = lasting;
+    job.run();
+    EXPECT_EQ(job.memory.looks > 0, lasting < 1e9);
+  }
 }
 
 // Links check only what they are given, so this stands for a bug in the coder.
