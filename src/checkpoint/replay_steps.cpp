@@ -122,8 +122,13 @@ void ReplaySteps::pack(const Message& message, std::byte* to) const {
   if (message.kind == Message::Kind::calls) return memory_.copy(calls_, to);
   if (message.kind == Message::Kind::digests)
     return memory_.copy(std::as_bytes(std::span(*record.digests_of(message.of))), to);
-  for (const auto block : record.sent().sent_to(message.to, news_.next))
-    memory_.copy(block, std::exchange(to, to + block.size()));
+  // An earlier newcomer goes on keeping blocks after the tally.
+  std::size_t left = message.size;
+  for (const auto block : record.sent().sent_to(message.to, news_.next)) {
+    const auto counted = block.first(std::min(block.size(), left));
+    memory_.copy(counted, std::exchange(to, to + counted.size()));
+    left -= counted.size();
+  }
 }
 
 StepSequence ReplaySteps::trade_records() {

@@ -64,6 +64,7 @@ struct Hold {
   std::shared_ptr<const engine::TakeoverNews> news;  // Null unless the world is held.
   Next next = Next::steps;
   bool has_asked_to_go_back = false;
+  std::uint64_t replays_ended = 0;      // Those that have freed the world.
   PendingCall* step = nullptr;          // It may be of a replay that is over.
   bool is_advancing = false;            // Some thread is in the layer.
   int waiting_threads = 0;              // For calls of the world.

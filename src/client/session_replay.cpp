@@ -58,7 +58,10 @@ void Session::note_for_replay(engine::Finished& finished) {
     has_only_succeeded_ = false;
   if (needs_rejoin(finished.error) || finished.error == Error::moved) end_hold();
   if (pending == nullptr || standing_.halted) return;
-  if (pending->frees_world && finished.error == Error::none) end_hold();
+  if (pending->frees_world && finished.error == Error::none) {
+    ++hold_.replays_ended;
+    end_hold();
+  }
   if (pending->status == world_) replay_.on_finished(*pending, finished);
   go_back_if_spoilt();
 }
@@ -183,7 +186,12 @@ bool Session::serve_replay(const std::function<bool()>& until) {
   if (out_of_reach()) return false;
   Lock lock(mutex_);
   const engine::Era era = latest_era_->number;
-  wait_and_replay(lock, std::nullopt, [&] { return !hold_.news || until(); });
+  // The decision that frees the world may also end the era, or hold it again. Others have gone on.
+  const auto is_freed = [this, before = hold_.replays_ended] {
+    return hold_.replays_ended > before;
+  };
+  wait_and_replay(lock, std::nullopt, [&] { return !hold_.news || is_freed() || until(); });
+  if (is_freed()) return true;
   return latest_era_->number == era && !hold_.has_asked_to_go_back && !standing_.ended &&
          !standing_.halted && !endings_.is_over(standing_.incarnation);
 }

@@ -56,6 +56,13 @@ TEST_P(ReplaySchedules, GoBackOnlyForACauseAndKeepEveryPromise) {
   EXPECT_GE(replayed, 10);
 }
 
+// In the first two, a newcomer keeps more blocks for a later one than it had counted. In the rest,
+// one decision ends a move's replay and the era.
+TEST(ReplaySchedulesThatFailed, KeepEveryPromise) {
+  for (const std::uint64_t place : {5502, 7824, 2754, 5383, 6249})
+    EXPECT_THAT(run_schedule(kFirstReplaySchedule + place).complaints, IsEmpty()) << place;
+}
+
 INSTANTIATE_TEST_SUITE_P(Share, ReplaySchedules, testing::Range<std::uint64_t>(0, 6));
 
 class SpareSchedules : public testing::TestWithParam<std::uint64_t> {};
