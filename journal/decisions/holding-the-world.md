@@ -23,3 +23,16 @@ It first ran on a library that could not replay, and 129 of 300 schedules went b
 Three complaints were the tester's own errors. A replay chooses keepers anew, which the tester could not see. A node that wakes once all its neighbours have been restarted and have ended
 waits for `isolation-timeout`, which was longer than the simulator's patience. And two real jobs never ended under endless faults, 0.7 s apart. I guessed that the first kept losing its state, but it kept falling back to its disk,
 whose writes each death gives up. The second did lose its state, 32 times. Both went on making calls. Their faults now end after 25.
+
+## 10,000 schedules
+
+15,844 deaths and 9,019 moves were replayed, and 11,006 and 2,075 went back. The schedules aim at what cannot be replayed: 4,560 of the 11,355 goings back were before a timestep of their era had saved.
+No result differed, but eight schedules failed:
+
+| schedules | cause |
+| --- | --- |
+| 2 | A crash. A newcomer that was still replaying kept more blocks for a later one than the tally had counted, and packed them all. |
+| 4 | One decision ended a move's replay and the era. Ranks that heard of the era first got `restore_needed` from a `begin_timestep()` that had succeeded on the others. |
+| 2 | The tester's error. A move and a death shared the last spare, and the mover told of that only after the first node had gone back. |
+
+With those mended, the eight and 1,000 new schedules passed. Before that, eight real jobs had come through 236 restarts of nodes with the right results, and 28 restores.

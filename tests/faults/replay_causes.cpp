@@ -41,6 +41,9 @@ void ReplayCauses::on_event(NodeId node, const Event& event, Time now) {
       if (!home_held_by_.contains(node)) idle_since_[node] = now;
       return;
     case EventKind::moved:
+      // A mover says so under its last map, maybe after another node has gone back by the next.
+      if (unless_moved_ && unless_moved_->first > event.epoch)
+        std::erase(verdict_.complaints, unless_moved_->second);
       return lose(node, true);
     case EventKind::took_ranks:
       return on_taken(node, node_id(event.subject), event.epoch);
@@ -56,7 +59,7 @@ void ReplayCauses::on_event(NodeId node, const Event& event, Time now) {
       return;
     case EventKind::failed:
       if (event.subject == 0 && static_cast<Error>(event.detail) == Error::restore_needed)
-        on_going_back(era_of(event.number));
+        on_going_back(era_of(event.number), event.epoch);
       return;
     default:
       return;
@@ -90,13 +93,14 @@ void ReplayCauses::on_freed(Epoch epoch) {
   if (mended > 0) keepers_.clear();
 }
 
-void ReplayCauses::on_going_back(Sequence era) {
+void ReplayCauses::on_going_back(Sequence era, Epoch epoch) {
   if (era < era_) return;
   const std::string_view why = cause();
   if (why.empty()) {
     verdict_.complaints.push_back(
         fmt::format("all went back in era {} for no cause, with {} lost, from a base at step {}",
                     era, losses_.size(), base_.value().step));
+    if (listeners_to_spare() == 0) unless_moved_ = {epoch, verdict_.complaints.back()};
   }
   ++verdict_.tally[fmt::format("went_back.{}", why)];
   era_ = era + 1;
@@ -151,7 +155,7 @@ std::string_view ReplayCauses::cause() const {
   const std::set<NodeId> homes = lost_homes();
   const std::optional<Rank> random = script_.rank_with_random_inputs;
   if (random && homes.contains(first_.home(*random))) return "random_inputs";
-  if (lacks_listeners()) return "no_spare_had_listened";
+  if (listeners_to_spare() < 0) return "no_spare_had_listened";
   if (traded_blocks(homes)) return "a_sender_died_too";
   for (const NodeId home : homes) {
     if (std::ranges::any_of(homes, [&](NodeId other) { return may_keep(other, home); }))
@@ -167,11 +171,11 @@ std::set<NodeId> ReplayCauses::lost_homes() const {
 }
 
 // A spare that came later may copy what it lacks, but need not have done so yet.
-bool ReplayCauses::lacks_listeners() const {
+std::ptrdiff_t ReplayCauses::listeners_to_spare() const {
   const auto listeners = std::ranges::count_if(
       idle_since_, [this](const auto& idle) { return idle.second <= base_.value().began; });
   const auto needs_one = [](const Loss& loss) { return !loss.was_heard && !loss.is_move; };
-  return listeners < std::ranges::count_if(losses_, needs_one);
+  return listeners - std::ranges::count_if(losses_, needs_one);
 }
 
 bool ReplayCauses::may_keep(NodeId keeper, NodeId home) const {

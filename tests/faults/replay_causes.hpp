@@ -49,10 +49,10 @@ class ReplayCauses {
   void lose(NodeId node, bool is_move);
   void on_taken(NodeId node, NodeId home, Epoch epoch);
   void on_freed(Epoch epoch);
-  void on_going_back(Sequence era);
+  void on_going_back(Sequence era, Epoch epoch);
   std::string_view cause() const;
   std::set<NodeId> lost_homes() const;
-  bool lacks_listeners() const;
+  std::ptrdiff_t listeners_to_spare() const;
   bool may_keep(NodeId keeper, NodeId home) const;
   bool traded_blocks(const std::set<NodeId>& homes) const;
   std::span<const DrawnTimestep> timesteps_since_base() const;
@@ -71,6 +71,8 @@ class ReplayCauses {
   bool is_restored_ = false;
   std::map<int, Time> beginnings_;  // Of this era's timesteps, on the first rank to come to each.
   std::optional<Base> base_;
+  // Of the last complaint, if a move in that map would have taken the spare that was needed.
+  std::optional<std::pair<Epoch, std::string>> unless_moved_;
 };
 
 }  // namespace gridcast::faults
