@@ -2,8 +2,9 @@
 //
 //   messages FIRST SECOND BYTES...
 //
-// For each size it prints the microseconds of one way of a ping-pong, and of a swap by requests.
-// Every message has new words at its ends and its middle, which are checked.
+// For each size it prints the microseconds of one way of a ping-pong, of one whose receives are
+// tested in a loop, and of a swap by requests. Every message has new words at its ends and its
+// middle, which are checked.
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
@@ -43,6 +44,11 @@ struct Library {
   void receive(Words room, int from) {
     MPI_Recv(room.data(), room.size(), MPI_UINT64_T, from, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
+  void poll(Words room, int from) {
+    MPI_Request coming;
+    MPI_Irecv(room.data(), room.size(), MPI_UINT64_T, from, 0, MPI_COMM_WORLD, &coming);
+    for (int is_done = 0; !is_done;) MPI_Test(&coming, &is_done, MPI_STATUS_IGNORE);
+  }
   void swap(Words data, Words room, int peer) {
     MPI_Request both[2];
     MPI_Irecv(room.data(), room.size(), MPI_UINT64_T, peer, 0, MPI_COMM_WORLD, &both[0]);
@@ -57,6 +63,12 @@ struct Library {
   void barrier() { require(bool(world.barrier())); }
   void send(Words data, int to) { require(bool(world.send(data, to))); }
   void receive(Words room, int from) { require(bool(world.receive(room, from))); }
+  void poll(Words room, int from) {
+    gridcast::Request coming = world.start_receive(room, from);
+    while (!coming.test()) {
+    }
+    require(bool(coming.wait()));
+  }
   void swap(Words data, Words room, int peer) {
     gridcast::Request coming = world.start_receive(room, peer);
     gridcast::Request going = world.start_send(data, peer);
@@ -94,20 +106,26 @@ double microseconds_of(std::size_t bytes, const auto& play) {
 void time_size(Library& library, bool is_first, int peer, std::size_t bytes) {
   std::vector<std::uint64_t> data(bytes / sizeof(std::uint64_t), 1);
   std::vector<std::uint64_t> room(data.size());
-  const double there_and_back = microseconds_of(bytes, [&](std::uint64_t round) {
-    mark(data, round);
-    if (is_first) library.send(data, peer);
-    library.receive(room, peer);
-    if (!is_first) library.send(data, peer);
-    check(room, round);
-  });
+  const auto one_way = [&](auto take) {
+    const auto there_and_back = [&](std::uint64_t round) {
+      mark(data, round);
+      if (is_first) library.send(data, peer);
+      (library.*take)(room, peer);
+      if (!is_first) library.send(data, peer);
+      check(room, round);
+    };
+    return microseconds_of(bytes, there_and_back) / 2;
+  };
+  const double blocking = one_way(&Library::receive);
+  const double polled = one_way(&Library::poll);
   const double swapped = microseconds_of(bytes, [&](std::uint64_t round) {
     mark(data, round);
     library.swap(data, room, peer);
     check(room, round);
   });
-  if (is_first)
-    std::printf("%zu B: %.3f one way, %.3f swapped\n", bytes, there_and_back / 2, swapped);
+  if (!is_first) return;
+  std::printf("%zu B: %.3f blocking, %.3f polled, %.3f swapped\n", bytes, blocking, polled,
+              swapped);
 }
 
 }  // namespace
