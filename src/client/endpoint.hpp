@@ -40,6 +40,8 @@ struct Meeting {
   std::size_t ranks = 0;
 };
 
+enum class Awaited : std::uint8_t { no_message, message_in_ring, message_by_node };
+
 class Endpoint {
  public:
   virtual ~Endpoint() = default;
@@ -52,6 +54,8 @@ class Endpoint {
   virtual bool meet(const Meeting& /*meeting*/) { return false; }
   // Null if messages between the node's own ranks go by way of the node too.
   virtual LocalMail* local_mail() { return nullptr; }
+  // A hint for receive(), which changes only how it spends its time.
+  virtual void expect(Awaited /*what*/) {}
   // For a node that has not answered NodeRequest::retire. If this is true, it never touches the
   // buffers of an open call again, and all their outcomes come without it.
   virtual bool take_calls_back() { return false; }

@@ -28,8 +28,6 @@ class LocalMail {
   virtual bool put(Slot to, const engine::Envelope& envelope, std::span<const std::byte> bytes) = 0;
   // Null once all rings are empty. The record lasts until the next call.
   virtual Record* next() = 0;
-  // Whether the thread that waits next is likely to be answered by a ring.
-  virtual void expect_news(bool is_likely) = 0;
 };
 
 // What waits for room in the rings. Envelopes keep their order, and go before any piece.

@@ -40,17 +40,24 @@ class MailCredit {
   }
   void take_back(const engine::Envelope& credit) {
     const auto spent = spent_.find(credit.from);
-    if (spent != spent_.end() && spent->second.name == credit.account)
-      spent->second.bytes -= std::min(spent->second.bytes, credit.size);
+    if (spent != spent_.end() && spent->second.name == credit.freed_account)
+      spent->second.bytes -= std::min(spent->second.bytes, credit.freed);
   }
 
-  // A short message was received or dropped. Gives how much to return to its account now, or 0.
-  std::size_t free(const engine::Envelope& message) {
+  // A short message was received or dropped. Returns whether its sender may be running out, so
+  // that repay() cannot wait for a message that goes there anyway.
+  bool free(const engine::Envelope& message) {
     Account& owed = owed_[message.from];
-    if (message.account < owed.name) return 0;
+    if (message.account < owed.name) return false;
     if (std::exchange(owed.name, message.account) != message.account) owed.bytes = 0;
     owed.bytes += cost_of(message.size);
-    return owed.bytes >= whole_ / 4 ? std::exchange(owed.bytes, 0) : 0;
+    return owed.bytes >= whole_ / 2;
+  }
+  void repay(engine::Envelope& by) {
+    const auto owed = owed_.find(by.to);
+    if (owed == owed_.end()) return;
+    by.freed = std::exchange(owed->second.bytes, 0);
+    by.freed_account = owed->second.name;
   }
 
  private:

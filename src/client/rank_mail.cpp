@@ -95,6 +95,7 @@ void RankMail::begin_send(Box& box, PendingMessage& send) {
     if (outbox_->put(slot_of(send.peer), envelope, data, &send)) return succeed(send);
   } else if (account) {
     envelope.bytes.assign(data.begin(), data.end());
+    credit_.repay(envelope);
     post(std::move(envelope));
     return succeed(send);
   } else if (is_local) {
@@ -167,7 +168,8 @@ void RankMail::read_rings() {
 
 // `bytes` are the envelope's own, or lie in a ring.
 void RankMail::take(Envelope&& envelope, Bytes bytes) {
-  if (envelope.kind == Kind::credit) return credit_.take_back(envelope);
+  if (envelope.freed > 0) credit_.take_back(envelope);
+  if (envelope.kind == Kind::credit) return;
   if (envelope.kind == Kind::whole || envelope.kind == Kind::offer) {
     Box& box = box_of(envelope.communicator);
     if (envelope.from == self_ && envelope.life == box.life && box.sent_to_self > 0)
@@ -297,13 +299,10 @@ void RankMail::post(Envelope&& envelope) {
 }
 
 void RankMail::return_credit(const Envelope& message) {
-  const std::size_t freed = message.kind == Kind::whole ? credit_.free(message) : 0;
-  if (freed == 0) return;
-  post({.kind = Kind::credit,
-        .from = self_,
-        .to = message.from,
-        .size = freed,
-        .account = message.account});
+  if (message.kind != Kind::whole || !credit_.free(message)) return;
+  Envelope credit{.kind = Kind::credit, .from = self_, .to = message.from};
+  credit_.repay(credit);
+  post(std::move(credit));
 }
 
 void RankMail::wait_in(Stage stage, PendingMessage& message) {

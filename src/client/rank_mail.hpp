@@ -53,11 +53,10 @@ class RankMail {
   void hand_back(PendingMessage& message, bool writes);
   void forget(PendingMessage& message);  // It is destroyed with no outcome, as the rank dies.
 
-  void expect(const PendingMessage* awaited) {  // Null once the wait is over.
-    if (rings_ == nullptr) return;
-    rings_->expect_news(
-        awaited != nullptr &&
-        (awaited->peer == any_rank ? world_size_ == slots_ : is_in_rings(awaited->peer)));
+  Awaited way_of(const PendingMessage& message) const {
+    const bool is_local = message.peer == any_rank ? rings_ != nullptr && world_size_ == slots_
+                                                   : is_in_rings(message.peer);
+    return is_local ? Awaited::message_in_ring : Awaited::message_by_node;
   }
   WaitReporter& waits() { return waits_; }
   bool is_idle() const { return open_ == 0; }

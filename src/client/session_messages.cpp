@@ -12,10 +12,10 @@ PendingMessage& message_of(PendingCall& pending) { return static_cast<PendingMes
 // A signal handler may throw out of a wait.
 struct Attending {
   PendingMessage& message;
-  RankMail& mail;
+  Endpoint& endpoint;
   ~Attending() {
     message.is_awaited = false;
-    mail.expect(nullptr);
+    endpoint.expect(Awaited::no_message);
   }
 };
 
@@ -81,8 +81,8 @@ void Session::wait_for_message(Lock& lock, PendingMessage& message,
                                std::optional<Duration> timeout) {
   if (!standing_.halted && goes_on_by(message)) names_.give_up_dropped();
   const Awaiting awaiting{++standing_.awaited_calls};
-  const Attending attending{message, *mail_};
-  mail_->expect(&message);
+  const Attending attending{message, *endpoint_};
+  endpoint_->expect(mail_->way_of(message));
   message.is_awaited = !timeout;
   // A rank that is not bound to this wait may yet send to itself.
   bool may_send = timeout && !message.is_only_call;

@@ -42,7 +42,7 @@ struct Envelope {
     offer,     // Any other message, of `size` bytes.
     matched,   // Back: send the body of the offer with this `number`. Only its node hears this.
     unwanted,  // Likewise: no more of its body is wanted, so its send succeeds.
-    credit,    // Back: `size` bytes of this `account` are free again.
+    credit,    // Back: it has only `freed` and `freed_account`.
     // Answer with `last` once you have given this communicator up. The node does that for its
     // rank. An offer asks the same, and its send then gives `mismatch`. Both last for one life.
     watch,
@@ -58,14 +58,17 @@ struct Envelope {
   Tag tag = 0;
   std::uint64_t size = 0;
   std::uint64_t number = 0;   // Of an offer: the `sequence` of its sender's call.
-  std::uint64_t saves = 0;    // That its sender has called. Nodes do not read these last four.
+  std::uint64_t saves = 0;    // That its sender has called. Nodes do not read those below.
   std::uint64_t account = 0;  // Of the sender's credit, which begins afresh with a new process.
   std::uint64_t note = 0;     // The program's own.
+  // So many bytes of its receiver's account are free again. A `whole` may take that word along.
+  std::uint64_t freed = 0;
+  std::uint64_t freed_account = 0;
   base::Bytes bytes;
 
   auto fields() {
     return std::tie(kind, communicator, life, from, to, tag, size, number, saves, account, note,
-                    bytes);
+                    freed, freed_account, bytes);
   }
 };
 

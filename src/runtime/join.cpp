@@ -98,11 +98,12 @@ class RankEndpoint final : public client::Endpoint {
     if (meetings_.value().should_tell()) tell_of_meetings();
     return meetings_.value().meet(meeting);
   }
+  void expect(client::Awaited what) override { awaited_.store(what, std::memory_order_relaxed); }
   client::LocalMail* local_mail() override { return rings_.get(); }
   std::optional<engine::Notice> receive(bool wait) override {
     if (wait) return receive_by(kNever);
     if (rings_ && rings_->has_news()) return take(Time());
-    node_->stop_helping();
+    awaited() == client::Awaited::message_by_node ? node_->help_briefly() : node_->stop_helping();
     node_->collect_notices();
     return take(Time());
   }
@@ -162,6 +163,8 @@ class RankEndpoint final : public client::Endpoint {
   client::Warn unchecked_failure_log() override { return warn_; }
 
  private:
+  client::Awaited awaited() const { return awaited_.load(std::memory_order_relaxed); }
+
   void tell_of_meetings() noexcept {
     if (!meetings_ || !meetings_->has_news()) return;
     for (const engine::Met& met : meetings_->take_news()) node_->post(met);
@@ -169,7 +172,10 @@ class RankEndpoint final : public client::Endpoint {
 
   std::optional<engine::Notice> receive_by(Time latest) {
     const std::chrono::microseconds longest_spin(node_->keeps_node() ? 2 : 20);
-    if (rings_ && !inbox_.has_notice() && rings_->spin_for_news(longest_spin)) return take(Time());
+    if (awaited() == client::Awaited::message_in_ring && !inbox_.has_notice() &&
+        rings_->spin_for_news(longest_spin)) {
+      return take(Time());
+    }
     node_->help_until(latest);
     return take(latest);
   }
@@ -212,6 +218,7 @@ class RankEndpoint final : public client::Endpoint {
   std::unique_ptr<NodeClient> node_;
   std::unique_ptr<MailRings> rings_;
   unsigned turns_ = 0;
+  std::atomic<client::Awaited> awaited_{};
   std::optional<Meetings> meetings_;
   std::unique_ptr<ExitHalt> exit_halt_;
 };

@@ -135,15 +135,17 @@ bool MailRings::put(Slot to, const engine::Envelope& envelope, std::span<const s
   outlet.written += skipped + size;
   word_at(start + outlet.written % capacity_).store(0, std::memory_order_relaxed);
   fabric::copy_bytes(bytes, place + sizeof(RecordHead));
-  const bool has_account = envelope.kind == Kind::whole || envelope.kind == Kind::credit;
+  const bool is_credit = envelope.kind == Kind::credit;
   RecordHead& head = *reinterpret_cast<RecordHead*>(place);
   head.communicator = envelope.communicator;
   head.life = envelope.life;
   head.tag = envelope.tag;
   head.note = envelope.note;
-  head.size = envelope.size;
+  head.size = is_credit ? envelope.freed : envelope.size;
   head.saves = envelope.saves;
-  head.number_or_account = has_account ? envelope.account : envelope.number;
+  head.number_or_account = is_credit                      ? envelope.freed_account
+                           : envelope.kind == Kind::whole ? envelope.account
+                                                          : envelope.number;
   const auto kind = static_cast<std::uint32_t>(envelope.kind) + 1;
   word_at(place).store(kind << kKindShift | bytes.size(), std::memory_order_release);
   if (skipped > 0) word_at(first).store(kWrap, std::memory_order_release);
@@ -189,7 +191,8 @@ bool MailRings::read_record(Inlet& inlet) {
   envelope.note = head.note;
   envelope.size = head.size;
   envelope.saves = head.saves;
-  envelope.number = envelope.account = head.number_or_account;
+  envelope.number = envelope.account = envelope.freed_account = head.number_or_account;
+  envelope.freed = envelope.kind == Kind::credit ? head.size : 0;
   envelope.bytes.clear();
   return true;
 }
@@ -227,9 +230,9 @@ bool MailRings::has_news() const {
 }
 
 // The usual wait blocks signals first, which takes longer than a message does.
-bool MailRings::spin_for_news(Duration longest) {
+bool MailRings::spin_for_news(Duration longest) const {
   if (has_news()) return true;
-  if (!board_.ranks_may_spin || !is_news_likely_.load(std::memory_order_relaxed)) return false;
+  if (!board_.ranks_may_spin) return false;
   constexpr int kLooksPerClock = 16;
   const Time latest = os::clock_now() + longest;
   do {
@@ -237,7 +240,6 @@ bool MailRings::spin_for_news(Duration longest) {
       if (has_news()) return true;
     }
   } while (os::clock_now() < latest);
-  expect_news(false);
   return false;
 }
 

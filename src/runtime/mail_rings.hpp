@@ -22,14 +22,11 @@ class MailRings final : public client::LocalMail {
   std::size_t longest_record() const override { return capacity_ / 8; }
   bool put(Slot to, const engine::Envelope& envelope, std::span<const std::byte> bytes) override;
   Record* next() override;
-  void expect_news(bool is_likely) override {
-    is_news_likely_.store(is_likely, std::memory_order_relaxed);
-  }
 
   // The rest are for any thread.
   bool has_news() const;
-  // Returns whether there was news within a moment. It looks only where that is likely to pay.
-  bool spin_for_news(Duration longest);
+  // Returns whether there was news in that time. It spins only if ranks may.
+  bool spin_for_news(Duration longest) const;
   os::Bell& bell() const { return board_.seat(own_).bell; }
 
  private:
@@ -72,7 +69,6 @@ class MailRings final : public client::LocalMail {
   Record record_;
   Inlet* lent_ = nullptr;  // Whose record that is.
   std::size_t lent_bytes_ = 0;
-  std::atomic<bool> is_news_likely_ = false;
 };
 
 }  // namespace gridcast::runtime

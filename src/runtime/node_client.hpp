@@ -35,6 +35,8 @@ class NodeClient {
   virtual bool keeps_node() const { return false; }
   // The program has other things to do, though a call may be open.
   virtual void stop_helping() {}
+  // The program tests for a message. If it keeps doing so, it may as well drive the node.
+  virtual void help_briefly() {}
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the
   // outcome before, and a program that has seen those bytes must not hear that it is still open.
   virtual void collect_notices() {}

@@ -91,6 +91,21 @@ class NodeLeader final : public NodeClient {
     if (progress_lock && running()) hand_node_back();
   }
 
+  void help_briefly() noexcept override {
+    constexpr Duration kGapInLoop = std::chrono::microseconds(50);
+    if (!may_spin_ || !has_started_ || inbox_.has_notice()) return;
+    const Time came = os::clock_now();
+    if (came - std::exchange(tested_at_, came) > kGapInLoop) return stop_helping();
+    const os::BlockedSignals blocked;
+    os::end_if_forked_from(process_);
+    const std::unique_lock progress_lock(progress_lock_, std::try_to_lock);
+    if (!progress_lock || !running()) return;
+    const os::StandardArithmetic arithmetic;
+    os::Spinner one_look;
+    spin_and_work(came, one_look);
+    stop_driving(came);
+  }
+
   // The progress lock may be this very thread's, if the handler of a crash calls exit().
   bool halt(Time latest) override {
     halted_ = true;
@@ -126,8 +141,8 @@ class NodeLeader final : public NodeClient {
     lose_node(std::move(loss));
   }
 
-  bool spin_and_work(Time latest) noexcept try {
-    return may_spin_ && driver_->spin_and_work(latest, spinner_, inbox_);
+  bool spin_and_work(Time latest, os::Spinner& spinner) noexcept try {
+    return may_spin_ && driver_->spin_and_work(latest, spinner, inbox_);
   } catch (engine::Refused& loss) {
     lose_node(std::move(loss));
     return true;
@@ -167,7 +182,7 @@ class NodeLeader final : public NodeClient {
       const Time now = os::clock_now();
       if (now >= latest) break;
       if (now >= long_wait_from && !short_slices) short_slices.emplace();
-      const bool has_worked = spin_and_work(latest);
+      const bool has_worked = spin_and_work(latest, spinner_);
       if ((!has_worked || short_slices) && std::exchange(may_have_missed_signal, false))
         signalled = blocked.holds_any_back();
       if (!has_worked && !signalled && inbox_.may_sleep()) wait_and_work(latest);
@@ -256,6 +271,7 @@ class NodeLeader final : public NodeClient {
   os::Descriptor alarm_ = os::make_timer();
   os::Poller::Watch alarm_watch_{idle_, alarm_, os::Poller::Watch::kEachSignal};
   const bool may_spin_ = bootstrap::may_spin(job_.settings);
+  Time tested_at_;  // The session lets one of the program's threads wait at a time.
   std::mutex progress_lock_;
   // These five change only under the progress lock.
   os::Spinner spinner_{bootstrap::core_of_rank(job_.settings)};
