@@ -108,7 +108,8 @@ These rules are reasoned only.
 ## As it was built
 
 `src/checkpoint/replay.hpp` lists the ranks' steps, and `src/engine/replay.hpp` what a node does. The first real death was replayed at the first try, and the first 1,000 simulated schedules gave no wrong result.
-They found one hang: a rank that had asked to go back, and had no call open, never heard that its node was left out. These are the places where the plan changed.
+They found one hang: a rank that had asked to go back, and had no call open, never heard that its node was left out. A longer campaign and an independent check each found a heap overflow that I had reasoned past:
+an earlier newcomer goes on with its program between a second replay's tally and its records, and so has more blocks than it had counted. These are the places where the plan changed.
 
 | the plan | what was built, and why |
 | --- | --- |
@@ -132,6 +133,7 @@ A save that it did not foresee is put off by a timestep. Python holds its arrays
 ## What a move costs
 
 A repair in `workloads/replay.toml`, simulated on 4x5, loses 4.1 s besides the save in which it happens. The aim was 3 s. Half is the third copies, and half the fetch, and each is one state through one port.
+On real processes, on 32x33 with four ranks at scale 50, it loses 9.3 to 10.3 s with its save. I did not profile the difference.
 
 | way | loses, s | why not |
 | --- | --- | --- |
