@@ -124,3 +124,35 @@ Two builds' `HASH_PACKETS` differ wherever a custom operation runs, since its si
 One schedule of 272 nodes ran over its limit of CPU time on a crowded host. Its profile was the test's own checking of collectives' buffers.
 Three kinds of hang were the test's own, and a real program can make each. It put its receives off until after a collective, which then told of a change: the messages were gone.
 Newcomers waited with wildcards for ranks that had given the communicator up, and so for each other. And one did so while its fellow waited in a collective for it.
+
+## What building the rank's side changed
+
+| the plan | what was built, and why |
+| --- | --- |
+| A save's stamp counts the saves called | It is the number of the save's first step, which all ranks share and which only rises. A restore that no death called for drops what bears an earlier one. It is refused while a message is open, since a quicker rank's next message could match an old receive. |
+| Credit returns at once | It returns with the next short message the other way, or alone once half is owed. A write of its own came before each answer of 16 kB. |
+| Rings as in `shm_ring` | Records lie in the ring itself, and a waiting rank watches the line that will bring the next. A reader looks only at rings that were ever written, so a job without messages touches none. |
+| `HangWatch` counts waits | A node cannot see them, so a rank tells it of those over 250 ms, and of its tests as often. |
+| A wildcard gives `mismatch` once all have left | Only in a wait without a timeout, in a program with one thread. Otherwise its own rank might still send. Python waits in slices, and so vouches for that itself. |
+
+**Times**, from `benchmarks/messages --runs 3`, in microseconds one way. **The host had over 80 runnable threads on 32 cores**, and single runs differed by up to three times, so these only show where the gaps are.
+
+| | Open MPI | Gridcast | ratio | aim |
+| --- | --- | --- | --- | --- |
+| Within a node, 240 B | 0.59 | 1.09 | 1.9 | 4 |
+| Within a node, 1 MB | 91 | 55 | 0.6 | 0.8 |
+| The same, swapped by requests that copy | 93 | 109 | 1.2 | |
+| A neighbour over TCP, 240 B | 9.0 | 12.2 | 1.4 | 1.2 |
+| The same, tested in a loop: before, and after | 9.0 and 8.5 | 75 and 11 | 8.3 and 1.3 | |
+| A neighbour, 16 kB: before credit rode along, and after | 12.7 and 10.3 | 23.7 and 16.3 | 1.9 and 1.6 | |
+| A neighbour, 1 MB | 201 | 2,900 | 14 | |
+
+Each test used to hand the node back to its own thread. A leader whose tests are under 50 us apart now drives it.
+The last row is **not mended**. It is the link threads' wake-ups, at least on that host: in one pair of runs 1 MB took 1,990 us with them and 390 with `--link-streams 0`, and 600 kB, which uses none, took 220.
+In one run, 240 B by way of a relaying node took 27 and 43 us, where Open MPI took 16.5 with no relay.
+
+**My mistakes.**
+
+- A rank read its rings while it waited for admission, before it knew its own number. So a quicker rank's first message bore another sender.
+- The node's word of an eviction ended whichever incarnation was current. A local rank may have gone on to the next by then, if its leader was stopped. That hung jobs that sent no message.
+- I made counts and credit outlast a replay, and took that out again once any message sent all ranks back.
