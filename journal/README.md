@@ -83,6 +83,8 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 
 - [Saves that the library times](decisions/timed-saves.md)
 - [Replay on listening spares](decisions/replay.md)
+- [Holding the world](decisions/holding-the-world.md)
+- [How idle spares listen](decisions/listening.md)
 - [Messages between ranks](decisions/messages.md)
 
 ### Transport and the emulator

@@ -154,7 +154,7 @@ class Life {
   // Messages may stay open during the call. All members know each other as of the call before.
   void call_amid_messages(const ClientStep& step, Channel& on) {
     sim::Random random(scramble(step.draw, step.position));
-    std::optional<Trade> trade;
+    std::optional<MessageTrade> trade;
     if (script_.has_messages() && random.percent(50)) {
       recorder_.wait_for_all();
       trade.emplace(trader_, on.communicator, on.name, random.next());
@@ -174,7 +174,7 @@ class Life {
   void part(Channel& from, std::uint64_t draw) {
     if (!script_.has_messages()) return;
     if (draw % 2 == 0 && !recorder_.evicted()) {
-      (void)Trade(trader_, from.communicator, from.name, draw, Trade::Kind::parting)
+      (void)MessageTrade(trader_, from.communicator, from.name, draw, MessageTrade::Kind::parting)
           .finish()
           .error();
     }

@@ -174,8 +174,9 @@ Outcome ReplayProgram::share_random_numbers() {
 
 // A timestep that is done again has the same tags, so a message of its earlier try would fit.
 Outcome ReplayProgram::trade(bool crosses_a_save) {
-  Trade messages(trader_, world_, "world", sim::scramble(model_.step, world_.size()),
-                 crosses_a_save ? Trade::Kind::unreceived : Trade::Kind::ordinary);
+  MessageTrade messages(
+      trader_, world_, "world", sim::scramble(model_.step, world_.size()),
+      crosses_a_save ? MessageTrade::Kind::unreceived : MessageTrade::Kind::ordinary);
   const Outcome save = crosses_a_save ? world_.save(state()) : Outcome();
   if (crosses_a_save && save) stage_.complain("a message has crossed a save");
   Outcome outcome = messages.finish();

@@ -41,8 +41,8 @@ std::string_view describe_room(std::span<const std::byte> room, const Outcome& o
 
 }  // namespace
 
-Trade::Trade(Trader& trader, Communicator communicator, std::string word, std::uint64_t draw,
-             Kind kind)
+MessageTrade::MessageTrade(Trader& trader, Communicator communicator, std::string word,
+                           std::uint64_t draw, Kind kind)
     : trader_(trader),
       communicator_(std::move(communicator)),
       word_(std::move(word)),
@@ -63,7 +63,7 @@ Trade::Trade(Trader& trader, Communicator communicator, std::string word, std::u
 }
 
 // A collective may have told of a change meanwhile, and the messages are then gone.
-Outcome Trade::finish() {
+Outcome MessageTrade::finish() {
   dawdle();
   if (sentinel_ != nullptr) {
     sentinel_->is_cancelled = sentinel_->request.value().cancel();
@@ -77,13 +77,13 @@ Outcome Trade::finish() {
   return failure_;
 }
 
-void Trade::dawdle() {
+void MessageTrade::dawdle() {
   sim::Random& random = trader_.random;
   if (random.percent(20)) trader_.sleep(random.up_to(random.percent(20) ? 40ms : 500us));
 }
 
 // A few from each to any, one from each to one, the reverse, or more than a pair has credit for.
-void Trade::draw_messages(sim::Random& shared) {
+void MessageTrade::draw_messages(sim::Random& shared) {
   const auto add = [&](Rank from, Rank to, bool is_short = false) {
     const Planned message{from, to, first_tag_ + shared.below(kTagsOfMessages + 1),
                           draw_size(shared, is_short)};
@@ -105,7 +105,7 @@ void Trade::draw_messages(sim::Random& shared) {
   }
 }
 
-std::size_t Trade::draw_size(sim::Random& shared, bool is_short) const {
+std::size_t MessageTrade::draw_size(sim::Random& shared, bool is_short) const {
   constexpr std::size_t kAboutTheLongestShort = 32 << 10;
   if (shared.percent(10)) return 0;
   if (is_short || shared.percent(50)) return shared.below(shared.percent(50) ? 2000 : 100);
@@ -113,13 +113,13 @@ std::size_t Trade::draw_size(sim::Random& shared, bool is_short) const {
   return shared.below(trader_.most_bytes * (shared.percent(10) ? 4 : 1));
 }
 
-void Trade::send_all(bool blocks) {
+void MessageTrade::send_all(bool blocks) {
   for (const Planned& message : outgoing_)
     send(message, blocks && trader_.random.percent(80), trader_.random.percent(15));
 }
 
 // Those that name their sender and tag come first, so no wildcard takes what one of them needs.
-void Trade::receive_all(bool blocks) {
+void MessageTrade::receive_all(bool blocks) {
   sim::Random& random = trader_.random;
   const std::uint64_t draw = random.next();
   // After a change, only newcomers trade as they part. Their wildcards would wait for each other.
@@ -146,7 +146,7 @@ void Trade::receive_all(bool blocks) {
   }
 }
 
-void Trade::send(const Planned& message, bool blocks, bool waits_for_match) {
+void MessageTrade::send(const Planned& message, bool blocks, bool waits_for_match) {
   Errand& errand = errands_.emplace_back(Errand{.is_send = true, .id = trader_.random.next()});
   errand.buffer = bytes_of(errand.id, message.bytes);
   trader_.write("send",
@@ -162,7 +162,7 @@ void Trade::send(const Planned& message, bool blocks, bool waits_for_match) {
   errand.request = communicator_.start_send(call);
 }
 
-Trade::Errand& Trade::receive(Rank from, Tags tags, std::size_t room, bool blocks) {
+MessageTrade::Errand& MessageTrade::receive(Rank from, Tags tags, std::size_t room, bool blocks) {
   Errand& errand = errands_.emplace_back(
       Errand{.id = trader_.random.next(), .buffer = std::vector(room, kMarker)});
   // What a probe has found, a receive then takes by name.
@@ -184,7 +184,7 @@ Trade::Errand& Trade::receive(Rank from, Tags tags, std::size_t room, bool block
   return errand;
 }
 
-void Trade::wait_for_all() {
+void MessageTrade::wait_for_all() {
   std::vector<Errand*> open;
   for (Errand& errand : errands_) {
     if (errand.request) open.push_back(&errand);
@@ -200,7 +200,7 @@ void Trade::wait_for_all() {
   }
 }
 
-void Trade::wait_in_vain() {
+void MessageTrade::wait_in_vain() {
   sim::Random& random = trader_.random;
   const auto lower = std::span(members_.begin(), std::ranges::find(members_, communicator_.rank()));
   if (lower.empty()) return;
@@ -212,7 +212,7 @@ void Trade::wait_in_vain() {
 }
 
 // The buffer is then marked, so that a late read or write would show.
-void Trade::settle(Errand& errand, const Outcome& outcome) {
+void MessageTrade::settle(Errand& errand, const Outcome& outcome) {
   const Error error = outcome.error();
   std::string fields =
       fmt::format("id={:x} error={}", errand.id, errand.is_cancelled ? "cancelled" : name(error));

@@ -20,7 +20,7 @@ struct Trader {
   bool is_new = false;
 };
 
-class Trade {
+class MessageTrade {
  public:
   // With `parting`, each rank then also waits in vain for lower ones, which must give the
   // communicator up as soon as they have finished. With `unreceived`, a short message is sent as it
@@ -28,9 +28,9 @@ class Trade {
   enum class Kind : std::uint8_t { ordinary, parting, unreceived };
 
   // It begins the trade. `word` is the communicator's in a history.
-  Trade(Trader& trader, Communicator communicator, std::string word, std::uint64_t draw,
-        Kind kind = Kind::ordinary);
-  Trade(const Trade&) = delete;
+  MessageTrade(Trader& trader, Communicator communicator, std::string word, std::uint64_t draw,
+               Kind kind = Kind::ordinary);
+  MessageTrade(const MessageTrade&) = delete;
 
   // Gives the first failure that the trade has not asked for, or else a success.
   Outcome finish();
