@@ -7,7 +7,7 @@ namespace gridcast::fabric {
 namespace {
 
 // Of the lead, what runs out before the next wake-up, so that short packets share one.
-constexpr Duration kBatch = Pacer::kLead / 4;
+constexpr Duration kBatch = Lead::kUsual / 4;
 // So many may have left the port and still count: TCP acknowledges only every second packet of a
 // connection, and a node has four.
 constexpr std::size_t kPacketsAwaitingAck = 6;
@@ -15,8 +15,15 @@ constexpr std::size_t kPacketsAwaitingAckOnOneLink = 2;
 
 }  // namespace
 
-Time Pacer::next_turn(Time now, const Wire& wire) {
-  if (free_at_ < now + kLead) return now;
+Time Pacer::next_turn(Time now, const Wire& wire, Lead& lead) {
+  if (has_refused_) lead.on_turn(now - ask_again_at_, now);
+  const Time turn = turn_with(lead.at(now), now, wire);
+  has_refused_ = turn > now;
+  return turn;
+}
+
+Time Pacer::turn_with(Duration lead, Time now, const Wire& wire) {
+  if (free_at_ < now + lead) return now;
   const std::size_t held =
       link_ ? wire.unacknowledged_bytes_on(*link_) : wire.unacknowledged_bytes();
   const std::size_t awaiting = link_ ? kPacketsAwaitingAckOnOneLink : kPacketsAwaitingAck;
@@ -24,13 +31,13 @@ Time Pacer::next_turn(Time now, const Wire& wire) {
   const std::size_t queued = held - std::min(held, under_way);
   const Time by_transport = now + speed_.transmission(queued);
   if (by_transport < free_at_) gained_ += std::exchange(free_at_, by_transport) - by_transport;
-  if (free_at_ < now + kLead) return now;
+  if (free_at_ < now + lead) return now;
   if (now >= ask_again_at_) {
     // No event tells of an acknowledgement, so a port that keeps running dry is asked more often.
-    const bool ran_dry = std::exchange(gained_, {}) > kLead / 2;
+    const bool ran_dry = std::exchange(gained_, {}) > Lead::kUsual / 2;
     speed_factor_ =
         std::clamp(ran_dry ? speed_factor_ * 2 : speed_factor_ / 2, 1, kHighestSpeedFactor);
-    ask_again_at_ = now + (free_at_ - now - kLead + kBatch) / speed_factor_;
+    ask_again_at_ = now + (free_at_ - now - lead + kBatch) / speed_factor_;
   }
   return ask_again_at_;
 }

@@ -2,8 +2,8 @@
 //
 // Sockets take a node's whole windows at once. Those bytes then wait in one first-in, first-out
 // queue at the network card, where credits and urgent data wait behind them, and where a shallow
-// queue drops some. So the port takes a packet only while it has less than kLead of work, and the
-// rest stays with the engine, which knows what to send first.
+// queue drops some. So the port takes a packet only while it has less than its Lead of work, and
+// the rest stays with the engine, which knows what to send first.
 //
 // The port's work is the lesser of two estimates:
 //
@@ -16,14 +16,12 @@
 
 #include <optional>
 
-#include "fabric/packet.hpp"
+#include "fabric/lead.hpp"
 
 namespace gridcast::fabric {
 
 class Pacer {
  public:
-  // Enough to hide a late wake-up.
-  static constexpr Duration kLead = std::chrono::milliseconds(4);
   // It keeps up with a port that is so many times faster than its rate.
   static constexpr int kHighestSpeedFactor = 32;
   // So much keeps a side stream's threads at work, and is no queue.
@@ -36,14 +34,17 @@ class Pacer {
   const LinkSpeed& speed() const { return speed_; }
   void set_rate(double bytes_per_second) { speed_.bytes_per_second = bytes_per_second; }
   // `now` if the port takes a packet, and otherwise when to ask again.
-  Time next_turn(Time now, const Wire& wire);
+  Time next_turn(Time now, const Wire& wire, Lead& lead);
   void sent(std::size_t bytes, Time now);
 
  private:
+  Time turn_with(Duration lead, Time now, const Wire& wire);
+
   LinkSpeed speed_;
   std::optional<Direction> link_;
   Time free_at_;                  // When the port will have sent all that it has taken.
   Time ask_again_at_;             // After the last refusal.
+  bool has_refused_ = false;      // When it was last asked.
   Duration gained_{};             // On the clock since then, by acknowledgements.
   std::size_t packet_bytes_ = 0;  // Of the largest of the last few.
   int speed_factor_ = 1;          // How many times faster than the setting the port seems to be.

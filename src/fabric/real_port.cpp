@@ -21,9 +21,9 @@ RealPort::RealPort(LinkSpeed setting, Forwarding forwarding, LinkEnds& links)
 }
 
 Time RealPort::next_turn(Direction link, Time now) {
-  if (holds_too_much(link)) return now + Pacer::kLead;
+  if (holds_too_much(link)) return now + Lead::kUsual;
   // A real machine with routers has a card for each link, and so no one queue to keep short.
-  return forwarding_ == Forwarding::router ? now : pacer(link).next_turn(now, links_.wire());
+  return forwarding_ == Forwarding::router ? now : pacer(link).next_turn(now, links_.wire(), lead_);
 }
 
 // Windows are sized by the `bandwidth` setting, so one that is too high makes them too long. A link
@@ -45,6 +45,7 @@ bool RealPort::holds_too_much(Direction link) const {
 void RealPort::send_data(Direction link, Packet&& packet, std::size_t bytes, Time now) {
   packet.head = packet.tail = now;
   pacer(link).sent(bytes, now);
+  lead_.on_packet(packet.label, true, now);
   pass_data(link, std::move(packet), now);
 }
 
@@ -55,7 +56,8 @@ void RealPort::pass_data(Direction link, Packet&& packet, Time /*now*/) {
   links_.transmit(link, std::move(packet));
 }
 
-void RealPort::send_control(Direction link, Packet&& packet, Duration patience, Time /*now*/) {
+void RealPort::send_control(Direction link, Packet&& packet, Duration patience, Time now) {
+  if (packet.kind == Kind::control) lead_.on_packet(packet.label, false, now);
   if (packet.kind == Kind::padding)
     marks_[index(link)].last_padding_byte = links_.bytes_given(link) + wire_size(packet);
   links_.transmit(link, std::move(packet), patience);

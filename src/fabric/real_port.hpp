@@ -46,7 +46,8 @@ class RealPort final : public Port {
   Duration time_until_received(std::size_t bytes) const override {
     return pacers_.front().speed().transmission(bytes);
   }
-  void set_real_rate(double bytes_per_second) override {
+  void set_real_rate(double bytes_per_second, bool bears_out_setting) override {
+    lead_.set_rate_is_sure(bears_out_setting && !setting_.is_guess);
     for (Pacer& pacer : pacers_) pacer.set_rate(bytes_per_second);
   }
 
@@ -67,6 +68,7 @@ class RealPort final : public Port {
   Forwarding forwarding_;
   LinkEnds& links_;
   std::vector<Pacer> pacers_;  // One for each port.
+  Lead lead_;
   base::Fifo<Packet> arrived_;
   std::array<Marks, kDirections.size()> marks_;
 };

@@ -130,7 +130,7 @@ double PortWatch::sample_intake(Duration time) {
 
 // A port that stays at its peak with a queue behind it is full, whatever the setting says.
 void PortWatch::pace_port() {
-  const double queue = rate_of(router_.bytes_out_of_sight(), 3 * fabric::Pacer::kLead) / kKilo;
+  const double queue = rate_of(router_.bytes_out_of_sight(), 3 * fabric::Lead::kUsual) / kKilo;
   const bool seems_full = latest_.port >= kNearlyAll * known_.port && queue > known_.port &&
                           router_.bytes_out_of_sight() > 4 * kLongestPadding;
   full_beats_ = seems_full ? full_beats_ + 1 : 0;
@@ -140,7 +140,8 @@ void PortWatch::pace_port() {
   const bool is_wrong = kAlike * peak > setting || (has_been_full_ && peak < kAlike * setting);
   router_.set_real_rate(
       is_wrong ? std::max(kPacedShare * peak, setting / fabric::Pacer::kHighestSpeedFactor)
-               : setting);
+               : setting,
+      !is_wrong && bears_out_setting());
 }
 
 void PortWatch::note_loaded(double link, double port) {

@@ -1,6 +1,7 @@
 // A router with emulation off, always ready to send, in front of a network card's queue.
 #include <gtest/gtest.h>
 
+#include "fabric/lead.hpp"
 #include "fabric/router.hpp"
 
 namespace gridcast::fabric {
@@ -20,9 +21,17 @@ class Card : public Wire {
   double run(Forwarding forwarding = Forwarding::port) {
     Router router({1, 2}, node_id(0), kSetting, false, forwarding, *this);
     router.open(Epoch{1});
+    router.set_real_rate(kSetting.bytes_per_second, bears_out_setting);
     const Payload payload = Payload::copy(std::vector<std::byte>(kPayload));
-    for (; now_ < kStart + 1s; now_ = router.advance()) {
+    Time short_call_at = kStart;
+    for (; now_ < kStart + 1s; now_ = after_stall(router.advance())) {
       router.set_time(now_);
+      if (has_short_calls && now_ >= short_call_at) {
+        const Label call{.owner = 1, .sequence = ++short_calls_};
+        router.send_control(
+            {.kind = Kind::control, .label = call, .route = Route(Direction::east)});
+        short_call_at = now_ + 50ms;
+      }
       while (free_at_ < kStart + 2s && router.port_takes(0, Direction::east)) {
         router.send_data({.kind = Kind::data, .route = Route(Direction::east), .payload = payload});
       }
@@ -32,6 +41,7 @@ class Card : public Wire {
   }
 
   void transmit(Direction /*direction*/, Packet packet, Time /*needed_by*/) override {
+    if (packet.kind != Kind::data) return;
     ends_.push_back(free_at_ = std::max(free_at_, now_) + speed_.transmission(wire_size(packet)));
     longest_queue = std::max(longest_queue, free_at_ - now_);
   }
@@ -43,9 +53,18 @@ class Card : public Wire {
   }
 
   bool acknowledges = true;
+  Duration stall{};  // The node is stopped for so long in every 100 ms.
+  bool bears_out_setting = true;
+  bool has_short_calls = false;  // Of another owner.
   Duration longest_queue{};
 
  private:
+  Time after_stall(Time wake) const {
+    const Duration phase = (wake - kStart) % 100ms;
+    return phase < 100ms - stall ? wake : wake - phase + 100ms;
+  }
+
+  std::uint32_t short_calls_ = 0;
   LinkSpeed speed_;
   Time now_ = kStart;
   Time free_at_;
@@ -56,6 +75,52 @@ TEST(Pacer, KeepsAPortBusyAndItsQueueShort) {
   Card card(kSetting.bytes_per_second);
   EXPECT_GT(card.run(), 0.99);
   EXPECT_LT(card.longest_queue, 15ms);
+}
+
+TEST(Pacer, KeepsAPortBusyThroughTheStallsThatItsNodeHasShown) {
+  Card card(kSetting.bytes_per_second);
+  card.stall = 20ms;
+  EXPECT_GT(card.run(), 0.95);
+  EXPECT_LT(card.longest_queue, Lead::kLong + 11ms);
+}
+
+TEST(Pacer, KeepsAStallingNodesQueueShortWhileShortCallsRunBesideALongOne) {
+  Card card(kSetting.bytes_per_second);
+  card.stall = 20ms;
+  card.has_short_calls = true;
+  card.run();
+  EXPECT_LT(card.longest_queue, 15ms);
+}
+
+TEST(Pacer, KeepsAStallingNodesQueueShortUntilItsRateHasBeenSeen) {
+  Card card(kSetting.bytes_per_second);
+  card.stall = 20ms;
+  card.bears_out_setting = false;
+  card.run();
+  EXPECT_LT(card.longest_queue, 15ms);
+}
+
+TEST(Lead, StaysShortAfterALoneStallOrAPause) {
+  for (const Duration late : {20ms, 5000ms}) {
+    Lead lead;
+    lead.set_rate_is_sure(true);
+    lead.on_turn(late, kStart);
+    EXPECT_EQ(lead.at(kStart), Lead::kUsual);
+  }
+}
+
+TEST(Lead, IsKeptByCallsThatTakeTurnsAndLapsesWithTheLateness) {
+  Lead lead;
+  lead.set_rate_is_sure(true);
+  for (int stall = 0; stall < 1000; ++stall) lead.on_turn(20ms, kStart);
+  for (std::uint32_t sequence = 0; sequence < 3; ++sequence) {
+    lead.on_packet({.owner = 0, .sequence = sequence}, true, kStart);
+    lead.on_packet({.owner = 1, .sequence = sequence}, true, kStart);
+    lead.on_packet({.owner = 0, .sequence = sequence}, false, kStart);  // The end of its commit.
+    lead.on_packet({.owner = 1, .sequence = sequence}, true, kStart);
+  }
+  EXPECT_EQ(lead.at(kStart), Lead::kLong);
+  EXPECT_EQ(lead.at(kStart + Lead::kMemory), Lead::kUsual);
 }
 
 TEST(Pacer, DoesNotHoldAFasterPortToTheSetting) {
