@@ -34,6 +34,11 @@ void Inbox::note_awake() const {
   if (rings_ != nullptr) rings_->bell().disarm();
 }
 
+void Inbox::list_working_set(base::WorkingSet& set) const {
+  set.add(*this);
+  if (rings_ != nullptr) rings_->list_working_set(set);
+}
+
 bool Inbox::claim_one(Time latest) {
   if (::sem_trywait(&waiting_) == 0) return true;
   const std::int64_t ticks = latest.time_since_epoch().count();

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/working_set.hpp"
 #include "engine/commands.hpp"
 #include "os/bell.hpp"
 
@@ -34,6 +35,7 @@ class Inbox {
   // For a leader that sleeps in its poller: has the rings' writers wake that, until it is awake.
   bool may_sleep() const;
   void note_awake() const;
+  void list_working_set(base::WorkingSet& set) const;  // Only on a thread of the program.
 
   bool has_notice() const { return count_ != taken_; }
   bool empty() const { return !has_notice() && (rings_ == nullptr || !rings_have_news()); }

@@ -219,6 +219,12 @@ MailRings::Record* MailRings::next() {
   return nullptr;
 }
 
+void MailRings::list_working_set(base::WorkingSet& set) const {
+  set.add(*this);
+  set.add(door(own_));
+  set.add(bell());
+}
+
 bool MailRings::has_news() const {
   const Door& own = door(own_);
   const Slot open = open_inlets_;

@@ -5,6 +5,7 @@
 // that waits watches the very line that will bring the message.
 #pragma once
 
+#include "base/working_set.hpp"
 #include "client/local_mail.hpp"
 #include "runtime/node_board.hpp"
 
@@ -28,6 +29,7 @@ class MailRings final : public client::LocalMail {
   // Returns whether there was news in that time. It spins only if ranks may.
   bool spin_for_news(Duration longest) const;
   os::Bell& bell() const { return board_.seat(own_).bell; }
+  void list_working_set(base::WorkingSet& set) const;
 
  private:
   struct Door;

@@ -134,7 +134,7 @@ class NodeLeader final : public NodeClient {
 
   void wait_and_work(Time latest) noexcept try {
     base::WorkingSet set;
-    set.add(inbox_);
+    if (caller_drives_) inbox_.list_working_set(set);
     set.add(poller_, driver_);
     driver_->wait_and_work(latest, set);
   } catch (engine::Refused& loss) {
