@@ -28,7 +28,19 @@ std::byte* SentBlocks::take(std::size_t size) {
 void SentBlocks::keep(Sequence call, std::span<const std::byte> input,
                       const std::vector<PeerBlock>& blocks) {
   if (blocks.empty()) return;
-  std::byte* next = take(bytes_to_keep(blocks) - blocks.size() * sizeof(Kept));
+  constexpr std::size_t kShortestShelved = 16 << 20;
+  const std::size_t size = bytes_to_keep(blocks) - blocks.size() * sizeof(Kept);
+  if (size < kShortestShelved || !memory_.has_real_bytes())
+    return copy_to(take(size), call, input, blocks);
+  Chunk chunk = std::exchange(next_to_shelve_, {});
+  if (chunk.size < size || chunk.size / 2 > size) chunk = {shelf_.allocate(size), size};
+  copy_to(shelved_.emplace_back(std::move(chunk.bytes)).get(), call, input, blocks);
+  shelf_.shelve(shelved_.back());
+  next_to_shelve_ = {shelf_.allocate(chunk.size), chunk.size};
+}
+
+void SentBlocks::copy_to(std::byte* next, Sequence call, std::span<const std::byte> input,
+                         const std::vector<Block>& blocks) {
   for (const auto& [peer, offset, size] : blocks) {
     memory_.copy(input.subspan(offset, size), next);
     kept_.push_back({call, peer, {std::exchange(next, next + size), size}});
@@ -45,6 +57,7 @@ std::vector<std::span<const std::byte>> SentBlocks::sent_to(Rank rank, Sequence 
 
 void SentBlocks::clear() {
   kept_.clear();
+  shelved_.clear();
   unused_ = std::exchange(chunks_, {});
   std::ranges::reverse(unused_);
 }

@@ -3,6 +3,7 @@
 
 #include "checkpoint/blocks.hpp"
 #include "checkpoint/image_memory.hpp"
+#include "os/shelf.hpp"
 
 namespace gridcast::checkpoint {
 
@@ -30,11 +31,17 @@ class SentBlocks {
   };
 
   std::byte* take(std::size_t size);
+  void copy_to(std::byte* next, Sequence call, std::span<const std::byte> input,
+               const std::vector<Block>& blocks);
 
   ImageMemory& memory_;
   std::vector<Kept> kept_;
   std::vector<Chunk> chunks_;
   std::vector<Chunk> unused_;  // The last is the first to be used again.
+  // A root's blocks would take it beyond its memory, so those of long calls move to files.
+  os::Shelf shelf_{0};
+  std::vector<os::Shelf::Bytes> shelved_;
+  Chunk next_to_shelve_;  // Its pages are touched meanwhile.
 };
 
 }  // namespace gridcast::checkpoint

@@ -138,7 +138,7 @@ class LocalRanks final : public ThreadedMemory {
   Time next_look_;
   std::map<std::pair<engine::Slot, engine::CommunicatorId>, Combining> combining_;
   RankOperations first_ranks_operations_;
-  RecordShelf shelf_{config::Log::of_node(settings_), RecordShelf::usual_folder()};
+  RecordShelf shelf_{config::Log::of_node(settings_)};
 };
 
 }  // namespace gridcast::runtime

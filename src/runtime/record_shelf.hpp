@@ -1,47 +1,42 @@
-// Where a spare's record of results lies (engine/heard_results.hpp).
-//
-// A spare could hold all of it in memory, but not once its program has states and buffers too. So
-// the results beyond the first `in_memory` bytes move to nameless files, which are mapped in their
-// place. The kernel writes those to disk only if they last long, or if it needs the memory.
+// Where a spare's record of results lies (engine/heard_results.hpp). A spare could hold all of it
+// in memory, but not once its program has states and buffers too.
 #pragma once
-
-#include <atomic>
-#include <filesystem>
 
 #include "config/log.hpp"
 #include "fabric/payload.hpp"
-#include "os/worker.hpp"
+#include "os/shelf.hpp"
 
 namespace gridcast::runtime {
 
-// For whichever thread drives the node. Any thread may let go of its payloads.
 class RecordShelf {
  public:
-  static constexpr std::size_t kInMemory = 800'000'000;
+  explicit RecordShelf(config::Log log)
+      : shelf_(kInMemory, [log = std::move(log)](const std::string& why) {
+          log.warning("this spare keeps its whole record in memory, since it can make " + why +
+                      ". Set TMPDIR to a folder on a disk, or lower `record-size`");
+        }) {}
 
-  // `TMPDIR`, or else /var/tmp, since /tmp is often memory itself.
-  static std::filesystem::path usual_folder();
-
-  RecordShelf(config::Log log, std::filesystem::path folder, std::size_t in_memory = kInMemory);
-
-  fabric::Payload allocate(std::size_t size);
-  // For what allocate() gave, once it is filled. If it cannot be moved, it stays in memory.
-  void shelve(const fabric::Payload& bytes);
-  bool idle() { return worker_.idle(); }
+  fabric::Payload allocate(std::size_t size) {
+    std::span<std::byte> writable;
+    if (size < kShortestShelved) return fabric::Payload::allocate(size, writable);
+    const auto block = std::make_shared<Shelved>();
+    block->bytes = shelf_.allocate(size);
+    return {block, block->bytes.get(), 0, size};
+  }
+  void shelve(const fabric::Payload& whole) {
+    if (whole.size >= kShortestShelved)
+      shelf_.shelve(static_cast<const Shelved&>(*whole.block).bytes);
+  }
 
  private:
-  struct Mapping;
+  static constexpr std::size_t kInMemory = 800'000'000;
+  static constexpr std::size_t kShortestShelved = 256 << 10;
 
-  void move_to_file(const std::weak_ptr<const Mapping>& mapping) const;
-  void warn_once(const std::system_error& error);
+  struct Shelved final : fabric::Block {
+    os::Shelf::Bytes bytes;
+  };
 
-  config::Log log_;
-  std::filesystem::path folder_;
-  std::size_t most_in_memory_;
-  std::shared_ptr<std::atomic<std::size_t>> in_memory_ =
-      std::make_shared<std::atomic<std::size_t>>();
-  std::atomic<bool> has_warned_ = false;
-  os::Worker worker_{"gridcast-record"};
+  os::Shelf shelf_;
 };
 
 }  // namespace gridcast::runtime

@@ -1,0 +1,54 @@
+#include "os/shelf.hpp"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <span>
+#include <thread>
+
+namespace gridcast::os {
+namespace {
+
+constexpr std::size_t kSize = (17 << 20) + 5;
+
+bool lies_in_a_file(const Shelf::Bytes& bytes) {
+  const auto last = reinterpret_cast<std::uintptr_t>(bytes.get() + kSize - 1);
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (last < std::stoull(line.substr(line.find('-') + 1), nullptr, 16))
+      return line.ends_with("(deleted)");
+  }
+  return false;
+}
+
+Shelf::Bytes shelved(Shelf& shelf, int value) {
+  Shelf::Bytes bytes = shelf.allocate(kSize);
+  std::memset(bytes.get(), value, kSize);
+  shelf.shelve(bytes);
+  while (!shelf.idle()) std::this_thread::yield();
+  EXPECT_EQ(std::ranges::count(std::span(bytes.get(), kSize), std::byte(value)), kSize);
+  return bytes;
+}
+
+TEST(AShelf, MovesWhatExceedsItsMemoryToAFileAndKeepsTheBytes) {
+  Shelf shelf(kSize, {}, testing::TempDir());
+  Shelf::Bytes first = shelved(shelf, 1);
+  EXPECT_FALSE(lies_in_a_file(first));
+  EXPECT_TRUE(lies_in_a_file(shelved(shelf, 2)));
+  first = {};
+  EXPECT_FALSE(lies_in_a_file(shelved(shelf, 3)));
+}
+
+TEST(AShelf, KeepsTheBytesInMemoryIfItCanMakeNoFile) {
+  int warnings = 0;
+  Shelf shelf(
+      0, [&](const std::string& /*why*/) { ++warnings; }, testing::TempDir() + "no-such-folder");
+  EXPECT_FALSE(lies_in_a_file(shelved(shelf, 1)));
+  EXPECT_FALSE(lies_in_a_file(shelved(shelf, 2)));
+  EXPECT_EQ(warnings, 1);
+}
+
+}  // namespace
+}  // namespace gridcast::os
