@@ -30,7 +30,7 @@ void HeardResult::write(Slot /*slot*/, Address address, const Payload& payload,
   copy_to_output(payload.bytes(), reinterpret_cast<Address>(bytes_.base) + offset, size_);
 }
 
-void HeardResult::shelve() const {
+void HeardResult::set_aside() const {
   if (bytes_.block) memory_.shelve(bytes_);
 }
 
@@ -44,7 +44,7 @@ void HeardResults::keep(Sequence sequence, std::shared_ptr<HeardResult> result) 
   start_at(sequence);
   if (sequence < since_ || !kept_.emplace(sequence, result).second) return;
   bytes_ += result->size();
-  if (bytes_ <= bound_) return result->shelve();
+  if (bytes_ <= bound_) return result->set_aside();
   result.reset();
   drop_before(sequence + 1);
 }

@@ -26,7 +26,7 @@ class HeardResult final : public LocalMemory {
   void write(Slot slot, Address address, const Payload& payload, std::size_t output_size) override;
   Payload join(std::span<const Payload> parts) override { return memory_.join(parts); }
   // It will not be written again, nor read soon.
-  void shelve() const;
+  void set_aside() const;
 
  private:
   Memory& memory_;
