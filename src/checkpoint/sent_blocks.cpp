@@ -40,7 +40,7 @@ void SentBlocks::keep(Sequence call, std::span<const std::byte> input,
 }
 
 void SentBlocks::copy_to(std::byte* next, Sequence call, std::span<const std::byte> input,
-                         const std::vector<Block>& blocks) {
+                         const std::vector<PeerBlock>& blocks) {
   for (const auto& [peer, offset, size] : blocks) {
     memory_.copy(input.subspan(offset, size), next);
     kept_.push_back({call, peer, {std::exchange(next, next + size), size}});

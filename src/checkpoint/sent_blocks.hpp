@@ -32,7 +32,7 @@ class SentBlocks {
 
   std::byte* take(std::size_t size);
   void copy_to(std::byte* next, Sequence call, std::span<const std::byte> input,
-               const std::vector<Block>& blocks);
+               const std::vector<PeerBlock>& blocks);
 
   ImageMemory& memory_;
   std::vector<Kept> kept_;

@@ -3,6 +3,16 @@ import json
 
 from harness import GRIDCAST, JobTest, Process, main, wait_until
 
+LONG_BLOCKS = """
+name = "long"
+seed = 1
+timesteps = 3
+grid = { shape = "2x3", spares = "column" }
+checkpoint = { bytes = "1MB", replay = true, every = 3 }
+step = [{ op = "scatter", bytes = "24MB" }, { op = "broadcast", bytes = "9MB" }]
+fault = [{ kind = "kill", timestep = 2, after = "10ms", nodes = [1] }]
+"""
+
 
 class TheOperator(JobTest):
     def start(self, *words: str, flags: tuple[object, ...] = ()) -> Process:
@@ -53,6 +63,12 @@ class TheOperator(JobTest):
         self.status_that_says("behind its clock")
         self.assertIn("gridcast_behind_seconds", self.status("--prometheus"))
         self.assertRegex(self.story_after(job), r"began a timestep, [\d.]+ m?s behind the clock")
+
+    def test_hears_from_a_benchmark_of_a_replay_whose_blocks_were_long_enough_for_files(self) -> None:
+        (self.folder / "long.toml").write_text(LONG_BLOCKS)
+        self.assertEnds(self.spawn(GRIDCAST, "bench", "long.toml", "--json", "result.json"))
+        result = json.loads((self.folder / "result.json").read_text())
+        self.assertEqual(([it["replayed"] for it in result["takeovers"]], result["wrong_results"]), ([True], 0))
 
 
 if __name__ == "__main__":
