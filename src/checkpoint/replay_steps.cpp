@@ -126,7 +126,7 @@ void ReplaySteps::pack(const Message& message, std::byte* to) const {
   std::size_t left = message.size;
   for (const auto block : record.sent().sent_to(message.to, news_.next)) {
     const auto counted = block.first(std::min(block.size(), left));
-    memory_.copy(counted, std::exchange(to, to + counted.size()));
+    record.sent().copy_out(counted, std::exchange(to, to + counted.size()));
     left -= counted.size();
   }
 }

@@ -34,8 +34,8 @@ void SentBlocks::keep(Sequence call, std::span<const std::byte> input,
     return copy_to(take(size), call, input, blocks);
   Chunk chunk = std::exchange(next_to_shelve_, {});
   if (chunk.size < size || chunk.size / 2 > size) chunk = {shelf_.allocate(size), size};
-  copy_to(shelved_.emplace_back(std::move(chunk.bytes)).get(), call, input, blocks);
-  shelf_.shelve(shelved_.back());
+  copy_to(shelved_.emplace_back(chunk).bytes.get(), call, input, blocks);
+  shelf_.shelve(chunk.bytes);
   next_to_shelve_ = {shelf_.allocate(chunk.size), chunk.size};
 }
 
@@ -53,6 +53,17 @@ std::vector<std::span<const std::byte>> SentBlocks::sent_to(Rank rank, Sequence 
     if (kept.to == rank && kept.call < end) blocks.push_back(kept.bytes);
   }
   return blocks;
+}
+
+void SentBlocks::copy_out(std::span<const std::byte> block, std::byte* to) const {
+  for (const Chunk& chunk : shelved_) {
+    const std::size_t offset = reinterpret_cast<std::uintptr_t>(block.data()) -
+                               reinterpret_cast<std::uintptr_t>(chunk.bytes.get());
+    if (offset >= chunk.size) continue;
+    if (os::Shelf::copy_out(chunk.bytes, offset, {to, block.size()})) return;
+    throw std::runtime_error("the file that held a sender's blocks has been damaged");
+  }
+  memory_.copy(block, to);
 }
 
 void SentBlocks::clear() {

@@ -15,6 +15,8 @@ class SentBlocks {
   void keep(Sequence call, std::span<const std::byte> input, const std::vector<PeerBlock>& blocks);
   // Those of the calls below `end`, in the order sent.
   std::vector<std::span<const std::byte>> sent_to(Rank rank, Sequence end) const;
+  // For a part of one of those, which may lie in a file. Throws if that has damaged it.
+  void copy_out(std::span<const std::byte> block, std::byte* to) const;
   // The memory that was in use is used again, since fresh pages are slow.
   void clear();
 
@@ -40,7 +42,7 @@ class SentBlocks {
   std::vector<Chunk> unused_;  // The last is the first to be used again.
   // A root's blocks would take it beyond its memory, so those of long calls move to files.
   os::Shelf shelf_{0};
-  std::vector<os::Shelf::Bytes> shelved_;
+  std::vector<Chunk> shelved_;
   Chunk next_to_shelve_;  // Its pages are touched meanwhile.
 };
 

@@ -34,6 +34,11 @@ void HeardResult::set_aside() const {
   if (bytes_.block) memory_.shelve(bytes_);
 }
 
+std::optional<Payload> HeardResult::recall(std::size_t offset, std::size_t size) {
+  return bytes_.block ? memory_.read_shelved(bytes_, offset, size)
+                      : read(0, kAddress + offset, size);
+}
+
 std::shared_ptr<HeardResult> HeardResults::open(std::size_t size) {
   has_heard_any_ = true;  // Not at its commit, which may be by the decision that asks this.
   while (!kept_.empty() && bytes_ + size > bound_) drop_before(kept_.begin()->first + 1);

@@ -27,6 +27,8 @@ class HeardResult final : public LocalMemory {
   Payload join(std::span<const Payload> parts) override { return memory_.join(parts); }
   // It will not be written again, nor read soon.
   void set_aside() const;
+  // In place of read() from then on. Nothing if the bytes have been damaged.
+  std::optional<Payload> recall(std::size_t offset, std::size_t size);
 
  private:
   Memory& memory_;

@@ -63,6 +63,11 @@ class Memory {
   }
   // They are now filled. A driver may move them to a file, if they stay at their address.
   virtual void shelve(const Payload& /*bytes*/) {}
+  // Nothing if that file has damaged them.
+  virtual std::optional<Payload> read_shelved(const Payload& bytes, std::size_t offset,
+                                              std::size_t size) {
+    return bytes.slice(offset, size);
+  }
   // What it takes to reach this buffer, besides the bytes.
   virtual void list_working_set(Address /*buffer*/, base::WorkingSet& /*set*/) const {}
 };

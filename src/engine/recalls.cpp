@@ -29,17 +29,12 @@ bool Recalls::advance(const RankMap& world) {
   const auto is_empty = [](const auto& calls) { return calls.empty(); };
   if (is_stuck_ || std::ranges::any_of(calls_, is_empty)) return false;
   if (!answer_) {
-    if (const std::optional<std::string> why = begin(world)) {
-      context_.wish_to_go_back =
-          fmt::format("node {} cannot replay collective {}: {}", index(context_.config.node),
-                      calls_.front().front().sequence, *why);
-      is_stuck_ = true;
-      return true;
-    }
+    if (const std::optional<std::string> why = begin(world)) return give_up(*why);
     if (answer_) answer_->buffers.open_staging();
   }
   if (answer_) {
     bool has_more = give_some(*answer_);
+    if (is_stuck_) return true;
     const bool has_given_all = answer_->left.size == 0 && answer_->fetched.empty();
     Staging* const staging = answer_->buffers.staging();
     if (staging != nullptr) has_more = staging->advance(has_given_all) || has_more;
@@ -113,8 +108,9 @@ bool Recalls::give_some(Answer& answer) {
     if (!heard && staging != nullptr) {
       fetched.emplace_back(piece.offset, buffers.fetch_input(piece).front());
     } else {
-      const Payload bytes = heard ? heard->read(0, HeardResult::kAddress + piece.offset, piece.size)
-                                  : buffers.read_input(piece);
+      const std::optional<Payload> bytes =
+          heard ? heard->recall(piece.offset, piece.size) : buffers.read_input(piece);
+      if (!bytes) return give_up("the file that held its result has been damaged");
       fetched.emplace_back(piece.offset, std::make_shared<std::optional<Payload>>(bytes));
     }
     has_worked = true;
@@ -127,6 +123,14 @@ bool Recalls::give_some(Answer& answer) {
     has_worked = true;
   }
   return has_worked;
+}
+
+bool Recalls::give_up(std::string_view why) {
+  context_.wish_to_go_back =
+      fmt::format("node {} cannot replay collective {}: {}", index(context_.config.node),
+                  calls_.front().front().sequence, why);
+  is_stuck_ = true;
+  return true;
 }
 
 void Recalls::finish_first(Slot slot, Error error) {

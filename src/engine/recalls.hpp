@@ -40,6 +40,7 @@ class Recalls {
   std::optional<std::string> begin(const RankMap& world);
   std::optional<std::string> begin_trades(const RankMap& world, std::span<const LocalCall> calls);
   bool give_some(Answer& answer);
+  bool give_up(std::string_view why);  // Returns true, since a decision is then due.
   void finish_first(Slot slot, Error error);
 
   NodeContext& context_;

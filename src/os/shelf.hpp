@@ -9,6 +9,7 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <span>
 
 #include "os/worker.hpp"
 
@@ -30,8 +31,13 @@ class Shelf {
 
   // Each takes whole pages. Throws std::bad_alloc.
   Bytes allocate(std::size_t size);
-  // For what allocate() gave, once it is filled. It may be read at any time.
+  // For what allocate() gave, once it is filled. From then on, only copy_out() may read it.
   void shelve(const Bytes& bytes);
+  // Returns false if a file has given back other bytes than it was given.
+  [[nodiscard]] static bool copy_out(const Bytes& bytes, std::size_t offset,
+                                     std::span<std::byte> to);
+  // If so, it will never lie in a file, and may be read in place after all.
+  static bool stays_in_memory(const Bytes& bytes);
   bool idle() { return worker_.idle(); }
 
  private:

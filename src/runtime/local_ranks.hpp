@@ -70,6 +70,10 @@ class LocalRanks final : public ThreadedMemory {
                                    const engine::Operands& operands) override;
   Payload allocate_for_record(std::size_t size) override { return shelf_.allocate(size); }
   void shelve(const Payload& bytes) override { shelf_.shelve(bytes); }
+  std::optional<Payload> read_shelved(const Payload& bytes, std::size_t offset,
+                                      std::size_t size) override {
+    return RecordShelf::read(bytes, offset, size);
+  }
 
  private:
   // What a node with several ranks shares with them.

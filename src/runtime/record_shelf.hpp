@@ -24,8 +24,16 @@ class RecordShelf {
     return {block, block->bytes.get(), 0, size};
   }
   void shelve(const fabric::Payload& whole) {
-    if (whole.size >= kShortestShelved)
-      shelf_.shelve(static_cast<const Shelved&>(*whole.block).bytes);
+    if (whole.size >= kShortestShelved) shelf_.shelve(bytes_of(whole));
+  }
+  static std::optional<fabric::Payload> read(const fabric::Payload& whole, std::size_t offset,
+                                             std::size_t size) {
+    if (whole.size < kShortestShelved || os::Shelf::stays_in_memory(bytes_of(whole)))
+      return whole.slice(offset, size);
+    std::span<std::byte> writable;
+    fabric::Payload copy = fabric::Payload::allocate(size, writable);
+    if (!os::Shelf::copy_out(bytes_of(whole), offset, writable)) return std::nullopt;
+    return copy;
   }
 
  private:
@@ -35,6 +43,10 @@ class RecordShelf {
   struct Shelved final : fabric::Block {
     os::Shelf::Bytes bytes;
   };
+
+  static const os::Shelf::Bytes& bytes_of(const fabric::Payload& whole) {
+    return static_cast<const Shelved&>(*whole.block).bytes;
+  }
 
   os::Shelf shelf_;
 };

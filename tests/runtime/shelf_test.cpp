@@ -41,6 +41,19 @@ TEST(AShelf, MovesWhatExceedsItsMemoryToAFileAndKeepsTheBytes) {
   EXPECT_FALSE(lies_in_a_file(shelved(shelf, 3)));
 }
 
+TEST(AShelf, GivesBackNoBytesThatItsFileHasDamaged) {
+  Shelf shelf(0, {}, testing::TempDir());
+  const Shelf::Bytes bytes = shelved(shelf, 1);
+  std::vector<std::byte> copy(100'001);
+  ASSERT_TRUE(Shelf::copy_out(bytes, kSize - copy.size(), copy));
+  EXPECT_EQ(std::ranges::count(copy, std::byte{1}), copy.size());
+  for (const std::size_t damaged : {std::size_t{7}, std::size_t{60'000}, kSize - 1}) {
+    bytes[static_cast<std::ptrdiff_t>(damaged)] = std::byte{0};
+    EXPECT_FALSE(Shelf::copy_out(bytes, damaged < copy.size() ? 7 : kSize - copy.size(), copy));
+    bytes[static_cast<std::ptrdiff_t>(damaged)] = std::byte{1};
+  }
+}
+
 TEST(AShelf, KeepsTheBytesInMemoryIfItCanMakeNoFile) {
   int warnings = 0;
   Shelf shelf(

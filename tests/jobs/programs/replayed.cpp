@@ -4,6 +4,7 @@
 //   +RANK@STEP.CALL  likewise, but it is the rank's newcomer that dies
 //   RANK@STEP.0!     it dies in the middle of that call's save, as the library reads its state
 //   RANK@STEP.CALL?  it only stops there
+//   holdRANK@STEP.CALL  it waits there, while there is a file called `hold`
 //   any other word   a habit, which has() names below
 //
 // Each life says where it begins and with what it ends. The result is a hash of all that the rank
@@ -73,6 +74,10 @@ class Model {
     };
     if (is_due(moment)) (void)std::raise(SIGKILL);
     if (is_due(moment + "!")) booby_trap(&field_[field_.size() * 3 / 4]);
+    if (is_due("hold" + moment)) {
+      say("holds");
+      while (::access("hold", F_OK) == 0) std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    }
     if (!is_due(moment + "?")) return;
     say("stops " + std::to_string(::getpid()));
     ::kill(::getpid(), SIGSTOP);
