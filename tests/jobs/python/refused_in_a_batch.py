@@ -7,8 +7,8 @@ import numpy
 import gridcast
 
 
-def expect_refusal(outer: gridcast.Communicator, call: Callable[[], object]) -> None:
-    numbers = [it.next_sequence + (it is outer) for it in (world, rows)]
+def expect_refusal(outer: gridcast.Communicator, call: Callable[[], object], reaches_world: bool = False) -> None:
+    numbers = [it.next_sequence + (it is outer) + (reaches_world and it is world) for it in (world, rows)]
     try:
         with outer.batch(), contextlib.suppress(gridcast.Refused):
             call()
@@ -24,7 +24,8 @@ with gridcast.join() as world:
     expect_refusal(world, lambda: rows.duplicate("again"))
     expect_refusal(world, lambda: rows.split("halves", world.rank % 2))
     expect_refusal(rows, world.split_columns)
-    expect_refusal(rows, lambda: world.begin_timestep(state))
+    # Ranks outside the batch may be waiting in this one, so it takes its number on the world too.
+    expect_refusal(rows, lambda: world.begin_timestep(state), reaches_world=True)
     expect_refusal(rows, lambda: world.save(state))
     expect_refusal(rows, lambda: world.save(state, wait=False).wait())
     expect_refusal(rows, world.flush)
