@@ -42,8 +42,11 @@ void CheckpointHistory::note_call(const HistoryLine& line) {
     may_be_behind_[life] = line.number("step");
     call.kind = "saved";
   } else if (const auto behind = may_be_behind_.find(life); behind != may_be_behind_.end()) {
-    // A replay that is given up fails numbers that had succeeded.
-    if (call.error == "restore_needed") return;
+    // A replay that is given up fails the call that it was repeating, which had succeeded.
+    if (call.error == "restore_needed") {
+      may_be_behind_.erase(behind);
+      return;
+    }
     if (call.kind == "restored" || (call.kind == "saved" && line.number("step") != behind->second))
       may_be_behind_.erase(behind);
   }
