@@ -174,7 +174,8 @@ class RankEndpoint final : public client::Endpoint {
     const std::chrono::microseconds longest_spin(node_->keeps_node() ? 2 : 20);
     if (awaited() == client::Awaited::message_in_ring && !inbox_.has_notice() &&
         rings_->spin_for_news(longest_spin)) {
-      return take(Time());
+      // A notice that is counted but not yet posted gives nothing, which must not end the wait.
+      if (std::optional<engine::Notice> notice = take(Time())) return notice;
     }
     node_->help_until(latest);
     return take(latest);

@@ -37,6 +37,10 @@ class Messages(SceneTest):
     def test_arrive_for_several_threads_at_once(self) -> None:
         self.play("threads")
 
+    def test_are_awaited_to_the_end_while_the_node_brings_others(self) -> None:
+        job = self.launch("--grid", "1x2", "--ranks-per-node", 2, "--emulate=off", "--", self.program("slow_notices"))
+        self.assertEqual(self.assertEnds(job).count("passed."), 4)
+
     def test_are_matched_however_many_precede_them(self) -> None:
         self.play("backlog")
 
