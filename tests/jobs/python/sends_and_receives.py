@@ -31,9 +31,10 @@ elif world.rank == 0:
     assert field[-1, -1] == 2.5
     request = world.receive(word, 1, wait=False)
     assert request.test() is None and request.cancel()
-    for wrong in (word, 1, -1), (word, 3), (field[:, 0], 1), ([1, 2], 1), (word,):
+    for wrong in (word, 1, -1), (word, 3), (field[:, 0], 1), (field[:2].T, 1), ([1, 2], 1), (word,):
         raises(gridcast.Refused, world.send, *wrong)
     raises(gridcast.Refused, world.receive, b"read-only", 1)
+    raises(gridcast.Refused, world.receive, field.T, 1)
 world.barrier()
 if world.rank == 2:
     os.kill(os.getpid(), signal.SIGKILL)

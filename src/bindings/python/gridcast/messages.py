@@ -2,6 +2,7 @@
 import operator
 from typing import Any, Optional
 
+from . import arrays
 from .calls import Call, int32
 
 ANY_RANK = -1
@@ -16,6 +17,13 @@ def _bits(number: int, role: str) -> int:
     return number
 
 
+def _in_c_order(buffer: Any) -> Any:
+    """The other end cannot tell in which order the elements lie, so there is only one."""
+    if arrays.in_fortran_order(buffer):
+        raise ValueError("the array is in Fortran order: pass its .T at both ends, or see numpy.ascontiguousarray")
+    return buffer
+
+
 class Message(Call):
     """The arguments of the native start_message(). `root` is the other rank."""
 
@@ -26,11 +34,11 @@ class Message(Call):
         self.only_probes = name == "probe"
 
     def spell_send(self, data: Any, to: int, tag: int) -> None:
-        self.fill_elementwise(data, None, int32(to, "the rank"))
+        self.fill(_in_c_order(data), None, int32(to, "the rank"))
         self.tag = _bits(tag, "a tag")
 
     def spell_receive(self, room: Any, source: int, tag: Optional[int], ignored: int) -> None:
-        self.fill_elementwise(None, room, int32(source, "the rank"))
+        self.fill(None, _in_c_order(room), int32(source, "the rank"))
         self.ignored = _ALL_BITS if tag is None else _bits(ignored, "`ignored`")
         self.tag = 0 if tag is None else _bits(tag, "a tag")
 
