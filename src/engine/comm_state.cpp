@@ -129,9 +129,19 @@ bool CommState::advance() {
   return true;
 }
 
+// Such a call fails by a decision, which ends the messages' life, and waits for no other call. The
+// other ranks may have had the change, and wait for a message that this one cannot send before it.
+// Later in a batch it does wait, or it would fail a call of theirs whose outcome they overlook.
+bool CommState::tells_of_a_change(const Caller& caller) const {
+  return !inside_ && !is_pending_subgroup() && !caller.queue.empty() &&
+         !caller.queue.front().call.due_change.empty() &&
+         caller.queue.front().call.place.value_or(0) == 0;
+}
+
 bool CommState::may_begin() {
   const auto is_ready = [this](const Caller& caller) {
     return !caller.queue.empty() && !caller.queue.front().expired_in_queue &&
+           !tells_of_a_change(caller) &&
            !(caller.queue.front().call.is_last_of_its_number() && has_inner_calls()) &&
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
@@ -374,6 +384,7 @@ Time CommState::decision_due() const {
   Time first = kNever;
   for (const Caller& caller : callers_) {
     if (caller.queue.empty()) continue;
+    if (tells_of_a_change(caller)) return context_.now;
     first = std::min(
         {first, caller.queue.front().deadline, when_to_look_for_skippers(caller.queue.front())});
   }

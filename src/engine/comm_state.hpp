@@ -204,6 +204,7 @@ class CommState {
   Caller* caller_in(Slot slot);
   LocalCall first_call() const;
   std::vector<LocalCall> first_calls() const;
+  bool tells_of_a_change(const Caller& caller) const;
   bool may_begin();
   bool try_to_start();
   bool advance_batch();

@@ -55,7 +55,8 @@ CommProgress CommState::evidence_at(BatchPlace place) const {
 }
 
 void CommState::open_inquest(BatchPlace place) {
-  inquest_ = std::make_unique<Inquest>(context_, view_, next_, place, evidence_at(place));
+  inquest_ = std::make_unique<Inquest>(context_, view_, next_, place, evidence_at(place),
+                                       /*has_messages=*/!inside_);
 }
 
 // At once, since the very next packet may freeze the node.

@@ -73,6 +73,8 @@ CommProgress CommState::report(Time surveyed) {
     const Queued& first = caller.queue.front();
     const bool is_in_batch = first.call.place || place > 0;
     if (is_in_batch && !progress.batch) progress.batch.emplace();
+    if (is_in_batch && !first.call.due_change.empty() && (inquest_ || tells_of_a_change(caller)))
+      progress.refusals.add({RankList({caller.rank}), first.call.refusal, first.call.due_change});
     callers[is_in_batch ? kAnyCallOfBatch : progress.note_call(caller.rank, first.call)].push_back(
         caller.rank);
     progress.latest_caller =
@@ -138,7 +140,6 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   early_bytes_.give_back();
 
   std::optional<Failure> failure = change_of_members(*view_.rank_map, map, newcomers);
-  if (failure) begin_life(next_ + 1, *failure);
   said_inviting_ = false;
   if (is_pending_subgroup()) {
     was_named_ = was_named_ || verdict != nullptr;
@@ -162,6 +163,7 @@ void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
   if (stalls) view_.stalls_in = next_;
   if (verdict && !verdict->abandoners.ranks.empty())
     last_abandoned_ = std::max(last_abandoned_.value_or(0), verdict->next);
+  if (failure && failure->error == Error::membership_changed) begin_life(next_ + 1, *failure);
   if (failure && !inside_) return fail(*failure);
   hand_out_failures();
   if (!verdict || verdict->next != next_ || !verdict->batch || verdict->batch->reached == 0) return;

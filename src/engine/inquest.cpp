@@ -14,7 +14,7 @@ constexpr std::uint64_t kCheckOfInquest = 0x1a9e57;
 }  // namespace
 
 Inquest::Inquest(NodeContext& context, const LocalView& view, Sequence sequence, BatchPlace place,
-                 CommProgress evidence)
+                 CommProgress evidence, bool has_messages)
     : waves_{.context = context,
              .view = view,
              .sequence = sequence,
@@ -22,7 +22,8 @@ Inquest::Inquest(NodeContext& context, const LocalView& view, Sequence sequence,
       place_(place),
       evidence_(std::move(evidence)),
       round_trip_(waves_, [this](const std::deque<Parcel>& below) { return summarize(below); }),
-      links_are_clear_(context.grid_is_shared) {
+      links_are_clear_(context.grid_is_shared),
+      has_messages_(has_messages) {
   if (!context.grid_is_shared) context.router.pass_only(waves_.label);
   waves_.send_down(view.calls, Opcode::halt, static_cast<std::uint32_t>(place), place >> 32U);
 }
@@ -58,6 +59,7 @@ base::Bytes Inquest::summarize(const std::deque<Parcel>& from_children) {
   for (const Parcel& parcel : from_children) evidence_.add(unwrap<CommProgress>(parcel));
   if (!waves_.at_call_root()) return base::encode(evidence_);
   wants_recovery_ =
+      (has_messages_ && !evidence_.refusals.due_change.empty()) ||
       std::ranges::any_of(evidence_.forms | std::views::values, [](const CallSummary& form) {
         return form.collective == Collective::leave && !form.is_in_batch;
       });

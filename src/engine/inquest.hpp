@@ -29,9 +29,11 @@ namespace gridcast::engine {
 
 class Inquest {
  public:
-  // `evidence` has the callers, forms and refusals of this node's ranks, at that place.
+  // `evidence` has the callers, forms and refusals of this node's ranks, at that place. A change of
+  // members ends the messages' life, which takes a decision, on any communicator that can have
+  // them.
   Inquest(NodeContext& context, const LocalView& view, Sequence sequence, BatchPlace place,
-          CommProgress evidence);
+          CommProgress evidence, bool has_messages);
   Inquest(const Inquest&) = delete;  // Its round trip refers to it.
   Inquest& operator=(const Inquest&) = delete;
 
@@ -56,6 +58,7 @@ class Inquest {
   std::optional<Failure> findings_;
   std::size_t children_prepared_ = 0;
   bool links_are_clear_;
+  bool has_messages_;
   bool wants_recovery_ = false;
   bool said_prepared_ = false;
   bool committed_ = false;

@@ -326,6 +326,7 @@ std::optional<Failure> failure_in(const CommProgress& verdict, const RankList& m
   for (const auto& [call, ranks] : verdict.callers) late = without(late, ranks);
   // This waits for every member's call too, so that all who were refused are named.
   if (late.empty() && !verdict.refusals.ranks.empty()) return failure_by(verdict.refusals, members);
+  if (!verdict.refusals.due_change.empty()) return failure_by(verdict.refusals, members);
   if (late.empty() && verdict.callers.size() > 1) return mismatch_in(verdict, members);
   if (late.empty() && verdict.unreceived != 0) {
     return Failure{.error = Error::refused,

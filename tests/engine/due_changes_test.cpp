@@ -68,12 +68,24 @@ TEST(DueChanges, AChangeOutlastsFurtherDroppedBatchesAndAnotherRanksRefusal) {
 
 TEST(DueChanges, AChangeOutlastsAMissedDeadline) {
   simulate_a_death([](Communicator& world, sim::Process& process) {
-    drop_a_batch(world);
+    world.rank() == 0 ? drop_a_batch(world) : expect_the_death(world.batch([] {}), 0);
     process.sleep(world.rank() == 0 ? 3s : 1s);
     world.set_deadline(500ms);
     EXPECT_EQ(world.barrier().error(), Error::deadline_missed);
     world.set_deadline(std::nullopt);
     expect_the_death(world.batch([&] { expect_the_death(world.barrier(), 2); }), 2);
+    expect_a_sum_over(10, world);
+  });
+}
+
+// The late rank could be waiting for a message, which nobody can send until the change is told.
+TEST(DueChanges, ACallThatTellsOfAChangeWaitsForNoLateRank) {
+  simulate_a_death([](Communicator& world, sim::Process& process) {
+    drop_a_batch(world);
+    process.sleep(world.rank() == 0 ? 3s : 1s);
+    world.set_deadline(500ms);
+    expect_the_death(world.barrier(), 1);
+    world.set_deadline(std::nullopt);
     expect_a_sum_over(10, world);
   });
 }
