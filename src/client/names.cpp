@@ -171,6 +171,7 @@ void Names::give_up_dropped() {
 void Names::give_up(CommStatus& status, bool closes) {
   status.has_left = true;
   if (!standing_.is_current(*status.identity)) return;
+  on_give_up_(status.identity->id);
   engine::GiveUp word{status.identity->id, closes};
   if (entry_of(status) != nullptr && expects_restores_) {
     word.until_restore = moment_;

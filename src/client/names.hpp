@@ -23,6 +23,7 @@
 // communicators may be made between the search and the split.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "client/comm_handle.hpp"
@@ -32,7 +33,10 @@ namespace gridcast::client {
 
 class Names {
  public:
-  Names(Endpoint& endpoint, const Standing& standing) : endpoint_(&endpoint), standing_(standing) {}
+  using OnGiveUp = std::function<void(engine::CommunicatorId)>;
+
+  Names(Endpoint& endpoint, const Standing& standing, OnGiveUp on_give_up)
+      : endpoint_(&endpoint), standing_(standing), on_give_up_(std::move(on_give_up)) {}
 
   // The incarnation and the grid are taken from `relative`.
   static std::shared_ptr<CommStatus> open(const engine::Opened& opened,
@@ -77,6 +81,7 @@ class Names {
 
   Endpoint* endpoint_;
   const Standing& standing_;
+  OnGiveUp on_give_up_;
   bool has_warned_of_lost_name_ = false;
   bool expects_restores_ = false;
 

@@ -170,14 +170,16 @@ void RankMail::read_rings() {
 void RankMail::take(Envelope&& envelope, Bytes bytes) {
   if (envelope.freed > 0) credit_.take_back(envelope);
   if (envelope.kind == Kind::credit) return;
-  if (envelope.kind == Kind::whole || envelope.kind == Kind::offer) {
-    Box& box = box_of(envelope.communicator);
-    if (envelope.from == self_ && envelope.life == box.life && box.sent_to_self > 0)
-      --box.sent_to_self;
-  } else if (envelope.kind != Kind::last) {
+  if (envelope.kind != Kind::whole && envelope.kind != Kind::offer && envelope.kind != Kind::last)
     return take_answer(envelope, bytes);
+  Box& box = box_of(envelope.communicator);
+  if (!box.identity && was_given_up(envelope)) {
+    if (box.early.empty()) boxes_.erase(envelope.communicator);
+    return return_credit(envelope);
   }
-  take_in(box_of(envelope.communicator), std::move(envelope), bytes);
+  if (envelope.from == self_ && envelope.life == box.life && box.sent_to_self > 0)
+    --box.sent_to_self;
+  take_in(box, std::move(envelope), bytes);
 }
 
 void RankMail::take_in(Box& box, Envelope&& envelope, Bytes bytes) {

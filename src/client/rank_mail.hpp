@@ -38,6 +38,9 @@ class RankMail {
   // Returns whether the notice was only for this.
   bool hear(engine::Notice& notice) noexcept;
   void keep_up() noexcept;  // An era or the incarnation may have ended.
+  void on_closing(engine::CommunicatorId communicator) noexcept;
+  // Drops its messages, and those that are still to come.
+  void give_up(engine::CommunicatorId communicator);
 
   // Whether that send would go whole if only the credit that is on its way were here.
   bool lacks_credit_for(const PendingMessage& send) const;
@@ -64,7 +67,8 @@ class RankMail {
 
   static void note_if_told(const PendingCall& collective);
   // For a step of a save or a restore, once it has its number.
-  void mark_step(const PendingCall& step, engine::CollectiveArgs& call);
+  // A message is open until the program has had its outcome.
+  void mark_step(const PendingCall& step, engine::CollectiveArgs& call, bool has_open_message);
   void note_restore();
   void take_over(Sequence base) { last_save_ = base + 1; }  // A newcomer that replays from there.
 
@@ -115,7 +119,7 @@ class RankMail {
 
   // rank_mail_lives.cpp: what makes messages fail.
   Box& open_box(const std::shared_ptr<CommStatus>& status);
-  void drop_unused_boxes();
+  bool was_given_up(const Envelope& envelope) const;
   std::optional<engine::Finished> failure_of(Box& box, const CommStatus& status);
   void hear_in_passing(const engine::Notice& notice);
   void hear_of(engine::NewLife&& change);
@@ -138,7 +142,8 @@ class RankMail {
   int world_size_ = 0;  // Until the first admission.
 
   std::unordered_map<engine::CommunicatorId, Box> boxes_;
-  std::size_t boxes_in_use_ = 0;  // As of the last drop_unused_boxes().
+  // Only the latest, each with `last_save_` as it then was, since a restore may bring it back.
+  std::deque<std::pair<engine::CommunicatorId, std::uint64_t>> given_up_;
   std::unordered_map<std::uint64_t, PendingMessage*> under_way_;  // In the rings or at the node.
   std::uint64_t last_number_ = 0;
   int open_ = 0;

@@ -15,18 +15,31 @@ RankMail::Box& RankMail::open_box(const std::shared_ptr<CommStatus>& status) {
     box.ranks[communicator.roster[rank]] = rank;
   if (!has_eras_) box.life = std::max(box.life, communicator.first_life);
   sort_again(box);
-  if (boxes_.size() > 2 * boxes_in_use_) drop_unused_boxes();
   return box;
 }
 
-void RankMail::drop_unused_boxes() {
-  for (auto entry = boxes_.begin(); entry != boxes_.end();) {
-    Box& box = entry->second;
-    const bool is_unused = box.identity && box.status.expired();
-    if (is_unused) begin_life(box, engine::kNoLife);
-    entry = is_unused ? boxes_.erase(entry) : std::next(entry);
-  }
-  boxes_in_use_ = boxes_.size();
+// A message for one that has been forgotten is kept, like one for a split that is under way.
+void RankMail::give_up(engine::CommunicatorId communicator) {
+  constexpr std::size_t kRemembered = 1024;
+  if (given_up_.size() == kRemembered) given_up_.pop_front();
+  given_up_.emplace_back(communicator, last_save_);
+  const auto box = boxes_.find(communicator);
+  if (box == boxes_.end()) return;
+  begin_life(box->second, engine::kNoLife);
+  boxes_.erase(box);
+}
+
+bool RankMail::was_given_up(const Envelope& envelope) const {
+  return std::ranges::any_of(given_up_, [&envelope](const auto& entry) {
+    return entry.first == envelope.communicator && envelope.saves <= entry.second;
+  });
+}
+
+void RankMail::on_closing(engine::CommunicatorId communicator) noexcept {
+  const auto box = boxes_.find(communicator);
+  if (box == boxes_.end() || box->second.open == 0) return;
+  const std::shared_ptr<CommStatus> status = box->second.status.lock();
+  if (status && status->is_closed) fail_open_messages(box->second);
 }
 
 void RankMail::note_if_told(const PendingCall& collective) {
@@ -91,6 +104,7 @@ void RankMail::keep_up() noexcept {
     for (auto& [id, box] : boxes_) {
       box = {.life = box.life, .open = box.open};
     }
+    given_up_.clear();
     begin_count();
   }
   if (era_ == parts_.numbering.news().era) return;
@@ -189,7 +203,8 @@ void RankMail::begin_count() {
   balance_ = 0;
 }
 
-void RankMail::mark_step(const PendingCall& step, engine::CollectiveArgs& call) {
+void RankMail::mark_step(const PendingCall& step, engine::CollectiveArgs& call,
+                         bool has_open_message) {
   if (call.communicator != engine::CommunicatorId::world || call.is_recall) return;
   const std::uint64_t mark = call.sequence + 1;
   if (step.part_of == Collective::restore) restoring_ = mark;
@@ -197,7 +212,7 @@ void RankMail::mark_step(const PendingCall& step, engine::CollectiveArgs& call) 
   if (step.parts_messages) {
     call.mail = {balance_, senders_save_ >= mark};
     last_save_ = mark;
-  } else if (step.part_of == Collective::restore && !is_idle() &&
+  } else if (step.part_of == Collective::restore && has_open_message &&
              !parts_.numbering.needs_restore()) {
     call.refusal = "a checkpoint cannot be restored while a message is open: wait for that first";
   }

@@ -118,6 +118,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     checkpoints_->note_names(std::move(to_store->names));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
     names_.on_closing(closing->communicator);
+    mail_->on_closing(closing->communicator);
   } else if (auto* restored = std::get_if<engine::NamesRestored>(&notice)) {
     names_.on_restored(std::move(*restored));
   } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {
@@ -268,7 +269,7 @@ void Session::issue(PendingCall& pending, engine::CollectiveArgs&& call) {
   pass_to_replay(lock, pending, call);
   const bool is_restoring = pending.part_of == Collective::restore && pending.status == world_;
   numbering_.number(pending, call, is_restoring);
-  if (pending.part_of) mail_->mark_step(pending, call);
+  if (pending.part_of) mail_->mark_step(pending, call, open_messages_ > 0);
   pending.part_of ? mark_as_step(pending, call) : names_.date(call);
   if (!calls_.add(pending) || standing_.halted) return;
   calls_.send(pending, std::move(call));
@@ -331,6 +332,7 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
       .is_unawaited = !status->batch->failure || !*status->batch->failure_is_seen};
   end.due_change = std::move(cause);
   end.was_overlooked = end.is_unawaited && status->batch->failure;
+  if (!end.is_unawaited && !status->batch->is_inner) status->told = status->batch->sequence + 1;
   PendingCall pending{.status = status, .report = {status->identity, Collective::batch}};
   numbering_.number(pending, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
@@ -352,8 +354,9 @@ bool Session::is_inside_other_batch(const CommStatus& status) {
 }
 
 void Session::set_open(PendingCall& request, bool is_open) {
-  if (std::exchange(request.is_open_request, is_open) != is_open)
-    open_requests_ += is_open ? 1 : -1;
+  if (std::exchange(request.is_open_request, is_open) == is_open) return;
+  open_requests_ += is_open ? 1 : -1;
+  if (is_message(request.report.collective)) open_messages_ += is_open ? 1 : -1;
 }
 
 void Session::count_as_request(PendingCall& step) {

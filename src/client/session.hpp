@@ -157,6 +157,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void give_up_on_leader();
   std::shared_ptr<CommHandle> admission(Lock& lock);
   std::shared_ptr<RankMail> make_mail();
+  void drop_messages_of(engine::CommunicatorId given_up);
+  void close_message(PendingMessage& message, bool writes);
   std::shared_ptr<const OutcomeData> await_message(PendingCall& pending,
                                                    std::optional<Duration> timeout);
   void wait_for_message(Lock& lock, PendingMessage& message, std::optional<Duration> timeout);
@@ -195,12 +197,13 @@ class Session : public std::enable_shared_from_this<Session> {
   std::atomic<std::thread::id> serving_thread_;
   NoticeReader reader_{*endpoint_, standing_,
                        [this](engine::Notice&& notice) { on_notice(std::move(notice)); }};
-  Names names_{*endpoint_, standing_};
+  Names names_{*endpoint_, standing_, std::bind_front(&Session::drop_messages_of, this)};
   HeldBuffers buffers_{*endpoint_, standing_};
   OpenCalls calls_{*endpoint_, standing_, endings_, buffers_, numbering_.news()};
   const std::shared_ptr<RankMail> mail_ = make_mail();
 
   int open_requests_ = 0;
+  int open_messages_ = 0;  // Among those.
   Heir heir_;
   bool never_leaves_ = false;
 

@@ -27,6 +27,8 @@ std::shared_ptr<RankMail> Session::make_mail() {
       RankMail::Parts{*endpoint_, standing_, endings_, numbering_, calls_, may_be_destroyed});
 }
 
+void Session::drop_messages_of(engine::CommunicatorId given_up) { mail_->give_up(given_up); }
+
 void Session::begin_message(PendingMessage& message, std::string_view refusal) {
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
@@ -66,11 +68,9 @@ std::shared_ptr<const OutcomeData> Session::await_message(PendingCall& pending,
   PendingMessage& message = message_of(pending);
   Lock lock(mutex_);
   if (!message.outcome) wait_for_message(lock, message, timeout);
-  if (!message.outcome || std::exchange(message.is_told, true)) return message.outcome;
+  if (!message.outcome || message.is_told) return message.outcome;
   const bool had_output = message.has_output_to_write();
-  buffers_.release(message);
-  set_open(message, false);
-  mail_->hand_back(message, /*writes=*/!standing_.halted);
+  close_message(message, /*writes=*/!standing_.halted);
   if (message.report.error == Error::none) mail_->waits().note_success();
   // exit() may have destroyed the buffer, and without it this is no success.
   if (had_output && standing_.halted) message.outcome = evicted_outcome(message.report);
@@ -107,7 +107,10 @@ void Session::wait_for_message(Lock& lock, PendingMessage& message,
 bool Session::cancel(PendingCall& pending) {
   if (!is_message(pending.report.collective) || ProcessMutex::interrupted()) return false;
   const Lock lock(mutex_);
-  return mail_->cancel(message_of(pending));
+  PendingMessage& message = message_of(pending);
+  if (!mail_->cancel(message)) return false;
+  close_message(message, /*writes=*/false);
+  return true;
 }
 
 // The other end may be waiting for a message that has begun. So like a collective, it can be
@@ -146,11 +149,14 @@ void Session::drop_message(PendingCall& pending, bool is_destroyed) noexcept {
   } catch (...) {
     if (!endpoint_->abandoned()) std::terminate();  // The node may still have the buffer.
   }
+  close_message(message, /*writes=*/!is_destroyed && !standing_.halted);
+}
+
+void Session::close_message(PendingMessage& message, bool writes) {
   buffers_.release(message);
   set_open(message, false);
-  message.is_told = is_over();
-  is_over() ? mail_->hand_back(message, !is_destroyed && !standing_.halted)
-            : mail_->forget(message);
+  message.is_told = message.outcome != nullptr;
+  message.is_told ? mail_->hand_back(message, writes) : mail_->forget(message);
 }
 
 void Session::require_no_message(const CommStatus& status) {

@@ -79,6 +79,26 @@ class Messages(SceneTest):
         for per_node in 1, 2:
             self.assertOutlivesADeath(self.program("messages"), "death", per_node=per_node)
 
+    def test_go_on_after_a_change_that_a_dropped_batch_has_told_of(self) -> None:
+        self.assertOutlivesADeath(self.program("messages"), "dropped_batch")
+
+    def test_fail_on_all_ranks_when_a_dropped_request_makes_a_change_due_again(self) -> None:
+        for scene in "dropped_request", "dropped_request_and_batch":
+            self.assertOutlivesADeath(self.program("messages"), scene)
+            (self.folder / "sent").unlink()
+
+    def test_cross_no_change_that_a_batch_tells_of_again(self) -> None:
+        self.assertOutlivesADeath(self.program("messages"), "overlooked_change")
+
+    def test_keep_no_credit_once_their_communicator_is_given_up(self) -> None:
+        self.play("given_up")
+
+    def test_do_not_wait_in_a_communicator_that_a_save_has_closed(self) -> None:
+        self.play("closed_by_a_save", "--checkpoints", "memory")
+
+    def test_go_on_in_a_communicator_that_a_restore_has_brought_back(self) -> None:
+        self.play("given_up_until_a_restore", "--checkpoints", "memory")
+
     def test_send_all_back_instead_of_a_replay(self) -> None:
         output = self.assertEnds(self.start("before_a_replay", "--grid", "2x2", "--spares", 1, "--checkpoints",
                                             "memory", "--save-every", 4))

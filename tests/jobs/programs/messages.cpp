@@ -150,7 +150,10 @@ void cancels(Communicator& world) {
     Request cancelled = world.start_receive(room, last);
     check(!cancelled.test() && cancelled.cancel());
     expect(cancelled.wait(), Error::refused);
-    const Request destroyed = world.start_receive(room, any_rank);
+    Request unawaited = world.start_receive(room, last);
+    check(unawaited.cancel());
+    Request destroyed = world.start_receive(room, any_rank);
+    check(!destroyed.test());
   }
   expect(world.barrier());
   if (world.rank() == last) {
@@ -240,6 +243,113 @@ void death(Communicator& world) {
   expect(world.barrier());
 }
 
+// Returns once this rank has heard of the last node's death, by a message's failure.
+void kill_last(Communicator& world) {
+  const Rank last = world.size() - 1;
+  Words room(1);
+  expect(world.barrier());
+  if (world.rank() == last) std::raise(SIGKILL);
+  expect(world.receive(room, last), Error::membership_changed);
+}
+
+// Rank 0 has the change from a call in a batch, which it then drops.
+void dropped_batch(Communicator& world) {
+  kill_last(world);
+  {
+    gridcast::Batch batch = world.begin_batch();
+    expect(world.barrier(), Error::membership_changed);
+    if (world.rank() != 0) expect(batch.end(), Error::membership_changed);
+  }
+  if (world.rank() == 0) send(world, 2, 1, 1);
+  if (world.rank() == 1) receive(world, 2, 1, 0);
+  expect(world.barrier());
+}
+
+// Rank 0 drops the request that would have told it of the change. Rank 1 has gone on by then.
+void dropped_request(Communicator& world, bool is_next_a_batch) {
+  kill_last(world);
+  {
+    Request request = world.start({});
+    if (world.rank() != 0) expect(request.wait(), Error::membership_changed);
+    if (world.rank() == 1) {
+      send(world, 2, 1, 0);
+      std::ofstream("sent") << "one";
+    }
+    await_file("sent");
+    static_cast<void>(world.statistics());  // The node has answered the request by then.
+  }
+  Words room(2);
+  if (world.rank() != 0) expect(world.receive(room, 0), Error::membership_changed);
+  expect(is_next_a_batch ? world.batch([] {}) : world.barrier(), Error::membership_changed);
+  if (world.rank() == 1) send(world, 2, 2, 0);
+  if (world.rank() == 0) receive(world, 2, 2, 1);
+  expect(world.barrier());
+}
+
+// Rank 0 overlooks the change in a batch, so the next batch's end tells all of it again.
+void overlooked_change(Communicator& world) {
+  kill_last(world);
+  {
+    gridcast::Batch batch = world.begin_batch();
+    static_cast<void>(world.barrier());
+    if (world.rank() != 0) expect(batch.end(), Error::membership_changed);
+  }
+  if (world.rank() == 1) send(world, 2, 1, 0);
+  expect(world.batch([&] { static_cast<void>(world.barrier()); }), Error::membership_changed);
+  if (world.rank() == 1) send(world, 2, 2, 0);
+  if (world.rank() == 0) receive(world, 2, 2, 1);
+  expect(world.barrier());
+}
+
+// Rank 0 gives communicators up with messages unreceived, which have taken all their credit.
+void given_up(Communicator& world) {
+  constexpr std::size_t kLongestShort = 8000;
+  for (const bool comes_late : {false, true, false, true}) {
+    std::optional<Communicator> group = world.duplicate("group").communicator;
+    if (world.rank() == 0 && comes_late) group->leave();
+    expect(world.barrier());
+    if (world.rank() != 0) {
+      const Words data = words(kLongestShort, 1);
+      expect(group->send(data, 0));
+      send(world, 0, 0, 0);
+    }
+    for (Rank from = 1; world.rank() == 0 && from < world.size(); ++from)
+      receive(world, 0, 0, from);
+    group.reset();
+    // The credit is ahead of this.
+    for (Rank to = 1; world.rank() == 0 && to < world.size(); ++to) send(world, 0, 0, to);
+    if (world.rank() != 0) receive(world, 0, 0, 0);
+  }
+}
+
+// A save closes a communicator that rank 1 has left, while rank 0 waits in it for rank 2.
+void closed_by_a_save(Communicator& world) {
+  int step = 0;
+  const gridcast::RankState state{{"step", step}};
+  Communicator group = world.duplicate("group").communicator.value();
+  Words room(1);
+  std::optional<Request> open;
+  if (world.rank() == 0) open = group.start_receive(room, 2);
+  if (world.rank() == 1) group.leave();
+  expect(world.save(state));
+  expect(world.save(state));
+  if (open) expect(open->wait(), Error::refused);
+  expect(world.barrier());
+}
+
+// What a rank has given up comes back in a restore, and carries messages again.
+void given_up_until_a_restore(Communicator& world) {
+  int step = 0;
+  const gridcast::RankState state{{"step", step}};
+  std::optional<Communicator> group = world.duplicate("group").communicator;
+  expect(world.save(state));
+  all_to_all(*group, 0, 100);
+  group->leave();
+  expect(world.restore(state));
+  group = world.reopen("group");
+  all_to_all(group.value(), 1, 100);
+}
+
 // The last rank takes a long send back, which evicts its node. All then trade again.
 void eviction(Communicator& world) {
   const Rank last = world.size() - 1;
@@ -308,7 +418,11 @@ void saves(Communicator& world) {
   if (world.rank() == 0) open = world.start_receive(room, last);
   expect(world.begin_timestep(state), Error::refused);
   expect(world.restore(state), Error::refused);
-  open.reset();
+  // It is open until it has given its outcome, even if its message has come.
+  if (world.rank() == last) send(world, 1, 5, 0), send(world, 0, 0, 0, 1);
+  if (world.rank() == 0) receive(world, 0, 0, last, 1);
+  expect(world.restore(state), Error::refused);
+  if (open) expect(open->wait());
   expect(world.restore(state));
   if (world.rank() == 1) send(world, 2, 4, 0);
   if (world.rank() == 0) receive(world, 2, 4, 1);
@@ -390,6 +504,13 @@ int main(int argc, char** argv) {
       {"beside_a_collective", beside_a_collective},
       {"leavers", leavers},
       {"death", death},
+      {"dropped_batch", dropped_batch},
+      {"dropped_request", [](Communicator& world) { dropped_request(world, false); }},
+      {"dropped_request_and_batch", [](Communicator& world) { dropped_request(world, true); }},
+      {"overlooked_change", overlooked_change},
+      {"given_up", given_up},
+      {"closed_by_a_save", closed_by_a_save},
+      {"given_up_until_a_restore", given_up_until_a_restore},
       {"saves", saves},
       {"before_a_replay", before_a_replay},
       {"eviction", eviction},
