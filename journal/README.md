@@ -85,6 +85,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Replay on listening spares](decisions/replay.md)
 - [Holding the world](decisions/holding-the-world.md)
 - [How idle spares listen](decisions/listening.md)
+- [Where a replay's records lie, and what a death costs](decisions/replay-records.md)
 - [Messages between ranks](decisions/messages.md)
 
 ### Transport and the emulator
