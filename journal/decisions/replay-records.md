@@ -16,7 +16,7 @@ These are peaks of resident memory on real processes at full size, with one rank
 
 | GB | before replay | with it |
 | --- | --- | --- |
-| A survivor | 1.84 | 1.85 |
+| A survivor | 1.84 | 1.85, and one of them 1.91 |
 | The root | 1.92 | 2.18 with its scattered blocks in memory; **1.98 and 2.03** with them in files, in two runs |
 | A spare that holds three or four timesteps | | 1.37, with four ranks a node |
 | The newcomer | 1.84 | 1.83 to 1.95 |

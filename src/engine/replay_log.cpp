@@ -1,6 +1,6 @@
 #include "engine/replay_log.hpp"
 
-#include <ranges>
+#include <utility>
 
 namespace gridcast::engine {
 
@@ -19,7 +19,7 @@ void ReplayLog::on_going_back(Time now, Duration checkpoint_age, std::string why
 
 ReplayStatus ReplayLog::status(Time now) const {
   ReplayStatus status{.replays = replays_, .goings_back = goings_back_, .last = last_};
-  for (const ReplayOutlook& outlook : outlooks_ | std::views::values) {
+  for (const auto& [slot, outlook] : outlooks_) {
     if (!status.outlook || status.outlook->obstacle.empty()) status.outlook = outlook;
   }
   if (held_at_) status.held_for = now - *held_at_;

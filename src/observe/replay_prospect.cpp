@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <limits>
+
 #include "observe/wording.hpp"
 
 namespace gridcast::observe {
@@ -33,8 +35,9 @@ std::optional<ReplayProspect> find_replay_prospect(const JobStatus& survey, cons
   }
   if (!base) return std::nullopt;
   // Most nodes may know only that some other has found a cause.
-  const auto rarest = std::ranges::min_element(obstacles, {}, [](auto& it) { return it.second; });
-  if (rarest != obstacles.end()) found.obstacle = rarest->first;
+  for (int fewest = std::numeric_limits<int>::max(); const auto& [obstacle, nodes] : obstacles) {
+    if (nodes < fewest) std::tie(found.obstacle, fewest) = std::pair(obstacle, nodes);
+  }
   const std::vector<NodeId> idle = map.idle_nodes();
   for (const NodeId node : idle) {
     const std::optional<engine::Status>& status = survey.latest[index(node)].status;
