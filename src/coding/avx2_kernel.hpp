@@ -105,6 +105,7 @@ class Avx2Kernel {
 
   [[GRIDCAST_AVX2]] static void put_back(const Word* wet, Marks marks, Word land,
                                          std::byte* group) {
+    const std::uint64_t flipped = marks.flipped & marks.land;
     const Vector dry = Vector{} + land;
     if (marks.land == UINT64_MAX) {
 #pragma GCC unroll 16
@@ -118,10 +119,10 @@ class Avx2Kernel {
         wet += std::popcount(~marks.land & kAllLanes);
       }
     }
-    if (marks.flipped == 0) return;
+    if (flipped == 0) return;
     for (std::size_t at = 0; at < kGroup; at += kLanes) {
       std::byte* const words = group + at * sizeof(Word);
-      write(words, read(words) ^ sign_bits(marks.flipped >> at));
+      write(words, read(words) ^ sign_bits(flipped >> at));
     }
   }
 

@@ -111,7 +111,9 @@ class Avx512Kernel {
       const Vector sums = running_sums((steps >> 1U ^ (0 - (steps & 1U))) << shift);
       const Vector words = ((before + sums) & ~kSign<Word>) | sign_bits(signs >> at);
       _mm512_storeu_si512(block + at, raw(words));
-      before += sums[kLanes - 1];
+      const __m512i last = raw(Vector{} + (kLanes - 1));
+      before += typed(kIsWide ? _mm512_permutexvar_epi64(last, raw(sums))
+                              : _mm512_permutexvar_epi32(last, raw(sums)));
     }
   }
 

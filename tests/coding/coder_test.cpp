@@ -111,5 +111,22 @@ TEST(Coder, RefusesADamagedPacketOrGivesTheRightBytes) {
   EXPECT_GT(refused, 900 * all_instructions().size());
 }
 
+TEST(Coder, MakesTheSameOfADamagedBitmapWithAnyInstructions) {
+  std::vector<double> field = half_land(0.0);
+  field.resize(512);
+  field[110] = -0.0;
+  const Bytes coded = encoded(bytes_of(field));
+  for (std::size_t at = 0; at < 100; ++at) {
+    Bytes damaged = coded;
+    damaged[at] ^= std::byte{1};
+    Bytes portably(bytes_of(field).size());
+    const bool is_taken = decode(damaged, portably, Instructions::portable);
+    for (const Instructions instructions : all_instructions()) {
+      Bytes back(portably.size());
+      ASSERT_TRUE(decode(damaged, back, instructions) == is_taken && back == portably) << at;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace gridcast::coding
