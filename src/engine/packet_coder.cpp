@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kMostUnseen = 15;
 constexpr double kLeastShareSaved = 1.0 / 32;
+// What holds a call up may be a slow link, or CPU that another node lacks or that a host steals.
+constexpr double kLeastShareSavedInDoubt = 0.25;
 constexpr double kRateOfCoding = 4e9;  // Bytes a second that one core codes and decodes again.
 constexpr Duration kPaceMemory = std::chrono::milliseconds(200);
 constexpr double kFull = 0.9;  // Of a port's rate, what raw packets reach on a busy machine.
@@ -52,9 +54,11 @@ std::optional<Payload> PacketCoder::encode(const Payload& plain, Time call_began
     return std::nullopt;
   }
   // Asking costs more than a look at bytes that will not shrink.
-  if (!fills_raw_port_ && next_unseen_ == 0 && host_.is_short_of_cpu()) return std::nullopt;
+  if (fills_raw_port_ != true && next_unseen_ == 0 && host_.is_short_of_cpu()) return std::nullopt;
   std::optional<Payload> coded = host_.memory().encode(plain);
-  const double least_saved = std::max(kLeastShareSaved, port_rate() / kRateOfCoding);
+  const double least_saved = fills_raw_port_ == false
+                                 ? kLeastShareSavedInDoubt
+                                 : std::max(kLeastShareSaved, port_rate() / kRateOfCoding);
   if (coded &&
       static_cast<double>(coded->size) <= (1 - least_saved) * static_cast<double>(plain.size)) {
     next_unseen_ = 0;

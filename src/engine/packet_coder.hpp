@@ -5,8 +5,8 @@
 //   1. the port is slow, so that coding a packet takes a small part of the time that it saves;
 //   2. the node sends about as many plain bytes as its port could carry raw, which proves that it
 //      loses nothing, or else it gets a core when it wants one; and
-//   3. the bytes shrink by enough to pay for that. After some that do not, it looks at fewer and
-//      fewer, down to one in 16.
+//   3. the bytes shrink by enough to pay for that, and by a quarter if the port is seen not to set
+//      the pace. After some that do not, it looks at fewer and fewer, down to one in 16.
 //
 // An emulated port's rate is its setting. A real one may be far faster than that, so it counts as
 // slow only once long calls have shown it to be. See journal/decisions/coding.md.
@@ -61,7 +61,7 @@ class PacketCoder {
   Time last_packet_at_;
   Duration paced_time_{};
   std::size_t paced_bytes_ = 0;
-  bool fills_raw_port_ = false;
+  std::optional<bool> fills_raw_port_;
   bool has_warned_ = false;
 };
 

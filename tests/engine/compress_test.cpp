@@ -30,6 +30,12 @@ Field noise(Rank rank, std::size_t count) {
   return field;
 }
 
+Field little_land(Rank rank, std::size_t count) {
+  Field field = noise(rank, count);
+  for (std::size_t i = 0; i < count; ++i) field[i] = i % 256 < 20 ? 0 : field[i];
+  return field;
+}
+
 class CountingMemory final : public engine::LocalMemory {
  public:
   std::optional<fabric::Payload> encode(const fabric::Payload& plain) override {
@@ -143,12 +149,17 @@ TEST(Compress, GoesOnWhenShortOfCpuOnlyWhileRawBytesWouldFillThePort) {
   }
 }
 
+TEST(Compress, GivesUpSmallSavingsWhereSomethingElseThanThePortSetsThePace) {
+  for (const bool port_sets_the_pace : {true, false}) {
+    Job job{.make = little_land, .count = 4'000'000, .sums = false};
+    job.setup.speed.bytes_per_second = 12.5e6;
+    if (!port_sets_the_pace) job.setup.jitter = std::chrono::milliseconds(150);
+    job.run();
+    EXPECT_EQ(job.share_sent() < 0.97, port_sets_the_pace) << job.share_sent();
+  }
+}
+
 TEST(Compress, NeedsMoreSavedOnAFasterPort) {
-  const MakeField little_land = [](Rank rank, std::size_t count) {
-    Field field = noise(rank, count);
-    for (std::size_t i = 0; i < count; ++i) field[i] = i % 256 < 20 ? 0 : field[i];
-    return field;
-  };
   for (const double rate : {125e6, 312e6}) {
     Job job{.make = little_land, .sums = false};
     job.setup.speed.bytes_per_second = rate;
