@@ -1,7 +1,7 @@
 # Fewer bytes on slow links
 
 The main job was within 2% of its bound for raw bytes, so only fewer bytes could make it much faster. [The manual](../../docs/compression.md) says what is built.
-The fields below are MITgcm's, from its `verification/` folder, and one run of its deep convection. None is in this repository.
+[A later entry](coding-short-of-cpu.md) has the AVX2 kernel and today's rule. The fields below are MITgcm's, from its `verification/` folder, and one run of its deep convection. None is in this repository.
 
 ## The coder: our own, and not a library
 
