@@ -11,7 +11,7 @@ Each find has a test in `jobs.Messages`. The C++ ones were seen to fail on the l
 | **A hang** after a rank saw a call in its batch fail for a death, and left the batch by an exception | Only a batch's end counted as the outcome. That rank's messages went on failing, while its collectives succeeded. | What it saw counts. |
 | **Scrambled arrays** in Python | `send(a.T)` sent `a`. A collective compares the orders, but a message cannot. | Fortran order is refused. |
 | **A message crossed a `restore()`** | A receive that was matched, but not waited for, did not count as open. | It counts. |
-| **A hang** in a receive on a communicator that a save then closed | The sender was refused, and the receive stayed open. | It is refused too. |
+| **A hang** in a receive or a long send on a communicator that a save then closed | The other end was refused, and this one stayed open. | It fails too. |
 | **Memory and credit were lost**: 5.9 MB over 2,500 communicators, and every later short send waited for its receive | Messages for one that the rank had given up were kept, like early ones. | They are dropped. The rank remembers the last 1,024 that it gave up. |
 | A buffer could not be used again after `cancel()`, in C++ | It was held until `wait()`. | It is free. |
 
@@ -34,6 +34,5 @@ Each find has a test in `jobs.Messages`. The C++ ones were seen to fail on the l
 - `finish()` succeeds with a message unreceived, which is then lost without a word. Only saves count messages.
 - A program that returns on its first failed request, and drops the rest, logs a warning for each at every death.
 - A receive that had its message before a death, and is waited for only after the restore, succeeds, as a collective's request does.
-- By reading alone: a long send to another node that is open when a save closes its communicator waits until the receiver gives that up.
 
 Not tried: link conflicts beyond what the campaign checks, stops at a checkpoint, more than 12 ranks, and sanitizers.

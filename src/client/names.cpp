@@ -202,14 +202,15 @@ void Names::forget() {
 }
 
 // Without checkpoints, a handle that is still held keeps its name on this rank.
-void Names::on_closing(engine::CommunicatorId id) {
+std::shared_ptr<CommStatus> Names::on_closing(engine::CommunicatorId id) {
   const auto entry = std::ranges::find_if(
       by_path_, [&](const auto& it) { return it.second.status->identity->id == id; });
-  if (entry == by_path_.end()) return;
+  if (entry == by_path_.end()) return nullptr;
   const Named named = entry->second;
   named.status->is_closed = expects_restores_;
   if (expects_restores_) by_path_.erase(entry);
   if (named.is_unopened || named.is_set_aside()) leave(*named.status);
+  return named.status->is_closed && !named.status->has_left ? named.status : nullptr;
 }
 
 }  // namespace gridcast::client

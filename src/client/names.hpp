@@ -55,9 +55,10 @@ class Names {
   // The session calls the rest.
   void expect_restores() { expects_restores_ = true; }
   std::shared_ptr<CommStatus> admit(const engine::Admitted& welcome);  // Returns the world.
-  void forget();                               // rejoin() has asked for the next.
-  void on_closing(engine::CommunicatorId id);  // Another member or the nodes have closed it.
-  void give_up_dropped();                      // The rank calls or waits, but not to restore.
+  void forget();           // rejoin() has asked for the next.
+  void give_up_dropped();  // The rank calls or waits, but not to restore.
+  // Another member or the nodes have closed it. Returns it if the rank holds it, but cannot use it.
+  std::shared_ptr<CommStatus> on_closing(engine::CommunicatorId id);
   void on_restored(engine::NamesRestored&& restored);
   void take_over(engine::Moment of_survivors) { moment_ = of_survivors; }  // In a replay.
   void date(engine::CollectiveArgs& call);  // Once it has its number.

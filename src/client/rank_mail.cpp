@@ -186,6 +186,12 @@ void RankMail::take_in(Box& box, Envelope&& envelope, Bytes bytes) {
   if (envelope.life < box.life || envelope.saves < restored_) return return_credit(envelope);
   const bool is_early = !box.identity || envelope.life > box.life;
   if (envelope.kind == Kind::last && !is_early) return hear_last(box, envelope.from);
+  if (box.is_closed && envelope.kind == Kind::offer) {
+    // Only the rank can say so, since its node cannot know whether a match is on its way.
+    Envelope last = answer(Kind::last, envelope);
+    last.saves = envelope.saves;
+    return post(std::move(last));
+  }
   while (PendingMessage* const receive =
              is_early ? nullptr : box.matcher.take_receive(envelope.from, envelope.tag)) {
     match(box, *receive, envelope, bytes);

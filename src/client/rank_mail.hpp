@@ -38,7 +38,8 @@ class RankMail {
   // Returns whether the notice was only for this.
   bool hear(engine::Notice& notice) noexcept;
   void keep_up() noexcept;  // An era or the incarnation may have ended.
-  void on_closing(engine::CommunicatorId communicator) noexcept;
+  // The rank holds it, but its messages are refused from now on.
+  void close(const std::shared_ptr<CommStatus>& status);
   // Drops its messages, and those that are still to come.
   void give_up(engine::CommunicatorId communicator);
 
@@ -86,6 +87,7 @@ class RankMail {
     std::unordered_map<Rank, Rank> ranks;  // By world rank. Empty for the world.
     std::deque<engine::NewLife> changes;   // Whose outcomes the program may not have had.
     int open = 0;
+    bool is_closed = false;
     Matcher matcher;
     std::vector<Envelope> early;  // Of what may be a later life.
     // The rest are of this life. The sets have world ranks.

@@ -35,11 +35,10 @@ bool RankMail::was_given_up(const Envelope& envelope) const {
   });
 }
 
-void RankMail::on_closing(engine::CommunicatorId communicator) noexcept {
-  const auto box = boxes_.find(communicator);
-  if (box == boxes_.end() || box->second.open == 0) return;
-  const std::shared_ptr<CommStatus> status = box->second.status.lock();
-  if (status && status->is_closed) fail_open_messages(box->second);
+void RankMail::close(const std::shared_ptr<CommStatus>& status) {
+  Box& box = open_box(status);
+  box.is_closed = true;
+  begin_life(box, box.life);
 }
 
 void RankMail::note_if_told(const PendingCall& collective) {

@@ -117,8 +117,7 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
   } else if (auto* to_store = std::get_if<engine::NamesToStore>(&notice)) {
     checkpoints_->note_names(std::move(to_store->names));
   } else if (const auto* closing = std::get_if<engine::Closing>(&notice)) {
-    names_.on_closing(closing->communicator);
-    mail_->on_closing(closing->communicator);
+    if (const auto closed = names_.on_closing(closing->communicator)) mail_->close(closed);
   } else if (auto* restored = std::get_if<engine::NamesRestored>(&notice)) {
     names_.on_restored(std::move(*restored));
   } else if (std::holds_alternative<engine::LeaderIsSilent>(notice)) {

@@ -94,7 +94,8 @@ class Messages(SceneTest):
         self.play("given_up")
 
     def test_do_not_wait_in_a_communicator_that_a_save_has_closed(self) -> None:
-        self.play("closed_by_a_save", "--checkpoints", "memory")
+        for scene in "closed_by_a_save", "closed_under_a_send":
+            self.play(scene, "--checkpoints", "memory")
 
     def test_go_on_in_a_communicator_that_a_restore_has_brought_back(self) -> None:
         self.play("given_up_until_a_restore", "--checkpoints", "memory")

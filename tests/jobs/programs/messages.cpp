@@ -337,6 +337,30 @@ void closed_by_a_save(Communicator& world) {
   expect(world.barrier());
 }
 
+// Likewise, but the last rank has begun a long send to rank 0 since it started that save.
+void closed_under_a_send(Communicator& world) {
+  const Rank last = world.size() - 1;
+  int step = 0;
+  Communicator group = world.duplicate("group").communicator.value();
+  const gridcast::RankState state{{"step", step}};
+  expect(world.save(state));
+  const Words data(kLong);
+  std::optional<Request> open;
+  if (world.rank() == 1) group.leave();
+  if (world.rank() == 0) await_file("sent");
+  Request save = world.start_save(state);
+  if (world.rank() == last) {
+    open = group.start_send(data, 0);
+    std::ofstream("sent") << "one";
+  }
+  expect(save.wait());
+  // Rank 0's answer may come before the news of the closing.
+  const Error error = open ? open->wait().error() : Error::refused;
+  check(error == Error::refused || error == Error::mismatch);
+  expect(world.save(state));
+  if (world.rank() == 0) std::filesystem::remove("sent");
+}
+
 // What a rank has given up comes back in a restore, and carries messages again.
 void given_up_until_a_restore(Communicator& world) {
   int step = 0;
@@ -510,6 +534,7 @@ int main(int argc, char** argv) {
       {"overlooked_change", overlooked_change},
       {"given_up", given_up},
       {"closed_by_a_save", closed_by_a_save},
+      {"closed_under_a_send", closed_under_a_send},
       {"given_up_until_a_restore", given_up_until_a_restore},
       {"saves", saves},
       {"before_a_replay", before_a_replay},
