@@ -21,7 +21,10 @@ std::uint64_t checksum_of(const engine::Messages& messages) {
 }  // namespace
 
 ReplayRecord::ReplayRecord(ImageMemory& memory, std::size_t spares_bound)
-    : memory_(memory), heard_{spares_bound}, own_{spares_bound / kRanksToASpare} {
+    : memory_(memory),
+      heard_{spares_bound},
+      own_{spares_bound / kRanksToASpare},
+      received_{own_.bound} {
   why_spoilt_.reserve(engine::kLongestReason);  // So spoil() needs no memory.
   spoil("no begin_timestep() has saved yet");
 }
@@ -44,8 +47,7 @@ void ReplayRecord::forget() noexcept {
   open_.clear();
   digests_.clear();
   sent_.clear();
-  heard_ = {heard_.bound};
-  own_ = {own_.bound};
+  for (Room* room : {&heard_, &own_, &received_}) *room = {room->bound};
 }
 
 void ReplayRecord::spoil(std::string_view cause) noexcept {
@@ -63,7 +65,10 @@ void ReplayRecord::keep_blocks(const engine::CollectiveArgs& call, std::span<con
   const std::vector<PeerBlock> blocks = blocks_sent(call, *world.identity);
   heard_.used += heard_bytes(call, *world.identity);
   own_.used += kBytesOfACall + SentBlocks::bytes_to_keep(blocks);
-  if (own_.used > own_.bound) return spoil(client::kReachedBound);
+  for (const PeerBlock& block : blocks_received(call, *world.identity))
+    received_.used += block.size;
+  if (own_.used > own_.bound || received_.used > received_.bound)
+    return spoil(client::kReachedBound);
   sent_.keep(world.next, input, blocks);
 }
 
@@ -90,8 +95,12 @@ void ReplayRecord::add_timestep(Sequence call) {
 }
 
 void ReplayRecord::count_timestep() {
-  for (Room* room : {&heard_, &own_}) room->used_before_timestep = room->used;
+  for (Room* room : {&heard_, &own_, &received_}) room->used_before_timestep = room->used;
   own_.used += kBytesOfACall;
+}
+
+RecordSpace ReplayRecord::space_for_timestep() const {
+  return std::max({heard_.space(), own_.space(), received_.space()});
 }
 
 std::size_t ReplayRecord::count_digests() const {

@@ -29,6 +29,9 @@ struct CallInRecord {
 // Of one rank: one for each call that does not begin a timestep.
 using Digests = std::vector<std::uint64_t>;
 
+// A replay needs every record to be within every bound, so the greatest of these counts.
+enum class RecordSpace : std::uint8_t { enough, only_after_a_save, not_even_then };
+
 class ReplayRecord {
  public:
   // A rank may keep this share of what a spare may, since it has its checkpoints to keep too.
@@ -52,9 +55,8 @@ class ReplayRecord {
   // Returns false unless it is of the oldest open call.
   bool commit(const engine::Finished& success);
   void add_timestep(Sequence call);
-  void count_timestep();  // For a newcomer, whose record has it already.
-  // Whether another timestep like the last would pass a bound, which it would not by itself.
-  bool is_nearly_full() const { return heard_.is_nearly_full() || own_.is_nearly_full(); }
+  void count_timestep();                   // For a newcomer, whose record has it already.
+  RecordSpace space_for_timestep() const;  // For another like the last.
 
   const std::vector<CallInRecord>& calls() const { return calls_; }
   const SentBlocks& sent() const { return sent_; }
@@ -70,9 +72,10 @@ class ReplayRecord {
     std::size_t used = 0;
     std::size_t used_before_timestep = 0;
 
-    bool is_nearly_full() const {
+    RecordSpace space() const {
       const std::size_t of_timestep = used - used_before_timestep;
-      return used + of_timestep > bound && of_timestep <= bound;
+      if (of_timestep > bound) return RecordSpace::not_even_then;
+      return used + of_timestep > bound ? RecordSpace::only_after_a_save : RecordSpace::enough;
     }
   };
 
@@ -85,6 +88,7 @@ class ReplayRecord {
   SentBlocks sent_{memory_};
   Room heard_;  // On each spare.
   Room own_;
+  Room received_;  // The blocks that a newcomer would fetch, which may be every other rank's.
 };
 
 }  // namespace gridcast::checkpoint

@@ -40,12 +40,14 @@ struct CheckpointSteps::Timing {
   std::int64_t is_undeclared = 0;
   std::int64_t spoilt_by = 0;  // See number_of_cause().
   std::int64_t wants_base = 0;
+  std::int64_t space = 0;  // A RecordSpace.
   std::int64_t has_unread_state = 0;
 
   // A job that could replay does not wait for its timer to be able to.
   SaveTimer::Reading with_wish_for_base() const {
     SaveTimer::Reading whole = reading;
-    if (wants_base != 0 && is_undeclared == 0) whole.must_save = 1;
+    const bool is_nearly_full = static_cast<RecordSpace>(space) == RecordSpace::only_after_a_save;
+    if ((wants_base != 0 || is_nearly_full) && is_undeclared == 0) whole.must_save = 1;
     return whole;
   }
 };
@@ -65,7 +67,9 @@ CheckpointSteps::Timing CheckpointSteps::own_timing() {
     const Replay& replay = store_.replay;
     deaths += replay.takeovers;
     own.spoilt_by = number_of_cause(replay.why_spoilt());
-    own.wants_base = replay.wants_base || (replay.is_recording && replay.record.is_nearly_full());
+    own.wants_base = replay.wants_base ? 1 : 0;
+    if (replay.is_recording)
+      own.space = static_cast<std::int64_t>(replay.record.space_for_timestep());
     if (own.spoilt_by == 0) spared = replay.waited;
   });
   const bool must_save =

@@ -87,6 +87,11 @@ class ADeathIsReplayed(ReplayTest):
         self.assertReplayed(output, {4: [3], 5: [6]})
         self.assertEqual(said("saved", output)[0], [0, 3, 6])
 
+    def test_of_a_gathers_root_from_a_save_that_kept_its_blocks_within_the_bound(self) -> None:
+        """It is sent 480 kB in a timestep, and a newcomer may fetch 1.1 MB."""
+        output = self.play("long_gather", "0@5.3", flags=("--record-size", "6600kB"))
+        self.assertReplayed(output, {0: [4]})
+
     def test_that_is_silent_and_whose_node_wakes_again(self) -> None:
         self.assertReplayedAndPerhapsHome(self.play("4@4.3?"), 4, 3)
 
@@ -157,6 +162,9 @@ class AllGoBack(ReplayTest):
 
     def test_if_one_timestep_passes_the_bound_on_records(self) -> None:
         self.assertWentBack(self.play("4@4.3", flags=("--record-size", "100kB")), 3, "record-size")
+
+    def test_if_a_rank_is_sent_more_in_one_timestep_than_its_newcomer_may_fetch(self) -> None:
+        self.assertWentBack(self.play("long_gather", "0@4.3", flags=("--record-size", "2400kB")), 3, "record-size")
 
     def test_if_a_message_was_sent_since_the_last_restore_even_before_the_save(self) -> None:
         self.assertWentBack(self.play("message_at_1", "4@4.3"), 3, "a message")

@@ -145,6 +145,7 @@ class Model {
     std::iota(counts.begin(), counts.end(), 0);
     plain(Collective::scatter, 1000 * ranks, 1000);
     plain(Collective::gather, counts[world_.rank()], ranks * (ranks - 1) / 2, counts);
+    if (has("long_gather")) plain(Collective::gather, 7500, 7500 * ranks);
     if (has("only_with_the_root")) return;
     plain(Collective::halo, 400, 400);
     plain(Collective::alltoall, 3 * ranks, std::nullopt);
