@@ -70,6 +70,7 @@ Outcome CheckpointSteps::hand_over(const std::vector<Petition>& petitions, Outco
   Request request = step("move", [](PendingCall& /*pending*/) { return Call{}; });
   outcome = request.wait();
   if (Access::report(outcome).was_withdrawn) {
+    disk_.reset();  // The newcomer goes on after this call, so no further step may follow.
     if (session_.serve_replay([] { return false; })) return put_off(outcome);
     dismiss(outcome);
     request = step("move", [](PendingCall& /*pending*/) { return Call{}; });

@@ -138,6 +138,19 @@ class ADeathIsReplayed(ReplayTest):
         self.assertReplayedAndPerhapsHome(self.play("0@6.0!"), 0, 3)
 
 
+class AMoveIsReplayed(ReplayTest):
+    def test_while_copies_are_still_to_be_sent_to_the_other_machines_disk(self) -> None:
+        """The first machine has most ranks, so the second's write their copies, in steps of later saves."""
+        (self.folder / "hold").touch()
+        flags = ("--grid", "4x3", "--spares", "row", "--save-every", 1, "--checkpoints", "disk",
+                 "--checkpoint-folder", "saved", "--", self.program("replayed"), "hold7@1.0")
+        machines = [self.launch(*self.cluster(it, 2), "--state", f"state-{it}", *flags) for it in range(2)]
+        machines[1].must_say("rank 7 holds")
+        self.assertEnds(self.spawn(GRIDCAST, "retire", 7, "state-1"))
+        (self.folder / "hold").unlink()
+        self.assertReplayed("".join(str(self.assertEnds(it)) for it in machines), {7: [1]})
+
+
 class AllGoBack(ReplayTest):
     def test_if_the_newcomers_input_differs(self) -> None:
         output = self.play("differs", "4@4.3")
