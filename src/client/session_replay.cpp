@@ -63,6 +63,9 @@ void Session::note_for_replay(engine::Finished& finished) {
     end_hold();
   }
   if (pending->status == world_) replay_.on_finished(*pending, finished);
+  // Its own number has succeeded, so it takes one that fails on all. See skip_to_open_call().
+  if (pending->is_recall && finished.error == Error::restore_needed && !hold_.news)
+    pending->report.sequence = pending->status->next++;
   go_back_if_spoilt();
 }
 
