@@ -54,3 +54,16 @@ The paused node later came back, and its ranks went home in the run's last `save
 
 **Where the time goes**, simulated on 32x33 at scale 50: the survey takes 0.06 s, the tally 0.19, the records 0.01 and the fetch 2.18. Real processes held the world for 3.4 to 3.8 s, and the second more was not profiled.
 Then the open call begins again, which costs up to 2.2 s. The fetch is one state through one port, and the call must begin again lest it mix two lives. So the two largest parts are at their floors, and I changed neither.
+
+## A day of deaths
+
+These are simulated on 4x5 at scale 500, where a timestep with computing takes 5.4 s, as on 64x65. Deaths come every 15 minutes at random, and each is repaired after five. All were replayed.
+
+| computing | `record-size` | hours | deaths | most behind, s | time over 10 s |
+| --- | --- | --- | --- | --- | --- |
+| none | 1600MB | 12 | 49 | 10.3 | 12 s |
+| 0.5 s | 1600MB | 24 | 96 | **162** | **20 hours** |
+| 0.5 s | 3200MB | 12 | 49 | 11.8 | 53 s |
+
+**With computing, the usual bound is too low.** It forces a save in every four timesteps, which leaves almost no slack for catching up. With a disk for its files, a spare can keep more in the same memory.
+The default stays, since a spare that can make no file must still fit 2 GB. The first and last rows had a calm run's digests. For the second I did not keep the exit code that says so.
