@@ -1,6 +1,6 @@
 # Noisy hosts
 
-Nothing of this is in the product. `5e08a48e` has the code, with `benchmarks/noisy-host`, which measured it.
+Only [the second attempt](#the-second-attempt) is in the product. `5e08a48e` has the first. `benchmarks/noisy-host` measured both.
 
 ## The problem
 
@@ -52,3 +52,26 @@ The sum on 32x32, simulated at full size. *Steal* is `--steal 20 --steal-rows 16
 | 16 ms, in two | 2.80 | 2.28 | 2.41 | 2.42 |
 
 Two rounds lose between machines what they gain where cores stop. Three lose nothing, but gain only with deeper queues. On the kernel's 8x8, pieces of 16 ms gave 5.48 s beside hogs, against 5.40.
+
+## The second attempt
+
+It keeps only the real port's lead (`fabric/lead.hpp`), under narrower rules. The lead is 4 ms or 30, and it is 30 only if all of these hold:
+
+- The node keeps losing over 1% of its time, by coming late for the turns that its pacer gave it. The first attempt reacted to one late wake-up, for a minute.
+- `bandwidth` was given, and the port has borne it out. The first attempt's slow sums all had a guessed rate, which is now left as it was. They are still not explained.
+- No calls of different communicators overlap, as before.
+
+The main job at scale 10, on the kernel's 6x6 torus of 100 Mbit/s, with six nodes held to each of six Zen 5 cores. Other work kept the machine's other cores busy.
+These are three pairs of runs in turn, each the mean of four timesteps beside hogs, or of two or three without.
+
+| seconds | before | with the lead |
+| --- | --- | --- |
+| No hogs | 4.87, 4.89, 5.08 | 4.90, 5.05, 4.90 |
+| Hogs take 20% of each core, in bursts of 20 ms | 5.65, 5.65, 5.69 | 5.32, 5.26, 5.23 |
+| Medians, the one over the other | 1.16 | **1.07** |
+
+Each build had one slow quiet run, and those two came one after the other. The sum gains most, from 2.49 s to 2.19. The broadcast goes only from 2.49 to 2.38, probably because a chain's nodes have nothing to send in advance.
+This grid is smaller than the first attempt's, where the time before was 1.19. The emulated port is unchanged, so emulated links beside hogs gain nothing.
+
+`BadLink.IsKeptWhereItIsTheOnlyWay/lossy` passes. I did not time how quickly a cut is noticed under the long lead, which holds a hello up by 30 ms at most, or short calls beside long ones on real links.
+The first short call that overlaps a long one still waits behind the long lead.

@@ -258,6 +258,22 @@ TEST_P(Connections, WakeASleepingReceiverForTheMostUrgentPacket) {
   EXPECT_EQ(received_.size(), 3);
 }
 
+TEST_P(Connections, BringWhatFollowsAnEarlyPacketWhetherTheReceiverWakesSoonOrNever) {
+  Packet early = numbered_packet(0, 5000);
+  early.head = os::clock_now();
+  early.tail = early.head + 1h;
+  for (const Duration sleep : {Duration(1h), Duration(1ms), Duration(1h)}) {
+    const std::size_t before = received_.size();
+    sender_->send(early, Time(), false);
+    sender_->settle(kNever);
+    while (received_.size() == before) {
+      receiver_poller_.wait(receiver_->settle(os::clock_now() + sleep));
+      ASSERT_TRUE(receiver_->receive(received_));
+    }
+  }
+  EXPECT_EQ(received_.size(), 3);
+}
+
 // It sleeps through most of a long frame. Here the read that ends the frame just fills its buffer.
 TEST(TcpConnection, WakesForAShortFrameAfterALongOne) {
   const transport::FrameKey key{config::random_digest(), false};
