@@ -40,3 +40,38 @@ The last line is over TCP, and only emulated links have early bytes. None of the
 
 I guessed that payloads of 14 kB, just too short for non-temporal stores, were what emptied the caches. They were not. What is left is a flat profile of first touches: a third is the
 kernel's switch and `epoll`, a tenth the prefetch, and an eighth the bytes. Only fewer wake-ups would cut it, and the broadcast pays for those in depth.
+
+**Fewer packets down the sum's columns** were not kept either. The real sum loses 0.33 s against the simulator. Rows alone, on 6x33, lost 0.08, and columns, on 32x6, lost 0.26.
+Each node handles 64 packets of 1 ms there, which is more than its share of a core. With half as many, 32x6 took 0.55 s in place of 0.63, on a noisy host.
+But on 32x33 the sum then took 2.45, 2.49 and 2.42 s, against 2.44 and 2.44, and 0.06 s more in the simulator. Columns that sum from both ends took 0.12 s more in the simulator, and were not run on real processes.
+
+## Where it stands
+
+On an idle 32-core Zen 3, in turn. Each figure is the mean of a run's second and third timesteps. The runs with fewer packets in the columns differ in nothing else.
+
+| 32x33, four ranks, scale 50 | `05d548f0` | `e784e87c` | with those fewer packets | aim |
+| --- | --- | --- | --- | --- |
+| A timestep, s | 6.05, 5.90, 5.86 | 5.64, 5.65 | 5.69, 5.68, 5.67 | 5.4 |
+| Its CPU seconds | 61.9, 61.2, 55.7 | 55.6, 51.7 | 53.7, 52.9, 50.3 | 0.7 of the first |
+
+**Both aims are missed**: the CPU is 0.88 of what it was. About 0.1 s of the gain was there before this work, by [one round for the sum](plans-at-any-scale.md). Against `62125829`, the first three changes took
+5.89 and 5.95 s to 5.69, and 64.5 and 73.0 CPU seconds to 57.3. One run had a save, of 2.31 s. With one in four timesteps, their mean is about 6.2 s, so **the job still cannot keep a clock of 6 s**. It needs seven or more timesteps between saves.
+
+Each of the four calls still takes 55 to 110 ms more than in the simulator, and the sum 330. At a call's end and the next one's start, a core has to wake 33 leaders and 99 ranks several times each.
+
+The main job at scale 10 has one rank a node, and gains nothing: 5.03 s against 5.06, in one run each. The simulator gives it 4.94.
+
+| in the same runs: medians of three | `05d548f0` | now |
+| --- | --- | --- |
+| The main job with four ranks: at full size on 2x4 | 4.43 s | 4.43 |
+| On 8x8 at scale 30: two dead and a cut; four ports | 4.86; 1.56 s | 4.85; 1.43 |
+| Sums on 1x2 with 8 ranks a node, on 8 cores, without emulation: 8 B; 8 MB | 466 us; 18.4 ms | 457; 18.2 |
+| With 3 ranks a node | 84 us; 8.2 ms | 91; 8.1 |
+| On one node of 12 ranks, on 8 cores: 8 B; 128 B; 2 kB; 8 MB | 240; 240; 243 us; 11.3 ms | 277; **273**; **312**; 10.4 |
+
+Those last short sums may be slower. They were 20 calls each, and the builds differ in much else. With 1,000 calls on a busy machine, builds with and without these changes overlapped, at 150 to 300 us.
+
+## The simulator
+
+One timestep of the full target took 214 CPU seconds with its start. A fifth of that looked avoidable: new pages, each rank's own skewed counts, and each rank's list of absent ranks.
+The rest is spread over the nodes' work for each packet, so a fifth of the time would need several threads. Nothing was changed.
