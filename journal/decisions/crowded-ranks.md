@@ -57,7 +57,7 @@ On an idle 32-core Zen 3, in turn. Each figure is the mean of a run's second and
 **Both aims are missed**: the CPU is 0.88 of what it was. About 0.1 s of the gain was there before this work, by [one round for the sum](plans-at-any-scale.md). Against `62125829`, the first three changes took
 5.89 and 5.95 s to 5.69, and 64.5 and 73.0 CPU seconds to 57.3. One run had a save, of 2.31 s. With one in four timesteps, their mean is about 6.2 s, so **the job still cannot keep a clock of 6 s**. It needs seven or more timesteps between saves.
 
-Each of the four calls still takes 55 to 110 ms more than in the simulator, and the sum 330. At a call's end and the next one's start, a core has to wake 33 leaders and 99 ranks several times each.
+The sum still takes 330 ms more than in the simulator, and each other call 55 to 115. At a call's end and the next one's start, a core has to wake 33 leaders and 99 ranks several times each.
 
 The main job at scale 10 has one rank a node, and gains nothing: 5.03 s against 5.06, in one run each. The simulator gives it 4.94.
 
