@@ -42,6 +42,7 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Late nodes](decisions/late-nodes.md)
 - [Plans at any scale](decisions/plans-at-any-scale.md)
 - [Noisy hosts](decisions/noisy-hosts.md)
+- [Nodes of four ranks, 33 to a core](decisions/crowded-ranks.md)
 
 ### Agreement and links
 
