@@ -42,8 +42,9 @@ void CheckpointHistory::note_call(const HistoryLine& line) {
     may_be_behind_[life] = line.number("step");
     call.kind = "saved";
   } else if (const auto behind = may_be_behind_.find(life); behind != may_be_behind_.end()) {
-    // A replay that is given up fails the call that it was repeating, which had succeeded.
+    // A replay that is given up fails under the open number. That may be of a save that moves.
     if (call.error == "restore_needed") {
+      given_up_.insert(name);
       may_be_behind_.erase(behind);
       return;
     }
@@ -53,6 +54,7 @@ void CheckpointHistory::note_call(const HistoryLine& line) {
 
   // Ranks may make different calls, and different numbers of them, while all fail so.
   if (call.error == "restore_needed") call.kind.clear();
+  if (call.error == "restore_needed") failed_.insert(name);
   if (line.find("moved") || (call.kind == "saved" && call.error == "stopped"))
     call = {"saved", "none"};
   if (call.error == "none") call.step = line.number("step");
@@ -78,6 +80,12 @@ std::vector<Breach> CheckpointHistory::breaches() const {
     all.push_back(
         {Promise::spares, fmt::format("world rank {} restored what it never saved as step {}",
                                       place.second, place.first)});
+  }
+  for (const Name& name : given_up_) {
+    if (!calls_.contains(name) || failed_.contains(name)) continue;
+    all.push_back({Promise::one_outcome,
+                   fmt::format("{} {} in a replay: restore_needed here, and {} elsewhere",
+                               name.first, name.second, calls_.at(name).error)});
   }
   std::optional<std::uint64_t> newest;
   bool has_finished = false;

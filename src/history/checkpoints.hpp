@@ -34,6 +34,7 @@ class CheckpointHistory {
   std::set<std::string> lives_;
   std::set<std::string> must_restore_;
   std::map<std::string, std::uint64_t> may_be_behind_;  // Since a restore of this step.
+  std::set<Name> given_up_, failed_;  // With `restore_needed`: in a replay, and anywhere else.
   std::vector<Breach> breaches_;
 };
 

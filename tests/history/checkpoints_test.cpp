@@ -37,9 +37,7 @@ TEST(CheckpointHistory, LetsOnlyANewcomerReplayAndOnlyTheDeadRanksCalls) {
     return breaches_with(next, lines + next);
   };
   EXPECT_EQ(with_replay("new", "error=none gave=x got=y"), "");
-  EXPECT_EQ(with_replay("new", "error=restore_needed"), "");
-  const std::string twice = "error=restore_needed\ncomputed rank=1 seq=4 step=2 life=new ";
-  EXPECT_THAT(with_replay("new", twice + "error=restore_needed"), HasSubstr("restore_needed here"));
+  EXPECT_THAT(with_replay("new", "error=restore_needed"), HasSubstr("restore_needed here"));
   EXPECT_THAT(with_replay("new", "error=mismatch"), HasSubstr("mismatch here"));
   EXPECT_THAT(with_replay("new", "error=none gave=z got=y"), HasSubstr("another input or output"));
   EXPECT_THAT(with_replay("new", "error=none gave=x got=z"), HasSubstr("another input or output"));
