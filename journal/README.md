@@ -195,3 +195,4 @@ Every decision and measurement has a line here. A bug is found by its file's nam
 - [Every pair of faults in a named run](measurements/every-pair-of-faults.md)
 - [A check of `finish()`, lost states and stops](measurements/a-check-of-finish-and-stops.md)
 - [Verdicts on the promises, after the rules were rebuilt](measurements/verdicts-on-the-rules.md)
+- [Verdicts on replay and messages](measurements/verdicts-on-replay-and-messages.md)
