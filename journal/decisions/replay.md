@@ -130,6 +130,10 @@ Two newcomers that have traded blocks find that only at the call that needs them
 **A program with threads** had copied its state in every `begin_timestep()`, since another thread may destroy it during the wait. It now copies only if its own reading of the timer says that a save is due.
 A save that it did not foresee is put off by a timestep. Python holds its arrays, so it needs no copy and no delay.
 
+That delay first applied to a full record too, which only a scatter's root could foresee. The record then overflowed in the timestep that the save came late by.
+On real 32x33, two of three deaths of `replay.toml` fell in such a timestep, sent all back, and lost 32 s. Simulated ranks have no threads, and small grids' roots had room. All ranks now hear of it a timestep before.
+A record that holds only one timestep still gets no such warning.
+
 ## What a move costs
 
 A repair in `workloads/replay.toml`, simulated on 4x5, loses 4.1 s besides the save in which it happens. The aim was 3 s. Half is the third copies, and half the fetch, and each is one state through one port.

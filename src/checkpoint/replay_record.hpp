@@ -30,7 +30,7 @@ struct CallInRecord {
 using Digests = std::vector<std::uint64_t>;
 
 // A replay needs every record to be within every bound, so the greatest of these counts.
-enum class RecordSpace : std::uint8_t { enough, only_after_a_save, not_even_then };
+enum class RecordSpace : std::uint8_t { enough, for_only_one, only_after_a_save, not_even_then };
 
 class ReplayRecord {
  public:
@@ -75,7 +75,8 @@ class ReplayRecord {
     RecordSpace space() const {
       const std::size_t of_timestep = used - used_before_timestep;
       if (of_timestep > bound) return RecordSpace::not_even_then;
-      return used + of_timestep > bound ? RecordSpace::only_after_a_save : RecordSpace::enough;
+      if (used + of_timestep > bound) return RecordSpace::only_after_a_save;
+      return used + 2 * of_timestep > bound ? RecordSpace::for_only_one : RecordSpace::enough;
     }
   };
 

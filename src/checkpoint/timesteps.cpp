@@ -8,7 +8,7 @@
 //
 // A rank with other threads must read its state before it waits (pack_if_threads_run_on()). It does
 // so only if it expects a save. If one is due that some such rank did not expect, all put it off
-// until the next timestep.
+// until the next timestep. A full record cannot wait, so all hear of that a timestep before.
 //
 // A save that all ranks have declared is the base of a new record (replay.hpp). A takeover
 // withdraws the open step of a save. If the checkpoint is not yet confirmed, all ranks make the
@@ -136,7 +136,9 @@ Outcome CheckpointSteps::begin_timestep_with_all() {
     const engine::TimestepBegun news{store_.timer.lag(), all.reading.window};
     session_.change_record([&] { session_.tell_operator(news); });
   }
-  store_.is_save_put_off = is_due && all.has_unread_state != 0;
+  const bool is_due_next =
+      base_ && static_cast<RecordSpace>(all.space) == RecordSpace::for_only_one;
+  store_.is_save_put_off = (is_due || is_due_next) && all.has_unread_state != 0;
   if (is_due && !store_.is_save_put_off) return save_through_replays(save());
   if (packed_) store_.draft.own = std::move(*packed_);  // Its pages are warm.
   return outcome;

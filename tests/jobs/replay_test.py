@@ -92,6 +92,10 @@ class ADeathIsReplayed(ReplayTest):
         output = self.play("long_gather", "0@5.3", flags=("--record-size", "6600kB"))
         self.assertReplayed(output, {0: [4]})
 
+    def test_in_a_program_with_threads_whose_root_alone_nears_the_bound(self) -> None:
+        output = self.play("threads", "long_gather", "0@5.11", flags=("--record-size", "6600kB"))
+        self.assertReplayed(output, {0: [4]})
+
     def test_that_is_silent_and_whose_node_wakes_again(self) -> None:
         self.assertReplayedAndPerhapsHome(self.play("4@4.3?"), 4, 3)
 
