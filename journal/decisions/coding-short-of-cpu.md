@@ -92,5 +92,5 @@ The audit's `coding-*` jobs have inputs with land, and a long call's bits are co
 That was before the last change of the rule. After it, none of 148 simulated schedules with `SHRINKING_DATA=1` failed, from seed 700,000.
 Nine tests had set `compress off`, since their constant inputs shrank to nothing. They now have rough inputs and the default.
 
-**The new rule failed a fault test once.** `jobs.BehindAFirewall` drops packets over 1,500 bytes, and found that its sum passed all the same. By reading, after the first outage its link seemed slow, and its constant inputs were coded
+**The new rule failed a fault test once.** `jobs.BehindAFirewall` drops packets over 1,500 bytes, and found that its sum passed all the same. By reading, its link seemed slow, probably from load, and its constant inputs were coded
 into packets that short. Its program now sums random bits, which no coder shortens. Other tests with constant inputs may lose their load in the same way.

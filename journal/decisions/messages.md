@@ -156,3 +156,14 @@ In one run, 240 B by way of a relaying node took 27 and 43 us, where Open MPI to
 - A rank read its rings while it waited for admission, before it knew its own number. So a quicker rank's first message bore another sender.
 - The node's word of an eviction ended whichever incarnation was current. A local rank may have gone on to the next by then, if its leader was stopped. That hung jobs that sent no message.
 - I made counts and credit outlast a replay, and took that out again once any message sent all ranks back.
+
+## Times on an idle machine
+
+`benchmarks/messages node neighbours --runs 1`, three times on 32 idle cores, at `85c1408c`. These are blocking messages' times over Open MPI's, which itself varied up to 2.5-fold.
+
+| case | by default | with zero copy |
+| --- | --- | --- |
+| Within a node, 16 kB | 1.0 to 1.5 | 0.4 to 0.9 |
+| Within a node, 1 MB | 1.5 to 2.1 | 0.5 to 1.7 |
+| To a neighbour, 240 B | 1.3 to 1.7 | 1.2 to 2.2 |
+| To a neighbour, 1 MB | 0.7 to 1.8 | 0.7 to 1.8 |

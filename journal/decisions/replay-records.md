@@ -55,6 +55,19 @@ The paused node later came back, and its ranks went home in the run's last `save
 **Where the time goes**, simulated on 32x33 at scale 50: the survey takes 0.06 s, the tally 0.19, the records 0.01 and the fetch 2.18. Real processes held the world for 3.4 to 3.8 s, and the second more was not profiled.
 Then the open call begins again, which costs up to 2.2 s. The fetch is one state through one port, and the call must begin again lest it mix two lives. So the two largest parts are at their floors, and I changed neither.
 
+## The same job, before and after
+
+`gridcast bench workloads/replay.toml --grid 32x33 --scale 50`, on 32 cores whose host took some CPU. The first two rows took turns. The third ran later, on another such machine. No run had a wrong result or a conflict.
+
+| commit | the death lost, s | most behind, s |
+| --- | --- | --- |
+| `62125829`, with no replay | 49.4, 48.6, 48.8 | 59.9, 56.9, 58.7 |
+| `f5c30f62`, whose [root's record could overflow](replay.md) | **31.9**, 5.2, **32.3** | 41.3, 18.4, 40.6 |
+| `85c1408c` | 3.8, 5.0, 4.8 | 27.6, 17.7, 19.0 |
+
+Timesteps without a save took 5.9 to 6.4 s, so every save adds to the lag, and none is made up. The root's record now forces one every three timesteps, since at this scale its 4,096 blocks' headers count.
+In the first run of the last row the host took far more CPU, timesteps took up to 7.6 s, and 2.7 GB were relayed in place of 53 MB. That was not traced.
+
 ## A day of deaths
 
 These are simulated on 4x5 at scale 500, where a timestep with computing takes 5.4 s, as on 64x65. Deaths come every 15 minutes at random, and each is repaired after five. All were replayed.

@@ -132,7 +132,7 @@ A save that it did not foresee is put off by a timestep. Python holds its arrays
 
 That delay first applied to a full record too, which only a scatter's root could foresee. The record then overflowed in the timestep that the save came late by.
 On real 32x33, two of three deaths of `replay.toml` fell in such a timestep, sent all back, and lost 32 s. Simulated ranks have no threads, and small grids' roots had room. All ranks now hear of it a timestep before.
-A record that holds only one timestep still gets no such warning.
+A record that holds only one timestep still gets no such warning. Nor, by an independent reading, does a newcomer that replays the timestep of the warning.
 
 ## What a move costs
 

@@ -86,3 +86,10 @@ These are the changes from `62125829` to `2fc89917`, judged by their diffs unles
 | `tools/fault-campaign --family all` | **Looser** for `general`, which has 540 parts in place of 600. The new families have the rest. |
 | Tests that lost `compress off` | As strict, and now with the default. Their links carry up to an eighth less. |
 | `messages.pml`, `plant-bugs`, the audit, the schedules' client, the pacer's card, the shelf, moved helpers | As strict. |
+
+## After the last fixes
+
+The same checker ran on `85c1408c`, beside a build: 5 jobs, 101,285 calls, 40,720 messages and 329 nodes' ends, with no breach.
+
+A further independent check, by reading, found `85c1408c` as strict as before, and its cause plausible but not proved. It found none of `7d47c559`, `26058292` and `4777a557` looser.
+But the last deletes the assertion that only one failure of a replaying rank is excused, and **that is not restored**.
