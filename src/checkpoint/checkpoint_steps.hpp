@@ -53,7 +53,8 @@ class CheckpointSteps {
         self_(handle.identity().rank),
         ranks_(handle.identity().size) {
     if (is_world() && saves != Saves::nothing) {
-      store_.is_declared_replayable = false;
+      const bool was_declared = std::exchange(store_.is_declared_replayable, false);
+      leaves_moves_to_timestep_ = was_declared && whole == Collective::save;
       if (whole != Collective::begin_timestep) pack_if_threads_run_on();
     }
     if (is_world() && (saves == Saves::by_request || whole == Collective::restore))
@@ -187,6 +188,8 @@ class CheckpointSteps {
   Pattern pattern_;
   std::vector<std::size_t> sizes_;
   std::vector<Holding> holdings_;
+  // A move would send all ranks back in this save(), and sends none in a later begin_timestep().
+  bool leaves_moves_to_timestep_ = false;
   bool declares_ = false;         // This rank, of the timestep that begins.
   std::optional<Sequence> base_;  // The number of that call, if all have declared it.
 };

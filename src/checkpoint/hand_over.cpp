@@ -44,7 +44,7 @@ Petition CheckpointSteps::own_petition() {
                       homes.slot(self_) == 0 && !session_.out_of_reach();
   if (!speaks) return {};
   const engine::NodeCounters known = session_.counters();
-  return {known.wish, known.working_links};
+  return {leaves_moves_to_timestep_ ? Wish::stay : known.wish, known.working_links};
 }
 
 // The checkpoint is confirmed, so a step that fails only puts the move off until the next save.

@@ -154,6 +154,16 @@ class AMoveIsReplayed(ReplayTest):
         (self.folder / "hold").unlink()
         self.assertReplayed("".join(str(self.assertEnds(it)) for it in machines), {7: [1]})
 
+    def test_so_it_does_not_begin_in_the_save_that_ends_the_run(self) -> None:
+        (self.folder / "hold").touch()
+        job = self.launch(*GRID, *self.flags, "--state", "state", "--", self.program("replayed"), "hold4@8.0")
+        job.must_say("rank 4 holds")
+        self.assertEnds(self.spawn(GRIDCAST, "retire", 5, "state"))
+        (self.folder / "hold").unlink()
+        output = str(self.assertEnds(job))
+        self.assertEqual(len(said("result", output)), 9, output)
+        self.assertReplayed(output, {})
+
 
 class AllGoBack(ReplayTest):
     def test_if_the_newcomers_input_differs(self) -> None:
