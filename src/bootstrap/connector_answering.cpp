@@ -85,7 +85,7 @@ std::string Connector::Desk::refusal(const RankGreeting& call) const {
   const ProcessId caller = settings_.ranks().process(call.rank);
   const std::string who = settings_.ranks().describe(caller);
   if (auto why = job_.disagreement(call.terms, who)) return *why;
-  if (caller.node != settings_.node() || caller.slot == 0) {
+  if (caller.node != settings_.node()) {
     return who + " called another node than its own";
   }
   if (call.run != settings_.run) return who + " and its node's leader differ in `rejoin`";

@@ -1,5 +1,15 @@
-// How a spare gets the standard input of its rank. Its launcher announces that the job has
-// any, the process asks for it, and this note is the answer (launch/input/input_giver.hpp).
+// A process only ever holds a rank whose standard input it was started with.
+//
+// Rank 0 has the job's input and the others have none, but with spares only join() tells a
+// process its rank. If that rank has the other kind of input, join() does not return:
+//
+//   1. The process leaves this note for its launcher.
+//   2. If the job's input has turned out to be empty, the launcher waives it, and that is all.
+//   3. Otherwise the launcher starts the command a second time, with the rank's input.
+//   4. That process attaches to the node as a local rank does, and holds the rank. The first only
+//      hosts the node from then on, and none of its program runs again.
+//
+// The node keeps its links, its votes and its records throughout, so no map changes.
 #pragma once
 
 #include "bootstrap/mailbox.hpp"
@@ -7,37 +17,28 @@
 namespace gridcast::bootstrap {
 
 struct InputNote {
-  static constexpr const char* kCopy = "standard-input";  // The name of what a spare starts with.
+  // Variables, since a script's programs inherit them with the input. The first is one of the two
+  // kinds, or empty if all ranks have the same. The second is a second process's `stage`.
+  static constexpr const char* kKindVariable = "GRIDCAST_STARTED_WITH";
+  static constexpr const char* kStageVariable = "GRIDCAST_STARTED_FOR_STAGE";
+  static constexpr const char* kRank0s = "input";
+  static constexpr const char* kNone = "none";
 
-  struct Request {
-    int process = 0;
-    bool is_rank_0 = false;
-    bool may_have_read = false;  // In a way that the launcher cannot see.
+  bool is_rank_0 = false;
+  std::string stage;  // The name of the join() that has been given the rank.
 
-    auto fields() { return std::tie(process, is_rank_0, may_have_read); }
-  };
+  auto fields() { return std::tie(is_rank_0, stage); }
 
-  std::string copy = {};   // A path to what the process was started with, unless it keeps that,
-  std::string input = {};  // and one to what replaces that. Empty: unreadable_input().
-  std::int64_t offset = 0;
-  std::string refusal = {};  // In place of the rest: a line that says why it can have none.
+  // For the process.
+  static bool own_input_suits(Rank rank);
+  bool leave(const Mailbox& launcher, int process) const;
+  // Also draws the launcher's eye to the note.
+  static bool is_waived(const Mailbox& launcher, int process);
 
-  auto fields() { return std::tie(copy, input, offset, refusal); }
-
-  // For the launcher.
-  static bool announce(const Mailbox& mailbox);
-  static void leave_as_given(const Mailbox& mailbox, int process);  // It starts with the input.
-  // It starts with bytes that only rank 0 may have. Throws std::system_error.
-  static void leave_as_copied(const Mailbox& mailbox, int process);
-  // That of whoever has become rank 0, or else of the process that has become another.
-  static std::optional<Request> take_request(const Mailbox& mailbox, std::optional<int> other);
-  void leave(const Mailbox& mailbox, int process) const;
+  // For the launcher, which removes a note with the process's stages.
+  static bool may_have_come(const Mailbox& mailbox);
+  static std::optional<InputNote> read(const Mailbox& mailbox, int process);
+  static void waive(const Mailbox& mailbox, int process);
 };
-
-// Every read of it fails, and so does opening it anew as /dev/stdin. Throws std::system_error.
-os::Descriptor unreadable_input();
-
-// For the process. Gives a line that says why it cannot go on as its rank, or else nothing.
-std::string take_standard_input(const Mailbox& launcher, int process, bool is_rank_0);
 
 }  // namespace gridcast::bootstrap

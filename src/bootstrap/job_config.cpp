@@ -126,9 +126,10 @@ std::vector<config::HostPort> listening_places(const config::Settings& settings,
   return needed;
 }
 
-JobConfig JobConfig::from_files(const config::Settings& given) {
+JobConfig JobConfig::from_files(const config::Settings& given, bool is_second_process) {
   const config::Settings settings = with_run(given);
-  JobConfig job{.settings = settings, .key = read_key(settings)};
+  JobConfig job{
+      .settings = settings, .key = read_key(settings), .is_second_process = is_second_process};
   if (!settings.programs_differ) {
     job.command = own_command_digest();
     job.build = fmt::format("{:x} {:x}", os::own_build_digest(), own_script_digest());
@@ -170,7 +171,7 @@ JobConfig JobConfig::from_files(const config::Settings& given) {
     if (own.facing(side).host != own.main.host) job.own_wires.insert(side);
   }
   job.open_local_socket();
-  if (settings.slot() == 0) {
+  if (job.hosts_node()) {
     for (config::HostPort place : listening_places(settings, own))
       job.listeners.push_back(listen_on(place));
   }
@@ -178,10 +179,9 @@ JobConfig JobConfig::from_files(const config::Settings& given) {
 }
 
 void JobConfig::open_local_socket() {
-  const bool wanted =
-      settings.ranks_per_node > 1 || (settings.shares_memory() && settings.shape.size() > 1);
-  if (wanted && settings.slot() == 0)
-    listeners.push_back(listen_locally(local_name(settings.node())));
+  const bool wanted = settings.ranks_per_node > 1 || settings.spares.has_spares() ||
+                      (settings.shares_memory() && settings.shape.size() > 1);
+  if (wanted && hosts_node()) listeners.push_back(listen_locally(local_name(settings.node())));
 }
 
 std::string JobConfig::local_name(NodeId node) const {

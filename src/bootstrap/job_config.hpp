@@ -24,6 +24,9 @@ struct JobConfig {
   config::Settings settings;
   config::Key key;
   std::map<Direction, config::HostPort> neighbours;  // Over the links of the first map.
+  // It holds the node's first rank, but another hosts the node (input_note.hpp).
+  bool is_second_process = false;
+  bool hosts_node() const { return settings.slot() == 0 && !is_second_process; }
   std::set<Direction> own_wires;  // The sides on which the node has an address of their own.
   std::vector<os::Descriptor> listeners;  // Only a node's leader has any.
   bool neighbours_stand_by = false;  // If so, they start their nodes only once they are called.
@@ -44,7 +47,7 @@ struct JobConfig {
   std::string program() const { return settings.job_name + '\n' + command; }
 
   // From the address file and the key file. A job of one process needs neither.
-  static JobConfig from_files(const config::Settings& given);
+  static JobConfig from_files(const config::Settings& given, bool is_second_process = false);
   // Through another launcher's channel, which all ranks must be using at once.
   static JobConfig from_exchange(const config::Settings& settings,
                                  const decltype(JoinOptions::exchange)& exchange);

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <bit>
+#include <csignal>
 #include <iostream>
 
 #include "bootstrap/finish_count.hpp"
@@ -67,10 +68,11 @@ void raise_finish_count(const bootstrap::Mailbox& launcher, ProcessNumber proces
 
 class RankEndpoint final : public client::Endpoint {
  public:
-  RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes,
+  RankEndpoint(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes, std::string stage,
                checkpoint::PartnerChoices& choices)
       : has_rank_timeout_(job.settings.timeouts.hang.has_value()),
         spare_notes_(std::move(spare_notes)),
+        stage_(std::move(stage)),
         log_(job.settings),
         launcher_(job.settings.mailbox),
         rank_(job.settings.process),
@@ -78,9 +80,9 @@ class RankEndpoint final : public client::Endpoint {
         outsiders_note_(launcher_.place_of(bootstrap::Mailbox::outsider(rank_))),
         left_note_(launcher_.place_of(bootstrap::Mailbox::left(rank_))),
         warn_(warn_of_unchecked_failures(job.settings)) {
-    const auto start = job.settings.slot() == 0 ? host_node : attach_to_node;
+    const auto start = job.hosts_node() ? host_node : attach_to_node;
     const config::Settings settings = job.settings;
-    if (settings.slot() == 0) prefault_heap(settings.shape);
+    if (job.hosts_node()) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
     if (auto room = node_->meeting_room()) meetings_.emplace(std::move(room));
     rings_ = node_->open_mail_rings();
@@ -191,6 +193,7 @@ class RankEndpoint final : public client::Endpoint {
 
   // The program may give up on hearing of another rank's death, and must not be blamed for it.
   std::optional<engine::Notice> noted(std::optional<engine::Notice> notice) {
+    if (!stage_.empty() && notice) hear_before_holding_rank(*notice);
     if (spare_notes_ && notice) spare_notes_->hear(*notice);
     const auto* const finished = notice ? std::get_if<engine::Finished>(&*notice) : nullptr;
     if (finished != nullptr && finished->error != Error::none && finished->epoch > Epoch{1} &&
@@ -205,8 +208,33 @@ class RankEndpoint final : public client::Endpoint {
     return notice;
   }
 
+  // The steps of bootstrap/input_note.hpp. It returns only if this process may go on.
+  void hear_before_holding_rank(const engine::Notice& notice) {
+    using bootstrap::InputNote;
+    heard_.push_back(notice);
+    const auto* const admitted = std::get_if<engine::Admitted>(&notice);
+    if (admitted == nullptr) return;
+    const Rank rank = admitted->communicators.front().rank;
+    const InputNote note{rank == 0, std::exchange(stage_, {})};
+    const std::vector<engine::Notice> heard = std::exchange(heard_, {});
+    if (InputNote::own_input_suits(rank)) return;
+    try {
+      for (bool has_asked = false; !node_->host_second_process(heard);) {
+        has_asked = has_asked || note.leave(launcher_, rank_);
+        if (InputNote::is_waived(launcher_, rank_)) return;
+        std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      }
+    } catch (const engine::Refused&) {
+      launcher_.leave(bootstrap::Mailbox::lost_rank(rank_));
+      std::raise(SIGKILL);
+    }
+    while (true) ::pause();
+  }
+
   const bool has_rank_timeout_;
   std::shared_ptr<SpareNotes> spare_notes_;  // Null in a job without spares.
+  std::string stage_;  // Its name, for as long as the rank may yet need a second process,
+  std::vector<engine::Notice> heard_;  // and what that would have to be told.
   config::Log log_;
   bootstrap::Mailbox launcher_;
   Rank rank_;
@@ -248,7 +276,8 @@ config::Settings settings_to_join_with(const JoinOptions& options) {
   }
 }
 
-bootstrap::JobConfig find_job(const JoinOptions& options, const config::Settings& settings) try {
+bootstrap::JobConfig find_job(const JoinOptions& options, const config::Settings& settings,
+                              bool is_second_process = false) try {
   if (!settings.first_map().live(settings.node())) {
     throw std::invalid_argument(settings.shape.describe(settings.node()) +
                                 " is declared dead, so it must not be started");
@@ -256,37 +285,43 @@ bootstrap::JobConfig find_job(const JoinOptions& options, const config::Settings
   guard_exits(settings);
   save_recording_on_termination(settings);
   return options.exchange ? bootstrap::JobConfig::from_exchange(settings, options.exchange)
-                          : bootstrap::JobConfig::from_files(settings);
+                          : bootstrap::JobConfig::from_files(settings, is_second_process);
 } catch (const std::exception& error) {
   throw JoinError(error.what());
 }
 
-Communicator await_admission(bootstrap::JobConfig job,
-                             std::shared_ptr<SpareNotes> spare_notes = {}) {
+Communicator await_admission(bootstrap::JobConfig job, std::shared_ptr<SpareNotes> spare_notes = {},
+                             std::string stage = {}) {
   std::unique_ptr<client::CheckpointLayer> checkpoints;
   std::unique_ptr<client::Endpoint> endpoint;
   try {
     const auto choices = std::make_shared<checkpoint::PartnerChoices>();
     checkpoints = std::make_unique<checkpoint::CheckpointStore>(
         checkpoint_settings_of(job.settings), checkpoint::ImageMemory::real(), choices);
-    endpoint = std::make_unique<RankEndpoint>(std::move(job), std::move(spare_notes), *choices);
+    endpoint = std::make_unique<RankEndpoint>(std::move(job), std::move(spare_notes),
+                                              std::move(stage), *choices);
   } catch (const std::exception& error) {
     throw JoinError(error.what());
   }
   return client::open_world(std::move(endpoint), std::move(checkpoints));
 }
 
-// To throw would only pass the rank on, until no spare is left.
-void take_input_or_abort(const bootstrap::Mailbox& launcher, ProcessNumber process, Rank rank) {
-  const std::string refusal = bootstrap::take_standard_input(launcher, process, rank == 0);
-  if (refusal.empty()) return;
-  std::fputs(refusal.c_str(), stderr);
-  gridcast::abort(1);
+[[noreturn]] void end_unneeded(const JoinOptions& options, const std::optional<Stage>& stage) {
+  if (stage) stage->note_joined();
+  if (options.if_not_needed) options.if_not_needed();
+  std::exit(0);
+}
+
+// The stage for which this process's script was started a second time, until that has been joined.
+std::string stage_of_second_process(const bootstrap::Mailbox& launcher) {
+  const char* stage = std::getenv(bootstrap::InputNote::kStageVariable);
+  return stage == nullptr || *stage == '\0' || launcher.read(stage) ? "" : stage;
 }
 
 // The notes let the launcher see that ranks wait for one that has ended without joining.
 Communicator open_world(const JoinOptions& options) {
-  if (const auto own = LaunchedProcess::from_variables())  // First, since any step may fail.
+  const auto own = LaunchedProcess::from_variables();
+  if (own)  // First, since any step may fail.
     raise_finish_count(own->launcher, own->number, &bootstrap::FinishCount::after_join);
   config::Settings settings = settings_to_join_with(options);
   const bootstrap::Mailbox launcher(settings.mailbox);
@@ -300,6 +335,10 @@ Communicator open_world(const JoinOptions& options) {
   std::optional<Stage> stage;
   if (!options.exchange && settings.ranks().processes() > 1)
     settings.stage = stage.emplace(settings).number();
+  const bool is_launched = stage && own && own->number == settings.process;
+  const std::string awaited = is_launched ? stage_of_second_process(launcher) : "";
+  // The script's earlier programs are over.
+  if (!awaited.empty() && awaited != stage->name()) end_unneeded(options, stage);
   launcher.leave(bootstrap::Mailbox::joining(settings.process));
   launcher.take(bootstrap::Mailbox::left(settings.process));
   if (settings.ranks_per_node > 1) {
@@ -309,23 +348,21 @@ Communicator open_world(const JoinOptions& options) {
   const auto spare_notes =
       settings.spares.has_spares() ? std::make_shared<SpareNotes>(settings) : nullptr;
   try {
-    Communicator world = await_admission(find_job(options, settings), spare_notes);
+    Communicator world = await_admission(find_job(options, settings, !awaited.empty()), spare_notes,
+                                         is_launched && spare_notes ? stage->name() : "");
     launcher.take(bootstrap::Mailbox::in_join(settings.process));
     if (stage) stage->note_joined();
     launcher.leave(bootstrap::Mailbox::member(settings.process));
     launcher.take(bootstrap::Mailbox::outsider(settings.process));  // Of an earlier join().
     if (!launcher.read(bootstrap::Mailbox::kJoined)) launcher.leave(bootstrap::Mailbox::kJoined);
-    if (spare_notes) take_input_or_abort(launcher, settings.process, world.rank());
     return world;
   } catch (const JoinError&) {
     launcher.take(bootstrap::Mailbox::in_join(settings.process));
     launcher.take(bootstrap::Mailbox::joining(settings.process));
     if (!spare_notes || !spare_notes->was_not_needed()) throw;
   }
-  if (stage) stage->note_joined();
   launcher.leave(bootstrap::Mailbox::left(settings.process));
-  if (options.if_not_needed) options.if_not_needed();
-  std::exit(0);
+  end_unneeded(options, stage);
 }
 
 }  // namespace

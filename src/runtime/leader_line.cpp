@@ -49,6 +49,9 @@ bootstrap::Coroutine<LeaderLine> call_node(const bootstrap::JobConfig& job, std:
       co_return leader;
     } catch (const std::system_error& error) {
       if (os::lacks_descriptors(error.code().value())) throw;
+      if (job.is_second_process && tries % kTriesPerSearch == 0 &&
+          error.code() == asio::error::connection_refused)
+        throw std::runtime_error(die_unless_warned(settings, "its node has ended").reason);
       // Otherwise the node leader has not started yet. One on standby has listened all along.
       if (error.code() != asio::error::connection_refused) last_answer = os::clock_now();
       if (job.neighbours_stand_by && tries % kTriesPerSearch == 0 &&

@@ -129,6 +129,14 @@ class LocalRank final : public NodeClient {
     return true;
   }
 
+  // The launcher ends the node's host as soon as this process ends, and a later join() needs its
+  // addresses. The node closes this line last of all.
+  void hang_up() override {
+    constexpr std::chrono::milliseconds kLongestWait = 5s;
+    pollfd line{.fd = leader_.socket.socket().get(), .events = POLLRDHUP};
+    if (settings_.slot() == 0 && halted_) ::poll(&line, 1, kLongestWait.count());
+  }
+
   // The lock may be this very thread's, if the handler of a crash calls exit().
   bool halt(Time latest) override {
     is_halting_ = true;

@@ -54,7 +54,14 @@ LocalRanks::Shared::Shared(Slot slots, os::Poller& poller, ThreadedMemory& memor
 }
 
 void LocalRanks::attach(Slot slot, pid_t process, os::Descriptor socket) {
-  ranks_.try_emplace(slot, process, std::move(socket), poller_, shared_.value(), slot);
+  if (!shared_) shared_.emplace(1, poller_, *this);
+  if (slot == 0) shared_->board.first_rank_is_local = true;
+  ranks_.try_emplace(slot, process, std::move(socket), poller_, *shared_, slot);
+}
+
+bool LocalRanks::pass_first_rank_on() {
+  has_first_rank_ = !ranks_.contains(0);
+  return !has_first_rank_;
 }
 
 LocalRanks::Attached::Attached(pid_t its_process, os::Descriptor socket, os::Poller& poller,
@@ -208,7 +215,7 @@ std::optional<Time> LocalRanks::operation_began(Slot slot,
 }
 
 void LocalRanks::notify(Slot slot, engine::Notice&& notice) {
-  if (slot == 0) return first_ranks_operations_.notify(std::move(notice));
+  if (slot == 0 && has_first_rank_) return first_ranks_operations_.notify(std::move(notice));
   const auto rank = ranks_.find(slot);
   if (rank == ranks_.end()) return;
   const bool was_last = is_last(notice);
@@ -252,8 +259,13 @@ void LocalRanks::take_result(Slot slot, const OperationResult& result) {
   if (combining.results.empty()) combining_.erase(found);
 }
 
+// A process that only hosts the node lives on, or its script would go on beside the rank's.
+void LocalRanks::lose_node(const std::string& why) const {
+  throw has_first_rank_ ? die_unless_warned(settings_, why, has_moved_) : engine::Refused{why};
+}
+
 void LocalRanks::lose_rank(Slot slot) const {
-  throw die_unless_warned(settings_, fmt::format("{} has ended", settings_.who(slot)), has_moved_);
+  lose_node(fmt::format("{} has ended", settings_.who(slot)));
 }
 
 // The rank's process should end first, so that the launcher blames it and lets it finish its exit.
@@ -272,8 +284,7 @@ void LocalRanks::halt_for(Slot slot) {
     if (files[1].revents != 0) break;
     line.take_nudges();
   }
-  throw die_unless_warned(
-      settings_, fmt::format("{} has exited with a call open", settings_.who(slot)), has_moved_);
+  lose_node(fmt::format("{} has exited with a call open", settings_.who(slot)));
 }
 
 std::unique_ptr<engine::Staging> LocalRanks::open_staging(std::span<const engine::LocalCall> calls,
@@ -289,7 +300,7 @@ engine::Combined LocalRanks::start_combining(Slot slot, const engine::Collective
   Combining& combining = combining_[{slot, call.communicator}];
   if (combining.results.empty()) combining.first_began = os::clock_now();
   combining.results.push_back(combined);
-  if (slot == 0) {
+  if (slot == 0 && has_first_rank_) {
     const auto answer = [this, communicator = call.communicator](base::Bytes bytes) {
       poller_.post([this, result = OperationResult{communicator, std::move(bytes)}] {
         take_result(0, result);

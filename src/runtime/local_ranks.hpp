@@ -1,4 +1,5 @@
-// A node's ranks beyond the first, which are other processes, and the way to all ranks' buffers.
+// A node's ranks that are other processes, and the way to all ranks' buffers. The first is one only
+// if it needs a second process (bootstrap/input_note.hpp).
 #pragma once
 
 #include <map>
@@ -24,6 +25,8 @@ class LocalRanks final : public ThreadedMemory {
              Inbox& inbox);
 
   void attach(engine::Slot slot, pid_t process, os::Descriptor socket);
+  // If a second process has attached, the first rank's notices go there from now on.
+  bool pass_first_rank_on();
   std::vector<Rank> missing() const;
   // Whether some rank will stay missing, since this process had no descriptor for its memory.
   bool lacks_descriptors() const { return lacks_descriptors_; }
@@ -126,6 +129,7 @@ class LocalRanks final : public ThreadedMemory {
   void look_after(engine::Slot slot);
   void note_silence(engine::Slot slot);
   void take_result(engine::Slot slot, const OperationResult& result);
+  [[noreturn]] void lose_node(const std::string& why) const;
   [[noreturn]] void lose_rank(engine::Slot slot) const;
   [[noreturn]] void halt_for(engine::Slot slot);
 
@@ -139,6 +143,7 @@ class LocalRanks final : public ThreadedMemory {
   bool may_have_silent_ranks_ = false;
   bool is_member_ = false;
   bool has_moved_ = false;
+  bool has_first_rank_ = true;  // In this process.
   Time next_look_;
   std::map<std::pair<engine::Slot, engine::CommunicatorId>, Combining> combining_;
   RankOperations first_ranks_operations_;

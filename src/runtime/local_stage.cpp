@@ -391,7 +391,7 @@ void LocalStages::wake_movers() {
 
 void LocalStages::tidy() {
   std::erase_if(closed_, [this](Closed& stage) {
-    for (engine::Slot slot = 1; slot < slots_; ++slot) {
+    for (engine::Slot slot = 0; slot < slots_; ++slot) {
       if (node_.board.seat(slot).at_work_on == stage.id) return false;
     }
     spare_sheets_.push_back(stage.sheet);

@@ -102,7 +102,7 @@ std::byte* MailRings::ring(Slot from, Slot to) const {
 
 void MailRings::wake(Slot slot) {
   os::Bell& bell = board_.seat(slot).bell;
-  slot == 0 ? bell.ring_by(wake_leader_) : bell.ring();
+  slot == 0 && !board_.first_rank_is_local ? bell.ring_by(wake_leader_) : bell.ring();
 }
 
 // The writer says that it waits and then looks again, and the reader frees and then looks at that.

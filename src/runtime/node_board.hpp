@@ -32,6 +32,7 @@ struct NodeBoard {
   std::uint64_t clock = 0;        // The leader's os::clock_identity().
   std::uint64_t ipc = 0;          // And its ipc_identity().
   bool ranks_may_spin = false;
+  std::atomic<bool> first_rank_is_local = false;             // It is in a second process.
   HeapOffset meeting_room = 0;                               // 0 if there is none.
   HeapOffset shared_choice = 0;                              // Likewise.
   HeapOffset mail_rings = 0;                                 // Likewise.

@@ -40,6 +40,10 @@ class NodeClient {
   // Brings in all that the node has said. It may write a call's output as soon as it has sent the
   // outcome before, and a program that has seen those bytes must not hear that it is still open.
   virtual void collect_notices() {}
+  // For a leader whose rank needs a second process (bootstrap/input_note.hpp). If that has
+  // attached, it is told all that was `heard` here, and the rest. This then returns true, once the
+  // node has ended. It throws engine::Refused if the node has ended without it.
+  virtual bool host_second_process(std::span<const engine::Notice> /*heard*/) { return false; }
   // Stops the node, if this rank hosts it, and waits until it has closed its links.
   virtual void hang_up() {}
   // Has the node stop for good, with its links open, so that it dies only when this process does.

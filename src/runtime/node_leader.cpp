@@ -11,6 +11,8 @@
 // A signal handler on a thread that held the progress lock would silence the node. So signals are
 // blocked meanwhile, and when one comes the thread puts the progress lock down before it lets the
 // handler run.
+#include <csignal>
+
 #include "bootstrap/cores.hpp"
 #include "os/blocked_signals.hpp"
 #include "os/error_output.hpp"
@@ -52,6 +54,24 @@ class NodeLeader final : public NodeClient {
       const os::BlockedSignals blocked;
       poller_.post([] {});
     });
+  }
+
+  bool host_second_process(std::span<const engine::Notice> heard) override {
+    {
+      const os::BlockedSignals blocked;
+      const std::lock_guard progress_lock(progress_lock_);
+      if (!running()) throw engine::Refused{};
+      LocalRanks& ranks = driver_->local_ranks();
+      if (!ranks.pass_first_rank_on()) return false;
+      // They are for the program, which may need the node in order to act on them.
+      for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU})
+        std::signal(signal, SIG_IGN);
+      for (const engine::Notice& notice : heard) ranks.notify(0, engine::Notice(notice));
+      while (auto notice = inbox_.take(Time())) ranks.notify(0, std::move(*notice));
+    }
+    poller_.post([] {});
+    thread_.join();
+    return true;
   }
 
   void hang_up() override {

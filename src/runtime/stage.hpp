@@ -23,6 +23,8 @@ class Stage {
   explicit Stage(const config::Settings& settings);
 
   std::uint32_t number() const { return number_; }
+  // It is also the name of the note that says it has been joined.
+  std::string name() const { return note("joined"); }
   // Whether this process has completed a join() before, under any name.
   static bool has_joined_before();
   void note_joined() const;

@@ -1,12 +1,11 @@
-"""However a spare reads standard input before join(), it finds the real bytes, and no sum is wrong."""
+"""However a spare reads standard input before join(), whoever holds a rank has found that rank's input."""
 
 import re
 import sys
 
-from harness import SOURCE, Process, known_issue, main, unsanitized, wait_until
+from harness import SOURCE, Process, main, unsanitized, wait_until
 from shares_harness import SharesTest
 
-REFUSAL = "Read it after join()"
 # Each gives the first bytes. Ranks other than 0 have /dev/null, on which some of them fail.
 WAYS = {
     "read": "os.read(0, 9)",
@@ -50,48 +49,36 @@ class ASpareThatReadsEarly(SharesTest):
                               sys.executable, self.replace("model.py", script), stdin=given)
         wait_until(lambda: job.output().count("the sum is") > 3 and self.lives(rank, job), "the first save")
         self.assertEqual(sorted(re.findall(r"found (\w+)", job.output())),
-                         2 * [b"1000".ljust(9).hex()] + 2 * ["nothing"])
-        self.kill(rank, job)
+                         [b"1000".ljust(9).hex()] + 3 * ["nothing"])
+        self.assert_comes_back(rank, job)
         return job
 
-    def assert_is_refused(self, job: Process) -> None:
-        wait_until(lambda: REFUSAL in job.output() or job.output().count(" is process ") > 3, "the spare's fate")
-        self.assertIn(REFUSAL, job.output())
-        self.assertEnds(job, 1)
-        self.assertEqual(set(self.sums(job)), {1003})
+    def check(self, rank: int, way: str) -> None:
+        job = self.after_losing(rank, way)
+        self.assert_go_on(job, sums={1003})
+        job.end()
 
-    def test_takes_no_other_rank_than_0(self) -> None:
+    def test_takes_rank_1(self) -> None:
         for name, way in WAYS.items():
             with self.subTest(name):
-                self.assert_is_refused(self.after_losing(1, way))
+                self.check(1, way)
 
     def test_takes_rank_0(self) -> None:
-        job = self.after_losing(0, WAYS["mmap"])
-        wait_until(lambda: len(self.lives(0, job)) > 1 or REFUSAL in job.output(), "the spare's fate")
-        self.assert_go_on(job, sums={1003})
+        self.check(0, WAYS["mmap"])
 
-    def test_takes_no_other_rank_than_0_if_it_leaves_the_time_of_access(self) -> None:
+    def test_takes_rank_1_if_it_leaves_the_time_of_access(self) -> None:
         for name, way in UNTIMED_WAYS.items():
             with self.subTest(name):
-                self.assert_is_refused(self.after_losing(1, f"os.path.isfile('/dev/stdin') and ({way})"))
+                self.check(1, f"os.path.isfile('/dev/stdin') and ({way})")
 
-    # journal/decisions/a-spare-has-a-copy-of-the-input.md
-    @known_issue(
-        "wrong result",
-        trigger="In a job with spares, a program sets `O_NOATIME` on standard input, maps it, unmaps it and clears "
-                "the flag again, all before `join()`.",
-        effect="That leaves no trace, so a spare may take a rank whose input is not what it has read.",
-        way_round="Read it after `join()`.",
-    )
-    def test_takes_no_other_rank_than_0_if_it_hides_a_mapping(self) -> None:
+    def test_takes_either_rank_if_it_hides_a_mapping(self) -> None:
         way = f"os.path.isfile('/dev/stdin') and ({UNTIMED_WAYS['mmap']}, fcntl.fcntl(0, fcntl.F_SETFL, 0))[0]"
-        self.assert_is_refused(self.after_losing(1, way))
+        self.check(1, way)
+        self.check(0, way)
 
-    def test_may_open_its_input_anew_if_it_reads_none(self) -> None:
-        way = "os.open('/dev/stdin', os.O_RDONLY) and os.path.isfile('/dev/stdin') and open('input', 'rb').read()"
-        job = self.after_losing(1, way)
-        wait_until(lambda: len(self.lives(1, job)) > 1 or REFUSAL in job.output(), "the spare's fate")
-        self.assertNotIn(REFUSAL, job.output())
+    def test_may_open_its_input_anew_and_close_it(self) -> None:
+        self.check(1, "os.close(os.open('/dev/stdin', os.O_RDONLY)) or "
+                      "os.path.isfile('/dev/stdin') and open('input', 'rb').read()")
 
 
 class ALongFile(SharesTest):
@@ -116,16 +103,17 @@ class ALongFile(SharesTest):
         self.assert_comes_back(0, job)
         self.assert_go_on(job, sums={3})
 
-    def test_is_empty_on_a_spare_if_it_is_too_long_to_copy(self) -> None:
+    def test_is_empty_for_another_rank_however_long(self) -> None:
         job = self.job_with(1025 << 20)
-        self.assertIn("no spare here can take rank 0", job.output())
         self.assert_comes_back(1, job)
         self.assert_go_on(job, sums={3})
 
-    def test_keeps_a_spare_from_rank_0_if_it_is_too_long_to_copy(self) -> None:
+    def test_is_whole_for_rank_0_however_long(self) -> None:
         job = self.job_with(1025 << 20)
-        self.kill(0, job)
-        self.assertIn("which has no copy of it", self.assertEnds(job, 1))
+        self.assert_comes_back(0, job)
+        self.assert_go_on(job, sums={3})
+        first, second = re.findall(r"\] (\d+) 5\n", job.output())
+        self.assertEqual(second, first)
 
 
 if __name__ == "__main__":

@@ -25,8 +25,8 @@ class WholeInputTest(InputTest):
         for launcher in launchers:
             launcher.end()
 
-    def assert_whole_or_refused(self, *launchers: Process, total: int, refusal: str = REFUSAL) -> None:
-        wait_until(lambda: any(refusal in it.output() or self.sums(it) for it in launchers), "a sum or a refusal")
+    def assert_whole_or_refused(self, *launchers: Process, total: int) -> None:
+        wait_until(lambda: any(REFUSAL in it.output() or self.sums(it) for it in launchers), "a sum or a refusal")
         self.assertEqual(self.all_sums(), {total})
 
 
@@ -47,11 +47,11 @@ class InputAfterAPowerCut(WholeInputTest):
         others = [self.on(machine, "resume", stdin=self.file()) for machine in (1, 2)]
         self.assert_whole_or_refused(self.on(3, "resume", stdin=self.file(THOUSAND[:-11])), *others, total=1003)
 
-    def test_is_missed_on_a_spare_that_has_read_before_it_joined(self) -> None:
+    def test_is_whole_on_a_spare_that_has_read_before_it_joined(self) -> None:
         self.grid, self.words = ("--grid", "3x3", "--spares", "column"), ("./model", "early")
         self.cut_power(self.begin(self.file(), self.file(), self.file()))
         others = [self.on(machine, "resume", stdin=self.file()) for machine in (1, 2)]
-        self.assert_whole_or_refused(*others, total=1006, refusal="Read it after join()")
+        self.assert_go_on(*others, sums={1006})
 
     def test_is_told_from_a_pipe_that_goes_on(self) -> None:
         self.cut_power(self.begin(self.pipe(b"10\n"), DEVNULL, DEVNULL))

@@ -100,9 +100,8 @@ class AFileAsInput(OtherInputs):
     def test_does_not_stop_another_ranks_spare_whose_wrapper_has_put_it_aside(self) -> None:
         self.assert_go_on(self.after_losing_rank_1("sh", "-c", "exec ./model < /dev/null"), sums={3})
 
-    def test_stops_another_ranks_spare_that_has_read_early_by_name(self) -> None:
-        job = self.after_losing_rank_1("sh", "-c", "exec ./model early < /dev/stdin")
-        self.assertIn("Read it after join()", self.assertEnds(job, 1))
+    def test_does_not_stop_another_ranks_spare_that_has_read_early_by_name(self) -> None:
+        self.assert_go_on(self.after_losing_rank_1("sh", "-c", "exec ./model early < /dev/stdin"), sums={1003})
 
     @unsanitized
     def test_is_empty_by_name_on_another_ranks_spare(self) -> None:

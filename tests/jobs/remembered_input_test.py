@@ -6,7 +6,7 @@ import sys
 from typing import Any
 
 from harness import GRIDCAST, PATIENCE, SOURCE, Process, known_issue, main, unsanitized, wait_until, within
-from standard_input_test import REFUSAL, InputTest
+from standard_input_test import InputTest
 
 
 class AfterAPowerCut(InputTest):
@@ -124,16 +124,9 @@ class WhatASpareIsGiven(InputTest):
             sparse.truncate(300 << 20)
             job = self.spawn("prlimit", f"--fsize={200 << 20}", GRIDCAST, *self.job, "./model", "never", stdin=sparse)
         self.assert_go_on(job, sums={3})
-        self.kill(0, job)  # Its spare may have been told another size.
-        self.assertRegex(self.assertEnds(job, 1), f"{REFUSAL}.*ulimit -f")
+        self.assert_comes_back(0, job)
+        self.assert_go_on(job, sums={3})
 
-    # journal/bugs/input-that-a-process-cannot-be-asked-about.md
-    @known_issue(
-        "program's error",
-        trigger="A program asks for the size of its standard input before `join()`, in a job with spares.",
-        effect="A spare is told the size of rank 0's, even if it then becomes another rank.",
-        way_round="Ask after `join()`.",
-    )
     def test_has_no_size_if_it_becomes_another_rank(self) -> None:
         script = "stat -L -c %s /dev/stdin > size-$$; exec ./model never"
         job = self.spawn(GRIDCAST, *self.job, "sh", "-c", script, stdin=self.file())

@@ -114,11 +114,8 @@ class ASpareThatBecomesRankZero(InputTest):
     def test_may_have_read_a_file_before_it_joined(self) -> None:
         self.check(self.file(), "./model", "early")
 
-    def test_ends_the_job_if_it_has_read_a_pipe_before_it_joined(self) -> None:
-        job = self.running(self.pipe(), "./model", "early")
-        self.kill(0, job)
-        self.assert_refused([job], "Read it after join()", sums={1003})
-        self.assertEnds(job, 1)
+    def test_may_have_read_a_pipe_before_it_joined(self) -> None:
+        self.check(self.pipe(), "./model", "early")
 
 
 class RankZeroOnAnotherMachine(InputTest):

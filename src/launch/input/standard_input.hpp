@@ -40,8 +40,7 @@ class StandardInput {
   // Throws NoInput or std::system_error.
   os::Descriptor open_afresh();
   off_t first_offset() const { return first_offset_; }  // Negative unless it is a file.
-  off_t file_size() const { return file_size_.value_or(0); }
-  void drain();  // As KeptStream's.
+  void drain();                                         // As KeptStream's.
 
  private:
   StandardInput();

@@ -57,7 +57,10 @@ void LocalProcesses::end_latecomers() {
 }
 
 bool LocalProcesses::has_only_stopped_nodes() const {
-  const auto is_stopped = [](const Slot& slot) { return slot.child && slot.child->is_stopped(); };
+  const auto is_stopped = [](const Slot& slot) {
+    return (slot.child && slot.child->is_stopped()) ||
+           (slot.node_host && slot.node_host->is_stopped());
+  };
   return std::ranges::all_of(nodes_, [&](const auto& it) {
     return !it.second.running() || std::ranges::any_of(it.second.slots, is_stopped);
   });

@@ -78,12 +78,14 @@ bool LocalProcesses::Node::running() const {
 
 void LocalProcesses::Node::signal(int number) {
   for (const Slot& slot : slots) {
+    if (slot.node_host) slot.node_host->signal(number);
     if (slot.child) slot.child->signal(number);
   }
 }
 
 void LocalProcesses::Node::wake() {
   for (const Slot& slot : slots) {
+    if (slot.node_host) slot.node_host->wake();
     if (slot.child) slot.child->wake();
   }
 }
@@ -173,48 +175,83 @@ std::vector<NodeId> LocalProcesses::restart_the_ended() {
   return numbers;
 }
 
-void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
-  if (node.starts > 0) disks_.prepare(number, disk);
+CommandLine LocalProcesses::command_for(NodeId number, Disk disk) {
   CommandLine command = command_;
   command.open_file = HeldProgram::named(command.arguments.front()).replaced_file();
   command.variables[bootstrap::kScriptsVariable] = bootstrap::digest_of_scripts(
       HeldProgram::named(command.arguments.front()).path(), command.arguments);
+  command.variables[bootstrap::InputNote::kStageVariable] = "";
   if (disk == Disk::full) command.full_folder = disks_.folder(number);
-  config::SettingTexts own = link_faults_.at_start(number);
+  for (auto& [name, value] : config::as_variables(link_faults_.at_start(number)))
+    command.variables[name] = value;
+  return command;
+}
+
+std::unique_ptr<Child> LocalProcesses::create_process(CommandLine command, Slot& slot,
+                                                      const InputGiver::Start& start) {
+  config::SettingTexts own = {{"rank", std::to_string(slot.process.number)}};
+  if (ranks_.holders().has_spares()) own["process"] = std::exchange(own["rank"], "");
+  for (auto& [name, value] : config::as_variables(own)) command.variables[name] = value;
+  command.input = start.input.get();
+  command.variables[bootstrap::InputNote::kKindVariable] = start.kind;
+  command.refusal = start.refusal;
+  command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
+  command.core = slot.core;
+  const auto take = [this, &slot](OutputStream stream, auto text, Child::Break end) {
+    learn_rank(slot);
+    if (end == Child::Break::newline) return observer_.wrote(slot.process, stream, text);
+    end == Child::Break::exit ? observer_.wrote_last(slot.process, stream, text)
+                              : observer_.wrote_part(slot.process, stream, text);
+  };
+  const Child::Reader reader{take,
+                             [this](OutputStream stream) { return observer_.has_room(stream); }};
+  auto child = std::make_unique<Child>(io_, command, reader);
+  if (slot.child) scratch_.tie_group(2 * slot.group + 1, slot.child->pid());
+  scratch_.tie_group(2 * slot.group, child->pid());
+  slot.process.pid = child->pid();
+  return child;
+}
+
+void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
+  if (node.starts > 0) disks_.prepare(number, disk);
+  node.disk = disk;
+  const CommandLine command = command_for(number, disk);
+  const bootstrap::Mailbox mailbox(scratch_.folder());
   for (Slot& slot : node.slots) {
-    if (node.starts > 0) {
-      bootstrap::Mailbox(scratch_.folder())
-          .remove_all(bootstrap::Mailbox::stages(slot.process.number));
-    }
-    own["rank"] = std::to_string(slot.process.number);
+    if (node.starts > 0) mailbox.remove_all(bootstrap::Mailbox::stages(slot.process.number));
     if (ranks_.holders().has_spares()) {
-      own["process"] = std::exchange(own["rank"], "");
       const std::optional<Rank> first = ranks_.rank_of(ranks_.process(slot.process.number));
-      const bool founds =
-          node.starts == 0 && !job_had_a_map_ &&
-          !bootstrap::SeatsNote::read(bootstrap::Mailbox(scratch_.folder())).moves.contains(number);
+      const bool founds = node.starts == 0 && !job_had_a_map_ &&
+                          !bootstrap::SeatsNote::read(mailbox).moves.contains(number);
       slot.process.rank = founds && first ? *first : ProcessInfo::kNoRank;
     }
-    for (auto& [name, value] : config::as_variables(own)) command.variables[name] = value;
-    const auto [input, refusal] = input_.for_start(slot.process);
-    command.input = input.get();
-    command.refusal = refusal;
-    command.terminal_output = command_.terminal_output && slot.group < kMostTerminals;
-    command.core = slot.core;
-    const auto take = [this, &slot](OutputStream stream, auto text, Child::Break end) {
-      learn_rank(slot);
-      if (end == Child::Break::newline) return observer_.wrote(slot.process, stream, text);
-      end == Child::Break::exit ? observer_.wrote_last(slot.process, stream, text)
-                                : observer_.wrote_part(slot.process, stream, text);
-    };
-    const Child::Reader reader{take,
-                               [this](OutputStream stream) { return observer_.has_room(stream); }};
-    slot.child = std::make_unique<Child>(io_, command, reader);
-    scratch_.tie_group(slot.group, slot.child->pid());
+    slot.child = create_process(command, slot, input_.for_start(slot.process.rank == 0));
     slot.process.start = node.starts;
-    slot.process.pid = slot.child->pid();
     slot.doomed = false;
   }
+}
+
+// If it cannot be created, the node dies, and so the rank goes to another.
+void LocalProcesses::start_second_process(Node& node, Slot& slot) try {
+  const bootstrap::Mailbox mailbox(scratch_.folder());
+  const ProcessNumber number = slot.process.number;
+  const auto note = bootstrap::InputNote::read(mailbox, number);
+  if (!note || !slot.child || slot.doomed || slot.held_until || node.paused()) return;
+  const std::optional<InputGiver::Start> start = input_.answer(*note, number);
+  if (!start) return;
+  CommandLine command = command_for(slot.process.node, node.disk);
+  command.variables[bootstrap::InputNote::kStageVariable] = note->stage;
+  // Its script begins at the top, so it counts its joins afresh.
+  mailbox.remove_all(bootstrap::Mailbox::stages(number));
+  mailbox.remove(bootstrap::Mailbox::finishes(number));
+  mailbox.remove(bootstrap::Mailbox::given_rank(number));
+  slot.process.rank = ProcessInfo::kNoRank;
+  slot.node_host = std::exchange(slot.child, create_process(std::move(command), slot, *start));
+  observer_.started(slot.process);
+} catch (const std::system_error& error) {
+  fmt::print(stderr, "gridcast: node {} cannot start a process with its rank's input: {}\n",
+             index(slot.process.node), error.what());
+  slot.child->signal(SIGKILL);
 }
 
 // The job can do without this node, so a lack of processes or descriptors must not end it.
@@ -339,7 +376,12 @@ void LocalProcesses::tend(bool job_finishing, bool job_has_ends) {
   if (std::has_single_bit(++times_tended_)) disks_.note_first_contents();
   link_faults_.tell();
   finishing_ = finishing_ || job_finishing;
+  const bool input_is_wanted =
+      bootstrap::InputNote::may_have_come(bootstrap::Mailbox(scratch_.folder()));
   for (auto& [number, node] : nodes_) {
+    for (Slot& slot : node.slots) {
+      if (input_is_wanted) start_second_process(node, slot);
+    }
     if (node.is_out_since_death && !node.restart && has_joined(node, {})) {
       node.is_out_since_death = false;
     }

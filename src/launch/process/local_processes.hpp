@@ -107,10 +107,13 @@ class LocalProcesses {
     std::optional<Time> held_until = {};  // It has been killed, and that has not been reported yet.
     Exit held = {};                       // How it ended then.
     int times_turned_away = 0;            // Since the job began to finish.
+    // If `child` is a second process, the first (bootstrap/input_note.hpp). It ends with `child`.
+    std::unique_ptr<Child> node_host = {};
   };
   struct Node {
     std::vector<Slot> slots;
     int starts = 0;
+    Disk disk = Disk::kept;  // At its last start.
     int restarts_left = 0;
     Time wakes_at{};  // From its longest pause, which a kill ends.
     int times_unadmitted = 0;
@@ -133,6 +136,10 @@ class LocalProcesses {
 
   void start(NodeId number, Node& node, Disk disk);
   void create_processes(NodeId number, Node& node, Disk disk);
+  CommandLine command_for(NodeId number, Disk disk);
+  std::unique_ptr<Child> create_process(CommandLine command, Slot& slot,
+                                        const InputGiver::Start& start);
+  void start_second_process(Node& node, Slot& slot);
   void postpone_restart(NodeId number, Node& node, Disk disk, std::string_view why);
   void try_again(NodeId number, Node& node, Disk disk);
   void learn_rank(Slot& slot) const;

@@ -103,6 +103,7 @@ bool LocalProcesses::holds_an_end() const {
 
 void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   slot.child.reset();
+  slot.node_host.reset();
   --running_;
   any_ended_ = true;
   const bootstrap::Mailbox mailbox(scratch_.folder());
@@ -197,6 +198,7 @@ void LocalProcesses::clear_for_restart(Node& node) {
   for (Slot& slot : node.slots) {
     slot.doomed = true;
     if (!slot.child) continue;
+    if (slot.node_host) slot.node_host->wake();
     const bool is_awaited = mailbox.read(bootstrap::Mailbox::left(slot.process.number)) ||
                             mailbox.read(bootstrap::Mailbox::kWarned);
     is_awaited ? slot.child->wake() : slot.child->signal(SIGKILL);

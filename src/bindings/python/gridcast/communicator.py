@@ -6,7 +6,7 @@ import sys
 import weakref
 from typing import Any, Callable, Iterable, Optional, TypeVar, Union
 
-from . import _native, arrays, held_modules, modules, standard_input, states
+from . import _native, arrays, held_modules, modules, states
 from .batches import Batch
 from .calls import Call, int32, split_name
 from .failures import OUTCOMES, NoCheckpoint, RestoreNeeded, Stopped, successful
@@ -30,7 +30,6 @@ def join(**settings):
             # A signal's handler can raise after any call, but not inside one that runs no Python.
             _untaken_world.update(zip([key], map(_native.join, [{"modules": imported, **given}])))
     held_modules.begin(_native.compared_run(given))
-    standard_input.look_again()
     world = Communicator(_untaken_world[key])
     del _untaken_world[key]
     return world
