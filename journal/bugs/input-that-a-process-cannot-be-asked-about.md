@@ -1,6 +1,6 @@
 # Input that a process cannot be asked about
 
-**Both are open.** An independent check of the launcher found them by reading. No fix was tried.
+An independent check of the launcher found both by reading. **The first is open**, and no fix was tried. The second went when [spares began to start with no input](../decisions/a-process-starts-with-its-ranks-input.md).
 
 **A late first host that has input ends the job**, even if the program reads none (`jobs.AFirstHostThatComesLate.with_input_ends_no_job_that_reads_none`).
 Rank 0 has begun elsewhere, with a pipe on which nothing comes. The launcher cannot see whether it waits there. If it does, to leave it would hang the job, and to close the pipe would give it a wrong input.

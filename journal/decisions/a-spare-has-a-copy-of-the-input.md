@@ -40,4 +40,4 @@ No evidence of the kernel's can be complete, since a size leaves none. Only a pr
 | Spares are started either for rank 0 or for the others | A lone spare must be restarted to change its kind, which `srun` cannot do, and it loses what it has heard. |
 | A spare has no input. If it gets rank 0, it only hosts the node, and a second process with the input attaches as a local rank. | This is exact, and would delete the copies. But the runtime assumes throughout that a node's first rank is in its own process. |
 
-**Tests.** `jobs.ASpareThatReadsEarly` and `jobs.ALongFile`.
+**Since then** the last of those [has been built](a-process-starts-with-its-ranks-input.md), and the copies are gone.

@@ -3,9 +3,10 @@
 import contextlib
 import os
 import signal
+import sys
 from pathlib import Path
 
-from harness import GRIDCAST, Process, main, wait_until
+from harness import GRIDCAST, SOURCE, Process, known_issue, main, unsanitized, wait_until
 from replay_test import ReplayTest
 from standard_input_test import InputTest
 
@@ -91,6 +92,24 @@ class ASecondProcess(InputTest):
                           stdin=self.file())
         self.must_go_on(job)
         self.assert_comes_back(1, job)
+        self.assert_go_on(job, sums={1003})
+
+    # journal/decisions/a-process-starts-with-its-ranks-input.md
+    @unsanitized
+    @known_issue(
+        "lost job or node",
+        trigger="A job has spares and standard input. Its Python script is edited while it runs, and then rank 0 dies.",
+        effect="Each spare's second process runs the edited script and is refused, so the job ends with no spare left.",
+        way_round="Run a copy of the script, or give the job `< /dev/null` and open the input by its name.",
+    )
+    def test_runs_the_script_that_the_job_began_with(self) -> None:
+        self.built("python")
+        script = (SOURCE / "tests/jobs/python/sums_its_shares.py").read_text()
+        job = self.launch("--grid", "2x2", "--spares", 1, "--checkpoints", "memory", "--", sys.executable,
+                          self.replace("model.py", script), stdin=self.file())
+        self.must_go_on(job)
+        self.replace("model.py", script.replace("GAIN = 1", "GAIN = 2"))
+        self.assert_comes_back(0, job)
         self.assert_go_on(job, sums={1003})
 
 
