@@ -25,17 +25,22 @@ rm -rf "$GRIDCAST_KEY_FILE" "$GRIDCAST_VERDICTS"
 mkdir -m 700 "$GRIDCAST_VERDICTS"
 (umask 077 && set -C && head -c 32 /dev/urandom > "$GRIDCAST_KEY_FILE")
 
-# These flags keep the job going when a task or a whole machine dies. Bash would give it no input.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none "$@" <&0 &
+# These flags keep the job going when a task or a whole machine dies, whatever the site's defaults.
+# Bash would give it no input.
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --export=ALL --mpi=none "$@" <&0 &
 tasks=$!
 requeue_at=
 trap 'requeue_at=$((SECONDS + seconds_to_save)); kill -USR1 $tasks 2> /dev/null || true' USR1
 
+# The SLURM_JOB_ID of an array's last member names the whole array.
+job=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+job=${job:-$SLURM_JOB_ID}
+
 requeue() {
   # Slurm would requeue even a job that is being cancelled.
-  case $(scontrol show job "$SLURM_JOB_ID") in *JobState=COMPLETING* | *JobState=CANCELLED*) exit 143 ;; esac
-  echo "gridcast: requeueing job $SLURM_JOB_ID, because $1" >&2
-  scontrol requeue "$SLURM_JOB_ID"
+  case $(scontrol show job "$job") in *JobState=COMPLETING* | *JobState=CANCELLED*) exit 143 ;; esac
+  echo "gridcast: requeueing job $job, because $1" >&2
+  scontrol requeue "$job"
   exit 75
 }
 

@@ -14,7 +14,7 @@ set -eu
 GRIDCAST_KEY_FILE=$(mktemp "$PWD/.gridcast-key-XXXXXX")
 export GRIDCAST_KEY_FILE
 trap 'rm -f "$GRIDCAST_KEY_FILE"' EXIT
-head -c 32 /dev/urandom > "$GRIDCAST_KEY_FILE"
+head -c 32 /dev/urandom >| "$GRIDCAST_KEY_FILE"
 
-# These flags keep the job going when a task or a whole machine dies.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none "$@"
+# These flags keep the job going when a task or a whole machine dies, whatever the site's defaults.
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none --export=ALL --mpi=none "$@"

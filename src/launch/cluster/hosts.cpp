@@ -11,6 +11,7 @@
 #include <set>
 
 #include "config/quantities.hpp"
+#include "launch/cluster/slurm_nodes.hpp"
 #include "os/first_readings.hpp"
 #include "os/read_text.hpp"
 #include "os/unavailable.hpp"
@@ -91,7 +92,10 @@ std::vector<std::string> read_host_file(const std::string& file) {
 std::optional<asio::ip::address> look_up(const std::string& host, std::string_view known = {}) {
   asio::io_context io;
   asio::error_code error;
-  const auto found = asio::ip::tcp::resolver(io).resolve(host, "", error);
+  asio::ip::tcp::resolver resolver(io);
+  auto found = resolver.resolve(host, "", error);
+  if (const auto slurms = error ? slurms_address_of(host) : std::nullopt)
+    found = resolver.resolve(*slurms, "", error);
   if (error || found.empty()) return std::nullopt;
   for (const auto& entry : found) {
     if (entry.endpoint().address().to_string() == known) return entry.endpoint().address();
