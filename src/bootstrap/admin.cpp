@@ -8,12 +8,22 @@
 namespace gridcast::bootstrap {
 namespace {
 
+Coroutine<Socket> call_node(const config::HostPort& address, const config::Key& key,
+                            Duration timeout) {
+  try {
+    co_return co_await connect_to_node_here(local_admin_name(address, key), Search::usual_name);
+  } catch (const std::system_error&) {
+    // It is on another machine, or has ended.
+  }
+  co_return co_await connect_to(address, timeout);
+}
+
 Coroutine<AdminReply> ask(const config::HostPort& address, const config::Key& key,
                           const AdminQuestion& question, Duration timeout,
                           const Addressee& addressee) {
   AdminReply reply;
   try {
-    Socket socket = co_await connect_to(address, timeout);
+    Socket socket = co_await call_node(address, key, timeout);
     const SocketTimeout deadline(socket, timeout);
     const Greeting greeting = AdminGreeting{question.node, question.request, addressee};
     reply = Handshake::understand<AdminReply>(co_await greet(socket, key, greeting));
@@ -28,6 +38,10 @@ Coroutine<AdminReply> ask(const config::HostPort& address, const config::Key& ke
 }
 
 }  // namespace
+
+std::string local_admin_name(const config::HostPort& main, const config::Key& key) {
+  return local_name_of("admin " + main.text(), key);
+}
 
 std::vector<AdminReply> ask_nodes(std::span<const config::NodeAddress> addresses,
                                   const config::Key& key, std::span<const AdminQuestion> questions,

@@ -1,5 +1,6 @@
 // Asking running nodes how they are, and breaking their links on purpose. A node serves these
-// requests on its main address, to anyone who holds the job's key.
+// requests on its main address, to anyone who holds the job's key. Its own machine asks on a unix
+// socket, and so needs no network.
 #pragma once
 
 #include "config/addresses.hpp"
@@ -67,6 +68,9 @@ struct Addressee {
   std::string job_name = {};
   auto fields() { return std::tie(run, job_name); }
 };
+
+// Of the unix socket of the node with this main address.
+std::string local_admin_name(const config::HostPort& main, const config::Key& key);
 
 // Asks many nodes at once, and gives one reply for each question. A node that has not answered
 // within `patience` of being called counts as silent.

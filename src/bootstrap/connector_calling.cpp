@@ -51,7 +51,7 @@ void Connector::Desk::follow_neighbours() try {
   const std::vector<config::NodeAddress> addresses = config::read_addresses(file);
   for (const auto& [direction, side] : sides_) {
     const config::NodeAddress& now = addresses.at(index(neighbour(direction)));
-    side->address = now.facing(opposite(direction));
+    side->address = addresses.at(index(settings_.node())).way_to(now, direction);
     if (!has_standby_machines_ || std::exchange(side->host, now.host_name) == now.host_name)
       continue;
     side->line = ConnectionId::none;

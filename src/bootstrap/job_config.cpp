@@ -7,11 +7,13 @@
 #include <set>
 
 #include "base/checksum.hpp"
+#include "bootstrap/admin.hpp"
 #include "bootstrap/attempt_note.hpp"
 #include "bootstrap/local_socket.hpp"
 #include "bootstrap/modules.hpp"
 #include "bootstrap/scripts.hpp"
 #include "bootstrap/seats_note.hpp"
+#include "config/log.hpp"
 #include "config/placement_text.hpp"
 #include "config/quantities.hpp"
 #include "config/spares_text.hpp"
@@ -42,9 +44,11 @@ config::Key read_key(const config::Settings& settings) {
   return config::Key(std::as_bytes(std::span(secret)));
 }
 
-// A machine's own name often resolves to a loopback address, or at first to nothing.
+// A machine's own name often resolves to a loopback address, or at first to nothing. A socket at a
+// link-local address is tied to its card, which may be missing, or come back as another.
 std::string interface_for(const std::string& host) {
   in6_addr ignored{};
+  if (config::is_link_local(host)) return "::";
   if (host == "localhost") return "127.0.0.1";
   const bool numeric = ::inet_pton(AF_INET, host.c_str(), &ignored) == 1 ||
                        ::inet_pton(AF_INET6, host.c_str(), &ignored) == 1;
@@ -121,7 +125,8 @@ std::vector<config::HostPort> listening_places(const config::Settings& settings,
   for (const config::HostPort& place : places) {
     const bool covered = place.host != "0.0.0.0" && !config::is_ipv6(place.host) &&
                          places.contains({"0.0.0.0", place.port});
-    if (!covered) needed.push_back(place);
+    if (!covered && (place.host == "::" || !places.contains({"::", place.port})))
+      needed.push_back(place);
   }
   return needed;
 }
@@ -166,16 +171,24 @@ JobConfig JobConfig::from_files(const config::Settings& given, bool is_second_pr
   const Map map = settings.first_map();
   for (const Direction side : kDirections) {
     if (const std::optional<NodeId> neighbour = map.across(settings.node(), side)) {
-      job.neighbours[side] = addresses[index(*neighbour)].facing(opposite(side));
+      job.neighbours[side] = own.way_to(addresses[index(*neighbour)], side);
     }
     if (own.facing(side).host != own.main.host) job.own_wires.insert(side);
   }
   job.open_local_socket();
-  if (job.hosts_node()) {
-    for (config::HostPort place : listening_places(settings, own))
-      job.listeners.push_back(listen_on(place));
-  }
+  if (job.hosts_node()) job.listen_at(own);
   return job;
+}
+
+void JobConfig::listen_at(const config::NodeAddress& own) {
+  for (config::HostPort place : listening_places(settings, own)) {
+    const bool is_on_a_card = settings.listen.empty();
+    listeners.push_back(listen_on(place, is_on_a_card ? Absence::passes : Absence::is_an_error));
+    if (!is_absent(place)) continue;
+    config::Log::of_node(settings).warning(fmt::format(
+        "no card has {} for now; if that address is forwarded here, set `listen`", place.text()));
+  }
+  listeners.push_back(listen_locally(local_admin_name(own.main, key)));
 }
 
 void JobConfig::open_local_socket() {
@@ -185,10 +198,9 @@ void JobConfig::open_local_socket() {
 }
 
 std::string JobConfig::local_name(NodeId node) const {
-  const std::string facts = fmt::format("local {} {} {} {}", settings.job_name, settings.stage,
-                                        index(node), os::clock_name());
-  const config::Digest digest = key.sign(std::as_bytes(std::span(facts)));
-  return '\0' + fmt::format("gridcast-{:02x}", fmt::join(std::span(digest).first(16), ""));
+  return local_name_of(fmt::format("local {} {} {} {}", settings.job_name, settings.stage,
+                                   index(node), os::clock_name()),
+                       key);
 }
 
 AgreedSettings JobConfig::terms() const {

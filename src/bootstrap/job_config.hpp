@@ -63,6 +63,7 @@ struct JobConfig {
  private:
   // Comes before TCP, so that a neighbour who gets through there finds this socket too.
   void open_local_socket();
+  void listen_at(const config::NodeAddress& own);
 };
 
 // This program's name and a checksum of its arguments. Its folder may differ from machine to
@@ -77,8 +78,11 @@ std::vector<config::HostPort> listening_places(const config::Settings& settings,
 // this user. Calls are refused as if it were free. Empty if this process has no such address.
 // Throws PortTaken if someone else has it.
 os::Descriptor reserve(const config::HostPort& address);
+// Whether this machine lacks the address for now, as that of a card with no carrier.
+bool is_absent(const config::HostPort& address);
+enum class Absence : std::uint8_t { is_an_error, passes };
 // Port 0 takes any free one, and is filled in. Throws std::runtime_error.
-os::Descriptor listen_on(config::HostPort& address);
+os::Descriptor listen_on(config::HostPort& address, Absence absence = Absence::is_an_error);
 int family_of(const os::Descriptor& socket);  // Such as AF_INET.
 
 }  // namespace gridcast::bootstrap

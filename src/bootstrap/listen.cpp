@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <netdb.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <thread>
@@ -33,6 +34,11 @@ bool bind_with(int option, const os::Descriptor& socket, const addrinfo& place) 
   return ::bind(socket.get(), place.ai_addr, place.ai_addrlen) == 0;
 }
 
+bool is_absent(const addrinfo& place) {
+  const os::Descriptor trial = os::open_socket(place.ai_family);
+  return !bind_with(SO_REUSEADDR, trial, place) && errno == EADDRNOTAVAIL;
+}
+
 bool nobody_listens(const config::HostPort& address) {
   return dial(address, std::chrono::seconds(1)).error == ECONNREFUSED;
 }
@@ -50,12 +56,16 @@ os::Descriptor take_when_free(Take take) {
   }
 }
 
-os::Descriptor try_to_listen(const config::HostPort& address, const addrinfo& place) {
+os::Descriptor try_to_listen(const config::HostPort& address, const addrinfo& place,
+                             Absence absence) {
   os::Descriptor socket = os::open_socket(place.ai_family);
+  const int freely = absence == Absence::passes ? 1 : 0;
+  ::setsockopt(socket.get(), IPPROTO_IP, IP_FREEBIND, &freely, sizeof(freely));  // For IPv6 too.
   bool bound = bind_with(SO_REUSEADDR, socket, place);
   if (!bound && errno != EADDRINUSE) os::checked(-1, "bind");
   // A reservation does not listen. Two nodes that shared an address would split its calls.
-  bound = bound || (nobody_listens(address) && bind_with(SO_REUSEPORT, socket, place));
+  bound = bound ||
+          ((is_absent(place) || nobody_listens(address)) && bind_with(SO_REUSEPORT, socket, place));
   if (!bound) return {};
   os::checked(::listen(socket.get(), SOMAXCONN), "listen");
   return socket;
@@ -110,20 +120,23 @@ os::Descriptor reserve(const config::HostPort& address) {
   }
 }
 
-os::Descriptor listen_on(config::HostPort& address) {
+bool is_absent(const config::HostPort& address) {
+  const Place place = place_of(address);
+  return place && is_absent(*place);
+}
+
+os::Descriptor listen_on(config::HostPort& address, Absence absence) {
   const Place place = place_of(address);
   if (!place) {
     throw std::runtime_error(fmt::format("listen: \"{}\" is not a numeric address", address.host));
   }
   try {
-    os::Descriptor socket = take_when_free([&] { return try_to_listen(address, *place); });
+    os::Descriptor socket = take_when_free([&] { return try_to_listen(address, *place, absence); });
     address.port = bound_port(socket);
     return socket;
   } catch (const std::system_error& error) {
-    const bool foreign = error.code() == std::errc::address_not_available;
     throw std::runtime_error(
-        fmt::format("cannot listen on {}: {}{}", address.text(), error.code().message(),
-                    foreign ? "; if that address is forwarded here, set `listen`" : ""));
+        fmt::format("cannot listen on {}: {}", address.text(), error.code().message()));
   }
 }
 

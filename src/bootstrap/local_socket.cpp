@@ -52,6 +52,11 @@ std::set<std::string> names_with_endings(const std::string& name) {
 
 }  // namespace
 
+std::string local_name_of(const std::string& facts, const config::Key& key) {
+  const config::Digest digest = key.sign(std::as_bytes(std::span(facts)));
+  return '\0' + fmt::format("gridcast-{:02x}", fmt::join(std::span(digest).first(16), ""));
+}
+
 os::Descriptor listen_locally(const std::string& name) {
   for (int tries = 1; connect_to_own(name); ++tries) {
     if (tries == kTries) {

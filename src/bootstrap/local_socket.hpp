@@ -7,9 +7,13 @@
 
 #include <string>
 
+#include "config/key.hpp"
 #include "os/descriptor.hpp"
 
 namespace gridcast::bootstrap {
+
+// A name that only holders of the key can foresee.
+std::string local_name_of(const std::string& facts, const config::Key& key);
 
 enum class Search : std::uint8_t { usual_name, all_names };
 

@@ -1,5 +1,6 @@
 #include "config/addresses.hpp"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -21,6 +22,10 @@ HostPort parse_host_port(std::string_view text) {
   const std::vector<std::string_view> host = words(text.substr(0, colon), "[]");
   if (host.size() != 1 || port == 0 || port > UINT16_MAX) {
     throw std::invalid_argument(fmt::format("\"{}\" is not HOST:PORT", text));
+  }
+  if (is_link_local(host.front()) && host.front().find('%') == std::string_view::npos) {
+    throw std::invalid_argument(fmt::format(
+        "\"{}\" is link-local, and so needs its card, as in [fe80::1%eth2]:9000", text));
   }
   return {std::string(host.front()), static_cast<std::uint16_t>(port)};
 }
@@ -46,6 +51,12 @@ NodeAddress parse_line(std::span<const std::string_view> items) {
 
 }  // namespace
 
+bool is_link_local(std::string_view host) {
+  const std::string bare(host.substr(0, host.find('%')));
+  in6_addr address{};
+  return ::inet_pton(AF_INET6, bare.c_str(), &address) == 1 && IN6_IS_ADDR_LINKLOCAL(&address);
+}
+
 std::string HostPort::text() const {
   if (is_ipv6(host)) return fmt::format("[{}]:{}", host, port);
   return fmt::format("{}:{}", host, port);
@@ -54,6 +65,18 @@ std::string HostPort::text() const {
 const HostPort& NodeAddress::facing(Direction direction) const {
   const auto found = sides.find(direction);
   return found == sides.end() ? main : found->second;
+}
+
+HostPort NodeAddress::way_to(const NodeAddress& neighbour, Direction side) const {
+  const HostPort& far = neighbour.facing(opposite(side));
+  if (!is_link_local(far.host)) return far;
+  const HostPort& near = facing(side);
+  if (!is_link_local(near.host)) {
+    throw std::invalid_argument(
+        fmt::format("{} is link-local, so the other end of its wire must be too, and not {}",
+                    far.text(), near.text()));
+  }
+  return {far.host.substr(0, far.host.find('%')) + near.host.substr(near.host.find('%')), far.port};
 }
 
 std::vector<NodeAddress> read_addresses(const std::filesystem::path& file) {

@@ -22,6 +22,8 @@
 namespace gridcast::config {
 
 inline bool is_ipv6(std::string_view host) { return host.find(':') != std::string_view::npos; }
+// Such an IPv6 address ends with a card, as fe80::1%eth2 does.
+bool is_link_local(std::string_view host);
 
 struct HostPort {
   std::string host;  // A name, or a numeric address.
@@ -42,6 +44,9 @@ struct NodeAddress {
   std::string host_name;  // For people only. It may be empty.
 
   const HostPort& facing(Direction direction) const;
+  // What this node calls to reach its neighbour on that side. A link-local address is given this
+  // node's card in place of the neighbour's. Throws std::invalid_argument if it has none.
+  HostPort way_to(const NodeAddress& neighbour, Direction side) const;
 };
 
 // These throw std::invalid_argument, with the file and the line.

@@ -48,10 +48,18 @@ Wiring read_wiring(const JobSpec& job) {
   if (job.cluster.wiring.empty()) return {};
   static os::FirstReadings<Wiring> wirings;
   Wiring wiring = wirings.of(job.cluster.wiring, config::read_addresses);
-  if (wiring.size() == job.map.shape().size()) return wiring;
-  throw std::invalid_argument(fmt::format("{} has {} addresses, and the {} needs one for each node",
-                                          job.cluster.wiring.string(), wiring.size(),
-                                          job.map.shape().describe()));
+  if (wiring.size() != job.map.shape().size()) {
+    throw std::invalid_argument(
+        fmt::format("{} has {} addresses, and the {} needs one for each node",
+                    job.cluster.wiring.string(), wiring.size(), job.map.shape().describe()));
+  }
+  for (const NodeId node : job.map.live_nodes()) {
+    for (const Direction side : kDirections) {  // Every machine refuses a wire that none can use.
+      if (const auto far = job.map.across(node, side))
+        wiring[index(node)].way_to(wiring[index(*far)], side);
+    }
+  }
+  return wiring;
 }
 
 // Empty for a job on this machine alone.
