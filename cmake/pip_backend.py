@@ -20,6 +20,7 @@ def _build(folder):
 def _install(build: str, root: pathlib.Path, data: str) -> dict[str, bytes]:
     """Returns the wheel's files: the package, and the rest of an install, for pip's own prefix."""
     subprocess.run(["cmake", "--install", build, "--prefix", root, "--strip"], check=True)
+    (root / "lib/python3/dist-packages/sitecustomize/__init__.py").unlink()  # The .pth file does its job.
     # A wheel holds no links. The library keeps the name that is loaded, and linker scripts the rest.
     loaded, = root.glob("**/libgridcast.so.?")
     library = loaded.read_bytes()

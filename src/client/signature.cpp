@@ -9,6 +9,7 @@
 
 #include "base/checksum.hpp"
 #include "engine/roles.hpp"
+#include "os/program_digest.hpp"
 
 namespace gridcast {
 namespace {
@@ -18,7 +19,7 @@ constexpr std::string_view kInNoFile = "code in no file";
 
 struct Place {
   std::uintptr_t address = 0;
-  std::string_view file;  // Empty for the executable.
+  std::string_view path;  // Empty for the executable.
   std::span<const std::byte> build;
   std::uintptr_t offset = 0;
 };
@@ -49,8 +50,7 @@ int find_place(dl_phdr_info* file, std::size_t /*size*/, void* wanted) {
   const std::uintptr_t offset = place.address - file->dlpi_addr;
   for (const auto& segment : std::span(file->dlpi_phdr, file->dlpi_phnum)) {
     if (segment.p_type != PT_LOAD || offset - segment.p_vaddr >= segment.p_memsz) continue;
-    const std::string_view path = file->dlpi_name;
-    place.file = path.substr(path.rfind('/') + 1);
+    place.path = file->dlpi_name;
     place.build = build_id_of(*file);
     place.offset = offset;
     return 1;
@@ -130,7 +130,10 @@ std::string signature_of(const void* function) {
     place.address = target_of_trampoline(function);
     if (::dl_iterate_phdr(find_place, &place) == 0) return std::string(kInNoFile);
   }
-  return fmt::format("{}@{:x}+{:#x}", place.file, base::checksum(place.build), place.offset);
+  const std::string_view build(reinterpret_cast<const char*>(place.build.data()),
+                               place.build.size());
+  return fmt::format("{}@{:x}+{:#x}", place.path.substr(place.path.rfind('/') + 1),
+                     build.empty() ? 0 : os::loaded_digest(place.path, build), place.offset);
 }
 
 // All plain functions of one prototype have one type, whereas each lambda has its own.

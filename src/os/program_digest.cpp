@@ -9,9 +9,11 @@
 #include <bit>
 #include <cstring>
 #include <fstream>
+#include <mutex>
 #include <vector>
 
 #include "base/checksum.hpp"
+#include "os/code_digest.hpp"
 
 namespace gridcast::os {
 namespace {
@@ -119,6 +121,26 @@ std::string executable() {
   return "";
 }
 
+Descriptor open_to_read(const std::string& path) {
+  Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file && lacks_descriptors(errno)) checked(-1, "open");
+  return file;
+}
+
+// A library whose file has been replaced or removed goes by its build id. So does a large one, such
+// as a vendor's, which every rank would have to read.
+std::uint64_t read_loaded_file(std::string_view path, std::string_view build_id) {
+  constexpr off_t kLargestRead = 32 << 20;
+  if (path.empty()) return code_digest(open_to_read(executable())).code;
+  const Descriptor file = open_to_read(std::string(path));
+  if (build_id.empty()) return code_digest(file).code;
+  if (::lseek(file.get(), 0, SEEK_END) <= kLargestRead) {
+    const CodeDigest digest = code_digest(file);
+    if (digest.build_id_note.ends_with(build_id)) return digest.code;
+  }
+  return base::checksum(build_id);
+}
+
 std::map<std::string, std::uint64_t> library_digests(bool linked) {
   std::vector<LoadedObject> objects = loaded_objects();
   mark_linked(objects, objects.front());
@@ -126,29 +148,50 @@ std::map<std::string, std::uint64_t> library_digests(bool linked) {
   for (const LoadedObject& library : std::span(objects).subspan(1)) {
     const std::string& path = library.path;
     if (library.is_linked != linked || is_the_systems(library) || is_gridcasts(library)) continue;
-    digests[path] = library.build_id.empty() ? file_digest(path) : base::checksum(library.build_id);
+    digests[path] = loaded_digest(path, library.build_id);
   }
   return digests;
 }
 
 }  // namespace
 
-std::uint64_t file_digest(const Descriptor& file) {
+std::uint64_t file_digest(const Descriptor& file, std::span<const ByteRange> ranges) {
   std::vector<std::uint64_t> sums;
   std::string block(1 << 16, '\0');
-  for (off_t offset = 0;;) {
-    const ssize_t size = ::pread(file.get(), block.data(), block.size(), offset);
-    if (size < 0 && errno == EINTR) continue;
-    if (size <= 0) return base::checksum(std::as_bytes(std::span(sums)));
-    sums.push_back(base::checksum(std::string_view(block.data(), size)));
-    offset += size;
+  for (auto [offset, end] : ranges) {
+    while (offset < end) {
+      const std::size_t most = std::min<std::uint64_t>(block.size(), end - offset);
+      const ssize_t size = ::pread(file.get(), block.data(), most, static_cast<off_t>(offset));
+      if (size < 0 && errno == EINTR) continue;
+      if (size <= 0) break;
+      sums.push_back(base::checksum(std::string_view(block.data(), size)));
+      offset += size;
+    }
   }
+  return base::checksum(std::as_bytes(std::span(sums)));
 }
 
-std::uint64_t file_digest(const std::string& path) {
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!file && lacks_descriptors(errno)) checked(-1, "open");
-  return file_digest(file);
+std::uint64_t file_digest(const Descriptor& file) {
+  return file_digest(file, std::array{ByteRange()});
+}
+
+std::uint64_t file_digest(const std::string& path) { return file_digest(open_to_read(path)); }
+
+// The first answer stands, whatever becomes of the file.
+std::uint64_t loaded_digest(std::string_view path, std::string_view build_id) {
+  if (build_id.empty()) return read_loaded_file(path, build_id);
+  struct Known {
+    std::mutex mutex;
+    std::map<std::string, std::uint64_t, std::less<>> digests;
+  };
+  static Known& known = *new Known;  // Other threads may make calls while the process exits.
+  std::unique_lock lock(known.mutex);
+  if (const auto found = known.digests.find(build_id); found != known.digests.end())
+    return found->second;
+  lock.unlock();
+  const std::uint64_t digest = read_loaded_file(path, build_id);
+  lock.lock();
+  return known.digests.emplace(build_id, digest).first->second;
 }
 
 std::map<std::string, std::uint64_t> opened_library_digests() { return library_digests(false); }
@@ -157,7 +200,7 @@ std::uint64_t own_build_digest() {
   std::vector<std::uint64_t> sums;
   for (const auto& [path, digest] : library_digests(true)) sums.push_back(digest);
   std::ranges::sort(sums);
-  sums.push_back(file_digest(executable()));
+  sums.push_back(loaded_digest("", loaded_objects().front().build_id));
   return base::checksum(std::as_bytes(std::span(sums)));
 }
 

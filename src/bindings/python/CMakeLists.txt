@@ -18,6 +18,9 @@ file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/gridcas
 foreach(module ${modules})
   configure_file(gridcast/${module} ${package}/${module} COPYONLY)
 endforeach()
+foreach(hook _gridcast_start.py sitecustomize/__init__.py)
+  configure_file(start-up/${hook} ${package}/../${hook} COPYONLY)
+endforeach()
 
 set(GRIDCAST_PYTHON_DIR lib/python3/dist-packages CACHE STRING "Where the Python package goes")
 file(RELATIVE_PATH libraries /${GRIDCAST_PYTHON_DIR}/gridcast /${CMAKE_INSTALL_LIBDIR})
@@ -26,3 +29,4 @@ set_target_properties(gridcast_python PROPERTIES
   INSTALL_RPATH "$ORIGIN;$ORIGIN/${libraries}")  # A wheel has the library in the package.
 install(TARGETS gridcast_python DESTINATION ${GRIDCAST_PYTHON_DIR}/gridcast)
 install(DIRECTORY gridcast DESTINATION ${GRIDCAST_PYTHON_DIR} FILES_MATCHING PATTERN *.py)
+install(DIRECTORY start-up/ DESTINATION ${GRIDCAST_PYTHON_DIR} PATTERN __pycache__ EXCLUDE)

@@ -7,7 +7,7 @@
 #include <map>
 
 #include "launch/process/child.hpp"
-#include "os/program_digest.hpp"
+#include "os/code_digest.hpp"
 
 namespace gridcast::launch {
 
@@ -30,7 +30,7 @@ HeldProgram::Stamp HeldProgram::stamp_of(int file, const char* path) {
 }
 
 std::uint64_t HeldProgram::Build::digest() {
-  if (!known_digest) known_digest = os::file_digest(file);
+  if (!known_digest) known_digest = os::code_digest(file).code;
   return *known_digest;
 }
 

@@ -13,11 +13,12 @@ from typing import Iterator, Optional
 from . import _native, held_modules
 
 _OTHERS = tuple(os.path.dirname(file) + os.sep for file in (os.__file__, __file__))
+_HOOKS = ("/_gridcast_start.py", "/sitecustomize/__init__.py")
 
 
 def _is_own(file: str) -> bool:
     """Neither Python's nor an installed package's."""
-    return (file.endswith(".py") and not file.startswith(_OTHERS)
+    return (file.endswith(".py") and not file.startswith(_OTHERS) and not file.endswith(_HOOKS)
             and "/site-packages/" not in file and "/dist-packages/" not in file)
 
 
@@ -36,7 +37,9 @@ def _read(file: str) -> Optional[bytes]:
 
 
 def _start_of_process() -> float:
-    """By the wall clock, and rounded up to a tick."""
+    """By the wall clock. That of the interpreter if it was noted, or else the kernel's, rounded up to a tick."""
+    if note := sys.modules.get("_gridcast_start"):
+        return note.BEGAN
     ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19]) + 1
     age = time.clock_gettime(time.CLOCK_BOOTTIME) - ticks / os.sysconf("SC_CLK_TCK")
     return time.time() - age
