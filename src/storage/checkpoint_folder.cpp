@@ -11,6 +11,7 @@
 
 #include "base/checksum.hpp"
 #include "os/descriptor.hpp"
+#include "storage/anchors.hpp"
 #include "storage/attempt_table.hpp"
 #include "storage/stored_file.hpp"
 
@@ -26,6 +27,8 @@ constexpr std::string_view kFounding = ".founding";
 constexpr std::string_view kRun = "run-";
 constexpr std::string_view kClaim = "attempt-";
 constexpr std::string_view kRecord = "confirmed-";
+// These sort before records, and so are removed first: none may outlast its record.
+constexpr std::string_view kAnchor = "anchor-";
 constexpr std::string_view kRunRecord = "named-";
 constexpr std::string_view kProvisional = "provisional-";
 constexpr std::string_view kPause = "paused-";
@@ -74,7 +77,7 @@ std::optional<Stamp> stamp_in(std::string_view name, std::string_view kind) {
   const bool has_number = hexadecimal_in(rest, ".") != 0;
   bool is_ours = rest.empty() || (is_record && rest == kCopy);
   if (kind == kTemporary) is_ours = has_number || rest == kFounding;
-  if (kind == kPause) is_ours = has_number;
+  if (kind == kPause || kind == kAnchor) is_ours = has_number;
   return is_ours ? std::optional(stamp) : std::nullopt;
 }
 
@@ -275,7 +278,8 @@ CheckpointFolder::Copy CheckpointFolder::add_what_the_record_shows(Listing& foun
   // by taking a new one, since it is all of the run's disks.
   const bool may_be_one_of_many = file.body.empty() && record.checkpoint &&
                                   record.disk_sets.size() == 1 && record.disk_sets[0].size() == 1;
-  found.is_copy = file.is_copy() || is_merged || may_be_one_of_many;
+  const bool has_moved = file.is_copy() && !is_anchored(files_, name_of(kAnchor, record.stamp));
+  found.is_copy = has_moved || is_merged || may_be_one_of_many;
   if (!found.is_copy) return {};
   found.copy_of = originals.empty() ? 0 : *originals.rbegin();
   found.merged = std::reduce(originals.begin(), originals.end()) - found.copy_of;
@@ -445,6 +449,7 @@ void CheckpointFolder::write_twice(std::string_view kind, std::uint64_t run, con
     require_right();
     const Name file = name_of(kind, stamp) += ending;
     if (files_.has(file)) continue;  // By a rank that shares the disk.
+    if (kind == kRecord && ending.empty()) drop_anchor(files_, name_of(kAnchor, stamp));
     const Name draft = temporary_name(kind == kRecord ? stamp : after_all_of(stamp.attempt));
     try {
       write_sealed_file(files_, draft, header);
@@ -573,7 +578,7 @@ void CheckpointFolder::remove_all_before(const DiskRecord& confirmed,
     }
   }
   for (const std::string& name : files_.names_in()) {
-    for (const std::string_view kind : {kClaim, kRecord, kCheckpoint, kTemporary}) {
+    for (const std::string_view kind : {kAnchor, kClaim, kRecord, kCheckpoint, kTemporary}) {
       const std::optional<Stamp> stamp = stamp_in(name, kind);
       const Stamp first_kept = kind == kClaim ? Stamp{confirmed.stamp.attempt} : confirmed.stamp;
       if (!stamp || *stamp >= first_kept) continue;

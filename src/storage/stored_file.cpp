@@ -139,8 +139,13 @@ bool StoredFile::is_copy() const {
   const std::optional<FileOrigin> seal = base::decode<FileOrigin>(body);
   if (!seal) return false;
   const auto differ = [](auto one, auto other) { return one != 0 && other != 0 && one != other; };
-  return seal->inode != origin.inode || differ(seal->birth, origin.birth) ||
-         differ(seal->folders_birth, origin.folders_birth);
+  if (differ(seal->birth, origin.birth) || differ(seal->folders_birth, origin.folders_birth))
+    return true;
+  // Inodes may be numbered anew at each mount. Births that are all alike may be made up.
+  const bool births_tell = origin.birth != 0 && origin.birth != origin.folders_birth &&
+                           seal->birth == origin.birth && seal->folders_birth != 0 &&
+                           origin.folders_birth != 0;
+  return seal->inode != origin.inode && !births_tell;
 }
 
 void write_stored_file(const OpenFolder& folder, const OpenFolder::Name& name,
