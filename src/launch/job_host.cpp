@@ -63,6 +63,7 @@ void JobHost::step(const std::function<int(const JobSpec&)>& launch) {
     return host_.conclude(code);
   }
   std::this_thread::sleep_for(kTick);
+  if (folder_) folder_->keep();
   look(folder_ ? &folder_->mailbox() : nullptr);
   if (std::ranges::count(warnings_since_last_call(), settings_.stop_signal) > 0)
     host_.hear_stop_signal();

@@ -190,6 +190,7 @@ class Launcher::Parts : private PlaceActions {
     leave_directions(own, layout_.addresses, {files_.at("key-file"), gossip_log_.run(), own});
     leave_directions(share_.state(), layout_.addresses,
                      {key.empty() ? key : absolute(key), gossip_log_.run(), own});
+    scratch_->keep();  // It must never put back an earlier run, attempt or address.
   }
 
   // Nodes read the address file again before their next call.
@@ -206,6 +207,7 @@ class Launcher::Parts : private PlaceActions {
 
   void tick() {
     ++ticks_;
+    if (scratch_->keep_now_and_then()) mailbox_.open_stop_pipe();
     if (signals_.tick()) host_.hear_stop_signal();
     facts_.is_interrupted = is_interrupted();
     take_orders();

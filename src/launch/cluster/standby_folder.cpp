@@ -44,6 +44,10 @@ StandbyFolder::StandbyFolder(const JobSpec& job, const std::string& waits_becaus
   leave_directions(scratch_.folder(), {}, {key, RunId::none, scratch_.folder()});
 }
 
+void StandbyFolder::keep() {
+  if (scratch_.keep_now_and_then()) mailbox_.open_stop_pipe();
+}
+
 void StandbyFolder::show(const observe::StandbyReport& report, const std::string& awaited) {
   if (std::exchange(shown_, std::pair(report, awaited)) == std::pair(report, awaited)) return;
   mailbox_.leave(bootstrap::Mailbox::kStandby, base::to_printable(report));

@@ -21,6 +21,7 @@ class StandbyFolder {
   // `awaited` is empty while the run has a launcher in reach.
   void show(const observe::StandbyReport& report, const std::string& awaited);
   void show(const bootstrap::AttemptNote& note);
+  void keep();  // For each tick.
   bootstrap::Mailbox& mailbox() { return mailbox_; }
 
  private:

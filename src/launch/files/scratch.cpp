@@ -85,6 +85,15 @@ void remove_abandoned_folders(const std::filesystem::path& parent) {
   }
 }
 
+std::filesystem::path make_folder_in(const std::filesystem::path& parent) {
+  remove_abandoned_folders(parent);
+  std::string folder = parent / "gridcast-XXXXXX";
+  if (::mkdtemp(folder.data()) == nullptr) {
+    throw os::Unavailable("cannot create " + folder + ": " + std::strerror(errno));
+  }
+  return folder;
+}
+
 }  // namespace
 
 // Where the file system has no locks, any folder that exists counts as in use.
@@ -98,14 +107,7 @@ std::filesystem::path ScratchFolder::parent() {
   return std::filesystem::absolute(given != nullptr && *given != '\0' ? given : "/tmp");
 }
 
-ScratchFolder::ScratchFolder() {
-  remove_abandoned_folders(parent());
-  std::string folder = parent() / "gridcast-XXXXXX";
-  if (::mkdtemp(folder.data()) == nullptr) {
-    throw os::Unavailable("cannot create " + folder + ": " + std::strerror(errno));
-  }
-  folder_ = folder;
-  lock_ = open_folder(folder_);
+ScratchFolder::ScratchFolder() : folder_(make_folder_in(parent())), lock_(open_folder(folder_)) {
   if (::flock(lock_.get(), LOCK_EX) == 0) std::ofstream(mark_in(folder_)).close();
 
   int ends[2];
@@ -131,6 +133,34 @@ ScratchFolder::~ScratchFolder() {
   }
   while (::waitpid(watcher_, nullptr, 0) < 0 && errno == EINTR) {
   }
+}
+
+bool ScratchFolder::keep() {
+  if (memory_.look() || !make_again()) return false;
+  memory_.put_back();
+  return true;
+}
+
+bool ScratchFolder::keep_now_and_then() {
+  constexpr int kTimeBetweenForEach = 200;
+  const auto began = std::chrono::steady_clock::now();
+  if (began < next_look_ && ::access(directions_in(folder_).c_str(), F_OK) == 0) return false;
+  const bool was_emptied = keep();
+  const auto took = std::chrono::steady_clock::now() - began;
+  next_look_ = began + std::min<std::chrono::nanoseconds>(kTimeBetweenForEach * took,
+                                                          std::chrono::seconds(10));
+  return was_emptied;
+}
+
+// Another user may have taken the name meanwhile.
+bool ScratchFolder::make_again() {
+  std::error_code ignored;
+  std::filesystem::create_directories(folder_.parent_path(), ignored);
+  if (::mkdir(folder_.c_str(), 0700) == 0) {
+    lock_ = open_folder(folder_);
+    ::flock(lock_.get(), LOCK_EX);
+  }
+  return has_my_launcher(folder_);
 }
 
 // If this fails, the leader still dies with this process, and only its children may be left.

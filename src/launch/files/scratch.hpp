@@ -5,8 +5,10 @@
 // SIGKILL as its signal for input (F_SETOWN in fcntl(2)). An owner is the group, not its number.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 
+#include "launch/files/folder_memory.hpp"
 #include "os/descriptor.hpp"
 
 namespace gridcast::launch {
@@ -26,14 +28,21 @@ class ScratchFolder {
   const std::filesystem::path& folder() const { return folder_; }
   // For a group whose leader has not been reaped. It replaces the last one that had this `place`.
   void tie_group(std::size_t place, int group) const;
+  // Notes what the folder holds, or puts that back if it has been emptied, and then returns true.
+  bool keep();
+  // Likewise, but so seldom that it takes a small share of the time. For each tick.
+  bool keep_now_and_then();
 
  private:
+  bool make_again();
   [[noreturn]] void watch(int socket);
 
   std::filesystem::path folder_;
   os::Descriptor lock_;
   os::Descriptor to_watcher_;
   int watcher_ = 0;
+  FolderMemory memory_{folder_};
+  std::chrono::steady_clock::time_point next_look_;
 };
 
 }  // namespace gridcast::launch
