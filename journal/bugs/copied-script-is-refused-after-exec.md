@@ -8,6 +8,6 @@
 
 **Fix.** A script is still running as it imports `gridcast`, so its code is at hand. A newer file is trusted if it compiles to that code.
 
-**Still open** for a copied module whose import has ended before `gridcast`'s. There the error's advice works.
+A copied module whose import has ended before `gridcast`'s was [mended later](../decisions/a-sites-own-faults.md).
 
 **Test.** `jobs.ComparedModules.a_wrapper_may_copy_the_script_and_exec_it`.
