@@ -28,7 +28,8 @@ class BuiltOnEachMachine(JobTest):
             self.assertEnds(self.spawn("sh", "-ec", f"""
                 cc -g -shared -fPIC {draft} -o {at}/libgain.so
                 echo 'static int unused;' > {draft}
-                c++ -g model.o -x c {draft} -L{at} -lgain -L{BUILD} -lgridcast '-Wl,-rpath,$ORIGIN:{BUILD}' -o {at}/model
+                c++ -g model.o -x c {draft} -o {at}/model -L{at} -lgain \\
+                    -L{BUILD} -lgridcast '-Wl,-rpath,$ORIGIN:{BUILD}'
             """))
         with open(self.folder / "1/model", "ab") as model:
             model.write(appended)
