@@ -1,4 +1,5 @@
-// A newcomer redoes a dead rank's timesteps alone: journal/decisions/replay.md. It is not built yet.
+// A newcomer redoes a dead rank's timesteps alone: journal/decisions/replay.md.
+// replayed_batch.pml has a takeover in an open batch.
 //
 // -DRANKS is 3 or 4, one to a node. One or two spares listen. Rank 0 is the root. A timestep is
 // begin_timestep(), a scatter or (in every second one) a gather, and a sum. Each rank's copy and its
