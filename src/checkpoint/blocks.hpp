@@ -9,6 +9,9 @@
 
 namespace gridcast::checkpoint {
 
+// The peer of a batch's short result, which every rank keeps as if it had sent it.
+inline constexpr Rank kEveryRank = -1;
+
 struct PeerBlock {
   Rank peer = 0;
   std::size_t offset = 0;  // In the input or the output, in bytes.

@@ -54,7 +54,7 @@ Call CheckpointSteps::maximum(std::span<const std::byte> own, std::span<std::byt
 }
 
 void CheckpointSteps::check_call() {
-  session_.require_no_batch("a checkpoint cannot be saved or restored");
+  if (!is_side()) session_.require_no_batch("a checkpoint cannot be saved or restored");
   if (!is_world() && !is_side())
     throw std::invalid_argument("a checkpoint is of the whole job: call this on the world");
   // It may be newer than the era that the step bears, but then the step fails.

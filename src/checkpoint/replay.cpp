@@ -10,12 +10,6 @@ namespace {
 
 constexpr std::string_view kNoBase = "no begin_timestep() has saved since the last restore";
 
-// The stand-in of an input that is used in place may have yet to be filled.
-std::span<const std::byte> input_of(const PendingCall& pending) {
-  const CallBuffers& buffers = pending.buffers;
-  return buffers.unfinished_copy() != nullptr ? buffers.input() : buffers.node_input();
-}
-
 }  // namespace
 
 void Replay::on_call(const PendingCall& pending, engine::CollectiveArgs& call) noexcept try {
@@ -30,7 +24,7 @@ void Replay::on_call(const PendingCall& pending, engine::CollectiveArgs& call) n
     spoil(fmt::format("the newcomer of rank {} differs: the dead rank made no {} as collective {}",
                       rank, name(pending.report.collective), pending.status->next));
   } else if (why_spoilt().empty()) {
-    replayer->recall(call, input_of(pending), *pending.status);
+    replayer->recall(call, pending);
   }
 } catch (const std::bad_alloc&) {
   spoil(client::kLackedMemory);
@@ -38,16 +32,13 @@ void Replay::on_call(const PendingCall& pending, engine::CollectiveArgs& call) n
 
 // The call is marked even if this rank's record is spoilt, since that decides its plan.
 void Replay::record_call(const PendingCall& pending, engine::CollectiveArgs& call) {
-  const client::CommStatus& world = *pending.status;
+  const NextCall next(call, pending);
   const bool is_kept = why_spoilt().empty();
-  const std::uint64_t digest = is_kept ? record.digest_of(call, input_of(pending)) : 0;
-  call.recorded = {base, digest};
+  call.recorded = {base, is_kept ? record.digest_of(next) : 0, next.is_kept_by_ranks};
   if (!is_kept) return;
-  const bool is_heard = engine::is_heard(call);
-  if (!is_heard && heard_bytes(call, *world.identity) > 0)
+  if (next.shared_bytes > 0 && !next.is_kept_by_ranks && !engine::is_heard(call))
     return spoil(fmt::format("spares do not listen to a {}", name(call.collective)));
-  record.keep_blocks(call, input_of(pending), world);
-  record.open({.sequence = world.next, .is_heard = is_heard}, digest);
+  record.open(next);
 }
 
 // begin_timestep() itself says what its successes mean for the record.
@@ -57,8 +48,13 @@ void Replay::on_finished(PendingCall& pending, engine::Finished& finished) noexc
     replayer->complete(pending.node_output(), finished);
     return note_progress_of_newcomer();
   }
+  if (pending.status->identity->id == engine::CommunicatorId::side) {
+    if (finished.is_fence) record.note_redo_at_fence(finished);
+    return;
+  }
   if (!why_spoilt().empty() || pending.report.was_withdrawn) return;
-  if (has_succeeded && (pending.part_of == Collective::begin_timestep || record.commit(finished)))
+  if (has_succeeded &&
+      (pending.part_of == Collective::begin_timestep || record.note_success(finished, pending)))
     return;
   const std::string call =
       fmt::format("collective {} ({})", finished.sequence, name(pending.report.collective));

@@ -6,13 +6,14 @@
 //
 //   survey     allreduce  who has which image, as in a restore
 //   tally      allreduce  who keeps whose digests, and how many bytes each has for each newcomer
-//   records    exchange   newcomers get the record's calls, their digests and their blocks. Keepers
-//                         get the digests that they lack.
+//   records    exchange   newcomers get the record's calls, their digests and their blocks, and a
+//                         batch's short results. Keepers get the digests that they lack.
 //   fetch      exchange   as in a restore. A newcomer's restore() returns after this, and its
 //                         program goes through the record (replayer.hpp).
 //   remake     exchange   as in a restore, but it writes no state and closes no name
 //   caught up  barrier    a newcomer joins once it has had the record's last outcome. Its success
 //                         frees the world.
+//   redo       the calls  of an open batch that have had their results (batch_redo.hpp)
 //
 // A further takeover fails the open step, and all begin again. An open step of begin_timestep()'s
 // save is withdrawn, and that save is made again once the world is free (timesteps.cpp).
@@ -22,8 +23,7 @@
 // 1. A replayed call has the dead rank's input and gets its outcome, from the dead rank's state.
 // 2. Only timesteps that all ranks declared are replayed, from a save of begin_timestep()'s.
 // 3. Whichever rank finds that the replay cannot be proved right spoils its record, and so asks
-// that
-//    all go back. The world is never freed without that rank.
+//    that all go back. The world is never freed without that rank.
 // 4. A rank that has its image has its record, and the world is free only once every image and
 //    every digest has its copy again.
 #pragma once

@@ -4,12 +4,15 @@
 
 #include "client/replay_layer.hpp"
 #include "engine/local_view.hpp"
+#include "engine/problem.hpp"
 
 namespace gridcast::checkpoint {
 namespace {
 
 // Roughly, with its digests.
 constexpr std::size_t kBytesOfACall = 128;
+// In a batch. A longer one takes about as long as the fence that lets spares hear it.
+constexpr std::size_t kLongestKeptResult = 64 << 10;
 
 std::uint64_t checksum_of(const engine::Messages& messages) {
   std::uint64_t checksum = 0;
@@ -18,7 +21,27 @@ std::uint64_t checksum_of(const engine::Messages& messages) {
   return checksum;
 }
 
+// The stand-in of an input that is used in place may have yet to be filled.
+std::span<const std::byte> input_of(const PendingCall& pending) {
+  const CallBuffers& buffers = pending.buffers;
+  return buffers.unfinished_copy() != nullptr ? buffers.input() : buffers.node_input();
+}
+
 }  // namespace
+
+NextCall::NextCall(const engine::CollectiveArgs& call, const PendingCall& pending)
+    : call(call),
+      world(*pending.status->identity),
+      input(input_of(pending)),
+      output_size(pending.buffers.node_output().size()),
+      sequence(pending.status->batch ? pending.status->batch->sequence : pending.status->next),
+      place(pending.status->batch ? std::optional(pending.status->batch->calls) : std::nullopt),
+      fingerprint(base::checksum_of_numbers(engine::fingerprint(call), place ? 1 : 0)),
+      shared_bytes(heard_bytes(call, world)) {
+  const bool all_get_it =
+      call.collective != Collective::reduce && call.collective != Collective::reduce_scatter;
+  is_kept_by_ranks = place && all_get_it && shared_bytes > 0 && shared_bytes <= kLongestKeptResult;
+}
 
 ReplayRecord::ReplayRecord(ImageMemory& memory, std::size_t spares_bound)
     : memory_(memory),
@@ -45,6 +68,8 @@ void ReplayRecord::forget() noexcept {
   why_spoilt_.clear();
   calls_.clear();
   open_.clear();
+  answered_ = redo_bytes_ = most_redo_bytes_ = 0;
+  redone_fence_.reset();
   digests_.clear();
   sent_.clear();
   for (Room* room : {&heard_, &own_, &received_}) *room = {room->bound};
@@ -54,39 +79,100 @@ void ReplayRecord::spoil(std::string_view cause) noexcept {
   if (why_spoilt_.empty()) why_spoilt_ = cause.substr(0, engine::kLongestReason);
 }
 
-std::uint64_t ReplayRecord::digest_of(const engine::CollectiveArgs& call,
-                                      std::span<const std::byte> input) const {
-  return base::checksum_of_numbers(engine::fingerprint(call), checksum_of(call.sends),
-                                   checksum_of(call.receives), memory_.checksum(input));
+std::uint64_t ReplayRecord::digest_of(const NextCall& next) {
+  const std::uint64_t earlier = next.place > 0U ? last_digest_ : 0;
+  return last_digest_ = base::checksum_of_numbers(
+             earlier, next.fingerprint, checksum_of(next.call.sends),
+             checksum_of(next.call.receives), memory_.checksum(next.input));
 }
 
-void ReplayRecord::keep_blocks(const engine::CollectiveArgs& call, std::span<const std::byte> input,
-                               const client::CommStatus& world) {
-  const std::vector<PeerBlock> blocks = blocks_sent(call, *world.identity);
-  heard_.used += heard_bytes(call, *world.identity);
+void ReplayRecord::keep_blocks(std::size_t index, const NextCall& next) {
+  const std::vector<PeerBlock> blocks = blocks_sent(next.call, next.world);
   own_.used += kBytesOfACall + SentBlocks::bytes_to_keep(blocks);
-  for (const PeerBlock& block : blocks_received(call, *world.identity))
+  if (next.is_kept_by_ranks) {
+    own_.used += SentBlocks::bytes_to_keep({{kEveryRank, 0, next.shared_bytes}});
+    received_.used += next.shared_bytes;
+  } else {
+    heard_.used += next.shared_bytes;
+  }
+  for (const PeerBlock& block : blocks_received(next.call, next.world))
     received_.used += block.size;
   if (own_.used > own_.bound || received_.used > received_.bound)
     return spoil(client::kReachedBound);
-  sent_.keep(world.next, input, blocks);
+  sent_.keep(index, next.input, blocks);
 }
 
-void ReplayRecord::open(CallInRecord call, std::uint64_t digest) {
-  open_.emplace_back(std::move(call), digest);
+void ReplayRecord::open(const NextCall& next) {
+  const engine::CollectiveArgs& call = next.call;
+  OpenCall open{.call = {next.sequence, next.fingerprint},
+                .digest = call.recorded.value().digest,
+                .keeps_result = next.is_kept_by_ranks,
+                .has_result_as_input =
+                    call.collective == Collective::broadcast && call.root == next.world.rank};
+  open.call.is_heard = engine::is_heard(call);
+  const bool may_be_redone = next.place && !engine::is_always_a_fence(call);
+  if (may_be_redone) open.redo_bytes = Redo::bytes_to_keep(call, next.input.size());
+  redo_bytes_ += open.redo_bytes;
+  if (redo_bytes_ > most_redo_bytes_)
+    own_.used += redo_bytes_ - std::exchange(most_redo_bytes_, redo_bytes_);
+  keep_blocks(calls_.size() + open_.size(), next);
+  if (!why_spoilt_.empty()) return;
+  if (may_be_redone) {
+    std::vector<PeerBlock> received = blocks_received(call, next.world);
+    if (open.keeps_result && !open.has_result_as_input)
+      received.push_back({kEveryRank, 0, next.shared_bytes});
+    open.redo.emplace(call, *next.place, next.input, next.output_size, std::move(received),
+                      memory_);
+  }
+  open_.push_back(std::move(open));
 }
 
-bool ReplayRecord::commit(const engine::Finished& success) {
-  if (open_.empty() || open_.front().first.sequence != success.sequence) return false;
-  calls_.push_back(std::move(open_.front().first));
-  calls_.back().algorithm = success.algorithm;
-  digests_[self_].push_back(open_.front().second);
-  open_.pop_front();
-  for (const auto& [rank, digest] : success.kept_digests) {
+bool ReplayRecord::note_success(const engine::Finished& success, PendingCall& pending) {
+  if (answered_ == open_.size() || open_[answered_].call.sequence != success.sequence) return false;
+  OpenCall& open = open_[answered_];
+  open.call.algorithm = success.algorithm;
+  if (open.keeps_result) {
+    keep_result(calls_.size() + answered_,
+                open.has_result_as_input ? input_of(pending) : pending.node_output());
+  }
+  ++answered_;
+  if (pending.report.is_provisional() && !success.is_fence) {
+    open.redo.value().note_result(pending.node_output());
+  } else {
+    commit(answered_, success.kept_digests);
+  }
+  return true;
+}
+
+void ReplayRecord::keep_result(std::size_t index, std::span<const std::byte> result) {
+  sent_.keep(index, result, {{kEveryRank, 0, result.size()}});
+}
+
+void ReplayRecord::commit(std::size_t calls, const engine::KeptDigests& kept_digests) {
+  open_[calls - 1].call.has_digests = true;
+  digests_[self_].push_back(open_[calls - 1].digest);
+  for (const auto& [rank, digest] : kept_digests) {
     if (const auto kept = digests_.find(rank); kept != digests_.end() && rank != self_)
       kept->second.push_back(digest);
   }
-  return true;
+  for (answered_ -= calls; calls > 0; --calls) {
+    calls_.push_back(std::move(open_.front().call));
+    redo_bytes_ -= open_.front().redo_bytes;
+    open_.pop_front();
+  }
+}
+
+std::optional<Redo> ReplayRecord::first_to_redo(engine::BatchPlace from) const {
+  if (answered_ == 0) return std::nullopt;
+  const engine::BatchPlace first = open_.front().redo.value().place();
+  const std::size_t index = std::max(from, first) - first;
+  return index < answered_ ? open_[index].redo : std::nullopt;
+}
+
+// A call that was only a transfer may now be a fence, since no pattern is known any more.
+void ReplayRecord::note_redone(engine::BatchPlace place) {
+  if (const auto kept_digests = std::exchange(redone_fence_, std::nullopt))
+    commit(place + 1 - open_.front().redo.value().place(), *kept_digests);
 }
 
 void ReplayRecord::add_timestep(Sequence call) {

@@ -6,12 +6,17 @@
 //   this rank's digest of it, and those of the ranks whose keeper this one is
 //   the blocks that this rank sent in it
 //
+// A batch's calls join it together, at the next fence or at the end. Only that call has digests,
+// which cover the batch so far. Until then the rank can redo each (batch_redo.hpp). It keeps their
+// short results too, so that those wait for no spare.
+//
 // It is guarded by the session's lock.
 #pragma once
 
 #include <deque>
 #include <map>
 
+#include "checkpoint/batch_redo.hpp"
 #include "checkpoint/sent_blocks.hpp"
 
 namespace gridcast::checkpoint {
@@ -19,14 +24,33 @@ namespace gridcast::checkpoint {
 // The same on all ranks.
 struct CallInRecord {
   Sequence sequence = 0;
-  bool begins_timestep = false;  // It then has no digest: all ranks declared the timestep.
-  bool is_heard = false;         // By idle spares.
+  std::uint64_t fingerprint = 0;
+  bool begins_timestep = false;  // It then needs no digest: all ranks declared the timestep.
+  bool has_digests = false;
+  bool is_heard = false;  // By idle spares.
   std::string algorithm;
 
-  auto fields() { return std::tie(sequence, begins_timestep, is_heard, algorithm); }
+  auto fields() {
+    return std::tie(sequence, fingerprint, begins_timestep, has_digests, is_heard, algorithm);
+  }
 };
 
-// Of one rank: one for each call that does not begin a timestep.
+// A call of the world that is about to take its number.
+struct NextCall {
+  NextCall(const engine::CollectiveArgs& call, const PendingCall& pending);
+
+  const engine::CollectiveArgs& call;
+  const client::CommIdentity& world;
+  std::span<const std::byte> input;
+  std::size_t output_size;
+  Sequence sequence;
+  std::optional<engine::BatchPlace> place;
+  std::uint64_t fingerprint;
+  std::size_t shared_bytes;  // Of a result that is no sender's block.
+  bool is_kept_by_ranks;
+};
+
+// Of one rank: one for each call that has them.
 using Digests = std::vector<std::uint64_t>;
 
 // A replay needs every record to be within every bound, so the greatest of these counts.
@@ -46,14 +70,19 @@ class ReplayRecord {
   void spoil(std::string_view cause) noexcept;
   const std::string& why_spoilt() const { return why_spoilt_; }
 
-  std::uint64_t digest_of(const engine::CollectiveArgs& call,
-                          std::span<const std::byte> input) const;
-  // These two are for a call as it is issued. Beyond its bound, the record is spoilt.
-  void keep_blocks(const engine::CollectiveArgs& call, std::span<const std::byte> input,
-                   const client::CommStatus& world);
-  void open(CallInRecord call, std::uint64_t digest);
-  // Returns false unless it is of the oldest open call.
-  bool commit(const engine::Finished& success);
+  // These three are for a call as it is issued. The first is asked once for each, in their order.
+  // The second is for the one at that index of calls(), and the third for a new one, which is
+  // marked as recorded. Beyond its bound, the record is spoilt.
+  std::uint64_t digest_of(const NextCall& next);
+  void keep_blocks(std::size_t index, const NextCall& next);
+  void open(const NextCall& next);
+  // Returns false unless it is of the oldest call that had no result.
+  bool note_success(const engine::Finished& success, PendingCall& pending);
+  void keep_result(std::size_t index, std::span<const std::byte> result);
+  // Of the calls that have had results but have not joined, the first from that place on.
+  std::optional<Redo> first_to_redo(engine::BatchPlace from) const;
+  void note_redo_at_fence(const engine::Finished& success) { redone_fence_ = success.kept_digests; }
+  void note_redone(engine::BatchPlace place);  // Its result was the same.
   void add_timestep(Sequence call);
   void count_timestep();                   // For a newcomer, whose record has it already.
   RecordSpace space_for_timestep() const;  // For another like the last.
@@ -80,11 +109,27 @@ class ReplayRecord {
     }
   };
 
+  struct OpenCall {
+    CallInRecord call;
+    std::uint64_t digest = 0;
+    bool keeps_result = false;
+    bool has_result_as_input = false;  // A broadcast's root has.
+    std::optional<Redo> redo;          // Unless it is sure to commit.
+    std::size_t redo_bytes = 0;
+  };
+
+  void commit(std::size_t calls, const engine::KeptDigests& kept_digests);
+
   ImageMemory& memory_;
   std::string why_spoilt_;
   Rank self_ = 0;
   std::vector<CallInRecord> calls_;
-  std::deque<std::pair<CallInRecord, std::uint64_t>> open_;
+  std::deque<OpenCall> open_;
+  std::size_t answered_ = 0;  // So many of the first of those have had their results.
+  std::optional<engine::KeptDigests> redone_fence_;
+  std::uint64_t last_digest_ = 0;
+  std::size_t redo_bytes_ = 0;
+  std::size_t most_redo_bytes_ = 0;  // Only these count as used.
   std::map<Rank, Digests> digests_;
   SentBlocks sent_{memory_};
   Room heard_;  // On each spare.

@@ -46,8 +46,15 @@ StepSequence ReplaySteps::caught_up(CommHandle& side) {
     return Call();
   });
   Outcome outcome = co_await request;
-  if (!failed(outcome)) CheckpointStore::of(side).confirm_names();
-  co_return outcome;
+  if (failed(outcome)) co_return outcome;
+  CheckpointStore::of(side).confirm_names();
+  StepSequence redo = redo_open_batch(side);
+  co_return co_await redo;
+}
+
+// Those of the calls that have joined the record.
+std::vector<std::span<const std::byte>> ReplaySteps::blocks_for(Rank rank) const {
+  return replay_.record.sent().sent_to(rank, replay_.record.calls().size());
 }
 
 StepSequence ReplaySteps::tally() {
@@ -84,8 +91,11 @@ std::vector<std::uint64_t> ReplaySteps::own_tally() {
     }
     for (std::size_t row = 1; const Rank newcomer : newcomers_) {
       std::uint64_t& bytes = own[first_row + row++ * ranks_ + self_];
-      for (const auto block : record.sent().sent_to(newcomer, news_.next)) bytes += block.size();
+      for (const auto block : blocks_for(newcomer)) bytes += block.size();
     }
+    if (replay_.is_behind()) return;
+    own[giver_of_results] = self_;
+    for (const auto result : blocks_for(kEveryRank)) own[bytes_of_results] += result.size();
   });
   return own;
 }
@@ -104,6 +114,8 @@ std::vector<ReplaySteps::Message> ReplaySteps::messages() {
           fmt::format("the digests of rank {} died with their keeper", newcomer));
     add({Message::Kind::calls, keeper, newcomer, 0, tally_[bytes_of_calls]});
     add({Message::Kind::digests, keeper, newcomer, newcomer, bytes_of_digests});
+    add({Message::Kind::results, static_cast<Rank>(tally_[giver_of_results]), newcomer, 0,
+         tally_[bytes_of_results]});
     const std::span sizes = std::span(tally_).subspan(first_row + row++ * ranks_, ranks_);
     for (Rank from = 0; const std::size_t size : sizes)
       add({Message::Kind::blocks, from++, newcomer, 0, size});
@@ -124,7 +136,8 @@ void ReplaySteps::pack(const Message& message, std::byte* to) const {
     return memory_.copy(std::as_bytes(std::span(*record.digests_of(message.of))), to);
   // An earlier newcomer goes on keeping blocks after the tally.
   std::size_t left = message.size;
-  for (const auto block : record.sent().sent_to(message.to, news_.next)) {
+  for (const auto block :
+       blocks_for(message.kind == Message::Kind::results ? kEveryRank : message.to)) {
     const auto counted = block.first(std::min(block.size(), left));
     record.sent().copy_out(counted, std::exchange(to, to + counted.size()));
     left -= counted.size();
@@ -173,6 +186,8 @@ void ReplaySteps::take_records(const std::vector<Message>& received, const Image
     const std::span part = std::exchange(rest, rest.subspan(message.size)).first(message.size);
     if (message.kind == Message::Kind::blocks) {
       fetched.from[message.from] = part;
+    } else if (message.kind == Message::Kind::results) {
+      fetched.from[kEveryRank] = part;
     } else if (message.kind == Message::Kind::digests) {
       Digests kept(tally_[digests]);
       memory_.copy(part, reinterpret_cast<std::byte*>(kept.data()));

@@ -22,11 +22,13 @@ class ReplaySteps {
     last_save,
     last_restore,
     takeovers,
+    bytes_of_results,
+    giver_of_results,
     first_row
   };
   // One of the `records` step. Those between two ranks go in the order of messages().
   struct Message {
-    enum class Kind : std::uint8_t { calls, blocks, digests };
+    enum class Kind : std::uint8_t { calls, blocks, results, digests };
 
     Kind kind{};
     Rank from = 0;
@@ -42,6 +44,7 @@ class ReplaySteps {
   Rank keeper_of(Rank rank) const { return static_cast<Rank>(tally_[first_row + rank]) - 1; }
   StepSequence trade_records();
   std::vector<Message> messages();
+  std::vector<std::span<const std::byte>> blocks_for(Rank rank) const;
   void pack(const Message& message, std::byte* to) const;
   void take_records(const std::vector<Message>& received, const Images& bytes);
   void check_what_was_heard();

@@ -9,7 +9,7 @@ namespace gridcast::checkpoint {
 
 class Replayer {
  public:
-  // What each rank has sent this one since the base, end to end.
+  // What each rank has sent this one since the base, end to end. kEveryRank has the short results.
   struct Fetched {
     std::shared_ptr<const void> owner;
     std::map<Rank, std::span<const std::byte>> from;
@@ -39,8 +39,7 @@ class Replayer {
   // Steps over that begin_timestep(), and over the steps of its save.
   void pass_timestep(client::CommStatus& world);
   // Marks `call` as a recall, or spoils the record.
-  void recall(engine::CollectiveArgs& call, std::span<const std::byte> input,
-              const client::CommStatus& world);
+  void recall(engine::CollectiveArgs& call, const PendingCall& pending);
   // For the success of the oldest recall.
   void complete(std::span<std::byte> output, engine::Finished& success);
 
@@ -48,6 +47,7 @@ class Replayer {
   struct OpenRecall {
     std::size_t place = 0;                                                   // In the record.
     std::vector<std::pair<std::size_t, std::span<const std::byte>>> blocks;  // By their offsets.
+    std::span<const std::byte> result;  // If the ranks have kept that.
   };
 
   ReplayRecord& record_;

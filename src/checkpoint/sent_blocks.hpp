@@ -13,7 +13,7 @@ class SentBlocks {
 
   static std::size_t bytes_to_keep(const std::vector<PeerBlock>& blocks);
   void keep(Sequence call, std::span<const std::byte> input, const std::vector<PeerBlock>& blocks);
-  // Those of the calls below `end`, in the order sent.
+  // Those of the calls below `end`, in the order sent. Calls go by their indices in the record.
   std::vector<std::span<const std::byte>> sent_to(Rank rank, Sequence end) const;
   // For a part of one of those, which may lie in a file. Throws if that has damaged it.
   void copy_out(std::span<const std::byte> block, std::byte* to) const;

@@ -18,13 +18,12 @@ struct PendingCall;
 // Causes that may spoil only some ranks' records. The others are told which, by its place in the
 // list.
 inline constexpr std::string_view kMadeOtherCall = "a call was made on another communicator";
-inline constexpr std::string_view kBeganBatch = "a batch was begun";
 inline constexpr std::string_view kUsedMessage = "a message was sent or received";
 inline constexpr std::string_view kReachedBound =
     "a rank's record reached its share of `record-size`";
 inline constexpr std::string_view kLackedMemory = "a rank had no memory for its record";
-inline constexpr std::array kCausesOfSomeRanks = {kMadeOtherCall, kBeganBatch, kUsedMessage,
-                                                  kReachedBound, kLackedMemory};
+inline constexpr std::array kCausesOfSomeRanks = {kMadeOtherCall, kUsedMessage, kReachedBound,
+                                                  kLackedMemory};
 
 class ReplayLayer {
  public:
@@ -33,7 +32,8 @@ class ReplayLayer {
   // The session calls these under its lock.
   // A call of the world is about to take its number. This may mark it as recorded or as a recall.
   virtual void on_call(const PendingCall& pending, engine::CollectiveArgs& call) noexcept = 0;
-  // Before the session makes an outcome of it. This may write to a recall's output.
+  // Before the session makes an outcome of it, or of a side call. It may write to a recall's
+  // output.
   virtual void on_finished(PendingCall& pending, engine::Finished& finished) noexcept = 0;
   // Of a thread that waits for a call of the world.
   virtual void on_wait(bool has_begun) noexcept = 0;
@@ -52,7 +52,7 @@ class ReplayLayer {
   virtual PendingCall* begin_steps(std::unique_ptr<CommHandle> side,
                                    std::shared_ptr<const engine::TakeoverNews> news) noexcept = 0;
   virtual PendingCall* go_on() noexcept = 0;
-  virtual PendingCall* say_caught_up() noexcept = 0;
+  virtual PendingCall* say_caught_up() noexcept = 0;  // And then redo the open batch.
   // The session is being destroyed.
   virtual void drop_steps() noexcept = 0;
 };
@@ -65,7 +65,7 @@ struct Hold {
   Next next = Next::steps;
   bool has_asked_to_go_back = false;
   std::uint64_t replays_ended = 0;      // Those that have freed the world.
-  PendingCall* step = nullptr;          // It may be of a replay that is over.
+  PendingCall* step = nullptr;          // It may be of a replay that is over, or be a redo.
   bool is_advancing = false;            // Some thread is in the layer.
   int waiting_threads = 0;              // For calls of the world.
   std::optional<std::string> bulletin;  // The last that a newcomer has posted while it was behind.

@@ -306,7 +306,7 @@ void Session::begin_batch(const std::shared_ptr<CommStatus>& status) {
   if (ProcessMutex::interrupted()) return;
   Lock lock(mutex_);
   status->require_open();
-  forgo_replay(lock, kBeganBatch);
+  if (status != world_) forgo_replay(lock, kMadeOtherCall);
   if (status->batch)
     throw std::invalid_argument(status->identity->name + " has a batch open already");
   numbering_.begin_batch(status);
@@ -335,6 +335,7 @@ void Session::drop_batch(const std::shared_ptr<CommStatus>& status,
   PendingCall pending{.status = status, .report = {status->identity, Collective::batch}};
   numbering_.number(pending, end, /*is_step_of_restore=*/false);
   if (!standing_.is_current(*status->identity) || standing_.halted || standing_.leaving) return;
+  if (forgo_replay_of_dropped_batch()) return;
   calls_.add_unawaited(std::move(pending));
   endpoint_->post(std::move(end));
 }

@@ -138,6 +138,8 @@ class Session : public std::enable_shared_from_this<Session> {
   engine::Moment moment();
   void tell_operator(engine::Command&& news);  // Under the lock.
   void tell_keepers(engine::DigestKeepers keepers);
+  // Lets the rank's open batch go on. If it has an objection, all go back instead.
+  void end_redo(const CommStatus& side, std::string_view objection);
   // As finish_restore(), for a newcomer that goes on alone from the call `base`.
   bool take_over(Sequence base, engine::Moment moment, const std::function<void()>& write_state);
 
@@ -167,6 +169,7 @@ class Session : public std::enable_shared_from_this<Session> {
   void on_takeover(engine::TakeoverNews&& news);
   void end_hold();
   void skip_to_open_call();
+  bool forgo_replay_of_dropped_batch();
   void post_held_bulletin();
   void note_message();
   void go_back_if_spoilt();

@@ -38,6 +38,17 @@ void Session::tell_operator(engine::Command&& news) {
 void Session::skip_to_open_call() {
   world_->successes = hold_.news->successes;
   world_->next = std::max(world_->next, hold_.news->next);
+  std::optional<OpenBatch>& batch = world_->batch;
+  if (batch && !batch->is_inner && batch->sequence < hold_.news->next)
+    batch->sequence = batch->outermost->sequence = world_->next++;
+}
+
+// Returns whether its end must be kept from the node, since a newcomer's may bear a number that is
+// over. The era then ends anyway.
+bool Session::forgo_replay_of_dropped_batch() {
+  replay_.spoil("a batch was abandoned");
+  go_back_if_spoilt();
+  return hold_.news && replay_.is_behind();
 }
 
 void Session::go_back_if_spoilt() {
@@ -62,10 +73,15 @@ void Session::note_for_replay(engine::Finished& finished) {
     ++hold_.replays_ended;
     end_hold();
   }
-  if (pending->status == world_) replay_.on_finished(*pending, finished);
+  if (pending->status == world_ || finished.communicator == engine::CommunicatorId::side)
+    replay_.on_finished(*pending, finished);
   // Its own number has succeeded, so it takes one that fails on all. See skip_to_open_call().
-  if (pending->is_recall && finished.error == Error::restore_needed && !hold_.news)
-    pending->report.sequence = pending->status->next++;
+  if (pending->is_recall && finished.error == Error::restore_needed && !hold_.news) {
+    CommStatus& world = *pending->status;
+    pending->report.sequence = !pending->report.is_provisional() ? world.next++
+                               : world.batch                     ? world.batch->sequence
+                                                                 : world.next;
+  }
   go_back_if_spoilt();
 }
 
@@ -73,11 +89,13 @@ void Session::pass_to_replay(Lock& lock, PendingCall& pending, engine::Collectiv
   if (pending.status->identity->id == engine::CommunicatorId::side) {
     call.replay = pending.status->replay;
     call.frees_world = pending.frees_world;
+    pending.is_outside_batches = true;
     return;
   }
   if (standing_.halted || standing_.ended) return;  // Its buffers may be gone.
   if (pending.status != world_) return forgo_replay(lock, kMadeOtherCall);
-  if (!numbering_.batches().around(*world_)) replay_.on_call(pending, call);
+  const std::shared_ptr<Outermost> batch = numbering_.batches().around(*world_);
+  if (!batch || batch->status == world_) replay_.on_call(pending, call);
   pending.is_recall = call.is_recall;
   await_going_back(lock);
 }
@@ -228,6 +246,14 @@ void Session::tell_keepers(engine::DigestKeepers keepers) {
   const Lock lock(mutex_);
   if (!standing_.ended && !standing_.halted && !standing_.leaving)
     endpoint_->post(std::move(keepers));
+}
+
+void Session::end_redo(const CommStatus& side, std::string_view objection) {
+  const Lock lock(mutex_);
+  if (standing_.ended || standing_.halted || standing_.leaving) return;
+  if (objection.empty()) return endpoint_->post(engine::Redone{side.era, side.replay});
+  endpoint_->post(
+      engine::GoBack{side.era, std::string(objection.substr(0, engine::kLongestReason))});
 }
 
 bool Session::take_over(Sequence base, engine::Moment moment,

@@ -6,20 +6,11 @@ namespace {
 // Above those of any plan, and below those of a round trip.
 constexpr std::uint32_t kFirstTag = (1U << 31U) - Parcel::kTags;
 
-struct AnnouncedCall {
-  CollectiveArgs call;
-
-  auto fields() {
-    return std::tie(call.sequence, call.collective, call.element, call.op, call.root, call.count,
-                    call.counts, call.recorded);
-  }
-};
-
 }  // namespace
 
-Announcement::Announcement(const Waves& waves, const CollectiveArgs& call)
+Announcement::Announcement(const Waves& waves, const AnnouncedCall& call)
     : parcel_(waves.context, waves.label, {kFirstTag, std::nullopt, waves.view.listeners},
-              base::encode(AnnouncedCall{call})) {}
+              base::encode(call)) {}
 
 Announcement::Announcement(NodeContext& context, const fabric::Label& label, const Route& parent)
     : parcel_(context, label, {kFirstTag, parent}) {}
@@ -28,9 +19,9 @@ bool Announcement::wants(const fabric::Packet& packet) {
   return packet.label.tag - kFirstTag < Parcel::kTags && is_on_channel(opcode_of(packet));
 }
 
-std::optional<CollectiveArgs> Announcement::call() const {
+std::optional<AnnouncedCall> Announcement::call() const {
   if (!parcel_.done()) return std::nullopt;
-  return base::decode<AnnouncedCall>(parcel_.bytes()).value().call;
+  return base::decode<AnnouncedCall>(parcel_.bytes()).value();
 }
 
 }  // namespace gridcast::engine

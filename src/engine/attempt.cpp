@@ -38,8 +38,10 @@ Attempt::Attempt(NodeContext& context, LocalView& view, Sequence sequence,
     waves_.announce(resumption && resumption->execution ? EventKind::resumed : EventKind::started,
                     static_cast<std::uint32_t>(calls.front().issue->collective));
   }
-  if (!view.listeners.empty())
-    announcement_ = std::make_unique<Announcement>(waves_, *calls.front().issue);
+  if (!view.listeners.empty()) {
+    announcement_ = std::make_unique<Announcement>(
+        waves_, AnnouncedCall{*calls.front().issue, fence ? fence->earlier_plans.common : 0});
+  }
   awaits_holders_ =
       context.unheld_homes > 0 && calls.front().issue->collective != Collective::leave;
   if (!commit_.calls_differ() && !awaits_holders_) {
@@ -104,6 +106,7 @@ void Attempt::take_kept_packets() {
 
 void Attempt::on_packet(fabric::Packet&& packet) {
   const Opcode opcode = opcode_of(packet);
+  if (opcode == Opcode::digest) return digests_.on_packet(packet);
   if (packet.label.check != waves_.label.check && !tells_of_a_call(opcode)) return;
   if (announcement_ && Announcement::wants(packet))
     return announcement_->on_packet(std::move(packet));
@@ -118,8 +121,6 @@ void Attempt::on_packet(fabric::Packet&& packet) {
     case Opcode::resend:
       if (transfer_) transfer_->on_packet(std::move(packet));
       return;
-    case Opcode::digest:
-      return digests_.on_packet(packet);
     case Opcode::clear_links:
       return lease_.on_clear_links();
     case Opcode::links_cleared:

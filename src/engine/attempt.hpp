@@ -11,7 +11,7 @@
 //
 // 1. Until its plan is made, an attempt only keeps what comes for it. To the other members it is
 //    like one whose ranks are late. Only a census goes on meanwhile.
-// 2. Of another call's packets, only `called` reaches a part, which is how a mismatch is found.
+// 2. Of another call's packets, only `called` and digests reach a part. The first finds a mismatch.
 // 3. The commit hears of delivery only when the transfer is done, the digests have come and the
 //    lease is held. So no `go` is still awaited when the commit ends the lease.
 #pragma once

@@ -35,7 +35,8 @@ class BatchHistory {
     bool differs = false;  // Among this node's ranks. The call is then never begun.
   };
 
-  explicit BatchHistory(const Waves& waves) : waves_(waves) {}
+  BatchHistory(const Waves& waves, BatchPlace first)
+      : waves_(waves), first_(first), next_report_(first) {}
 
   BatchPlace end() const { return first_ + entries_.size(); }
   void add(std::span<const LocalCall> calls);
@@ -59,12 +60,12 @@ class BatchHistory {
 
   const Waves& waves_;
   base::Fifo<Entry> entries_;
-  BatchPlace first_ = 0;
+  BatchPlace first_;
   std::uint64_t last_check_ = 0;
 
   std::map<BatchPlace, Report> from_children_;
   boost::container::flat_map<NodeId, BatchPlace> last_reports_;  // By child.
-  BatchPlace next_report_ = 0;
+  BatchPlace next_report_;
   bool has_reported_difference_ = false;
   std::optional<BatchPlace> mismatch_;
 };

@@ -4,18 +4,23 @@
 #include <bit>
 
 #include "base/invariant.hpp"
+#include "engine/problem.hpp"
 #include "engine/roles.hpp"
 
 namespace gridcast::engine {
 
 BatchRun::BatchRun(NodeContext& context, LocalView& view, Sequence sequence,
-                   KnownPatterns& patterns)
+                   KnownPatterns& patterns, BatchPlace first)
     : view_(view),
       patterns_(patterns),
       waves_{.context = context,
              .view = view,
              .sequence = sequence,
-             .label = label_of(view.id, sequence, 0)} {
+             .label = label_of(view.id, sequence, 0)},
+      history_(waves_, first),
+      place_(first),
+      fenced_(first),
+      first_kept_(first) {
   waves_.announce(EventKind::started, static_cast<std::uint32_t>(Collective::batch));
   patterns_.on_new_batch();
   pass_relays();
@@ -39,6 +44,7 @@ std::shared_ptr<RankMap> BatchRun::planned_on(BatchPlace place) const {
 void BatchRun::begin(std::vector<LocalCall> calls) {
   calls_ = std::move(calls);
   if (history_.end() == place_) history_.add(calls_);
+  is_heard_ = is_heard(*calls_.front().issue);
   // A job that is out of spares moves nothing under this map.
   if (history_.find(place_)->differs || waves_.context.unheld_homes > 0) {
     state_ = State::stuck;
@@ -53,9 +59,8 @@ std::optional<Buffers> BatchRun::buffers_unless_fence(
     const std::shared_ptr<const plan::Trades>& trades) {
   const CollectiveArgs& call = *calls_.front().issue;
   const RankMap& rank_map = *view_.rank_map;
-  if (call.collective == Collective::batch || call.collective == Collective::barrier ||
-      unproved_calls_ == kMostCalls || (has_messages(call.collective) && !trades) ||
-      is_root_gone(call, rank_map)) {
+  if (is_always_a_fence(call) || unproved_calls_ == kMostCalls ||
+      (has_messages(call.collective) && !trades) || is_root_gone(call, rank_map)) {
     return std::nullopt;
   }
   Host& host = waves_.context.host;
@@ -84,7 +89,9 @@ bool BatchRun::is_too_much(const plan::Problem& problem) const {
 void BatchRun::begin_fence(std::shared_ptr<const plan::Trades> trades) {
   state_ = State::in_fence;
   if (!resumption_ && planned_on(place_)) resumption_ = {planned_on(place_)};
-  fence_.emplace(waves_.context, view_, waves_.sequence, calls_,
+  LocalView& view = view_.for_call(*calls_.front().issue);
+  view_with_listeners_ = view_.with_listeners;
+  fence_.emplace(waves_.context, view, waves_.sequence, calls_,
                  resumption_ ? &*resumption_ : nullptr, std::move(trades),
                  Attempt::Fence{label_at(place_), plan_hashes_});
   replay_early(place_);
@@ -121,7 +128,8 @@ void BatchRun::on_packet(fabric::Packet&& packet) {
     return history_.on_reached(packet.source, place, packet.label.check, packet.label.tag != 0);
   if (place < first_kept_) return;
   if (fence_ && place == place_) {
-    if (packet.label.check == label_at(place).check) fence_->on_packet(std::move(packet));
+    if (packet.label.check == label_at(place).check || opcode == Opcode::digest)
+      fence_->on_packet(std::move(packet));
     return;
   }
   if (place < first_kept_ + kept_.size()) {
@@ -202,6 +210,7 @@ void BatchRun::take_result() {
   GRIDCAST_ASSERT(!last() && (!fence_ || fence_->commit().prepared()));
   const BatchPlace place = place_++;
   state_ = State::between_calls;
+  is_heard_ = false;
   if (fence_) {
     // Only a fence changes the patterns, since a batch may fail with its nodes at different places.
     patterns_.on_batch_agreed();
@@ -248,10 +257,24 @@ std::optional<BatchPlace> BatchRun::mismatch() const {
   return fence_ && fence_->commit().mismatched() ? place_ : history_.mismatch();
 }
 
+// A listener may have seen a fence commit whose result no rank has had yet.
+BatchProgress BatchRun::report() const {
+  const bool has_committed = fence_ && fence_->commit().committed() && last() == nullptr;
+  return {.reached = history_.end(),
+          .fenced = has_committed ? place_ + 1 : fenced_,
+          .heard = is_heard_ ? std::optional(place_) : std::nullopt};
+}
+
 void BatchRun::move_to(std::shared_ptr<RankMap> old_map, const BatchProgress& verdict) {
   if (verdict.reached > first_kept_) planned_before_.emplace(verdict.reached, std::move(old_map));
   if (fence_) resumption_ = {planned_on(place_), std::move(*fence_).suspend()};
   fence_.reset();
+  // With other listeners it begins again from its first byte (listening.hpp).
+  if (verdict.open_heard_fence() && !waves_.context.keeps_listeners) {
+    resumption_.reset();
+    if (auto plans = planned_before_.extract(verdict.reached))
+      planned_before_.emplace(*verdict.heard, std::move(plans.mapped()));
+  }
   if (state_ != State::in_transfer) state_ = State::between_calls;
   history_.on_new_map();
   early_.clear();

@@ -10,6 +10,7 @@
 //   - the end, a barrier, a call whose root is gone, and an exchange that needs a census
 //   - a long call that may want to borrow links, or that would flood its relays
 //   - the call that would make more than kMostCalls or kMostBytes since the last fence or sum
+//   - a call that is recorded for a replay, if spares listen to it or its operation is custom
 //
 // Every packet's label has its call's place and check (batch_history.hpp).
 //
@@ -40,7 +41,9 @@ class BatchRun {
   static constexpr BatchPlace kMostCalls = 256;
   static constexpr std::size_t kMostBytes = 16 << 20;
 
-  BatchRun(NodeContext& context, LocalView& view, Sequence sequence, KnownPatterns& patterns);
+  // After a takeover, `first` is the place after the last fence.
+  BatchRun(NodeContext& context, LocalView& view, Sequence sequence, KnownPatterns& patterns,
+           BatchPlace first = 0);
   BatchRun(const BatchRun&) = delete;  // Its parts refer to it.
   BatchRun& operator=(const BatchRun&) = delete;
 
@@ -55,6 +58,7 @@ class BatchRun {
 
   bool has_result() const;
   void take_result();  // Not of the last call.
+  const Attempt* fence() const { return fence_ ? &*fence_ : nullptr; }
   // The attempt whose commit is the batch's, once it has begun. Otherwise null.
   const Attempt* last() const;
   Failure failure_of_last() const;  // Its error is `none` for a success.
@@ -69,7 +73,7 @@ class BatchRun {
 
   // A recovery. If the verdict shows that another node has passed the fence that this one is in,
   // its result is to be taken before the move.
-  BatchProgress report() const { return {.reached = history_.end(), .fenced = fenced_}; }
+  BatchProgress report() const;
   bool lags_behind(const BatchProgress& verdict) const { return verdict.fenced > place_; }
   // The view is already that of the new map.
   void move_to(std::shared_ptr<RankMap> old_map, const BatchProgress& verdict);
@@ -106,17 +110,19 @@ class BatchRun {
   LocalView& view_;
   KnownPatterns& patterns_;
   Waves waves_;
-  BatchHistory history_{waves_};
+  BatchHistory history_;
 
   State state_ = State::between_calls;
-  BatchPlace place_ = 0;   // Of the call that is running, or is next.
-  BatchPlace fenced_ = 0;  // The place after the last fence.
+  BatchPlace place_;       // Of the call that is running, or is next.
+  BatchPlace fenced_;      // The place after the last fence.
+  bool is_heard_ = false;  // The call that is running, by idle spares.
   std::vector<LocalCall> calls_;
+  std::shared_ptr<LocalView> view_with_listeners_;  // A new map replaces it before the fence ends.
   std::optional<Attempt> fence_;
   std::optional<Resumption> resumption_;  // Of that fence.
 
   base::Fifo<Kept> kept_;  // From `first_kept_`, and up to the transfer that is running.
-  BatchPlace first_kept_ = 0;
+  BatchPlace first_kept_;
   std::vector<BatchPlace> at_work_;  // Those of them that have something to do, ascending.
   std::map<BatchPlace, Early> early_;
   // Since the last fence or sum.

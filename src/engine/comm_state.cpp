@@ -141,7 +141,7 @@ bool CommState::tells_of_a_change(const Caller& caller) const {
 bool CommState::may_begin() {
   const auto is_ready = [this](const Caller& caller) {
     return !caller.queue.empty() && !caller.queue.front().expired_in_queue &&
-           !tells_of_a_change(caller) &&
+           !tells_of_a_change(caller) && caller.is_redoing == caller.queue.front().call.is_redo &&
            !(caller.queue.front().call.is_last_of_its_number() && has_inner_calls()) &&
            !context_.host.is_behind(caller.slot, caller.queue.front().call);
   };
@@ -218,6 +218,7 @@ void CommState::succeed() {
   }
   if (is_pending_subgroup()) split_record_ = std::make_shared<SplitRecord>(dated(*split_record_));
   end_work();
+  has_begun_again_ = false;
   if (outcome.error == Error::none) {
     ++successes_;
     ++context_.successes;
@@ -252,6 +253,7 @@ void CommState::succeed() {
 // NOLINTNEXTLINE(performance-unnecessary-value-param): end_work() may destroy the original.
 void CommState::fail(Failure failure) {
   end_work();
+  if (has_begun_again_) return go_back_for(failure);
   if (inside_) {
     if (!inside_->failure) inside_->failure = std::move(failure);
     return;
@@ -303,8 +305,9 @@ void CommState::finish(Caller& caller, Finished&& outcome) {
   const Collective collective = caller.queue.front().call.collective;
   const bool is_last = caller.queue.front().call.is_last_of_its_number();
   const Error error = outcome.error;
-  outcome.communicator = id();
-  outcome.sequence = caller.queue.front().call.sequence;
+  const Queued& first = caller.queue.front();
+  outcome.communicator = first.call.is_redo ? CommunicatorId::side : id();
+  outcome.sequence = first.call.is_redo ? first.number_on_side : first.call.sequence;
   if (const CollectiveArgs& call = caller.queue.front().call; error != Error::none) {
     const DueChange told{outcome.left, outcome.came};
     if (!call.due_change.is_told_by(told)) caller.due_change.add(call.due_change);
@@ -374,7 +377,7 @@ bool CommState::waits_for_a_stopped_rank() const {
 }
 
 Time CommState::decision_due() const {
-  if (is_held()) return kNever;
+  if (is_held() || awaits_going_back_) return kNever;
   if (stands_still()) return inside_.value().failure && !ended_ ? context_.now : kNever;
   const bool holds_links = context_.router.lent_to() == static_cast<std::uint64_t>(id());
   if (holds_links && waits_for_a_stopped_rank()) return context_.now;

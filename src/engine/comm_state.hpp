@@ -145,6 +145,10 @@ class CommState {
   void hold(const Map& map);
   void withdraw(Slot slot);
   void begin_deadlines_anew();
+  // These three are for the world's open batch. The first follows hold(), on a newcomer too.
+  void begin_batch_again(const CommProgress& verdict);
+  void redo(Slot slot, CollectiveArgs&& call);
+  void end_redo(Slot slot);
   // What a call of an earlier era gets.
   Failure stale_failure(Sequence sequence) const;
   void evict(Error why);
@@ -163,6 +167,7 @@ class CommState {
     // Its deadline passed while it stood behind an earlier call, where no recovery looks. It is
     // never begun, or it could succeed ahead of the recovery that it now asks for.
     bool expired_in_queue = false;
+    Sequence number_on_side = 0;  // By which the rank knows a redo.
   };
   struct Caller {
     Slot slot = 0;
@@ -174,6 +179,7 @@ class CommState {
     bool owes_reason = false;                 // It was shut out, and the log has yet to say so.
     DueChange due_change;                     // Until a call is first in the queue, and takes it.
     bool overlooks_calls_in_batches = false;  // So only a batch's end can tell it.
+    bool is_redoing = false;                  // So no other call of its may begin.
 
     Sequence first_number() const { return queue.empty() ? issued : queue.front().call.sequence; }
     void pass_due_change_on();
@@ -192,7 +198,9 @@ class CommState {
   static bool abandons(const CollectiveArgs& call) {
     return !call.refusal.empty() && (call.place || call.outer_batch);
   }
-  bool stands_still() const { return inside_ && (inside_->failure || !is_in_turn()); }
+  bool stands_still() const {
+    return awaits_going_back_ || (inside_ && (inside_->failure || !is_in_turn()));
+  }
   bool is_held() const { return context_.holds_world && id() != CommunicatorId::side; }
   bool may_await_a_member() const;
   bool has_inner_calls() const;                  // Of `next_`, and without their results.
@@ -226,6 +234,7 @@ class CommState {
                                           const CommProgress* verdict, const Failure* spent);
   void succeed();
   void fail(Failure failure);
+  void go_back_for(const Failure& failure);
   void begin_life(Life life, const Failure& why);  // See envelope.hpp.
   void end_work();
   void begin_afresh_on(const Map& map);
@@ -263,6 +272,8 @@ class CommState {
   bool was_named_ = false;      // By a decision, as a pending subgroup.
   bool said_inviting_ = false;  // Under this map.
   bool ended_ = false;
+  bool has_begun_again_ = false;    // The open batch, after a takeover.
+  bool awaits_going_back_ = false;  // It has then failed.
   bool owes_closing_;  // An admission or a restore may give it to ranks that never reopen it.
   std::optional<Inside> inside_;   // Of an inner one.
   std::vector<CommState*> inner_;  // Those of its batches that are undecided.

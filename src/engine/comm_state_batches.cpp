@@ -20,9 +20,17 @@ bool CommState::advance_batch() {
 }
 
 void CommState::hand_out_result() {
-  const std::string algorithm = batch_->algorithm();
+  const Attempt* const fence = batch_->fence();
+  const Finished outcome{.algorithm = batch_->algorithm(), .is_fence = fence != nullptr};
+  std::vector<KeptDigests> digests;
+  for (std::size_t i = 0; fence != nullptr && i < callers_.size(); ++i)
+    digests.push_back(fence->digests_kept_by(callers_[i].slot));
   batch_->take_result();
-  for (Caller& caller : callers_) finish(caller, {.algorithm = algorithm});
+  for (std::size_t i = 0; i < callers_.size(); ++i) {
+    Finished own = outcome;
+    if (own.is_fence) own.kept_digests = std::move(digests[i]);
+    finish(callers_[i], std::move(own));
+  }
 }
 
 // To a call outside a batch, a subtree that has reached the first call of one has called, and

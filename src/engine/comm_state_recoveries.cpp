@@ -127,7 +127,8 @@ void CommState::settle(const CommProgress* verdict) {
 void CommState::move_to(const Map& map, const std::vector<NodeId>& newcomers,
                         const CommProgress* verdict, const Failure* spent) {
   if (ended_ || end_with_batch()) return;
-  if (is_held()) verdict = nullptr;  // The open number must stay so until all have caught up.
+  // The open number must stay so until all have caught up, or gone back.
+  if (is_held() || awaits_going_back_) verdict = nullptr;
   if (verdict && verdict->next == next_ && verdict->some_begun) {
     if (!resumption_) resumption_ = {view_.rank_map};
     if (attempt_) resumption_->execution = std::move(*attempt_).suspend();
@@ -225,38 +226,14 @@ void CommState::end_era(const Map& map) {
   fail_all_and_go_on_at(first_number_of(context_.era), Error::restore_needed);
 }
 
-// A newcomer knows no pattern, and would take a census alone.
-void CommState::hold(const Map& map) {
-  if (ended_ || end_with_batch()) return;
-  begin_afresh_on(map);
-  for (const auto& [communicator, patterns] : inner_patterns_) patterns->on_change_of_members();
-  if (id() == CommunicatorId::side)
-    fail_all_and_go_on_at(first_side_number_of(context_.replay), Error::membership_changed);
-}
-
-void CommState::withdraw(Slot slot) {
-  Caller* const caller = caller_in(slot);
-  if (caller == nullptr || caller->has_given_up) return;
-  caller->issued = caller->first_number();
-  while (!caller->queue.empty()) finish(*caller, {.error = Error::restore_needed});
-}
-
-void CommState::begin_deadlines_anew() {
-  for (Caller& caller : callers_) {
-    for (Queued& queued : caller.queue) {
-      queued.issued = context_.now;
-      queued.deadline = queued.call.deadline ? context_.now + *queued.call.deadline : kNever;
-      queued.expired_in_queue = false;
-    }
-  }
-}
-
 void CommState::fail_all_and_go_on_at(Sequence next, Error error) {
   next_ = next;
+  has_begun_again_ = awaits_going_back_ = false;
   end_inner_calls({error});
   for (Caller& caller : callers_) {
     while (!caller.queue.empty()) finish(caller, {.error = error});
     caller.issued = next_;
+    caller.is_redoing = false;
   }
   hand_out_failures();
 }

@@ -66,12 +66,12 @@ void CommTable::issue(Slot slot, CollectiveArgs&& call) {
                                                .reason = failure->reason});
   }
   if (call.declares_replay && context_.config.keeps_checkpoints) open_side();
-  CommState* comm = find(call.communicator);
+  CommState* comm = find(call.is_redo ? CommunicatorId::world : call.communicator);
   if (!comm)
     return context_.host.notify(slot, Finished{call.communicator, call.sequence, why_out_});
   if (call.is_recall) return recalls_.issue(slot, std::move(call));
   activate(*comm);
-  comm->issue(slot, std::move(call));
+  call.is_redo ? comm->redo(slot, std::move(call)) : comm->issue(slot, std::move(call));
 }
 
 std::optional<Failure> CommTable::failure_at_once(Slot slot, const CollectiveArgs& call) {

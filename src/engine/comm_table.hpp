@@ -65,6 +65,7 @@ class CommTable final : public membership::OpenCollectives, private CommState::O
     if (wish.era == context_.era) context_.wish_to_go_back = std::move(wish.reason);
   }
   void withdraw(Slot slot);
+  void end_redo(Slot slot, const Redone& redone);
   void on_packet(fabric::Packet&& packet);
   Needs advance();
 

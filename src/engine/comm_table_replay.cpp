@@ -1,6 +1,5 @@
 // The part of CommTable that holds the world for a replay, and frees it (replay.hpp).
 #include <algorithm>
-#include <ranges>
 
 #include "engine/comm_table.hpp"
 #include "engine/takeover_news.hpp"
@@ -31,6 +30,13 @@ void CommTable::withdraw(Slot slot) {
   if (world != nullptr && context_.holds_world) world->withdraw(slot);
 }
 
+void CommTable::end_redo(Slot slot, const Redone& redone) {
+  CommState* const world = find(CommunicatorId::world);
+  if (world == nullptr || redone.era != context_.era || redone.replay != context_.replay) return;
+  world->end_redo(slot);
+  activate(*world);
+}
+
 // A rank that has left takes no part in a replay, which would wait for it for ever.
 bool CommTable::wants_to_go_back() const {
   return context_.wish_to_go_back || (context_.holds_world && !leavers_.empty());
@@ -50,15 +56,15 @@ ReplayProgress CommTable::report_replay() {
 // To hold in vain is safe, since the ranks' survey then asks to go back. So this names only what
 // they could not even begin with. It is empty if the world may be held.
 std::string CommTable::why_not_held(const RecoveryReport& verdicts, const Map& map) const {
-  const auto is_in_batch = [](const CommProgress& progress) {
-    return progress.batch || progress.inner;
+  const auto is_in_batch = [](const auto& entry) {
+    return entry.second.inner || (entry.second.batch && entry.first != CommunicatorId::world);
   };
   if (verdicts.replay.wish_to_go_back) return *verdicts.replay.wish_to_go_back;
   if (!map.holders().has_spares()) return "the job has no spares";
   if (!awaited_homes(context_.config, map).empty()) return "no spare is left";
   if (verdicts.replay.has_leaver) return "a rank has left";
-  if (std::ranges::any_of(verdicts.communicators | std::views::values, is_in_batch))
-    return "a batch was open";
+  if (std::ranges::any_of(verdicts.communicators, is_in_batch))
+    return "a batch had calls on another communicator";
   if (!verdicts.pending_subgroups.empty()) return "a subgroup was being opened";
   return {};
 }
@@ -79,6 +85,8 @@ void CommTable::hold_world(const membership::Decision& decision, const Map& map,
     context_.host.keep_in_touch();
     comm->hold(map);
   }
+  const auto verdict = verdicts.communicators.find(CommunicatorId::world);
+  if (verdict != verdicts.communicators.end()) comms_.front()->begin_batch_again(verdict->second);
 }
 
 void CommTable::free_world() {

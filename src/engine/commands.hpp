@@ -115,9 +115,11 @@ struct Moment {
 
 // Of a call of the world that a newcomer may have to make again. See replay.hpp.
 struct Recorded {
-  Sequence base = 0;         // The begin_timestep() that made the confirmed checkpoint.
-  std::uint64_t digest = 0;  // Of this rank's fingerprint and input.
-  auto fields() { return std::tie(base, digest); }
+  Sequence base = 0;  // The begin_timestep() that made the confirmed checkpoint.
+  std::uint64_t digest =
+      0;  // Of this rank's fingerprint and input, and of its batch's earlier ones.
+  bool is_kept_by_ranks = false;  // A batch's short result, which no spare then hears.
+  auto fields() { return std::tie(base, digest, is_kept_by_ranks); }
 };
 using KeptDigests = std::vector<std::pair<Rank, std::uint64_t>>;
 
@@ -171,6 +173,7 @@ struct CollectiveArgs {
   bool declares_replay = false;
   std::optional<Recorded> recorded;
   bool is_recall = false;
+  bool is_redo = false;
   ReplayNumber replay = 0;  // Of a side call.
   bool frees_world = false;
   MailCount mail;  // Of a save's first step.
@@ -188,7 +191,7 @@ struct CollectiveArgs {
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
                     was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names,
-                    declares_replay, recorded, is_recall, replay, frees_world, mail, body);
+                    declares_replay, recorded, is_recall, is_redo, replay, frees_world, mail, body);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }
@@ -280,6 +283,13 @@ struct Withdraw {
   auto fields() { return std::tie(); }
 };
 
+// The rank has redone the calls of its open batch that had results, and has found those the same.
+struct Redone {
+  Era era = 0;
+  ReplayNumber replay = 0;
+  auto fields() { return std::tie(era, replay); }
+};
+
 // These two are only for the operator (replay_log.hpp). A rank posts this one when it changes.
 struct ReplayOutlook {
   std::string obstacle;  // Why its record allows no replay, as a clause. Empty if it does.
@@ -315,7 +325,7 @@ struct MessageWaits {
 
 using Command = std::variant<CollectiveArgs, NodeRequest, BulletinPost, Blocked, GiveUp, Met,
                              OfferToLeave, RequestWait, MessageWaits, DigestKeepers, GoBack,
-                             Withdraw, Post, ReplayOutlook, TimestepBegun>;
+                             Withdraw, Redone, Post, ReplayOutlook, TimestepBegun>;
 
 // A communicator, as one of its ranks starts out with it.
 struct Opened {
@@ -410,10 +420,11 @@ struct Finished {
   std::string reason;
   Epoch epoch{};             // The node's latest map. Only a real driver fills it in.
   KeptDigests kept_digests;  // If a recorded call has committed: of the ranks that this one keeps.
+  bool is_fence = false;     // Of a batch (batch_run.hpp), and so it has committed.
 
   auto fields() {
     return std::tie(communicator, sequence, error, left, came, culprits, algorithm, created, reason,
-                    epoch, kept_digests);
+                    epoch, kept_digests, is_fence);
   }
 };
 

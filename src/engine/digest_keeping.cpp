@@ -5,8 +5,6 @@
 namespace gridcast::engine {
 namespace {
 
-constexpr unsigned kHalf = 32;
-
 const Route& route_to(NodeId node, const Waves& waves) {
   const auto [known, is_new] = waves.context.routes_to_keepers.try_emplace(node);
   if (is_new) known->second = Paths(waves.view.rank_map->map, waves.view.self).route(node);
@@ -16,7 +14,7 @@ const Route& route_to(NodeId node, const Waves& waves) {
 }  // namespace
 
 void DigestKeeping::begin(const Waves& waves, std::span<const LocalCall> calls) {
-  if (!calls.front().issue->recorded || calls.front().issue->place) return;
+  if (!calls.front().issue->recorded) return;
   const std::map<Slot, DigestKeepers>& keepers = waves.context.digest_keepers;
   for (const LocalCall& call : calls) {
     if (!keepers.contains(call.slot)) continue;
@@ -32,16 +30,14 @@ void DigestKeeping::begin(const Waves& waves, std::span<const LocalCall> calls) 
       continue;
     }
     fabric::Label label =
-        labelled(waves.label, Opcode::digest, static_cast<std::uint32_t>(digest >> kHalf), digest);
-    label.opcode |= static_cast<std::uint32_t>(call.rank) << kPlaceShift;
+        labelled(waves.label, Opcode::digest, static_cast<std::uint32_t>(call.rank));
+    label.check = digest;
     waves.send(route_to(node, waves), label);
   }
 }
 
 void DigestKeeping::on_packet(const fabric::Packet& packet) {
-  const fabric::Label& label = packet.label;
-  keep(static_cast<Rank>(label.opcode >> kPlaceShift),
-       std::uint64_t{label.tag} << kHalf | label.amount);
+  keep(static_cast<Rank>(packet.label.tag), packet.label.check);
 }
 
 void DigestKeeping::keep(Rank rank, std::uint64_t digest) {

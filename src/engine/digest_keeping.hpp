@@ -1,7 +1,9 @@
 // Takes each rank's digest of a recorded call to its keeper's node (replay.hpp).
 //
-//   digest   from the rank's node, as the attempt begins. `tag` and `amount` are its two halves,
-//            and the rank is where a batch's call has its place.
+//   digest   from the rank's node, as the attempt begins. `check` is the digest, and `tag` the
+//   rank.
+//
+// In a batch only fences have an attempt, so a digest there covers the batch's earlier calls too.
 //
 // Invariants:
 //

@@ -41,21 +41,27 @@ std::optional<Payload> HeardResult::recall(std::size_t offset, std::size_t size)
 
 std::shared_ptr<HeardResult> HeardResults::open(std::size_t size) {
   has_heard_any_ = true;  // Not at its commit, which may be by the decision that asks this.
-  while (!kept_.empty() && bytes_ + size > bound_) drop_before(kept_.begin()->first + 1);
+  while (!kept_.empty() && bytes_ + size > bound_) drop_before(kept_.begin()->first.first + 1);
   return std::make_shared<HeardResult>(host_.memory(), size);
 }
 
-void HeardResults::keep(Sequence sequence, std::shared_ptr<HeardResult> result) {
+// A fence is made again, maybe with another result, if only the dead and listeners saw it commit.
+void HeardResults::keep(CallPosition position, std::shared_ptr<HeardResult> result) {
+  const Sequence sequence = position.first;
   start_at(sequence);
-  if (sequence < since_ || !kept_.emplace(sequence, result).second) return;
+  if (sequence < since_) return;
+  if (std::shared_ptr<HeardResult> earlier = std::exchange(kept_[position], result)) {
+    bytes_ -= earlier->size();
+    host_.free_aside(std::move(earlier));
+  }
   bytes_ += result->size();
   if (bytes_ <= bound_) return result->set_aside();
   result.reset();
   drop_before(sequence + 1);
 }
 
-void HeardResults::free_before(Sequence sequence) {
-  while (!kept_.empty() && kept_.begin()->first < sequence) {
+void HeardResults::free_before(CallPosition position) {
+  while (!kept_.empty() && kept_.begin()->first < position) {
     auto oldest = kept_.extract(kept_.begin());
     bytes_ -= oldest.mapped()->size();
     host_.free_aside(std::move(oldest.mapped()));
@@ -63,7 +69,7 @@ void HeardResults::free_before(Sequence sequence) {
 }
 
 void HeardResults::drop_before(Sequence base) {
-  free_before(base);
+  free_before({base, 0});
   since_ = std::max(since_, base);
 }
 
@@ -72,10 +78,10 @@ void HeardResults::forget() {
   has_heard_any_ = false;
 }
 
-std::shared_ptr<HeardResult> HeardResults::take(Sequence sequence) {
-  const auto found = kept_.find(sequence);
+std::shared_ptr<HeardResult> HeardResults::take(CallPosition position) {
+  const auto found = kept_.find(position);
   std::shared_ptr<HeardResult> result = found != kept_.end() ? found->second : nullptr;
-  free_before(sequence + 1);
+  free_before({position.first, position.second + 1});
   return result;
 }
 

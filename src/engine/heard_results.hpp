@@ -12,6 +12,12 @@
 
 namespace gridcast::engine {
 
+// A call's number, and its place if it is of a batch.
+using CallPosition = std::pair<Sequence, BatchPlace>;
+inline CallPosition position_of(const CollectiveArgs& call) {
+  return {call.sequence, call.place.value_or(0)};
+}
+
 // One call's result, laid out as a rank's output is. It is also the Memory through which Buffers
 // reach it, in which it lies at kAddress. Each byte is written once.
 class HeardResult final : public LocalMemory {
@@ -48,7 +54,7 @@ class HeardResults {
   // For an attempt to fill. The oldest results are dropped until this one is within the bound.
   std::shared_ptr<HeardResult> open(std::size_t size);
   // The call has committed. A call with no shared result needs neither this nor open().
-  void keep(Sequence sequence, std::shared_ptr<HeardResult> result);
+  void keep(CallPosition position, std::shared_ptr<HeardResult> result);
   // A checkpoint has been confirmed, whose begin_timestep() was the call `base`.
   void drop_before(Sequence base);
   // The node may miss a call, or the era has ended.
@@ -61,16 +67,16 @@ class HeardResults {
   bool has_heard_any() const { return has_heard_any_; }
   std::size_t bytes() const { return bytes_; }
   // Null if it has none. It then no longer holds that result, nor any earlier one.
-  std::shared_ptr<HeardResult> take(Sequence sequence);
+  std::shared_ptr<HeardResult> take(CallPosition position);
 
  private:
   static constexpr Sequence kNothing = std::numeric_limits<Sequence>::max();
 
-  void free_before(Sequence sequence);
+  void free_before(CallPosition position);
 
   std::size_t bound_;
   Host& host_;
-  std::map<Sequence, std::shared_ptr<HeardResult>> kept_;
+  std::map<CallPosition, std::shared_ptr<HeardResult>> kept_;
   Sequence since_ = kNothing;
   std::size_t bytes_ = 0;
   bool has_heard_any_ = false;  // Since it last forgot.

@@ -15,6 +15,21 @@ std::size_t result_bytes(const CollectiveArgs& call, const RankMap& rank_map) {
                                      : call.count * call.element;
 }
 
+// Its sign tells which of two calls is the later.
+std::int32_t lead_of(const fabric::Label& label, const fabric::Label& other) {
+  const std::uint32_t places = (label.opcode & ~kOpcodeBits) - (other.opcode & ~kOpcodeBits);
+  return static_cast<std::int32_t>(
+      label.sequence != other.sequence ? label.sequence - other.sequence : places);
+}
+
+// The call that some member had begun with the listeners in it, and that the verdict leaves open.
+std::optional<CallPosition> open_heard_call(const CommProgress* verdict) {
+  if (verdict == nullptr || verdict->all_prepared) return std::nullopt;
+  if (verdict->some_begun && verdict->is_heard) return CallPosition{verdict->next, 0};
+  const auto fence = verdict->batch ? verdict->batch->open_heard_fence() : std::nullopt;
+  return fence ? std::optional(CallPosition{verdict->next, *fence}) : std::nullopt;
+}
+
 }  // namespace
 
 // One call under one map, as an Attempt is on a member. The lender sees to a spare's links.
@@ -34,12 +49,13 @@ class Listening::Hearing final : Commit::Listener {
   bool committed() const { return commit_ && commit_->committed(); }
   std::unique_ptr<Execution> suspend() && { return std::move(transfer_.value()).suspend(); }
 
-  void begin(OpenCall& open, Resumption* resumption) {
+  void begin(OpenCall& open, Resumption* resumption, std::uint32_t earlier_plans) {
     const LocalCall call{0, Buffers::kListener, &open.call};
     const RankMap& rank_map = *view_.rank_map;
     waves_.sequence = open.call.sequence;
     Commit::Listener& self = *this;
     Commit& commit = commit_.emplace(waves_, self, std::span(&call, 1));
+    commit.on_planned({.common = earlier_plans});
     if (ends_at_root(open.call.collective))
       commit.await_result_on(rank_map.node_of(open.call.root));
     transfer_.emplace(waves_.context, view_, waves_.label, open.call,
@@ -107,8 +123,7 @@ LocalView& Listening::view() {
 bool Listening::awaits_plan() const { return hearing_ && hearing_->awaits_plan(); }
 
 void Listening::on_packet(fabric::Packet&& packet) {
-  const auto ahead =
-      static_cast<std::int32_t>(last_announced_ ? packet.label.sequence - *last_announced_ : 1);
+  const std::int32_t ahead = last_announced_ ? lead_of(packet.label, *last_announced_) : 1;
   const bool announces = Announcement::wants(packet);
   if (ahead > 0 && announces) {
     begin_hearing(packet.label);
@@ -126,15 +141,16 @@ void Listening::on_packet(fabric::Packet&& packet) {
 // The parent is done with the last call. If the calls matched, it has committed that.
 void Listening::begin_hearing(const fabric::Label& label) {
   if (hearing_) hearing_->prepared() ? keep_result() : drop_call();
-  last_announced_ = label.sequence;
-  hearing_ = std::make_unique<Hearing>(
-      context_, view(), label_of(CommunicatorId::world, label.sequence, label.check));
+  fabric::Label own = label_of(CommunicatorId::world, label.sequence, label.check);
+  own.opcode = label.opcode & ~kOpcodeBits;
+  last_announced_ = own;
+  hearing_ = std::make_unique<Hearing>(context_, view(), own);
 }
 
 bool Listening::advance_hearing() {
   if (!hearing_->has_begun()) {
     const bool more = hearing_->announcement().run();
-    std::optional<CollectiveArgs> call = hearing_->announcement().call();
+    std::optional<AnnouncedCall> call = hearing_->announcement().call();
     if (!call) return more;
     begin_call(std::move(*call));
   }
@@ -148,8 +164,9 @@ bool Listening::advance_hearing() {
   return more;
 }
 
-void Listening::begin_call(CollectiveArgs call) {
-  if (begun_under_ && begun_under_->first != call.sequence) begun_under_.reset();
+void Listening::begin_call(AnnouncedCall announced) {
+  CollectiveArgs& call = announced.call;
+  if (begun_under_ && begun_under_->first != position_of(call)) begun_under_.reset();
   if (!begun_under_) open_.reset();
   context_.heard.drop_before(call.recorded.value().base);
   if (!open_) {
@@ -157,15 +174,15 @@ void Listening::begin_call(CollectiveArgs call) {
     std::shared_ptr<HeardResult> result = context_.heard.open(result_bytes(call, *view().rank_map));
     open_ = {std::move(call), std::move(result)};
   }
-  if (!begun_under_) return hearing_->begin(*open_, nullptr);
+  if (!begun_under_) return hearing_->begin(*open_, nullptr, announced.earlier_plans);
   Resumption resumption{world_on(begun_under_->second), std::move(open_->suspended)};
-  hearing_->begin(*open_, &resumption);
+  hearing_->begin(*open_, &resumption, announced.earlier_plans);
 }
 
 void Listening::keep_result() {
   hearing_.reset();
   kept_below_ = open_.value().call.sequence + 1;
-  context_.heard.keep(open_->call.sequence, std::move(open_->result));
+  context_.heard.keep(position_of(open_->call), std::move(open_->result));
   drop_call();
 }
 
@@ -190,7 +207,10 @@ void Listening::install(const membership::Decision& decision, const Map& map,
                         const CommProgress* verdict) {
   if (!map.holders().has_spares()) return;
   const Sequence next = verdict != nullptr ? verdict->next + (verdict->all_prepared ? 1 : 0) : 0;
-  if (hearing_ && hearing_->prepared() && open_.value().call.sequence < next) keep_result();
+  const bool is_in_batch = verdict != nullptr && verdict->next == next && verdict->batch;
+  const CallPosition undecided{next, is_in_batch ? verdict->batch->fenced : 0};
+  if (hearing_ && hearing_->prepared() && position_of(open_.value().call) < undecided)
+    keep_result();
 
   const std::vector<NodeId> before = std::exchange(listeners_, plan::listeners_on(map));
   const auto is_listener = [this](NodeId node) {
@@ -198,13 +218,12 @@ void Listening::install(const membership::Decision& decision, const Map& map,
   };
   context_.keeps_listeners = before == listeners_ && decision.takers.empty() &&
                              std::ranges::none_of(decision.admitted, is_listener);
-  const bool goes_on = listens_ && context_.keeps_listeners && verdict != nullptr &&
-                       verdict->next == next && verdict->some_begun && verdict->is_heard;
-  if (goes_on) {
-    if (!begun_under_ || begun_under_->first != next) begun_under_.emplace(next, map_.value());
+  const std::optional<CallPosition> begun = open_heard_call(verdict);
+  if (listens_ && context_.keeps_listeners && begun) {
+    if (!begun_under_ || begun_under_->first != begun) begun_under_.emplace(*begun, map_.value());
     if (hearing_ && hearing_->has_begun()) open_.value().suspended = std::move(*hearing_).suspend();
     hearing_.reset();
-    if (open_ && open_->call.sequence != next) open_.reset();
+    if (open_ && position_of(open_->call) != begun) open_.reset();
   } else {
     drop_call();
   }
@@ -213,7 +232,7 @@ void Listening::install(const membership::Decision& decision, const Map& map,
 
   const bool listened = std::exchange(listens_, is_listener(context_.config.node));
   map_ = listens_ ? std::optional(map) : std::nullopt;
-  if (listens_ && !listened) context_.heard.start_at(next);
+  if (listens_ && !listened) context_.heard.start_at(undecided.second > 0 ? next + 1 : next);
   if (!listens_ && !map.holders().home_held_by(context_.config.node)) context_.heard.forget();
 }
 

@@ -6,6 +6,8 @@
 //   2. It plans the call as members do, and sends `called`. Its program is in plan/taps.hpp.
 //   3. It is prepared once it has the result, and keeps that in HeardResults at the commit.
 //
+// In a batch, such a call is a fence (batch_run.hpp).
+//
 // Invariants, which tests/model/replay.pml checks:
 //
 // 1. Such a call commits only if every listener is prepared, be it by waves or by a verdict.
@@ -53,7 +55,7 @@ class Listening {
   std::shared_ptr<RankMap> world_on(const Map& map) const;
   void begin_hearing(const fabric::Label& label);
   bool advance_hearing();
-  void begin_call(CollectiveArgs call);
+  void begin_call(AnnouncedCall announced);
   void keep_result();
   void drop_call();
   void drop_early_packets();
@@ -64,10 +66,10 @@ class Listening {
   std::optional<Map> map_;         // Only a listener has these two.
   std::optional<LocalView> view_;  // Made by the map's first call.
   // A call that some member had begun under an earlier map, and that map.
-  std::optional<std::pair<Sequence, Map>> begun_under_;
+  std::optional<std::pair<CallPosition, Map>> begun_under_;
   std::optional<OpenCall> open_;
   std::unique_ptr<Hearing> hearing_;
-  std::optional<std::uint32_t> last_announced_;  // Under this map, as in a label.
+  std::optional<fabric::Label> last_announced_;  // Under this map.
   Sequence kept_below_ = 0;
   std::vector<fabric::Packet> early_;  // At most a window from each channel.
   Quota::Share early_bytes_{context_.early_bytes};

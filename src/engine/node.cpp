@@ -317,6 +317,7 @@ void Node::Parts::obey(Slot slot, Command&& command) {
     return note_timestep(context_, agreement_.map(), *begun);
   if (auto* wish = std::get_if<GoBack>(&command)) return comms_.go_back(std::move(*wish));
   if (std::holds_alternative<Withdraw>(command)) return comms_.withdraw(slot);
+  if (const auto* redone = std::get_if<Redone>(&command)) return comms_.end_redo(slot, *redone);
   on_ask(slot, std::get<NodeRequest>(command));
 }
 

@@ -43,8 +43,14 @@ CallLayout lay_out(const CollectiveArgs& call, const RankMap& rank_map) {
 
 bool is_heard(const CollectiveArgs& call) {
   return call.recorded && plan::can_be_heard(call.collective) &&
-         call.communicator == CommunicatorId::world && !call.place && call.refusal.empty() &&
+         call.communicator == CommunicatorId::world && !call.recorded->is_kept_by_ranks &&
+         call.refusal.empty() &&
          (call.counts.empty() ? call.count > 0 : std::ranges::max(call.counts) > 0);
+}
+
+bool is_always_a_fence(const CollectiveArgs& call) {
+  return call.collective == Collective::batch || call.collective == Collective::barrier ||
+         is_heard(call) || (call.recorded && call.op == Op::custom);
 }
 
 plan::Problem problem_of(const CollectiveArgs& call, const RankMap& rank_map) {

@@ -8,6 +8,8 @@ namespace gridcast::engine {
 
 // Whether idle spares listen to it, if there are any (listening.hpp).
 bool is_heard(const CollectiveArgs& call);
+// Of a batch (batch_run.hpp). What a custom operation refers to may be gone before a redo.
+bool is_always_a_fence(const CollectiveArgs& call);
 
 // Blocks lie in the order of RankMap::by_node, so a node's ranks share one, and absent ranks have
 // none. The call's root is live.

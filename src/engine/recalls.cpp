@@ -59,6 +59,7 @@ std::optional<std::string> Recalls::begin(const RankMap& world) {
   const Collective collective = first.collective;
   if (has_trades(collective)) return begin_trades(world, calls);
   if (first.count == 0 && first.counts.empty()) return std::nullopt;
+  if (first.recorded && first.recorded->is_kept_by_ranks) return std::nullopt;
 
   Buffers buffers(world, calls, context_.host.memory());
   plan::Range range{0, buffers.problem().bytes};
@@ -68,7 +69,7 @@ std::optional<std::string> Recalls::begin(const RankMap& world) {
   if (collective == Collective::scatter || collective == Collective::gather) {
     if (!holds_root) return std::nullopt;
   } else {
-    heard = context_.heard.take(first.sequence);
+    heard = context_.heard.take(position_of(first));
     if (!heard || heard->size() != range.size) return "it has not heard that result";
     if (collective == Collective::reduce && !holds_root) range = {};
   }

@@ -2,7 +2,7 @@
 //
 // All the node's ranks recall the same calls, in order. Once all have made one, each gets its part
 // of the result that the node has heard, or else the blocks that ranks of this node send it. Blocks
-// from other nodes are the rank's own affair.
+// from other nodes are the rank's own affair, and so are a batch's short results.
 #pragma once
 
 #include <deque>

@@ -143,6 +143,7 @@ void Refusals::add(const Refusals& others) {
 void BatchProgress::add(const BatchProgress& other) {
   reached = std::max(reached, other.reached);
   fenced = std::max(fenced, other.fenced);
+  heard = std::max(heard, other.heard);
   if (other.overdue) overdue = std::min(overdue.value_or(*other.overdue), *other.overdue);
   for (const auto& [calls, ranks] : other.between_calls)
     between_calls[calls] = united(between_calls[calls], ranks);

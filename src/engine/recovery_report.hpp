@@ -22,6 +22,7 @@ struct Refusals {
 struct BatchProgress {
   BatchPlace reached = 0;             // The foremost node has reached so many calls.
   BatchPlace fenced = 0;              // The place after the last fence that any node has passed.
+  std::optional<BatchPlace> heard;    // Of the foremost fence that a node is in, if spares listen.
   std::optional<BatchPlace> overdue;  // Of the first call whose deadline has passed.
   // The ranks that are between two of its calls, by how many they have made.
   std::map<BatchPlace, RankList> between_calls;
@@ -30,8 +31,11 @@ struct BatchProgress {
   Refusals first_refusals;
 
   void add(const BatchProgress& other);
+  std::optional<BatchPlace> open_heard_fence() const {
+    return heard >= fenced ? heard : std::nullopt;
+  }
   auto fields() {
-    return std::tie(reached, fenced, overdue, between_calls, first_callers, first_refusals);
+    return std::tie(reached, fenced, heard, overdue, between_calls, first_callers, first_refusals);
   }
 };
 

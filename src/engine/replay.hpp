@@ -11,16 +11,20 @@
 //   is_recall        a newcomer's call of a number that is over, which its node answers alone
 //   Withdraw         a rank takes back its open call, as it does the step of a save
 //   frees_world      the side call whose success ends the replay
+//   is_redo          a side call that takes its old place in the world's open batch
+//   Redone           the rank's own calls of that batch may begin
 //   GoBack           a rank asks for the era's end, since the replay cannot be proved right
 //   HoldEnded        the node has been left out meanwhile
 //
 // While the world is held, every communicator but the side stands still. When it is freed, each
 // open call has its whole deadline again.
 //
+// An open batch begins again at the place after its last fence (comm_state_replay.cpp).
+//
 // The side communicator has the world's ranks, and only the library calls on it. Its calls bear the
 // era and the replay. Those of an earlier replay fail with `membership_changed`.
 //
-// tests/model/replay.pml checks the whole protocol.
+// tests/model/replay.pml checks the whole protocol, and replayed_batch.pml that of batches.
 #pragma once
 
 #include "engine/era.hpp"

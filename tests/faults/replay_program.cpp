@@ -125,11 +125,48 @@ Outcome ReplayProgram::begin_timestep(const DrawnTimestep& timestep) {
                          : lines_.computed(world_, model_.step, outcome);
 }
 
-// One request may stay open while the later calls are made.
 Outcome ReplayProgram::make_calls(const DrawnTimestep& timestep) {
+  const std::span calls(timestep.calls);
+  const Outcome outcome = make_calls(calls.first(std::min(timestep.batched_from, calls.size())));
+  if (!outcome || timestep.batched_from > calls.size()) return outcome;
+  return make_batch(calls.subspan(timestep.batched_from));
+}
+
+// It is one call in the history. Random numbers come first, so that most deaths follow them.
+Outcome ReplayProgram::make_batch(std::span<const TimestepCall> calls) {
+  Batch batch = world_.begin_batch();
+  batch_.emplace();
+  Outcome outcome;
+  if (script_.rank_with_random_inputs) outcome = share_random_numbers();
+  if (outcome) outcome = make_calls(calls);
+  const auto [gave, got] = std::exchange(batch_, std::nullopt).value();
+  const Outcome end = batch.end();
+  if (end && !outcome) stage_.complain("a batch has succeeded, though one of its calls failed");
+  if (!tell(end, gave, got) || !script_.rank_with_random_inputs) return end;
+  std::array all{shared_in_batch_, ~shared_in_batch_};
+  if (world_.rank() == script_.rank_with_random_inputs) all[0] = random_number();
+  outcome = world_.allreduce(all, all, Op::max);
+  if (outcome && (all[0] != shared_in_batch_ || all[1] != ~shared_in_batch_))
+    stage_.complain("a batch that has succeeded mixes two lives");
+  return tell(outcome, 0, 0);
+}
+
+std::uint64_t ReplayProgram::random_number() const {
+  return sim::scramble(lines_.life, model_.step);
+}
+
+Outcome ReplayProgram::tell(const Outcome& outcome, std::uint64_t gave, std::uint64_t got) {
+  if (!batch_)
+    return lines_.line("computed", model_.step, outcome, fmt::format(" gave={} got={}", gave, got));
+  batch_ = {sim::scramble(batch_->first, gave), sim::scramble(batch_->second, got)};
+  return outcome;
+}
+
+// One request may stay open while the later calls are made.
+Outcome ReplayProgram::make_calls(std::span<const TimestepCall> calls) {
   std::unique_ptr<OpenCall> left_open;
   Outcome outcome;
-  for (const TimestepCall& drawn : timestep.calls) {
+  for (const TimestepCall& drawn : calls) {
     std::unique_ptr<OpenCall> open = spell(drawn);
     if (drawn.way == Way::left_open && !left_open) {
       open->request = world_.start(open->call);
@@ -157,19 +194,23 @@ Outcome ReplayProgram::make(OpenCall& open, Way way) {
 Outcome ReplayProgram::take_in(const OpenCall& open, const Outcome& outcome) {
   const std::uint64_t output = digest_of(open.output);
   model_.digest = sim::scramble(model_.digest, output);
-  return lines_.line("computed", model_.step, outcome,
-                     fmt::format(" gave={} got={}", digest_of(open.input), output));
+  return tell(outcome, digest_of(open.input), output);
 }
 
 // The numbers stay out of the state, which must still come out as in any other run.
 Outcome ReplayProgram::share_random_numbers() {
   const bool is_random = world_.rank() == script_.rank_with_random_inputs;
-  const std::array mine{is_random ? sim::scramble(lines_.life, model_.step) : 0};
+  const std::array mine{is_random ? random_number() : 0};
   std::vector<std::uint64_t> all(world_.size());
   const Outcome outcome = world_.allgather(mine, all);
-  if (outcome && all[world_.rank()] != mine[0])
-    stage_.complain(fmt::format("rank {} got the result of another life's input", world_.rank()));
-  return lines_.line("computed", model_.step, outcome, fmt::format(" gave={}", mine[0]));
+  if (!outcome || !batch_) {
+    if (outcome && all[world_.rank()] != mine[0])
+      stage_.complain(fmt::format("rank {} got the result of another life's input", world_.rank()));
+    return tell(outcome, mine[0], 0);
+  }
+  // Only the batch's end shows whether that was the life which counts.
+  shared_in_batch_ = all[script_.rank_with_random_inputs.value()];
+  return tell(outcome, mine[0], shared_in_batch_);
 }
 
 // A timestep that is done again has the same tags, so a message of its earlier try would fit.
@@ -187,18 +228,21 @@ Outcome ReplayProgram::spoil(Spoiler spoiler) {
   if (spoiler >= Spoiler::messages) return trade(spoiler == Spoiler::crossed_save);
   std::array total{model_.digest};
   Outcome outcome;
-  if (spoiler == Spoiler::batch) {
-    outcome = world_.batch([&] {
-      for (int round = 0; round < 2; ++round) (void)world_.allreduce(total, total, Op::sum);
-    });
-    lines_.computed(world_, model_.step, outcome).error();
-  } else if (spoiler == Spoiler::other_communicator) {
+  if (spoiler == Spoiler::other_communicator || spoiler == Spoiler::batch_with_other_communicator) {
     row_ = world_.reopen("rows");
     if (!row_) {
       const Split made = world_.split_rows();
       if (!made.outcome) return made.outcome;
       row_ = made.communicator;
     }
+  }
+  if (spoiler == Spoiler::batch_with_other_communicator) {
+    outcome = world_.batch([&] {
+      if (world_.allreduce(total, total, Op::sum))
+        (void)row_.value().allreduce(total, total, Op::sum);
+    });
+    lines_.computed(world_, model_.step, outcome).error();
+  } else if (spoiler == Spoiler::other_communicator) {
     outcome =
         lines_.computed(row_.value(), model_.step, row_.value().allreduce(total, total, Op::sum));
   }

@@ -48,9 +48,13 @@ class ReplayProgram {
   Outcome work();
   Outcome begin_timestep(const DrawnTimestep& timestep);
   Outcome make_calls(const DrawnTimestep& timestep);
+  Outcome make_calls(std::span<const TimestepCall> calls);
+  Outcome make_batch(std::span<const TimestepCall> calls);
+  Outcome tell(const Outcome& outcome, std::uint64_t gave, std::uint64_t got);
   Outcome spoil(Spoiler spoiler);
   Outcome trade(bool crosses_a_save);
   Outcome share_random_numbers();
+  std::uint64_t random_number() const;
   std::unique_ptr<OpenCall> spell(const TimestepCall& drawn) const;
   Outcome make(OpenCall& open, TimestepCall::Way way);
   Outcome take_in(const OpenCall& open, const Outcome& outcome);
@@ -62,6 +66,8 @@ class ReplayProgram {
   Trader trader_;
   Model model_;
   std::optional<Communicator> row_;
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> batch_;  // What it has given and got.
+  std::uint64_t shared_in_batch_ = 0;
 };
 
 }  // namespace gridcast::faults

@@ -40,8 +40,8 @@ ReplayScript::ReplayScript(std::uint64_t seed, int ranks, std::optional<int> len
     for (int left = random.between(1, 4); left > 0; --left)
       timestep.calls.push_back(is_monotonous ? only_call : draw_call(random, kinds, ranks));
     if (has_spoilers && random.percent(25)) {
-      timestep.spoiler =
-          random.pick(std::array{Spoiler::undeclared, Spoiler::other_communicator, Spoiler::batch});
+      timestep.spoiler = random.pick(std::array{Spoiler::undeclared, Spoiler::other_communicator,
+                                                Spoiler::batch_with_other_communicator});
     }
     timestep.undeclared_on = random.between(0, ranks - 1);
     timestep.computing = random.up_to(400ms);
@@ -53,6 +53,15 @@ ReplayScript::ReplayScript(std::uint64_t seed, int ranks, std::optional<int> len
     rank_of_zeros = random.pick(std::array{0, ranks / 2});
   if (random.percent(20)) deadline = 30s;
   if (random.percent(deadline ? 70 : 15)) newcomers_delay = random.up_to(deadline ? 60s : 3s);
+
+  // Ranks get apart in a batch's halos and broadcasts, and so do longer batches.
+  const std::size_t in_batches = random.pick(std::array{0, 0, 50, 100, 100});
+  for (DrawnTimestep& timestep : timesteps) {
+    if (!random.percent(in_batches)) continue;
+    timestep.batched_from = random.percent(80) ? 0 : random.below(timestep.calls.size() + 1);
+    for (int left = random.between(0, 6); left > 0; --left)
+      timestep.calls.push_back(is_monotonous ? only_call : draw_call(random, kinds, ranks));
+  }
 }
 
 void ReplayScript::add_messages(std::uint64_t seed) {

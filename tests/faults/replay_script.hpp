@@ -24,13 +24,14 @@ enum class Spoiler : std::uint8_t {
   none,
   undeclared,
   other_communicator,
-  batch,
+  batch_with_other_communicator,
   messages,
   crossed_save
 };
 
 struct DrawnTimestep {
   std::vector<TimestepCall> calls;
+  std::size_t batched_from = SIZE_MAX;  // The calls from this one on are one batch.
   Spoiler spoiler = Spoiler::none;
   Rank undeclared_on = 0;
   Duration computing{};
