@@ -6,7 +6,7 @@
 // SIZE is the basin's, such as 96x128. One number is instead a side of each rank's tile, so that
 // the basin grows with the job. FOLDER gets sea.png, and the checkpoints unless the job has
 // `--checkpoints memory`. If a rank has no holder for WAIT seconds the job ends, and the same
-// command takes it up again.
+// command takes it up again. With spares, a newcomer redoes the dead rank's timesteps alone.
 //
 // model.cpp has the timestep. A model that survives nothing has none of the lines that end with a
 // plus, and calls work() in place of survive(). Three of them only open earlier versions' files.
@@ -60,11 +60,13 @@ gridcast::Outcome sail(gridcast::Communicator& world, const Options& options, co
   if (world.rank() == kRoot) std::cout << "starting from step " << step << std::endl;
   Model model(world, tiling, state);
   while (step < options.steps) {
+    require(world.begin_timestep(state.parts(), gridcast::replayable));  // +
     model.advance();
     if (step % 100 == 0 && step < options.steps)
       show(model.gather(), tiling, state, options.folder);
-    if (step % 25 == 0) require(world.save(state.parts()));  // +
   }
+  // The last picture is not replayable, so this ends the declaration.
+  require(world.save(state.parts()));  // +
   show(model.gather(), tiling, state, options.folder);
   return {};
 } catch (const Interrupted& interrupted) {
@@ -75,9 +77,8 @@ gridcast::Outcome voyage(gridcast::Communicator& world, const Options& options) 
   const Tiling tiling(world, options.basin_for(extent_of(world)));
   State state(tiling, world.rank());
   // A restore waits only so long for a rank that is away.
-  const std::chrono::seconds wait(options.wait);                               // +
-  const auto parts = [&] { return world.set_deadline(wait), state.parts(); };  // +
-  const auto begin = [&] { load_version_1(world, tiling, options, state); };   // +
+  const auto parts = [&] { return world.set_deadline(options.wait), state.parts(); };  // +
+  const auto begin = [&] { load_version_1(world, tiling, options, state); };           // +
   const auto work = [&] { return sail(world, options, tiling, state); };
   for (;;) {
     gridcast::Outcome end = world.survive(parts, begin, work);    // +
@@ -89,6 +90,7 @@ gridcast::Outcome voyage(gridcast::Communicator& world, const Options& options) 
 int run(const Options& options) {
   gridcast::JoinOptions joining;
   joining.defaults = {{"checkpoints", "disk"}, {"checkpoint-folder", options.folder}};  // +
+  joining.defaults.emplace("save-every", "25");                                         // +
   gridcast::Communicator world = gridcast::join(joining);
   gridcast::Outcome end = voyage(world, options);
   while (end.error() == Error::evicted || end.error() == Error::isolated)  // +

@@ -38,7 +38,7 @@ Options parse(std::span<char*> words) {
       options.tile = number(size, "TILE", 2, kLargestTile);
     }
   }
-  if (words.size() > 4) options.wait = number(words[4], "WAIT");
+  if (words.size() > 4) options.wait = std::chrono::seconds(number(words[4], "WAIT"));
   return options;
 }
 

@@ -1,6 +1,7 @@
 // The command line, which main.cpp explains.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <span>
 
@@ -13,7 +14,7 @@ struct Options {
   int steps = 400;
   std::optional<Size> basin;
   int tile = 96;  // Cells along a side, unless the basin is given.
-  int wait = 30;  // Seconds.
+  std::chrono::seconds wait{30};
 
   Size basin_for(Size tiles) const {
     return basin.value_or(Size{tiles.rows * tile, tiles.columns * tile});

@@ -103,7 +103,7 @@ These rules are reasoned only.
 - **What follows going back**, which `checkpoints.pml` has. The record is then spoilt, so the first `begin_timestep()` after a restore saves.
 - **The agreement and the packets.** A decision is one step, and an old epoch's packets are dropped. `recovery.pml` and `stream.pml` check those. The steps of a replay commit at once.
 - **Stand-ins, second partners, disks and moves.** A move is a death just after a save, with its third copies. Its record has only the base, so a home that never listened can take its ranks.
-- **Batches are not designed.** Survivors have used a dead rank's provisional data, so an open batch cannot begin again. Each call's digest would have to reach the keeper before any survivor uses that data. Model that first.
+- **Batches** have [their own design and model](replayed-batches.md). I had thought that an open one cannot begin again, since survivors have used the dead rank's data.
 
 ## As it was built
 

@@ -39,20 +39,23 @@ class Ocean(ProcessTest):
 
     def test_takeovers_of_nodes_with_several_ranks_give_the_bits_of_one_rank(self) -> None:
         # The root's node dies near step 30. Near step 60 one follows that has a rank of only land.
-        strike = 'case $GRIDCAST_PROCESS in 0) export $0:40;; 12) export $0:80;; esac; exec "$@"'
+        strike = 'case $GRIDCAST_PROCESS in 0) export $0:70;; 12) export $0:140;; esac; exec "$@"'
         output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--spares", "column", "--ranks-per-node", 3,
                               "--checkpoints", "memory", "--", "sh", "-c", strike, "GRIDCAST_STRIKE=kill:prepared",
                               self.built("examples/ocean_model"), "rough", 100, "47x61")
-        self.assertEqual(re.findall(r"starting from step (\d+)", output), ["0", "25", "50"], output)
+        first, replayed = map(int, re.findall(r"starting from step (\d+)", output))
+        self.assertTrue(first == 0 < replayed <= 32, output)
+        self.assertEqual((output.count("takes over"), output.count("go back")), (2, 0), output)
         self.check_same_ending(output, grid="1x1", steps=100, tile="47x61")
 
     def check_kill(self, rank):
-        # Only the first incarnation strikes itself, in its 75th collective, near step 60.
+        # Only the first incarnation strikes itself, in its 140th collective, near step 60.
         once = f'[ $GRIDCAST_RANK = {rank} ] && mkdir struck 2>/dev/null && export $0; exec "$@"'
         output = self.execute(BUILD / "gridcast", "run", "--grid", "2x3", "--restarts", 1, "--",
-                              "sh", "-c", once, "GRIDCAST_STRIKE=kill:prepared:75",
+                              "sh", "-c", once, "GRIDCAST_STRIKE=kill:prepared:140",
                               self.built("examples/ocean_model"), "rough", 150, 16)
-        self.assertIn("starting from step 50", output)
+        # The library times the saves, at most 25 steps apart.
+        self.assertIn(int(re.findall(r"starting from step (\d+)", output)[1]), range(30, 66), output)
         self.check_same_ending(output)
 
     def test_a_killed_node_comes_back_and_the_bits_are_the_same(self):

@@ -21,7 +21,7 @@ struct BareHost final : Host {
 };
 
 struct ASparesRecord : testing::Test {
-  void hear(Sequence sequence, std::size_t size) { heard.keep(sequence, heard.open(size)); }
+  void hear(Sequence sequence, std::size_t size) { heard.keep({sequence, 0}, heard.open(size)); }
 
   BareHost host;
   NodeConfig config{.first_map = Map(Shape{1, 2}), .record_bytes = 1000};
@@ -36,7 +36,7 @@ TEST_F(ASparesRecord, DropsItsOldestResultsAtItsBoundAndSaysSo) {
   hear(8, 1);
   EXPECT_EQ(heard.since(), 6);
   EXPECT_EQ(heard.bytes(), 601);
-  EXPECT_EQ(heard.take(5), nullptr);
+  EXPECT_EQ(heard.take({5, 0}), nullptr);
   hear(9, 1001);
   EXPECT_EQ(heard.since(), 10);
   EXPECT_EQ(heard.bytes(), 0);
@@ -46,7 +46,7 @@ TEST_F(ASparesRecord, FreesWhatASaveOutdatesAndWhatIsTaken) {
   for (Sequence sequence = 1; sequence <= 4; ++sequence) hear(sequence, 100 + sequence);
   heard.drop_before(2);
   EXPECT_EQ(heard.bytes(), 309);
-  EXPECT_EQ(heard.take(3)->size(), 103);
+  EXPECT_EQ(heard.take({3, 0})->size(), 103);
   EXPECT_EQ(heard.bytes(), 104);
   heard.forget();
   EXPECT_EQ(heard.since(), std::nullopt);

@@ -11,6 +11,8 @@ namespace gridcast::faults {
 namespace {
 
 constexpr auto kSide = static_cast<std::uint64_t>(engine::CommunicatorId::side);
+// Survivors find that only once the world is free, as they redo their calls.
+constexpr std::string_view kRandomInBatch = "random_inputs_in_the_open_batch";
 
 Sequence era_of(Sequence number) { return number / engine::first_number_of(1); }
 
@@ -53,6 +55,10 @@ void ReplayCauses::on_event(NodeId node, const Event& event, Time now) {
     case EventKind::freed:
       return on_freed(replays_.at(replay));
     case EventKind::committed:
+      if (event.subject == 0) {
+        std::erase_if(in_open_call_,
+                      [&](const Loss& loss) { return loss.taken_in <= event.epoch; });
+      }
       // The third step of a replay gives the digests to keepers that no packet has shown yet.
       if (event.subject == kSide && event.number % engine::first_number_of(1) == 2)
         keepers_.clear();
@@ -86,8 +92,10 @@ void ReplayCauses::on_taken(NodeId node, NodeId home, Epoch epoch) {
 void ReplayCauses::on_freed(Epoch epoch) {
   const std::size_t mended = std::erase_if(losses_, [&](const Loss& loss) {
     const bool is_mended = loss.taken_in && loss.taken_in <= epoch;
-    if (is_mended) ++verdict_.tally[loss.is_move ? "moves.replayed" : "deaths.replayed"];
-    return is_mended;
+    if (!is_mended) return false;
+    ++verdict_.tally[loss.is_move ? "moves.replayed" : "deaths.replayed"];
+    in_open_call_.push_back(loss);
+    return true;
   });
   if (mended > 1) ++verdict_.tally["replays.of_several_deaths"];
   if (mended > 0) keepers_.clear();
@@ -103,6 +111,11 @@ void ReplayCauses::on_going_back(Sequence era, Epoch epoch) {
     if (listeners_to_spare() == 0) unless_moved_ = {epoch, verdict_.complaints.back()};
   }
   ++verdict_.tally[fmt::format("went_back.{}", why)];
+  for (const Loss& loss : std::exchange(in_open_call_, {})) {
+    if (why != kRandomInBatch) continue;
+    --verdict_.tally[loss.is_move ? "moves.replayed" : "deaths.replayed"];
+    losses_.push_back(loss);
+  }
   era_ = era + 1;
   is_restored_ = false;
   base_.reset();
@@ -144,6 +157,12 @@ std::string_view ReplayCauses::cause() const {
   if (beginnings_.contains(static_cast<int>(script_.timesteps.size())))
     return "the_timesteps_were_over";
   const auto is_spoilt = [](const DrawnTimestep& step) { return step.spoiler != Spoiler::none; };
+  const std::optional<Rank> random = script_.rank_with_random_inputs;
+  const auto is_random = [&](const Loss& loss) { return loss.home == first_.home(*random); };
+  const DrawnTimestep& latest = timesteps_since_base().back();
+  if (random && latest.batched_from <= latest.calls.size() &&
+      std::ranges::any_of(in_open_call_, is_random))
+    return kRandomInBatch;
   if (losses_.empty()) return {};
   if (std::ranges::any_of(timesteps_since_base(), is_spoilt)) return "a_timestep_was_spoilt";
   const auto has_messages = [this](const auto& begun) {
@@ -153,8 +172,10 @@ std::string_view ReplayCauses::cause() const {
   if (script_.calls_after_restore) return "a_call_after_the_restore";
   if (script_.changes_state_after_restore) return "a_change_after_the_restore";
   const std::set<NodeId> homes = lost_homes();
-  const std::optional<Rank> random = script_.rank_with_random_inputs;
-  if (random && homes.contains(first_.home(*random))) return "random_inputs";
+  if (random && std::ranges::any_of(losses_, is_random)) return "random_inputs";
+  const auto has_no_taker = [](const Loss& loss) { return !loss.taken_in; };
+  if (std::ranges::count_if(losses_, has_no_taker) > std::ssize(idle_since_))
+    return "no_spare_was_left";
   if (listeners_to_spare() < 0) return "no_spare_had_listened";
   if (traded_blocks(homes)) return "a_sender_died_too";
   for (const NodeId home : homes) {

@@ -65,6 +65,7 @@ class ReplayCauses {
   std::map<NodeId, NodeId> home_held_by_;
   std::map<NodeId, Time> idle_since_;
   std::vector<Loss> losses_;                    // That no replay or restore has mended.
+  std::vector<Loss> in_open_call_;              // Those of replays since the world's last commit.
   std::map<NodeId, std::set<NodeId>> keepers_;  // By home, as far as digests have shown them.
   std::map<std::pair<Sequence, std::uint32_t>, Epoch> replays_;  // By era and number.
   Sequence era_ = 0;

@@ -127,7 +127,7 @@ Outcome ReplayProgram::begin_timestep(const DrawnTimestep& timestep) {
 
 Outcome ReplayProgram::make_calls(const DrawnTimestep& timestep) {
   const std::span calls(timestep.calls);
-  const Outcome outcome = make_calls(calls.first(std::min(timestep.batched_from, calls.size())));
+  Outcome outcome = make_calls(calls.first(std::min(timestep.batched_from, calls.size())));
   if (!outcome || timestep.batched_from > calls.size()) return outcome;
   return make_batch(calls.subspan(timestep.batched_from));
 }
@@ -140,7 +140,7 @@ Outcome ReplayProgram::make_batch(std::span<const TimestepCall> calls) {
   if (script_.rank_with_random_inputs) outcome = share_random_numbers();
   if (outcome) outcome = make_calls(calls);
   const auto [gave, got] = std::exchange(batch_, std::nullopt).value();
-  const Outcome end = batch.end();
+  Outcome end = batch.end();
   if (end && !outcome) stage_.complain("a batch has succeeded, though one of its calls failed");
   if (!tell(end, gave, got) || !script_.rank_with_random_inputs) return end;
   std::array all{shared_in_batch_, ~shared_in_batch_};

@@ -39,9 +39,9 @@ class OceanFiles(JobTest):
 
     def test_a_kill_between_the_last_checkpoint_and_the_last_picture_loses_no_result(self):
         calm = self.assertEnds(self.sail("calm", 50))
-        # The halo's first exchange has a commit, and so has a step. A save has two, and five others precede the gather.
-        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{5 + 1 + 50 + 2 * 2 + 1}",
-                                          variables={"GRIDCAST_CHECKPOINTS": "memory"}))
+        # A step has two commits, and so has the save before each but the first, and the last. Five others precede those.
+        rough = self.assertEnds(self.sail("rough", 50, strike=f"kill:prepared:{5 + 50 * 2 + 50 * 2 + 1}",
+                                          variables={"GRIDCAST_CHECKPOINTS": "memory", "GRIDCAST_SAVE_EVERY": "1"}))
         if "starting from step 50" not in rough:
             raise CannotRun(f"the kill did not strike there:\n{rough}")
         self.assertIn(re.search(r"step 50: variance.*", calm)[0], rough)
@@ -185,7 +185,7 @@ class OceanFiles(JobTest):
         self.assertIn("starting from step 100", self.assertEnds(sail(130)))
         shutil.rmtree(self.folder / "disk-1")
         (self.folder / "away").rename(self.folder / "disk-1")
-        self.assertIn("starting from step 125", self.assertEnds(sail(130)))
+        self.assertIn("starting from step 130", self.assertEnds(sail(130)))
 
     def test_checkpoints_that_come_back_during_a_fresh_run_are_not_overwritten(self):
         self.assertEnds(self.sail("disk", 50, 17))
@@ -234,7 +234,7 @@ class OceanFiles(JobTest):
         self.assertIn("bits 41bafee8525974c7", output)  # As the run that saved them printed, and drew.
         self.assertEqual(self.files("sea", "*.png"), self.files(stored, "*.png"))
         # It dies before it has saved anything of its own, and later goes on from such a save.
-        output = self.assertEnds(self.sail("sea", 75, 6, strike="kill:prepared:30"))
+        output = self.assertEnds(self.sail("sea", 75, 6, strike="kill:prepared:18"))
         self.assertEqual(output.count("starting from step 50"), 2, output)
         resumed, straight = (self.assertEnds(self.sail(folder, 100, 6)) for folder in ("sea", "straight"))
         self.assertIn("starting from step 75", resumed)
@@ -272,7 +272,7 @@ class OceanFiles(JobTest):
         self.assertIn("sea.png", self.assertEnds(self.sail("sea", 30, 16, 1), 1))
         self.assertEqual(self.files("sea")["sea.png"], picture)
         (self.folder / "sea/sea.png.new").unlink()
-        self.assertIn("starting from step 25", self.assertEnds(self.sail("sea", 30)))
+        self.assertRegex(self.assertEnds(self.sail("sea", 30)), r"starting from step (2[5-9]|30)\n")
 
     def test_the_job_ends_when_a_rank_has_used_up_its_restarts(self):
         job = self.sail("sea", 60, 8, 1, restarts=0, strike="kill:prepared:25")

@@ -180,8 +180,8 @@ class AllGoBack(ReplayTest):
     def test_if_one_rank_has_not_declared_a_timestep_since_the_save(self) -> None:
         self.assertWentBack(self.play("undeclared", "4@5.3"), 3, "not declared")
 
-    def test_if_a_batch_or_a_split_was_made(self) -> None:
-        self.assertWentBack(self.play("batch", "4@4.3"), 3, "batch")
+    def test_if_a_batch_has_called_on_a_row_or_a_split_was_made(self) -> None:
+        self.assertWentBack(self.play("batch_on_a_row", "4@4.3"), 3, "another communicator")
         self.assertWentBack(self.play("rows", "4@4.3"), 3, "split")
 
     def test_if_two_ranks_die_that_have_traded_blocks(self) -> None:

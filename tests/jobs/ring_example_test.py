@@ -1,4 +1,4 @@
-"""examples/ring.py and ring.f90 keep their bits through a death, as they say."""
+"""examples/ring.py and ring.f90 replay a death, and keep their bits."""
 import math
 import sys
 
@@ -21,6 +21,7 @@ class RingExample(JobTest):
                           "--", "sh", "-c", mortal, "sh", *command)
         self.assertIn(result_without_gridcast(), self.assertEnds(job))
         self.assertIn("SIGKILL", job.output())
+        self.assertNotIn("go back", job.output())
 
     @unsanitized
     def test_in_python(self) -> None:

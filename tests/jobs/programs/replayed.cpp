@@ -66,9 +66,11 @@ class Model {
     std::cout << "rank " + std::to_string(world_.rank()) + " " + words + ".\n" << std::flush;
   }
 
+  std::string moment_in_run() const { return std::to_string(step_) + "." + std::to_string(call_); }
   void pass_moment() {
-    const std::string moment = (world_.rejoined() ? "+" : "") + std::to_string(world_.rank()) +
-                               "@" + std::to_string(step_) + "." + std::to_string(call_++);
+    ++call_;
+    const std::string moment =
+        (world_.rejoined() ? "+" : "") + std::to_string(world_.rank()) + "@" + moment_in_run();
     const auto is_due = [this](const std::string& word) {
       return has(word) && ::open(word.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600) >= 0;
     };
@@ -107,7 +109,8 @@ class Model {
     if (!outcome_) return;
     pass_moment();
     Words in = input(inputs);
-    if (newcomer_has("differs") && !has_restored_twice_) in.assign(inputs, 7);
+    const bool differs = newcomer_has("differs") || newcomer_has("differs_at_" + moment_in_run());
+    if (differs && !has_restored_twice_) in.assign(inputs, 7);
     Words out(outputs.value_or(0));
     outcome_ = make(spell(in, outputs ? out : in));
     if (!outcome_) say("failed in " + std::to_string(outcome_.sequence()));
@@ -174,17 +177,51 @@ class Model {
     absorb(word);
   }
 
+  void sum_over_row_in_a_batch() {
+    if (step_ == 0) rows_ = world_.split_rows().communicator;
+    if (step_ > 0) rows_ = world_.reopen("rows");
+    Words word = input(1);
+    outcome_ = world_.batch([&] { (void)rows_.value().allreduce(word, word, gridcast::Op::sum); });
+    absorb(word);
+  }
+
+  // In a batch, none of these waits for a commit.
+  void solver() {
+    for (int iteration = 0; iteration < 2; ++iteration) {
+      plain(Collective::halo, 40, 40);
+      plain(Collective::allreduce, 2, std::nullopt);
+    }
+    plain(Collective::broadcast, 5, std::nullopt);
+  }
+
+  void batch_of_all_calls() {
+    gridcast::Batch batch = world_.begin_batch();
+    shared_results();
+    blocks();
+    solver();
+    if (outcome_) pass_moment();
+    if (outcome_ && newcomer_has("abandons") && !has_restored_twice_) outcome_ = batch.abandon();
+    if (outcome_ && newcomer_has("drops") && !has_restored_twice_) {
+      { const gridcast::Batch dropped = std::move(batch); }
+      outcome_ = world_.barrier();
+      return;
+    }
+    if (outcome_) outcome_ = batch.end();
+    if (outcome_ && step_ == 4) say("committed " + std::to_string(outcome_.sequence()));
+  }
+
   void timestep() {
-    call_ = 0;
+    call_ = -1;
     pass_moment();
     const bool declares = !has("undeclared") || step_ != 4 || world_.rank() != 2;
     outcome_ = world_.begin_timestep(
         state(), declares ? gridcast::replayable : gridcast::Timestep::ordinary);
     if (outcome_.saved() && world_.rank() == 0) say("saved " + std::to_string(step_));
+    if (outcome_ && has("batches")) return batch_of_all_calls();
     shared_results();
     if (has("message_at_" + std::to_string(step_))) pass_a_message();
     blocks();
-    if (outcome_ && has("batch")) outcome_ = world_.batch([this] { (void)world_.barrier(); });
+    if (outcome_ && has("batch_on_a_row")) sum_over_row_in_a_batch();
     if (outcome_ && has("rows")) outcome_ = world_.split_rows().outcome;
     if (outcome_ && has("columns_at_1_and_7") && step_ % 6 == 1) sum_over_column();
   }
@@ -200,7 +237,7 @@ class Model {
       timestep();
       if (outcome_) ++step_;
     }
-    call_ = 0;
+    call_ = -1;
     if (outcome_) pass_moment();
     if (outcome_) outcome_ = world_.save(state());
     if (outcome_) say("result " + std::to_string(std::reduce(field_.begin(), field_.end())));
@@ -217,6 +254,7 @@ class Model {
   bool has_restored_twice_ = false;
   Outcome outcome_;
   std::optional<Communicator> columns_;
+  std::optional<Communicator> rows_;
 };
 
 }  // namespace
