@@ -98,8 +98,8 @@ These rules are reasoned only.
 - **Time.** While the world is held, deadlines stand still, and `rank-timeout` is longer by twice the checkpoint's age.
 - **Several ranks a node.** What they sent each other died with them, so the newcomer's node trades those blocks again. Two dead *nodes* that traded blocks send all back.
 - **`reduce` and `reduce_scatter`**, whose outputs no sender can give again. Spares listen to the whole vector of both.
-- **What spoils a record** until the next save: a failed call, a call on another communicator, a split, a batch, or leaving. A rank that has one asks for the era's end as soon as it hears of a takeover.
-  A message that is sent, received or merely delivered spoils it until the next era. Otherwise the newcomer could send the dead rank's last one twice, and it would lack that rank's credit.
+- **What spoils a record** until the next save: a failed call, a call on another communicator, a split, or leaving. A rank that has one asks for the era's end as soon as it hears of a takeover.
+  So does [a message](messages-and-replays.md).
 - **What follows going back**, which `checkpoints.pml` has. The record is then spoilt, so the first `begin_timestep()` after a restore saves.
 - **The agreement and the packets.** A decision is one step, and an old epoch's packets are dropped. `recovery.pml` and `stream.pml` check those. The steps of a replay commit at once.
 - **Stand-ins, second partners, disks and moves.** A move is a death just after a save, with its third copies. Its record has only the base, so a home that never listened can take its ranks.

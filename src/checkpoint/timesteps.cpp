@@ -232,7 +232,7 @@ void CheckpointSteps::note_confirmation() noexcept {
   const engine::DigestKeepers keepers = digest_keepers();
   session_.tell_keepers(keepers);
   session_.under_lock([&] { replay.begin_record(*base_, self_, keepers.kept); });
-  session_.spoil_for_what_outlasts_saves();
+  session_.note_base(*base_);
 }
 
 }  // namespace checkpoint

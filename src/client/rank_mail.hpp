@@ -9,6 +9,9 @@
 // the ranks have sent more than they have received, or if any has received one that bears its
 // number. A restore is refused while a message is open, and drops those that bear an earlier one.
 //
+// Replays. A newcomer has no count, credit or watch of the dead rank's. So all counts begin afresh
+// with a record, and the other two with the takeover (tests/model/replayed_messages.pml).
+//
 // Leavers (5). A rank that has to wait asks the other end's node, once in a life, to say `last`.
 #pragma once
 
@@ -72,6 +75,8 @@ class RankMail {
   void mark_step(const PendingCall& step, engine::CollectiveArgs& call, bool has_open_message);
   void note_restore();
   void take_over(Sequence base) { last_save_ = base + 1; }  // A newcomer that replays from there.
+  void note_base() { balance_ -= std::exchange(balance_in_save_, 0); }  // Of a record.
+  void note_takeover(const engine::TakeoverNews& news);
 
  private:
   using Envelope = engine::Envelope;
@@ -158,8 +163,9 @@ class RankMail {
 
   std::uint64_t count_ = 0;
   std::int64_t balance_ = 0;
-  std::uint64_t last_save_ = 0;     // These four are as in Envelope::saves.
-  std::uint64_t senders_save_ = 0;  // The latest among the messages received.
+  std::int64_t balance_in_save_ = 0;  // The last. All ranks' cancel out, once that has succeeded.
+  std::uint64_t last_save_ = 0;       // These four are as in Envelope::saves.
+  std::uint64_t senders_save_ = 0;    // The latest among the messages received.
   std::uint64_t restoring_ = 0;
   std::uint64_t restored_ = 0;
 };

@@ -199,7 +199,14 @@ void RankMail::fail_forsaken(PendingMessage& receive) {
 
 void RankMail::begin_count() {
   ++count_;
-  balance_ = 0;
+  balance_ = balance_in_save_ = 0;
+}
+
+void RankMail::note_takeover(const engine::TakeoverNews& news) {
+  for (const Rank rank : news.taken_over.expand()) {
+    credit_.renew(rank, news.next);
+    for (auto& [id, box] : boxes_) box.watched.erase(rank);
+  }
 }
 
 void RankMail::mark_step(const PendingCall& step, engine::CollectiveArgs& call,
@@ -210,6 +217,7 @@ void RankMail::mark_step(const PendingCall& step, engine::CollectiveArgs& call,
   if (!call.refusal.empty()) return;
   if (step.parts_messages) {
     call.mail = {balance_, senders_save_ >= mark};
+    balance_in_save_ = balance_;
     last_save_ = mark;
   } else if (step.part_of == Collective::restore && has_open_message &&
              !parts_.numbering.needs_restore()) {

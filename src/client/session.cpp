@@ -90,7 +90,8 @@ void Session::halt() {
 }
 
 void Session::on_notice(engine::Notice&& notice) noexcept {
-  if (std::holds_alternative<engine::Delivered>(notice)) note_message();
+  if (const auto* const delivered = std::get_if<engine::Delivered>(&notice))
+    note_delivery(delivered->envelope);
   if (mail_->hear(notice)) return;
   if (auto* finished = std::get_if<engine::Finished>(&notice)) {
     note_for_replay(*finished);
@@ -105,7 +106,6 @@ void Session::on_notice(engine::Notice&& notice) noexcept {
     numbering_.note_era(latest_era_->number);
     names_.expect_restores();
     replay_.on_new_era();
-    has_used_messages_ = false;
     if (hold_.news && world_) skip_to_open_call();
     end_hold();
   } else if (auto* takeover = std::get_if<engine::TakeoverNews>(&notice)) {

@@ -134,7 +134,7 @@ class Session : public std::enable_shared_from_this<Session> {
   // Returns false if the replay has failed.
   bool serve_replay(const std::function<bool()>& until);
   bool is_in_replay();
-  void spoil_for_what_outlasts_saves();
+  void note_base(Sequence base);  // Of a new record. What came after that call still spoils it.
   engine::Moment moment();
   void tell_operator(engine::Command&& news);  // Under the lock.
   void tell_keepers(engine::DigestKeepers keepers);
@@ -171,7 +171,8 @@ class Session : public std::enable_shared_from_this<Session> {
   void skip_to_open_call();
   bool forgo_replay_of_dropped_batch();
   void post_held_bulletin();
-  void note_message();
+  void note_message(Sequence after);
+  void note_delivery(const engine::Envelope& envelope);
   void go_back_if_spoilt();
   void await_going_back(Lock& lock);
   void forgo_replay(Lock& lock, std::string_view cause);
@@ -188,7 +189,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::unique_ptr<Endpoint> endpoint_;
   ReplayLayer& replay_ = checkpoints_->replay_layer();
   Hold hold_;
-  bool has_used_messages_ = false;  // In this era.
+  Sequence last_message_ = 0;  // It came after every save with a lower number than this.
   RequestWaits request_waits_;
   const std::thread::id joining_thread_ = std::this_thread::get_id();
   const os::ThreadCounter threads_;

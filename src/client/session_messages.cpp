@@ -36,7 +36,7 @@ void Session::begin_message(PendingMessage& message, std::string_view refusal) {
   reader_.wait_until(lock, std::nullopt, [&] { return !standing_.leaving; });
   if (!message.buffers.empty() && !endpoint_->may_lend_buffers() && !standing_.ended) halt();
   names_.on_call(*message.status);
-  note_message();
+  note_message(world_ ? world_->next : 0);
   await_going_back(lock);
   if (goes_on_by(message)) names_.give_up_dropped();
   if (message.is_send() && mail_->lacks_credit_for(message))

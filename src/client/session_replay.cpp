@@ -20,6 +20,7 @@ void Session::on_takeover(engine::TakeoverNews&& news) {
   latest_era_ = std::make_shared<engine::NewEra>(news.places);
   hold_.news = std::make_shared<engine::TakeoverNews>(std::move(news));
   hold_.next = Hold::Next::steps;
+  mail_->note_takeover(*hold_.news);
   replay_.on_takeover(/*is_newcomer=*/!admitted_);
   go_back_if_spoilt();
 }
@@ -222,19 +223,26 @@ bool Session::is_in_replay() {
   return hold_.news || hold_.step != nullptr || hold_.is_advancing;
 }
 
-// A rank's credit and its count of messages last until the era ends, and no newcomer has them.
-void Session::spoil_for_what_outlasts_saves() {
-  change_record([this] {
-    if (has_used_messages_) replay_.spoil(kUsedMessage);
+// A rank that has come out of the save sooner may have sent this one a message already.
+void Session::note_base(Sequence base) {
+  change_record([&] {
+    mail_->note_base();
+    if (last_message_ > base) replay_.spoil(kUsedMessage);
     if (!calls_.all_are_on(engine::CommunicatorId::world)) replay_.spoil(kMadeOtherCall);
   });
 }
 
-// The dead rank may have sent one that is yet to be received, and its newcomer would send it again.
-void Session::note_message() {
-  has_used_messages_ = true;
+void Session::note_message(Sequence after) {
+  last_message_ = std::max(last_message_, after);
   replay_.spoil(kUsedMessage);
   go_back_if_spoilt();
+}
+
+// The dead rank may have sent one that is yet to be received, and its newcomer would send it again.
+// Credit for earlier ones may come after a save.
+void Session::note_delivery(const engine::Envelope& envelope) {
+  using Kind = engine::Envelope::Kind;
+  if (envelope.kind == Kind::whole || envelope.kind == Kind::offer) note_message(envelope.saves);
 }
 
 engine::Moment Session::moment() {

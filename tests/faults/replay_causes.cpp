@@ -165,10 +165,6 @@ std::string_view ReplayCauses::cause() const {
     return kRandomInBatch;
   if (losses_.empty()) return {};
   if (std::ranges::any_of(timesteps_since_base(), is_spoilt)) return "a_timestep_was_spoilt";
-  const auto has_messages = [this](const auto& begun) {
-    return script_.timesteps.at(begun.first).spoiler >= Spoiler::messages;
-  };
-  if (std::ranges::any_of(beginnings_, has_messages)) return "a_message_since_the_restore";
   if (script_.calls_after_restore) return "a_call_after_the_restore";
   if (script_.changes_state_after_restore) return "a_change_after_the_restore";
   const std::set<NodeId> homes = lost_homes();

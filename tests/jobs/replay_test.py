@@ -125,6 +125,10 @@ class ADeathIsReplayed(ReplayTest):
         output = self.play("undeclared", "message_at_7", "1@5.3", "4@7.2")
         self.assertEqual((said("from", output)[8], said("from", output)[4]), ([0, 3], [0, 3, 6]), output)
 
+    def test_of_the_sender_or_the_receiver_of_messages_before_the_save_and_after_the_next(self) -> None:
+        for rank in 4, 5:
+            self.assertReplayed(self.play("message_at_2", "message_at_6", f"{rank}@4.3"), {rank: [3]})
+
     def test_and_its_newcomer_then_reopens_a_communicator_that_was_used_before_the_save(self) -> None:
         self.assertReplayed(self.play("columns_at_1_and_7", "4@4.3"), {4: [3]})
         output = self.play("columns_at_1_and_7", "undeclared", "1@5.3", "4@6.2")
@@ -193,8 +197,8 @@ class AllGoBack(ReplayTest):
     def test_if_a_rank_is_sent_more_in_one_timestep_than_its_newcomer_may_fetch(self) -> None:
         self.assertWentBack(self.play("long_gather", "0@4.3", flags=("--record-size", "2400kB")), 3, "record-size")
 
-    def test_if_a_message_was_sent_since_the_last_restore_even_before_the_save(self) -> None:
-        self.assertWentBack(self.play("message_at_1", "4@4.3"), 3, "a message")
+    def test_if_a_message_was_sent_since_the_save(self) -> None:
+        self.assertWentBack(self.play("message_at_3", "4@4.3"), 3, "a message")
 
     def test_and_the_next_death_is_replayed_again(self) -> None:
         output = self.play("undeclared", "4@5.3", "1@7.2")

@@ -63,6 +63,8 @@ if(SPIN)
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replay 3 3 3)
   add_test(NAME model.ABatchThatBeginsAgainMixesNoTwoLives
            COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replayed_batch 2 2)
+  add_test(NAME model.AMessageKeepsADeathFromBeingReplayedOnlyUntilTheNextSave
+           COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model replayed_messages 4 2)
   foreach(case order losses late changes saves leaves borrows)
     add_test(NAME model.TwoMessagesKeepTheirRules.${case}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model messages ${case} 2)
@@ -71,7 +73,7 @@ if(SPIN)
     add_test(NAME model.AMessageKeepsItsRulesAsMembersChange.${case}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model messages ${case}+changes 1)
   endforeach()
-  foreach(model holders replay replayed_batch messages)
+  foreach(model holders replay replayed_batch replayed_messages messages)
     add_test(NAME model.FindsEachPlantedBug.${model}
              COMMAND ${PROJECT_SOURCE_DIR}/tools/check-model bugs ${model})
   endforeach()
