@@ -13,6 +13,7 @@ from . import (
     resources,
     runs,
     saved_work,
+    shared_results,
 )
 from .play import breaches_of
 from .rules import PIECES
@@ -31,4 +32,5 @@ TOPICS = (
     resources,
     runs,
     saved_work,
+    shared_results,
 )

@@ -199,6 +199,21 @@ GRIDCAST_NODISCARD gridcast_status gridcast_halo(gridcast_comm* comm, const void
                                                  void* from_sides, size_t count,
                                                  gridcast_type type);
 
+/* Memory from the library: see docs/api.md. Neither is a collective. The first gives zeros that
+ * this rank's node reads and writes in place. The second gives one read-only result for all the
+ * ranks of a node that ask for this name and size. It is the whole output of a broadcast, an
+ * allreduce or an allgather in which every rank names it. With no bytes, both give NULL. */
+GRIDCAST_NODISCARD gridcast_status gridcast_allocate(gridcast_comm* comm, size_t bytes,
+                                                     void** buffer);
+GRIDCAST_NODISCARD gridcast_status gridcast_shared_result(gridcast_comm* comm, const char* name,
+                                                          size_t bytes, void** result);
+/* For what either gave, or NULL. Open calls keep the memory for as long as they use it. */
+GRIDCAST_NODISCARD gridcast_status gridcast_deallocate(const void* buffer);
+/* Every rank gets the root's `data` in the shared `result`, the root too. */
+GRIDCAST_NODISCARD gridcast_status gridcast_broadcast_shared(gridcast_comm* comm, const void* data,
+                                                             void* result, size_t count,
+                                                             gridcast_type type, int root);
+
 typedef struct gridcast_peer_count {
   int peer;
   size_t count;
@@ -291,7 +306,8 @@ GRIDCAST_NODISCARD gridcast_status gridcast_refuse(gridcast_comm* comm, const gr
                                                    const char* reason, gridcast_request** request);
 /* For the Fortran module, whose two buffers may be the compiler's copies of one variable. So a
  * failure leaves the output as it was, unless it is a broadcast's. With a `refusal` it refuses, and
- * with a `request` it only starts. `flags` is 1 to decline the copies, or 0. */
+ * with a `request` it only starts. `flags` has 1 to decline the copies, and 4 if the output must be
+ * a shared result. */
 GRIDCAST_NODISCARD gridcast_status gridcast_issue_packed(gridcast_comm* comm,
                                                          const gridcast_call* call, int flags,
                                                          const char* refusal,

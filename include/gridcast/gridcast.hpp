@@ -22,6 +22,7 @@
 #include <type_traits>
 
 #include "gridcast/reduction.hpp"
+#include "gridcast/shared_buffer.hpp"
 #include "gridcast/state.hpp"
 #include "gridcast/types.hpp"
 
@@ -147,7 +148,7 @@ class [[nodiscard]] GRIDCAST_API Batch {
 // `input` and `output` may overlap in any way, at the cost of one copy of the smaller.
 //
 //   collective      input                     output
-//   broadcast       the vector (root)         the vector (not the root)
+//   broadcast       the vector (root)         the vector (the root only if it is a shared result)
 //   scatter         all blocks (root)         this rank's block
 //   gather          this rank's block         all blocks (root)
 //   allgather       this rank's block         all blocks
@@ -274,8 +275,30 @@ class GRIDCAST_API Communicator {
   Position position(Rank rank) const;
   Rank world_rank(Rank rank) const;
 
+  // Zeros, which this rank's node reads and writes in place: no call on them makes a copy, not even
+  // a request. Any part may be a buffer of any call. It is no collective. Throws std::bad_alloc.
+  template <class T>
+  SharedBuffer<T> allocate(std::size_t count) {
+    type_of<T>();
+    return {allocate_bytes(count, sizeof(T)), count};
+  }
+  // One read-only result for all the ranks of a node that ask for this name and size, by any
+  // communicator. All of it is the output of a broadcast, an allreduce or an allgather in which
+  // every rank names it, on a communicator of whole nodes. A rank finds it changed only by such a
+  // call of its own, and zero at first and after a failure. It is no collective. Throws likewise.
+  template <class T>
+  SharedResult<T> shared_result(std::string_view name, std::size_t count) {
+    type_of<T>();
+    return {open_result(name, count, sizeof(T)), count};
+  }
+
   Outcome broadcast(Buffer auto&& data, Rank root) {
     return run(typed(Collective::broadcast, data, data, root));
+  }
+  // Every rank gets the root's `data` in `result`, the root too. Elsewhere `data` may be empty.
+  template <class T>
+  Outcome broadcast(Buffer auto&& data, const SharedResult<T>& result, Rank root) {
+    return run(typed(Collective::broadcast, data, result, root));
   }
   Outcome scatter(Buffer auto&& blocks, Buffer auto&& mine, Rank root, Counts counts = {}) {
     return run(typed(Collective::scatter, blocks, mine, root, counts));
@@ -368,12 +391,13 @@ class GRIDCAST_API Communicator {
   Request start(const Call& call);
   static Call typed(Collective collective, Buffer auto&& input, Buffer auto&& output, Rank root = 0,
                     Counts counts = {}, const ReductionFor<decltype(output)>& op = Op::sum) {
-    using T = std::remove_reference_t<std::ranges::range_reference_t<decltype(output)>>;
+    const auto room = as_output(output, &output);
+    using T = typename decltype(room)::element_type;
     static_assert(std::is_same_v<std::ranges::range_value_t<decltype(input)>, T>,
                   "one element type, and a real output");
     Call call{collective,
               std::as_bytes(std::span(input)),
-              std::as_writable_bytes(std::span(output)),
+              std::as_writable_bytes(room),
               type_of<T>(),
               sizeof(T),
               op.op,
@@ -522,6 +546,15 @@ class GRIDCAST_API Communicator {
   Request start_with(const Call& call, bool may_be_packed);
   Outcome run_with(const Call& call, bool may_be_packed);
 
+  std::shared_ptr<void> allocate_bytes(std::size_t count, std::size_t element);
+  std::shared_ptr<void> open_result(std::string_view name, std::size_t count, std::size_t element);
+
+  // The second argument only chooses between these two.
+  static auto as_output(auto& output, const void* /*any*/) { return std::span(output); }
+  template <class T>
+  static std::span<T> as_output(auto& output, const SharedResult<T>* /*result*/) {
+    return {const_cast<T*>(output.data()), output.size()};
+  }
   static std::span<const std::byte> bytes_in(Buffer auto&& data) {
     type_of<std::ranges::range_value_t<decltype(data)>>();  // It checks the elements.
     return std::as_bytes(std::span(data));

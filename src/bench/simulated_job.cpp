@@ -13,6 +13,16 @@ namespace {
 
 using launch::FaultKind;
 
+// A simulation's shared results all have real bytes, or none has.
+bool reserves_results(const workload::Workload& workload,
+                      const std::set<std::uint32_t>& too_large) {
+  return workload.shared_buffers && std::ranges::any_of(too_large, [&](std::uint32_t step) {
+           workload::WorkloadStep apart = workload.steps[step];
+           apart.in_place = false;  // As run_simulated() makes it.
+           return apart.may_share_result();
+         });
+}
+
 // The smallest steps keep their real bytes, for as long as they fit.
 std::set<std::uint32_t> steps_too_large(const BenchConfig& config, std::size_t memory) {
   std::multimap<double, std::uint32_t> by_size;
@@ -30,6 +40,10 @@ std::set<std::uint32_t> steps_too_large(const BenchConfig& config, std::size_t m
     held += bytes;
     const bool has_payload = workload.steps[number].count > 0;
     if (has_payload && held > static_cast<double>(memory)) too_large.insert(number);
+  }
+  if (!reserves_results(workload, too_large)) return too_large;
+  for (std::uint32_t number = 0; number < workload.steps.size(); ++number) {
+    if (workload.steps[number].may_share_result()) too_large.insert(number);
   }
   return too_large;
 }
@@ -122,6 +136,7 @@ class SimulatedJob final : public JobControls {
         .patience = std::chrono::hours(24 * 365),  // The conductor watches for hangs.
         .memory = &pool_.provenance,
         .image_memory = state_has_bits() ? nullptr : &pool_.provenance,
+        .reserves_results = reserves_results(workload, steps_without_bits_),
         .warn = [this](std::string_view text) { runner_.hear({.notices = {std::string(text)}}); }};
   }
 

@@ -40,7 +40,9 @@ NextCall::NextCall(const engine::CollectiveArgs& call, const PendingCall& pendin
       shared_bytes(heard_bytes(call, world)) {
   const bool all_get_it =
       call.collective != Collective::reduce && call.collective != Collective::reduce_scatter;
-  is_kept_by_ranks = place && all_get_it && shared_bytes > 0 && shared_bytes <= kLongestKeptResult;
+  // Only the node may write a result that its ranks share, so that must be heard.
+  is_kept_by_ranks = place && all_get_it && !call.shares_result && shared_bytes > 0 &&
+                     shared_bytes <= kLongestKeptResult;
 }
 
 ReplayRecord::ReplayRecord(ImageMemory& memory, std::size_t spares_bound)

@@ -10,15 +10,6 @@
 namespace gridcast::client {
 namespace {
 
-std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::byte> output) {
-  const auto in = reinterpret_cast<engine::Address>(input.data());
-  const auto out = reinterpret_cast<engine::Address>(output.data());
-  const engine::Address begin = std::max(in, out);
-  const engine::Address end = std::min(in + input.size(), out + output.size());
-  if (begin >= end) return {};
-  return output.subspan(begin - out, end - begin);
-}
-
 ScratchBuffer at_least(std::size_t size, ScratchBuffer spare) {
   if (spare.size >= size) return spare;
   spare = {};
@@ -40,6 +31,15 @@ void round_into(std::span<std::byte> totals, std::span<const std::byte> exact_su
 }
 
 }  // namespace
+
+std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::byte> output) {
+  const auto in = reinterpret_cast<engine::Address>(input.data());
+  const auto out = reinterpret_cast<engine::Address>(output.data());
+  const engine::Address begin = std::max(in, out);
+  const engine::Address end = std::min(in + input.size(), out + output.size());
+  if (begin >= end) return {};
+  return output.subspan(begin - out, end - begin);
+}
 
 bool zeroing_would_change(std::span<const std::byte> input, std::span<std::byte> output) {
   if (overlap(input, output).size() == output.size()) return false;

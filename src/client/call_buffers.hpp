@@ -7,6 +7,8 @@
 
 namespace gridcast::client {
 
+// The bytes of the output that are also input.
+std::span<std::byte> overlap(std::span<const std::byte> input, std::span<std::byte> output);
 // Whether a failure's zeroing might change the output. It spares the bytes that are also input.
 bool zeroing_would_change(std::span<const std::byte> input, std::span<std::byte> output);
 
@@ -41,11 +43,21 @@ class CallBuffers {
   static CallBuffers filled_lazily(std::span<std::byte> input, std::span<std::byte> output,
                                    engine::InputCopy::Fill fill);
 
-  bool empty() const { return input_.empty() && output_.empty(); }
+  // For buffers that were made with no output.
+  void name_result(std::shared_ptr<ResultView> result) { result_ = std::move(result); }
+  // Of the input and the output, where they are the library's.
+  using Owners = decltype(Loan::owners);
+  void keep(Owners owners) { owners_ = std::move(owners); }
+
+  bool empty() const { return input_.empty() && output().empty(); }
+  bool names_result() const { return result_ != nullptr; }
   std::span<const std::byte> input() const { return input_; }
-  std::span<std::byte> output() const { return output_; }
+  std::span<std::byte> output() const { return result_ ? result_->bytes() : output_; }
   std::span<const std::byte> node_input() const { return node_input_; }
-  std::span<std::byte> node_output() const { return node_output_; }
+  std::span<std::byte> node_output() const {
+    return result_ ? result_->node_output() : node_output_;
+  }
+  const Owners& owners() const { return owners_; }
   std::shared_ptr<std::byte[]> shared_copies() const {
     return scratch_.is_shared ? scratch_.bytes : nullptr;
   }
@@ -53,6 +65,10 @@ class CallBuffers {
 
   // Leaves the caller's buffers as the outcome promises, and gives back the stand-in's memory.
   ScratchBuffer settle(bool success, Endpoint& endpoint);
+  // As soon as there is an outcome, whether or not the program ever asks for it.
+  void settle_result(bool success) {
+    if (result_) result_->settle(success);
+  }
 
  private:
   std::span<const std::byte> input_;
@@ -60,6 +76,8 @@ class CallBuffers {
   std::span<std::byte> shared_;  // The bytes of the output that are also input.
   std::span<const std::byte> node_input_;
   std::span<std::byte> node_output_;
+  std::shared_ptr<ResultView> result_;
+  Owners owners_;
   ScratchBuffer scratch_;
   std::unique_ptr<engine::InputCopy> copy_;
   bool copy_is_lazy_ = false;

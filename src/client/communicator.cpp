@@ -16,8 +16,8 @@ using client::PendingCall;
 // The drop-in keeps the rules of MPI: its operations borrow, and take no turns.
 enum class Caller : std::uint8_t { goes_on, waits, drop_in };
 
-CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, CallStyle style,
-                        Caller caller, client::Session& session) {
+CallBuffers stand_ins_for(const client::CheckedCall& call, bool may_be_packed, CallStyle style,
+                          Caller caller, client::Session& session) {
   if (call.input.empty() && call.output.empty()) return {};
   if (call.issue.op == Op::exact)
     return CallBuffers::summed_exactly(call.input, call.output, may_be_packed);
@@ -43,6 +43,28 @@ CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Cal
           session.follows_input_copies()};
 }
 
+// Memory that the library has allocated outlasts the call, and is no compiler's copy. So if all
+// the call's buffers are such, it needs no copies of them.
+CallBuffers buffers_for(const client::CheckedCall& call, bool may_be_packed, Caller caller,
+                        PendingCall& pending) {
+  client::Session& session = *pending.session;
+  CallBuffers::Owners owners{session.library_buffer_under(call.input),
+                             session.library_buffer_under(call.output)};
+  const auto is_allocated = [](std::span<const std::byte> bytes, client::LibraryBuffer* owner) {
+    return bytes.empty() || (owner != nullptr && owner->holds(bytes) &&
+                             dynamic_cast<client::ResultView*>(owner) == nullptr);
+  };
+  const bool are_allocated = (owners[0] || owners[1]) &&
+                             is_allocated(call.input, owners[0].get()) &&
+                             is_allocated(call.output, owners[1].get());
+  if (are_allocated && pending.style == CallStyle::copying_request)
+    pending.style = caller == Caller::waits ? CallStyle::blocking : CallStyle::zero_copy_request;
+  CallBuffers buffers =
+      stand_ins_for(call, may_be_packed && !are_allocated, pending.style, caller, session);
+  buffers.keep(std::move(owners));
+  return buffers;
+}
+
 // The program runs on beside a request, and its other threads beside a blocking call. Either may
 // destroy what the operation refers to.
 void check_ownership(const Call& call, Caller caller, const client::Session& session) {
@@ -66,7 +88,9 @@ Request begin(CommHandle& handle, const Call& call, CallStyle style, bool may_be
   const auto prepare = [&](PendingCall& pending) {
     client::CheckedCall checked = client::check(call, handle.identity());
     check_ownership(call, caller, *handle.session);
-    pending.buffers = buffers_for(checked, may_be_packed, style, caller, *handle.session);
+    std::shared_ptr<client::ResultView> result = client::take_named_result(call, checked, handle);
+    pending.buffers = buffers_for(checked, may_be_packed, caller, pending);
+    pending.buffers.name_result(std::move(result));
     pending.combine = call.combine.function();
     checked.issue.input = address_of(pending.buffers.node_input().data());
     checked.issue.input_copy = pending.buffers.unfinished_copy();
@@ -129,7 +153,8 @@ Request Communicator::start_out_of_turn(const Call& call) {
 
 std::optional<Outcome> try_within_node(Communicator& communicator, const Call& call) {
   const CommHandle& handle = Access::handle(communicator);
-  auto met = handle.deadline ? nullptr : handle.session->meet(*handle.status, call);
+  if (handle.deadline || client::result_under(call, *handle.session)) return std::nullopt;
+  auto met = handle.session->meet(*handle.status, call);
   return met ? std::optional(Access::outcome(std::move(met))) : std::nullopt;
 }
 

@@ -5,6 +5,7 @@
 
 #include "client/checkpoint_layer.hpp"
 #include "client/job_end.hpp"
+#include "client/library_buffers.hpp"
 #include "client/unchecked_failure.hpp"
 #include "client/zero.hpp"
 #include "engine/commands.hpp"
@@ -26,6 +27,7 @@ struct Loan {
   std::span<const std::byte> input;
   std::span<std::byte> output;
   std::shared_ptr<std::byte[]> shared;  // Set if both lie in what Endpoint::share() gave.
+  std::array<std::shared_ptr<LibraryBuffer>, 2> owners = {};  // Of each, if it is the library's.
 };
 
 inline constexpr std::size_t kLongestMeeting = 128 << 10;  // A full node has room for less.
@@ -90,6 +92,13 @@ class Endpoint {
   // Room for a request's copies, where the node can reach them even while this rank is stopped. If
   // there is no need or no such room, it gives `spare` back.
   virtual ScratchBuffer share(std::size_t /*size*/, ScratchBuffer spare) { return spare; }
+  // These two are for any thread, and throw std::bad_alloc. The size is not 0.
+  virtual std::shared_ptr<LibraryBuffer> allocate(std::size_t size) {
+    return allocate_privately(size);
+  }
+  virtual std::shared_ptr<ResultView> open_result(std::uint64_t /*key*/, std::size_t /*size*/) {
+    throw std::invalid_argument("this driver has no shared results");
+  }
   // During exit(): returns once the node has stopped for good. Its last notice comes a little
   // later.
   virtual void halt() {}

@@ -58,6 +58,13 @@ void HeldBuffers::require_unheld(std::span<const std::byte> bytes) const {
   if (const PendingCall* const holder = request_that_writes(bytes)) throw overlap_with(*holder);
 }
 
+void HeldBuffers::require_writable(std::span<const std::byte> bytes) const {
+  if (std::dynamic_pointer_cast<ResultView>(of_library_.overlapping(bytes))) {
+    throw std::invalid_argument(
+        "a shared result is read-only, so it can take no message and be no part of a state");
+  }
+}
+
 // Only a program that asks for a request's outcome shows that the buffers still exist.
 void HeldBuffers::hand_back(PendingCall& pending) noexcept {
   if (!pending.outcome || !pending.holds_buffers) return;

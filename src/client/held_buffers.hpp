@@ -26,6 +26,8 @@ class HeldBuffers {
   bool holds_any_output() const { return !held_outputs_.empty(); }
   // Throws std::invalid_argument if they overlap the output of an open request.
   void require_unheld(std::span<const std::byte> bytes) const;
+  void require_writable(std::span<const std::byte> bytes) const;  // Likewise, for a shared result.
+  LibraryBuffers& of_library() { return of_library_; }
 
   // The memory that an earlier call's copies used, unless it is larger than this.
   ScratchBuffer take_spare(std::size_t largest);
@@ -39,6 +41,7 @@ class HeldBuffers {
   // The requests that hold an output, by where it begins. No two of those overlap.
   std::map<const std::byte*, PendingCall*> held_outputs_;
   ScratchBuffer spare_;
+  LibraryBuffers of_library_;
 };
 
 }  // namespace gridcast::client

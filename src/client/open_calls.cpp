@@ -80,7 +80,8 @@ bool OpenCalls::add(PendingCall& pending) {
 void OpenCalls::send(PendingCall& pending, engine::CollectiveArgs&& call) {
   if (!pending.outer) call.due_change.add(std::exchange(pending.status->due_change, {}));
   if (call.refusal.empty())
-    endpoint_.lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies()});
+    endpoint_.lend({pending.node_input(), pending.node_output(), pending.buffers.shared_copies(),
+                    pending.buffers.owners()});
   endpoint_.post(std::move(call));
 }
 
@@ -200,6 +201,7 @@ void OpenCalls::conclude(PendingCall& pending, engine::Finished finished) noexce
   }
   // After a halt, exit() may have destroyed the buffers. No success is concluded then.
   const bool may_write = report.error == Error::none || !standing_.halted;
+  if (may_write) pending.buffers.settle_result(report.error == Error::none);
   if (may_write && pending.style != CallStyle::copying_request) buffers_.settle(pending);
   // A batch's failure is looked for at its end.
   if (report.error != Error::none && !report.is_provisional()) watch(report);

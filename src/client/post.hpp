@@ -1,7 +1,7 @@
 // The one way in which a call of any kind gets its number and reaches the session.
 #pragma once
 
-#include "client/checked_call.hpp"
+#include "client/named_result.hpp"
 #include "client/session.hpp"
 
 namespace gridcast::client {
@@ -22,7 +22,7 @@ Request post(CommHandle& handle, const Call& call, Prepare prepare,
   engine::CollectiveArgs issue;
   const auto refuse = [&](const std::exception& error) {
     issue = refusal(call.collective, error);
-    pending->buffers = refused_buffers(call, may_be_packed, handle.identity());
+    pending->buffers = buffers_of_refusal(call, may_be_packed, handle);
   };
   try {
     issue = prepare(*pending);

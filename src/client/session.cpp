@@ -497,6 +497,7 @@ std::shared_ptr<const engine::NewEra> Session::latest_era() {
 void Session::require_unheld(std::span<const std::byte> bytes) {
   const Lock lock(mutex_);
   buffers_.require_unheld(bytes);
+  buffers_.require_writable(bytes);
 }
 
 void Session::hand_over(Wish why) {

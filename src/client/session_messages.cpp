@@ -44,6 +44,7 @@ void Session::begin_message(PendingMessage& message, std::string_view refusal) {
   std::string overlap;
   try {
     buffers_.require_unheld(message.is_send() ? message.buffers.input() : message.buffers.output());
+    buffers_.require_writable(message.buffers.output());
   } catch (const std::invalid_argument& error) {
     if (refusal.empty()) refusal = overlap = error.what();
   }

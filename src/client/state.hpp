@@ -204,7 +204,8 @@ struct PendingCall {
     return style != CallStyle::blocking || notes_success_in != nullptr;
   }
   bool has_output_to_write() const {
-    return holds_buffers && style == CallStyle::copying_request && !buffers.output().empty();
+    return holds_buffers && style == CallStyle::copying_request && !buffers.output().empty() &&
+           !buffers.names_result();
   }
 };
 

@@ -16,7 +16,9 @@ using plan::Range;
 
 Role role_in(Collective collective, const LocalCall& call) {
   if (call.rank == Buffers::kListener) return {.output = Holds::all};
-  return role_of(collective, call.rank == call.issue->root);
+  Role role = role_of(collective, call.rank == call.issue->root);
+  if (call.issue->shares_result) role.output = call.slot == 0 ? Holds::all : Holds::nothing;
+  return role;
 }
 
 // Calls visit(extent's slot, address, part of the range) for each piece that the mapping covers.
@@ -148,6 +150,22 @@ void Buffers::map_blocks(const RankMap& rank_map, std::span<const LocalCall> cal
     const Role role = role_in(problem_->collective, call);
     add(inputs_, role.input, call, call.issue->input);
     add(outputs_, role.output, call, call.issue->output);
+    if (!call.issue->clears_gaps || role.output == Holds::nothing) continue;
+    for (Rank rank = 0; rank + 1 < std::ssize(offsets); ++rank) {
+      if (!rank_map.map.live(rank_map.node_of(rank)))
+        gaps_.push_back({call.slot, call.issue->output + offsets[rank], 0, size_of(rank)});
+    }
+  }
+  if (staged_calls_.empty()) clear_gaps();
+}
+
+void Buffers::clear_gaps() {
+  for (const RankBytes& gap : std::exchange(gaps_, {})) {
+    if (!staging_) memory_.zero(gap.slot, gap.address, gap.size);
+    for (std::size_t at = 0; staging_ && at < gap.size; at += kZeros.size()) {
+      const RankBytes piece{gap.slot, gap.address + at, 0, std::min(kZeros.size(), gap.size - at)};
+      staging_->deliver({&piece, 1}, Payload::view(std::span(kZeros).first(piece.size)));
+    }
   }
 }
 
@@ -234,6 +252,7 @@ bool Buffers::open_staging() {
   const bool combines = inputs_.size() > 1 && first_.issue->op != Op::custom;
   staging_ = memory_.open_staging(staged_calls_, combines, output_size_);
   GRIDCAST_ASSERT(staging_);
+  clear_gaps();
   return true;
 }
 

@@ -71,6 +71,7 @@ class Buffers {
   Combined fetch(std::span<const Mapping> mappings, plan::Range range, Staging::Source source);
   Pieces pieces_of(std::span<const Mapping> mappings, plan::Range range);
   bool is_staged(Slot slot) const;
+  void clear_gaps();
   void before_access(Slot slot, Address address, std::size_t size);
 
   Memory& memory_;
@@ -81,6 +82,7 @@ class Buffers {
   std::size_t output_size_ = 0;  // Of the first.
   std::vector<std::pair<Slot, InputCopy*>> input_copies_;
   std::vector<LocalCall> staged_calls_;  // All the calls, if any has a loan.
+  std::vector<RankBytes> gaps_;          // See CollectiveArgs::clears_gaps.
   std::unique_ptr<Staging> staging_;
   std::optional<std::size_t> readable_output_ = 0;
   std::optional<LongWork> work_;  // Only for messages, whose mappings may be long.

@@ -76,9 +76,9 @@ std::string describe_difference(const CallSummary& one, const RankList& its_rank
     return fmt::format("the {} is {} on {} but {} on {}", mine->first, mine->second,
                        ranks_text(its_ranks), theirs->second, ranks_text(other_ranks));
   }
-  std::string_view what = "signature, or the dtype or order of a Python array,";
+  std::string_view what = "signature, the shared result, or the dtype or order of a Python array,";
   if (one.op == Op::custom) what = "custom operation or its signature";
-  if (one.uneven) what = "list of counts, or else the signature,";
+  if (one.uneven) what = "list of counts, or else the signature or the shared result,";
   if (one.collective == Collective::exchange) what = "pattern's name, or else the signature,";
   if (one.collective == Collective::split) what = "split's name or kind";
   if (one.collective == Collective::save) what = "choice of save(), start_save() or flush()";

@@ -163,6 +163,10 @@ struct CollectiveArgs {
   std::optional<BatchPlace> place;
   // Not 0 if only the rank itself can reach the buffers (see staging.hpp). It knows them by this.
   std::uint64_t loan = 0;
+  // The node's ranks have one output, which is the first slot's, even if that is the root's. See
+  // client/library_buffers.hpp.
+  bool shares_result = false;
+  bool clears_gaps = false;     // In that output, since its ranks have seen zeros there.
   bool is_request = false;      // Only with `rank-timeout`. A RequestWait says when the rank waits.
   bool is_unawaited = false;    // The program will not be given its outcome.
   bool was_overlooked = false;  // Nor did it look when an earlier call of this batch failed.
@@ -191,7 +195,8 @@ struct CollectiveArgs {
                     subgroup, parent, split_by, refusal, sends, receives, era, part_of,
                     confirms_checkpoint, goes_back_to, moment, loan, place, is_unawaited,
                     was_overlooked, due_change, is_request, outer_batch, ends_job, stored_names,
-                    declares_replay, recorded, is_recall, is_redo, replay, frees_world, mail, body);
+                    declares_replay, recorded, is_recall, is_redo, replay, frees_world, mail, body,
+                    shares_result, clears_gaps);
   }
   bool settles_names() const { return confirms_checkpoint || goes_back_to != 0; }
   bool is_last_of_its_number() const { return !place || collective == Collective::batch; }

@@ -108,6 +108,13 @@ void copy_to_output(std::span<const std::byte> bytes, Address to, std::size_t ou
   if (!bytes.empty()) std::memmove(target, bytes.data(), bytes.size());
 }
 
+void Memory::zero(Slot slot, Address address, std::size_t size) {
+  for (std::size_t at = 0; at < size; at += kZeros.size()) {
+    const auto zeros = std::span(kZeros).first(std::min(kZeros.size(), size - at));
+    write(slot, address + at, Payload::view(zeros), size);
+  }
+}
+
 Payload LocalMemory::read(Slot /*slot*/, Address address, std::size_t size) {
   return Payload::view({reinterpret_cast<const std::byte*>(address), size});
 }

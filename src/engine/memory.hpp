@@ -30,6 +30,8 @@ void combine_built_in(Type type, Op op, std::span<std::byte> result, const std::
 // Into a rank's output, of which these bytes are a part.
 void copy_to_output(std::span<const std::byte> bytes, Address to, std::size_t output_size);
 
+inline constexpr std::array<std::byte, 16 << 10> kZeros{};
+
 class Memory {
  public:
   virtual ~Memory() = default;
@@ -37,6 +39,7 @@ class Memory {
   virtual Payload read(Slot slot, Address address, std::size_t size) = 0;
   virtual void write(Slot slot, Address address, const Payload& payload,
                      std::size_t output_size) = 0;
+  virtual void zero(Slot slot, Address address, std::size_t size);
   // left (op) right, with the operation of the call that `slot` made. The result takes the
   // place of an operand that nothing else holds.
   virtual Payload combine(Slot slot, const CollectiveArgs& call, Payload left, Payload right) = 0;

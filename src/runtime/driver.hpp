@@ -43,6 +43,7 @@ class Driver final : private engine::Host, private bootstrap::Connector::Listene
 
   std::shared_ptr<MeetingRoom> meeting_room() const { return ranks_.meeting_room(); }
   std::shared_ptr<checkpoint::SharedChoice> shared_choice() const { return ranks_.shared_choice(); }
+  std::shared_ptr<HeapView> heap() const { return ranks_.heap(); }
   std::shared_ptr<HeapView> heap_with_rings() const { return ranks_.heap_with_rings(); }
   LocalRanks& local_ranks() { return ranks_; }
   void stop() { stopping_ = true; }

@@ -85,6 +85,7 @@ class RankEndpoint final : public client::Endpoint {
     if (job.hosts_node()) prefault_heap(settings.shape);
     node_ = start(std::move(job), inbox_);
     if (auto room = node_->meeting_room()) meetings_.emplace(std::move(room));
+    buffers_.use(node_->heaps(), settings.slot() == 0);
     rings_ = node_->open_mail_rings();
     inbox_.also_watch(rings_.get());
     choices.share_with(node_->shared_choice());
@@ -155,6 +156,12 @@ class RankEndpoint final : public client::Endpoint {
   void lend(const client::Loan& loan) override { node_->lend(loan); }
   client::ScratchBuffer share(std::size_t size, client::ScratchBuffer spare) override {
     return node_->share(size, std::move(spare));
+  }
+  std::shared_ptr<client::LibraryBuffer> allocate(std::size_t size) override {
+    return buffers_.allocate(size);
+  }
+  std::shared_ptr<client::ResultView> open_result(std::uint64_t key, std::size_t size) override {
+    return buffers_.open_result(key, size);
   }
   void halt() override { exit_halt_->halt(); }
   void warn(std::string_view text) override { log_.warning(text); }
@@ -245,6 +252,7 @@ class RankEndpoint final : public client::Endpoint {
   client::Warn warn_;
   Inbox inbox_;
   std::unique_ptr<NodeClient> node_;
+  InPlaceBuffers buffers_;
   std::unique_ptr<MailRings> rings_;
   unsigned turns_ = 0;
   std::atomic<client::Awaited> awaited_{};

@@ -59,6 +59,7 @@ class LocalRank final : public NodeClient {
   client::ScratchBuffer share(std::size_t size, client::ScratchBuffer spare) override {
     return loans_.share(size, std::move(spare));
   }
+  InPlaceBuffers::Heaps heaps() override { return {leader_.nodes_heap, leader_.own_heap}; }
   std::shared_ptr<checkpoint::SharedChoice> shared_choice() override {
     if (node_.board.shared_choice == 0) return nullptr;
     return {leader_.nodes_heap,

@@ -56,6 +56,7 @@ class LocalRanks final : public ThreadedMemory {
   std::shared_ptr<checkpoint::SharedChoice> shared_choice() const {
     return shared_ ? shared_->choice : nullptr;
   }
+  std::shared_ptr<HeapView> heap() const { return shared_ ? shared_->heap : nullptr; }
   std::shared_ptr<HeapView> heap_with_rings() const {
     return shared_ && shared_->mail_rings ? shared_->heap : nullptr;
   }

@@ -7,6 +7,7 @@
 #include "bootstrap/job_config.hpp"
 #include "checkpoint/partner_choices.hpp"
 #include "client/endpoint.hpp"
+#include "runtime/in_place_buffers.hpp"
 #include "runtime/inbox.hpp"
 
 namespace gridcast::runtime {
@@ -25,6 +26,7 @@ class NodeClient {
   virtual client::ScratchBuffer share(std::size_t /*size*/, client::ScratchBuffer spare) {
     return spare;
   }
+  virtual InPlaceBuffers::Heaps heaps() = 0;
   // Null if there is none. It lasts as long as this does.
   virtual std::shared_ptr<MeetingRoom> meeting_room() = 0;
   virtual std::shared_ptr<checkpoint::SharedChoice> shared_choice() = 0;  // Likewise.

@@ -46,6 +46,7 @@ class NodeLeader final : public NodeClient {
 
   ~NodeLeader() override { hang_up(); }
 
+  InPlaceBuffers::Heaps heaps() override { return {heap_}; }
   std::shared_ptr<MeetingRoom> meeting_room() override { return meeting_room_; }
   std::shared_ptr<checkpoint::SharedChoice> shared_choice() override { return shared_choice_; }
   std::unique_ptr<MailRings> open_mail_rings() override {
@@ -306,6 +307,7 @@ class NodeLeader final : public NodeClient {
   std::unique_ptr<Driver> driver_;
   const std::shared_ptr<MeetingRoom> meeting_room_ = driver_->meeting_room();
   const std::shared_ptr<checkpoint::SharedChoice> shared_choice_ = driver_->shared_choice();
+  const std::shared_ptr<HeapView> heap_ = driver_->heap();
   const std::shared_ptr<HeapView> heap_with_rings_ = driver_->heap_with_rings();
   std::thread thread_;
 };

@@ -1,12 +1,10 @@
 #include "runtime/rank_loans.hpp"
 
-#include <sys/resource.h>
-
 #include "engine/input_copy.hpp"
 #include "engine/roles.hpp"
-#include "os/blocked_signals.hpp"
 #include "os/library_thread.hpp"
 #include "os/touched_buffers.hpp"
+#include "runtime/in_place_buffers.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -14,10 +12,13 @@ namespace {
 // Of both buffers. Up to here the node's own work costs less than setting its ranks to work.
 constexpr std::size_t kLongestShortCall = 64 << 10;
 
-// The node would have to map all its ranks' copies, probably under the same limit.
-bool is_address_space_limited() {
-  rlimit limit{};
-  return ::getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY;
+// Nothing unless the node can reach all these bytes where they lie.
+std::optional<HeapOffset> place_of(std::span<const std::byte> bytes,
+                                   const std::shared_ptr<client::LibraryBuffer>& owner) {
+  if (bytes.empty()) return 0;
+  const std::optional<HeapOffset> start = owner ? owner->place_for_node() : std::nullopt;
+  if (!start || !owner->holds(bytes)) return std::nullopt;
+  return *start + (bytes.data() - owner->bytes().data());
 }
 
 }  // namespace
@@ -27,13 +28,7 @@ client::ScratchBuffer RankLoans::share(std::size_t size, client::ScratchBuffer s
   if (spare.size < size || !heap_.offset_of(spare.bytes.get())) {
     if (is_address_space_limited()) return spare;
     spare = {};
-    const os::BlockedSignals blocked;
-    // A forked child's copy of the block must not free its parent's pages.
-    const auto free = [owner = ::getpid()](SharedBlock* block) {
-      const os::BlockedSignals meanwhile;
-      if (::getpid() == owner) delete block;
-    };
-    const std::shared_ptr<SharedBlock> block(new SharedBlock(heap_.shared_from_this(), size), free);
+    const std::shared_ptr<SharedBlock> block = block_for_program(heap_, size);
     spare = {{block, block->bytes.data()}, size};
   }
   spare.is_shared = true;
@@ -47,13 +42,19 @@ void RankLoans::open(engine::CollectiveArgs& call, client::Loan loan) {
   open.if_taken_back = {call.communicator, call.sequence, Error::evicted};
   open.input = loan.input;
   open.output = loan.output;
-  if (loan.input.empty() && loan.output.empty()) {
-    call.input = call.output = 0;
-  } else if (loan.shared) {
+  const std::optional<HeapOffset> input = place_of(loan.input, loan.owners[0]);
+  const std::optional<HeapOffset> output = place_of(loan.output, loan.owners[1]);
+  // The other ranks read it as soon as they hear of success, so it cannot be copied out then.
+  const bool writes_result = call.shares_result && !loan.output.empty();
+  if (input && output && call.input_copy == nullptr) {
+    call.input = *input;
+    call.output = *output;
+    open.in_place = std::move(loan.owners);
+  } else if (loan.shared && !writes_result) {
     for (engine::Address* const buffer : {&call.input, &call.output})
       *buffer = heap_.offset_of(reinterpret_cast<const std::byte*>(*buffer)).value_or(0);
     open.room = std::move(loan.shared);
-  } else if (loan.input.size() + loan.output.size() <= kLongestShortCall ||
+  } else if ((loan.input.size() + loan.output.size() <= kLongestShortCall && !writes_result) ||
              call.collective == Collective::split) {  // The node itself reads a split's output.
     copy_in(call, loan, open);
   } else {
@@ -106,7 +107,12 @@ std::vector<engine::Finished> RankLoans::take_back() {
   loans_.clear();
   stages_.clear();
   std::vector<engine::Finished> outcomes;
-  for (auto& [number, open] : calls_) open.result = {};
+  for (auto& [number, open] : calls_) {
+    open.result = {};
+    for (const auto& buffer : open.in_place) {
+      if (buffer) buffer->withdraw_from_node();
+    }
+  }
   for (const auto& [number, open] : calls_) outcomes.push_back(open.if_taken_back);
   return outcomes;
 }

@@ -1,11 +1,12 @@
-// A local rank's open calls, and how their bytes reach its node. There are three ways:
+// A local rank's open calls, and how their bytes reach its node. There are four ways:
 //
+//   in place  The program has allocated its buffers from the library (in_place_buffers.hpp).
 //   short     The rank copies the input into its SharedHeap as it calls, and the output out of it
 //             as it hears of success.
 //   shared    A request's copies lie in that heap already.
 //   staged    The rank moves the bytes as the node orders, a window at a time (stage_sheet.hpp).
 //
-// The first two go on while the rank is stopped. In none does the node touch the program's memory.
+// The first three go on while the rank is stopped. In none does the node touch private memory.
 #pragma once
 
 #include "client/endpoint.hpp"
@@ -45,6 +46,7 @@ class RankLoans {
     std::span<std::byte> output;
     std::shared_ptr<const void> room;   // In the heap. The node may use it until it has finished.
     std::span<const std::byte> result;  // A success copies it to the output.
+    decltype(client::Loan::owners) in_place;
   };
   struct Stage {
     StageId id = 0;

@@ -12,6 +12,7 @@
 #include "base/working_set.hpp"
 #include "config/key.hpp"
 #include "os/forks.hpp"
+#include "os/mapping.hpp"
 
 namespace gridcast::runtime {
 namespace {
@@ -35,9 +36,10 @@ struct DirectoryEntry {
 constexpr std::size_t kDirectoryBytes = 4096;
 
 std::byte* map_file(const os::Descriptor& file, HeapOffset start, std::size_t size) {
-  void* const mapped = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(),
-                              static_cast<off_t>(start));
-  if (mapped == MAP_FAILED) throw std::bad_alloc();
+  std::byte* const place = os::reserve_addresses(size, start);
+  void* const mapped = ::mmap(place, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                              file.get(), static_cast<off_t>(start));
+  if (mapped == MAP_FAILED) ::munmap(place, size), throw std::bad_alloc();
   ::madvise(mapped, size, MADV_DONTFORK);
   return static_cast<std::byte*>(mapped);
 }
@@ -75,6 +77,12 @@ HeapView::~HeapView() {
 std::size_t HeapView::segments_in_file() const {
   struct stat status {};
   return ::fstat(file_.get(), &status) == 0 ? segment_of(status.st_size) : kSegments;
+}
+
+std::pair<HeapOffset, std::size_t> HeapView::room_for_results() const {
+  constexpr std::size_t kLeast = 1 << 30;
+  const std::size_t last = segments_in_file() - 1;
+  return {start_of(last), size_of(last) >= kLeast ? size_of(last) : 0};
 }
 
 void HeapView::provide(std::size_t segment) {
@@ -156,6 +164,7 @@ SharedHeap::SharedHeap() : HeapView(make_file()) {
   os::checked(::ftruncate(file().get(), static_cast<off_t>(size)), "cannot size shared memory");
   for (std::size_t segment = 0; segment < kSegments; ++segment)
     free_[start_of(segment + 1)] = size_of(segment);
+  if (const auto [start, room] = room_for_results(); room > 0) free_.erase(start + room);
 }
 
 void SharedHeap::stay_in_file() {

@@ -43,6 +43,10 @@ class HeapView {
   }
   // Nothing if the bytes lie elsewhere.
   std::optional<HeapOffset> offset_of(const std::byte* bytes) const;
+  bool is_in_file(HeapOffset offset) const { return segment_of(offset) < segments_in_file(); }
+  // The start and size of the file's last segment, which the heap leaves to a client::ResultArea.
+  // The size is 0 if the file is too short to spare one.
+  std::pair<HeapOffset, std::size_t> room_for_results() const;
 
  protected:
   static constexpr std::size_t kSegments = 24;

@@ -78,6 +78,10 @@ class Incarnation final : public engine::Host,
   void attach() override;
   void command(engine::Slot slot, engine::Command command) override;
   void zero(std::span<std::byte> bytes) override;
+  std::shared_ptr<client::ResultView> open_result(std::uint64_t key, std::size_t size,
+                                                  engine::Slot slot) override {
+    return results_.open(key, size, slot, context_.setup);
+  }
   checkpoint::ImageMemory& image_memory() override;
   std::shared_ptr<checkpoint::PartnerChoices> partner_choices() override;
   void exited(Rank rank, const std::optional<std::string>& exception) override;
@@ -95,6 +99,7 @@ class Incarnation final : public engine::Host,
   std::optional<engine::Node> core_;  // From when all ranks have attached until it has finished.
   std::vector<std::pair<engine::Slot, engine::Command>> commands_;
   std::vector<std::shared_ptr<RankProcess>> ranks_;
+  NodeResults results_;
   std::size_t attached_ = 0;
   std::size_t running_;
   struct Planning {

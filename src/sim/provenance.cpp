@@ -213,6 +213,11 @@ void Provenance::clear(std::span<const std::byte> bytes) {
   if (!bytes.empty()) buffer(start).write(start, {.size = bytes.size()});
 }
 
+void Provenance::zero(engine::Slot slot, Address address, std::size_t size) {
+  const std::span bytes(reinterpret_cast<const std::byte*>(address), size);
+  reserved(bytes.data()) ? clear(bytes) : LocalMemory::zero(slot, address, size);
+}
+
 Runs Provenance::runs(std::span<const std::byte> bytes) const {
   const Address start = address_of(bytes.data());
   Runs found;

@@ -67,6 +67,7 @@ class Provenance final : public engine::LocalMemory, public checkpoint::ImageMem
   fabric::Payload read(engine::Slot slot, engine::Address address, std::size_t size) override;
   void write(engine::Slot slot, engine::Address address, const fabric::Payload& payload,
              std::size_t output_size) override;
+  void zero(engine::Slot slot, engine::Address address, std::size_t size) override;
   fabric::Payload combine(engine::Slot slot, const engine::CollectiveArgs& call,
                           fabric::Payload left, fabric::Payload right) override;
   fabric::Payload join(std::span<const fabric::Payload> parts) override;

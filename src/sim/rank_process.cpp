@@ -26,6 +26,9 @@ class RankProcess::Line final : public client::Endpoint {
   }
   bool follows_input_copies() const override { return process_.slot_ == 0; }
   void zero(std::span<std::byte> bytes) override { process_.home_.zero(bytes); }
+  std::shared_ptr<client::ResultView> open_result(std::uint64_t key, std::size_t size) override {
+    return process_.home_.open_result(key, size, process_.slot_);
+  }
   bool abandoned() const override { return process_.home_.killed(); }
 
  private:

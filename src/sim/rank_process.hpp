@@ -6,6 +6,7 @@
 #include "checkpoint/partner_choices.hpp"
 #include "sim/clock.hpp"
 #include "sim/fiber.hpp"
+#include "sim/node_results.hpp"
 #include "sim/simulation.hpp"
 
 namespace gridcast::sim {
@@ -21,6 +22,8 @@ class HostNode {
   virtual void attach() = 0;
   virtual void command(engine::Slot slot, engine::Command command) = 0;
   virtual void zero(std::span<std::byte> bytes) = 0;
+  virtual std::shared_ptr<client::ResultView> open_result(std::uint64_t key, std::size_t size,
+                                                          engine::Slot slot) = 0;
   virtual checkpoint::ImageMemory& image_memory() = 0;
   virtual std::shared_ptr<checkpoint::PartnerChoices> partner_choices() = 0;
   virtual void exited(Rank rank, const std::optional<std::string>& exception) = 0;

@@ -64,6 +64,7 @@ struct Setup {
   Duration patience = std::chrono::seconds(200);
   engine::Memory* memory = nullptr;                 // Real bytes unless given.
   checkpoint::ImageMemory* image_memory = nullptr;  // Likewise, for saved state.
+  bool reserves_results = false;                    // Shared ones, in `memory`, a Provenance.
   std::function<void(fabric::Packet&)> tamper;      // May change each packet as it is sent.
   std::function<void(NodeId, Direction, const fabric::Packet&)> watch;  // Only sees it, and where.
   std::function<void(std::string_view)> warn;  // Takes the warnings for the job's log.

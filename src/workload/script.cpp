@@ -69,6 +69,7 @@ Script write_script(const Workload& workload, bool steps_apart) {
   script.steps_apart = steps_apart;
   script.checkpoints = workload.checkpoints;
   script.batch = workload.batch;
+  script.shared_buffers = workload.shared_buffers;
   script.loops = workload.loops;
   script.part_budget = std::min(std::max(kRankBudget / workload.scale, kLeastBudget),
                                 kNodeBudget / workload.ranks_per_node);
@@ -130,7 +131,11 @@ std::size_t buffer_bytes(const Workload& workload, const Script& script, std::si
     for (const Part::Run& run : part.runs) {
       const WorkloadStep& step = script.steps[run.step];
       const std::size_t ranks = group_size(workload, step);
-      const BufferSizes call = footprint(step, ranks);
+      BufferSizes call = footprint(step, ranks);
+      if (workload.shared_buffers && step.may_share_result()) {
+        call.each_rank -= step.bytes() - step.bytes() / workload.ranks_per_node;
+        call.root_extra += step.op == StepOp::broadcast ? step.bytes() : 0;
+      }
       const std::size_t roots = (processes + ranks - 1) / ranks;
       bytes += run.repeats * (static_cast<double>(call.each_rank) * static_cast<double>(processes) +
                               static_cast<double>(call.root_extra * roots));

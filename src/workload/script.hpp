@@ -43,6 +43,7 @@ struct Script {
   bool measures_delays = false;  // Not where the readings would be a noticeable part of the time.
   bool steps_apart = false;
   bool batch = false;  // Each part is one.
+  bool shared_buffers = false;
   std::vector<StepLoop> loops;
   std::size_t part_budget = 0;
   std::vector<std::size_t> call_costs;  // By step, against that budget.
@@ -64,7 +65,7 @@ struct Script {
 
   auto fields() {
     return std::tie(seed, timesteps, steps, announced, keeps_history, measures_delays, steps_apart,
-                    batch, loops, part_budget, call_costs, checkpoints);
+                    batch, loops, part_budget, call_costs, checkpoints, shared_buffers);
   }
 };
 

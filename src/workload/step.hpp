@@ -81,6 +81,10 @@ struct WorkloadStep {
   bool moves_data() const { return op != StepOp::barrier && op != StepOp::compute; }
   // Only an even `compute` does not.
   bool calls_library() const { return op != StepOp::compute || skew != 0; }
+  bool may_share_result() const {
+    return op == StepOp::broadcast ||
+           ((op == StepOp::allreduce || op == StepOp::allgather) && !in_place && !is_exact_sum());
+  }
   bool rooted() const;
   bool combines() const;
   bool has_blocks() const;

@@ -346,9 +346,9 @@ config::SettingTexts grid_settings(const Shape& shape) {
 Workload parse_workload(std::string_view text, const std::string& source,
                         const Overrides& overrides) {
   const toml::table table = config::parse_toml(text, source);
-  const TomlTable file(
-      table, "a workload",
-      {"name", "seed", "timesteps", "window", "batch", "grid", "checkpoint", "step", "fault"});
+  const TomlTable file(table, "a workload",
+                       {"name", "seed", "timesteps", "window", "batch", "shared_buffers", "grid",
+                        "checkpoint", "step", "fault"});
   Workload workload{.name = file.text("name"), .scale = overrides.scale};
   workload.seed = overrides.seed.value_or(file.integer("seed", INT64_MIN, INT64_MAX));
   workload.timesteps = overrides.timesteps.value_or(file.integer("timesteps", 1, INT32_MAX));
@@ -357,6 +357,7 @@ Workload parse_workload(std::string_view text, const std::string& source,
   read_grid(workload, file, overrides);
   if (file.has("checkpoint")) read_checkpoints(workload, file);
   workload.batch = file.has("batch") && file.flag("batch");
+  workload.shared_buffers = file.has("shared_buffers") && file.flag("shared_buffers");
   for (const TomlTable& step : steps_in(file, "step")) {
     is_loop(step) ? read_loop(workload, step) : workload.steps.push_back(read_step(step, workload));
   }

@@ -40,6 +40,7 @@ struct Workload {
   bool placement_given = false;
   int ranks_per_node = 1;
   bool batch = false;
+  bool shared_buffers = false;
   bool compresses = false;  // Only if it names data, unless a setting says.
   std::size_t record_bytes = 0;
   std::vector<WorkloadStep> steps;  // Those of a loop stand in its place.

@@ -90,6 +90,21 @@ TEST(SeededSchedule, HasSparesNameTheSameSubgroupsAsTheOthers) {
   EXPECT_THAT(run_schedule(kFirstSpareSchedule + 5916).complaints, IsEmpty());
 }
 
+class SchedulesWithSharedBuffers : public testing::TestWithParam<std::uint64_t> {
+  void SetUp() override { setenv("SHARED_BUFFERS", "1", 1); }
+  void TearDown() override { unsetenv("SHARED_BUFFERS"); }
+};
+
+TEST_P(SchedulesWithSharedBuffers, KeepEveryPromise) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + 20; ++seed) {
+    EXPECT_THAT(run_schedule(seed).complaints, IsEmpty())
+        << "see: SHARED_BUFFERS=1 fault-schedules " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Share, SchedulesWithSharedBuffers,
+                         testing::Values(0, kFirstSpareSchedule, kFirstBatchSchedule));
+
 class CompressedSchedules : public testing::TestWithParam<std::uint64_t> {
   void SetUp() override { setenv("SHRINKING_DATA", "1", 1); }
   void TearDown() override { unsetenv("SHRINKING_DATA"); }

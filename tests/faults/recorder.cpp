@@ -90,8 +90,11 @@ void Recorder::returned(const Channel& on, const Outcome& outcome, std::string_v
 }
 
 void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_deadline) {
+  Flights next;
+  Flight& flight = next.emplace_back(on, recipe, random_.percent(30), places_);
+  if (flight.specimen.result()) take_result_from_earlier_calls(flight.specimen);
   const bool blocks = waits && open_.empty();
-  Flight& flight = open_.emplace_back(on, recipe, random_.percent(30), places_);
+  open_.splice(open_.end(), next);
   called(on, flight.specimen.describe_call() + (has_deadline ? " deadline=1" : ""));
   const std::string name = on.place ? fmt::format("{} {}", on.fields(), (*on.place)++) : on.name;
   surroundings_.note({name, flight.sequence, recipe.collective, flight.specimen.input_bytes(),
@@ -104,6 +107,18 @@ void Recorder::call(Channel& on, const Recipe& recipe, bool waits, bool has_dead
   call.zero_copy = sim::scramble(flight.sequence, on.communicator.rank()) % 4 != 0;
   flight.request = on.communicator.start(call);
   if (waits) wait_for_all();
+}
+
+// The node's other ranks may have made the next call already, and it may have failed for them.
+void Recorder::take_result_from_earlier_calls(Specimen& next) {
+  const auto has_it = [&](const Flight& it) { return it.specimen.result() == next.result(); };
+  if (std::ranges::any_of(open_, has_it)) wait_for_all();
+  if (random_.percent(20)) surroundings_.sleep(random_.up_to(5ms));
+  if (const auto last = std::ranges::find_if(landed_, has_it); last != landed_.end()) {
+    if (last->specimen.touched()) touched(*last, "late");
+    landed_.erase(last);
+  }
+  next.look_at_result();
 }
 
 void Recorder::wait_for_all() {

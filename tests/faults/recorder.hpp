@@ -57,6 +57,7 @@ class Recorder {
   };
   using Flights = std::list<Flight>;
 
+  void take_result_from_earlier_calls(Specimen& next);
   void land_in_order(Flights::iterator flight, const Outcome& outcome);
   void land(Flights::iterator flight, const Outcome& outcome);
   void look_for_early_writes();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 
 #include "sim/random.hpp"
 #include "values.hpp"
@@ -47,8 +48,7 @@ RanksByPlace ranks_by_place(const Communicator& world) {
   return places;
 }
 
-Specimen::Specimen(const Recipe& recipe, const Communicator& on, bool in_place,
-                   const RanksByPlace& places)
+Specimen::Specimen(const Recipe& recipe, Communicator on, bool in_place, const RanksByPlace& places)
     : recipe_(recipe),
       rank_(on.rank()),
       size_(on.size()),
@@ -63,9 +63,27 @@ Specimen::Specimen(const Recipe& recipe, const Communicator& on, bool in_place,
   }
   if (has_peers(recipe.collective)) peers_ = DrawnPattern(recipe_, on);
   choose_sizes();
-  place_buffers();
+  place_buffers(on);
   make_input(recipe_, rank_, 0, input_.of(memory_));
-  snapshot_ = memory_;
+  snapshot_.assign(memory_.begin(), memory_.end());
+}
+
+bool Specimen::touched() const {
+  return !same(memory_, snapshot_) || !same(result_, result_snapshot_);
+}
+
+std::span<std::byte> Specimen::output() const {
+  return result() ? std::span(const_cast<std::byte*>(result()), result_.size())
+                  : output_.of(memory_);
+}
+
+bool Specimen::may_share_result(const Communicator& on) const {
+  const Collective collective = recipe_.collective;
+  if (collective != broadcast && collective != allreduce && collective != allgather) return false;
+  const int together = on.grid().ranks_per_node;
+  std::map<int, int> by_node;
+  for (Rank rank = 0; rank < size_; ++rank) ++by_node[on.world_rank(rank) / together];
+  return std::ranges::all_of(by_node, [&](const auto& node) { return node.second == together; });
 }
 
 void Specimen::choose_sizes() {
@@ -84,7 +102,8 @@ void Specimen::choose_sizes() {
   }
 }
 
-void Specimen::place_buffers() {
+// All communicators' calls of one length share a result.
+void Specimen::place_buffers(Communicator& on) {
   const Collective collective = recipe_.collective;
   const bool sends_block = collective == gather || collective == allgather;
   const bool keeps_block = collective == scatter || collective == reduce_scatter;
@@ -98,12 +117,23 @@ void Specimen::place_buffers() {
     output_.size = peers_.output_bytes();
   }
 
+  if (shares_buffers() && recipe_.seed % 4 != 0 && may_share_result(on)) {
+    result_ = on.shared_result<std::byte>("result", whole_);
+    output_.size = 0;
+  }
+
   in_place_ = in_place_ && input_.size > 0 && output_.size > 0;
   input_.offset = kMargin + (in_place_ && sends_block ? block(rank_).offset : 0);
   output_.offset = in_place_ ? kMargin : (input_.size / kMargin + 3) * kMargin;
   if (in_place_ && collective == scatter) output_.offset += block(rank_).offset;
-  memory_.assign(std::max(input_.offset + input_.size, output_.offset + output_.size) + kMargin,
-                 kUnwritten);
+  const std::size_t size =
+      std::max(input_.offset + input_.size, output_.offset + output_.size) + kMargin;
+  if (shares_buffers() && sim::scramble(recipe_.seed, rank_) % 4 != 0) {
+    memory_ = allocated_ = on.allocate<std::byte>(size);
+  } else {
+    memory_ = private_ = Bytes(size);
+  }
+  std::ranges::fill(memory_, kUnwritten);
 }
 
 void Specimen::find_neighbours(const Communicator& on, const RanksByPlace& places) {
@@ -136,7 +166,7 @@ std::string Specimen::flaw() const {
 Call Specimen::call() {
   Call call{.collective = recipe_.collective,
             .input = input_.of(memory_),
-            .output = output_.of(memory_),
+            .output = output(),
             .type = recipe_.type,
             .element_size = element_size(recipe_),
             .op = recipe_.op,
@@ -160,7 +190,7 @@ std::string Specimen::describe_call() const {
 }
 
 std::string Specimen::describe_buffers(const Outcome& outcome) {
-  const std::span<std::byte> output = output_.of(memory_);
+  const std::span<std::byte> output = this->output();
   const bool zeroed = std::ranges::count(output, std::byte{}) == std::ssize(output);
   std::string text;
   if (!surroundings_intact(output_)) {
@@ -173,24 +203,25 @@ std::string Specimen::describe_buffers(const Outcome& outcome) {
   if (!outcome || !in_place_) {
     text += same(input_.of(memory_), input_.of(snapshot_)) ? " input=intact" : " input=changed";
   }
-  snapshot_ = memory_;
+  snapshot_.assign(memory_.begin(), memory_.end());
+  look_at_result();
   return text;
 }
 
 bool Specimen::surroundings_intact(Part changed) const {
   const std::size_t end = changed.offset + changed.size;
-  return same(std::span(memory_).first(changed.offset), snapshot_) &&
-         same(std::span(memory_).subspan(end), std::span(snapshot_).subspan(end));
+  return same(memory_.first(changed.offset), snapshot_) &&
+         same(memory_.subspan(end), std::span(snapshot_).subspan(end));
 }
 
 bool Specimen::is_exact(const std::vector<Rank>& members) {
-  const std::span<std::byte> output = output_.of(memory_);
+  const std::span<std::byte> output = this->output();
   if (output.empty()) return true;
   if (reduces(recipe_.collective)) {
     const std::size_t offset = recipe_.collective == reduce_scatter ? block(rank_).offset : 0;
     return is_reduction(recipe_, members, offset, output);
   }
-  const std::span<std::byte> before = output_.of(snapshot_);
+  const std::span<std::byte> before = result() ? result_snapshot_ : output_.of(snapshot_);
   Bytes expected(before.begin(), before.end());
   expect_copies(members, expected);
   return same(output, expected);
@@ -216,11 +247,10 @@ void Specimen::expect_copies(const std::vector<Rank>& members,
 }
 
 std::string Specimen::describe_bits() const {
-  if (!reduces(recipe_.collective) || output_.size == 0) return "";
+  if (!reduces(recipe_.collective) || output().empty()) return "";
   const std::string arguments = describe_call();
   return fmt::format(" {}={:x} inputs={:x}", recipe_.collective == reduce_scatter ? "part" : "bits",
-                     digest(std::span(memory_).subspan(output_.offset, output_.size)),
-                     recipe_.seed + digest(std::as_bytes(std::span(arguments))));
+                     digest(output()), recipe_.seed + digest(std::as_bytes(std::span(arguments))));
 }
 
 }  // namespace gridcast::faults

@@ -11,17 +11,23 @@ RanksByPlace ranks_by_place(const Communicator& world);
 
 class Specimen {
  public:
-  Specimen(const Recipe& recipe, const Communicator& on, bool in_place, const RanksByPlace& places);
+  Specimen(const Recipe& recipe, Communicator on, bool in_place, const RanksByPlace& places);
   Specimen(const Specimen&) = delete;
 
   Call call();
   std::size_t input_bytes() const { return input_.size; }
-  std::size_t output_bytes() const { return output_.size; }
+  std::size_t output_bytes() const {
+    return rank_ == root_ && recipe_.collective == Collective::broadcast ? 0 : output().size();
+  }
   // The fields that a history's lines have for it.
   std::string describe_call() const;
   std::string describe_buffers(const Outcome& outcome);
   // Since it was made, or since describe_buffers().
-  bool touched() const { return memory_ != snapshot_; }
+  bool touched() const;
+  // Where its shared result lies. Null if it has none.
+  const std::byte* result() const { return result_.data(); }
+  // Just before the call. An earlier one may have changed that result.
+  void look_at_result() { result_snapshot_.assign(result_.begin(), result_.end()); }
 
  private:
   using Bytes = std::vector<std::byte>;
@@ -32,7 +38,9 @@ class Specimen {
   };
 
   void choose_sizes();
-  void place_buffers();
+  bool may_share_result(const Communicator& on) const;
+  void place_buffers(Communicator& on);
+  std::span<std::byte> output() const;
   void find_neighbours(const Communicator& on, const RanksByPlace& places);
   Part block(Rank rank) const { return {starts_[rank], starts_[rank + 1] - starts_[rank]}; }
   std::string flaw() const;
@@ -52,7 +60,11 @@ class Specimen {
   std::array<std::optional<Rank>, 4> neighbours_;
   DrawnPattern peers_;
 
-  Bytes memory_;
+  Bytes private_;
+  SharedBuffer<std::byte> allocated_;
+  std::span<std::byte> memory_;  // One of those.
+  SharedResult<std::byte> result_;
+  Bytes result_snapshot_;
   Bytes snapshot_;
   Part input_;
   Part output_;

@@ -88,6 +88,8 @@ void make_bytes(std::uint64_t stream, std::size_t offset, std::span<std::byte> i
 
 bool data_shrinks() { return std::getenv("SHRINKING_DATA") != nullptr; }
 
+bool shares_buffers() { return std::getenv("SHARED_BUFFERS") != nullptr; }
+
 std::size_t element_size(const Recipe& recipe) {
   if (recipe.type == Type::byte) return reduces(recipe.collective) ? 2 * kOwnNumbers : 1;
   return with_number_type(recipe.type, [](auto number) { return sizeof(number); });

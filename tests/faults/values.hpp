@@ -8,6 +8,8 @@ namespace gridcast::faults {
 // Whether SHRINKING_DATA is set. Inputs then have land and smooth water, and simulated nodes
 // compress.
 bool data_shrinks();
+// Whether SHARED_BUFFERS is set. Most buffers and results are then the library's.
+bool shares_buffers();
 
 std::size_t element_size(const Recipe& recipe);
 

@@ -96,13 +96,14 @@ bool CallFixture::may_leave_gaps() const {
 }
 
 bool CallFixture::one_buffer() const {
+  if (has_result_) return false;
   if (step_->op == workload::StepOp::broadcast) return true;
   return step_->in_place && !may_leave_gaps() && input_size_ > 0 && output_size_ > 0;
 }
 
 std::array<std::size_t, 2> CallFixture::sizes() const {
   if (one_buffer()) return {std::max(input_size_, output_size_), 0};
-  return {input_size_, output_size_};
+  return {input_size_, has_result_ ? 0 : output_size_};
 }
 
 void CallFixture::furnish() {
@@ -110,6 +111,7 @@ void CallFixture::furnish() {
   for (std::size_t at = 0; at < rooms_.size(); ++at) {
     if (rooms_.at(at).size() < wanted.at(at)) rooms_.at(at) = store_->take(wanted.at(at));
   }
+  if (has_result_) rooms_[1] = result_;
   const auto within = [&](ByteSpan room, std::size_t size) {
     return room.subspan(one_buffer() && size < wanted[0] ? block_offset_ : 0, size);
   };
@@ -126,7 +128,7 @@ void CallFixture::furnish() {
 void CallFixture::poison_output() {
   if (may_leave_gaps()) {
     store_->fill(output_, inputs(), kNobody);
-  } else {
+  } else if (!has_result_) {
     store_->poison(output_);
   }
 }

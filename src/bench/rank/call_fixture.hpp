@@ -15,6 +15,10 @@ class CallFixture {
               workload::RankGroup group, Rank rank, Store& store, SharedMembers members);
 
   const SharedMembers& members() const { return members_; }
+  Store& store() const { return *store_; }
+  // Both come before furnish(), if the output is a shared result.
+  void expect_result() { has_result_ = true; }
+  void name_result(ByteSpan result) { result_ = result; }
   // What furnish() will take from the store.
   std::array<std::size_t, 2> sizes() const;
   // Makes the input and poisons the output.
@@ -71,6 +75,8 @@ class CallFixture {
   std::size_t output_size_ = 0;
 
   std::array<ByteSpan, 2> rooms_;
+  bool has_result_ = false;
+  ByteSpan result_;
   ByteSpan input_;
   ByteSpan output_;
   std::uint64_t glance_ = 0;

@@ -9,6 +9,7 @@
 #include "bench/rank/delay_gauge.hpp"
 #include "bench/rank/gauges.hpp"
 #include "bench/rank/model_state.hpp"
+#include "bench/rank/shared_store.hpp"
 
 namespace gridcast::bench {
 namespace {
@@ -27,24 +28,32 @@ struct Turn {
   std::optional<BenchCommunicator::Settled> success;
 };
 
-// Gives every turn its buffers, and returns their size.
-std::size_t furnish(std::vector<Turn>& turns, RankEnvironment& environment) {
+// Frees the buffers that these turns will not need, and returns their stores.
+std::vector<Store*> recycle(const std::vector<Turn>& turns) {
   std::map<Store*, std::vector<std::size_t>> sizes;
   for (const Turn& turn : turns) {
-    std::vector<std::size_t>& of_store = sizes[&environment.store(turn.call_index.step)];
+    std::vector<std::size_t>& of_store = sizes[&turn.fixture.store()];
     for (const std::size_t size : turn.fixture.sizes()) of_store.push_back(size);
   }
-  for (const auto& [store, coming] : sizes) store->recycle(coming);
+  std::vector<Store*> stores;
+  for (const auto& [store, coming] : sizes) stores.emplace_back(store)->recycle(coming);
+  return stores;
+}
+
+// Gives every turn its buffers, and returns their size.
+std::size_t furnish(std::vector<Turn>& turns, RankEnvironment& environment) {
+  const std::vector<Store*> stores = recycle(turns);
   environment.compute_untimed([&] {
     for (Turn& turn : turns) turn.fixture.furnish();
   });
   std::size_t bytes = 0;
-  for (const auto& [store, coming] : sizes) bytes += store->bytes_taken();
+  for (const Store* store : stores) bytes += store->bytes_taken();
   return bytes;
 }
 
 // Touches the buffers before joining, since the others wait for a rank that comes in midway.
 void warm_up(const workload::Script& script, RankEnvironment& environment) {
+  if (script.shared_buffers) return;  // Only a rank that has joined can ask for those.
   const RankTable ranks = environment.ranks();
   const Rank rank = ranks.rank_of(environment.process()).value_or(ranks.size() - 1);
   std::vector<Turn> turns;
@@ -246,6 +255,7 @@ class Stay {
     for (auto& [over, team] : teams_) team.pay_what_is_owed();
 
     for (const std::int32_t index : due) add_turn(index, call_indices[index]);
+    if (script_.shared_buffers) name_results();
     const std::size_t buffer_bytes = furnish(turns_, environment_) + (state_ ? state_->size() : 0);
     if (state_ && (number_ + 1) % script_.parts.size() == 0)
       environment_.compute_untimed([this] { state_->advance_to(number_ + 1, rank_); });
@@ -308,7 +318,29 @@ class Stay {
     BenchCommunicator& team = team_for(call_index);
     turns_.push_back({index, call_index,
                       CallFixture(script_, call_index, team.group(), team.communicator().rank(),
-                                  environment_.store(call_index.step), team.members())});
+                                  store_for(call_index.step), team.members())});
+  }
+
+  Store& store_for(std::uint32_t step) {
+    Store& usual = environment_.store(step);
+    if (!script_.shared_buffers) return usual;
+    return shared_stores_.try_emplace(&usual, usual, world().communicator()).first->second;
+  }
+
+  void name_results() {
+    std::vector<CallFixture*> fixtures;
+    std::vector<PartResults::Key> keys;
+    for (Turn& turn : turns_) {
+      const workload::WorkloadStep& step = script_.steps[turn.call_index.step];
+      if (!step.may_share_result() || turn.index >= PartResults::kMostCalls) continue;
+      fixtures.push_back(&turn.fixture);
+      keys.emplace_back(turn.index, step.bytes());
+    }
+    results_.keep_only(keys);
+    for (std::size_t at = 0; at < keys.size(); ++at) fixtures[at]->expect_result();
+    recycle(turns_);
+    for (std::size_t at = 0; at < keys.size(); ++at)
+      fixtures[at]->name_result(results_.take(world().communicator(), keys[at]));
   }
 
   bool hosts_node() const { return environment_.process().slot == 0; }
@@ -440,7 +472,12 @@ class Stay {
 
   Loads read_gauges(std::size_t buffer_bytes) {
     const ProcessNumber process = environment_.ranks().number(environment_.process());
-    Loads loads{.memory = {{process, {environment_.peak_resident_bytes(), buffer_bytes}}}};
+    // The first rank has mapped each shared result twice: to read it, and for its node to write.
+    const std::size_t results = hosts_node() ? results_.bytes() : 0;
+    least_results_ = std::min(least_results_, results);  // The peak may be any part's.
+    const std::size_t resident =
+        std::max(environment_.peak_resident_bytes(), least_results_) - least_results_;
+    Loads loads{.memory = {{process, {resident, buffer_bytes + results}}}};
     if (hosts_node()) {
       gauges_.read(world().communicator().statistics(), environment_.process().node, totals_,
                    loads);
@@ -488,6 +525,9 @@ class Stay {
   std::optional<std::pair<Time, Duration>>
       began_;  // While a part is timed: when, and the CPU time.
   std::optional<Time> untimed_from_;
+  std::map<Store*, SharedStore> shared_stores_;  // By the usual one.
+  PartResults results_;
+  std::size_t least_results_ = SIZE_MAX;
   std::vector<Turn> turns_;
   PartTotals totals_;
   Time last_report_ = environment_.now();

@@ -31,9 +31,9 @@ class Store {
   // A digest of a few places, which is quick enough for the timed region. Zero for cleared bytes.
   virtual std::uint64_t glance(ByteSpan bytes) = 0;
 
- private:
-  virtual std::shared_ptr<std::byte> allocate(std::size_t size) = 0;
+  virtual std::shared_ptr<std::byte> allocate(std::size_t size) = 0;  // For take().
 
+ private:
   std::multimap<std::size_t, std::shared_ptr<std::byte>> taken_;
   std::multimap<std::size_t, std::shared_ptr<std::byte>> spare_;
 };

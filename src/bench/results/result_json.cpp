@@ -112,6 +112,7 @@ Json workload_json(const workload::Workload& workload, const RunInfo& run_info) 
                 workload.map)},
       {"algorithms", algorithms},
       {"batch", workload.batch},
+      {"shared_buffers", workload.shared_buffers},
       {"compress", workload.compresses ? "auto" : "off"},
       {"steps", with_loops(list(workload.steps, step_json), workload, loop_json)}};
 }

@@ -3,6 +3,7 @@
 #include "boundary.hpp"
 #include "fortran_access.hpp"
 #include "operation.hpp"
+#include "shared_buffers.hpp"
 
 namespace gridcast::c {
 namespace {
@@ -101,6 +102,7 @@ gridcast_status start(Communicator& communicator, Call call, gridcast_request** 
 enum class Holds {
   one,
   count,
+  shared_result,  // Of `count`.
   count_at_root,
   all_blocks,
   all_blocks_at_root,
@@ -143,7 +145,8 @@ std::size_t elements(Holds holds, const Communicator& communicator, const gridca
   const bool at_root = holds == Holds::count_at_root || holds == Holds::all_blocks_at_root;
   if (holds == Holds::one) return 1;
   if (at_root && communicator.rank() != call.root) return 0;
-  if (holds == Holds::count || holds == Holds::count_at_root) return count;
+  if (holds == Holds::count || holds == Holds::count_at_root || holds == Holds::shared_result)
+    return count;
   if (holds == Holds::four_sides) return times(count, kDirections.size());
   if (holds == Holds::sent || holds == Holds::received)
     return traded(communicator, call, holds == Holds::sent);
@@ -171,6 +174,7 @@ gridcast_status run_sized(gridcast_comm* comm, gridcast_call call, std::size_t c
       call.output_bytes =
           times(elements(output.holds, communicator, call, count), size_of(call.type));
       translate(communicator, call, result);
+      if (output.holds == Holds::shared_result) require_shared_result(result);
     }));
   });
 }
@@ -239,10 +243,12 @@ gridcast_status gridcast_issue_packed(gridcast_comm* comm, const gridcast_call* 
   return attempted([&] {
     Call packed = filled(translated(unwrap(comm), call), [&](Call& result) {
       if (refusal != nullptr) result.refusal = *refusal != '\0' ? refusal : "no reason was given";
+      if (refusal == nullptr && (flags & 4) != 0) require_shared_result(result);
     });
     packed.zero_copy = (flags & 1) != 0;
     // A program that was linked with an earlier module still asks for a guess.
-    if (flags > 1) packed.refusal = "an exact sum's input has no length: compile the program again";
+    if ((flags & 2) != 0)
+      packed.refusal = "an exact sum's input has no length: compile the program again";
     const bool has_two_buffers = packed.collective != Collective::broadcast;
     return request ? start(unwrap(comm), std::move(packed), request, has_two_buffers)
                    : remember(client::FortranAccess::run(unwrap(comm), packed, has_two_buffers));
@@ -269,6 +275,12 @@ gridcast_status gridcast_broadcast(gridcast_comm* comm, void* data, size_t count
                                    gridcast_type type, int root) {
   return run_sized(comm, {GRIDCAST_BROADCAST, type, GRIDCAST_SUM, root}, count,
                    {data, Holds::count}, {data, Holds::count});
+}
+
+gridcast_status gridcast_broadcast_shared(gridcast_comm* comm, const void* data, void* result,
+                                          size_t count, gridcast_type type, int root) {
+  return run_sized(comm, {GRIDCAST_BROADCAST, type, GRIDCAST_SUM, root}, count,
+                   {data, Holds::count_at_root}, {result, Holds::shared_result});
 }
 
 gridcast_status gridcast_scatter(gridcast_comm* comm, const void* blocks, void* mine, size_t count,

@@ -23,7 +23,8 @@ endif()
 
 include(specifics.cmake)
 
-add_library(gridcast_fortran STATIC gridcast.f90 gridcast_bodies.f90 gridcast_buffers.f90
+add_library(gridcast_fortran STATIC gridcast.f90 gridcast_allocations.f90 gridcast_bodies.f90
+            gridcast_buffers.f90
             gridcast_c.f90 gridcast_calls.f90 gridcast_exact_sums.f90 gridcast_messages.f90
             gridcast_outcomes.f90 gridcast_patterns.f90 gridcast_states.f90 batch_bodies.c layout.c
             openmp_locks.c tickets.c)

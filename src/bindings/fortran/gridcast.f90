@@ -12,6 +12,7 @@
 ! each type has its own.
 module gridcast
   use, intrinsic :: iso_fortran_env, only: output_unit
+  use gridcast_allocations
   use gridcast_bodies
   use gridcast_buffers
   use gridcast_c
@@ -60,6 +61,7 @@ module gridcast
     procedure :: is_open, rank => rank_of, size => size_of, members, grid, locate, free
     procedure :: barrier, batch, begin_batch, claim, end_batch, abandon_batch
     include "names_of_collectives.inc"
+    include "names_of_allocations.inc"
     include "names_of_exact_sum.inc"
     procedure, private, non_overridable :: start_any, start_exact_sum
     generic :: start => start_any, start_exact_sum
@@ -170,6 +172,7 @@ contains
   end subroutine
 
   include "collectives.inc"
+  include "allocations.inc"
 
   ! Makes one batch of the calls in `body`, a subroutine without arguments. If one that has no
   ! `outcome` fails, the rest of the body is skipped, however deep it is. See docs/batches.md.

@@ -9,20 +9,20 @@ module gridcast_calls
   private
   public :: issue, find_flaw
 
-  integer(c_int), parameter :: uncopied = 1  ! See gridcast_issue_packed().
+  integer(c_int), parameter :: uncopied = 1, to_result = 4  ! See gridcast_issue_packed().
 
 contains
 
   ! A buffer that this rank lacks may be left out. With `request`, the collective only starts.
   subroutine issue(comm, collective, outcome, input, output, counts, request, zero_copy, pattern, &
-    receive_counts)
+    receive_counts, names_result)
     type(c_ptr), value :: comm
     type(c_call), intent(in) :: collective
     type(gridcast_outcome), intent(out), optional :: outcome
     type(c_buffer), target, intent(in), optional :: input, output
     integer, intent(in), optional :: counts(:), receive_counts(:)
     type(c_ptr), intent(out), optional :: request
-    logical, intent(in), optional :: zero_copy
+    logical, intent(in), optional :: zero_copy, names_result
     type(gridcast_pattern), target, intent(in), optional :: pattern
     integer(c_size_t), allocatable, target :: wide_counts(:), wide_receive_counts(:)
     type(c_pattern), target :: spelled
@@ -54,6 +54,7 @@ contains
       end if
     end if
     if (present(zero_copy)) flags = merge(uncopied, 0, zero_copy)
+    if (present(names_result)) flags = flags + merge(to_result, 0, names_result)
     if (allocated(flaw)) then
       status = c_issue(comm, what, flags, flaw//c_null_char, request)
     else
@@ -89,6 +90,8 @@ contains
     has_whole = rank == what%root .or. &
       all(what%collective /= [gridcast_scatter, gridcast_gather, gridcast_reduce])
     select case (what%collective)
+    case (gridcast_broadcast)
+      if (rank /= what%root) input = emptied(output)
     case (gridcast_gather, gridcast_allgather)
       call drop_from(input, output, counts)
     case (gridcast_scatter, gridcast_reduce_scatter)

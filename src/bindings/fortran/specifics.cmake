@@ -14,7 +14,7 @@ foreach(rare "integer 16" "logical 16" "real 10" "real 16" "complex 10" "complex
   endif()
 endforeach()
 
-set(templates collectives described exact_sum exact_sum_body request_buffer)
+set(templates allocations collectives described exact_sum exact_sum_body request_buffer)
 foreach(template ${templates})
   file(READ ${template}.inc.in template_of_${template})
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${template}.inc.in)
@@ -22,6 +22,7 @@ endforeach()
 
 set(bound_in_collectives broadcast scatter gather allgather reduce reduce_in_place allreduce
                          allreduce_in_place reduce_scatter halo exchange alltoall alltoallv send receive)
+set(bound_in_allocations allocate shared_result deallocate broadcast_shared)
 set(bound_in_exact_sum allreduce allreduce_in_place)
 
 macro(fill_in template)
@@ -59,6 +60,9 @@ foreach(row ${types})
   set(output "${type}, ${any_rank}, target, intent(inout)")
   fill_in(collectives)
   fill_in(described)
+  if(NOT base STREQUAL "character")
+    fill_in(allocations)
+  endif()
 
   # NumPy's letter for the type, by which a checkpoint knows it. Kinds 10 and 16 have one size.
   string(SUBSTRING ${base} 0 1 letter)

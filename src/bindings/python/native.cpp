@@ -54,8 +54,9 @@ struct DeleteWithoutGil {
 // The bytes of a C-contiguous object, which stay where they are until this is destroyed.
 class BorrowedBytes {
  public:
-  BorrowedBytes(const py::object& owner, int flags) {
-    if (PyObject_GetBuffer(owner.ptr(), view_.get(), flags) != 0) throw py::error_already_set();
+  explicit BorrowedBytes(const py::object& owner) {
+    if (PyObject_GetBuffer(owner.ptr(), view_.get(), PyBUF_SIMPLE) != 0)
+      throw py::error_already_set();
   }
 
   std::span<std::byte> bytes() const {
@@ -72,7 +73,18 @@ class BorrowedBytes {
   std::unique_ptr<Py_buffer, Release> view_{new Py_buffer()};  // A view may point into itself.
 };
 
-// The arrays outlive the request, which is destroyed first.
+// What the library has allocated, as the base of an array.
+template <class Byte>
+void define_memory(py::module_& module, const char* name) {
+  using Memory = SharedBuffer<Byte>;
+  py::class_<Memory, std::unique_ptr<Memory, DeleteWithoutGil>>(module, name, py::buffer_protocol())
+      .def_buffer([](const Memory& it) {
+        return py::buffer_info(it.data(), static_cast<py::ssize_t>(it.size()));
+      });
+}
+
+// The arrays outlive the request, which is destroyed first. arrays.py has seen to it that the
+// output is writable, or else a shared result.
 struct Held {
   BorrowedBytes input;
   BorrowedBytes output;
@@ -108,7 +120,7 @@ Held start(Communicator& communicator, Collective collective, const py::object& 
            const std::string& pattern_name, const Pairs& sends, const Pairs& receives,
            const std::vector<std::size_t>& receive_counts) {
   const Pattern pattern{pattern_name, peer_counts(sends), peer_counts(receives)};
-  Held held{{input, PyBUF_SIMPLE}, {output, PyBUF_WRITABLE}, nullptr};
+  Held held{BorrowedBytes(input), BorrowedBytes(output), nullptr};
   Call call = held.call(collective, type, element_size, op, root, std::move(signature));
   call.counts = counts;
   call.refusal = std::move(refusal);
@@ -126,7 +138,7 @@ Held start(Communicator& communicator, Collective collective, const py::object& 
 Held start_message(Communicator& communicator, Collective what, const py::object& input,
                    const py::object& output, Rank peer, Tag tag, Tag ignored, bool only_probes,
                    const std::string& refusal) {
-  Held held{{input, PyBUF_SIMPLE}, {output, PyBUF_WRITABLE}, nullptr};
+  Held held{BorrowedBytes(input), BorrowedBytes(output), nullptr};
   const SendCall send{held.input.bytes(), peer, tag, 0, false, /*zero_copy=*/true, refusal};
   const ReceiveCall receive{held.output.bytes(), peer,   {tag, ignored}, only_probes,
                             /*zero_copy=*/true,  refusal};
@@ -192,7 +204,7 @@ Outcome wait_or_abandon(Held& held) {
 Outcome run(Communicator& communicator, Collective collective, const py::object& input,
             const py::object& output, Type type, std::size_t element_size, Op op, Rank root,
             std::string signature) {
-  Held held{{input, PyBUF_SIMPLE}, {output, PyBUF_WRITABLE}, nullptr};
+  Held held{BorrowedBytes(input), BorrowedBytes(output), nullptr};
   const Call call = held.call(collective, type, element_size, op, root, std::move(signature));
   {
     const GilReleased release;
@@ -370,7 +382,7 @@ struct BorrowedState {
   BorrowedState(const NamedArrays& arrays, const std::string& refusal) {
     state.refusal = refusal;
     for (const auto& [name, array] : arrays)
-      state.parts.emplace_back(name, borrowed.emplace_back(array, PyBUF_SIMPLE).bytes());
+      state.parts.emplace_back(name, borrowed.emplace_back(array).bytes());
   }
 
   std::vector<BorrowedBytes> borrowed;
@@ -404,7 +416,7 @@ Outcome begin_timestep(Communicator& world, const NamedArrays& arrays, const std
 
 Held start_save(Communicator& world, const NamedArrays& arrays, const std::string& refusal) {
   const BorrowedState read(arrays, refusal);
-  Held held{{py::bytes(), PyBUF_SIMPLE}, {py::bytes(), PyBUF_SIMPLE}, nullptr};
+  Held held{BorrowedBytes(py::bytes()), BorrowedBytes(py::bytes()), nullptr};
   // It may wait for an earlier request, and on disk for all ranks.
   held.request.reset(new Request(run_as_own(world, [&] { return world.start_save(read.state); })));
   return held;
@@ -504,6 +516,8 @@ void define_communicator(py::module_& module) {
              return std::pair(it.position(rank).row, it.position(rank).column);
            })
       .def("world_rank", &Communicator::world_rank)
+      .def("allocate", &Communicator::allocate<std::uint8_t>, WithoutGil())
+      .def("shared_result", &Communicator::shared_result<std::uint8_t>, WithoutGil())
       .def("start", start)
       .def("run", run)
       .def("start_message", start_message)
@@ -539,6 +553,8 @@ PYBIND11_MODULE(_native, module) {
       .def("__enter__",
            [](const py::object& self) { return self.cast<BatchScope&>().begin(), self; })
       .def("__exit__", &BatchScope::end);
+  define_memory<std::uint8_t>(module, "SharedBuffer");
+  define_memory<const std::uint8_t>(module, "SharedResult");
   define_communicator(module);
   py::class_<Held>(module, "Request")
       .def("sequence", [](Held& it) { return it.request->sequence(); })

@@ -2,12 +2,13 @@
 
 Calls are made at shutdown too, when nothing can be imported. dtype.name and str(dtype) would try.
 """
-from typing import Any
+import math
+from typing import Any, Callable
 
 import numpy
 import numpy.ma
 
-from ._native import Type
+from ._native import SharedResult, Type
 
 _TYPES = {numpy.dtype(name): it for name, it in Type.__members__.items() if name != "byte"}
 _PLAIN = {dtype: (element, numpy.empty(0, dtype)) for dtype, element in _TYPES.items()}
@@ -54,6 +55,23 @@ def view(buffer, role):
     return buffer
 
 
+def from_library(allocate: Callable[[int], Any], shape: Any, dtype: Any) -> Any:
+    """An array over what `allocate` gives for so many bytes."""
+    dtype = numpy.dtype(dtype)
+    if dtype.hasobject or packed(dtype) != dtype:
+        raise TypeError("the library's buffers hold no Python objects, and no records with gaps between their fields")
+    shape = numpy.broadcast_shapes(shape)
+    size = math.prod(shape) * dtype.itemsize
+    memory = allocate(size)
+    return numpy.ndarray(shape, dtype, buffer=memory if size > 0 else None)
+
+
+def is_shared_result(array: Any) -> bool:
+    while isinstance(array, numpy.ndarray):
+        array = array.base
+    return isinstance(array.obj if isinstance(array, memoryview) else array, SharedResult)
+
+
 def pair(source, target):
     """Both as arrays. None stands for a buffer that this rank lacks."""
     if source is None and target is None:
@@ -64,7 +82,7 @@ def pair(source, target):
     target = numpy.empty(0, source.dtype) if target is None else view(target, "output")
     if source is None:
         source = numpy.empty(0, target.dtype)
-    if not target.flags.writeable:
+    if not target.flags.writeable and not is_shared_result(target):
         raise ValueError("the output is read-only")
     return source, target
 

@@ -121,11 +121,12 @@ def _collective(describe):
     Any error in that refuses the call, even Python's own for a missing argument.
     """
     kind = Message if describe.__name__ in ("send", "receive", "probe") else Call
+    name = describe.__name__.removesuffix("_shared")
 
     @functools.wraps(describe)
     @_in_step
     def method(self, *arguments, wait=True, **named):
-        call = kind(describe.__name__)
+        call = kind(name)
         try:
             describe(self, call, *arguments, **named)
             wait = bool(wait)
@@ -219,6 +220,15 @@ class Communicator:
     def world_rank(self, rank):
         return self._handle().world_rank(rank)
 
+    def allocate(self, shape: Any, dtype: Any = float) -> Any:
+        """An array of zeros, which this rank's node reads and writes in place. It is no collective."""
+        return arrays.from_library(self._handle().allocate, shape, dtype)
+
+    def shared_result(self, name: str, shape: Any, dtype: Any = float) -> Any:
+        """One read-only array for all the ranks of a node that ask for this name and size. It is the whole output of
+        a broadcast_shared(), an allreduce() or an allgather() in which every rank names it. It is no collective."""
+        return arrays.from_library(functools.partial(self._handle().shared_result, split_name(name)), shape, dtype)
+
     @_collective
     def barrier(self, call):
         pass
@@ -228,6 +238,13 @@ class Communicator:
         if arrays.is_number(data):
             data = call.room_for_broadcast(data, root == self.rank)
         call.fill_elementwise(*((data, None) if root == self.rank else (None, data)), root)
+
+    @_collective
+    def broadcast_shared(self, call: Call, data: Any, result: Any, root: int) -> None:
+        """Every rank gets the root's `data` in the shared `result`, the root too."""
+        call.fill_elementwise(data if root == self.rank else None, result, root)
+        if call.target.size > 0 and not arrays.is_shared_result(result):
+            raise TypeError("the output is no shared result")
 
     @_collective
     def scatter(self, call, blocks, mine, root, counts=None):
