@@ -210,7 +210,7 @@ launch::JobSpec job_of_benchmark(launch::JobSpec job, const BenchConfig& config)
     const std::uint32_t every = workload.checkpoints.value().every;
     job.settings["timestep-window"] = workload.window ? config::time_text(*workload.window) : "off";
     job.settings["save-every"] = every != 0 ? std::to_string(every) : "off";
-    job.settings["record-size"] = std::to_string(workload.record_bytes);
+    if (workload.scale != 1) job.settings["record-size"] = std::to_string(workload.record_bytes);
   }
   job.program.insert(job.program.end(), {std::filesystem::read_symlink("/proc/self/exe"),
                                          kRankCommand, to_line(config.script)});

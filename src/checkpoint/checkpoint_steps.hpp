@@ -153,13 +153,14 @@ class CheckpointSteps {
   std::string difference_from_dead_rank(bool is_at_base);
   Outcome begin_timestep_with_all();
   struct Timing;
-  bool has_new_wish();
+  void add_news_of_node(Timing& own);
   Timing own_timing();
   Outcome agree_on_timing(Timing& all);
   Outcome save_through_replays(std::optional<Outcome> last_try);
   void note_confirmation() noexcept;
   engine::DigestKeepers digest_keepers();
 
+  std::optional<engine::NodeCounters> counters_if_speaker();
   Petition own_petition();
   Outcome hand_over(const std::vector<Petition>& petitions, Outcome saved);
   Outcome choose_movers(const std::vector<Petition>& petitions, std::vector<NodeInMove>& nodes);

@@ -38,13 +38,21 @@ Map CheckpointSteps::present_map() {
   return map;
 }
 
-Petition CheckpointSteps::own_petition() {
+// A node's first rank speaks for it.
+std::optional<engine::NodeCounters> CheckpointSteps::counters_if_speaker() {
   const RankTable& homes = handle_.identity().homes;
   const bool speaks = whole_ != Collective::restore && homes.holders().has_spares() &&
                       homes.slot(self_) == 0 && !session_.out_of_reach();
-  if (!speaks) return {};
-  const engine::NodeCounters known = session_.counters();
-  return {leaves_moves_to_timestep_ ? Wish::stay : known.wish, known.working_links};
+  return speaks ? std::optional(session_.counters()) : std::nullopt;
+}
+
+// A repaired node is as good a spare as any, so ranks wait to go home while the job catches up.
+Petition CheckpointSteps::own_petition() {
+  const std::optional<engine::NodeCounters> known = counters_if_speaker();
+  if (!known) return {};
+  const bool waits = known->wish == Wish::go_home && whole_ == Collective::begin_timestep &&
+                     store_.timer.is_catching_up();
+  return {waits || leaves_moves_to_timestep_ ? Wish::stay : known->wish, known->working_links};
 }
 
 // The checkpoint is confirmed, so a step that fails only puts the move off until the next save.

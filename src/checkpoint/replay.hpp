@@ -40,7 +40,7 @@ class Replay final : public client::ReplayLayer {
   enum class Newcomer : std::uint8_t { no, lacks_image, has_image, has_restored };
 
   explicit Replay(const CheckpointSettings& settings)
-      : record(*settings.record_memory, settings.timing.record_bytes), settings_(settings) {}
+      : record(*settings.record_memory, settings.timing), settings_(settings) {}
 
   void on_call(const PendingCall& pending, engine::CollectiveArgs& call) noexcept override;
   void on_finished(PendingCall& pending, engine::Finished& finished) noexcept override;

@@ -45,10 +45,11 @@ NextCall::NextCall(const engine::CollectiveArgs& call, const PendingCall& pendin
                      shared_bytes <= kLongestKeptResult;
 }
 
-ReplayRecord::ReplayRecord(ImageMemory& memory, std::size_t spares_bound)
+ReplayRecord::ReplayRecord(ImageMemory& memory, const SaveTiming& bounds)
     : memory_(memory),
-      heard_{spares_bound},
-      own_{spares_bound / kRanksToASpare},
+      bounds_(bounds),
+      heard_{bounds.record_bytes},
+      own_{bounds.record_bytes_in_memory / kRanksToASpare},
       received_{own_.bound} {
   why_spoilt_.reserve(engine::kLongestReason);  // So spoil() needs no memory.
   spoil("no begin_timestep() has saved yet");
@@ -90,6 +91,7 @@ std::uint64_t ReplayRecord::digest_of(const NextCall& next) {
 
 void ReplayRecord::keep_blocks(std::size_t index, const NextCall& next) {
   const std::vector<PeerBlock> blocks = blocks_sent(next.call, next.world);
+  note_own_room();
   own_.used += kBytesOfACall + SentBlocks::bytes_to_keep(blocks);
   if (next.is_kept_by_ranks) {
     own_.used += SentBlocks::bytes_to_keep({{kEveryRank, 0, next.shared_bytes}});
@@ -102,6 +104,12 @@ void ReplayRecord::keep_blocks(std::size_t index, const NextCall& next) {
   if (own_.used > own_.bound || received_.used > received_.bound)
     return spoil(client::kReachedBound);
   sent_.keep(index, next.input, blocks);
+  note_own_room();
+}
+
+void ReplayRecord::note_own_room() {
+  own_.bound = std::min(bounds_.record_bytes / kRanksToASpare,
+                        sent_.room(own_.used, bounds_.record_bytes_in_memory / kRanksToASpare));
 }
 
 void ReplayRecord::open(const NextCall& next) {

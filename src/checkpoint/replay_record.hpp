@@ -17,6 +17,7 @@
 #include <map>
 
 #include "checkpoint/batch_redo.hpp"
+#include "checkpoint/save_timer.hpp"
 #include "checkpoint/sent_blocks.hpp"
 
 namespace gridcast::checkpoint {
@@ -61,7 +62,7 @@ class ReplayRecord {
   // A rank may keep this share of what a spare may, since it has its checkpoints to keep too.
   static constexpr std::size_t kRanksToASpare = 6;
 
-  ReplayRecord(ImageMemory& memory, std::size_t spares_bound);
+  ReplayRecord(ImageMemory& memory, const SaveTiming& bounds);
 
   void begin(Sequence base, Rank self, const std::vector<Rank>& kept);
   // For a newcomer, which makes the blocks again as it goes.
@@ -86,6 +87,10 @@ class ReplayRecord {
   void add_timestep(Sequence call);
   void count_timestep();                   // For a newcomer, whose record has it already.
   RecordSpace space_for_timestep() const;  // For another like the last.
+  void note_room_of_spares(std::size_t room) {
+    heard_.bound = std::min(bounds_.record_bytes, room);
+  }
+  std::size_t bytes_heard() const { return heard_.used; }
 
   const std::vector<CallInRecord>& calls() const { return calls_; }
   const SentBlocks& sent() const { return sent_; }
@@ -119,8 +124,10 @@ class ReplayRecord {
   };
 
   void commit(std::size_t calls, const engine::KeptDigests& kept_digests);
+  void note_own_room();
 
   ImageMemory& memory_;
+  SaveTiming bounds_;
   std::string why_spoilt_;
   Rank self_ = 0;
   std::vector<CallInRecord> calls_;

@@ -52,12 +52,16 @@ bool SaveTimer::agree(const Reading& all, Time now) {
 bool SaveTimer::is_due(const Reading& all) {
   if (all.must_save != 0) return true;
   if (all.timesteps == 0) return false;
-  const bool is_worth_slack = all.at_risk >= std::min(all.cost, all.since_save);
+  const bool is_worth_slack = all.at_risk >= std::min(2 * all.cost, all.since_save);
   const bool has_slack = all.lag <= all.window / kWindowsToATolerance ||
                          (is_worth_slack && all.lag <= all.greatest_lag - all.cost * 3 / 2);
   return (all.window > Duration() && has_slack) ||
          Seconds(all.since_save).count() * Seconds(all.at_risk).count() >=
              2 * Seconds(all.cost).count() * time_between_deaths(all).count();
+}
+
+bool SaveTimer::is_catching_up() const {
+  return has_clock() && lag_ > window_ / kWindowsToATolerance && lag_ < greatest_lag_;
 }
 
 void SaveTimer::note_timestep_begun() {

@@ -6,14 +6,15 @@
 //
 // 1. The job is on time by its `timestep-window`, so the save uses only slack.
 // 2. It is behind, but has made up one and a half times a save's cost. So saves take two thirds of
-//    the slack, and the rest catches up. But not while a death would cost less than the save.
+//    the slack, and the rest catches up. But not while a replay would redo less than two saves'
+//    time: the job would be further behind after a death than if it had only caught up.
 // 3. The time since the save, times the work at risk, has reached 2 x a save's cost x the mean time
 //    between deaths. That wastes least on saves and deaths together (Young, "A first order
 //    approximation to the optimum checkpoint interval", 1974).
 // 4. `save-every` timesteps have been made.
 //
 // All the time since the save is at risk if a death would send all back. If it would be replayed,
-// only that is which the rank has spent outside its calls.
+// only that is which the rank has spent outside its calls, and the time to read the record.
 //
 // journal/decisions/timed-saves.md has the timers that were tried.
 #pragma once
@@ -29,6 +30,7 @@ struct SaveTiming {
   std::optional<Duration> window;    // The time that the job's clock allows a timestep.
   std::uint64_t most_timesteps = 0;  // Between saves, or 0 for any number.
   std::size_t record_bytes = kRecordBytes;
+  std::size_t record_bytes_in_memory = record_bytes;
 };
 
 class SaveTimer {
@@ -56,6 +58,8 @@ class SaveTimer {
   // Takes the maximum of all ranks' readings, and returns whether a save is due.
   bool agree(const Reading& all, Time now);
   Duration lag() const { return lag_; }  // As last agreed.
+  bool has_clock() const { return window_ > Duration(); }
+  bool is_catching_up() const;  // It is behind, but less so than it has been since the last save.
   void note_timestep_begun();
   void note_save(Duration cost, Time now);
   // The timesteps since the last save are to be made again, and the job's clock does not wait.

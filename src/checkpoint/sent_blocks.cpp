@@ -3,10 +3,19 @@
 #include <algorithm>
 
 namespace gridcast::checkpoint {
+namespace {
+
+bool continues_run(const std::vector<PeerBlock>& blocks, std::size_t at) {
+  return at > 0 && blocks[at].peer == blocks[at - 1].peer + 1 &&
+         blocks[at].size == blocks[at - 1].size;
+}
+
+}  // namespace
 
 std::size_t SentBlocks::bytes_to_keep(const std::vector<PeerBlock>& blocks) {
   std::size_t bytes = 0;
-  for (const PeerBlock& block : blocks) bytes += sizeof(Kept) + block.size;
+  for (std::size_t at = 0; at < blocks.size(); ++at)
+    bytes += blocks[at].size + (continues_run(blocks, at) ? 0 : sizeof(Kept));
   return bytes;
 }
 
@@ -29,7 +38,8 @@ void SentBlocks::keep(Sequence call, std::span<const std::byte> input,
                       const std::vector<PeerBlock>& blocks) {
   if (blocks.empty()) return;
   constexpr std::size_t kShortestShelved = 16 << 20;
-  const std::size_t size = bytes_to_keep(blocks) - blocks.size() * sizeof(Kept);
+  std::size_t size = 0;
+  for (const PeerBlock& block : blocks) size += block.size;
   if (size < kShortestShelved || !memory_.has_real_bytes())
     return copy_to(take(size), call, input, blocks);
   Chunk chunk = std::exchange(next_to_shelve_, {});
@@ -41,16 +51,22 @@ void SentBlocks::keep(Sequence call, std::span<const std::byte> input,
 
 void SentBlocks::copy_to(std::byte* next, Sequence call, std::span<const std::byte> input,
                          const std::vector<PeerBlock>& blocks) {
-  for (const auto& [peer, offset, size] : blocks) {
+  for (std::size_t at = 0; const auto& [peer, offset, size] : blocks) {
     memory_.copy(input.subspan(offset, size), next);
-    kept_.push_back({call, peer, {std::exchange(next, next + size), size}});
+    if (continues_run(blocks, at++)) {
+      ++kept_.back().count;
+    } else {
+      kept_.push_back({.call = call, .to = peer, .bytes = {next, size}});
+    }
+    next += size;
   }
 }
 
 std::vector<std::span<const std::byte>> SentBlocks::sent_to(Rank rank, Sequence end) const {
   std::vector<std::span<const std::byte>> blocks;
-  for (const Kept& kept : kept_) {
-    if (kept.to == rank && kept.call < end) blocks.push_back(kept.bytes);
+  for (const auto& [call, to, count, first] : kept_) {
+    if (rank >= to && rank - to < count && call < end)
+      blocks.emplace_back(first.data() + (rank - to) * first.size(), first.size());
   }
   return blocks;
 }

@@ -12,6 +12,7 @@ class SentBlocks {
   explicit SentBlocks(ImageMemory& memory) : memory_(memory) {}
 
   static std::size_t bytes_to_keep(const std::vector<PeerBlock>& blocks);
+  std::size_t room(std::size_t held, std::size_t memory) const { return shelf_.room(held, memory); }
   void keep(Sequence call, std::span<const std::byte> input, const std::vector<PeerBlock>& blocks);
   // Those of the calls below `end`, in the order sent. Calls go by their indices in the record.
   std::vector<std::span<const std::byte>> sent_to(Rank rank, Sequence end) const;
@@ -21,10 +22,12 @@ class SentBlocks {
   void clear();
 
  private:
+  // Blocks of one size, end to end, for ranks in a row.
   struct Kept {
     Sequence call = 0;
     Rank to = 0;
-    std::span<const std::byte> bytes;
+    Rank count = 1;
+    std::span<const std::byte> bytes;  // Of the first.
   };
   struct Chunk {
     std::shared_ptr<std::byte[]> bytes;

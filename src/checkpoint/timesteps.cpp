@@ -21,6 +21,9 @@ namespace {
 
 constexpr std::string_view kUndeclared = "a timestep was not declared replayable by all ranks";
 
+// A newcomer copies each result from memory or from a file, and hashes its own inputs.
+constexpr std::chrono::duration<double> kTimeToRecallAByte(1 / 2e9);
+
 // 0 if the record is not spoilt, and 1 for a cause that is not listed.
 std::int64_t number_of_cause(std::string_view cause) {
   const auto& listed = client::kCausesOfSomeRanks;
@@ -53,10 +56,18 @@ struct CheckpointSteps::Timing {
 };
 
 // A wish to move counts once. It may be one that cannot be granted, and every later save hears it.
-bool CheckpointSteps::has_new_wish() {
-  const Wish wish = own_petition().wish;
-  if (wish == Wish::stay) store_.wish_in_last_save = wish;
-  return wish != store_.wish_in_last_save;
+// Going home is worth no save of its own to a job that has a clock to keep.
+void CheckpointSteps::add_news_of_node(Timing& own) {
+  const std::optional<engine::NodeCounters> known = counters_if_speaker();
+  if (!known) return;
+  if (known->wish == Wish::stay) store_.wish_in_last_save = Wish::stay;
+  const bool can_wait = known->wish == Wish::go_home && store_.timer.has_clock();
+  if (known->wish != store_.wish_in_last_save && !can_wait) own.reading.must_save = 1;
+  session_.under_lock([&, &replay = store_.replay] {
+    replay.record.note_room_of_spares(known->room_of_listeners);
+    if (replay.is_recording)
+      own.space = static_cast<std::int64_t>(replay.record.space_for_timestep());
+  });
 }
 
 CheckpointSteps::Timing CheckpointSteps::own_timing() {
@@ -70,7 +81,9 @@ CheckpointSteps::Timing CheckpointSteps::own_timing() {
     own.wants_base = replay.wants_base ? 1 : 0;
     if (replay.is_recording)
       own.space = static_cast<std::int64_t>(replay.record.space_for_timestep());
-    if (own.spoilt_by == 0) spared = replay.waited;
+    const auto to_recall = kTimeToRecallAByte * replay.record.bytes_heard();
+    if (own.spoilt_by == 0)
+      spared = std::max(replay.waited - std::chrono::round<Duration>(to_recall), Duration());
   });
   const bool must_save =
       store_.sizes.empty() || store_.is_save_put_off || store_.settings.is_asked_to_stop();
@@ -90,7 +103,7 @@ Outcome CheckpointSteps::agree_on_timing(Timing& all) {
     if (SaveTimer::is_due(own.with_wish_for_base())) pack_if_threads_run_on();
     if (why_not_packed_) std::rethrow_exception(why_not_packed_);
     own.has_unread_state = !packed_ && may_state_be_destroyed() ? 1 : 0;
-    if (has_new_wish()) own.reading.must_save = 1;  // It waits for the node, so it comes last.
+    add_news_of_node(own);  // It waits for the node, so it comes last.
     Call call =
         maximum(std::as_bytes(std::span(&own, 1)), std::as_writable_bytes(std::span(&all, 1)));
     call.type = Type::i64;

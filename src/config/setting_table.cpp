@@ -9,6 +9,7 @@
 #include "config/quantities.hpp"
 #include "config/settings.hpp"
 #include "config/spares_text.hpp"
+#include "grid/record_bytes.hpp"
 #include "plan/algorithm.hpp"
 
 namespace gridcast::config {
@@ -295,8 +296,12 @@ constexpr std::array kTable = std::to_array<Setting>({
      [](Settings& into, Text text) { into.timestep_window = parse_time_or_off(text); }},
     {"save-every", "off", "The most timesteps that `begin_timestep()` lets pass between saves.",
      read_save_every},
-    {"record-size", "1600MB", "The most that a spare keeps of calls' results, for a replay.",
-     [](Settings& into, Text text) { into.record_bytes = parse_size(text); }},
+    {"record-size", "auto",
+     "The most that a spare keeps for a replay. `auto`: 1600MB, or up to 6400MB with files.",
+     [](Settings& into, Text text) {
+       into.record_bytes = text == "auto" ? kRecordBytes : parse_size(text);
+       into.record_bytes_in_memory = text == "auto" ? kRecordBytesInMemory : into.record_bytes;
+     }},
     {"retire-below", "off",
      "A node that holds the job below this share of its speed, as 50%, retires in the next save.",
      read_retire_below},

@@ -47,6 +47,7 @@ struct Settings {
   std::optional<Duration> timestep_window;
   std::uint64_t save_every = 0;  // 0: off.
   std::size_t record_bytes = 0;
+  std::size_t record_bytes_in_memory = 0;  // The rest only if it can lie in files.
   Duration disk_interval{};
   Duration disk_timeout{};
   bool lost_disks = false;

@@ -485,6 +485,7 @@ struct NodeCounters {
   Holders::Moves moves;
   Duration port_time_lost{};
   std::vector<std::string> bulletins;
+  std::uint64_t room_of_listeners = UINT64_MAX;  // The least that any has told this node.
   Wish wish = Wish::stay;
   std::uint8_t working_links = 0;  // A bit for each Direction, though the map may have cut it.
   // Only a real driver knows these, and the network's counts in `links`. It adds them on the way.
@@ -495,7 +496,7 @@ struct NodeCounters {
   auto fields() {
     return std::tie(links, emulated, relayed_bytes, resent_bytes, plain_bytes, sent_bytes, reruns,
                     maps, cuts, dead, moves, port_time_lost, bulletins, wish, working_links, late,
-                    pauses, stalls);
+                    pauses, stalls, room_of_listeners);
   }
 };
 

@@ -10,6 +10,8 @@ namespace {
 // The lowest bit of a `called` packet's amount. The others hold its subtree's channels' hash.
 constexpr std::uint32_t kDiffer = 1;
 
+constexpr std::size_t kMegabyte = 1'000'000;
+
 constexpr Duration kPatienceWithRounds = std::chrono::milliseconds(20);
 
 bool makes_communicators(const CollectiveArgs& call) {
@@ -58,6 +60,10 @@ void Commit::on_planned(PlanHashes hashes) {
   channels_hash_ ^= hashes.channels & ~kDiffer;
 }
 
+void Commit::tell_room_for_record(std::size_t bytes) {
+  room_for_record_ = std::min<std::size_t>(bytes / kMegabyte, UINT32_MAX);
+}
+
 void Commit::on_packet(const fabric::Packet& packet) {
   switch (opcode_of(packet)) {
     case Opcode::called:
@@ -79,6 +85,8 @@ void Commit::on_packet(const fabric::Packet& packet) {
       return on_matched(packet.label.tag);
     case Opcode::prepared:
       ++children_prepared_;
+      if (packet.label.amount != 0)
+        waves_.context.rooms_of_listeners[packet.source] = packet.label.amount * kMegabyte;
       break;
     case Opcode::committed:
       if (said_prepared_) on_committed();
@@ -152,7 +160,7 @@ void Commit::advance_outcome() {
   const plan::Branch& tree = tree_for_commit();
   if (!said_prepared_ && prepared_ && children_prepared_ == tree.children.size()) {
     said_prepared_ = true;
-    if (!waves_.send_up(tree, Opcode::prepared)) on_committed();
+    if (!waves_.send_up(tree, Opcode::prepared, 0, room_for_record_)) on_committed();
   }
 }
 

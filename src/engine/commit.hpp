@@ -61,6 +61,8 @@ class Commit {
   // These two come before any packet and any advance, if the call moves data. Hashes add up.
   void await_result_on(NodeId root);
   void on_planned(PlanHashes hashes);
+  // A listener's `prepared` tells its parent how much it can keep, so that a save comes in time.
+  void tell_room_for_record(std::size_t bytes);
 
   void on_packet(const fabric::Packet& packet);
   // The wave up the call tree. It is sent ahead of the data, which would delay it.
@@ -125,6 +127,7 @@ class Commit {
   std::uint32_t generation_ = 0;
   std::uint32_t children_called_ = 0;
   std::uint32_t children_prepared_ = 0;
+  std::uint32_t room_for_record_ = 0;  // In megabytes.
 
   Rounds rounds_of_calls_{Opcode::called_in_round};
   Rounds rounds_of_prepared_{Opcode::prepared_in_round};

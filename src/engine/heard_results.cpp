@@ -41,7 +41,7 @@ std::optional<Payload> HeardResult::recall(std::size_t offset, std::size_t size)
 
 std::shared_ptr<HeardResult> HeardResults::open(std::size_t size) {
   has_heard_any_ = true;  // Not at its commit, which may be by the decision that asks this.
-  while (!kept_.empty() && bytes_ + size > bound_) drop_before(kept_.begin()->first.first + 1);
+  while (!kept_.empty() && bytes_ + size > bound()) drop_before(kept_.begin()->first.first + 1);
   return std::make_shared<HeardResult>(host_.memory(), size);
 }
 
@@ -54,8 +54,9 @@ void HeardResults::keep(CallPosition position, std::shared_ptr<HeardResult> resu
     bytes_ -= earlier->size();
     host_.free_aside(std::move(earlier));
   }
+  const std::size_t most = bound();
   bytes_ += result->size();
-  if (bytes_ <= bound_) return result->set_aside();
+  if (bytes_ <= most) return result->set_aside();
   result.reset();
   drop_before(sequence + 1);
 }

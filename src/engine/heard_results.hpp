@@ -66,12 +66,14 @@ class HeardResults {
   }
   bool has_heard_any() const { return has_heard_any_; }
   std::size_t bytes() const { return bytes_; }
+  std::size_t room() const { return host_.memory().room_for_record(bytes_); }
   // Null if it has none. It then no longer holds that result, nor any earlier one.
   std::shared_ptr<HeardResult> take(CallPosition position);
 
  private:
   static constexpr Sequence kNothing = std::numeric_limits<Sequence>::max();
 
+  std::size_t bound() const { return std::min(bound_, room()); }
   void free_before(CallPosition position);
 
   std::size_t bound_;

@@ -86,7 +86,10 @@ class Listening::Hearing final : Commit::Listener {
     if (commit.committed()) return false;
     commit.advance_call();
     const bool more = !transfer.awaits_match() && transfer.run();
-    if (transfer.done() && !awaits_go_ && !commit.delivered()) commit.on_delivered();
+    if (transfer.done() && !awaits_go_ && !commit.delivered()) {
+      commit.tell_room_for_record(waves_.context.heard.room());
+      commit.on_delivered();
+    }
     commit.advance();
     return more;
   }
@@ -206,6 +209,7 @@ std::optional<Sequence> Listening::report() const {
 void Listening::install(const membership::Decision& decision, const Map& map,
                         const CommProgress* verdict) {
   if (!map.holders().has_spares()) return;
+  context_.rooms_of_listeners.clear();
   const Sequence next = verdict != nullptr ? verdict->next + (verdict->all_prepared ? 1 : 0) : 0;
   const bool is_in_batch = verdict != nullptr && verdict->next == next && verdict->batch;
   const CallPosition undecided{next, is_in_batch ? verdict->batch->fenced : 0};

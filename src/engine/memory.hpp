@@ -64,6 +64,8 @@ class Memory {
     std::span<std::byte> writable;
     return Payload::allocate(size, writable);
   }
+  // How many of those bytes it can have at once, now that it has so many.
+  virtual std::size_t room_for_record(std::size_t /*held*/) const { return SIZE_MAX; }
   // They are now filled. A driver may move them to a file, if they stay at their address.
   virtual void shelve(const Payload& /*bytes*/) {}
   // Nothing if that file has damaged them.

@@ -481,6 +481,8 @@ NodeCounters Node::Parts::counted() const {
                        .port_time_lost = router_.port_time_lost(),
                        .bulletins = agreement_.bulletins(),
                        .wish = wish()};
+  for (const auto& [listener, room] : context_.rooms_of_listeners)
+    counted.room_of_listeners = std::min(counted.room_of_listeners, room);
   for (const Direction link : kDirections) {
     counted.links.push_back(count_of(link));
     if (agreement_.neighbours().up(link)) counted.working_links |= 1U << index(link);

@@ -63,6 +63,7 @@ struct NodeContext {
   bool holds_world = false;
   bool keeps_listeners = false;  // The last decision changed neither those nor any holder.
   HeardResults heard{config, host};
+  std::map<NodeId, std::size_t> rooms_of_listeners;  // Of those below this node, on this map.
   ReplayLog replay_log;
   std::map<Slot, DigestKeepers> digest_keepers;
   std::map<NodeId, Route> routes_to_keepers;   // On this map.

@@ -1,7 +1,9 @@
 #include "os/shelf.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/vfs.h>
 
 #include <cstring>
 #include <vector>
@@ -16,6 +18,8 @@ namespace {
 
 constexpr std::size_t kBytesAtOnce = 4 << 20;
 constexpr std::size_t kBytesOfAChecksum = 32 << 10;
+// With more than this waiting for files, the disk is too slow to count on.
+constexpr std::size_t kMostWaiting = 512 << 20;
 
 // Each is published before its bytes are left to a file.
 struct Checksums {
@@ -28,11 +32,15 @@ struct Checksums {
 struct Unmap {
   std::size_t size = 0;
   std::shared_ptr<Checksums> checksums = std::make_shared<Checksums>(size);
-  std::shared_ptr<std::atomic<std::size_t>> counted_in;
+  std::shared_ptr<Shelf::Counts> counts;  // Once it is shelved.
+  bool stays_in_memory = false;
+  std::size_t in_file = 0;
 
   void operator()(std::byte* start) const {
     ::munmap(start, size);
-    if (counted_in) *counted_in -= size;
+    if (!counts) return;
+    counts->in_files -= in_file;
+    (stays_in_memory ? counts->in_memory : counts->for_files) -= size;
   }
 };
 
@@ -51,6 +59,11 @@ void write_all(const Descriptor& file, std::span<const std::byte> bytes) {
     bytes = bytes.subspan(checked(::write(file.get(), bytes.data(), bytes.size()), "write"));
 }
 
+Descriptor nameless_file(const std::filesystem::path& folder) {
+  return Descriptor(
+      checked(::open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR), "open"));
+}
+
 }  // namespace
 
 std::filesystem::path Shelf::usual_folder() {
@@ -65,6 +78,7 @@ Shelf::Bytes Shelf::allocate(std::size_t size) {
   if (start == MAP_FAILED) throw std::bad_alloc();
   Bytes bytes(static_cast<std::byte*>(start), std::move(unmap));
   prefer_huge_pages({bytes.get(), size});
+  if (counts_->in_memory == 0 && counts_->for_files == 0) post([this] { look_at_disk(); });
   if (size < 2 * kBytesAtOnce) return bytes;
   post([weak = std::weak_ptr(bytes)] {
     for_each_part(weak, [](std::span<std::byte> part, std::size_t /*offset*/) {
@@ -76,9 +90,35 @@ Shelf::Bytes Shelf::allocate(std::size_t size) {
 
 void Shelf::shelve(const Bytes& bytes) {
   Unmap& mapping = *std::get_deleter<Unmap>(bytes);
-  if (*in_memory_ + mapping.size > most_in_memory_)
-    return post([this, weak = std::weak_ptr(bytes)] { move_to_file(weak); });
-  *(mapping.counted_in = in_memory_) += mapping.size;
+  mapping.counts = counts_;
+  mapping.stays_in_memory = counts_->in_memory + mapping.size <= most_in_memory_;
+  (mapping.stays_in_memory ? counts_->in_memory : counts_->for_files) += mapping.size;
+  if (!mapping.stays_in_memory) post([this, weak = std::weak_ptr(bytes)] { move_to_file(weak); });
+}
+
+std::size_t Shelf::room(std::size_t held, std::size_t memory) const {
+  if (!is_on_disk_) return memory;
+  const std::size_t in_files = counts_->in_files;
+  const std::size_t for_files = counts_->for_files;
+  const std::size_t certain = memory + in_files;
+  if (for_files > in_files + kMostWaiting) return certain;
+  // What is never shelved may take half of the memory that the shelf leaves.
+  const std::size_t unshelved = held - std::min(held, counts_->in_memory + for_files);
+  const std::size_t left = (memory - std::min(memory, most_in_memory_)) / 2;
+  const std::size_t by_disk = certain + free_on_disk_ / 2;
+  if (unshelved == 0 || held / unshelved > by_disk / (left + 1)) return by_disk;
+  return std::max(certain, held / unshelved * left);
+}
+
+// A file system in memory frees none.
+void Shelf::look_at_disk() try {
+  struct statfs disk {};
+  checked(::fstatfs(nameless_file(folder_).get(), &disk), "fstatfs");
+  const bool is_memory = disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC;
+  is_on_disk_ = !is_memory;
+  free_on_disk_ = is_memory ? 0 : disk.f_bavail * static_cast<std::size_t>(disk.f_frsize);
+} catch (const std::system_error&) {
+  free_on_disk_ = 0;
 }
 
 // It is the copy that is checked, since a file's pages may be dropped and read again.
@@ -104,7 +144,7 @@ bool Shelf::copy_out(const Bytes& bytes, std::size_t offset, std::span<std::byte
 }
 
 bool Shelf::stays_in_memory(const Bytes& bytes) {
-  return std::get_deleter<Unmap>(bytes)->counted_in != nullptr;
+  return std::get_deleter<Unmap>(bytes)->stays_in_memory;
 }
 
 void Shelf::post(std::function<void()> task) try {
@@ -115,10 +155,10 @@ void Shelf::post(std::function<void()> task) try {
 
 // The bytes stay the same and at their address.
 void Shelf::move_to_file(const std::weak_ptr<std::byte[]>& bytes) try {
-  const Descriptor file(
-      checked(::open(folder_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR), "open"));
+  const Descriptor file = nameless_file(folder_);
   for_each_part(bytes, [&](std::span<std::byte> part, std::size_t offset) {
-    Checksums& checksums = *std::get_deleter<Unmap>(bytes.lock())->checksums;
+    Unmap& mapping = *std::get_deleter<Unmap>(bytes.lock());
+    Checksums& checksums = *mapping.checksums;
     for (std::size_t at = 0; at < part.size(); at += kBytesOfAChecksum) {
       checksums.each[(offset + at) / kBytesOfAChecksum] =
           base::checksum(part.subspan(at, std::min(kBytesOfAChecksum, part.size() - at)));
@@ -129,8 +169,12 @@ void Shelf::move_to_file(const std::weak_ptr<std::byte[]>& bytes) try {
         ::mmap(part.data(), part.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED,
                file.get(), static_cast<off_t>(offset));
     GRIDCAST_ASSERT(mapped == part.data());  // Otherwise the bytes may be gone.
+    mapping.in_file += part.size();
+    counts_->in_files += part.size();
   });
+  look_at_disk();
 } catch (const std::system_error& error) {
+  free_on_disk_ = 0;
   if (warn_) std::exchange(warn_, {})("no file in " + folder_.string() + " (" + error.what() + ")");
 }
 

@@ -21,6 +21,12 @@ class Shelf {
   using Bytes = std::shared_ptr<std::byte[]>;
   // It is called on the shelf's thread, for the first bytes that stay in memory for lack of a file.
   using Warn = std::function<void(const std::string& why)>;
+  // Of the bytes that are shelved, and still held.
+  struct Counts {
+    std::atomic<std::size_t> in_memory = 0;
+    std::atomic<std::size_t> for_files = 0;
+    std::atomic<std::size_t> in_files = 0;  // Of those.
+  };
 
   // `TMPDIR`, or else /var/tmp, since /tmp is often memory itself.
   static std::filesystem::path usual_folder();
@@ -38,17 +44,23 @@ class Shelf {
                                      std::span<std::byte> to);
   // If so, it will never lie in a file, and may be read in place after all.
   static bool stays_in_memory(const Bytes& bytes);
+  // How much an owner may hold, of which `memory` bytes may lie in memory. It has `held` so far,
+  // shelved or not, and goes on alike. Files count as far as they are written, and for half of the
+  // disk's free space while that goes well. The shelf's thread looks, from the first allocate().
+  std::size_t room(std::size_t held, std::size_t memory) const;
   bool idle() { return worker_.idle(); }
 
  private:
   void post(std::function<void()> task);
+  void look_at_disk();
   void move_to_file(const std::weak_ptr<std::byte[]>& bytes);
 
   std::size_t most_in_memory_;
   Warn warn_;
   std::filesystem::path folder_;
-  std::shared_ptr<std::atomic<std::size_t>> in_memory_ =
-      std::make_shared<std::atomic<std::size_t>>();
+  std::shared_ptr<Counts> counts_ = std::make_shared<Counts>();
+  std::atomic<bool> is_on_disk_ = false;
+  std::atomic<std::size_t> free_on_disk_ = 0;
   Worker worker_{"gridcast-shelf"};
 };
 

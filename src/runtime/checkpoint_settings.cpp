@@ -50,7 +50,7 @@ checkpoint::CheckpointSettings checkpoint_settings_of(const config::Settings& se
   const auto knows_of_one = std::bind_front(&CheckpointWitness::knows_of_one, witness);
   const auto on_restored = std::bind_front(&CheckpointWitness::on_confirmed, witness);
   const checkpoint::SaveTiming timing{settings.timestep_window, settings.save_every,
-                                      settings.record_bytes};
+                                      settings.record_bytes, settings.record_bytes_in_memory};
   const Mailbox launcher(settings.mailbox);
   const auto named = bootstrap::AttemptNote::read(launcher).value_or(bootstrap::AttemptNote());
   if (!settings.checkpoints_on_disk) {

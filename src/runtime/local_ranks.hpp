@@ -73,6 +73,7 @@ class LocalRanks final : public ThreadedMemory {
   engine::Combined start_combining(engine::Slot slot, const engine::CollectiveArgs& call,
                                    const engine::Operands& operands) override;
   Payload allocate_for_record(std::size_t size) override { return shelf_.allocate(size); }
+  std::size_t room_for_record(std::size_t held) const override { return shelf_.room(held); }
   void shelve(const Payload& bytes) override { shelf_.shelve(bytes); }
   std::optional<Payload> read_shelved(const Payload& bytes, std::size_t offset,
                                       std::size_t size) override {
@@ -148,7 +149,7 @@ class LocalRanks final : public ThreadedMemory {
   Time next_look_;
   std::map<std::pair<engine::Slot, engine::CommunicatorId>, Combining> combining_;
   RankOperations first_ranks_operations_;
-  RecordShelf shelf_{config::Log::of_node(settings_)};
+  RecordShelf shelf_{settings_};
 };
 
 }  // namespace gridcast::runtime

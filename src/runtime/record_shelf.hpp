@@ -3,6 +3,7 @@
 #pragma once
 
 #include "config/log.hpp"
+#include "config/settings.hpp"
 #include "fabric/payload.hpp"
 #include "os/shelf.hpp"
 
@@ -10,12 +11,14 @@ namespace gridcast::runtime {
 
 class RecordShelf {
  public:
-  explicit RecordShelf(config::Log log)
-      : shelf_(kInMemory, [log = std::move(log)](const std::string& why) {
+  explicit RecordShelf(const config::Settings& settings)
+      : most_without_files_(settings.record_bytes_in_memory),
+        shelf_(kInMemory, [log = config::Log::of_node(settings)](const std::string& why) {
           log.warning("this spare keeps its whole record in memory, since it can make " + why +
-                      ". Set TMPDIR to a folder on a disk, or lower `record-size`");
+                      ". Set TMPDIR to a folder on a disk");
         }) {}
 
+  std::size_t room(std::size_t held) const { return shelf_.room(held, most_without_files_); }
   fabric::Payload allocate(std::size_t size) {
     std::span<std::byte> writable;
     if (size < kShortestShelved) return fabric::Payload::allocate(size, writable);
@@ -48,6 +51,7 @@ class RecordShelf {
     return static_cast<const Shelved&>(*whole.block).bytes;
   }
 
+  std::size_t most_without_files_;
   os::Shelf shelf_;
 };
 

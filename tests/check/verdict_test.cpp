@@ -117,7 +117,7 @@ TEST_F(Judgement, CountsAsManyTimedSavesAsASparesRecordNeeds) {
     return CheckReport(found_, config::read_settings(texts), workload).text();
   };
   deal(8, 200, 1000);
-  EXPECT_THAT(text(), HasSubstr("in every 4 timesteps"));
+  EXPECT_THAT(text(), HasSubstr("in every 16 timesteps"));
   texts["record-size"] = "800MB";
   EXPECT_THAT(text(), HasSubstr("in every 2 timesteps"));
   texts["spares"] = "0";

@@ -29,11 +29,15 @@ class TimedJob {
   std::function<Duration(Rank, int)> work = [](Rank /*rank*/, int /*step*/) { return 1s; };
   std::map<int, std::function<void()>> in_timestep;  // Each happens once, as rank 0 begins to work.
   std::vector<int> restored;                         // On rank 0.
+  // In each timestep. With any, the timesteps are replayable.
+  std::size_t bytes_to_broadcast = 0;
+  engine::Memory* memory = nullptr;
+  std::vector<int> moved_at;
   std::optional<sim::Simulation> simulation;
 
  private:
-  static sim::Setup setup() {
-    sim::Setup made{.first_map = Map({2, 4}), .keeps_checkpoints = true};
+  sim::Setup setup() const {
+    sim::Setup made{.first_map = Map({2, 4}), .keeps_checkpoints = true, .memory = memory};
     made.speed.bytes_per_second = 1e6;
     made.first_map.set_holders(Holders({NodeId{3}, NodeId{7}}));
     return made;
@@ -44,11 +48,13 @@ class TimedJob {
     Communicator world = process.join();
     int step = 0;
     std::vector<char> field(500'000);
+    std::vector<char> shared(bytes_to_broadcast);
     const auto state = [&] { return RankState{{"step", step}, {"field", field}}; };
     const auto go_on = [&] {
       if (world.rank() == 0) restored.push_back(step);
       for (; step < timesteps; ++step) {
-        Outcome outcome = world.begin_timestep(state());
+        Outcome outcome =
+            world.begin_timestep(state(), shared.empty() ? Timestep::ordinary : replayable);
         if (outcome || outcome.saved()) {
           const std::pair begun(step, outcome.saved());
           EXPECT_EQ(begun_.try_emplace(outcome.sequence(), begun).first->second, begun);
@@ -57,12 +63,15 @@ class TimedJob {
         if (!outcome) return outcome;
         if (world.rank() == 0 && in_timestep.contains(step)) in_timestep.extract(step).mapped()();
         process.sleep(work(world.rank(), step));
+        if (!shared.empty()) outcome = world.broadcast(shared, 0);
+        if (!outcome) return outcome;
       }
-      return Outcome();
+      return shared.empty() ? Outcome() : world.save(state());
     };
     const Outcome end = world.survive(
         state, [] {}, go_on);
     EXPECT_TRUE(end || end.error() == Error::moved) << end;
+    if (!end) moved_at.push_back(step);
   }
 
   std::map<Sequence, std::pair<int, bool>> begun_;
@@ -144,6 +153,44 @@ TEST(TimedSaves, ComeOnlyOnceForAMoveThatHasNoSpare) {
   job.in_timestep[4] = [&] { job.simulation->retire(NodeId{5}); };
   EXPECT_THAT(job.saves(12), ElementsAre(5));
   EXPECT_THAT(job.restored, ElementsAre(0));
+}
+
+TEST(TimedSaves, ComeBeforeTheRecordOutgrowsWhatASpareHasRoomFor) {
+  struct SmallRoom final : engine::LocalMemory {
+    std::size_t room_for_record(std::size_t /*held*/) const override { return 2'000'000; }
+  } small;
+  TimedJob roomy;
+  roomy.bytes_to_broadcast = 600'000;
+  EXPECT_THAT(roomy.saves(8), ElementsAre(0));
+  TimedJob tight;
+  tight.bytes_to_broadcast = 600'000;
+  tight.memory = &small;
+  tight.in_timestep[5] = [&] { tight.simulation->kill(NodeId{5}); };
+  EXPECT_THAT(tight.saves(8), ElementsAre(0, 3, 6));
+  EXPECT_THAT(tight.restored, ElementsAre(0));
+}
+
+// A save takes 0.5 s, and each timestep makes up 0.3 s.
+TEST(TimedSaves, WaitWhileAJobIsBehindUntilAReplayWouldRedoTwoSavesTime) {
+  TimedJob job;
+  job.bytes_to_broadcast = 1'000'000;
+  job.timing.window = 1500ms;
+  job.work = [](Rank /*rank*/, int step) { return step == 0 ? 20s : 120ms; };
+  const std::vector<int> saves = job.saves(24);
+  ASSERT_GE(saves.size(), 3U);
+  EXPECT_EQ(saves[2] - saves[1], 9);
+}
+
+TEST(TimedSaves, LetRanksGoHomeOnlyOnceTheJobHasCaughtUp) {
+  TimedJob job;
+  job.timing.window = 1600ms;
+  job.work = [](Rank /*rank*/, int step) { return step == 3 ? 6s : 1s; };
+  job.in_timestep[1] = [&] { job.simulation->kill(NodeId{5}); };
+  job.in_timestep[3] = [&] { job.simulation->restart(NodeId{5}); };
+  const std::vector<int> saves = job.saves(40);
+  ASSERT_EQ(job.moved_at.size(), 1U);
+  EXPECT_GT(job.moved_at.front(), 12);
+  EXPECT_LT(*std::ranges::upper_bound(saves, 3), job.moved_at.front());
 }
 
 // The program gets a state that is saved, so that no save is due.

@@ -61,6 +61,18 @@ TEST(AShelf, KeepsTheBytesInMemoryIfItCanMakeNoFile) {
   EXPECT_FALSE(lies_in_a_file(shelved(shelf, 1)));
   EXPECT_FALSE(lies_in_a_file(shelved(shelf, 2)));
   EXPECT_EQ(warnings, 1);
+  EXPECT_EQ(shelf.room(2 * kSize, 1000), 1000);
+}
+
+TEST(AShelf, HasRoomBeyondMemoryOnlyOnADiskAndOnlyForWhatIsShelved) {
+  Shelf on_disk(0, {}, std::filesystem::current_path());
+  EXPECT_EQ(on_disk.room(0, 1000), 1000);
+  const Shelf::Bytes bytes = shelved(on_disk, 1);
+  EXPECT_GT(on_disk.room(kSize, 1000), kSize + 1000);
+  EXPECT_EQ(on_disk.room(2 * kSize, 1000), kSize + 1000);
+  Shelf in_memory(0, {}, "/dev/shm");
+  const Shelf::Bytes more = shelved(in_memory, 1);
+  EXPECT_EQ(in_memory.room(kSize, 1000), 1000);
 }
 
 }  // namespace

@@ -46,6 +46,15 @@ double seconds_beyond(double usual, const Result& result, std::uint32_t from, st
   return std::max(lost, 0.0);
 }
 
+// Ranks may wait to go home. The saves before the one that moves them are not the repair's.
+double seconds_saving(const Result& result, std::uint32_t from, std::uint32_t end) {
+  double seconds = 0;
+  for (const TimestepResult& timestep : result.timesteps) {
+    if (timestep.timestep >= from && timestep.timestep < end) seconds += timestep.save_seconds;
+  }
+  return seconds;
+}
+
 bool went_back(const Result& result, std::uint32_t from, std::uint32_t to) {
   return std::ranges::any_of(result.timesteps, [&](const TimestepResult& timestep) {
     return timestep.timestep >= from && timestep.timestep <= to && timestep.lost_seconds > 0;
@@ -82,6 +91,8 @@ std::vector<Takeover> find_takeovers(const Result& result, const workload::Workl
       if (ranks.slot(rank) != 0) continue;
       takeover.holders.push_back(holder);
       takeover.seconds_lost = seconds_beyond(usual, result, takeover.timestep, map.timestep);
+      if (may_replay && cause != nullptr && cause->fault.kind == FaultKind::restart)
+        takeover.seconds_lost -= seconds_saving(result, takeover.timestep, map.timestep);
       takeover.was_replayed = may_replay && !went_back(result, takeover.timestep, map.timestep);
     }
   }
