@@ -28,6 +28,7 @@ class Matcher {
   std::deque<PendingMessage*> take_receives_from(Rank from);
   std::vector<PendingMessage*> take_all_receives();
   std::list<engine::Envelope> take_all_messages();
+  bool has_message() const { return !kept_.empty(); }
   bool has_wildcard() const { return !wildcards_.empty(); }
 
  private:

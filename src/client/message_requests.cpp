@@ -2,6 +2,7 @@
 #include "client/checked_call.hpp"
 #include "client/pending_message.hpp"
 #include "client/session.hpp"
+#include "gridcast/message_queue.hpp"
 #include "gridcast/wait_alone.hpp"
 
 namespace gridcast {
@@ -45,8 +46,10 @@ Request begin(const std::shared_ptr<CommHandle>& handle, const auto& call, Rank 
   return Access::request(std::move(message));
 }
 
-Request begin_send(const std::shared_ptr<CommHandle>& handle, const SendCall& call, Waits waits) {
+Request begin_send(const std::shared_ptr<CommHandle>& handle, const SendCall& call, Waits waits,
+                   void* label = nullptr) {
   return begin(handle, call, call.to, waits, [&](PendingMessage& send) {
+    send.label = label;
     send.report.collective = Collective::send;
     send.report.tag = call.tag;
     send.report.note = call.note;
@@ -57,8 +60,9 @@ Request begin_send(const std::shared_ptr<CommHandle>& handle, const SendCall& ca
 }
 
 Request begin_receive(const std::shared_ptr<CommHandle>& handle, const ReceiveCall& call,
-                      Waits waits) {
+                      Waits waits, void* label = nullptr) {
   return begin(handle, call, call.from, waits, [&](PendingMessage& receive) {
+    receive.label = label;
     receive.report.collective = Collective::receive;
     receive.tags = call.tags;
     receive.only_probes = call.only_probes;
@@ -87,6 +91,19 @@ Request Communicator::start_receive(const ReceiveCall& call) {
 std::optional<Outcome> Communicator::try_probe(Rank from, Tags tags) {
   Request probe = start_receive({.from = from, .tags = tags, .only_probes = true});
   return probe.test();
+}
+
+Request MessageQueue::start(Communicator& communicator, const SendCall& call, void* label) {
+  return begin_send(Access::shared_handle(communicator), call, Waits::no, label);
+}
+
+Request MessageQueue::start(Communicator& communicator, const ReceiveCall& call, void* label) {
+  return begin_receive(Access::shared_handle(communicator), call, Waits::no, label);
+}
+
+bool MessageQueue::take(std::vector<void*>& ended, std::chrono::nanoseconds timeout) {
+  const CommHandle& handle = Access::handle(watched_);
+  return handle.session->take_ended_messages(ended, handle.status, timeout);
 }
 
 std::optional<Outcome> wait_alone_for(Request& request, std::chrono::nanoseconds slice) {

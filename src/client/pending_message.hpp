@@ -1,6 +1,8 @@
 // A send, a receive or a probe, from its beginning until the program is given its outcome.
 #pragma once
 
+#include <list>
+
 #include "client/comm_handle.hpp"
 
 namespace gridcast::client {
@@ -15,6 +17,8 @@ struct PendingMessage : PendingCall {
     at_node,    // The node has its buffer, until it says Finished.
   };
 
+  using Labelled = std::list<const PendingMessage*>;
+
   bool is_send() const { return report.collective == Collective::send; }
 
   std::shared_ptr<CommHandle> handle;  // So that the rank does not give the communicator up.
@@ -27,8 +31,10 @@ struct PendingMessage : PendingCall {
   bool is_zero_copy = false;
   bool is_awaited = false;
   bool is_only_call = false;  // See gridcast/wait_alone.hpp.
+  void* label = nullptr;      // See gridcast/message_queue.hpp.
 
   Stage stage = Stage::over;
+  Labelled::iterator place;        // In RankMail's list, while it has a label and is open.
   std::uint64_t number = 0;        // It rises with each that this process begins.
   std::uint64_t offer = 0;         // The sender's number of the message that a receive has matched.
   std::uint64_t senders_save = 0;  // Likewise, its Envelope::saves.

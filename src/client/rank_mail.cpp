@@ -41,6 +41,13 @@ bool RankMail::is_idle_on(const CommStatus& status) const {
   return box == boxes_.end() || box->second.open == 0;
 }
 
+const PendingMessage* RankMail::awaited_in_queue() const {
+  for (const PendingMessage::Labelled& list : labelled_) {
+    if (!list.empty()) return list.back();
+  }
+  return nullptr;
+}
+
 bool RankMail::lacks_credit_for(const PendingMessage& send) const {
   return credit_.lacks(send.peer, send.buffers.input().size());
 }
@@ -316,6 +323,10 @@ void RankMail::return_credit(const Envelope& message) {
 void RankMail::wait_in(Stage stage, PendingMessage& message) {
   if (stage != Stage::unmatched) under_way_[message.number] = &message;
   if (std::exchange(message.stage, stage) != Stage::over) return;
+  if (message.label != nullptr) {
+    PendingMessage::Labelled& list = labelled_[message.is_send() ? 1 : 0];
+    message.place = list.insert(list.end(), &message);
+  }
   ++open_;
   ++box_of(message).open;
 }
@@ -325,6 +336,7 @@ void RankMail::stop_waiting(PendingMessage& message) {
   const Stage stage = std::exchange(message.stage, Stage::over);
   if (stage == Stage::over) return;
   if (stage != Stage::unmatched) under_way_.erase(message.number);
+  if (message.label != nullptr) labelled_[message.is_send() ? 1 : 0].erase(message.place);
   --open_;
   --box_of(message).open;
 }
@@ -357,6 +369,7 @@ void RankMail::conclude(PendingMessage& message, const engine::Finished& how) {
   }
   stop_waiting(message);
   message.outcome = std::make_shared<OutcomeData>(report);
+  if (message.label != nullptr) ended_labels_.push_back(message.label);
 }
 
 void RankMail::hand_back(PendingMessage& message, bool writes) {

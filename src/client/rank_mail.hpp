@@ -65,6 +65,13 @@ class RankMail {
                                                    : is_in_rings(message.peer);
     return is_local ? Awaited::message_in_ring : Awaited::message_by_node;
   }
+  // These three are for gridcast/message_queue.hpp.
+  std::vector<void*>& ended_labels() { return ended_labels_; }
+  bool has_message_on(const std::shared_ptr<CommStatus>& status) {
+    return open_box(status).matcher.has_message();
+  }
+  // The open one that the rank most likely waits for: the latest receive, or else send. Or null.
+  const PendingMessage* awaited_in_queue() const;
   WaitReporter& waits() { return waits_; }
   bool is_idle() const { return open_ == 0; }
   bool is_idle_on(const CommStatus& status) const;
@@ -155,6 +162,8 @@ class RankMail {
   std::uint64_t last_number_ = 0;
   int open_ = 0;
   std::vector<ScratchBuffer> spares_;
+  std::array<PendingMessage::Labelled, 2> labelled_;  // Open receives, and open sends.
+  std::vector<void*> ended_labels_;
 
   bool has_eras_ = false;
   engine::Era era_ = 0;

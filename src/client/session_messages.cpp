@@ -42,8 +42,11 @@ void Session::begin_message(PendingMessage& message, std::string_view refusal) {
   if (message.is_send() && mail_->lacks_credit_for(message))
     reader_.wait_until(lock, Duration(), [&] { return !mail_->lacks_credit_for(message); });
   std::string overlap;
+  const bool may_overlap = message.label != nullptr;
   try {
-    buffers_.require_unheld(message.is_send() ? message.buffers.input() : message.buffers.output());
+    if (!may_overlap)
+      buffers_.require_unheld(message.is_send() ? message.buffers.input()
+                                                : message.buffers.output());
     buffers_.require_writable(message.buffers.output());
   } catch (const std::invalid_argument& error) {
     if (refusal.empty()) refusal = overlap = error.what();
@@ -53,7 +56,7 @@ void Session::begin_message(PendingMessage& message, std::string_view refusal) {
     refusal = "a batch may be done again, so it can have no message: use exchange(), or end it";
   }
   if (!refusal.empty()) message.buffers = {};
-  buffers_.hold(message);
+  if (!may_overlap) buffers_.hold(message);
   set_open(message, true);
   // A message cannot be sent or had twice, so if memory runs out here the rank dies.
   try {
@@ -103,6 +106,26 @@ void Session::wait_for_message(Lock& lock, PendingMessage& message,
   if (timeout && *timeout <= kPatience) return mail_->waits().note_test(message);
   const WaitReporter::Lasting lasting(mail_->waits(), message);
   wait(timeout ? std::optional(*timeout - kPatience) : std::nullopt);
+}
+
+bool Session::take_ended_messages(std::vector<void*>& labels,
+                                  const std::shared_ptr<CommStatus>& watched, Duration timeout) {
+  if (ProcessMutex::interrupted()) return false;
+  Lock lock(mutex_);
+  std::vector<void*>& ended = mail_->ended_labels();
+  const auto has_news = [&] { return !ended.empty() || mail_->has_message_on(watched); };
+  if (ended.empty()) {
+    const Awaiting awaiting{++standing_.awaited_calls};
+    const PendingMessage* awaited = mail_->awaited_in_queue();
+    endpoint_->expect(awaited != nullptr ? mail_->way_of(*awaited) : Awaited::message_by_node);
+    reader_.wait_until(lock, timeout, has_news);
+    endpoint_->expect(Awaited::no_message);
+    awaited = mail_->awaited_in_queue();
+    if (awaited != nullptr && ended.empty()) mail_->waits().note_test(*awaited);
+  }
+  labels.insert(labels.end(), ended.begin(), ended.end());
+  ended.clear();
+  return mail_->has_message_on(watched);
 }
 
 bool Session::cancel(PendingCall& pending) {

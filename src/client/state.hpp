@@ -218,6 +218,9 @@ struct Access {
   static std::shared_ptr<PendingCall> shared_pending(const Request& request) {
     return request.pending_;
   }
+  static const std::shared_ptr<CommHandle>& shared_handle(const Communicator& communicator) {
+    return communicator.handle_;
+  }
   static const CommHandle& handle(const Communicator& communicator) {
     return *communicator.handle_;
   }

@@ -1,0 +1,112 @@
+#include "host_endpoint.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+#include <utility>
+
+#include "ending.hpp"
+
+namespace gridcast::ofi {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A sleep ends with a message, but the host may be waiting for something else, such as a file.
+constexpr std::chrono::nanoseconds kShortestSleep = 100us;
+constexpr std::chrono::nanoseconds kLongestSleep = 2ms;
+constexpr std::chrono::nanoseconds kWaitBeforeRelease = 1ms;  // See transfers.hpp.
+
+Communicator duplicate(Communicator& world) {
+  const Split copy = world.duplicate("untagged");
+  require_success(copy.outcome);
+  return copy.communicator.value();
+}
+
+}  // namespace
+
+HostEndpoint::HostEndpoint(Communicator world)
+    : world_(std::move(world)), untagged_(duplicate(world_)) {
+  if (std::ssize(world_.members()) != world_.size())
+    refuse_job("an MPI job needs all of its ranks, but some nodes are declared dead");
+}
+
+ssize_t HostEndpoint::start(ssize_t (Transfers::*how)(const Transfer&), const Transfer& transfer) {
+  const std::lock_guard lock(mutex_);
+  const ssize_t result = (transfers_.*how)(transfer);
+  is_busy_ = is_busy_ || result == 0;
+  return result;
+}
+
+void HostEndpoint::take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout) {
+  std::vector<void*> ended = std::move(labels_);
+  lock.unlock();
+  const bool has_untagged = queue_.take(ended, timeout);
+  lock.lock();
+  for (void* const label : ended) transfers_.on_ended(label);
+  if (has_untagged) transfers_.take_untagged();
+  is_busy_ = is_busy_ || !ended.empty();
+  ended.clear();
+  labels_ = std::move(ended);
+}
+
+ssize_t HostEndpoint::read(fi_cq_tagged_entry* out, std::size_t most) {
+  std::unique_lock lock(mutex_);
+  Completions& completions = transfers_.completions();
+  if (!completions.empty()) return completions.read(out, most);
+  std::chrono::nanoseconds idle{};
+  if (std::exchange(is_busy_, false)) {
+    idle_since_.reset();
+  } else {
+    const Clock::time_point now = Clock::now();
+    if (!idle_since_) idle_since_ = now;
+    idle = now - *idle_since_;
+  }
+  if (idle >= kWaitBeforeRelease) transfers_.release_short_sends();
+  bool (*const waits)() = host_waits_;
+  const bool may_sleep = completions.empty() && waits != nullptr && waits();
+  take_news(lock, may_sleep ? std::clamp(idle / 4, kShortestSleep, kLongestSleep) : 0ns);
+  const ssize_t result = completions.read(out, most);
+  lock.unlock();
+  // The node's own thread may need this core.
+  if (result == -FI_EAGAIN && !may_sleep && idle >= kShortestSleep) std::this_thread::yield();
+  return result;
+}
+
+void HostEndpoint::meet(std::string_view place, const std::function<void()>& meanwhile) {
+  Request barrier = world_.start({.signature = std::string(place)});
+  std::optional<Outcome> outcome;
+  while (!(outcome = barrier.wait_for(kLongestSleep))) meanwhile();
+  if (outcome->error() == Error::mismatch)
+    refuse_job(fmt::format("some ranks are in MPI_Finalize and some not: {}", outcome->message()));
+  require_success(*outcome);
+}
+
+// A receive from a rank that has left would fail, although the program may yet cancel it.
+void HostEndpoint::finish(void (*poll)()) {
+  if (!std::exchange(has_finished_, true)) meet("MPI_Finalize", poll);
+}
+
+void HostEndpoint::leave() {
+  finish([] {});
+  const auto drop_all = [this] {
+    std::unique_lock lock(mutex_);
+    while (transfers_.drop_message()) {
+    }
+    take_news(lock, transfers_.is_idle() ? 0ns : kShortestSleep);
+  };
+  if (never_matched_) never_matched_->cancel();
+  with_transfers([](Transfers& transfers) { transfers.cancel_receives(); });
+  while (!with_transfers([](Transfers& transfers) { return transfers.is_idle(); })) drop_all();
+  meet("the end of MPI_Finalize", drop_all);
+  world_.leave();
+}
+
+// A rank that exits with a call open dies. A later destructor may still call MPI_Finalize.
+void HostEndpoint::die_at_exit() {
+  constexpr Tag kUnused = 1;
+  never_matched_ = untagged_.start_receive({.from = world_.rank(), .tags = kUnused});
+}
+
+}  // namespace gridcast::ofi

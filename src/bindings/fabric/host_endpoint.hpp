@@ -1,0 +1,55 @@
+// The one endpoint of a process, which is its rank in the Gridcast job: it joins, waits and leaves.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "gridcast/message_queue.hpp"
+#include "provided_rank.hpp"
+#include "transfers.hpp"
+
+namespace gridcast::ofi {
+
+class HostEndpoint final : public ProvidedRank {
+ public:
+  // Collective over the job. Throws JoinError.
+  HostEndpoint() : HostEndpoint(join()) {}
+  // Likewise. Messages that are still open or unreceived are dropped.
+  void leave();
+  // exit() would have the rank leave, and so wait for others that may be waiting for it.
+  void die_at_exit();
+
+  Communicator& world() override { return world_; }
+  void sleep_while(bool (*waits)()) override { host_waits_ = waits; }
+  void finish(void (*poll)()) override;
+
+  // Returns `use(transfers)`, which no other thread has meanwhile.
+  auto with_transfers(auto use) {
+    const std::lock_guard lock(mutex_);
+    return use(transfers_);
+  }
+  ssize_t start(ssize_t (Transfers::*how)(const Transfer&), const Transfer& transfer);
+  ssize_t read(fi_cq_tagged_entry* out, std::size_t most);  // As fi_cq_read().
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  explicit HostEndpoint(Communicator world);
+  void take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout);
+  void meet(std::string_view place, const std::function<void()>& meanwhile);
+
+  Communicator world_;
+  Communicator untagged_;
+  MessageQueue queue_{untagged_};
+  std::atomic<bool (*)()> host_waits_ = nullptr;
+  bool has_finished_ = false;
+  std::optional<Request> never_matched_;
+
+  std::mutex mutex_;
+  Transfers transfers_{world_, untagged_};
+  std::vector<void*> labels_;  // Only to keep its memory.
+  bool is_busy_ = false;       // Something has begun or ended since the last read.
+  std::optional<Clock::time_point> idle_since_;
+};
+
+}  // namespace gridcast::ofi

@@ -1,0 +1,13 @@
+// Where Open MPI's use of libfabric needs help.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::ofi {
+
+// Open MPI's receiver answers an MPI_Ssend with an empty message. Before version 5 it forgets to if
+// the receive is an MPI_Mrecv, and the sender hangs, over any provider. For a claimed message with
+// this tag, this gives the tag of the answer that is missing.
+std::optional<Tag> forgotten_acknowledgement(Tag tag);
+
+}  // namespace gridcast::ofi

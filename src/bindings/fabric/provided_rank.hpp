@@ -1,0 +1,25 @@
+// What the provider shares with the drop-in in the same process, which finds it by its name.
+#pragma once
+
+#include "gridcast/gridcast.hpp"
+
+namespace gridcast::ofi {
+
+class ProvidedRank {
+ public:
+  // The provider makes no collective on it before finish().
+  virtual Communicator& world() = 0;
+  // A host polls for its messages in MPI_Wait just as in MPI_Test, and only the first may sleep.
+  // `waits` tells whether the calling thread is in a call that blocks. Until then none sleeps.
+  virtual void sleep_while(bool (*waits)()) = 0;
+  // The program has made its last call. Returns once all ranks have, and meanwhile calls `poll`.
+  virtual void finish(void (*poll)()) = 0;
+
+ protected:
+  ~ProvidedRank() = default;
+};
+
+}  // namespace gridcast::ofi
+
+// Null unless the host has the provider's endpoint open.
+extern "C" GRIDCAST_API gridcast::ofi::ProvidedRank* gridcast_provided_rank();

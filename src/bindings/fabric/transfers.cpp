@@ -1,0 +1,235 @@
+#include "transfers.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "ending.hpp"
+#include "gridcast/message_queue.hpp"
+#include "open_mpi.hpp"
+
+namespace gridcast::ofi {
+namespace {
+
+constexpr std::size_t kLongestShort = 64 << 10;  // What Open MPI sends at once over TCP.
+constexpr std::size_t kCostOfRequest = 2560;     // See docs/messages.md.
+
+Rank rank_at(fi_addr_t address) {
+  return address == FI_ADDR_UNSPEC ? any_rank : static_cast<Rank>(address);
+}
+
+void describe(fi_cq_tagged_entry& entry, const Outcome& message) {
+  entry.len = message.bytes();
+  entry.tag = message.tag();
+  entry.data = message.note();
+  entry.flags |= FI_REMOTE_CQ_DATA;
+}
+
+}  // namespace
+
+Transfers::Open& Transfers::open(const Transfer& transfer, std::uint64_t direction) {
+  if (spare_.empty()) spare_.emplace_back();
+  open_.splice(open_.end(), spare_, spare_.begin());
+  Open& open = open_.back();
+  open.place = std::prev(open_.end());
+  open.completion.entry = {.op_context = transfer.context,
+                           .flags = direction | (transfer.flags & (FI_TAGGED | FI_MSG))};
+  open.is_reported = (transfer.flags & FI_COMPLETION) != 0;
+  open.room = transfer.buffer.size();
+  return open;
+}
+
+void Transfers::close(Open& open) {
+  constexpr std::size_t kMostSpares = 256;
+  short_sends_ -= open.is_short ? 1 : 0;
+  released_bytes_ -= open.cost;
+  const auto place = open.place;
+  if (spare_.size() == kMostSpares) return void(open_.erase(place));
+  open = {};
+  spare_.splice(spare_.begin(), open_, place);
+}
+
+ssize_t Transfers::send(const Transfer& transfer) {
+  const std::size_t size = transfer.buffer.size();
+  const bool is_injected = (transfer.flags & FI_INJECT) != 0;
+  if (is_injected && released_bytes_ >= kMostReleased) return -FI_EAGAIN;
+  Open& send = open(transfer, FI_SEND);
+  send.is_short = is_injected || size <= kLongestShort;
+  short_sends_ += send.is_short ? 1 : 0;
+  send.request = MessageQueue::start((transfer.flags & FI_TAGGED) != 0 ? tagged_ : untagged_,
+                                     SendCall{.data = transfer.buffer,
+                                              .to = rank_at(transfer.peer),
+                                              .tag = transfer.tags.tag,
+                                              .note = transfer.data,
+                                              .zero_copy = !send.is_short},
+                                     &send);
+  // Once the host has had to wait for one, it would for each.
+  if (is_injected || (send.is_short && released_bytes_ > 0)) release(send);
+  return 0;
+}
+
+bool Transfers::release(Open& send) {
+  if (released_bytes_ >= kMostReleased) return false;
+  send.is_short = false;
+  --short_sends_;
+  send.cost = send.room + kCostOfRequest;
+  released_bytes_ += send.cost;
+  if (std::exchange(send.is_reported, false)) completions_.add(send.completion);
+  return true;
+}
+
+void Transfers::release_short_sends() {
+  for (auto open = open_.begin(); short_sends_ > 0 && open != open_.end(); ++open) {
+    if (open->is_short && !release(*open)) return;
+  }
+}
+
+ssize_t Transfers::receive(const Transfer& transfer) {
+  if ((transfer.flags & FI_DISCARD) != 0) return -FI_EOPNOTSUPP;
+  if ((transfer.flags & FI_MSG) != 0) {
+    untagged_buffers_.push_back(transfer);
+  } else if ((transfer.flags & FI_PEEK) != 0) {
+    peek(transfer);
+  } else if ((transfer.flags & FI_CLAIM) != 0) {
+    return receive_claimed(transfer);
+  } else {
+    start_receive(open(transfer, FI_RECV), tagged_, transfer.buffer, rank_at(transfer.peer),
+                  transfer.tags);
+  }
+  return 0;
+}
+
+void Transfers::start_receive(Open& open, Communicator& communicator, std::span<std::byte> room,
+                              Rank from, Tags tags) {
+  open.request = MessageQueue::start(
+      communicator, ReceiveCall{.room = room, .from = from, .tags = tags, .zero_copy = true},
+      &open);
+}
+
+// A probe finds its sender's first message with that tag, and so does a receive right after it.
+void Transfers::peek(const Transfer& transfer) {
+  Completion answer{{.op_context = transfer.context, .flags = FI_RECV | FI_TAGGED}};
+  const std::optional<Outcome> found = tagged_.try_probe(rank_at(transfer.peer), transfer.tags);
+  if (!found) {
+    answer.error = FI_ENOMSG;
+    return completions_.add(answer);
+  }
+  require_success(*found);
+  describe(answer.entry, *found);
+  completions_.add(answer);
+  if ((transfer.flags & FI_CLAIM) == 0) return;
+  Open& claim = open(transfer, FI_RECV);
+  claims_[transfer.context] = &claim;
+  claim.sender = found->peer();
+  claim.held = std::make_unique_for_overwrite<std::byte[]>(found->bytes());
+  start_receive(claim, tagged_, {claim.held.get(), found->bytes()}, found->peer(), found->tag());
+}
+
+ssize_t Transfers::receive_claimed(const Transfer& transfer) {
+  const auto found = claims_.extract(transfer.context);
+  if (!found) return -FI_EINVAL;
+  Open& claim = *found.mapped();
+  claim.claimant = transfer;
+  if (claim.has_ended) deliver_claimed(claim);
+  return 0;
+}
+
+void Transfers::deliver_claimed(Open& claim) {
+  const Transfer& to = claim.claimant.value();
+  const fi_cq_tagged_entry& message = claim.completion.entry;
+  claim.room = to.buffer.size();
+  claim.is_reported = (to.flags & FI_COMPLETION) != 0;
+  std::copy_n(claim.held.get(), std::min(message.len, claim.room), to.buffer.data());
+  if (const std::optional<Tag> answer = forgotten_acknowledgement(message.tag))
+    send({.peer = static_cast<fi_addr_t>(claim.sender), .tags = *answer, .flags = FI_TAGGED});
+  report(claim, message.len);
+  close(claim);
+}
+
+void Transfers::take_untagged() {
+  if (is_receiving_untagged_ || untagged_buffers_.empty()) return;
+  const std::optional<Outcome> found = untagged_.try_probe(any_rank);
+  if (!found) return;
+  require_success(*found);
+  Transfer& buffer = untagged_buffers_.front();
+  Open& receive = open(buffer, FI_RECV);
+  receive.is_untagged_receive = is_receiving_untagged_ = true;
+  receive.completion.entry.buf = buffer.buffer.data();
+  start_receive(receive, untagged_, buffer.buffer, found->peer(), 0);
+
+  constexpr std::size_t kAlignment = alignof(std::max_align_t);
+  const std::size_t used = (found->bytes() + kAlignment - 1) / kAlignment * kAlignment;
+  buffer.buffer = buffer.buffer.subspan(std::min(used, buffer.buffer.size()));
+  const std::uint64_t is_shared = buffer.flags & FI_MULTI_RECV;
+  if (is_shared != 0 && buffer.buffer.size() >= least_room_) return;
+  receive.completion.entry.flags |= is_shared;  // It tells the host that the buffer is used up.
+  untagged_buffers_.pop_front();
+}
+
+void Transfers::on_ended(void* label) {
+  Open& open = *static_cast<Open*>(label);
+  const Outcome outcome = open.request.value().wait();
+  if (open.is_cancelled) {
+    open.completion.error = FI_ECANCELED;
+    completions_.add(open.completion);
+  } else if ((open.completion.entry.flags & FI_SEND) != 0) {
+    require_success(outcome);
+    if (open.is_reported) completions_.add(open.completion);
+  } else {
+    const bool is_too_long = outcome.error() == Error::refused && outcome.bytes() > open.room;
+    if (!is_too_long) require_success(outcome);
+    describe(open.completion.entry, outcome);
+    open.has_ended = true;
+    if (open.held) return open.claimant ? deliver_claimed(open) : void();
+    if (open.is_untagged_receive) is_receiving_untagged_ = false;
+    report(open, outcome.bytes());
+  }
+  close(open);
+}
+
+void Transfers::report(Open& receive, std::size_t bytes) {
+  Completion& completion = receive.completion;
+  if (bytes > receive.room) {
+    completion.error = FI_ETRUNC;
+    completion.cut_off = bytes - receive.room;
+    completion.entry.len = receive.room;
+  }
+  if (receive.is_reported || completion.error != 0) completions_.add(completion);
+}
+
+void Transfers::cancel(void* context) {
+  const auto buffer = std::ranges::find(untagged_buffers_, context, &Transfer::context);
+  if (buffer != untagged_buffers_.end()) {
+    untagged_buffers_.erase(buffer);
+    return completions_.add({{.op_context = context, .flags = FI_RECV | FI_MSG}, FI_ECANCELED});
+  }
+  for (Open& open : open_) {
+    if (open.completion.entry.op_context != context || !open.request.value().cancel()) continue;
+    open.is_cancelled = true;
+    return;
+  }
+}
+
+void Transfers::cancel_receives() {
+  untagged_buffers_.clear();
+  for (Open& open : open_) open.is_cancelled = open.is_cancelled || open.request.value().cancel();
+  for (const auto& [context, claim] : std::exchange(claims_, {})) {
+    claim->claimant.emplace();
+    if (claim->has_ended) close(*claim);
+  }
+}
+
+// A receive without room ends a send at once, and moves no body.
+bool Transfers::drop_message() {
+  return std::ranges::any_of(std::array{&tagged_, &untagged_}, [](Communicator* communicator) {
+    const std::optional<Outcome> found = communicator->try_probe(any_rank, any_tag);
+    if (!found) return false;
+    require_success(*found);
+    const Outcome dropped = communicator->receive({.from = found->peer(), .tags = found->tag()});
+    if (dropped.error() != Error::refused) require_success(dropped);
+    return true;
+  });
+}
+
+}  // namespace gridcast::ofi
