@@ -9,7 +9,6 @@ namespace gridcast {
 // A rank has at most one. Any thread may call it.
 class GRIDCAST_API MessageQueue {
  public:
-  // A message on `watched` that no receive has taken ends a wait too.
   explicit MessageQueue(Communicator watched) : watched_(std::move(watched)) {}
 
   // `label` must not be null. Unlike other requests' buffers, these may overlap.
@@ -17,8 +16,9 @@ class GRIDCAST_API MessageQueue {
   static Request start(Communicator& communicator, const ReceiveCall& call, void* label);
 
   // Adds the label of each request that has ended since the last call, even by a cancel(). It waits
-  // only while there is none. Returns whether `watched` has a message.
-  bool take(std::vector<void*>& ended, std::chrono::nanoseconds timeout);
+  // only while there is none. If it `watches`, a message on `watched` that no receive has taken
+  // ends the wait too, and it returns whether there is one.
+  bool take(std::vector<void*>& ended, std::chrono::nanoseconds timeout, bool watches);
 
  private:
   Communicator watched_;

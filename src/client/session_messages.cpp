@@ -113,7 +113,8 @@ bool Session::take_ended_messages(std::vector<void*>& labels,
   if (ProcessMutex::interrupted()) return false;
   Lock lock(mutex_);
   std::vector<void*>& ended = mail_->ended_labels();
-  const auto has_news = [&] { return !ended.empty() || mail_->has_message_on(watched); };
+  const auto has_message = [&] { return watched && mail_->has_message_on(watched); };
+  const auto has_news = [&] { return !ended.empty() || has_message(); };
   if (ended.empty()) {
     const Awaiting awaiting{++standing_.awaited_calls};
     const PendingMessage* awaited = mail_->awaited_in_queue();
@@ -125,7 +126,7 @@ bool Session::take_ended_messages(std::vector<void*>& labels,
   }
   labels.insert(labels.end(), ended.begin(), ended.end());
   ended.clear();
-  return mail_->has_message_on(watched);
+  return has_message();
 }
 
 bool Session::cancel(PendingCall& pending) {

@@ -1,5 +1,6 @@
 #include "host_endpoint.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +8,7 @@
 #include <utility>
 
 #include "ending.hpp"
+#include "open_mpi.hpp"
 
 namespace gridcast::ofi {
 namespace {
@@ -17,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr std::chrono::nanoseconds kShortestSleep = 100us;
 constexpr std::chrono::nanoseconds kLongestSleep = 2ms;
 constexpr std::chrono::nanoseconds kWaitBeforeRelease = 1ms;  // See transfers.hpp.
+
+bool has_drop_in() { return ::dlsym(RTLD_DEFAULT, "gridcast_drop_in_is_loaded") != nullptr; }
 
 Communicator duplicate(Communicator& world) {
   const Split copy = world.duplicate("untagged");
@@ -30,19 +34,44 @@ HostEndpoint::HostEndpoint(Communicator world)
     : world_(std::move(world)), untagged_(duplicate(world_)) {
   if (std::ssize(world_.members()) != world_.size())
     refuse_job("an MPI job needs all of its ranks, but some nodes are declared dead");
+  const Outcome alike = world_.run({.signature = has_drop_in() ? "with the drop-in" : "without"});
+  if (alike.error() == Error::mismatch)
+    refuse_job("all ranks need the drop-in in LD_PRELOAD, or none: " + alike.message());
+  require_success(alike);
+  if (!has_drop_in() && host_is_open_mpi())
+    refuse_job("Open MPI needs libgridcast_openmpi.so in LD_PRELOAD, which --mpi has put there");
 }
 
-ssize_t HostEndpoint::start(ssize_t (Transfers::*how)(const Transfer&), const Transfer& transfer) {
+ssize_t HostEndpoint::send(const Transfer& transfer) {
   const std::lock_guard lock(mutex_);
-  const ssize_t result = (transfers_.*how)(transfer);
-  is_busy_ = is_busy_ || result == 0;
-  return result;
+  is_busy_ = true;
+  return transfers_.send(transfer);
+}
+
+ssize_t HostEndpoint::receive(const Transfer& transfer) {
+  if ((transfer.flags & FI_DISCARD) != 0) return -FI_EOPNOTSUPP;
+  std::unique_lock lock(mutex_);
+  if ((transfer.flags & FI_PEEK) == 0) {
+    is_busy_ = true;
+    return transfers_.receive(transfer);
+  }
+  // A host that probes in a loop finds an answer in each read(), which therefore moves nothing.
+  advance(lock, /*may_sleep=*/false);
+  const bool may_sleep = transfers_.completions().empty() && host_waits();
+  if (transfers_.peek(transfer, may_sleep ? kShortestSleep : 0ns)) is_busy_ = true;
+  return 0;
+}
+
+bool HostEndpoint::host_waits() const {
+  bool (*const waits)() = host_waits_;
+  return waits != nullptr && waits();
 }
 
 void HostEndpoint::take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout) {
   std::vector<void*> ended = std::move(labels_);
+  const bool watches = transfers_.has_room_for_untagged();
   lock.unlock();
-  const bool has_untagged = queue_.take(ended, timeout);
+  const bool has_untagged = queue_.take(ended, timeout, watches);
   lock.lock();
   for (void* const label : ended) transfers_.on_ended(label);
   if (has_untagged) transfers_.take_untagged();
@@ -51,10 +80,7 @@ void HostEndpoint::take_news(std::unique_lock<std::mutex>& lock, std::chrono::na
   labels_ = std::move(ended);
 }
 
-ssize_t HostEndpoint::read(fi_cq_tagged_entry* out, std::size_t most) {
-  std::unique_lock lock(mutex_);
-  Completions& completions = transfers_.completions();
-  if (!completions.empty()) return completions.read(out, most);
+void HostEndpoint::advance(std::unique_lock<std::mutex>& lock, bool may_sleep) {
   std::chrono::nanoseconds idle{};
   if (std::exchange(is_busy_, false)) {
     idle_since_.reset();
@@ -64,14 +90,17 @@ ssize_t HostEndpoint::read(fi_cq_tagged_entry* out, std::size_t most) {
     idle = now - *idle_since_;
   }
   if (idle >= kWaitBeforeRelease) transfers_.release_short_sends();
-  bool (*const waits)() = host_waits_;
-  const bool may_sleep = completions.empty() && waits != nullptr && waits();
-  take_news(lock, may_sleep ? std::clamp(idle / 4, kShortestSleep, kLongestSleep) : 0ns);
-  const ssize_t result = completions.read(out, most);
-  lock.unlock();
-  // The node's own thread may need this core.
-  if (result == -FI_EAGAIN && !may_sleep && idle >= kShortestSleep) std::this_thread::yield();
-  return result;
+  if (may_sleep && transfers_.completions().empty())
+    return take_news(lock, std::clamp(idle / 4, kShortestSleep, kLongestSleep));
+  take_news(lock, 0ns);
+  // The node's own thread may be waiting for this core.
+  if (!is_busy_ && idle >= kShortestSleep) std::this_thread::yield();
+}
+
+ssize_t HostEndpoint::read(fi_cq_tagged_entry* out, std::size_t most) {
+  std::unique_lock lock(mutex_);
+  if (transfers_.completions().empty()) advance(lock, host_waits());
+  return transfers_.completions().read(out, most);
 }
 
 void HostEndpoint::meet(std::string_view place, const std::function<void()>& meanwhile) {

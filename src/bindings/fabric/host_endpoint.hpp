@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "gridcast/message_queue.hpp"
-#include "provided_rank.hpp"
+#include "gridcast/provided_rank.hpp"
 #include "transfers.hpp"
 
 namespace gridcast::ofi {
@@ -28,13 +28,16 @@ class HostEndpoint final : public ProvidedRank {
     const std::lock_guard lock(mutex_);
     return use(transfers_);
   }
-  ssize_t start(ssize_t (Transfers::*how)(const Transfer&), const Transfer& transfer);
+  ssize_t send(const Transfer& transfer);
+  ssize_t receive(const Transfer& transfer);
   ssize_t read(fi_cq_tagged_entry* out, std::size_t most);  // As fi_cq_read().
 
  private:
   using Clock = std::chrono::steady_clock;
 
   explicit HostEndpoint(Communicator world);
+  bool host_waits() const;
+  void advance(std::unique_lock<std::mutex>& lock, bool may_sleep);
   void take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout);
   void meet(std::string_view place, const std::function<void()>& meanwhile);
 

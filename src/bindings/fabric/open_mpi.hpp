@@ -5,6 +5,9 @@
 
 namespace gridcast::ofi {
 
+// Only the drop-in keeps that from losing data: see its persistent_sends.hpp and matched_entries.cpp.
+bool host_is_open_mpi();
+
 // Open MPI's receiver answers an MPI_Ssend with an empty message. Before version 5 it forgets to if
 // the receive is an MPI_Mrecv, and the sender hangs, over any provider. For a claimed message with
 // this tag, this gives the tag of the answer that is missing.

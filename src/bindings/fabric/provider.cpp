@@ -34,11 +34,11 @@ auto guarded(Work work) noexcept try {
 }
 
 ssize_t send(const Transfer& transfer) {
-  return guarded([&](HostEndpoint& own) { return own.start(&Transfers::send, transfer); });
+  return guarded([&](HostEndpoint& own) { return own.send(transfer); });
 }
 
 ssize_t receive(const Transfer& transfer) {
-  return guarded([&](HostEndpoint& own) { return own.start(&Transfers::receive, transfer); });
+  return guarded([&](HostEndpoint& own) { return own.receive(transfer); });
 }
 
 std::span<std::byte> bytes_at(const void* start, std::size_t size) {
@@ -251,6 +251,10 @@ int describe(uint32_t /*version*/, const char* /*node*/, const char* /*service*/
   constexpr std::size_t kNoLimit = std::size_t{1} << 40U;
   constexpr std::size_t kQueueLength = 1 << 16;
   if (hints != nullptr && !can_meet(*hints)) return -FI_ENODATA;
+  // It is safe for any threads, but MPICH wants to be given just what it asked for.
+  const bool asks = hints != nullptr && hints->domain_attr != nullptr &&
+                    hints->domain_attr->threading != FI_THREAD_UNSPEC;
+  const fi_threading threading = asks ? hints->domain_attr->threading : FI_THREAD_SAFE;
   fi_info* const info = *out = fi_allocinfo();
   if (info == nullptr) return -FI_ENOMEM;
   info->caps = kCapabilities;
@@ -270,7 +274,7 @@ int describe(uint32_t /*version*/, const char* /*node*/, const char* /*service*/
                     .tx_ctx_cnt = 1,
                     .rx_ctx_cnt = 1};
   *info->domain_attr = {.name = ::strdup(kName),
-                        .threading = FI_THREAD_SAFE,
+                        .threading = threading,
                         .control_progress = FI_PROGRESS_MANUAL,
                         .data_progress = FI_PROGRESS_MANUAL,
                         .resource_mgmt = FI_RM_ENABLED,

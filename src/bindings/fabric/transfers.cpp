@@ -86,11 +86,8 @@ void Transfers::release_short_sends() {
 }
 
 ssize_t Transfers::receive(const Transfer& transfer) {
-  if ((transfer.flags & FI_DISCARD) != 0) return -FI_EOPNOTSUPP;
   if ((transfer.flags & FI_MSG) != 0) {
     untagged_buffers_.push_back(transfer);
-  } else if ((transfer.flags & FI_PEEK) != 0) {
-    peek(transfer);
   } else if ((transfer.flags & FI_CLAIM) != 0) {
     return receive_claimed(transfer);
   } else {
@@ -108,22 +105,26 @@ void Transfers::start_receive(Open& open, Communicator& communicator, std::span<
 }
 
 // A probe finds its sender's first message with that tag, and so does a receive right after it.
-void Transfers::peek(const Transfer& transfer) {
+bool Transfers::peek(const Transfer& transfer, std::chrono::nanoseconds timeout) {
   Completion answer{{.op_context = transfer.context, .flags = FI_RECV | FI_TAGGED}};
-  const std::optional<Outcome> found = tagged_.try_probe(rank_at(transfer.peer), transfer.tags);
+  const ReceiveCall probe{
+      .from = rank_at(transfer.peer), .tags = transfer.tags, .only_probes = true};
+  const std::optional<Outcome> found = tagged_.start_receive(probe).wait_for(timeout);
   if (!found) {
     answer.error = FI_ENOMSG;
-    return completions_.add(answer);
+    completions_.add(answer);
+    return false;
   }
   require_success(*found);
   describe(answer.entry, *found);
   completions_.add(answer);
-  if ((transfer.flags & FI_CLAIM) == 0) return;
+  if ((transfer.flags & FI_CLAIM) == 0) return true;
   Open& claim = open(transfer, FI_RECV);
   claims_[transfer.context] = &claim;
   claim.sender = found->peer();
   claim.held = std::make_unique_for_overwrite<std::byte[]>(found->bytes());
   start_receive(claim, tagged_, {claim.held.get(), found->bytes()}, found->peer(), found->tag());
+  return true;
 }
 
 ssize_t Transfers::receive_claimed(const Transfer& transfer) {
@@ -148,7 +149,7 @@ void Transfers::deliver_claimed(Open& claim) {
 }
 
 void Transfers::take_untagged() {
-  if (is_receiving_untagged_ || untagged_buffers_.empty()) return;
+  if (!has_room_for_untagged()) return;
   const std::optional<Outcome> found = untagged_.try_probe(any_rank);
   if (!found) return;
   require_success(*found);

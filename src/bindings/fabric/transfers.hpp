@@ -38,10 +38,14 @@ class Transfers {
   // These return 0, or a negative error of libfabric's.
   ssize_t send(const Transfer& transfer);
   ssize_t receive(const Transfer& transfer);
+  bool peek(const Transfer& transfer, std::chrono::nanoseconds timeout);  // Whether it found one.
   void cancel(void* context);
   void set_least_room(std::size_t bytes) { least_room_ = bytes; }  // FI_OPT_MIN_MULTI_RECV.
 
   void on_ended(void* label);  // From the rank's MessageQueue.
+  bool has_room_for_untagged() const {
+    return !is_receiving_untagged_ && !untagged_buffers_.empty();
+  }
   void take_untagged();        // One may have come.
   void release_short_sends();
   Completions& completions() { return completions_; }
@@ -74,7 +78,6 @@ class Transfers {
   void start_receive(Open& open, Communicator& communicator, std::span<std::byte> room, Rank from,
                      Tags tags);
   bool release(Open& send);
-  void peek(const Transfer& transfer);
   ssize_t receive_claimed(const Transfer& transfer);
   void deliver_claimed(Open& claim);
   void report(Open& open, std::size_t bytes);

@@ -6,6 +6,7 @@
 #include "arithmetic.hpp"
 #include "collectives.hpp"
 #include "datatype.hpp"
+#include "over_provider.hpp"
 #include "summary.hpp"
 
 namespace gridcast::mpi {
@@ -97,6 +98,7 @@ int route(const Offer& offer, Host host, Take take, MPI_Comm comm, Arguments... 
     twin->count_call_left_to_host();
   }
   counted.pass_on(reason);
+  const BlockingCall blocking;
   return host(arguments..., comm);
 }
 

@@ -1,6 +1,7 @@
 // The ways to make and free a communicator. They cost Gridcast nothing: a child only gets a twin,
 // whose id all its ranks work out alike from the parent's. Intercommunicators get none.
 #include "cartesian.hpp"
+#include "over_provider.hpp"
 #include "twins.hpp"
 
 using namespace gridcast::mpi;
@@ -28,6 +29,7 @@ template <class Host, class... Arguments>
 int construct(Host host, MPI_Comm parent, MPI_Comm* child, Arguments... arguments) {
   return guarded(parent, [&](Twin* twin) {
     const TwinId id = twin != nullptr ? twin->next_child() : 0;
+    const BlockingCall blocking;
     const int code = host(parent, arguments..., child);
     if (code == MPI_SUCCESS && twin != nullptr) make_twin(*child, id);
     return code;

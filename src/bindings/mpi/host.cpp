@@ -86,6 +86,13 @@ int raise_current_exception(MPI_Comm comm) {
   return code;
 }
 
+std::string host_version() {
+  std::string version(1 << 16, '\0');  // The hosts disagree on how long it may be.
+  int length = 0;
+  PMPI_Get_library_version(version.data(), &length);
+  return version;
+}
+
 std::string host_error(int code) {
   std::string text(MPI_MAX_ERROR_STRING, '\0');
   int length = 0;

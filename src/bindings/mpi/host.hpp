@@ -91,6 +91,8 @@ void note_this_process_is_the_rank();
 // Says so, and returns an error code. An error handler would end the parent's job.
 int refuse_forked_child();
 
+std::string host_version();  // As MPI_Get_library_version gives it.
+
 // The host's words for one of its error codes.
 std::string host_error(int code);
 

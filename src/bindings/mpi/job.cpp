@@ -8,6 +8,7 @@
 #include "access.hpp"
 #include "host.hpp"
 #include "launcher_exchange.hpp"
+#include "over_provider.hpp"
 #include "step_watch.hpp"
 #include "twins.hpp"
 #include "waiting.hpp"
@@ -16,14 +17,12 @@ namespace gridcast::mpi {
 namespace {
 
 struct Job {
-  explicit Job(const JoinOptions& options) : standby(options) {}
-
   bool is_running() const {
     return started.wait_for(std::chrono::seconds(0)) == std::future_status::ready &&
            failure.empty();
   }
 
-  Standby standby;
+  std::optional<Standby> standby;  // Unless the provider has joined.
   std::optional<RunningJob> running;
   std::string failure;  // Why it could not start.
   std::promise<void> starts;
@@ -37,12 +36,10 @@ struct Job {
 // Never destroyed: a rank that exits without MPI_Finalize must not wait for the others.
 Job* the_job = nullptr;
 
-std::optional<RunningJob> join_when_woken(Standby& standby) {
-  std::optional<Communicator> world = standby.join_when_woken();
-  if (!world) return std::nullopt;
-  const Split copy = client::DropInAccess::duplicate_aside(*world, "mpi");
+RunningJob job_of(Communicator& world) {
+  const Split copy = client::DropInAccess::duplicate_aside(world, "mpi");
   if (!copy.outcome) throw JoinError(copy.outcome.message());
-  return RunningJob{*world, copy.communicator.value()};
+  return {world, copy.communicator.value()};
 }
 
 // If one of the program's callbacks fails, Open MPI skips ours, and may be built so that we do not
@@ -61,7 +58,8 @@ void await_finalize(Job& job) {
 // This thread may not use MPI, so it leaves a failure to the calls that need the nodes.
 void run_standby_thread(Job& job) noexcept {
   try {
-    job.running = join_when_woken(job.standby);
+    std::optional<Communicator> world = job.standby ? job.standby->join_when_woken() : std::nullopt;
+    if (world) job.running = job_of(*world);
   } catch (const JoinError& error) {
     job.failure = fmt::format("the nodes could not start: {}", error.what());
     fmt::print(stderr, "gridcast: {}\n", job.failure);
@@ -91,13 +89,9 @@ void let_standby_thread_leave(Job& job) {
   if (!std::exchange(job.is_leaving, true)) job.may_leave.set_value();
 }
 
-}  // namespace
-
-void stand_by(JoinOptions options) {
-  options.exchange = allgather_in_init;
-  if (!host_waits_in_finalize() && !should_exchange_through_launcher()) private_world();
-  the_job = new Job(options);
-  // The thread inherits this mask, and so takes none of the program's signals.
+// The thread inherits this mask, and so takes none of the program's signals.
+void start_standby_thread(std::unique_ptr<Job> job) {
+  the_job = job.release();
   sigset_t all;
   sigset_t before;
   ::sigfillset(&all);
@@ -106,9 +100,26 @@ void stand_by(JoinOptions options) {
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
+}  // namespace
+
+void stand_by(JoinOptions options) {
+  options.exchange = allgather_in_init;
+  if (!host_waits_in_finalize() && !should_exchange_through_launcher()) private_world();
+  auto job = std::make_unique<Job>();
+  job->standby.emplace(options);
+  start_standby_thread(std::move(job));
+}
+
+void share_node_of(Communicator& world) {
+  auto job = std::make_unique<Job>();
+  job->running = job_of(world);
+  start_standby_thread(std::move(job));
+  the_job->started.wait();
+}
+
 RunningJob& running_job() {
   if (!the_job->is_running()) {
-    the_job->standby.wake();
+    the_job->standby.value().wake();
     await(the_job->started);
   }
   if (!the_job->failure.empty()) throw Failed(the_job->failure);
@@ -127,6 +138,7 @@ void begin_leaving() {
   let_standby_thread_leave(*the_job);
   if (should_exchange_through_launcher()) return meet_through_launcher();
   if (is_running) await(the_job->standby_thread_ended);
+  if (provided_rank() != nullptr) return provided_rank()->finish(poll_host);
   if (!host_waits_in_finalize()) GRIDCAST_HOST(Barrier)(private_world());
 }
 
@@ -134,7 +146,7 @@ void finish_leaving() {
   if (the_job == nullptr) return;
   Job& job = *std::exchange(the_job, nullptr);
   let_standby_thread_leave(job);
-  job.standby.cancel();
+  if (job.standby) job.standby->cancel();
   // However long another rank is paused. A rank that ended before it had left would be a death.
   job.standby_thread_ended.wait();
 }

@@ -16,6 +16,8 @@ struct RunningJob {
 
 // Collective over the world. Throws JoinError.
 void stand_by(JoinOptions options);
+// Instead of that, for a rank that has joined already. The thread then only watches its calls.
+void share_node_of(Communicator& world);
 // Starts the nodes if need be, and waits for them. Throws Failed if they cannot start.
 RunningJob& running_job();
 const Communicator* gridcast_world();  // Null unless the nodes are running.

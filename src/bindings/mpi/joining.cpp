@@ -9,6 +9,8 @@
 
 #include "job.hpp"
 #include "launcher_exchange.hpp"
+#include "over_provider.hpp"
+#include "persistent_sends.hpp"
 #include "roll_call.hpp"
 #include "split_node.hpp"
 #include "summary.hpp"
@@ -122,11 +124,27 @@ Preview preview_for_rule(JoinOptions options) {
   return preview(options);
 }
 
+// The provider has made sure that all ranks have the drop-in.
+void share_providers_node(Communicator& world) {
+  const Preview settings = preview_for_rule({});
+  const Outcome agreed = world.run({.signature = terms_of(settings)});
+  if (!agreed) throw JoinError("the ranks' settings differ: " + agreed.message());
+  mend_persistent_sends();
+  rule() = Rule::over_provider(settings);
+  share_node_of(world);
+  private_self();
+  if (settings.summary) private_world();
+  open_twins();
+  if (settings.summary) start_counting();
+}
+
 }  // namespace
 
 void join_through_host() {
   if (spawned()) return;
   try {
+    find_provider();
+    if (provided_rank() != nullptr) return share_providers_node(provided_rank()->world());
     const JoinOptions options = options_of_job();
     const Preview settings = preview_for_rule(options);
     require_drop_in_on_all_ranks();

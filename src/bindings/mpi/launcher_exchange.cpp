@@ -13,6 +13,7 @@
 #include <system_error>
 
 #include "host.hpp"
+#include "over_provider.hpp"
 #include "packed_strings.hpp"
 #include "waiting.hpp"
 
@@ -129,7 +130,7 @@ bool has_the_flaw_and_a_way_round() {
 }  // namespace
 
 bool should_exchange_through_launcher() {
-  static const bool should = has_the_flaw_and_a_way_round();
+  static const bool should = provided_rank() == nullptr && has_the_flaw_and_a_way_round();
   return should;
 }
 

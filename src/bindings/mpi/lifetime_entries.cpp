@@ -13,12 +13,22 @@
 namespace gridcast::mpi {
 namespace {
 
-// The other MPI's handles would crash the first call. Its library is searched before this one's.
+// MPI 5.0 gives the library of the standard ABI this name.
+bool host_has_standard_abi() {
+  Dl_info host{};
+  return dladdr(dlsym(RTLD_NEXT, "PMPI_Init"), &host) != 0 &&
+         std::string_view(host.dli_fname).find("libmpi_abi.") != std::string_view::npos;
+}
+
+// Another MPI's handles would crash the first call. Its library is searched before this one's.
 void require_right_host() {
-  std::string version(1 << 16, '\0');  // The hosts disagree on how long it may be.
-  int length = 0;
-  PMPI_Get_library_version(version.data(), &length);
-  if (version.starts_with("Open MPI") == kForOpenMpi) return;
+  if (host_has_standard_abi()) {
+    fmt::print(stderr,
+               "gridcast: this program was built for MPI's standard ABI, which the drop-in does "
+               "not have: build it with `mpicc`, or run it without LD_PRELOAD\n");
+    std::_Exit(kBadInput);
+  }
+  if (host_version().starts_with("Open MPI") == kForOpenMpi) return;
   fmt::print(stderr, "gridcast: this program uses another MPI: load libgridcast_{}.so instead\n",
              kForOpenMpi ? "mpich" : "openmpi");
   std::_Exit(kBadInput);
@@ -102,6 +112,7 @@ GRIDCAST_ENTRY(Finalize)() {
 
 #if MPI_VERSION >= 4
 GRIDCAST_ENTRY(Session_init)(MPI_Info info, MPI_Errhandler handler, MPI_Session* session) {
+  require_right_host();
   const int code = GRIDCAST_HOST(Session_init)(info, handler, session);
   if (code != MPI_SUCCESS || in_forked_child()) return code;
   const std::scoped_lock lock(sessions_mutex);

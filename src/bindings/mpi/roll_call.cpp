@@ -45,7 +45,9 @@ void find(int rank) {
   std::array<char, MPI_MAX_PORT_NAME> port{};
   // Only our own sleep counts, so that a pause of the whole job uses none of the patience.
   std::chrono::microseconds slept(0);
-  while (PMPI_Lookup_name(name_of(rank).c_str(), MPI_INFO_NULL, port.data()) != MPI_SUCCESS) {
+  // With hydra_nameserver, the lookup of a missing name succeeds, and gives an empty port.
+  while (PMPI_Lookup_name(name_of(rank).c_str(), MPI_INFO_NULL, port.data()) != MPI_SUCCESS ||
+         std::string_view(port.data()) != kNoPort) {
     if (slept > kPatience) {
       throw std::runtime_error(fmt::format(
           "rank {} has not loaded the drop-in, which every rank needs. Give LD_PRELOAD and the "

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 #include <utility>
 
@@ -140,6 +141,14 @@ Rule::Rule(const Preview& settings, const std::vector<std::uint64_t>& found)
           leader, rank);
     }
   }
+}
+
+Rule Rule::over_provider(const Preview& settings) {
+  Rule rule(settings, {});
+  rule.said_machines_.resize(std::size_t(settings.grid.rows) * settings.grid.columns);
+  std::iota(rule.said_machines_.begin(), rule.said_machines_.end(), 0);
+  rule.is_over_provider_ = true;
+  return rule;
 }
 
 bool Rule::may_take_anything() const {

@@ -35,6 +35,9 @@ class Rule {
   // `found` has a number for each rank, which is the same for those that share memory.
   Rule(const Preview& settings, const std::vector<std::uint64_t>& found);
 
+  // Where the host's messages are Gridcast's, the machines make no difference to either.
+  static Rule over_provider(const Preview& settings);
+
   const Grid& grid() const { return grid_; }
   bool takes_everything() const { return takes_everything_; }
   // If not, the job need not join Gridcast at all.
@@ -62,6 +65,7 @@ class Rule {
   double speed_ = 1;  // As a multiple of the speed at which the thresholds were measured.
   bool has_four_ports_ = false;
   bool takes_everything_ = false;
+  bool is_over_provider_ = false;
 };
 
 // It is set once, in MPI_Init.

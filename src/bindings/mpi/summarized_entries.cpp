@@ -1,13 +1,29 @@
-// Calls that the host always runs. They come here only so that the summary can count them.
+// Calls that the host always runs. They come here only so that the summary can count them, and the
+// provider can tell those that block.
+#include "over_provider.hpp"
 #include "summary.hpp"
 
 using namespace gridcast::mpi;
+
+namespace {
+
+// MPI_Win_flush and MPI_Win_unlock do too, but on shared memory they wait for no message.
+consteval bool blocks(std::string_view function) {
+  for (const std::string_view start :
+       {"Send", "Ssend", "Rsend", "Recv", "Probe", "Mprobe", "Wait", "Neighbor", "Win_fence"}) {
+    if (function.starts_with(start)) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 // `sent` of `sent_type` is what the summary counts as the call's bytes.
 #define SUMMARIZED(reason, function, sent, sent_type, parameters, ...) \
   GRIDCAST_ENTRY(function) parameters {                                \
     CountedCall counted(#function, sent, sent_type);                   \
     counted.pass_on(reason);                                           \
+    const BlockingCall blocking(blocks(#function));                    \
     return GRIDCAST_HOST(function)(__VA_ARGS__);                       \
   }
 
@@ -56,8 +72,6 @@ WAITS(Iprobe, (int from, int tag, MPI_Comm comm, int* found, MPI_Status* status)
       found, status)
 WAITS(Mprobe, (int from, int tag, MPI_Comm comm, MPI_Message* message, MPI_Status* status), from,
       tag, comm, message, status)
-WAITS(Mrecv, (void* room, int count, MPI_Datatype type, MPI_Message* message, MPI_Status* status),
-      room, count, type, message, status)
 WAITS(Start, (MPI_Request * request), request)
 WAITS(Startall, (int count, MPI_Request* requests), count, requests)
 WAITS(Wait, (MPI_Request * request, MPI_Status* status), request, status)

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "datatype.hpp"
+#include "over_provider.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -150,8 +151,10 @@ void print_summary(const OwnSummary& mine) {
                                     ? fmt::format(" with {} conflicts", totals.conflicts)
                                     : "; conflicts not measured";
   std::string text = fmt::format(
-      "gridcast: took {} calls and passed on {}, over all {} ranks; "
+      "gridcast: left {} calls to the host, of which {} were no blocking collectives\n"
+      "gridcast: took {} calls and passed on {} among the blocking collectives, over all {} ranks; "
       "its links carried {} bytes{}\n",
+      totals.never_offered.calls + totals.passed_on.calls, totals.never_offered.calls,
       totals.taken.calls, totals.passed_on.calls, reports.size(), totals.link_bytes, conflicts);
   const auto ranks = double(reports.size());
   text += fmt::format("gridcast:   {:<26} {:>10} {:>14} {:>9}, of {:.3f}\n", "", "calls", "bytes",
@@ -167,7 +170,7 @@ void print_summary(const OwnSummary& mine) {
   print("collectives taken", totals.taken, "");
   print("collectives passed on", totals.passed_on, "");
   print("point-to-point and others", totals.never_offered, "");
-  text += fmt::format("gridcast: {}\n", verdict(totals));
+  if (provided_rank() == nullptr) text += fmt::format("gridcast: {}\n", verdict(totals));
   std::fputs(text.c_str(), stderr);
 }
 

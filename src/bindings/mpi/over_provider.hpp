@@ -1,0 +1,28 @@
+// Under `gridcast run --mpi`, the host's own messages are Gridcast's too (bindings/fabric). The rank
+// has then joined inside the host's MPI_Init, and the drop-in only shares its node.
+#pragma once
+
+#include "gridcast/provided_rank.hpp"
+
+namespace gridcast::mpi {
+
+// After the host's MPI_Init. Throws JoinError if the launcher meant the host to use the provider,
+// and it does not.
+void find_provider();
+ofi::ProvidedRank* provided_rank();  // Null under any other launcher.
+
+// While one lasts, this thread is in a call of the host's that blocks, so the provider may sleep.
+class BlockingCall {
+ public:
+  explicit BlockingCall(bool blocks = true) : before_(blocks_) { blocks_ = blocks; }
+  BlockingCall(const BlockingCall&) = delete;
+  ~BlockingCall() { blocks_ = before_; }
+
+  static bool is_open() { return blocks_; }
+
+ private:
+  static inline thread_local bool blocks_ = false;
+  bool before_;
+};
+
+}  // namespace gridcast::mpi
