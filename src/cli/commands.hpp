@@ -20,6 +20,7 @@ Action define_run(CLI::App& command);
 Action define_create(CLI::App& command);
 Action define_resume(CLI::App& command);
 Action define_messenger(CLI::App& command);
+Action define_spare(CLI::App& command);
 Action define_check(CLI::App& command);
 Action define_check_probe(CLI::App& command);
 Action define_plan(CLI::App& command);

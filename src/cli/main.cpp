@@ -28,6 +28,7 @@ constexpr Command kCommands[] = {
     {"create", "Record a named run, which outlives power cuts and time limits", define_create},
     {"resume", "Join a named run, or start its next attempt from disk", define_resume},
     {"messenger", "", define_messenger},
+    {"spare", "", define_spare},
     {"check", "Measure a job's links and machines before it runs", define_check},
     {"check-probe", "", define_check_probe},
     {"plan", "Draw and verify a schedule, and say why it was chosen", define_plan},

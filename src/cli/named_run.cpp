@@ -37,6 +37,12 @@ void add_resume_options(CLI::App& command, launch::JobSpec& job) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   command
+      .add_option("--prepare", job.named->prepare,
+                  "With --mpi: runs before each attempt, chooses the restart files, and prints "
+                  "their step.")
+      ->type_name("COMMAND")
+      ->needs("--mpi");
+  command
       .add_option("--verdicts", job.named->verdicts,
                   "A folder in which to leave an empty file, named by the run's exit code.")
       ->envname("GRIDCAST_VERDICTS")
@@ -60,6 +66,8 @@ void name_the_run(launch::JobSpec& job) {
     if (std::string text = config::given_text(job.settings, setting); !text.empty())
       named.command.settings[setting] = std::move(text);
   }
+  if (job.mpi != launch::MpiHost::none) named.command.settings["mpi"] = name_of(job.mpi);
+  if (!named.prepare.empty()) named.command.settings["prepare"] = named.prepare;
   named.command_in_first_form = named.command;
   // --wiring turns emulation off too, unless a flag says otherwise.
   const bool is_emulated =

@@ -13,6 +13,7 @@
 #include "launch/files/spool.hpp"
 #include "launch/host/named_run.hpp"
 #include "launch/job_host.hpp"
+#include "launch/mpi/variables.hpp"
 #include "launch/process/child.hpp"
 #include "launch/process/rank_ends.hpp"
 #include "observe/story.hpp"
@@ -44,7 +45,7 @@ void warn_of_plain_mpi(const std::string& program) {
   fmt::print(
       stderr,
       "gridcast: {} is an MPI program, and each copy will be an MPI job of one rank. For one "
-      "job, start it with `mpirun` and the drop-in (docs/mpi.md)\n",
+      "job, add --mpi openmpi or --mpi mpich (docs/mpi-models.md)\n",
       program);
 }
 
@@ -316,6 +317,14 @@ std::shared_ptr<RunOptions> add_run_options(CLI::App& command) {
   // without a dead one. Turn it on for a program that cannot. The time saved was not measured. See
   // journal/bugs/fail-fast-ignores-a-death-with-zero.md.
   command.add_flag("--fail-fast", options->job.fail_fast, "End the job once any rank fails.");
+  command
+      .add_option_function<std::string>(
+          "--mpi",
+          [&job = options->job](const std::string& name) {
+            job.mpi = name == "openmpi" ? launch::MpiHost::openmpi : launch::MpiHost::mpich;
+          },
+          "Start an MPI program as one job, whose messages Gridcast carries.")
+      ->check(CLI::IsMember({"openmpi", "mpich"}));
   const auto point_to_grid = [](const std::string& /*count*/) {
     throw std::invalid_argument("the grid sets the number of ranks: for 6, use --grid 2x3");
   };
@@ -332,8 +341,22 @@ std::shared_ptr<RunOptions> add_run_options(CLI::App& command) {
   return options;
 }
 
+void check_mpi(const launch::JobSpec& job) {
+  if (!job.named && job.restarts > 0) {
+    throw std::invalid_argument(
+        "--restarts: an MPI job ends with any of its ranks. To go on, make it a named run");
+  }
+  if (job.map.dead_nodes().size() > job.map.holders().spares().size()) {
+    throw std::invalid_argument(
+        "--mpi: such a job needs every rank, so a node that is declared dead needs a spare");
+  }
+  launch::mpi_variables(job.mpi);  // These two say what this installation lacks.
+  if (job.mpi == launch::MpiHost::openmpi) launch::pmix_program();
+}
+
 void check_and_complete(RunOptions& options) {
   const config::Settings settings = config::read_settings(options.job.settings);
+  if (options.job.mpi != launch::MpiHost::none) options.job.fail_fast = false;  // It always does.
   const bool moves_ranks = settings.keeps_checkpoints && settings.spares.has_spares();
   if (settings.timeouts.retire_below > 0 && !moves_ranks) {
     throw std::invalid_argument(
@@ -352,12 +375,15 @@ void check_and_complete(RunOptions& options) {
     fmt::print(stderr, "gridcast: nothing is saved in {}, since `checkpoints` is not `disk`\n",
                settings.checkpoint_folder.string());
   }
-  options.needs_every_rank = settings.keeps_checkpoints || settings.spares.has_spares();
+  options.needs_every_rank = settings.keeps_checkpoints || settings.spares.has_spares() ||
+      options.job.mpi != launch::MpiHost::none;
   options.job.map = settings.first_map();
   options.job.ranks_per_node = static_cast<int>(settings.ranks_per_node);
   if (options.job.state.empty()) options.job.state = settings.state;
   options.job.terminal_output = true;
-  if (options.job.map.shape().size() * settings.ranks_per_node > 1) {
+  if (options.job.mpi != launch::MpiHost::none) {
+    check_mpi(options.job);
+  } else if (options.job.map.shape().size() * settings.ranks_per_node > 1) {
     warn_of_plain_mpi(options.job.program.front());
   }
 }

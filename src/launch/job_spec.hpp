@@ -36,12 +36,17 @@ struct Cluster {
 
 struct NamedRun;
 
+// The MPI that a program is linked to, if the launcher is to start it as an MPI job (mpi/).
+enum class MpiHost : std::uint8_t { none, openmpi, mpich };
+inline const char* name_of(MpiHost host) { return host == MpiHost::openmpi ? "openmpi" : "mpich"; }
+
 struct JobSpec {
   Map map;  // The grid, less the nodes that never start and the links that never work.
   int ranks_per_node = 1;
   RankTable ranks() const { return {map, static_cast<std::size_t>(ranks_per_node)}; }
   std::vector<std::string> program;             // With its arguments.
   std::map<std::string, std::string> settings;  // For every rank, by the names in the table.
+  MpiHost mpi = MpiHost::none;
   // If there are any, these must be the same on every machine, instead of `program`.
   std::string terms;
   // The launcher's own words, from which the others say how to bring its machine back.

@@ -17,6 +17,8 @@
 #include "launch/files/launcher_process.hpp"
 #include "launch/files/spool.hpp"
 #include "launch/job_host.hpp"
+#include "launch/mpi/mpi_ranks.hpp"
+#include "launch/mpi/preparation.hpp"
 #include "launch/named/errand_runner.hpp"
 #include "launch/named/noted_records.hpp"
 #include "launch/process/capacity.hpp"
@@ -42,6 +44,7 @@ constexpr std::size_t kBuildTicks = 20;
 constexpr char kForObserver = 'o';
 constexpr char kWayBack = 'w';
 constexpr char kRetired = 'r';
+constexpr char kFence = 'f';
 
 std::shared_ptr<ScratchFolder> scratch_if_it_fits(const JobLayout& layout) {
   check_capacity(layout.ranks.size());
@@ -115,6 +118,11 @@ class Launcher::Parts : private PlaceActions {
       mailbox_.leave(Mailbox::kStopVerdict, absolute(job_.named->verdicts / "stop").string());
     if (job_.named)
       nodes_.emplace(io_, layout_.addresses, config::Key::read(files_.at("key-file")));
+    if (job_.mpi != MpiHost::none) {
+      share_.use(mpi_.emplace(io_, job_, layout_, scratch_->folder(),
+                              [this](const std::string& it) { gossip_log_.publish(kFence + it); }));
+    }
+    facts_.start_timeout = share_.start_timeout();
     driver_.look(&mailbox_);
     host_.take_place(context_, facts_, *this);
     // Last, since commands come by them. The share has made the state folder, and checked who
@@ -164,6 +172,7 @@ class Launcher::Parts : private PlaceActions {
   void hear(std::size_t machine, std::string_view line) {
     if (line.starts_with(kWayBack)) lost_machines_.note_way_back(machine, line.substr(1));
     if (line.starts_with(kRetired)) retired_nodes_.hear(machine, line.substr(1));
+    if (line.starts_with(kFence) && mpi_) mpi_->hear(line.substr(1));
     if (line.starts_with(kForObserver)) observer_.heard(machine, line.substr(1));
   }
 
@@ -217,7 +226,7 @@ class Launcher::Parts : private PlaceActions {
     if (!is_closing()) {
       if (!is_interrupted()) host_watch_.tick(host_.standby());
       tend_input();
-      has_started_ ? tend_ranks() : prepare();
+      has_started_ ? tend_ranks() : tend_start();
     }
     facts_.is_interrupted = is_interrupted();
     driver_.look(&mailbox_);
@@ -284,7 +293,8 @@ class Launcher::Parts : private PlaceActions {
   }
 
   // Before its ranks start.
-  void prepare() {
+  void tend_start() {
+    if (preparation_ && !facts_.prepared) facts_.prepared = preparation_->collect();
     facts_.awaits_input = !own_.stopped && !is_interrupted() &&
                           ticks_for_input_ < kMostTicksForInput && share_.input().is_late();
     if (facts_.awaits_input && ++ticks_for_input_ == kMostTicksForInput / 30)
@@ -386,8 +396,16 @@ class Launcher::Parts : private PlaceActions {
     };
     if (attempt && !(attempt->leave(mailbox_) && std::ranges::all_of(layout_.ranks, leave_place)))
       throw os::Unavailable(trouble);
-    if (!bootstrap::SeatsNote{seats}.leave(mailbox_)) throw std::runtime_error(trouble);
+    if (!mpi_ && !bootstrap::SeatsNote{seats}.leave(mailbox_)) throw std::runtime_error(trouble);
   }
+
+  void seat_mpi_ranks(const Holders::Moves& seats) override {
+    if (!bootstrap::SeatsNote{seats}.leave(mailbox_))
+      throw std::runtime_error("cannot write in " + mailbox_.place_of("").string());
+    if (!gossip_log_.came_back()) mpi_.value().seat(seats, gossip_log_.run());
+  }
+
+  void prepare() override { preparation_.emplace(io_, job_.named->prepare); }
 
   void warn_of_few_spares() const {
     const std::string warning =
@@ -421,6 +439,13 @@ class Launcher::Parts : private PlaceActions {
   }
 
   void stop_ranks() override {
+    preparation_.reset();
+    // An MPI program saves for itself, if at all, when it has that signal.
+    if (const int signal = given_settings(job_).stop_signal;
+        mpi_ && signal != 0 && own_.order &&
+        own_.order->kind == bootstrap::StopOrder::Kind::at_checkpoint) {
+      return signals_.end_processes(signal);
+    }
     signals_.end_processes(own_.order == bootstrap::StopOrder::at_checkpoint() ? SIGCONT : SIGTERM);
   }
 
@@ -474,6 +499,8 @@ class Launcher::Parts : private PlaceActions {
   ErrandRunner errands_{context_};
   RetiredNodes retired_nodes_{context_};
   HostWatch host_watch_{context_, std::bind_front(&Parts::move_machine, this)};
+  std::optional<MpiRanks> mpi_;
+  std::optional<Preparation> preparation_;
   std::optional<AdminClient> nodes_;  // In a named run.
   std::optional<StrandedWatch::Verdict> stranded_;
   std::optional<std::string> absent_;

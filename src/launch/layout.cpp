@@ -399,6 +399,7 @@ Identity identity_of(const JobSpec& job, const JobLayout& layout, const std::str
           config::links_text(job.map.cuts()), job.ranks_per_node, job.terms)),
       .variables = base::checksum(variables),
       .programs_differ = layout.programs_differ};
+  identity.job += static_cast<std::uint64_t>(job.mpi);
   if (!job.terms.empty() || layout.machines.size() == 1) return identity;
   std::vector<std::string> command = job.program;
   const HeldProgram& program = HeldProgram::named(command.front());

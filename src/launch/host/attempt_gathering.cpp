@@ -82,6 +82,7 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
       (hold_no_second_run(disks) && (!standby || hold_no_second_run(standby->places().disks())));
   bool all_have_come = true;
   std::uint64_t last_fruitful = 0;
+  std::uint64_t early_failures = 0;
   for (std::size_t at = 0; at < statuses.size(); ++at) {
     const LauncherStatus& status = statuses[at];
     const DiskReport& disk = status.named.disk;
@@ -91,7 +92,7 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
     if (describes_better(disk, survey.described)) survey.described = disk;
     survey.newest_claim = std::max(survey.newest_claim, disk.listing.newest_claim);
     last_fruitful = std::max(last_fruitful, disk.last_fruitful);
-    survey.fruitless = std::max(survey.fruitless, status.named.early_failures);
+    early_failures = std::max(early_failures, status.named.early_failures);
     // The others pass on the last status of a launcher that has died, too.
     survey.present[at] = launcher_.gossip.is_in_reach(at) && status.beat > first_beats_[at] &&
                          disk.is_writable && status.named.command == own_.command &&
@@ -105,8 +106,11 @@ AttemptGathering::Survey AttemptGathering::take_survey() {
   if (survey.described.command != 0 && survey.described.machines == 0)
     named_.created_as = survey.described.listing.newest_run_record.attempt.number;
   last_fruitful = std::max(last_fruitful, named_.created_as);
+  survey.fruitless = early_failures;
   if (survey.newest_claim.number > last_fruitful)
     survey.fruitless = std::max(survey.fruitless, survey.newest_claim.number - last_fruitful);
+  // Whether the last attempt has gained steps shows only in the next.
+  if (!named_.prepare.empty()) survey.fruitless = std::min(early_failures, named_.progress.in_vain);
   survey.is_settled = all_have_come || elapsed() >= kSettling;
   return survey;
 }
@@ -278,8 +282,11 @@ std::string AttemptGathering::try_to_found(Survey survey) {
   if (!own_.lack_of_disks.empty()) return for_machines(own_.lack_of_disks);
   has_enough_since_ = had_enough_since.value_or(elapsed());
   // It has waited for the rest before it gave up, or before it got its place among standbys.
+  // An MPI job leaves its attempt for any machine that is lost.
+  const bool follows_a_loss =
+      named_.has_given_up || (launcher_.job.mpi != MpiHost::none && named_.last_attempt.number != 0);
   const bool has_waited =
-      launcher_.standby || (named_.has_given_up && *has_enough_since_ < kWaitForTheRest);
+      launcher_.standby || (follows_a_loss && *has_enough_since_ < kWaitForTheRest);
   const Duration wait = has_waited ? kSettling : kWaitForTheRest;
   if (!away.empty() && elapsed() < *has_enough_since_ + wait)
     return for_machines("the next attempt will soon begin without them");
@@ -327,7 +334,7 @@ StartVerdict AttemptGathering::seek() {
   backs_off_until_ = named_.last_change + back_off(survey.fruitless);
   tend_disk(survey.described.command == own_.command || launcher_.gossip.newest_offer());
   // A machine that is away may have what the restore has lacked, so it gets one attempt more.
-  const bool is_exhausted = named_.has_failed && survey.fruitless >= named_.most_fruitless_attempts;
+  const bool is_exhausted = named_.has_failed && named_.prepare.empty() && survey.fruitless >= named_.most_fruitless_attempts;
   is_last_try_ = is_exhausted && std::ranges::all_of(launcher_.statuses(), has_read_its_disk);
   if (const std::optional<StartVerdict> verdict = consider_offers()) return *verdict;
   if (const std::string why = objection(survey); !why.empty()) {

@@ -33,6 +33,7 @@ std::string AttemptWatch::tick() {
   if (first_map_at_ == 0) first_map_at_ = ticks_;
   if (ticks_ % kAskTicks == 0) {
     launcher_.own.named.health = health();
+    settled_dead_ = dead_;
     ask_nodes();
     watch_spares();
   }
@@ -66,7 +67,7 @@ std::string AttemptWatch::newer_attempt() const {
 
 std::string AttemptWatch::failure_to_begin() const {
   if (Duration& patience = launcher_.job.named->claim_patience;
-      !launcher_.own.began && ticks_ > ticks_in(patience)) {
+      !launcher_.own.began && !launcher_.own.named.is_preparing && ticks_ > ticks_in(patience)) {
     patience *= 2;
     return "it could not be claimed in time";
   }

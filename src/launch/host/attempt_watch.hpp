@@ -32,6 +32,7 @@ class AttemptWatch {
   void hear(const std::vector<NodeAnswer>& answers);
   // Whether it will give up unless things get better.
   bool is_doubtful() const { return doubtful_ticks_ > 0; }
+  const std::vector<NodeId>& dead() const { return settled_dead_; }
 
  private:
   struct Answer {
@@ -57,6 +58,8 @@ class AttemptWatch {
   std::size_t doubtful_ticks_ = 0;
   Epoch epoch_{};
   std::vector<NodeId> dead_;  // In that map.
+  // As of the last round of questions. A launcher that has lost a process has said so by now.
+  std::vector<NodeId> settled_dead_;
   std::size_t ticks_out_of_spares_ = 0;
 };
 

@@ -68,6 +68,12 @@ struct PlaceFacts {
   Duration start_timeout{};
 
   bool has_finished = false;  // Every rank has, somewhere.
+
+  struct Prepared {  // How the command of --prepare has ended.
+    std::uint64_t step = 0;
+    std::string failure = {};  // "exited with code 1". Empty if it has printed a step.
+  };
+  std::optional<Prepared> prepared = {};
 };
 
 struct NodeAnswer {
@@ -93,6 +99,9 @@ class PlaceActions {
   // For the ranks, just before they start. It may throw, which ends the launcher.
   virtual void note_start(const std::optional<bootstrap::AttemptNote>& attempt,
                           const Holders::Moves& seats) = 0;
+  // These two are for jobs with --mpi. These seats take the place of any others.
+  virtual void seat_mpi_ranks(const Holders::Moves& seats) = 0;
+  virtual void prepare() = 0;  // For PlaceFacts::prepared.
   virtual void start_ranks() = 0;
   virtual void stop_ranks() = 0;  // They get the grace period.
   virtual void kill_ranks() = 0;

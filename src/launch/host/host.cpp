@@ -101,6 +101,12 @@ void HostMachine::enter_seeking() {
   place().own.stopped || named_->is_paused ? enter_leaving() : enter(HostState::seeking);
 }
 
+void HostMachine::enter_preparing() {
+  enter(HostState::preparing);
+  launch_->mpi.seat_ranks();
+  if (launch_->mpi.prepare().outcome == StartVerdict::Outcome::begun) enter_running();
+}
+
 void HostMachine::enter_running() {
   enter(HostState::running);
   place().own.began = true;

@@ -10,6 +10,7 @@
 #include "launch/host/attempt_watch.hpp"
 #include "launch/host/conclusion.hpp"
 #include "launch/host/gathering.hpp"
+#include "launch/host/mpi_attempt.hpp"
 #include "launch/host/place_keeper.hpp"
 #include "launch/host/run_ending.hpp"
 #include "launch/host/run_pause.hpp"
@@ -25,6 +26,7 @@ enum class HostState : std::uint8_t {
   gathering,
   seeking,
   claiming,
+  preparing,
   running,
   leaving,
   ending,
@@ -88,6 +90,7 @@ class HostMachine {
 
     const HeldPlace place;
     Gathering gathering{place};
+    MpiAttempt mpi{place};
     std::optional<Attempt> attempt;
     Ending ending;
     std::string refusal;
@@ -103,6 +106,7 @@ class HostMachine {
   void enter_unavailable(const std::string& why);
   void enter_opening();
   void enter_seeking();
+  void enter_preparing();
   void enter_running();
   void enter_leaving();
   void enter_ending(std::uint64_t run, storage::AttemptId attempt, storage::RunState state,
@@ -138,6 +142,7 @@ class HostMachine {
   bool is_farewell_over() const;
   std::optional<EndLetter> end_letter() const;
   const HeldPlace& place() const { return launch_->place; }
+  bool is_mpi() const { return job_.mpi != MpiHost::none; }
   bool is_look() const { return ticks_ % 2 == 0; }
 
   const JobSpec& job_;

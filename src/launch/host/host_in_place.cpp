@@ -55,6 +55,7 @@ void HostMachine::take_orders() {
   if (state_ == HostState::closing) return;
   LauncherStatus& own = place().own;
   if (!own.stopped) own.order = facts_.order;
+  if (own.order && is_mpi()) own.order = MpiAttempt::meant_by(*own.order);
   for (const LauncherStatus& other : place().statuses()) {
     const std::optional<StopOrder>& order = other.order;
     if (order && (!own.order || order->precedes(*own.order))) own.order = order;
@@ -84,7 +85,8 @@ void HostMachine::gather() {
   if (place().facts.awaits_input && !place().own.stopped) return;
   const auto [outcome, why] = named_ != nullptr ? gather_attempt() : launch_->gathering.tick();
   if (outcome == Outcome::waiting) return;
-  if (outcome == Outcome::begun) return enter_running();
+  if (outcome == Outcome::begun)
+    return is_mpi() && state_ != HostState::preparing ? enter_preparing() : enter_running();
   (outcome == Outcome::refused ? launch_->refusal : launch_->ending.never_came) = why;
   enter_closing(false);
 }
@@ -103,6 +105,8 @@ StartVerdict HostMachine::gather_attempt() {
     verdict = gathering.claim();
     if (verdict.outcome == Outcome::given_up)
       launch_->ending.gave_up = std::exchange(verdict.why, "");
+  } else if (state_ == HostState::preparing) {
+    verdict = launch_->mpi.prepare();
   } else if (!is_recording_end()) {
     verdict.outcome = Outcome::given_up;
   }
@@ -120,6 +124,7 @@ void HostMachine::watch_attempt() {
   Attempt& attempt = *launch_->attempt;
   ++attempt.ticks;
   attempt.pause.listen();
+  hear_progress(held);
   if (state_ == HostState::seeking) find_pause(held);
   if (named_->is_paused && state_ < HostState::leaving) enter_leaving();
   if (is_stop(held.own.order)) end_run(RunState::stopped);
@@ -196,6 +201,8 @@ void HostMachine::supervise() {
     if (state_ != HostState::ending && !is_recording_end()) launch_->attempt->watch.look_at_disk();
     watch_attempt();
   }
+  if (is_mpi() && !facts.is_interrupted && state_ != HostState::ending)
+    launch_->mpi.supervise(named_ != nullptr ? launch_->attempt->watch.dead() : std::vector<NodeId>());
   const bool has_given_up = !launch_->ending.gave_up.empty();
   if (has_given_up) held.actions.kill_ranks();
   watch_joining();

@@ -58,6 +58,17 @@ struct EndLetter {
   auto fields() { return std::tie(folder, ports, secret, disk); }
 };
 
+// What the commands of --prepare have shown (mpi_attempt.hpp). All launchers repeat the newest.
+struct Progress {
+  std::uint64_t attempt = 0;  // The last for which one has ended,
+  bool may_begin = false;     // and whether that may start its ranks.
+  std::optional<std::uint64_t> step;  // The highest so far.
+  std::uint64_t in_vain = 0;          // Attempts since the one that reached it.
+
+  bool operator==(const Progress&) const = default;
+  auto fields() { return std::tie(attempt, may_begin, step, in_vain); }
+};
+
 // `gridcast resume` makes a launcher for each attempt, and this outlives them all.
 struct NamedRun {
   static constexpr const char* kLinks = "links";  // Among a command's settings, though it is none.
@@ -71,6 +82,8 @@ struct NamedRun {
   std::filesystem::path verdicts;  // Where to note how the run has ended, if anywhere.
   Duration give_up_after = std::chrono::seconds(5);  // An attempt that has no majority.
   std::uint64_t most_fruitless_attempts = 10;
+  std::string prepare;  // The command of --prepare.
+  Progress progress;
   bool lost_disks = false;  // Until this machine knows of an attempt, which may then save.
 
   // This machine has had ranks, or has stood by, in an attempt. So its command and its folder have
@@ -171,12 +184,15 @@ struct AttemptStatus {
   std::uint64_t own_input = 0;  // Likewise: a checksum of this machine's, or 0 if it has none.
   bool cannot_start = false;    // These two are in spoilers.hpp.
   std::vector<std::string> spoilers;
+  bool is_preparing = false;  // These two are in mpi_attempt.hpp.
+  Progress progress;
 
   bool operator==(const AttemptStatus&) const = default;
   auto fields() {
     return std::tie(command, life, cannot_start, spoilers, early_failures, disk, lack_of_disks,
                     has_claimed, is_won, records_written, health, disk_stalls, is_ending, has_ended,
-                    is_end_recorded, knows_the_end, input, had_no_input, own_input);
+                    is_end_recorded, knows_the_end, input, had_no_input, own_input, is_preparing,
+                    progress);
   }
 };
 

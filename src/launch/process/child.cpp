@@ -37,10 +37,13 @@ std::vector<char*> pointers(const std::vector<std::string>& texts) {
   return all;
 }
 
-std::vector<std::string> environment(const std::map<std::string, std::string>& variables) {
+std::vector<std::string> environment(const CommandLine& command) {
+  const std::map<std::string, std::string>& variables = command.variables;
   std::vector<std::string> entries;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view text = *entry;
+    if (std::ranges::any_of(command.without, [&](auto& it) { return text.starts_with(it); }))
+      continue;
     if (!variables.contains(std::string(text.substr(0, text.find('=')))))
       entries.emplace_back(text);
   }
@@ -82,7 +85,13 @@ bool open_terminal(int (&ends)[2]) {
   constexpr int kProgram = STDERR_FILENO + 1;
   const bool is_open = command.open_file >= 0 && ::dup2(command.open_file, kProgram) == kProgram;
   if (is_open) ::fcntl(kProgram, F_SETFD, FD_CLOEXEC);
-  ::close_range(is_open ? kProgram + 1 : kProgram, ~0U, 0);
+  int first_closed = is_open ? kProgram + 1 : kProgram;
+  if (command.socket) {
+    ::fcntl(command.socket->get(), F_SETFD, 0);
+    ::close_range(first_closed, command.socket->get() - 1, 0);
+    first_closed = command.socket->get() + 1;
+  }
+  ::close_range(first_closed, ~0U, 0);
   if (!command.full_folder.empty()) fill_disk(command.full_folder.c_str());
   if (command.fixed_addresses) ::personality(ADDR_NO_RANDOMIZE);
   if (command.core) {
@@ -236,7 +245,7 @@ Child::Child(asio::io_context& io, const CommandLine& command, const Reader& rea
     : pidfd_(io),
       outputs_{std::make_shared<Output>(io, OutputStream::out, reader),
                std::make_shared<Output>(io, OutputStream::error, reader)} {
-  const std::vector<std::string> entries = environment(command.variables);
+  const std::vector<std::string> entries = environment(command);
   std::vector<char*> arguments = pointers(command.arguments);
   std::vector<char*> variables = pointers(entries);
   const std::array ends = {outputs_[0]->open(command.terminal_output), outputs_[1]->open(false)};

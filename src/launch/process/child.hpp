@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "launch/launcher.hpp"
+#include "os/descriptor.hpp"
 
 namespace gridcast::launch {
 
@@ -22,6 +23,8 @@ struct CommandLine {
   std::optional<int> core;
   bool fixed_addresses = false;
   std::string full_folder;  // Where its writes must fail, if anywhere.
+  std::vector<std::string> without;  // How the names of variables begin that it must not inherit.
+  std::shared_ptr<os::Descriptor> socket;  // It gets this under the same number, which is above 3.
 };
 
 // As a shell would. Throws std::invalid_argument.

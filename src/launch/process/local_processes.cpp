@@ -13,6 +13,7 @@
 #include "bootstrap/scripts.hpp"
 #include "bootstrap/seats_note.hpp"
 #include "config/placement_text.hpp"
+#include "launch/mpi/mpi_ranks.hpp"
 #include "launch/process/capacity.hpp"
 #include "launch/process/cores.hpp"
 #include "launch/process/held_program.hpp"
@@ -44,6 +45,9 @@ config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout
   texts["rejoin"] = "";  // That was for the launcher, and not for any job that a rank may start.
   if (!job.terms.empty()) texts["programs-differ"] = "true";
   if (!job.terms.empty()) texts["may-differ"] = layout.may_differ;
+  // Spares run another program, and each rank has variables of its own. Launchers compare theirs.
+  if (job.mpi != MpiHost::none) texts["programs-differ"] = "true";
+  if (job.mpi != MpiHost::none) texts["may-differ"] = "*";
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   if (!layout.everywhere.empty() && config::given_text(job.settings, "listen").empty()) {
     texts.emplace("listen", layout.everywhere);
@@ -225,7 +229,14 @@ void LocalProcesses::create_processes(NodeId number, Node& node, Disk disk) {
                           !bootstrap::SeatsNote::read(mailbox).moves.contains(number);
       slot.process.rank = founds && first ? *first : ProcessInfo::kNoRank;
     }
-    slot.child = create_process(command, slot, input_.for_start(slot.process.rank == 0));
+    CommandLine own = command;
+    if (mpi_ != nullptr) slot.process.rank = mpi_->adapt(own, slot.process.number);
+    InputGiver::Start start = input_.for_start(slot.process.rank == 0);
+    if (mpi_ != nullptr) {  // A rank stays with the process that starts as it, and ends with that.
+      start.kind.clear();
+      if (slot.process.rank != ProcessInfo::kNoRank) node.restarts_left = 0;
+    }
+    slot.child = create_process(std::move(own), slot, start);
     slot.process.start = node.starts;
     slot.doomed = false;
   }

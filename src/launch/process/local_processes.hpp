@@ -19,6 +19,8 @@
 
 namespace gridcast::launch {
 
+class MpiRanks;
+
 class LocalProcesses {
  public:
   // `files` names the address file and the key file.
@@ -70,6 +72,7 @@ class LocalProcesses {
   const std::optional<Deserter>& deserter() const { return deserter_; }
 
   InputGiver& input() { return input_; }
+  void use(MpiRanks& mpi) { mpi_ = &mpi; }
 
   void start(RunId run, const std::vector<NodeId>& retired);  // Those under an earlier launcher.
   void use(const std::vector<config::NodeAddress>& addresses) { errands_.use(addresses); }
@@ -186,6 +189,7 @@ class LocalProcesses {
   RankTable ranks_;
   bool fail_fast_;
   InputGiver input_;
+  MpiRanks* mpi_ = nullptr;  // In a job with --mpi.
   bool job_had_a_map_ = false;
   bool any_ended_ = false;
   bool finishing_ = false;

@@ -4,6 +4,7 @@
 #include <sstream>
 #include <thread>
 
+#include "launch/mpi/mpi_ranks.hpp"
 #include "launch/process/local_processes.hpp"
 
 namespace gridcast::launch {
@@ -108,6 +109,7 @@ void LocalProcesses::ended(NodeId number, Node& node, Slot& slot, Exit exit) {
   any_ended_ = true;
   const bootstrap::Mailbox mailbox(scratch_.folder());
   exit.expected = slot.doomed;
+  if (mpi_ != nullptr) mpi_->judge(slot.process, exit, ending_);
   take_notes_of_the_jobs_end(mailbox, slot.process.number, exit);
   finishing_ = finishing_ || exit.finishes.has_finished();
   exit.had_a_call_open = mailbox.take(bootstrap::Mailbox::dying(slot.process.number)).has_value();

@@ -147,6 +147,9 @@ class Resume::Launcher : private PlaceActions {
         command_.machine_, layout_.self, attempt.value(), seats, !gossip_.came_back()});
   }
 
+  void seat_mpi_ranks(const Holders::Moves& seats) override { process_->seats = seats; }
+  void prepare() override {}
+
   void start_ranks() override {
     site_.promises.note_start(gossip_.offer().value().attempt, gossip_.began());
     site_.ranks.start(process_);

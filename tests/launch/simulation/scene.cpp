@@ -12,8 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 using Words = std::vector<std::string_view>;
 
-constexpr std::array<std::string_view, 15> kStates{
-    "joining", "waiting", "unavailable", "opening", "gathering", "seeking", "claiming", "running",
+constexpr std::array<std::string_view, 16> kStates{
+    "joining", "waiting", "unavailable", "opening", "gathering", "seeking", "claiming", "preparing", "running",
     "leaving", "ending",  "closing",     "closed",  "displaced", "telling", "exited"};
 constexpr std::array<std::string_view, 15> kBlows{
     "reboot",       "shut-down", "pause",     "pause-launcher",     "cut",

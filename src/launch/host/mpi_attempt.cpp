@@ -1,0 +1,129 @@
+#include "launch/host/mpi_attempt.hpp"
+
+#include <fmt/format.h>
+
+#include "launch/host/founders.hpp"
+#include "membership/takeover.hpp"
+#include "observe/wording.hpp"
+
+namespace gridcast::launch {
+namespace {
+
+using bootstrap::StopOrder;
+
+// As under mpirun. A handler that would save needs all ranks, and so could only hang.
+constexpr std::size_t kTicksToDie = ticks_in(std::chrono::seconds(1));
+
+}  // namespace
+
+void hear_progress(const HeldPlace& launcher) {
+  Progress& known = launcher.job.named->progress;
+  for (const LauncherStatus& status : launcher.statuses()) {
+    if (status.named.progress.attempt > known.attempt) known = status.named.progress;
+  }
+  launcher.own.named.progress = known;
+}
+
+StopOrder MpiAttempt::meant_by(StopOrder order) {
+  if (order.kind != StopOrder::Kind::failure || order.code != kLostANode) return order;
+  // It comes after any order that knows the cause.
+  return {kLostANode, "a node that had ranks was lost", UINT32_MAX, StopOrder::Kind::mishap};
+}
+
+void MpiAttempt::seat_ranks() {
+  const JobSpec& job = launcher_.job;
+  membership::Decision first{.dead = job.map.dead_nodes()};
+  if (const std::optional<AttemptOffer>& offer = launcher_.gossip.offer()) {
+    const std::vector<bool> founders(offer->founders.begin(), offer->founders.end());
+    std::ranges::copy(nodes_outside(founders, job, launcher_.layout),
+                      std::back_inserter(first.dead));
+  }
+  membership::give_out_ranks(first, job.map, launcher_.layout.placement, {});
+  if (!job.map.holders().spares().empty())
+    holders_ = Holders(job.map.holders().spares(), first.moves);
+  launcher_.actions.seat_mpi_ranks(first.moves);
+}
+
+StartVerdict MpiAttempt::prepare() {
+  if (!launcher_.job.named || launcher_.job.named->prepare.empty() || launcher_.gossip.came_back())
+    return {StartVerdict::Outcome::begun};
+  NamedRun& named = *launcher_.job.named;
+  AttemptStatus& own = launcher_.own.named;
+  own.is_preparing = true;
+  const std::size_t machine =
+      launcher_.layout.machine_of_node[index(holders_.holder(holders_.home_numbered(0)))];
+  if (machine == launcher_.layout.self) {
+    const Duration patience = launcher_.facts.start_timeout;
+    if (ticks_preparing_++ == 0) launcher_.actions.prepare();
+    if (launcher_.facts.prepared) {
+      judge(*launcher_.facts.prepared);
+    } else if (ticks_preparing_ > ticks_in(patience)) {
+      judge({.failure = "did not end within `start-timeout`"});
+    }
+  }
+  if (named.progress.attempt == launcher_.gossip.offer().value().attempt.number &&
+      named.progress.may_begin) {
+    return {StartVerdict::Outcome::begun};
+  }
+  return {.why = "the command of --prepare runs on " + launcher_.layout.machines[machine].name};
+}
+
+void MpiAttempt::judge(const PlaceFacts::Prepared& prepared) {
+  NamedRun& named = *launcher_.job.named;
+  Progress& progress = named.progress;
+  const std::uint64_t attempt = launcher_.gossip.offer().value().attempt.number;
+  if (std::exchange(progress.attempt, attempt) == attempt) return;
+  const bool has_failed = !prepared.failure.empty();
+  const bool has_gained = !has_failed && (!progress.step || prepared.step > *progress.step);
+  if (has_gained) progress.step = prepared.step;
+  progress.in_vain = has_gained ? 0 : progress.in_vain + 1;
+  const bool gives_up =
+      progress.in_vain >= named.most_fruitless_attempts && (has_failed || named.has_failed);
+  progress.may_begin = !has_failed && !gives_up;
+  launcher_.own.named.progress = progress;
+  if (progress.may_begin)
+    return launcher_.tell(fmt::format("attempt {} begins from step {}", attempt, prepared.step));
+
+  const std::string failure = has_failed ? "the command of --prepare " + prepared.failure : "";
+  if (!gives_up) return launcher_.actions.order_stop({1, failure});
+  launcher_.actions.order_stop(StopOrder::for_now(
+      1, fmt::format("{} in a row gained no step (see --attempts){}{}",
+                     observe::counted(progress.in_vain, "attempt"), has_failed ? ", and " : "",
+                     failure)));
+}
+
+// Ranks that wait in MPI_Init or MPI_Finalize, or that compute, would not notice it themselves.
+std::string MpiAttempt::loss(std::span<const NodeId> dead) const {
+  const JobLayout& layout = launcher_.layout;
+  // Ranks that have been through MPI_Finalize have left the map, and may be writing results.
+  if (launcher_.facts.has_left || launcher_.any(&LauncherStatus::finishing)) return "";
+  for (const NodeId node : dead) {
+    if (holders_.home_held_by(node)) {
+      return fmt::format("node {} on {} was lost", index(node),
+                         layout.machines[layout.machine_of_node[index(node)]].name);
+    }
+  }
+  if (launcher_.job.named) return "";
+  for (const NodeId node : launcher_.job.map.live_nodes()) {
+    const std::size_t at = layout.machine_of_node[index(node)];
+    if (holders_.home_held_by(node) && launcher_.gossip.lost(at) && !launcher_.statuses()[at].idle)
+      return layout.machines[at].name + " was lost";
+  }
+  return "";
+}
+
+void MpiAttempt::supervise(std::span<const NodeId> dead) {
+  const LauncherStatus& own = launcher_.own;
+  if (own.order && own.order->ends_only_an_attempt() && ++ticks_since_failure_ > kTicksToDie)
+    launcher_.actions.kill_ranks();
+  if (own.stopped) return;
+  if (own.stops_at_checkpoint) {
+    return launcher_.actions.order_stop({StopOrder::kSaved,
+                                         "it had its stop signal, and can be resumed", 0,
+                                         StopOrder::Kind::at_checkpoint});
+  }
+  if (std::string why = loss(dead); !why.empty())
+    launcher_.actions.order_stop({kLostANode, std::move(why), 1, StopOrder::Kind::mishap});
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,70 @@
+#include "launch/mpi/mpi_ranks.hpp"
+
+#include <csignal>
+
+#include "launch/mpi/rank_notes.hpp"
+#include "launch/mpi/variables.hpp"
+
+namespace gridcast::launch {
+
+MpiRanks::MpiRanks(asio::io_context& io, const JobSpec& job, const JobLayout& layout,
+                   std::filesystem::path folder, std::function<void(std::string)> publish)
+    : io_(io),
+      job_(job),
+      layout_(layout),
+      mailbox_(std::move(folder)),
+      fences_(job.ranks().size(), std::move(publish)),
+      variables_(mpi_variables(job.mpi)) {}
+
+void MpiRanks::seat(const Holders::Moves& seats, RunId run) {
+  const Holders& first = job_.map.holders();
+  const RankTable table(job_.map.shape(), job_.ranks_per_node,
+                        seats.empty() ? first : Holders(first.spares(), seats));
+  for (const ProcessNumber process : layout_.ranks) {
+    if (const std::optional<Rank> rank = table.rank_of(table.process(process)))
+      ranks_.push_back(unstarted_[process] = *rank);
+  }
+  if (ranks_.empty()) return;
+  std::ranges::sort(ranks_);
+  const auto serve = job_.mpi == MpiHost::openmpi ? serve_pmix : serve_pmi;
+  server_ = serve(
+      {io_, fences_, mailbox_.place_of(""), "gridcast-" + run_text(run), table.size(), ranks_});
+}
+
+Rank MpiRanks::adapt(CommandLine& command, ProcessNumber process) {
+  const auto seat = unstarted_.extract(process);
+  if (!seat) {
+    command.file = "/proc/self/exe";
+    command.arguments = {"gridcast", "spare"};
+    command.open_file = -1;
+    return ProcessInfo::kNoRank;
+  }
+  const Rank rank = seat.mapped();
+  command.without = variables_of_other_starters();
+  for (const auto& [name, value] : variables_) command.variables[name] = value;
+  if (job_.mpi == MpiHost::openmpi) {  // For scripts that were written for its mpirun.
+    command.variables["OMPI_COMM_WORLD_RANK"] = std::to_string(rank);
+    command.variables["OMPI_COMM_WORLD_SIZE"] = std::to_string(job_.ranks().size());
+    command.variables["OMPI_COMM_WORLD_LOCAL_RANK"] =
+        std::to_string(std::ranges::lower_bound(ranks_, rank) - ranks_.begin());
+    command.variables["OMPI_COMM_WORLD_LOCAL_SIZE"] = std::to_string(ranks_.size());
+  }
+  server_->introduce(rank, command);
+  return rank;
+}
+
+void MpiRanks::judge(const ProcessInfo& process, Exit& exit, bool is_job_ending) const {
+  using Kind = bootstrap::StopOrder::Kind;
+  if (process.rank == ProcessInfo::kNoRank || is_job_ending) return;
+  std::string how = exit.describe();
+  if (exit.status() == 0 && mailbox_.read(note_of_open_mpi(process.rank))) {
+    exit.code = 1;
+    how = "exited without calling MPI_Finalize";
+  }
+  if (exit.status() == 0) return;
+  const bool was_killed = exit.status() == Exit{.signal = SIGKILL}.status();
+  mailbox_.order_stop({exit.status(), process.name() + ' ' + how, 0,
+                       was_killed ? Kind::mishap : Kind::failure});
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,36 @@
+#include "launch/mpi/preparation.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "config/quantities.hpp"
+#include "os/command_line.hpp"
+
+namespace gridcast::launch {
+
+Preparation::Preparation(asio::io_context& io, const std::string& command)
+    : process_(io, {"/bin/sh", {"sh", "-c", command}, {{"PWD", os::current_folder()}}},
+               {[this](OutputStream stream, auto line, Child::Break) { take(stream, line); },
+                [](OutputStream) { return true; }}) {}
+
+void Preparation::take(OutputStream stream, std::string_view line) {
+  if (stream == OutputStream::out) last_line_ = line;
+  fmt::print(stderr, "[prepare] {}\n", line);
+}
+
+std::optional<PlaceFacts::Prepared> Preparation::collect() {
+  const std::optional<Exit> exit = process_.collect();
+  if (!exit) return std::nullopt;
+  if (exit->status() != 0) return PlaceFacts::Prepared{.failure = exit->describe()};
+  PlaceFacts::Prepared prepared;
+  const std::vector<std::string_view> words = config::words(last_line_, " \t\r");
+  if (words.size() != 1 ||
+      std::from_chars(words[0].begin(), words[0].end(), prepared.step) !=
+          std::from_chars_result{words[0].end(), std::errc()}) {
+    prepared.failure = "did not print the number of a step as its last line";
+  }
+  return prepared;
+}
+
+}  // namespace gridcast::launch

@@ -1,0 +1,58 @@
+#include "launch/mpi/variables.hpp"
+
+#include <fmt/format.h>
+
+namespace gridcast::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// `name` is as in a build folder. An installation has it in `folder`, below that of the libraries.
+fs::path own_file(const fs::path& name, const fs::path& folder, std::string_view package) {
+  const fs::path beside = fs::read_symlink("/proc/self/exe").parent_path();
+  if (fs::exists(beside / name)) return beside / name;
+  fs::path installed = (beside / GRIDCAST_LIBRARIES_FROM_COMMAND / folder / name).lexically_normal();
+  if (fs::exists(installed)) return installed;
+  throw std::invalid_argument(fmt::format("--mpi needs {}, which is built only if {} is installed",
+                                          installed.string(), package));
+}
+
+// Open MPI 4 and 5 both read these, and each passes over what it does not know.
+std::map<std::string, std::string> open_mpi_variables() {
+  return {
+      {"OMPI_MCA_pml", "cm"},
+      {"OMPI_MCA_mtl", "ofi"},
+      {"OMPI_MCA_mtl_ofi_provider_include", "gridcast"},
+      {"OMPI_MCA_btl", "self"},
+      // The others use shared memory or other networks, or sum by where the ranks happen to run.
+      {"OMPI_MCA_coll", "^han,sm,hcoll,ucc,xhc,acoll,adapt"},
+      {"OMPI_MCA_osc", "^ucx,rdma"},
+      // Or Open MPI 4 takes a rank that its own mpirun has not started for a job of one.
+      {"OMPI_MCA_schizo", "^orte,slurm,flux,jsm"},
+      {"OMPI_MCA_ess", "pmi"},
+      {"OMPI_MCA_pmix", "^s1,s2,cray,flux,isolated"},
+  };
+}
+
+std::map<std::string, std::string> mpich_variables() {
+  return {{"MPIR_CVAR_CH4_NETMOD", "ofi"}, {"MPIR_CVAR_NOLOCAL", "1"}, {"MPIR_CVAR_PMI_VERSION", "1"}};
+}
+
+}  // namespace
+
+std::map<std::string, std::string> mpi_variables(MpiHost host) {
+  auto variables = host == MpiHost::openmpi ? open_mpi_variables() : mpich_variables();
+  variables["GRIDCAST_MPI"] = name_of(host);
+  variables["FI_PROVIDER"] = "gridcast";
+  variables["FI_PROVIDER_PATH"] =
+      own_file("libfabric/libgridcast-fi.so", "gridcast", "libfabric-dev").parent_path();
+  return variables;
+}
+
+std::string pmix_program() { return own_file("gridcast-pmix", "gridcast", "libpmix-dev"); }
+
+std::vector<std::string> variables_of_other_starters() {
+  return {"PMIX_", "PMI_", "OMPI_COMM_WORLD_", "OMPI_MCA_orte_", "OMPI_MCA_ess_", "MPI_LOCAL"};
+}
+
+}  // namespace gridcast::launch
