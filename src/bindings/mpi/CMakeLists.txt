@@ -17,7 +17,8 @@ function(gridcast_drop_in host package)
   target_link_libraries(gridcast_${host}
     PRIVATE gridcast PkgConfig::${host} compiled_fmt Threads::Threads ${CMAKE_DL_LIBS})
   gridcast_precompiled(standard gridcast_${host})
-  target_link_options(gridcast_${host} PRIVATE LINKER:--version-script=${exports})
+  # With a RUNPATH, the search for the host would pass over the program's RPATH, such as conda's.
+  target_link_options(gridcast_${host} PRIVATE LINKER:--version-script=${exports},--disable-new-dtags)
   set_target_properties(gridcast_${host} PROPERTIES
     EXPORT_NAME ${host} LINK_DEPENDS ${exports} INSTALL_RPATH $ORIGIN)
   install(TARGETS gridcast_${host} EXPORT gridcast)

@@ -86,6 +86,11 @@ int raise_current_exception(MPI_Comm comm) {
   return code;
 }
 
+std::string_view host_library() {
+  Dl_info host{};
+  return dladdr(dlsym(RTLD_NEXT, "PMPI_Init"), &host) != 0 ? host.dli_fname : "";
+}
+
 std::string host_version() {
   std::string version(1 << 16, '\0');  // The hosts disagree on how long it may be.
   int length = 0;

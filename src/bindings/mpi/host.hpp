@@ -91,6 +91,7 @@ void note_this_process_is_the_rank();
 // Says so, and returns an error code. An error handler would end the parent's job.
 int refuse_forked_child();
 
+std::string_view host_library();  // Its file.
 std::string host_version();  // As MPI_Get_library_version gives it.
 
 // The host's words for one of its error codes.

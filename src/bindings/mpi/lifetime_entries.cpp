@@ -7,22 +7,16 @@
 
 #include "job.hpp"
 #include "joining.hpp"
+#include "over_provider.hpp"
 #include "summary.hpp"
 #include "twins.hpp"
 
 namespace gridcast::mpi {
 namespace {
 
-// MPI 5.0 gives the library of the standard ABI this name.
-bool host_has_standard_abi() {
-  Dl_info host{};
-  return dladdr(dlsym(RTLD_NEXT, "PMPI_Init"), &host) != 0 &&
-         std::string_view(host.dli_fname).find("libmpi_abi.") != std::string_view::npos;
-}
-
 // Another MPI's handles would crash the first call. Its library is searched before this one's.
 void require_right_host() {
-  if (host_has_standard_abi()) {
+  if (host_library().find("libmpi_abi.") != std::string_view::npos) {  // MPI 5.0 fixes that name.
     fmt::print(stderr,
                "gridcast: this program was built for MPI's standard ABI, which the drop-in does "
                "not have: build it with `mpicc`, or run it without LD_PRELOAD\n");
@@ -68,6 +62,7 @@ void leave_if_nothing_is_open() {
 template <class Host, class... Arguments>
 int initialize(Host host, Arguments... arguments) {
   require_right_host();
+  require_host_with_libfabric();
   const int code = host(arguments...);
   if (code != MPI_SUCCESS) return code;
   note_this_process_is_the_rank();

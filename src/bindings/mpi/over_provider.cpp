@@ -1,8 +1,10 @@
 #include "over_provider.hpp"
 
-#include <dlfcn.h>
+#include <fmt/format.h>
 
 #include <cstdlib>
+
+#include "host.hpp"
 
 namespace gridcast::mpi {
 namespace {
@@ -10,6 +12,19 @@ namespace {
 ofi::ProvidedRank* the_rank = nullptr;
 
 }  // namespace
+
+void require_host_with_libfabric() {
+  if (kForOpenMpi || std::getenv("GRIDCAST_MPI") == nullptr) return;
+  const std::string version = host_version();
+  const std::size_t device = version.find("ch4:");
+  if (device != std::string::npos && version.find("ofi", device) < version.find('\n', device))
+    return;
+  fmt::print(stderr,
+             "gridcast: --mpi mpich needs an MPICH with `ch4:ofi`, and {} has none. If the program "
+             "loads another one as it runs, as Python does, name that library in LD_PRELOAD\n",
+             host_library());
+  gridcast::abort(kBadInput);
+}
 
 void find_provider() {
   if (void* const library = ::dlopen("libgridcast-fi.so", RTLD_LAZY | RTLD_NOLOAD)) {

@@ -6,6 +6,9 @@
 
 namespace gridcast::mpi {
 
+// Before the host's MPI_Init. Ends the job if the launcher means an MPICH to use the provider, and it
+// cannot. Its own complaint would not say what to do.
+void require_host_with_libfabric();
 // After the host's MPI_Init. Throws JoinError if the launcher meant the host to use the provider,
 // and it does not.
 void find_provider();

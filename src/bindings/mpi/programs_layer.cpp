@@ -81,6 +81,7 @@ void* programs_layer(const char* profiling_name) {
   void* const next = ::dlsym(RTLD_NEXT, name);
   if (file_of(next) != file_of(::dlsym(RTLD_NEXT, profiling_name))) return next;
   for (void* const library : overtaken) {
+    if (file_of(::dlsym(library, profiling_name)) == library) continue;  // It is another MPI.
     if (void* const own = ::dlsym(library, name); file_of(own) == library) return own;
   }
   return nullptr;

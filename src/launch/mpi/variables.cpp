@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
+
 namespace gridcast::launch {
 namespace {
 
@@ -46,6 +48,10 @@ std::map<std::string, std::string> mpi_variables(MpiHost host) {
   variables["FI_PROVIDER"] = "gridcast";
   variables["FI_PROVIDER_PATH"] =
       own_file("libfabric/libgridcast-fi.so", "gridcast", "libfabric-dev").parent_path();
+  const std::string name(name_of(host));
+  std::string& preloaded = variables["LD_PRELOAD"];
+  preloaded = own_file("libgridcast_" + name + ".so", "", "lib" + name + "-dev");
+  if (const char* const others = std::getenv("LD_PRELOAD")) preloaded += fmt::format(":{}", others);
   return variables;
 }
 
