@@ -8,6 +8,7 @@ install(DIRECTORY docs examples workloads TYPE DOC)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(PROGRAMS tools/gridcast.sbatch tools/gridcast-resume.sbatch
         DESTINATION ${CMAKE_INSTALL_DATADIR}/gridcast)
+install(PROGRAMS tools/gridcast-prepare-mitgcm tools/gridcast-prepare-roms TYPE BIN)
 install(FILES tools/gridcast@.service DESTINATION lib/systemd/system)
 gridcast_pkg_config(gridcast "Collectives for meshes and tori"
                     CFLAGS "-I\${includedir}" LIBS "-L\${libdir} -lgridcast")
