@@ -2,7 +2,7 @@ foreach(host openmpi mpich)
   if(NOT TARGET gridcast_${host})
     continue()
   endif()
-  foreach(program head_count random_calls scenes)
+  foreach(program head_count random_calls restarting_model scenes)
     add_executable(${program}_${host} ${program}.cpp)
     target_link_libraries(${program}_${host} PRIVATE PkgConfig::${host} Threads::Threads
                           ${CMAKE_DL_LIBS})

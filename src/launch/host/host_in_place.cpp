@@ -183,7 +183,7 @@ bool HostMachine::is_recording_end() const {
 
 // The next is then not held up for a silent machine, whose results nobody needs.
 bool HostMachine::has_failed_attempt() const {
-  return named_ != nullptr && place().own.order && place().own.order->ends_only_an_attempt();
+  return (named_ != nullptr || is_mpi()) && place().own.order && place().own.order->ends_only_an_attempt();
 }
 
 void HostMachine::supervise() {

@@ -45,9 +45,12 @@ config::SettingTexts common_settings(const JobSpec& job, const JobLayout& layout
   texts["rejoin"] = "";  // That was for the launcher, and not for any job that a rank may start.
   if (!job.terms.empty()) texts["programs-differ"] = "true";
   if (!job.terms.empty()) texts["may-differ"] = layout.may_differ;
-  // Spares run another program, and each rank has variables of its own. Launchers compare theirs.
-  if (job.mpi != MpiHost::none) texts["programs-differ"] = "true";
-  if (job.mpi != MpiHost::none) texts["may-differ"] = "*";
+  if (job.mpi != MpiHost::none) {
+    // Spares run another program, and each rank has variables of its own. Launchers compare theirs.
+    texts["programs-differ"] = "true";
+    texts["may-differ"] = "*";
+    texts["stop-signal"] = "none";  // The program's own handler stays.
+  }
   if (!job.cluster.wiring.empty()) texts.emplace("emulate", "false");
   if (!layout.everywhere.empty() && config::given_text(job.settings, "listen").empty()) {
     texts.emplace("listen", layout.everywhere);

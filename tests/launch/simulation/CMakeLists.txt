@@ -11,7 +11,7 @@ foreach(scene ${scenes})
   get_filename_component(name ${scene} NAME_WE)
   add_test(NAME launch.Scene.${name} COMMAND launcher-schedules ${scene})
 endforeach()
-foreach(first 0 500 1000 1500)
+foreach(first 0 500 1000 1500 1000000)
   add_test(NAME launch.Schedules.from_${first}
            COMMAND ${PROJECT_SOURCE_DIR}/tools/launcher-campaign
                    --program $<TARGET_FILE:launcher-schedules> --first ${first} --count 500 --jobs 1)

@@ -125,10 +125,13 @@ void Promises::note_exit(std::size_t machine, int code) {
   ++world_.tally[fmt::format("exits with {}", code)];
   const bool was_asked_to_save = has_had(Blow::signal) || has_had(Blow::stop_at_checkpoint);
   const bool may_lack_disks = has_had(Blow::unmount_disk) || has_had(Blow::replace_disk);
+  const bool may_gain_nothing =
+      world_.scene.prepare &&
+      world_.tally["blows: crash"] + world_.scene.failed_prepares >= world_.scene.attempts;
   const auto has_just_lacked = [this](const auto& it) { return it.second > world_.now() - 10s; };
   const std::map<int, bool> is_due{
       {0, has_finished_ && (recorded_state() == RunState::finished || has_had(Blow::replace_disk))},
-      {1, may_lack_disks && is_beyond_repair()},
+      {1, (may_lack_disks && is_beyond_repair()) || may_gain_nothing},
       {2, std::ranges::all_of(lacked_record_at_, has_just_lacked)},
       {StopOrder::kUnavailable, was_asked_to_save},
       {StopOrder::kSaved, was_asked_to_save && !unsaved_.contains(machine)},

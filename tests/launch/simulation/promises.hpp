@@ -10,7 +10,8 @@
 // 6. A host exits with 0 only if the program has finished, and a majority of the disks says so.
 // 7. It exits with 143 only after `gridcast stop`, and with 75 or 69 only if asked to stop at a
 //    checkpoint. With 75, all that its ranks have computed since its signal is saved.
-// 8. It exits with 2 only if no machine showed the run's record, and with 1 only if a disk is lost.
+// 8. It exits with 2 only if no machine showed the run's record, and with 1 only if a disk is lost,
+//    or if an MPI run has failed as often as --attempts allows.
 #pragma once
 
 #include "folders.hpp"

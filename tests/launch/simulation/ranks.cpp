@@ -91,6 +91,7 @@ void RankModel::step(Job& job) {
     if (process->answer.health != Health::has_no_member)
       process->answer.health = is_in_majority ? Health::well : Health::lacks_majority;
   }
+  if (world_.scene.prepare) run_mpi_program(job, awake, majority);
   if (majority.empty()) return;
   // A node that was left out is restarted, and so is a newcomer. A map has one node in each place.
   Processes next = majority;
@@ -101,7 +102,7 @@ void RankModel::step(Job& job) {
   const bool is_whole = majority.size() == job.members.size();
   job.unsettled_for = is_whole && next == majority ? 0s : job.unsettled_for + kStep;
   if (job.unsettled_for >= kSuspicion) return make_map(job, next, {});
-  if (is_whole && majority.size() >= ranks_) compute(job, majority);
+  if (is_whole && majority.size() >= ranks_ && !world_.scene.prepare) compute(job, majority);
 }
 
 void RankModel::make_first_map(Job& job, const Processes& awake) {
@@ -111,6 +112,45 @@ void RankModel::make_first_map(Job& job, const Processes& awake) {
   const ModelProcess& first = *founders[0];
   if (beside(first, founders).size() + first.attempt.absent.size() < world_.scene.hosts) return;
   make_map(job, founders, first.seats);
+  if (!world_.scene.prepare) return;
+  for (std::size_t rank = 0; rank < ranks_; ++rank) {
+    const auto seat = first.seats.find(node_id(rank));
+    if (job.holders[rank] != (seat == first.seats.end() ? rank : index(seat->second)))
+      world_.complain("the first map gave an MPI rank to another node than its launcher did");
+  }
+  for (const std::weak_ptr<ModelProcess>& member : job.members) {
+    if (std::ranges::count(job.holders, member.lock()->place) > 0) job.mpi_ranks.push_back(member);
+  }
+  if (!prepared_.contains(attempt_of(first))) world_.complain("ranks began unprepared");
+  job.done = prepared_[attempt_of(first)];
+}
+
+std::optional<std::uint64_t> RankModel::prepare(const storage::AttemptId& attempt) {
+  if (++prepares_ <= world_.scene.failed_prepares) return std::nullopt;
+  if (!prepared_.emplace(attempt, in_restart_files_).second)
+    world_.complain("an attempt was prepared twice");
+  return in_restart_files_ / 1ms;
+}
+
+// The provider is far slower to give up than the real one, so that launchers have to notice.
+void RankModel::run_mpi_program(Job& job, const Processes& awake, const Processes& majority) {
+  const auto is_here = [&](const std::weak_ptr<ModelProcess>& rank) {
+    return std::ranges::count(majority, rank.lock().get()) > 0;
+  };
+  if (!std::ranges::all_of(job.mpi_ranks, is_here)) {
+    if (!majority.empty() && (job.lacks_a_rank_for += kStep) > 20s)
+      majority[0]->order = {MpiAttempt::kLostANode, "a rank aborted"};
+    return;
+  }
+  job.lacks_a_rank_for = {};
+  if (prepared_.rbegin()->first > attempt_of(*awake[0]))
+    world_.complain("an attempt computed after the next was prepared");
+  if (job.since_save >= kBetweenSaves) {
+    job.since_save = {};
+    in_restart_files_ = job.done;
+  }
+  if (!std::exchange(job.has_restored, true)) world_.tell("the program computes");
+  work(job, {});
 }
 
 void RankModel::make_map(Job& job, const Processes& members, const Holders::Moves& seats) const {
@@ -208,6 +248,10 @@ void RankModel::compute(Job& job, const Processes& members) {
     if (save(job, members) && std::ranges::any_of(members, &ModelProcess::is_asked_to_stop))
       return void(job.stop = bootstrap::StopOrder::at_checkpoint());
   }
+  work(job, members);
+}
+
+void RankModel::work(Job& job, const Processes& members) {
   job.done += kStep;
   job.since_save += kStep;
   computed_at_ = world_.now();

@@ -1,6 +1,7 @@
 // What the launchers see of the library and the program, which have simulations of their own. Each
 // place has one node, with one rank or as a spare. An attempt's nodes agree on maps by majority,
-// restore, compute, save each second, and finish. A save or a restore is one step.
+// restore, compute, save each second, and finish. A save or a restore is one step. An MPI program
+// saves in files of its own, and cannot go on without any of the processes that it began with.
 #pragma once
 
 #include "folders.hpp"
@@ -32,6 +33,8 @@ class RankModel {
   // It is killed once its launcher lets go of it.
   void start(const std::shared_ptr<ModelProcess>& process);
   bool is_member(std::size_t place, RunId run, std::size_t asker) const;
+  // What a command of --prepare finds, in milliseconds of work. Nothing if it fails.
+  std::optional<std::uint64_t> prepare(const storage::AttemptId& attempt);
   Time computed_at() const { return computed_at_; }
 
  private:
@@ -46,6 +49,8 @@ class RankModel {
     Duration since_save{};
     Duration unsettled_for{};
     std::optional<bootstrap::StopOrder> stop;
+    std::vector<std::weak_ptr<ModelProcess>> mpi_ranks;
+    Duration lacks_a_rank_for{};
     bool has_restored = false;
     bool has_finished = false;
   };
@@ -59,6 +64,8 @@ class RankModel {
   bool restore(Job& job, const Processes& members);
   bool save(Job& job, const Processes& members);
   void compute(Job& job, const Processes& members);
+  void work(Job& job, const Processes& members);
+  void run_mpi_program(Job& job, const Processes& awake, const Processes& majority);
 
   World& world_;
   Folders& folders_;
@@ -67,6 +74,9 @@ class RankModel {
   std::map<std::uint64_t, Job> jobs_;  // By the attempt's nonce.
   std::map<storage::Stamp, Duration> work_in_;
   Time computed_at_;
+  Duration in_restart_files_{};  // An MPI program's own, which all machines see.
+  std::map<storage::AttemptId, Duration> prepared_;
+  std::size_t prepares_ = 0;
 };
 
 }  // namespace gridcast::launch::simulation

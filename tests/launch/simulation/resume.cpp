@@ -30,6 +30,9 @@ JobSpec job_of(Site& site) {
     spares.push_back(node_id(place));
   if (!spares.empty()) job.map.set_holders(Holders(spares));
   job.named->command = site.command;
+  if (scene.prepare) job.mpi = MpiHost::openmpi;
+  if (scene.prepare) job.named->prepare = "./prepare";
+  job.named->most_fruitless_attempts = scene.attempts;
   job.named->life = site.world.draw();
   return job;
 }
@@ -82,6 +85,7 @@ class Resume::Launcher : private PlaceActions {
     if (host_.state() < HostState::closing) {
       follow_places();
       if (own_.began) tend_rank();
+      if (world_.now() >= prepared_at_ && !own_.stopped) end_preparation();
     }
     host_.tick();
   }
@@ -112,6 +116,12 @@ class Resume::Launcher : private PlaceActions {
       machine.name = machine.host = hosts[at];
       gossip_.hang_up_on(at);
     }
+  }
+
+  void end_preparation() {
+    prepared_at_ = kNever;
+    const std::optional<std::uint64_t> step = site_.ranks.prepare(gossip_.offer().value().attempt);
+    facts_.prepared = {step.value_or(0), step ? "" : "exited with code 1"};
   }
 
   void tend_rank() {
@@ -148,7 +158,7 @@ class Resume::Launcher : private PlaceActions {
   }
 
   void seat_mpi_ranks(const Holders::Moves& seats) override { process_->seats = seats; }
-  void prepare() override {}
+  void prepare() override { prepared_at_ = world_.now() + world_.scene.prepare.value(); }
 
   void start_ranks() override {
     site_.promises.note_start(gossip_.offer().value().attempt, gossip_.began());
@@ -172,6 +182,7 @@ class Resume::Launcher : private PlaceActions {
   std::shared_ptr<ModelProcess> process_;
   std::vector<RankDeath> deaths_;
   Time dies_at_ = kNever;
+  Time prepared_at_ = kNever;
   std::size_t ticks_ = 0;
   bool is_asking_ = false;
 };

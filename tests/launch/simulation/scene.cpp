@@ -61,6 +61,10 @@ void read_line(std::string_view line, Scene& scene) {
     (key == "spares" ? scene.spares : scene.standbys) = config::parse_count(words.at(1));
   } else if (key == "work" || key == "latency") {
     (key == "work" ? scene.work : scene.latency) = config::parse_time(words.at(1));
+  } else if (key == "prepare") {
+    scene.prepare = config::parse_time(words.at(1));
+  } else if (key == "failed-prepares" || key == "attempts") {
+    (key == "attempts" ? scene.attempts : scene.failed_prepares) = config::parse_count(words.at(1));
   } else if (key == "shared-folder") {
     scene.shares_folder = true;
   } else {
@@ -97,6 +101,7 @@ TimedBlow draw_event(Dice& dice, const Scene& scene) {
     event.delay =
         event.when == State::running ? dice.up_to({300ms, 4s}) : dice.up_to({50ms, 400ms});
   }
+  if (scene.prepare && event.when == State::claiming) event.when = State::preparing;
   event.blow = dice.of({reboot,
                         reboot,
                         reboot,
@@ -149,6 +154,8 @@ std::string Scene::text() const {
   std::string text = fmt::format(
       "seed {}\nhosts {}\nstandbys {}\nspares {}\n{}work {}ms\nlatency {}ms\n", seed, hosts,
       standbys, spares, shares_folder ? "shared-folder\n" : "", work / 1ms, latency / 1ms);
+  if (prepare)
+    text += fmt::format("prepare {}ms\nfailed-prepares {}\nattempts {}\n", *prepare / 1ms, failed_prepares, attempts);
   for (const TimedBlow& event : events) {
     text += event.when ? fmt::format("when {}", name_of(*event.when)) : "after";
     text += fmt::format(" {}ms {} h{}", event.delay / 1ms, name_of(event.blow),
@@ -173,6 +180,10 @@ Scene draw_scene(std::uint64_t seed) {
   if (is_heavy) {
     scene.hosts += dice.below(4);
     scene.work *= 3;
+  }
+  if (seed >= kFirstMpiSeed) {
+    scene.prepare = dice.up_to({200ms, 3s});
+    scene.failed_prepares = dice.of<std::size_t>({0, 0, 0, 1});
   }
   bool has_lost_a_disk = false;
   for (std::size_t events = is_heavy ? 5 + dice.below(8) : 1 + dice.below(5);

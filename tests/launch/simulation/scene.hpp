@@ -45,6 +45,10 @@ struct Scene {
   bool shares_folder = false;
   Duration work = std::chrono::seconds(5);
   Duration latency = std::chrono::milliseconds(2);  // At most, of a message and of a disk's step.
+  // The run has --mpi, and a --prepare that takes so long and at first fails so often.
+  std::optional<Duration> prepare;
+  std::size_t failed_prepares = 0;
+  std::size_t attempts = NamedRun().most_fruitless_attempts;
   std::vector<TimedBlow> events;
   std::vector<std::string> expected;  // Each is in some line of the story, in this order.
   std::vector<std::string> never;     // These are in none.
@@ -54,6 +58,7 @@ struct Scene {
 };
 
 Scene read_scene(const std::string& text);  // Throws std::invalid_argument.
+inline constexpr std::uint64_t kFirstMpiSeed = 1'000'000;
 Scene draw_scene(std::uint64_t seed);
 
 std::string_view name_of(HostState state);

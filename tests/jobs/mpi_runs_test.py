@@ -1,0 +1,212 @@
+"""MPI programs that `gridcast run`, `create` and `resume` start themselves, with --mpi."""
+import functools
+import operator
+import os
+import re
+import signal
+from collections.abc import Iterable
+from pathlib import Path
+
+from harness import GRIDCAST, PATIENCE, SOURCE, JobTest, Process, main, within
+
+SAVED = 75
+# The newest step of which all four ranks have a file.
+PREPARE = ("ls | sed -n 's/^restart-\\(.*\\)-.*/\\1/p' | sort -n | uniq -c"
+           " | awk '$1 == 4 { step = $2 } END { print step + 0 }' | tee start")
+
+
+def bits(steps: int, ranks: int) -> str:
+    states = list(range(ranks))
+    for _ in range(steps):
+        states = [(state * 6364136223846793005 + states[rank - 1] + rank) % 2**64 for rank, state in enumerate(states)]
+    return f"step {steps} has the bits {functools.reduce(operator.xor, states)}\n"
+
+
+class MpiTest(JobTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.model = self.built("tests/restarting_model_openmpi")
+
+    def end_at(self, step: int) -> None:
+        (self.folder / "next-end").write_text(str(step))
+        (self.folder / "next-end").rename(self.folder / "end")
+
+
+class AnMpiJob(MpiTest):
+    def test_has_ranks_on_spares_and_sends_messages_through_an_idle_one(self) -> None:
+        self.end_at(5)
+        job = self.launch("--mpi", "openmpi", "--grid", "1x5", "--wrap", "false", "--spares", "2,3", "--dead", "4",
+                          "--ranks-per-node", 2, "--", self.model)
+        self.assertIn(bits(5, 6), self.assertEnds(job))
+        self.assertIn("[5] rank 5 of 6 begins", job.output())
+        job = self.launch("--mpi", "openmpi", "--grid", "1x3", "--wrap", "false", "--spares", "1,", "--", self.model)
+        self.assertIn(bits(5, 2), self.assertEnds(job))
+
+    def test_is_one_job_on_several_machines(self) -> None:
+        self.end_at(5)
+        jobs = [self.launch("--mpi", "openmpi", "--grid", "3x2", "--spares", "row", *self.cluster(machine, 3),
+                            "--", self.model) for machine in range(3)]
+        self.assertIn(bits(5, 4), "".join(map(self.assertEnds, jobs)))
+
+    def test_is_one_job_under_slurm(self) -> None:
+        self.end_at(5)
+        job = self.spawn(SOURCE / "tests/launch/private-slurm", "srun", "--nodes", 2, GRIDCAST, "run", "--mpi", "openmpi",
+                         "--grid", "2x2", "--key-file", self.key, "--", self.model)
+        self.assertIn(bits(5, 4), self.assertEnds(job))
+
+    def test_ends_with_any_rank_that_fails_and_says_how(self) -> None:
+        for how, code, story in (("abort", 7, "called MPI_Abort(7)"), ("crash", 142, "was ended by SIGALRM"),
+                                 ("quit", 1, "exited without calling MPI_Finalize")):
+            job = self.launch("--mpi", "openmpi", "--grid", "1x3", "--spares", 1, "--", self.model, how)
+            self.assertIn(f"the job was ended, because rank 1 {story}", self.assertEnds(job, code))
+
+    def test_ends_when_a_machine_is_lost(self) -> None:
+        jobs = [self.launch("--mpi", "openmpi", "--grid", "3x1", *self.cluster(machine, 3), "--", self.model)
+                for machine in range(3)]
+        self.assertTrue(within(PATIENCE, (self.folder / "restart-10-2").exists))
+        jobs.pop().end()
+        for job in jobs:
+            self.assertIn("was lost", self.assertEnds(job, 69))
+
+    def test_is_refused_what_it_could_not_keep(self) -> None:
+        for flags, why in ((("--restarts", 1), "make it a named run"), (("--dead", 1), "needs a spare")):
+            self.assertIn(why, self.assertEnds(self.launch("--mpi", "openmpi", *flags, "--grid", "2x2", "true"), 2))
+
+    def test_that_lacks_the_flag_is_warned_of(self) -> None:
+        job = self.launch("--grid", "1x2", "--", self.model)
+        self.assertTrue(job.says("For one job, add --mpi"))
+
+    def test_for_mpich_trades_values_between_machines_by_pmi(self) -> None:
+        """Debian's MPICH cannot use a provider, so this rank speaks the protocol itself."""
+        rank = """
+            ask() { echo "cmd=$1" >&"$PMI_FD"; read -r answer <&"$PMI_FD"; echo "$answer"; }
+            ask 'init pmi_version=1 pmi_subversion=1'
+            for round in 1 2; do
+              ask "put kvsname=job key=$round-$PMI_RANK value=from=$PMI_RANK"
+              ask barrier_in
+              ask "get kvsname=job key=$round-$(((PMI_RANK + 2) % PMI_SIZE))"
+            done
+            ask finalize"""
+        jobs = [self.launch("--mpi", "mpich", "--grid", "2x2", *self.cluster(machine, 2), "--", "bash", "-c", rank)
+                for machine in range(2)]
+        output = "".join(map(self.assertEnds, jobs))
+        for number in range(4):
+            self.assertEqual(output.count(f"[{number}] cmd=get_result rc=0 value=from={(number + 2) % 4}\n"), 2, output)
+
+
+class ANamedMpiRun(MpiTest):
+    """It has four ranks. Each row of the grid is a machine."""
+
+    def create(self, machines: int, *flags: object, prepare: str = PREPARE, words: Iterable[str] = ()) -> None:
+        self.machines = machines
+        self.running: dict[int, Process] = {}
+        self.all: list[Process] = []
+        self.flags = ("--mpi", "openmpi", "--prepare", prepare, "--grid", f"{max(machines, 2)}x2", *flags,
+                      "--", self.model, *words)
+        self.assertEnds(self.command("create", 0))
+
+    def command(self, verb: str, machine: int, *flags: object) -> Process:
+        hosts = self.cluster(machine, self.machines) if self.machines > 1 else []
+        return self.spawn(GRIDCAST, verb, "--job-name", "sea", "--checkpoint-folder", "record",
+                          "--state", f"state-{machine}", *hosts, *flags, *self.flags)
+
+    def resume(self, machines: Iterable[int]) -> None:
+        for machine in machines:
+            self.running[machine] = self.command("resume", machine)
+            self.all.append(self.running[machine])
+
+    def output(self) -> str:
+        return "".join(process.output() for process in self.all)
+
+    def newest_step(self) -> int:
+        return max((int(file.name.split("-")[1]) for file in self.folder.glob("restart-*")), default=0)
+
+    def assert_gains_steps(self) -> None:
+        known = self.newest_step()
+        self.assertTrue(within(PATIENCE, lambda: self.newest_step() > known + 20), self.output())
+
+    def assert_finishes_with_the_same_bits(self) -> None:
+        self.end_at(0)
+        for process in self.running.values():
+            self.assertIn("run sea has finished", self.assertEnds(process))
+        for line, step in re.findall(r"(step (\d+) has the bits \d+\n)", self.output()) or [("none", 0)]:
+            self.assertEqual(line, bits(int(step), 4))
+
+    def kill_a_rank(self) -> None:
+        launcher = self.running[0].pid
+        for child in Path(f"/proc/{launcher}/task/{launcher}/children").read_text().split():
+            if Path(f"/proc/{child}/comm").read_text().startswith("restarting"):
+                return os.kill(int(child), signal.SIGKILL)
+        self.fail("it has no rank")
+
+    def test_outlives_more_killed_ranks_than_it_has_attempts_while_it_gains_steps(self) -> None:
+        self.create(1, "--attempts", 1)
+        self.resume([0])
+        for attempt in range(1, 6):
+            self.assertTrue(within(PATIENCE, lambda: self.output().count("rank 3 of 4 begins") == attempt))
+            self.assert_gains_steps()
+            self.kill_a_rank()
+        self.assert_finishes_with_the_same_bits()
+        self.assertNotIn("in vain", self.output())
+
+    def test_goes_on_with_spares_in_place_of_a_machine_and_after_a_power_cut(self) -> None:
+        self.create(3, "--spares", "row")
+        self.resume(range(3))
+        self.assert_gains_steps()
+        self.running.pop(0).end()
+        self.assertTrue(self.running[2].says("rank 0 of 4 begins from"), self.output())
+        self.assertRegex(self.running[2].output(), r"attempt \d+ begins from step [1-9]")
+        self.assert_gains_steps()
+        for process in self.running.values():
+            process.end()
+        self.resume(range(3))
+        self.assert_gains_steps()
+        self.assert_finishes_with_the_same_bits()
+
+    def test_goes_on_with_a_standby(self) -> None:
+        self.create(2, "--standby", f"{self.network}.3")
+        self.resume(range(3))
+        self.assert_gains_steps()
+        self.running.pop(1).end()
+        self.assertTrue(self.running[2].says("rank 2 of 4 begins from"), self.output())
+        self.assert_gains_steps()
+        self.assert_finishes_with_the_same_bits()
+
+    def test_gives_the_model_its_stop_signal_and_is_resumed_from_what_that_saves(self) -> None:
+        self.create(2, "--stop-signal", "USR1", "--grace-period", f"{PATIENCE}s")
+        for stop in (lambda: self.running[1].signal(signal.SIGUSR1),
+                     lambda: self.assertEnds(self.spawn(GRIDCAST, "stop", "--at-checkpoint", "state-0"))):
+            step = self.newest_step()
+            self.resume(range(2))
+            self.assertTrue(self.running[0].says(f"begins from step {step}\n"), self.output())
+            self.assert_gains_steps()
+            stop()
+            for process in self.running.values():
+                output = self.assertEnds(process, SAVED)
+                self.assertIn(f"has had its signal at {self.newest_step()}\n", output)
+        self.resume(range(2))
+        self.assert_finishes_with_the_same_bits()
+
+    def test_is_given_up_if_its_attempts_gain_no_step(self) -> None:
+        self.create(1, "--attempts", 2, words=["abort"])
+        output = self.assertEnds(self.command("resume", 0), 1)
+        self.assertIn("2 attempts in a row gained no step", output)
+        self.assertEqual(output.count("rank 1 of 4 begins"), 2)
+
+    def test_starts_no_rank_if_its_prepare_fails_or_prints_no_step(self) -> None:
+        self.create(2, "--attempts", 2, prepare="test -e tried && echo ready || { touch tried; exit 3; }")
+        self.resume(range(2))
+        for process in self.running.values():
+            output = self.assertEnds(process, 1)
+            self.assertIn("the command of --prepare exited with code 3", output)
+            self.assertIn("did not print the number of a step", output)
+            self.assertNotIn("begins from", output)
+
+    def test_is_not_resumed_without_its_prepare(self) -> None:
+        self.create(1)
+        self.flags = self.flags[:2] + self.flags[4:]
+        self.assertIn("created with another command", self.assertEnds(self.command("resume", 0), 2))
+
+
+if __name__ == "__main__":
+    main()
