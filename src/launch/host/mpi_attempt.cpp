@@ -65,7 +65,7 @@ StartVerdict MpiAttempt::prepare() {
       named.progress.may_begin) {
     return {StartVerdict::Outcome::begun};
   }
-  return {.why = "the command of --prepare runs on " + launcher_.layout.machines[machine].name};
+  return {};  // A reason would be shown in place of the note of the attempt, which ranks need.
 }
 
 void MpiAttempt::judge(const PlaceFacts::Prepared& prepared) {
