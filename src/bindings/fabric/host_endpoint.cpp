@@ -44,8 +44,9 @@ HostEndpoint::HostEndpoint(Communicator world)
 
 ssize_t HostEndpoint::send(const Transfer& transfer) {
   const std::lock_guard lock(mutex_);
-  is_busy_ = true;
-  return transfers_.send(transfer);
+  const ssize_t result = transfers_.send(transfer);
+  is_busy_ = is_busy_ || result == 0;
+  return result;
 }
 
 ssize_t HostEndpoint::receive(const Transfer& transfer) {
@@ -67,7 +68,8 @@ bool HostEndpoint::host_waits() const {
   return waits != nullptr && waits();
 }
 
-void HostEndpoint::take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout) {
+// Returns whether there was any.
+bool HostEndpoint::take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout) {
   std::vector<void*> ended = std::move(labels_);
   const bool watches = transfers_.has_room_for_untagged();
   lock.unlock();
@@ -75,9 +77,11 @@ void HostEndpoint::take_news(std::unique_lock<std::mutex>& lock, std::chrono::na
   lock.lock();
   for (void* const label : ended) transfers_.on_ended(label);
   if (has_untagged) transfers_.take_untagged();
-  is_busy_ = is_busy_ || !ended.empty();
+  const bool has_news = has_untagged || !ended.empty();
+  is_busy_ = is_busy_ || has_news;
   ended.clear();
   labels_ = std::move(ended);
+  return has_news;
 }
 
 void HostEndpoint::advance(std::unique_lock<std::mutex>& lock, bool may_sleep) {
@@ -91,16 +95,21 @@ void HostEndpoint::advance(std::unique_lock<std::mutex>& lock, bool may_sleep) {
   }
   if (idle >= kWaitBeforeRelease) transfers_.release_short_sends();
   if (may_sleep && transfers_.completions().empty())
-    return take_news(lock, std::clamp(idle / 4, kShortestSleep, kLongestSleep));
-  take_news(lock, 0ns);
+    return void(take_news(lock, std::clamp(idle / 4, kShortestSleep, kLongestSleep)));
+  while (take_news(lock, 0ns) && transfers_.completions().empty()) {
+  }
   // The node's own thread may be waiting for this core.
   if (!is_busy_ && idle >= kShortestSleep) std::this_thread::yield();
 }
 
 ssize_t HostEndpoint::read(fi_cq_tagged_entry* out, std::size_t most) {
   std::unique_lock lock(mutex_);
-  if (transfers_.completions().empty()) advance(lock, host_waits());
-  return transfers_.completions().read(out, most);
+  Completions& completions = transfers_.completions();
+  // Open MPI 4 reads until there is no more, and only then sees that its wait is over.
+  const bool waits = host_waits();
+  if (completions.empty() && !(waits && has_just_read_)) advance(lock, waits);
+  has_just_read_ = !completions.empty();
+  return completions.read(out, most);
 }
 
 void HostEndpoint::meet(std::string_view place, const std::function<void()>& meanwhile) {

@@ -38,7 +38,7 @@ class HostEndpoint final : public ProvidedRank {
   explicit HostEndpoint(Communicator world);
   bool host_waits() const;
   void advance(std::unique_lock<std::mutex>& lock, bool may_sleep);
-  void take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout);
+  bool take_news(std::unique_lock<std::mutex>& lock, std::chrono::nanoseconds timeout);
   void meet(std::string_view place, const std::function<void()>& meanwhile);
 
   Communicator world_;
@@ -52,6 +52,7 @@ class HostEndpoint final : public ProvidedRank {
   Transfers transfers_{world_, untagged_};
   std::vector<void*> labels_;  // Only to keep its memory.
   bool is_busy_ = false;       // Something has begun or ended since the last read.
+  bool has_just_read_ = false;
   std::optional<Clock::time_point> idle_since_;
 };
 

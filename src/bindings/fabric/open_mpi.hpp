@@ -5,7 +5,7 @@
 
 namespace gridcast::ofi {
 
-// Only the drop-in keeps that from losing data: see its persistent_sends.hpp and matched_entries.cpp.
+// Only the drop-in keeps that from losing data: see its open_mpi_flaws.hpp.
 bool host_is_open_mpi();
 
 // Open MPI's receiver answers an MPI_Ssend with an empty message. Before version 5 it forgets to if

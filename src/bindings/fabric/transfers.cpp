@@ -64,8 +64,8 @@ ssize_t Transfers::send(const Transfer& transfer) {
                                               .note = transfer.data,
                                               .zero_copy = !send.is_short},
                                      &send);
-  // Once the host has had to wait for one, it would for each.
-  if (is_injected || (send.is_short && released_bytes_ > 0)) release(send);
+  if (released_bytes_ == 0) releases_left_ = 0;
+  if (is_injected || (send.is_short && releases_left_ > 0)) release(send);
   return 0;
 }
 
@@ -73,14 +73,19 @@ bool Transfers::release(Open& send) {
   if (released_bytes_ >= kMostReleased) return false;
   send.is_short = false;
   --short_sends_;
+  releases_left_ = std::max(releases_left_ - 1, 0);
   send.cost = send.room + kCostOfRequest;
   released_bytes_ += send.cost;
   if (std::exchange(send.is_reported, false)) completions_.add(send.completion);
   return true;
 }
 
+// Each costs its receiver a round trip later, so a sender should not get far ahead in a short wait.
 void Transfers::release_short_sends() {
-  for (auto open = open_.begin(); short_sends_ > 0 && open != open_.end(); ++open) {
+  constexpr int kReleasesOfOneWait = 32;
+  if (short_sends_ == 0 || released_bytes_ >= kMostReleased) return;
+  releases_left_ = kReleasesOfOneWait;
+  for (auto open = open_.rbegin(); short_sends_ > 0 && open != open_.rend(); ++open) {
     if (open->is_short && !release(*open)) return;
   }
 }

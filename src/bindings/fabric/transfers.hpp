@@ -90,6 +90,7 @@ class Transfers {
   std::unordered_map<void*, Open*> claims_;  // By the host's context.
   std::size_t short_sends_ = 0;
   std::size_t released_bytes_ = 0;
+  int releases_left_ = 0;  // So many more are released as they begin.
 
   // Untagged messages are received one at a time, each into the first of these.
   std::deque<Transfer> untagged_buffers_;

@@ -9,8 +9,8 @@
 
 #include "job.hpp"
 #include "launcher_exchange.hpp"
+#include "open_mpi_flaws.hpp"
 #include "over_provider.hpp"
-#include "persistent_sends.hpp"
 #include "roll_call.hpp"
 #include "split_node.hpp"
 #include "summary.hpp"

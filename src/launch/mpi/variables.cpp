@@ -37,7 +37,9 @@ std::map<std::string, std::string> open_mpi_variables() {
 }
 
 std::map<std::string, std::string> mpich_variables() {
-  return {{"MPIR_CVAR_CH4_NETMOD", "ofi"}, {"MPIR_CVAR_NOLOCAL", "1"}, {"MPIR_CVAR_PMI_VERSION", "1"}};
+  return {{"MPIR_CVAR_CH4_NETMOD", "ofi"}, {"MPIR_CVAR_NOLOCAL", "1"}, {"MPIR_CVAR_PMI_VERSION", "1"},
+          // Or MPI_Isend would wait for room in the provider.
+          {"MPIR_CVAR_CH4_OFI_ENABLE_INJECT", "0"}};
 }
 
 }  // namespace

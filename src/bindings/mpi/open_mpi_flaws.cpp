@@ -1,0 +1,107 @@
+#include "open_mpi_flaws.hpp"
+
+#include <algorithm>
+#include <climits>
+#include <utility>
+
+#include "buffer.hpp"
+#include "over_provider.hpp"
+#include "summary.hpp"
+
+namespace gridcast::mpi {
+namespace {
+
+// Every send of Open MPI 4 goes through the table `mca_pml`, of ompi/mca/pml/pml.h.
+using MakeRequest = int (*)(const void* data, std::size_t count, MPI_Datatype type, int to, int tag,
+                            int mode, MPI_Comm comm, MPI_Request* request);
+constexpr std::size_t kPlaceInTable = 9;
+MakeRequest hosts_own = nullptr;
+
+int make_request(const void* data, std::size_t count, MPI_Datatype type, int to, int tag, int mode,
+                 MPI_Comm comm, MPI_Request* request) {
+  MPI_Aint first = 0;
+  MPI_Aint span = 0;
+  PMPI_Type_get_true_extent(type, &first, &span);
+  if (first == 0 || span <= 0) return hosts_own(data, count, type, to, tag, mode, comm, request);
+  const MPI_Aint back = -first;
+  MPI_Datatype shifted = MPI_DATATYPE_NULL;
+  PMPI_Type_create_hindexed_block(1, 1, &back, type, &shifted);
+  PMPI_Type_commit(&shifted);
+  const int code = hosts_own(static_cast<const std::byte*>(data) + first, count, shifted, to, tag,
+                             mode, comm, request);
+  PMPI_Type_free(&shifted);  // The request keeps it.
+  return code;
+}
+
+bool host_would_lose_it(int count, MPI_Datatype type, const MPI_Message* message) {
+  return kForOpenMpi && provided_rank() != nullptr && message != nullptr &&
+         *message != MPI_MESSAGE_NO_PROC && bytes_in(count, type) > 0 && !Datatype(type).dense();
+}
+
+int receive_and_unpack(void* room, int count, MPI_Datatype type, MPI_Message* message,
+                       MPI_Status* status) {
+  std::vector<std::byte> packed(bytes_in(count, type));
+  require(packed.size() <= INT_MAX, "MPI_Mrecv: a datatype with gaps may hold 2 GiB at most");
+  MPI_Status own{};
+  if (status == MPI_STATUS_IGNORE) status = &own;
+  int size = static_cast<int>(packed.size());
+  const int code = GRIDCAST_HOST(Mrecv)(packed.data(), size, MPI_PACKED, message, status);
+  if (code != MPI_SUCCESS) return code;
+  PMPI_Get_count(status, MPI_PACKED, &size);
+  PackedBuffer output(room, {{0, static_cast<std::size_t>(size)}}, Datatype(type));
+  std::copy_n(packed.begin(), size, output.room().begin());
+  output.deliver();
+  return MPI_SUCCESS;
+}
+
+// A request begins with a pointer to its class, and that with its name, unless Open MPI was built
+// for debugging (opal/class/opal_object.h).
+[[maybe_unused]] bool host_would_crash(const void* request) {
+  constexpr std::uintptr_t kMarkOfDebugging = 0xdeafbeeddeafbeed;
+  if (hosts_own == nullptr || request == nullptr) return false;
+  const char* const* const kind = *static_cast<const char* const* const*>(request);
+  return reinterpret_cast<std::uintptr_t>(kind) != kMarkOfDebugging &&
+         std::string_view(*kind).ends_with("_send_request_t");
+}
+
+}  // namespace
+
+void mend_persistent_sends() {
+  if (!host_version().starts_with("Open MPI v4.")) return;
+  auto* const table = static_cast<MakeRequest*>(::dlsym(RTLD_DEFAULT, "mca_pml"));
+  require(table != nullptr, "this Open MPI was built to hide `mca_pml`, which --mpi needs");
+  hosts_own = std::exchange(table[kPlaceInTable], make_request);
+}
+
+}  // namespace gridcast::mpi
+
+using namespace gridcast::mpi;
+
+GRIDCAST_ENTRY(Mrecv)
+(void* room, int count, MPI_Datatype type, MPI_Message* message, MPI_Status* status) try {
+  CountedCall counted("Mrecv", 0, MPI_BYTE);
+  counted.pass_on(kPointToPoint);
+  const BlockingCall blocking;
+  return host_would_lose_it(count, type, message)
+             ? receive_and_unpack(room, count, type, message, status)
+             : GRIDCAST_HOST(Mrecv)(room, count, type, message, status);
+} catch (const std::exception&) {
+  return raise_current_exception(MPI_COMM_WORLD);
+}
+
+GRIDCAST_ENTRY(Imrecv)
+(void* room, int count, MPI_Datatype type, MPI_Message* message, MPI_Request* request) try {
+  require(!host_would_lose_it(count, type, message),
+          "Open MPI's MPI_Imrecv loses the data of a datatype with gaps: use MPI_Mrecv");
+  return GRIDCAST_HOST(Imrecv)(room, count, type, message, request);
+} catch (const std::exception&) {
+  return raise_current_exception(MPI_COMM_WORLD);
+}
+
+#ifdef OPEN_MPI
+// MPI lets a cancel fail, and Open MPI's of a send always does.
+GRIDCAST_ENTRY(Cancel)(MPI_Request* request) {
+  return request != nullptr && host_would_crash(*request) ? MPI_SUCCESS
+                                                          : GRIDCAST_HOST(Cancel)(request);
+}
+#endif
